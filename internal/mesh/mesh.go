@@ -1,0 +1,59 @@
+// Package mesh holds what every role knows about the network: the names of
+// nodes, the table of measured links, and the controller's plan. It is plain
+// data with no behaviour of its own beyond encoding and path arithmetic.
+//
+// Every rate in this package is in bytes a second.
+package mesh
+
+import (
+	"fmt"
+	"math/bits"
+)
+
+// Limits on a cluster. They bound what a peer can make a node hold.
+const (
+	MaxSites  = 32   // a SiteSet is one word
+	MaxRelays = 256  // in one site
+	MaxHosts  = 4096 // in one site
+)
+
+// Site is a site's position in the cluster file.
+type Site uint8
+
+// Host names an endpoint.
+type Host struct {
+	Site Site
+	ID   uint16
+}
+
+func (h Host) String() string { return fmt.Sprintf("%d/%d", h.Site, h.ID) }
+
+// SiteSet is a set of sites. The zero value is empty.
+type SiteSet uint32
+
+// SetOf returns the set of the given sites.
+func SetOf(sites ...Site) SiteSet {
+	var set SiteSet
+	for _, s := range sites {
+		set = set.With(s)
+	}
+	return set
+}
+
+// With returns the set with s added.
+func (set SiteSet) With(s Site) SiteSet { return set | 1<<s }
+
+// Has reports whether s is in the set.
+func (set SiteSet) Has(s Site) bool { return set&(1<<s) != 0 }
+
+// Len returns the number of sites in the set.
+func (set SiteSet) Len() int { return bits.OnesCount32(uint32(set)) }
+
+// Sites lists the set in ascending order.
+func (set SiteSet) Sites() []Site {
+	sites := make([]Site, 0, set.Len())
+	for rest := uint32(set); rest != 0; rest &= rest - 1 {
+		sites = append(sites, Site(bits.TrailingZeros32(rest)))
+	}
+	return sites
+}

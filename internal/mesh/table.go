@@ -1,0 +1,53 @@
+package mesh
+
+import "time"
+
+// Table is the network as last heard, with one row for each site. Each site's
+// lead relay writes its own row and gossips the whole table to its neighbours.
+type Table []Row
+
+// Row is one site's report on itself.
+type Row struct {
+	Age    time.Duration // since the site wrote it; NeverHeard if it has not
+	Links  []Link        // its outgoing trunks, by far site
+	Relays []uint8       // the relays that are alive, ascending
+	Work   Work          // what its endpoints have yet to send
+}
+
+// NeverHeard is the age of a row that no one has written.
+const NeverHeard = time.Hour
+
+// Link is one direction of a trunk, as its lanes measure it.
+type Link struct {
+	Up    bool
+	Full  bool          // the lanes see a queue on the link, so Rate is all there is
+	Width uint8         // lanes that carry its traffic; the rest stand by
+	RTT   time.Duration // with no queue
+	Wait  time.Duration // how long a chunk now waits at the relay
+	Loss  float64       // share of packets lost at random
+	// Capacity is the chunk bytes a second that the link carried when last
+	// full or probed. It does not fall merely because the link is underfed.
+	Capacity float64
+	Rate     float64 // chunk bytes a second delivered just now
+}
+
+// Work is the bytes that endpoints know they must send and have not sent.
+type Work struct {
+	To   []Backlog // by destination site
+	Jobs []JobWork // by ascending site set
+}
+
+// Backlog is the work bound for one site.
+type Backlog struct {
+	Stream uint64 // plain streams
+	Routed uint64 // collective edges that follow the plan's routes: rings, reproducible sums
+	Tree   uint64 // edges of planned trees, which go direct; includes sums not yet ready
+}
+
+// JobWork describes the jobs that span one set of sites. It is reported by the
+// jobs' first site, which assigns slices to trees, for as long as they are open.
+type JobWork struct {
+	Sites       SiteSet
+	Unassigned  uint64 // gradient bytes that have no tree yet
+	Outstanding uint64 // gradient bytes that have no result yet
+}

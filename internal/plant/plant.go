@@ -1,0 +1,20 @@
+// Package plant switches on deliberate bugs, to prove that the checks which
+// guard Braid's promises can fail.
+//
+// In a release build On is the constant false and the compiler removes the
+// code behind it. In a build with the tag "planted", the environment variable
+// BRAID_PLANT names the one bug that is on.
+package plant
+
+// Bug names a deliberate bug.
+type Bug string
+
+// The bugs that can be planted.
+const (
+	DoubleAdd    Bug = "double-add"     // a contribution is added twice
+	LostChunk    Bug = "lost-chunk"     // a chunk is counted but its bytes are dropped
+	StaleChunk   Bug = "stale-chunk"    // a chunk of an earlier attempt is used
+	RelayBitFlip Bug = "relay-bit-flip" // a relay alters what it forwards
+	NoQuorum     Bug = "no-quorum"      // a site commits without waiting for a quorum
+	WrongTree    Bug = "wrong-tree"     // members disagree on a slice's tree
+)

@@ -1,0 +1,6 @@
+//go:build !planted
+
+package plant
+
+// On reports whether the bug is planted, which in this build it never is.
+func On(Bug) bool { return false }

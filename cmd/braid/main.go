@@ -1,0 +1,10 @@
+// Command braid runs and manages the nodes of a Braid overlay.
+package main
+
+import (
+	"os"
+
+	"github.com/braid-net/braid/internal/cli"
+)
+
+func main() { os.Exit(cli.Main()) }

@@ -1,0 +1,84 @@
+// Package cli is the braid command, with one file for each subcommand.
+//
+// A subcommand writes results to cmd.OutOrStdout, logs with slog.Default, and
+// stops when cmd.Context ends, which SIGINT and SIGTERM bring about.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// subcommands lists every subcommand, one a line. Cobra adds help and completion.
+func subcommands() []*cobra.Command {
+	return []*cobra.Command{
+		newInitCommand(),
+		newVersionCommand(),
+	}
+}
+
+// Main runs the command line and returns the process's exit status.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first signal asks for a clean stop; a second one kills.
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "braid:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	var level, format string
+	root := &cobra.Command{
+		Use:           "braid",
+		Short:         "Fast, exact all-reduce between distant sites, over many paths at once",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			log, err := newLogger(cmd.ErrOrStderr(), level, format)
+			if err == nil {
+				slog.SetDefault(log)
+			}
+			return err
+		},
+	}
+	root.PersistentFlags().StringVar(&level, "log-level", "info", "least level to log: debug, info, warn or error")
+	root.PersistentFlags().StringVar(&format, "log-format", "text", "form of the log: text or json")
+	completeFlag(root, "log-level", "debug", "info", "warn", "error")
+	completeFlag(root, "log-format", "text", "json")
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
+	})
+	root.AddCommand(subcommands()...)
+	return root
+}
+
+// completeFlag offers a flag's values to the shell.
+func completeFlag(cmd *cobra.Command, flag string, values ...string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func newLogger(w io.Writer, level, format string) (*slog.Logger, error) {
+	var least slog.Level
+	if err := least.UnmarshalText([]byte(level)); err != nil {
+		return nil, fmt.Errorf("--log-level: %q is unknown; use debug, info, warn or error", level)
+	}
+	options := &slog.HandlerOptions{Level: least}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format: %q is unknown; use text or json", format)
+}

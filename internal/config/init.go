@@ -1,0 +1,111 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/pki"
+)
+
+// Init writes the cluster's authority to dir/ca, and a self-contained folder
+// for each node beside it. Run again, it adds the nodes that are new and
+// refreshes every copy of the cluster file. It never overwrites a key or a
+// node file, never removes a node, and does not modify c.
+func Init(c *Cluster, dir string) error {
+	clusterYAML, err := encodeYAML("Written by braid init. Edit the original and run that again.", withRelayIDs(c))
+	if err != nil {
+		return fmt.Errorf("encode cluster file: %w", err)
+	}
+	if c, err = parseCluster("cluster "+c.Name, clusterYAML); err != nil {
+		return err
+	}
+	if err := createAuthority(c.Name, dir); err != nil {
+		return fmt.Errorf("create authority: %w", err)
+	}
+	if err := replaceFile(filepath.Join(dir, authorityFolder, clusterName), clusterYAML); err != nil {
+		return err
+	}
+	s, err := OpenStore(dir)
+	if err != nil {
+		return err
+	}
+	for _, id := range c.Nodes() {
+		if err := s.addIfNew(id); err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+	}
+	return s.publish()
+}
+
+// withRelayIDs numbers the relays of a site built in code without any IDs.
+func withRelayIDs(c *Cluster) *Cluster {
+	numbered := *c
+	numbered.Sites = slices.Clone(c.Sites)
+	for i, site := range c.Sites {
+		if slices.ContainsFunc(site.Relays, func(r Relay) bool { return r.ID != 0 }) {
+			continue
+		}
+		numbered.Sites[i].Relays = slices.Clone(site.Relays)
+		for position := range site.Relays {
+			numbered.Sites[i].Relays[position].ID = position
+		}
+	}
+	return &numbered
+}
+
+// createAuthority does nothing if there is one. The certificate is written
+// last, so an interrupted run is finished by the next.
+func createAuthority(cluster, dir string) error {
+	folder := filepath.Join(dir, authorityFolder)
+	if !missing(filepath.Join(folder, authorityName)) {
+		return nil
+	}
+	entries, _ := os.ReadDir(dir) // dir may not exist yet; MkdirAll reports anything worse
+	for _, entry := range entries {
+		if !missing(filepath.Join(dir, entry.Name(), nodeName)) {
+			return fmt.Errorf("%s has nodes but no %s; restore that folder, or start again in an empty directory", dir, folder)
+		}
+	}
+	if err := os.MkdirAll(filepath.Join(folder, issuedFolder), folderMode); err != nil {
+		return err
+	}
+	key, err := readOrCreateKey(filepath.Join(folder, authorityKeyName))
+	if err != nil {
+		return err
+	}
+	authority, err := pki.NewAuthority(cluster, key, time.Now())
+	if err != nil {
+		return err
+	}
+	revoked, err := authority.Revoke(nil, nil, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(filepath.Join(folder, revocationsName), revoked.PEM()); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(folder, authorityName), authority.Certificate())
+}
+
+// addIfNew gives a node a folder unless it has one. It skips a revoked node
+// whose folder was deleted: only Issue lets such a node back in.
+func (s *Store) addIfNew(id pki.Identity) error {
+	if data, err := os.ReadFile(s.nodePath(id, nodeName)); err == nil {
+		if old, err := parseNode(data); err == nil && old.identity() != id {
+			return fmt.Errorf("%s is for %s; revoke that node, move its folder away and run braid init again", s.nodePath(id, nodeName), old.identity())
+		}
+		return nil
+	}
+	status, err := s.Status(id)
+	if err != nil && !errors.Is(err, errNeverIssued) {
+		return err
+	}
+	if status.Revoked {
+		return nil
+	}
+	return s.writeNode(id, pki.DefaultLifetime)
+}

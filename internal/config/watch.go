@@ -1,0 +1,129 @@
+package config
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+)
+
+const (
+	// pollInterval bounds how long a change goes unseen. Polling contents works
+	// where notification does not: network disks, and Kubernetes' swapped links.
+	pollInterval = time.Second
+	// ExpiryWarning is how long before a certificate ends its node begins to warn.
+	ExpiryWarning = 30 * 24 * time.Hour
+	// warningInterval keeps a month of warnings from drowning the log.
+	warningInterval = time.Hour
+)
+
+// Watch follows the node's folder until ctx ends. It reloads the certificate
+// and revocations in place, and warns before expiry. It calls changed, which
+// may be nil, with each new version of the cluster file; all have the sites of
+// n.Cluster, in the same order. A bad file is logged once and ignored.
+func (n *Node) Watch(ctx context.Context, log *slog.Logger, changed func(*Cluster)) {
+	w := &watcher{
+		node: n, log: log, changed: changed, cluster: n.Cluster,
+		digests: make(map[string][sha256.Size]byte), failures: make(map[string]string),
+	}
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for {
+		w.poll(time.Now())
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+type watcher struct {
+	node    *Node
+	log     *slog.Logger
+	changed func(*Cluster)
+
+	cluster     *Cluster                     // the last version handed out
+	digests     map[string][sha256.Size]byte // of each file as last seen
+	failures    map[string]string            // the last error logged for each file that is still bad
+	nextWarning time.Time
+}
+
+func (w *watcher) poll(now time.Time) {
+	w.follow(w.node.loadRevocations, revocationsName)
+	w.follow(w.node.loadCertificate, certificateName, keyName)
+	w.follow(w.loadCluster, clusterName)
+	w.warn(now)
+}
+
+// follow calls load if any of the files has changed, or was bad last time: a
+// certificate that is not yet valid becomes good without changing.
+func (w *watcher) follow(load func() error, names ...string) {
+	name := names[0]
+	last, seen := w.digests[name]
+	w.digests[name] = w.digest(names)
+	if seen && last == w.digests[name] && w.failures[name] == "" {
+		return
+	}
+	if err := load(); err != nil {
+		if w.failures[name] != err.Error() {
+			w.log.Warn("ignoring a bad file; its last good version stays in force", "err", err)
+		}
+		w.failures[name] = err.Error()
+		return
+	}
+	delete(w.failures, name)
+	if seen {
+		w.log.Info("reloaded", "file", w.node.path(name))
+		w.nextWarning = time.Time{}
+	}
+}
+
+func (w *watcher) digest(names []string) [sha256.Size]byte {
+	var all []byte
+	for _, name := range names {
+		data, _ := os.ReadFile(w.node.path(name)) // unreadable counts as a change, and load reports it
+		all = append(all, data...)
+	}
+	return sha256.Sum256(all)
+}
+
+func (w *watcher) loadCluster() error {
+	path := w.node.path(clusterName)
+	next, err := LoadCluster(path)
+	if err != nil {
+		return err
+	}
+	// Sites are known on the wire by their positions.
+	if !slices.Equal(next.SiteNames(), w.cluster.SiteNames()) {
+		return fmt.Errorf("%s: sites: the list of sites cannot change while a node runs; restart every node with the new file", path)
+	}
+	if !reflect.DeepEqual(next, w.cluster) {
+		w.cluster = next
+		if w.changed != nil {
+			w.changed(next)
+		}
+	}
+	return nil
+}
+
+func (w *watcher) warn(now time.Time) {
+	if now.Before(w.nextWarning) {
+		return
+	}
+	switch expiry := w.node.Credentials.Expiry(); {
+	case w.node.Credentials.Revoked():
+		w.log.Error("this node's certificate is revoked, so peers refuse it; run braid cert issue")
+	case now.After(expiry):
+		w.log.Error("this node's certificate has expired, so new connections fail; run braid cert renew", "expiry", expiry)
+	case expiry.Sub(now) < ExpiryWarning:
+		w.log.Warn("this node's certificate expires soon; run braid cert renew", "expiry", expiry)
+	default:
+		return
+	}
+	w.nextWarning = now.Add(warningInterval)
+}

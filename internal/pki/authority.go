@@ -1,0 +1,160 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+)
+
+const (
+	// DefaultLifetime is how long a node's certificate lasts: longer than a
+	// training run, so that renewal can wait for a quiet moment.
+	DefaultLifetime = 365 * 24 * time.Hour
+	// authorityLifetime is long because a new authority means restarting every node.
+	authorityLifetime = 20 * DefaultLifetime
+	// backdate lets a node whose clock is behind accept a new certificate.
+	backdate = time.Hour
+)
+
+// Authority signs certificates and revocations. Goroutines may share it.
+type Authority struct {
+	cert *x509.Certificate
+	key  ed25519.PrivateKey
+}
+
+// NewAuthority makes a cluster's authority around a key from NewKey.
+func NewAuthority(cluster string, keyPEM []byte, now time.Time) (*Authority, error) {
+	key, err := parseKey(keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("authority's key: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "braid authority " + cluster},
+		NotBefore:             now.Add(-backdate),
+		NotAfter:              now.Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("sign authority's certificate: %w", err)
+	}
+	return ParseAuthority(encode(certificateBlock, der), keyPEM)
+}
+
+// ParseAuthority reads an authority's certificate and key.
+func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
+	cert, err := parseCertificate(certPEM)
+	if err != nil {
+		return nil, fmt.Errorf("authority's certificate: %w", err)
+	}
+	key, err := parseKey(keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("authority's key: %w", err)
+	}
+	if !cert.IsCA || !holdsKey(cert, key) {
+		return nil, errors.New("certificate and key are not those of one authority")
+	}
+	return &Authority{cert, key}, nil
+}
+
+// Certificate returns the authority's own certificate in PEM form.
+func (a *Authority) Certificate() []byte { return encode(certificateBlock, a.cert.Raw) }
+
+// Issue returns a certificate, in PEM form, that names the key's holder as id.
+func (a *Authority) Issue(id Identity, keyPEM []byte, now time.Time, lifetime time.Duration) ([]byte, error) {
+	if err := id.Validate(); err != nil {
+		return nil, err
+	}
+	if lifetime <= 0 || now.Add(lifetime).After(a.cert.NotAfter) {
+		return nil, fmt.Errorf("lifetime must be positive and end before the authority does, on %s", a.cert.NotAfter.Format(time.DateOnly))
+	}
+	key, err := parseKey(keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("key of %s: %w", id, err)
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: id.String()},
+		NotBefore:             now.Add(-backdate),
+		NotAfter:              now.Add(lifetime),
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		BasicConstraintsValid: true,
+	}
+	template.URIs = append(template.URIs, id.uri())
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
+	if err != nil {
+		return nil, fmt.Errorf("sign certificate of %s: %w", id, err)
+	}
+	return encode(certificateBlock, der), nil
+}
+
+// Revocations is a signed list of certificates that no node may accept. It is
+// never modified, and each version holds all that the last one held.
+type Revocations struct {
+	list    *x509.RevocationList
+	serials map[string]bool
+}
+
+// ParseRevocations reads a list and checks that the authority signed it.
+func (a *Authority) ParseRevocations(data []byte) (*Revocations, error) {
+	return parseRevocations(data, a.cert)
+}
+
+func parseRevocations(data []byte, authority *x509.Certificate) (*Revocations, error) {
+	der, _, err := decode(revocationsBlock, data)
+	if err != nil {
+		return nil, err
+	}
+	list, err := x509.ParseRevocationList(der)
+	if err != nil {
+		return nil, err
+	}
+	if err := list.CheckSignatureFrom(authority); err != nil {
+		return nil, fmt.Errorf("not signed by this cluster's authority: %w", err)
+	}
+	if list.Number == nil {
+		return nil, errors.New("list has no version number")
+	}
+	r := &Revocations{list, make(map[string]bool)}
+	for _, entry := range list.RevokedCertificateEntries {
+		r.serials[entry.SerialNumber.String()] = true
+	}
+	return r, nil
+}
+
+// Revoke returns the version after last, with certs added. A nil last starts
+// a new list.
+func (a *Authority) Revoke(last *Revocations, certs []*x509.Certificate, now time.Time) (*Revocations, error) {
+	// The list never goes stale: a cluster must not stop for want of a fresh one.
+	next := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: now, NextUpdate: a.cert.NotAfter}
+	if last != nil {
+		next.Number.Add(next.Number, last.list.Number)
+		next.RevokedCertificateEntries = slices.Clone(last.list.RevokedCertificateEntries)
+	}
+	for _, cert := range certs {
+		if last == nil || !last.Has(cert) {
+			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries,
+				x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now})
+		}
+	}
+	der, err := x509.CreateRevocationList(rand.Reader, next, a.cert, a.key)
+	if err != nil {
+		return nil, fmt.Errorf("sign revocations: %w", err)
+	}
+	return a.ParseRevocations(encode(revocationsBlock, der))
+}
+
+// Has reports whether cert is revoked.
+func (r *Revocations) Has(cert *x509.Certificate) bool { return r.serials[cert.SerialNumber.String()] }
+
+// PEM returns the list as nodes keep it.
+func (r *Revocations) PEM() []byte { return encode(revocationsBlock, r.list.Raw) }

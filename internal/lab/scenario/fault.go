@@ -1,0 +1,71 @@
+package scenario
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// The values of Fault.Do.
+const (
+	Kill      = "kill"
+	Pause     = "pause"
+	Isolate   = "isolate"
+	Cut       = "cut"
+	Loss      = "loss"
+	Corrupt   = "corrupt"
+	Duplicate = "duplicate"
+	Reorder   = "reorder"
+	Delay     = "delay"
+)
+
+// Fault begins AfterS into step Step and is undone ForS later; with no ForS, never.
+type Fault struct {
+	Step    int      `json:"step"`
+	AfterS  float64  `json:"after_s"`
+	Do      string   `json:"do"`
+	Targets []string `json:"targets"`
+	Pct     float64  `json:"pct,omitempty"`
+	Ms      float64  `json:"ms,omitempty"`
+	ForS    float64  `json:"for_s,omitempty"`
+}
+
+// The values of Target.Kind.
+const (
+	KindRelay      = "relay"
+	KindHost       = "host"
+	KindController = "controller"
+	KindSite       = "site"
+	KindLink       = "link"
+)
+
+// Target is one of a fault's targets, taken apart.
+type Target struct {
+	Kind string
+	Site string // for a link, where it starts; empty for the controller
+	To   string // where a link ends
+	N    int    // which relay or host, modulo the number running
+	All  bool   // "*" in place of N
+}
+
+// ParseTarget reads a target such as "relay/oregon/3" or "link/oregon/tokyo".
+func ParseTarget(s string) (Target, error) {
+	parts := strings.Split(s, "/")
+	kind := parts[0]
+	switch {
+	case kind == KindController && len(parts) == 1:
+		return Target{Kind: kind}, nil
+	case kind == KindSite && len(parts) == 2:
+		return Target{Kind: kind, Site: parts[1]}, nil
+	case kind == KindLink && len(parts) == 3:
+		return Target{Kind: kind, Site: parts[1], To: parts[2]}, nil
+	case (kind == KindRelay || kind == KindHost) && len(parts) == 3:
+		if parts[2] == "*" {
+			return Target{Kind: kind, Site: parts[1], All: true}, nil
+		}
+		if n, err := strconv.Atoi(parts[2]); err == nil && n >= 0 {
+			return Target{Kind: kind, Site: parts[1], N: n}, nil
+		}
+	}
+	return Target{}, fmt.Errorf("%q is not a target; write relay/SITE/N, relay/SITE/*, host/SITE/N, controller, site/SITE or link/FROM/TO", s)
+}

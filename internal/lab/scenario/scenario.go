@@ -1,0 +1,137 @@
+// Package scenario reads, checks, scales and generates the lab's scenario
+// files: a wide-area network, the work put on it and the faults it suffers.
+// The format is described in scenarios/FORMAT.md.
+package scenario
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// DefaultQueueMs is a link's queue when the file gives none.
+const DefaultQueueMs = 50
+
+// Scenario is one file. Goroutines may share it as long as none changes it.
+type Scenario struct {
+	Name  string `json:"name"`
+	About string `json:"about,omitempty"`
+	// PeriodS is the period of the capacity traces; 0 means that they never repeat.
+	PeriodS float64 `json:"period_s,omitempty"`
+	// ControllerDelayMs is added each way to all of the controller's traffic.
+	ControllerDelayMs float64  `json:"controller_delay_ms,omitempty"`
+	Sites             []Site   `json:"sites"`
+	Links             []Link   `json:"links"`
+	Job               Job      `json:"job"`
+	Streams           []Stream `json:"streams,omitempty"`
+	Faults            []Fault  `json:"faults,omitempty"`
+}
+
+// Site is one data centre.
+type Site struct {
+	Name   string `json:"name"`
+	Relays int    `json:"relays"`
+	Hosts  int    `json:"hosts"`
+	// WANMbps caps all that the site sends, and all that it receives; 0 means no cap.
+	WANMbps float64 `json:"wan_mbps,omitempty"`
+}
+
+// Link is one direction of a site pair.
+type Link struct {
+	From    string  `json:"from"`
+	To      string  `json:"to"`
+	RTTMs   float64 `json:"rtt_ms"`
+	LossPct float64 `json:"loss_pct"`
+	// QueueMs is the drop-tail queue at the link's highest capacity; 0 means DefaultQueueMs.
+	QueueMs float64 `json:"queue_ms,omitempty"`
+	Mbps    Trace   `json:"mbps"`
+}
+
+// Job is the all-reduce of every step. With no Bytes, steps carry only streams.
+type Job struct {
+	Bytes     int64   `json:"bytes"`
+	DType     string  `json:"dtype"`
+	Rings     int     `json:"rings"`
+	Skew      float64 `json:"skew,omitempty"`
+	Steps     int     `json:"steps"`
+	ComputeS  float64 `json:"compute_s"`
+	StraggleS float64 `json:"straggle_s,omitempty"`
+}
+
+// Stream is Count plain byte streams that carry Bytes in all during every step.
+type Stream struct {
+	From  string  `json:"from"`
+	To    string  `json:"to"`
+	Count int     `json:"count"`
+	Bytes int64   `json:"bytes"`
+	Skew  float64 `json:"skew,omitempty"`
+}
+
+// SiteIndex returns the position of the named site.
+func (s *Scenario) SiteIndex(name string) (int, bool) {
+	i := slices.IndexFunc(s.Sites, func(site Site) bool { return site.Name == name })
+	return i, i >= 0
+}
+
+// LinkIndex returns the position of the link from one site to another.
+func (s *Scenario) LinkIndex(from, to string) (int, bool) {
+	i := slices.IndexFunc(s.Links, func(l Link) bool { return l.From == from && l.To == to })
+	return i, i >= 0
+}
+
+// Scale returns a deep copy at scale 1/k: bytes and capacities are divided by
+// k, which must be positive. Times, loss and counts stay.
+func (s *Scenario) Scale(k float64) *Scenario {
+	shrink := func(bytes int64) int64 { return int64(math.Ceil(float64(bytes) / k)) }
+	c := *s
+	c.Job.Bytes = shrink(c.Job.Bytes)
+	c.Sites = slices.Clone(s.Sites)
+	for i := range c.Sites {
+		c.Sites[i].WANMbps /= k
+	}
+	c.Links = slices.Clone(s.Links)
+	for i := range c.Links {
+		trace := slices.Clone(c.Links[i].Mbps)
+		for j := range trace {
+			trace[j].Mbps /= k
+		}
+		c.Links[i].Mbps = trace
+	}
+	c.Streams = slices.Clone(s.Streams)
+	for i := range c.Streams {
+		c.Streams[i].Bytes = shrink(c.Streams[i].Bytes)
+	}
+	c.Faults = slices.Clone(s.Faults)
+	for i := range c.Faults {
+		c.Faults[i].Targets = slices.Clone(c.Faults[i].Targets)
+	}
+	return &c
+}
+
+// Sizes cuts total bytes into count parts, part i (from 1) in proportion to
+// i^-skew. Each is a multiple of unit, and together they make total rounded
+// down to a multiple of unit. Small parts may be empty.
+func Sizes(total int64, count int, skew float64, unit int64) []int64 {
+	var sum float64
+	for i := range count {
+		sum += math.Pow(float64(i+1), -skew)
+	}
+	sizes := make([]int64, count)
+	units := total / unit
+	var share float64
+	var dealt int64
+	for i := range sizes {
+		// Rounding the running total keeps errors from adding up.
+		share += math.Pow(float64(i+1), -skew)
+		upTo := int64(math.Round(share / sum * float64(units)))
+		sizes[i] = (upTo - dealt) * unit
+		dealt = upTo
+	}
+	return sizes
+}
+
+// Seconds converts one of the format's *_s fields.
+func Seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Milliseconds converts one of the format's *ms fields.
+func Milliseconds(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }

@@ -1,0 +1,165 @@
+package scenario
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Bounds that catch a slip of units, and keep every time within a time.Duration.
+const (
+	maxSites   = 64
+	maxRelays  = 256
+	maxCount   = 1 << 20
+	maxBytes   = 1 << 50
+	maxMbps    = 1e7
+	maxMs      = 60e3
+	maxSeconds = 1e7
+	maxSkew    = 10
+)
+
+var siteName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)
+
+// Validate returns the first thing wrong with s, as "field: problem; fix".
+func (s *Scenario) Validate() error {
+	c := checker{Scenario: s}
+	c.require(s.Name != "", "name", "missing; give the scenario a name")
+	c.between("period_s", s.PeriodS, 0, maxSeconds)
+	c.between("controller_delay_ms", s.ControllerDelayMs, 0, maxMs)
+	c.require(len(s.Sites) >= 1 && len(s.Sites) <= maxSites, "sites", "found %d; list 1 to %d sites", len(s.Sites), maxSites)
+	for i, site := range s.Sites {
+		c.checkSite(fmt.Sprintf("sites[%d]", i), i, site)
+	}
+	for i, link := range s.Links {
+		c.checkLink(fmt.Sprintf("links[%d]", i), i, link)
+	}
+	c.checkJob(s.Job)
+	for i, stream := range s.Streams {
+		c.checkStream(fmt.Sprintf("streams[%d]", i), stream)
+	}
+	for i, fault := range s.Faults {
+		c.checkFault(fmt.Sprintf("faults[%d]", i), fault)
+	}
+	return c.err
+}
+
+// checker keeps the first failed requirement.
+type checker struct {
+	*Scenario
+	err error
+}
+
+func (c *checker) require(ok bool, field, format string, args ...any) {
+	if !ok && c.err == nil {
+		c.err = fmt.Errorf("%s: %s", field, fmt.Sprintf(format, args...))
+	}
+}
+
+func (c *checker) between(field string, v, low, high float64) {
+	c.require(v >= low && v <= high, field, "%g is out of range; use a value from %g to %g", v, low, high)
+}
+
+func (c *checker) knownSite(field, name string) {
+	if _, ok := c.SiteIndex(name); ok || c.err != nil {
+		return
+	}
+	var names []string
+	for _, site := range c.Sites {
+		names = append(names, site.Name)
+	}
+	c.require(false, field, "no site is called %q; use one of: %s", name, strings.Join(names, ", "))
+}
+
+func (c *checker) sitePair(at, from, to string) {
+	c.knownSite(at+".from", from)
+	c.knownSite(at+".to", to)
+	c.require(from != to, at+".to", "the same site as from; name another site")
+}
+
+func (c *checker) checkSite(at string, i int, site Site) {
+	c.require(siteName.MatchString(site.Name), at+".name", "%q will not do; use lower-case letters, digits and inner hyphens", site.Name)
+	first, _ := c.SiteIndex(site.Name)
+	c.require(first == i, at+".name", "%q is also the name of sites[%d]; rename one", site.Name, first)
+	c.between(at+".relays", float64(site.Relays), 1, maxRelays)
+	c.between(at+".hosts", float64(site.Hosts), 1, maxCount)
+	c.between(at+".wan_mbps", site.WANMbps, 0, maxMbps)
+}
+
+func (c *checker) checkLink(at string, i int, link Link) {
+	c.sitePair(at, link.From, link.To)
+	first, _ := c.LinkIndex(link.From, link.To)
+	c.require(first == i, at, "repeats links[%d]; keep one entry for each direction", first)
+	c.between(at+".rtt_ms", link.RTTMs, 0, maxMs)
+	c.between(at+".loss_pct", link.LossPct, 0, 100)
+	c.between(at+".queue_ms", link.QueueMs, 0, maxMs)
+	c.require(len(link.Mbps) > 0, at+".mbps", "missing; write [[0, CAPACITY]] for a steady link")
+	for j, p := range link.Mbps {
+		field := fmt.Sprintf("%s.mbps[%d]", at, j)
+		c.require(p.AtS >= 0 && p.Mbps >= 0, field, "not a pair of numbers from 0 up; write [seconds, capacity]")
+		c.between(field, p.AtS, 0, maxSeconds)
+		c.between(field, p.Mbps, 0, maxMbps)
+		if j == 0 {
+			c.require(p.AtS == 0, field, "the trace starts at %g s; start it at 0", p.AtS)
+		} else {
+			c.require(p.AtS > link.Mbps[j-1].AtS, field, "%g s is not after the point before; put the times in rising order", p.AtS)
+		}
+		c.require(c.PeriodS == 0 || p.AtS <= c.PeriodS, field, "%g s is not within period_s; drop the point or lengthen the period", p.AtS)
+	}
+}
+
+func (c *checker) checkJob(job Job) {
+	c.between("job.bytes", float64(job.Bytes), 0, maxBytes)
+	c.require(slices.Contains([]string{"f32", "bf16", "f16"}, job.DType) || job.DType == "" && job.Bytes == 0,
+		"job.dtype", "%q is not a type; use f32, bf16 or f16", job.DType)
+	c.between("job.rings", float64(job.Rings), float64(min(job.Bytes, 1)), maxCount)
+	c.between("job.skew", job.Skew, 0, maxSkew)
+	c.between("job.steps", float64(job.Steps), 1, maxCount)
+	c.between("job.compute_s", job.ComputeS, 0, maxSeconds)
+	c.between("job.straggle_s", job.StraggleS, 0, maxSeconds)
+}
+
+func (c *checker) checkStream(at string, stream Stream) {
+	c.sitePair(at, stream.From, stream.To)
+	c.between(at+".count", float64(stream.Count), 1, maxCount)
+	c.between(at+".bytes", float64(stream.Bytes), 0, maxBytes)
+	c.between(at+".skew", stream.Skew, 0, maxSkew)
+}
+
+func (c *checker) checkFault(at string, f Fault) {
+	c.between(at+".step", float64(f.Step), 0, maxCount)
+	c.between(at+".after_s", f.AfterS, 0, maxSeconds)
+	c.between(at+".for_s", f.ForS, 0, maxSeconds)
+	kinds := []string{KindLink}
+	var takesPct bool
+	switch f.Do {
+	case Kill, Pause:
+		kinds = []string{KindRelay, KindHost, KindController}
+	case Isolate:
+		kinds = []string{KindRelay, KindHost, KindController, KindSite}
+	case Loss, Corrupt, Duplicate, Reorder:
+		takesPct = true
+		c.require(f.Pct > 0 && f.Pct <= 100, at+".pct", "%s needs a share of packets; give one above 0, up to 100", f.Do)
+	case Delay:
+		c.require(f.Ms > 0 && f.Ms <= maxMs, at+".ms", "delay needs a time; give one above 0, up to %g", maxMs)
+	case Cut:
+	default:
+		c.require(false, at+".do", "%q is not a fault; use kill, pause, isolate, cut, loss, corrupt, duplicate, reorder or delay", f.Do)
+	}
+	c.require(takesPct || f.Pct == 0, at+".pct", "means nothing to %s; remove it", f.Do)
+	c.require(f.Do == Delay || f.Ms == 0, at+".ms", "means nothing to %s; remove it", f.Do)
+	c.require(len(f.Targets) > 0, at+".targets", "missing; list at least one target")
+	for i, text := range f.Targets {
+		field := fmt.Sprintf("%s.targets[%d]", at, i)
+		target, err := ParseTarget(text)
+		c.require(err == nil, field, "%v", err)
+		c.require(slices.Contains(kinds, target.Kind), field, "%s does not apply to a %s; target one of: %s", f.Do, target.Kind, strings.Join(kinds, ", "))
+		if target.Kind != KindController {
+			c.knownSite(field, target.Site)
+		}
+		if target.Kind == KindLink {
+			_, ok := c.LinkIndex(target.Site, target.To)
+			c.require(ok, field, "there is no link from %s to %s; name one listed under links", target.Site, target.To)
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 // subcommands lists every subcommand, one a line. Cobra adds help and completion.
 func subcommands() []*cobra.Command {
 	return []*cobra.Command{
+		newCertCommand(),
 		newInitCommand(),
 		newVersionCommand(),
 	}

@@ -23,6 +23,9 @@ func Init(c *Cluster, dir string) error {
 	if c, err = parseCluster("cluster "+c.Name, clusterYAML); err != nil {
 		return err
 	}
+	if err := checkControllerStays(c, dir); err != nil {
+		return err
+	}
 	if err := createAuthority(c.Name, dir); err != nil {
 		return fmt.Errorf("create authority: %w", err)
 	}
@@ -39,6 +42,16 @@ func Init(c *Cluster, dir string) error {
 		}
 	}
 	return s.publish()
+}
+
+// checkControllerStays guards the one folder whose name does not hold its site.
+func checkControllerStays(c *Cluster, dir string) error {
+	path := NodeFile(dir, pki.Identity{Role: pki.Controller})
+	data, _ := os.ReadFile(path) // with no readable file there is no site to disagree with
+	if old, err := parseNode(data); err == nil && c.Controller != nil && old.Site != c.Controller.Site {
+		return fmt.Errorf("%s is for %s; to move the controller, revoke it, move that folder away and run braid init again", path, old.identity())
+	}
+	return nil
 }
 
 // withRelayIDs numbers the relays of a site built in code without any IDs.
@@ -94,10 +107,7 @@ func createAuthority(cluster, dir string) error {
 // addIfNew gives a node a folder unless it has one. It skips a revoked node
 // whose folder was deleted: only Issue lets such a node back in.
 func (s *Store) addIfNew(id pki.Identity) error {
-	if data, err := os.ReadFile(s.nodePath(id, nodeName)); err == nil {
-		if old, err := parseNode(data); err == nil && old.identity() != id {
-			return fmt.Errorf("%s is for %s; revoke that node, move its folder away and run braid init again", s.nodePath(id, nodeName), old.identity())
-		}
+	if !missing(s.nodePath(id, nodeName)) {
 		return nil
 	}
 	status, err := s.Status(id)

@@ -73,8 +73,8 @@ func (s *Store) Cluster() *Cluster { return s.cluster }
 // Issue writes the folder of a node that has none, or gives a revoked node a
 // new key and certificate. The revoked key is renamed, not overwritten.
 func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
-	if !s.cluster.Has(id) {
-		return fmt.Errorf("%s is not in the cluster file; add it there and run braid init again", id)
+	if err := s.checkListed(id); err != nil {
+		return err
 	}
 	status, err := s.Status(id)
 	if err != nil && !errors.Is(err, errNeverIssued) {
@@ -95,6 +95,13 @@ func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
 	return nil
 }
 
+func (s *Store) checkListed(id pki.Identity) error {
+	if !s.cluster.Has(id) {
+		return fmt.Errorf("%s is not in the cluster file; add it there and run braid init again", id)
+	}
+	return nil
+}
+
 // retireKey moves a key to the first free name of key.pem.revoked-N.
 func retireKey(path string) error {
 	for n := 1; ; n++ {
@@ -108,6 +115,9 @@ func retireKey(path string) error {
 // Renew gives a node a new certificate for the key it has. One file changes,
 // so a running node never sees a certificate beside the wrong key.
 func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
+	if err := s.checkListed(id); err != nil {
+		return err
+	}
 	status, err := s.Status(id)
 	if err != nil {
 		return err

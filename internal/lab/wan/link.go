@@ -1,0 +1,112 @@
+package wan
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/scenario"
+)
+
+// link is one direction of a site pair.
+type link struct {
+	spec  scenario.Link
+	queue *queue // belongs to the sending site's shaper
+
+	conditions              atomic.Pointer[conditions]
+	carried, overflow, lost atomic.Uint64
+
+	faults []*scenario.Fault // guarded by Network.mu
+}
+
+// conditions are a link's own delay and loss, combined with its current faults.
+type conditions struct {
+	cut                               bool
+	delay                             time.Duration
+	loss, corrupt, duplicate, reorder float64 // chances for each segment
+}
+
+func newLink(spec scenario.Link, periodS float64) *link {
+	l := &link{spec: spec, queue: newQueue(spec.Mbps, periodS, spec.QueueMs)}
+	l.publishLocked()
+	return l
+}
+
+func (l *link) publishLocked() {
+	c := &conditions{delay: scenario.Milliseconds(l.spec.RTTMs / 2), loss: l.spec.LossPct / 100}
+	for _, f := range l.faults {
+		raise := func(chance *float64) { *chance += (1 - *chance) * f.Pct / 100 }
+		switch f.Do {
+		case scenario.Cut:
+			c.cut = true
+		case scenario.Delay:
+			c.delay += scenario.Milliseconds(f.Ms)
+		case scenario.Loss:
+			raise(&c.loss)
+		case scenario.Corrupt:
+			raise(&c.corrupt)
+		case scenario.Duplicate:
+			raise(&c.duplicate)
+		case scenario.Reorder:
+			raise(&c.reorder)
+		}
+	}
+	l.conditions.Store(c)
+}
+
+// Impair applies a link fault to one direction until undo is called. It reads
+// only f's Do, Pct and Ms. Faults stack.
+func (n *Network) Impair(from, to string, f scenario.Fault) (undo func(), err error) {
+	i, ok := n.scenario.LinkIndex(from, to)
+	if !ok {
+		return nil, fmt.Errorf("%s: there is no link from %s to %s", f.Do, from, to)
+	}
+	switch f.Do {
+	case scenario.Cut, scenario.Delay, scenario.Loss, scenario.Corrupt, scenario.Duplicate, scenario.Reorder:
+	default:
+		return nil, fmt.Errorf("%q is not a link fault", f.Do)
+	}
+	l := n.links[i]
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l.faults = append(l.faults, &f)
+	l.publishLocked()
+	return sync.OnceFunc(func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		l.faults = slices.DeleteFunc(l.faults, func(other *scenario.Fault) bool { return other == &f })
+		l.publishLocked()
+	}), nil
+}
+
+// LinkStats is a link's present capacity and its counts so far. Bytes include
+// IP headers.
+type LinkStats struct {
+	From, To string
+	// Mbps is 0 while the link is cut.
+	Mbps float64
+	// CarriedBytes took time on the link, even if they were then lost at random.
+	CarriedBytes uint64
+	// OverflowBytes met a full queue, on the link or on either site's uplink.
+	OverflowBytes uint64
+	// LostBytes met random loss, a cut or an outage.
+	LostBytes uint64
+}
+
+// Links returns every link's state, in the scenario's order.
+func (n *Network) Links() []LinkStats {
+	at := n.now() - time.Duration(n.traceZero.Load())
+	stats := make([]LinkStats, len(n.links))
+	for i, l := range n.links {
+		stats[i] = LinkStats{
+			From: l.spec.From, To: l.spec.To,
+			CarriedBytes: l.carried.Load(), OverflowBytes: l.overflow.Load(), LostBytes: l.lost.Load(),
+		}
+		if !l.conditions.Load().cut {
+			stats[i].Mbps, _ = l.spec.Mbps.At(at.Seconds(), n.scenario.PeriodS)
+		}
+	}
+	return stats
+}

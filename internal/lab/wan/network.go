@@ -1,0 +1,143 @@
+// Package wan emulates a scenario's wide-area network, packet by packet,
+// between real processes on one machine.
+//
+// Every node has its own network namespace with two devices:
+//
+//	"lan": a veth to a hub namespace that routes within the node's site
+//	"wan": a TUN whose packets cross the emulated links
+//
+// One shaper for each site reads its nodes' TUNs, decides the fate of every
+// 1,500-byte segment, and writes the survivors to the receiver's TUN when they
+// are due. Namespaces are anonymous and commands die with this process, so even
+// SIGKILL leaves nothing behind. Where namespaces cannot be had, nodes share
+// plain loopback and the network reports itself as unshaped.
+package wan
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/scenario"
+)
+
+// Options are the choices that a scenario leaves open.
+type Options struct {
+	// Seed drives the draws for loss and faults.
+	Seed uint64
+	// BlockUDP makes the links drop all UDP, as some firewalls do.
+	BlockUDP bool
+	// Unshaped asks for plain loopback.
+	Unshaped bool
+}
+
+// Network is a running emulation. It is safe for concurrent use.
+type Network struct {
+	scenario *scenario.Scenario
+	options  Options
+	sites    []*site
+	links    []*link
+	machine  *machine // nil when unshaped
+	unshaped string
+
+	epoch     time.Time
+	traceZero atomic.Int64                     // since epoch
+	nodes     atomic.Pointer[map[uint32]*Node] // by address; copied on write
+
+	// mu orders changes to nodes, faults and isolation. Shapers never take it.
+	mu     sync.Mutex
+	closed bool
+}
+
+// site is one site's end of the network.
+type site struct {
+	index  int
+	out    []*link // by destination; nil where there is no link
+	shaper *shaper
+	uplink *queue // nil without wan_mbps; belongs to the shaper
+
+	// downlinkMu is a leaf lock, shared by the shapers of all sending sites.
+	downlinkMu sync.Mutex
+	downlink   *queue
+
+	members    []*Node // guarded by Network.mu
+	isolations int     // guarded by Network.mu
+}
+
+// notStarted puts the traces' time 0 so far ahead that their first capacities hold.
+const notStarted = 1000 * time.Hour
+
+// New starts the links of an already scaled scenario, with no nodes yet. If the
+// system offers no namespaces it does not fail: see Unshaped.
+//
+// It raises the scheduling priority of this process, though not of the commands
+// started in nodes, so the caller should do little else while links are busy.
+func New(sc *scenario.Scenario, opt Options) (*Network, error) {
+	if err := sc.Validate(); err != nil {
+		return nil, fmt.Errorf("emulate scenario: %w", err)
+	}
+	n := newNetwork(sc, opt)
+	if opt.Unshaped {
+		n.unshaped = "plain loopback was asked for"
+		return n, nil
+	}
+	var err error
+	if n.machine, err = newMachine(n); err != nil {
+		n.unshaped = err.Error()
+	}
+	return n, nil
+}
+
+// newNetwork builds the model, without touching the operating system.
+func newNetwork(sc *scenario.Scenario, opt Options) *Network {
+	n := &Network{scenario: sc, options: opt, epoch: time.Now()}
+	n.traceZero.Store(int64(notStarted))
+	n.nodes.Store(&map[uint32]*Node{})
+	for i, spec := range sc.Sites {
+		s := &site{index: i, out: make([]*link, len(sc.Sites))}
+		if spec.WANMbps > 0 {
+			steady := scenario.Trace{{Mbps: spec.WANMbps}}
+			s.uplink, s.downlink = newQueue(steady, 0, 0), newQueue(steady, 0, 0)
+		}
+		s.shaper = newShaper(n, s)
+		n.sites = append(n.sites, s)
+	}
+	for _, spec := range sc.Links {
+		from, _ := sc.SiteIndex(spec.From)
+		to, _ := sc.SiteIndex(spec.To)
+		l := newLink(spec, sc.PeriodS)
+		n.sites[from].out[to] = l
+		n.links = append(n.links, l)
+	}
+	return n
+}
+
+// Unshaped returns why nodes share plain loopback, or "" if links are emulated.
+// On loopback all nodes have one address, faults do nothing and counters stay 0.
+func (n *Network) Unshaped() string { return n.unshaped }
+
+// StartClock sets time 0 of the capacity traces. Until then, their first
+// capacities hold.
+func (n *Network) StartClock(zero time.Time) { n.traceZero.Store(int64(zero.Sub(n.epoch))) }
+
+// Close stops the links and kills any command still running in a node.
+func (n *Network) Close() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.closed && n.machine != nil {
+		n.machine.close()
+	}
+	n.closed = true
+	return nil
+}
+
+func (n *Network) now() time.Duration { return time.Since(n.epoch) }
+
+func (n *Network) site(name string) (*site, error) {
+	i, ok := n.scenario.SiteIndex(name)
+	if !ok {
+		return nil, fmt.Errorf("no site is called %q", name)
+	}
+	return n.sites[i], nil
+}

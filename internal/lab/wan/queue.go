@@ -1,0 +1,73 @@
+package wan
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/scenario"
+)
+
+const (
+	// linkMTU is the largest IP packet between sites.
+	linkMTU = 1500
+	// bytesPerMbit converts Mbit/s to bytes a second.
+	bytesPerMbit = 125e3
+)
+
+// verdict is what a queue did with a segment.
+type verdict int
+
+const (
+	accepted verdict = iota
+	overflowed
+	outage // the link has no capacity
+)
+
+// queue is a drop-tail queue before a link whose capacity follows a trace. It
+// holds no packets, only the time at which the link will have sent them all.
+// It is not safe for concurrent use.
+type queue struct {
+	trace      scenario.Trace
+	periodS    float64
+	limitBytes float64
+
+	zero    time.Duration // the traces' time 0; the times below count from it
+	finishS float64
+
+	// The last capacity looked up, and a stretch of time over which it holds.
+	bytesPerS     float64
+	fromS, untilS float64
+}
+
+func newQueue(trace scenario.Trace, periodS, queueMs float64) *queue {
+	limit := cmp.Or(queueMs, scenario.DefaultQueueMs) / 1e3 * trace.Peak() * bytesPerMbit
+	return &queue{trace: trace, periodS: periodS, limitBytes: max(limit, 2*linkMTU)}
+}
+
+// admit offers a segment at a time, with the traces' time 0 at zero. If it is
+// accepted, admit returns when its last bit leaves.
+func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict) {
+	if zero != q.zero {
+		q.finishS -= (zero - q.zero).Seconds()
+		q.zero, q.fromS, q.untilS = zero, 0, 0
+	}
+	atS := float64(at-zero) * 1e-9
+	startS := max(atS, q.finishS)
+	if startS < q.fromS || startS >= q.untilS {
+		mbps, untilS := q.trace.At(startS, q.periodS)
+		q.bytesPerS, q.fromS, q.untilS = mbps*bytesPerMbit, startS, untilS
+	}
+	if q.bytesPerS == 0 {
+		return 0, outage
+	}
+	waitS := startS - atS
+	backlog := waitS * q.bytesPerS
+	if atS < q.fromS && waitS > 0 {
+		backlog = waitS * q.trace.Mean(atS, waitS, q.periodS) * bytesPerMbit
+	}
+	if backlog+float64(bytes) > q.limitBytes {
+		return 0, overflowed
+	}
+	q.finishS = startS + float64(bytes)/q.bytesPerS
+	return zero + time.Duration(q.finishS*1e9), accepted
+}

@@ -9,7 +9,7 @@ import (
 
 // Bounds that catch a slip of units, and keep every time within a time.Duration.
 const (
-	maxSites   = 64
+	maxSites   = 16
 	maxRelays  = 256
 	maxCount   = 1 << 20
 	maxBytes   = 1 << 50

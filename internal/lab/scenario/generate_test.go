@@ -1,0 +1,51 @@
+package scenario
+
+import (
+	"reflect"
+	"testing"
+)
+
+func TestGeneratedScenariosAreValidConnectedAndVaried(t *testing.T) {
+	seen := map[string]bool{}
+	note := func(feature string, has bool) { seen[feature] = seen[feature] || has }
+	for seed := range uint64(60) {
+		s := Generate(seed)
+		file, err := s.Format()
+		if err != nil {
+			t.Fatal(err)
+		}
+		read, err := Parse(s.Name, file)
+		if err != nil || !reflect.DeepEqual(read, Generate(seed)) {
+			t.Fatalf("seed %d does not read back as itself: %v", seed, err)
+		}
+		reached := map[string]bool{s.Sites[0].Name: true}
+		for range s.Sites {
+			for _, l := range s.Links {
+				reached[l.To] = reached[l.To] || reached[l.From]
+			}
+		}
+		for _, site := range s.Sites {
+			if !reached[site.Name] {
+				t.Errorf("seed %d: %s is cut off", seed, site.Name)
+			}
+			note("uplinks", site.WANMbps > 0)
+		}
+		for _, l := range s.Links {
+			if _, ok := s.LinkIndex(l.To, l.From); !ok {
+				t.Errorf("seed %d: no link back from %s to %s", seed, l.To, l.From)
+			}
+			note("the longest round trip", l.RTTMs == maxGeneratedRTT)
+			note("sub-second swings", len(l.Mbps) > generatedPeriodS)
+		}
+		n := len(s.Sites)
+		note("3 sites", n == 3)
+		note("12 sites", n == 12)
+		note("missing links", len(s.Links) < n*(n-1))
+		note("skew", s.Job.Skew > 0)
+	}
+	for feature, ok := range seen {
+		if !ok {
+			t.Errorf("no scenario has %s", feature)
+		}
+	}
+}

@@ -17,6 +17,7 @@ type link struct {
 
 	conditions              atomic.Pointer[conditions]
 	carried, overflow, lost atomic.Uint64
+	drainedAt               atomic.Int64 // when the queue will be empty, on the network's clock
 
 	faults []*scenario.Fault // guarded by Network.mu
 }
@@ -93,16 +94,22 @@ type LinkStats struct {
 	OverflowBytes uint64
 	// LostBytes met random loss, a cut or an outage.
 	LostBytes uint64
+	// QueueBytes are waiting for the link now.
+	QueueBytes uint64
 }
 
 // Links returns every link's state, in the scenario's order.
 func (n *Network) Links() []LinkStats {
-	at := n.now() - time.Duration(n.traceZero.Load())
+	now := n.now()
+	at := now - time.Duration(n.traceZero.Load())
 	stats := make([]LinkStats, len(n.links))
 	for i, l := range n.links {
 		stats[i] = LinkStats{
 			From: l.spec.From, To: l.spec.To,
 			CarriedBytes: l.carried.Load(), OverflowBytes: l.overflow.Load(), LostBytes: l.lost.Load(),
+		}
+		if waitS := (time.Duration(l.drainedAt.Load()) - now).Seconds(); waitS > 0 {
+			stats[i].QueueBytes = uint64(waitS * l.spec.Mbps.Mean(at.Seconds(), waitS, n.scenario.PeriodS) * bytesPerMbit)
 		}
 		if !l.conditions.Load().cut {
 			stats[i].Mbps, _ = l.spec.Mbps.At(at.Seconds(), n.scenario.PeriodS)

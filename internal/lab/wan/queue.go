@@ -71,3 +71,6 @@ func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict
 	q.finishS = startS + float64(bytes)/q.bytesPerS
 	return zero + time.Duration(q.finishS*1e9), accepted
 }
+
+// drainedAt returns when the link will have sent all that is queued.
+func (q *queue) drainedAt() time.Duration { return q.zero + time.Duration(q.finishS*1e9) }

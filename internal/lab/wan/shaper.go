@@ -98,6 +98,7 @@ func (s *shaper) cross(l *link, now time.Duration, whole flight) {
 		}
 	}
 	run.flush()
+	l.drainedAt.Store(int64(l.queue.drainedAt()))
 	l.carried.Add(uint64(carried))
 	l.overflow.Add(uint64(overflow))
 	l.lost.Add(uint64(lost))

@@ -2,10 +2,7 @@
 // commands that pace it. Nothing here describes a link.
 package workload
 
-import (
-	"fmt"
-	"math"
-)
+import "fmt"
 
 // Host names a training host.
 type Host struct {
@@ -29,21 +26,4 @@ type Workload struct {
 type Stream struct {
 	From, To Host
 	Bytes    int
-}
-
-// Split cuts total into count whole parts, with part i (from 1) proportional
-// to i^-skew.
-func Split(total, count int, skew float64) []int {
-	upTo := make([]float64, count)
-	var sum float64
-	for i := range upTo {
-		sum += math.Pow(float64(i+1), -skew)
-		upTo[i] = sum
-	}
-	parts, dealt := make([]int, count), 0
-	for i := range parts {
-		end := int(math.Round(upTo[i] / sum * float64(total)))
-		parts[i], dealt = end-dealt, end
-	}
-	return parts
 }

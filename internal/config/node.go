@@ -26,6 +26,9 @@ type nodeSettings struct {
 	ID     int      `yaml:"id"`
 	Listen string   `yaml:"listen,omitempty"`
 	Admin  string   `yaml:"admin,omitempty"`
+
+	Socket  string  `yaml:"socket,omitempty"`
+	Forward Forward `yaml:"forward,omitempty"`
 }
 
 func (s nodeSettings) identity() pki.Identity {
@@ -39,6 +42,8 @@ type Node struct {
 	Admin       string   // HTTP for health and metrics; empty for none
 	Cluster     *Cluster // as it was at load; Watch hands out later versions
 	Credentials *pki.Credentials
+	Socket      string  // where a host's agent listens for ranks
+	Forward     Forward // the TCP connections that a host carries
 
 	folder string
 }
@@ -73,6 +78,9 @@ func LoadNode(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s: role, site, id: %s is not in %s; add it there, or correct these", path, n.Identity, n.path(clusterName))
 	}
 	n.inheritAddresses()
+	if err := n.adoptHostSettings(settings); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	if err := n.loadCredentials(); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,39 @@
+// Package commit decides whether each step of a job commits or aborts, at
+// every host together. A Member is one host's part in that: a state machine
+// that is handed time and messages, and keeps nothing on disk.
+//
+// # Guarantees
+//
+//   - A step commits only if every host voted for it and the sites' digests
+//     agree. No step commits at one host and aborts at another.
+//   - A majority of sites that can talk always decides. A minority waits, and
+//     learns the outcome when it is heard again.
+//   - A host that restarts has no say in any step of its former life.
+//   - Only if more than half of the delegates restart can the job be lost, and
+//     then it says so (ErrLost).
+//
+// They rest on one assumption: by the time a host's new Member speaks, its old
+// one has stopped for good.
+//
+// # Map
+//
+// Members repeat their whole state to their neighbours (message.go, gossip.go),
+// so loss, duplication and reordering need no other care. A site's first host
+// is its delegate. Hosts talk to their delegate, and delegates to each other.
+//
+// Steps are numbered, and one is open at a time. The ledger (ledger.go) sums up
+// those decided. As no step commits without every host, a host that lags can
+// read all it missed from any later ledger.
+//
+// Steps run in a view (view.go), which names the incarnation of every host.
+// Only those incarnations count as voters and acceptors. A restart ends the
+// view with a final abort, which frees its members to form the next.
+//
+// Each step is one decree of Paxos among the delegates (round.go). The fast
+// ballot has no leader and can only carry commit: a delegate accepts it once it
+// sees every site's vote, so a commit takes two wide-area delays. An abort goes
+// through a led ballot, so that all hosts name the same site (blame.go).
+//
+// Where Paxos cannot run, a member that knows commit to be impossible, because
+// it has not voted, ends the view by itself (stranded.go).
+package commit

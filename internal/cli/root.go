@@ -21,6 +21,7 @@ func subcommands() []*cobra.Command {
 	return []*cobra.Command{
 		newCertCommand(),
 		newInitCommand(),
+		newLabCommand(),
 		newVersionCommand(),
 	}
 }

@@ -1,0 +1,117 @@
+package lab
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/cluster"
+	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/pki"
+)
+
+// scrapeLimit keeps a paused relay from stretching a compute gap by much.
+const scrapeLimit = 250 * time.Millisecond
+
+// reading is what the lab has used so far.
+type reading struct {
+	carried, overflow uint64
+	cpuSeconds        map[string]float64
+}
+
+func (r *runner) carried() uint64 {
+	var bytes uint64
+	for _, link := range r.cluster.Network().Links() {
+		bytes += link.CarriedBytes
+	}
+	return bytes
+}
+
+func (r *runner) meter() reading {
+	now := reading{cpuSeconds: map[string]float64{"emulator": cluster.ProcessUsage(os.Getpid()).CPU.Seconds()}}
+	for _, link := range r.cluster.Network().Links() {
+		now.carried += link.CarriedBytes
+		now.overflow += link.OverflowBytes
+	}
+	for _, node := range r.cluster.Nodes() {
+		now.cpuSeconds[string(node.Role)] += node.Usage().CPU.Seconds()
+	}
+	return now
+}
+
+func (now reading) since(before reading) reading {
+	spent := reading{now.carried - before.carried, now.overflow - before.overflow, map[string]float64{}}
+	for role, seconds := range now.cpuSeconds {
+		spent.cpuSeconds[role] = seconds - before.cpuSeconds[role]
+	}
+	return spent
+}
+
+// total puts the whole run's figures into the report.
+func (r *runner) total() {
+	report, network, all := r.report, r.cluster.Network(), r.meter()
+	report.WANBytes, report.OverflowBytes, report.CPUSeconds = all.carried, all.overflow, all.cpuSeconds
+	report.WeightChurnPerS, report.ChurnSeconds = r.churn.perSecond(), r.churn.seconds
+	for _, link := range network.Links() {
+		report.Links = append(report.Links, Link{link.From, link.To, link.CarriedBytes, link.OverflowBytes, link.LostBytes})
+	}
+	for _, node := range r.cluster.Nodes() {
+		switch node.Role {
+		case pki.Relay:
+			report.PeakRelayRSSBytes = max(report.PeakRelayRSSBytes, node.Usage().PeakRSS)
+		case pki.Host:
+			report.PeakHostRSSBytes = max(report.PeakHostRSSBytes, node.Usage().PeakRSS)
+		}
+	}
+	late := network.Lateness()
+	report.Lateness = Lateness{1e3 * late.Mean.Seconds(), 1e3 * late.P99.Seconds(), 1e3 * late.Max.Seconds(), late.MissedPackets, late.Behind()}
+}
+
+// footprints returns each role's largest process. Over a long run they show leaks.
+func (r *runner) footprints(ctx context.Context, record *record) map[string]Footprint {
+	ctx, cancel := context.WithTimeout(ctx, scrapeLimit)
+	defer cancel()
+	nodes := r.cluster.Nodes()
+	goroutines, usage := make([]int, len(nodes)), make([]cluster.Usage, len(nodes))
+	var scraping sync.WaitGroup
+	for i, node := range nodes {
+		usage[i] = node.Usage()
+		if node.Role != pki.Host {
+			scraping.Go(func() { goroutines[i] = scrapeGoroutines(ctx, node) })
+		} else if checked := record.checked[workload.Host{Site: node.Site, ID: node.ID}]; checked != nil {
+			goroutines[i] = checked.Goroutines
+		}
+	}
+	scraping.Wait()
+	largest := map[string]Footprint{}
+	for i, node := range nodes {
+		most := largest[string(node.Role)]
+		largest[string(node.Role)] = Footprint{
+			max(most.RSSBytes, usage[i].RSS), max(most.Descriptors, usage[i].Descriptors), max(most.Goroutines, goroutines[i]),
+		}
+	}
+	return largest
+}
+
+// scrapeGoroutines reads a node's metrics. It returns 0 if the node is down.
+func scrapeGoroutines(ctx context.Context, node *cluster.Node) (goroutines int) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Admin+"/metrics", nil)
+	if err != nil {
+		return 0
+	}
+	response, err := (&http.Transport{DialContext: node.Net.DialContext, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if _, err := fmt.Sscanf(lines.Text(), "go_goroutines %d", &goroutines); err == nil {
+			break
+		}
+	}
+	return goroutines
+}

@@ -1,0 +1,46 @@
+package lab
+
+import (
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/lab/floor"
+	"github.com/braid-net/braid/internal/lab/gradient"
+	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/workload"
+)
+
+// workloadOf is the part of a scenario that hosts may know.
+func workloadOf(sc *scenario.Scenario, o *Options) (*workload.Workload, error) {
+	work := &workload.Workload{Seed: o.Network.Seed, DType: sc.Job.DType, Schedule: o.Schedule, Reproducible: o.Reproducible}
+	if sc.Job.Bytes > 0 {
+		format, err := gradient.ParseFormat(sc.Job.DType)
+		if err != nil {
+			return nil, err
+		}
+		for _, size := range scenario.Sizes(sc.Job.Bytes, sc.Job.Rings, sc.Job.Skew, int64(format.Size())) {
+			work.Shards = append(work.Shards, int(size))
+		}
+	}
+	dealTo := func(site string) workload.Host {
+		i, _ := sc.SiteIndex(site)
+		return workload.Host{Site: site, ID: len(work.Streams) % sc.Sites[i].Hosts}
+	}
+	for _, group := range sc.Streams {
+		for _, size := range scenario.Sizes(group.Bytes, group.Count, group.Skew, 1) {
+			work.Streams = append(work.Streams, workload.Stream{From: dealTo(group.From), To: dealTo(group.To), Bytes: int(size)})
+		}
+	}
+	return work, nil
+}
+
+// floorOf returns the floor that bounds what a run measures.
+func floorOf(sc *scenario.Scenario, o *Options) floor.Family {
+	switch {
+	case sc.Job.Bytes == 0:
+		return floor.Streams
+	case o.Schedule != "ring":
+		return floor.Trees
+	case o.Paths == config.PathsDirect:
+		return floor.Direct
+	}
+	return floor.Ring
+}

@@ -28,9 +28,9 @@ func newMachine(n *Network) (*machine, error) {
 	if m.hub, err = m.newNamespace(prepareHub); err != nil {
 		return nil, err
 	}
-	usual := raisePriority()
+	raisePriority()
 	goOnSpareThread(func() {
-		usual()
+		takeCommandPriority()
 		for {
 			select {
 			case launch := <-m.launches:
@@ -107,6 +107,7 @@ func (m *machine) close() {
 	for _, ns := range m.namespaces {
 		ns.close()
 	}
+	restorePriority()
 }
 
 // goOnSpareThread runs f on a thread that ends with it, so f may change the

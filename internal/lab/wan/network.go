@@ -71,8 +71,8 @@ const notStarted = 1000 * time.Hour
 // New starts the links of an already scaled scenario, with no nodes yet. If the
 // system offers no namespaces it does not fail: see Unshaped.
 //
-// It raises the scheduling priority of this process, though not of the commands
-// started in nodes, so the caller should do little else while links are busy.
+// Until Close, this process outranks the commands started in nodes, with real-time
+// scheduling if it may. It should do little else, and start commands in no other way.
 func New(sc *scenario.Scenario, opt Options) (*Network, error) {
 	if err := sc.Validate(); err != nil {
 		return nil, fmt.Errorf("emulate scenario: %w", err)

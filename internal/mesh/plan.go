@@ -41,3 +41,60 @@ type Tree struct {
 	Spread []Site // a site gets the result from its parent
 	Weight float64
 }
+
+// Spans reports whether parents lead from every site of set to root, without
+// leaving the set.
+func Spans(parents []Site, root Site, set SiteSet) bool {
+	if !set.Has(root) || uint64(set)>>len(parents) != 0 || parents[root] != root {
+		return false
+	}
+	for s := range Site(min(len(parents), MaxSites)) {
+		for at, hops := s, 0; set.Has(s) && at != root; hops++ {
+			if at = parents[at]; hops >= MaxSites || !set.Has(at) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// PlanLife is how long after its last plan a controller counts as alive.
+const PlanLife = 2 * time.Second
+
+// HeldPlan is the best plan that a node has seen. The zero value holds none.
+type HeldPlan struct {
+	*Plan
+	Published time.Time
+}
+
+// Live reports whether the plan's author is still publishing.
+func (h HeldPlan) Live(now time.Time) bool { return h.Plan != nil && now.Sub(h.Published) < PlanLife }
+
+// Offer takes p if it is better than the plan held, and reports whether it did.
+// An older controller is heeded only once the newer has fallen silent, so two
+// at once do not alternate, and a wrong clock cannot lock the last one out.
+func (h *HeldPlan) Offer(now time.Time, p *Plan, age time.Duration) bool {
+	switch {
+	case h.Plan == nil:
+	case p.Controller == h.Controller:
+		if p.Version <= h.Version {
+			return false
+		}
+	case age >= PlanLife, h.Live(now) && p.Controller < h.Controller:
+		return false
+	}
+	*h = HeldPlan{p, now.Add(-age)}
+	return true
+}
+
+// Packing returns the plan's packing for a set of sites, or nil. p may be nil.
+func (p *Plan) Packing(sites SiteSet) *Packing {
+	if p != nil {
+		for i := range p.Packings {
+			if p.Packings[i].Sites == sites {
+				return &p.Packings[i]
+			}
+		}
+	}
+	return nil
+}

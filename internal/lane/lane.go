@@ -1,0 +1,42 @@
+// Package lane is the contract between a relay and whatever carries its frames
+// to a relay of another site. A lane has one direction. It pulls frames as fast
+// as the link allows, repairs loss over its own hop, keeps no order, and says
+// what it has measured. Packages udp and tcp are the two kinds.
+package lane
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Source is a relay's queue for one lane.
+type Source interface {
+	// Next hands over the next frame, or nil. With controlOnly it leaves
+	// chunks where they are, for a lane that has no room for one yet.
+	Next(now time.Time, controlOnly bool) *wire.Frame
+	// Return gives back a frame that may not have arrived.
+	Return(now time.Time, f *wire.Frame)
+	// Report records the lane's state, and returns the relay's latest advice.
+	Report(now time.Time, s State) Advice
+}
+
+// State is what a lane has measured. Rates are frame bytes a second.
+type State struct {
+	Up       bool
+	Full     bool          // there is a queue on the link
+	RTT      time.Duration // with no queue
+	Queue    time.Duration // on the link, one way
+	Loss     float64       // share of packets lost at random
+	Capacity float64       // this lane's share of the link; 0 until measured
+	Rate     float64       // delivered just now
+}
+
+// Advice is what the trunk as a whole knows. Each counter asks for its action
+// once, by changing.
+type Advice struct {
+	Cap    float64 // the operator's limit on this lane, in bytes a second; 0 for none
+	Share  float64 // the trunk's capacity divided by its width; 0 if unknown
+	Shares uint32  // adopt Share as the lane's capacity
+	Probes uint32  // measure the link, if it is idle
+}

@@ -1,0 +1,104 @@
+package mesh
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// RowLife is the age at which a row stops being believed: its site is cut off.
+const RowLife = 3 * time.Second
+
+// NewTable returns the table of a network that no one has heard from.
+func NewTable(sites int) Table {
+	t := make(Table, sites)
+	for i := range t {
+		t[i] = NewRow(sites)
+		t[i].Age = NeverHeard
+	}
+	return t
+}
+
+// NewRow returns a row with every link down and no work.
+func NewRow(sites int) Row { return Row{Links: make([]Link, sites), Work: NewWork(sites)} }
+
+// Up reports whether the link is known to work.
+func (t Table) Up(from, to Site) bool { return t[from].Age < RowLife && t[from].Links[to].Up }
+
+// Shortest returns the path of fewest hops, and then least delay, with both its
+// ends; or nil if there is none. It uses only the links that up allows.
+func (t Table) Shortest(from, to Site, up func(from, to Site) bool) []Site {
+	const perHop = time.Minute // outweighs any delay
+	var (
+		cost   [MaxSites]time.Duration
+		before [MaxSites]Site
+		done   SiteSet
+	)
+	reached := SetOf(from)
+	for at := from; at != to; {
+		done = done.With(at)
+		for next := range Site(len(t)) {
+			c := cost[at] + perHop + t[at].Links[next].RTT
+			if !done.Has(next) && up(at, next) && (!reached.Has(next) || c < cost[next]) {
+				reached, cost[next], before[next] = reached.With(next), c, at
+			}
+		}
+		if reached == done {
+			return nil
+		}
+		at = slices.MinFunc((reached &^ done).Sites(), func(a, b Site) int { return cmp.Compare(cost[a], cost[b]) })
+	}
+	path := []Site{to}
+	for at := to; at != from; at = before[at] {
+		path = append(path, before[at])
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// FirstLane returns where, in a site's list of relays, the lanes of its trunk
+// to another site begin. Trunks start evenly apart, as seen from either end,
+// so that their traffic spreads over all of both sites' relays.
+func FirstLane(from, to Site, sites, relays int) int {
+	turn := (int(to) - int(from) - 1 + sites) % sites
+	return turn * relays / max(sites-1, 1) % max(relays, 1)
+}
+
+// NewWork returns no work.
+func NewWork(sites int) Work { return Work{To: make([]Backlog, sites)} }
+
+// Total returns the backlog of every kind.
+func (b Backlog) Total() uint64 { return b.Stream + b.Routed + b.Tree }
+
+// Busy reports whether there is any work.
+func (w Work) Busy() bool {
+	return slices.ContainsFunc(w.To, func(b Backlog) bool { return b.Total() > 0 }) ||
+		slices.ContainsFunc(w.Jobs, func(j JobWork) bool { return j.Outstanding > 0 })
+}
+
+// Add adds other to w.
+func (w *Work) Add(other Work) {
+	for i, b := range other.To {
+		w.To[i].Stream += b.Stream
+		w.To[i].Routed += b.Routed
+		w.To[i].Tree += b.Tree
+	}
+	for _, j := range other.Jobs {
+		w.AddJob(j)
+	}
+}
+
+// AddJob adds one job's work to w.
+func (w *Work) AddJob(j JobWork) {
+	i, found := slices.BinarySearchFunc(w.Jobs, j, func(a, b JobWork) int { return cmp.Compare(a.Sites, b.Sites) })
+	if !found {
+		w.Jobs = slices.Insert(w.Jobs, i, JobWork{Sites: j.Sites})
+	}
+	w.Jobs[i].Unassigned += j.Unassigned
+	w.Jobs[i].Outstanding += j.Outstanding
+}
+
+// Busy reports whether any site that can be heard has work.
+func (t Table) Busy() bool {
+	return slices.ContainsFunc(t, func(r Row) bool { return r.Age < RowLife && r.Work.Busy() })
+}

@@ -1,0 +1,190 @@
+package relay
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// settleTime is how long lanes need to hear of a new width and report their new shares.
+const settleTime = 3 * uplink.BusyPeriod
+
+// leadState is what only the lead uses. A new lead rebuilds it within a period.
+type leadState struct {
+	probes  []uint8
+	prober  prober
+	resized []time.Time // by far site
+	peak    []float64   // each trunk's highest recent capacity
+	peakAt  time.Time
+}
+
+func newLeadState(sites int) leadState {
+	return leadState{probes: make([]uint8, sites), prober: newProber(sites),
+		resized: make([]time.Time, sites), peak: make([]float64, sites)}
+}
+
+// toLead takes gossip or a plan that has reached the site.
+func (r *Relay) toLead(now time.Time, f *wire.Frame) {
+	switch lead := r.site.lead; {
+	case lead != nil && lead.Alive() && !f.Has(wire.Passed):
+		r.pass(now, lead, f)
+	case f.Kind() == wire.KindPlan:
+		r.absorbed(now, f, r.takePlan(now, f.Body(), true))
+	default:
+		r.absorbed(now, f, r.takeGossip(now, f.Site(0), f.Body()))
+	}
+}
+
+func (r *Relay) takeReport(now time.Time, c *Client, body []byte) error {
+	row, err := wire.DecodeRow(body, r.cfg.Sites)
+	if err != nil {
+		return err
+	}
+	if c.reportAt.IsZero() {
+		r.sendPlan(now, c)
+	}
+	sameUp := func(a, b mesh.Link) bool { return a.Up == b.Up }
+	if !slices.EqualFunc(row.Links, c.report.Links, sameUp) || row.Work.Busy() && !r.site.busy {
+		r.site.urgent = true
+		r.tickBy(now.Add(busyTick))
+	}
+	c.report, c.reportAt = row, now
+	return nil
+}
+
+// takeGossip keeps the younger of each pair of rows. Ages need no shared clock
+// and no sequence number that a restart could reset; a row that was delayed on
+// its way passes for younger than it is, but only until the next one comes.
+func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
+	table, err := wire.DecodeTable(body, r.cfg.Sites)
+	if err != nil {
+		return err
+	}
+	s := &r.site
+	transit := table[from].Links[r.cfg.Site].RTT/2 + time.Millisecond
+	for i, row := range table {
+		if mesh.Site(i) == r.cfg.Site {
+			// A site whose relays all restarted learns what they had measured.
+			for to, l := range row.Links {
+				if own := &s.rows[i].Links[to]; own.Capacity == 0 {
+					own.Capacity = l.Capacity
+				}
+			}
+		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(s.written[i]) {
+			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) ||
+				row.Work.Busy() && !s.busy {
+				s.urgent = true
+				r.tickBy(now.Add(busyTick))
+			}
+			s.rows[i], s.written[i] = row, written
+		}
+	}
+	return nil
+}
+
+// leadSite writes the site's row, and sends the table to the site and to its neighbours.
+func (r *Relay) leadSite(now time.Time) {
+	s := &r.site
+	s.rows[r.cfg.Site], s.written[r.cfg.Site] = r.siteRow(now), now
+	table := r.Table(now)
+	if next := r.lead.prober.run(now, table, r.cfg.Site, r.lead.peak, r.lead.probes); !next.IsZero() {
+		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))
+		r.tickBy(next)
+	}
+	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Probes: r.lead.probes, Table: table})
+	r.publishView(now, s.scratch, true)
+	if s.busy {
+		s.reported = now
+	}
+	for to, l := range table[r.cfg.Site].Links {
+		if l.Up {
+			h := wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}
+			if f := wire.With(h, s.scratch[len(r.lead.probes):]); f != nil {
+				r.forward(now, f)
+			}
+		}
+	}
+}
+
+func minTime(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// siteRow sums the reports of the site's live relays.
+func (r *Relay) siteRow(now time.Time) mesh.Row {
+	row, own := mesh.NewRow(r.cfg.Sites), r.ownReport(now)
+	var reports [mesh.MaxRelays]*mesh.Row
+	reports[r.cfg.ID] = &own
+	row.Work.Add(own.Work)
+	life := homeLife
+	if r.site.busy && now.Sub(r.lead.prober.busySince) > uplink.IdlePeriod {
+		life = 2 * workLife
+	}
+	for _, c := range r.clients {
+		if age := now.Sub(c.reportAt); c.role == Sibling && age < life && r.siblings.Relay(uint8(c.id)) != nil {
+			reports[uint8(c.id)] = &c.report
+			if age < workLife {
+				row.Work.Add(c.report.Work)
+			}
+		}
+	}
+	for id, report := range reports {
+		if report != nil {
+			row.Relays = append(row.Relays, uint8(id))
+		}
+	}
+	const peakLife = time.Minute
+	decay := math.Exp(-float64(now.Sub(r.lead.peakAt)) / float64(peakLife))
+	r.lead.peakAt = now
+	for to := range mesh.Site(r.cfg.Sites) {
+		var lanes []mesh.Link
+		for _, relay := range r.siblings.Trunk(to, func(s *uplink.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Links[to].Up }) {
+			lanes = append(lanes, reports[relay.ID].Links[to])
+		}
+		row.Links[to] = r.sumTrunk(now, to, lanes)
+		r.lead.peak[to] = max(r.lead.peak[to]*decay, row.Links[to].Capacity)
+	}
+	return row
+}
+
+// sumTrunk describes a trunk, given its working lanes in the order that they take its traffic.
+func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Link {
+	last := r.site.rows[r.cfg.Site].Links[to]
+	if len(lanes) == 0 {
+		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}
+	}
+	active := lanes[:min(max(int(last.Width), 1), len(lanes))]
+	trunk := mesh.Link{Up: true, RTT: active[0].RTT}
+	for _, l := range active {
+		trunk.Full = trunk.Full || l.Full
+		trunk.RTT = min(trunk.RTT, l.RTT)
+		trunk.Wait += l.Wait / time.Duration(len(active))
+		trunk.Loss += l.Loss / float64(len(active))
+		trunk.Capacity += l.Capacity
+	}
+	for _, l := range lanes {
+		trunk.Rate += l.Rate
+	}
+	settling := settleTime
+	if !r.site.busy {
+		settling += uplink.IdlePeriod
+	}
+	if now.Sub(r.lead.resized[to]) < settling || trunk.Capacity == 0 {
+		trunk.Capacity = last.Capacity
+	}
+	// Few fast lanes batch and measure better than many slow ones. A trunk
+	// widens at once, and narrows only when it has long had too many.
+	need := func(rate float64) int { return int(math.Ceil(rate / r.cfg.LaneRate)) }
+	width := max(need(trunk.Capacity), min(int(last.Width), need(1.5*max(r.lead.peak[to], trunk.Capacity))), 1)
+	if trunk.Width = uint8(min(width, len(lanes), math.MaxUint8)); trunk.Width != max(last.Width, 1) {
+		r.lead.resized[to] = now
+	}
+	return trunk
+}

@@ -1,0 +1,214 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// maxWait is the longest that a chunk queues before its source is told to
+	// try another way: about what the bounce and the second journey cost.
+	maxWait = 400 * time.Millisecond
+	// maxQueued bounds the memory of one lane's queue for one class of chunks,
+	// and maxControl that of its control frames.
+	maxQueued  = 16 << 20
+	maxControl = 4 << 20
+	// collectiveWeight is how many bytes of collectives go for each of bulk
+	// streams, when both wait.
+	collectiveWeight = 7
+	// unmeasuredRate is assumed of a lane that has not measured its link.
+	unmeasuredRate = 2.5e6
+)
+
+// Outlet is the queue for the lane to one site. It is that lane's lane.Source.
+type Outlet struct {
+	relay   *Relay
+	to      mesh.Site
+	wake    func()
+	queues  [wire.Classes]fifo.Queue[entry]
+	memory  [wire.Classes]int // of the queued frames' buffers
+	queued  int               // bytes of chunks
+	favour  int               // bytes of collectives that may go before the next of bulk
+	senders int
+
+	state   lane.State
+	advice  lane.Advice
+	width   int       // of the trunk
+	active  bool      // this is one of the lanes that carry it
+	probe   uint8     // the lead's counter, as last seen
+	probeAt time.Time // zero if none is due
+}
+
+type entry struct {
+	frame  *wire.Frame
+	client *Client // to credit, if any
+	since  time.Time
+}
+
+// OnReady sets what to call when there is a frame or new advice for the lane.
+// It must not block or call back.
+func (o *Outlet) OnReady(wake func()) { o.wake = wake }
+
+// State returns what the lane last reported.
+func (o *Outlet) State() lane.State { return o.state }
+
+func (o *Outlet) rate() float64 {
+	if o.state.Capacity == 0 {
+		return unmeasuredRate
+	}
+	return o.state.Capacity
+}
+
+func (o *Outlet) wait() time.Duration {
+	return time.Duration(float64(o.queued) / o.rate() * float64(time.Second))
+}
+
+func (o *Outlet) status() wire.LaneStatus {
+	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Senders: uint16(o.senders), Rate: o.rate(), Wait: o.wait()}
+}
+
+// beats reports whether a frame should take this lane rather than a sibling's.
+func (o *Outlet) beats(sibling *uplink.Relay, class wire.Class) bool {
+	const lanHop = 5 * time.Millisecond // not worth the two copies for less
+	return o.active && o.status().Up &&
+		(o.width == 1 || class == wire.Control || o.wait() <= sibling.Lane(o.to).Wait+lanHop)
+}
+
+// push queues a frame. c is the client that spent credit on it, or nil.
+func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
+	r, class, limit := o.relay, f.Class(), maxControl
+	if class != wire.Control {
+		limit = maxQueued
+		if c != nil {
+			c.accounts[o.to].queued += len(f.B)
+			c.accounts[o.to].used = now
+		}
+	}
+	switch {
+	case !o.state.Up:
+		r.credit(now, c, o, f)
+		r.forward(now, f)
+	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > maxWait:
+		r.credit(now, c, o, f)
+		r.drop(now, f, Congested)
+	default:
+		o.queues[class].Push(entry{f, c, now})
+		o.count(f, 1)
+		r.tickBy(now.Add(busyTick))
+		if o.queues[class].Len() == 1 {
+			o.wake()
+		}
+	}
+}
+
+func (o *Outlet) count(f *wire.Frame, sign int) {
+	o.memory[f.Class()] += sign * cap(f.B)
+	if f.Class() != wire.Control {
+		o.queued += sign * len(f.B)
+		o.relay.stats.Queued += sign * len(f.B)
+	}
+}
+
+func (o *Outlet) pop(now time.Time, class wire.Class) *wire.Frame {
+	e := o.queues[class].Pop()
+	o.count(e.frame, -1)
+	o.relay.credit(now, e.client, o, e.frame)
+	if e.frame.Hop() > 0 {
+		e.frame.AddWait(now.Sub(e.since))
+	}
+	return e.frame
+}
+
+// Next implements lane.Source.
+func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
+	var f *wire.Frame
+	collective, bulk := o.queues[wire.Collective].Len() > 0, o.queues[wire.Bulk].Len() > 0
+	switch {
+	case o.queues[wire.Control].Len() > 0:
+		f = o.pop(now, wire.Control)
+	case controlOnly || !collective && !bulk:
+		return nil
+	case collective && (o.favour > 0 || !bulk):
+		f = o.pop(now, wire.Collective)
+		o.favour = max(o.favour-len(f.B), 0)
+	default:
+		f = o.pop(now, wire.Bulk)
+		o.favour = collectiveWeight * len(f.B)
+	}
+	o.relay.stats.Sent[o.to] += uint64(len(f.B))
+	return f
+}
+
+// Return implements lane.Source.
+func (o *Outlet) Return(now time.Time, f *wire.Frame) { o.relay.forward(now, f) }
+
+// Report implements lane.Source.
+func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
+	changed := s.Up != o.state.Up
+	o.state = s
+	if changed {
+		o.relay.lanesChanged(now)
+	}
+	for class := range wire.Class(wire.Classes) {
+		for !s.Up && o.queues[class].Len() > 0 {
+			o.relay.forward(now, o.pop(now, class))
+		}
+	}
+	o.advice.Cap = 0
+	if caps := o.relay.cfg.Caps; caps != nil {
+		o.advice.Cap = caps[o.to] / float64(o.width)
+	}
+	return o.advice
+}
+
+// probeStagger spaces the probes of a site's trunks, so that each measures its
+// own link and not the site's uplink or a relay's processor.
+const probeStagger = 40 * time.Millisecond
+
+// follow takes the lead's word on the trunk.
+func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
+	r, width := o.relay, max(int(trunk.Width), 1)
+	wasActive, resized := o.active, width != o.width
+	o.width, o.active = width, false
+	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || s.Alive() && s.Lane(o.to).Up }
+	for n, s := range r.siblings.Trunk(o.to, carries) {
+		o.active = o.active || n < width && s.ID == r.cfg.ID
+	}
+	// A lane that stands by knows nothing of the link, and must be ready to take over.
+	if trunk.Capacity > 0 && (!wasActive || resized || o.state.Capacity == 0) {
+		o.advice.Share = trunk.Capacity / float64(width)
+		o.advice.Shares++
+		if o.active {
+			o.wake()
+		}
+	}
+	if probe != o.probe && o.active {
+		turn := (int(o.to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites
+		o.probeAt = now.Add(time.Duration(turn) * probeStagger)
+		r.tickBy(o.probeAt)
+	}
+	o.probe = probe
+}
+
+func (o *Outlet) tick(now time.Time) {
+	for class := range wire.Class(wire.Classes) {
+		q := &o.queues[class]
+		for q.Len() > 1 && now.Sub(q.At(0).since) > maxWait {
+			o.relay.drop(now, o.pop(now, class), Congested)
+		}
+	}
+	switch {
+	case o.probeAt.IsZero():
+	case now.Before(o.probeAt):
+		o.relay.tickBy(o.probeAt)
+	default:
+		o.probeAt = time.Time{}
+		o.advice.Probes++
+		o.wake()
+	}
+}

@@ -1,0 +1,214 @@
+// Package relay is a site's gateway, as a state machine. It holds nothing that
+// matters, and is not safe for concurrent use.
+//
+// A frame comes from a client on the LAN (clients.go) or from a lane, and is
+// delivered to a host or queued for the lane to its next site (outlet.go).
+// Clients are held back by credit. Frames from other sites cannot be, so one
+// that would wait too long is bounced to its source. No queue ever waits on
+// another, so no cycle of relays can deadlock.
+//
+// Relays also keep the table of links. Each reports to its site's lead, the
+// lowest one alive (site.go), which gossips with other sites' leads (lead.go)
+// and decides when idle links are measured (probe.go).
+package relay
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/plant"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	busyTick = 10 * time.Millisecond
+	idleTick = 250 * time.Millisecond
+)
+
+// Config is what a relay is told. Of it, Reconfigure can change Relays and Caps.
+type Config struct {
+	Site     mesh.Site
+	ID       uint8
+	Sites    int
+	Relays   []uint8   // of this site, this one included
+	LaneRate float64   // bytes a second that one lane should carry before its trunk widens
+	Caps     []float64 // by far site: the operator's limit in bytes a second, or 0. May be nil
+}
+
+// Drop is a reason for not forwarding a frame.
+type Drop int
+
+// The reasons. For all but the first two, a chunk's source is told.
+const (
+	Malformed Drop = iota
+	Forbidden      // its sender may not send such a frame
+	NoHost
+	HostFull
+	NoLane
+	Congested
+	Drops
+)
+
+func (d Drop) String() string {
+	return [...]string{"malformed", "forbidden", "no_host", "host_full", "no_lane", "congested"}[d]
+}
+
+// Stats are a relay's counters.
+type Stats struct {
+	Dropped   [Drops]uint64
+	Sent      []uint64 // bytes handed to each site's lane
+	Delivered uint64   // bytes handed to hosts
+	Queued    int      // bytes waiting for lanes
+}
+
+// Relay is one relay.
+type Relay struct {
+	cfg      Config
+	outlets  []*Outlet
+	clients  []*Client // in order of arrival
+	hosts    map[uint16]*Client
+	siblings *uplink.Set // its own entry stands for its own lanes, and is never alive
+	status   wire.Status // scratch
+	stats    Stats
+	draining bool
+	deadline time.Time
+
+	site siteState
+	lead leadState
+}
+
+// New returns a relay with no connections.
+func New(cfg Config, now time.Time) *Relay {
+	r := &Relay{
+		cfg:      cfg,
+		hosts:    make(map[uint16]*Client),
+		siblings: uplink.New(cfg.Site, cfg.Sites, cfg.Relays),
+		status:   make(wire.Status, cfg.Sites),
+		stats:    Stats{Sent: make([]uint64, cfg.Sites)},
+		deadline: now,
+		site:     newSiteState(cfg.Sites, now),
+		lead:     newLeadState(cfg.Sites),
+	}
+	for to := range mesh.Site(cfg.Sites) {
+		r.outlets = append(r.outlets, &Outlet{relay: r, to: to, wake: func() {}, width: 1})
+	}
+	return r
+}
+
+// Reconfigure changes the site's relays and the links' caps.
+func (r *Relay) Reconfigure(relays []uint8, caps []float64) {
+	r.cfg.Relays, r.cfg.Caps = relays, caps
+	r.siblings.SetRelays(relays)
+}
+
+// Outlet returns the queue for the lane to a site.
+func (r *Relay) Outlet(to mesh.Site) *Outlet { return r.outlets[to] }
+
+// Stats returns the counters. Sent is the relay's own list.
+func (r *Relay) Stats() Stats { return r.stats }
+
+// Drain makes the site's other nodes stop choosing this relay's lanes.
+func (r *Relay) Drain(now time.Time) {
+	r.draining = true
+	r.lanesChanged(now)
+}
+
+// FromLane takes a frame that a relay of another site sent.
+func (r *Relay) FromLane(now time.Time, from mesh.Site, f *wire.Frame) {
+	if f.Validate(r.cfg.Sites) != nil {
+		r.drop(now, f, Malformed)
+		return
+	}
+	if f.Sites() == 0 || f.Arrived() || f.Site(f.Hop()) != from || f.Site(f.Hop()+1) != r.cfg.Site {
+		r.drop(now, f, Forbidden)
+		return
+	}
+	if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
+		f.B[len(f.B)-1] ^= 0x10
+	}
+	f.Advance()
+	r.forward(now, f)
+}
+
+// forward takes a routed frame that is at this site and that no client chose a lane for.
+func (r *Relay) forward(now time.Time, f *wire.Frame) {
+	if f.Arrived() {
+		r.deliver(now, f)
+		return
+	}
+	own := r.outlets[f.Site(f.Hop()+1)]
+	if !f.Has(wire.Passed) {
+		if sibling, _ := r.siblings.Pick(own.to, f.Class(), nil); sibling != nil && !own.beats(sibling, f.Class()) {
+			r.pass(now, sibling, f)
+			return
+		}
+	}
+	if !own.state.Up {
+		r.drop(now, f, NoLane)
+		return
+	}
+	own.push(now, f, nil)
+}
+
+func (r *Relay) pass(now time.Time, sibling *uplink.Relay, f *wire.Frame) {
+	f.Set(wire.Passed)
+	if !sibling.Send(now, f) {
+		r.stats.Dropped[Congested]++
+	}
+}
+
+func (r *Relay) deliver(now time.Time, f *wire.Frame) {
+	if f.Kind() == wire.KindGossip || f.Kind() == wire.KindPlan {
+		r.toLead(now, f)
+		return
+	}
+	host, size := r.hosts[f.Dest().ID], len(f.B)
+	switch {
+	case host != nil && host.port.Send(f):
+		r.stats.Delivered += uint64(size)
+	case host != nil:
+		r.drop(now, f, HostFull)
+	default:
+		// A relay that has just started hears from other sites before its own hosts find it.
+		if sibling := r.siblings.Nth(int(f.Dest().ID)); sibling != nil && !f.Has(wire.Passed) {
+			r.pass(now, sibling, f)
+		} else {
+			r.drop(now, f, NoHost)
+		}
+	}
+}
+
+// drop gives up on a frame, and tells a chunk's source so that it need not time out.
+func (r *Relay) drop(now time.Time, f *wire.Frame, why Drop) {
+	r.stats.Dropped[why]++
+	if why > Forbidden {
+		if notice := f.Bounce(); notice != nil {
+			r.forward(now, notice)
+		}
+	}
+	f.Release()
+}
+
+// Deadline returns when Tick is next due.
+func (r *Relay) Deadline() time.Time { return r.deadline }
+
+func (r *Relay) tickBy(t time.Time) {
+	if t.Before(r.deadline) {
+		r.deadline = t
+	}
+}
+
+// Tick does all that is due.
+func (r *Relay) Tick(now time.Time) {
+	r.deadline = now.Add(idleTick)
+	r.siblings.Tick(now)
+	for _, o := range r.outlets {
+		o.tick(now)
+	}
+	r.tickSite(now)
+	r.tickClients(now)
+	if r.stats.Queued > 0 || r.site.busy {
+		r.tickBy(now.Add(busyTick))
+	}
+}

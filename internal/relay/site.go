@@ -1,0 +1,180 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// A client that stops reporting has moved home: its work soon stops
+	// counting, and later it gets no more tables.
+	workLife = 5 * uplink.BusyPeriod
+	homeLife = 3 * uplink.IdlePeriod
+	// startGrace lets a new relay find its siblings and its lanes their
+	// partners, before it takes the lead and reports the site as cut off.
+	startGrace = 500 * time.Millisecond
+)
+
+// siteState is what every relay knows of its site and the network.
+type siteState struct {
+	started  time.Time
+	rows     mesh.Table  // their ages are in written
+	written  []time.Time // by site, on this clock; zero if never
+	plan     mesh.HeldPlan
+	lead     *uplink.Relay // nil if this relay leads
+	reported time.Time
+	busy     bool // some site has work
+	urgent   bool // report now
+	scratch  []byte
+}
+
+func newSiteState(sites int, now time.Time) siteState {
+	return siteState{started: now, rows: mesh.NewTable(sites), written: make([]time.Time, sites)}
+}
+
+// Table returns the links as the relay knows them, good until the next call on the relay.
+func (r *Relay) Table(now time.Time) mesh.Table {
+	for i, t := range r.site.written {
+		r.site.rows[i].Age = min(now.Sub(t), mesh.NeverHeard)
+	}
+	return r.site.rows
+}
+
+// Plan returns the last plan that the relay saw.
+func (r *Relay) Plan() mesh.HeldPlan { return r.site.plan }
+
+// AttachSibling records this relay's connection to another of its site, or with a nil port its end.
+func (r *Relay) AttachSibling(now time.Time, id uint8, port uplink.Port) {
+	r.siblings.Attach(id, port)
+	r.tickBy(now)
+}
+
+// FromSibling takes a frame that came back on a connection to a sibling.
+func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
+	err := f.Validate(r.cfg.Sites)
+	if err == nil {
+		err = r.siblings.Heard(now, id, f)
+	}
+	switch {
+	case err != nil:
+	case f.Kind() == wire.KindView:
+		err = r.takeView(now, f.Body())
+	case f.Kind() == wire.KindPlan:
+		err = r.takePlan(now, f.Body(), false)
+	}
+	r.absorbed(now, f, err)
+}
+
+func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
+	work, err := wire.DecodeWork(body, r.cfg.Sites)
+	if err != nil {
+		return err
+	}
+	if now.Sub(c.workAt) > homeLife {
+		r.sendPlan(now, c)
+	}
+	c.work, c.workAt = work, now
+	if work.Busy() && !r.site.busy {
+		r.site.busy = true
+		r.tickBy(now)
+	}
+	return nil
+}
+
+func (r *Relay) takeView(now time.Time, body []byte) error {
+	view, err := wire.DecodeView(body, r.cfg.Sites)
+	if err != nil {
+		return err
+	}
+	for i, row := range view.Table {
+		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
+	}
+	copy(r.lead.probes, view.Probes) // so that taking the lead asks for no probe
+	r.publishView(now, body, false)
+	return nil
+}
+
+// publishView acts on the table, and passes the view on to those who rely on this relay for it.
+func (r *Relay) publishView(now time.Time, view []byte, toSiblings bool) {
+	own := r.site.rows[r.cfg.Site]
+	r.siblings.SetWidths(own)
+	for to, o := range r.outlets {
+		o.follow(now, own.Links[to], r.lead.probes[to])
+	}
+	if r.site.busy = r.Table(now).Busy(); r.site.busy {
+		r.tickBy(now.Add(busyTick))
+	}
+	for _, c := range r.clients {
+		if relies(now, c, toSiblings) && send(c, wire.With(wire.Header{Kind: wire.KindView}, view)) && c.role == Sibling {
+			c.owed = c.owed && r.stats.Queued > 0 // the view answers its report
+		}
+	}
+}
+
+func relies(now time.Time, c *Client, siblingsToo bool) bool {
+	return now.Sub(c.workAt) <= homeLife || siblingsToo && c.role == Sibling
+}
+
+func (r *Relay) takePlan(now time.Time, body []byte, toSiblings bool) error {
+	plan, age, err := wire.DecodePlan(body, r.cfg.Sites)
+	if err != nil || !r.site.plan.Offer(now, plan, age) {
+		return err
+	}
+	for _, c := range r.clients {
+		if relies(now, c, toSiblings) && c.role != Controller {
+			send(c, wire.With(wire.Header{Kind: wire.KindPlan}, body))
+		}
+	}
+	return nil
+}
+
+func (r *Relay) sendPlan(now time.Time, c *Client) {
+	if p := r.site.plan; p.Plan != nil {
+		send(c, wire.With(wire.Header{Kind: wire.KindPlan}, wire.AppendPlan(nil, p.Plan, now.Sub(p.Published))))
+	}
+}
+
+// ownReport describes this relay's lanes, and the work of the clients whose home it is.
+func (r *Relay) ownReport(now time.Time) mesh.Row {
+	row := mesh.NewRow(r.cfg.Sites)
+	for to, o := range r.outlets {
+		s := o.state
+		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait() + s.Queue,
+			Loss: s.Loss, Capacity: s.Capacity, Rate: s.Rate}
+	}
+	for _, c := range r.clients {
+		if now.Sub(c.workAt) < workLife {
+			row.Work.Add(c.work)
+		}
+	}
+	return row
+}
+
+func (r *Relay) tickSite(now time.Time) {
+	s := &r.site
+	lead := r.siblings.Nth(0)
+	if lead != nil && lead.ID > r.cfg.ID {
+		lead = nil
+	}
+	period := uplink.IdlePeriod
+	if s.busy {
+		period = uplink.BusyPeriod
+	}
+	if lead == s.lead && !s.urgent && now.Sub(s.reported) < period {
+		return
+	}
+	if lead == nil && now.Sub(s.started) < startGrace {
+		r.tickBy(s.started.Add(startGrace))
+		return
+	}
+	s.lead, s.urgent, s.reported = lead, false, now
+	if lead == nil {
+		r.leadSite(now)
+		return
+	}
+	s.scratch = wire.AppendRow(s.scratch[:0], r.ownReport(now))
+	lead.Send(now, wire.With(wire.Header{Kind: wire.KindReport}, s.scratch))
+}

@@ -1,0 +1,174 @@
+package stream
+
+import (
+	"io"
+	"math"
+	"net"
+	"time"
+
+	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/plant"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// Every stream may always send baseWindow bytes beyond what has been read.
+	// Its window then grows with what its reader takes in a second or so.
+	baseWindow = 512 << 10
+	maxWindow  = 192 << 20
+	// receiveMemory is the pool that all of an endpoint's streams share. When
+	// it is full, a stream takes only the chunk that its reader is waiting for.
+	receiveMemory = 192 << 20
+)
+
+type receivePool struct {
+	memory     int
+	disordered int // bytes that wait for an earlier chunk
+	peak       int
+}
+
+type receiver struct {
+	ready  fifo.Queue[piece] // in order, and unread
+	early  map[uint64]piece  // by offset
+	next   uint64            // of the oldest missing byte
+	read   uint64
+	limit  uint64 // of the window granted
+	update *transport.Message
+	end    uint64
+	ended  bool // end is known
+	taken  meter
+}
+
+type piece struct {
+	frame *wire.Frame
+	data  []byte
+}
+
+func (in *receiver) complete() bool { return in.ended && in.next == in.end }
+
+func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
+	in, pool := &s.in, &s.mux.receive
+	end := offset + uint64(len(data))
+	if s.closed {
+		return transport.Repeated
+	}
+	if offset > in.limit || end > in.limit || in.ended && (end > in.end || last && end != in.end) ||
+		offset < in.next && end > in.next || last && end < in.next {
+		s.control(now, kindReset, 0)
+		s.fail(ErrReset)
+		return transport.Invalid
+	}
+	if last {
+		in.ended, in.end = true, end
+		s.Notify()
+	}
+	if _, held := in.early[offset]; held || offset < in.next {
+		return transport.Repeated
+	}
+	if len(data) == 0 {
+		return transport.Used
+	}
+	if awaited := offset == in.next && in.ready.Len() == 0; pool.memory >= receiveMemory && !awaited {
+		return transport.Refused
+	}
+	pool.memory += cap(f.B)
+	if offset > in.next {
+		if in.early == nil {
+			in.early = make(map[uint64]piece)
+		}
+		in.early[offset] = piece{f, data}
+		pool.disordered += len(data)
+		pool.peak = max(pool.peak, pool.disordered)
+		return transport.Kept
+	}
+	for p, ok := (piece{f, data}), true; ok; {
+		in.next += uint64(len(p.data))
+		if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
+			in.read += uint64(len(p.data))
+			p.data = nil
+		}
+		in.ready.Push(p)
+		if p, ok = in.early[in.next]; ok {
+			delete(in.early, in.next)
+			pool.disordered -= len(p.data)
+		}
+	}
+	s.Notify()
+	return transport.Kept
+}
+
+// Read returns what has arrived in order, which may be nothing.
+func (s *Stream) Read(now time.Time, p []byte) (int, error) {
+	in, pool := &s.in, &s.mux.receive
+	switch {
+	case s.closed:
+		return 0, net.ErrClosed
+	case in.complete() && in.read == in.end:
+		return 0, io.EOF
+	case s.err != nil && in.ready.Len() == 0:
+		return 0, s.err
+	}
+	n := 0
+	for n < len(p) && in.ready.Len() > 0 {
+		first := in.ready.At(0)
+		copied := copy(p[n:], first.data)
+		if n, first.data = n+copied, first.data[copied:]; len(first.data) == 0 {
+			pool.release(in.ready.Pop())
+		}
+	}
+	if n > 0 {
+		in.read += uint64(n)
+		in.taken.add(now, n)
+		s.grant(now)
+	}
+	return n, nil
+}
+
+// grant extends the window, when there is enough of it to be worth a message.
+func (s *Stream) grant(now time.Time) {
+	in := &s.in
+	earned := min(3*in.taken.recent(now), maxWindow, float64(receiveMemory-s.mux.receive.memory))
+	window := baseWindow + uint64(max(earned, 0))
+	if s.gone || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
+		return
+	}
+	if in.update != nil {
+		s.mux.transport.Cancel(in.update)
+	}
+	in.limit = in.read + window
+	in.update = s.control(now, kindWindow, in.limit)
+}
+
+func (p *receivePool) release(held piece) {
+	p.memory -= cap(held.frame.B)
+	held.frame.Release()
+}
+
+func (s *Stream) dropReceived() {
+	in, pool := &s.in, &s.mux.receive
+	for in.ready.Len() > 0 {
+		pool.release(in.ready.Pop())
+	}
+	for _, p := range in.early {
+		pool.disordered -= len(p.data)
+		pool.release(p)
+	}
+	in.early = nil
+}
+
+// meter is a sum of bytes that fades with time.
+type meter struct {
+	sum float64
+	at  time.Time
+}
+
+const meterTime = 500 * time.Millisecond
+
+func (m *meter) recent(now time.Time) float64 {
+	return m.sum * math.Exp(-float64(now.Sub(m.at))/float64(meterTime))
+}
+
+func (m *meter) rate(now time.Time) float64 { return m.recent(now) / meterTime.Seconds() }
+
+func (m *meter) add(now time.Time, bytes int) { m.sum, m.at = m.recent(now)+float64(bytes), now }

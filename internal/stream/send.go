@@ -1,0 +1,229 @@
+package stream
+
+import (
+	"net"
+	"time"
+
+	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// A stream may hold up to maxUnsent bytes that it has not yet sent, while
+	// the endpoint's streams hold less than unsentMemory; after that, one chunk.
+	maxUnsent    = 1 << 20
+	unsentMemory = 16 << 20
+	// sendMemory bounds all that they hold, but for maxQueued chunks each.
+	sendMemory = 192 << 20
+	// maxQueued is how many of a stream's chunks wait in the transport at once.
+	maxQueued = 2
+
+	// The data that far ends hold out of order for this endpoint's streams is
+	// kept to what it delivers in reorderTime, which covers the difference
+	// between paths, or to minReorder if that is more.
+	reorderTime = 300 * time.Millisecond
+	minReorder  = 4 << 20
+)
+
+// sendPool is what the sending sides of an endpoint's streams share.
+type sendPool struct {
+	memory   int
+	buffered int   // bytes not yet given to the transport
+	unsent   []int // the same by site, with what blocked writers still hold
+	ahead    int   // bytes acknowledged beyond a gap
+	acked    meter
+	clock    int64 // of fair queueing: the tag of the last chunk sent
+}
+
+func (p *sendPool) tooFarAhead(now time.Time) bool {
+	return p.ahead > minReorder && float64(p.ahead) > p.acked.rate(now)*reorderTime.Seconds()
+}
+
+type sender struct {
+	chunks   fifo.Queue[*chunk] // from the oldest not acknowledged
+	issued   int                // how many of them the transport has been given
+	queued   int                // how many of those it has not sent
+	buffered int                // bytes in the rest
+	offered  int                // bytes that the writer still holds
+	ahead    int
+	written  uint64
+	limit    uint64 // of the far end's window
+	tag      int64
+	ended    bool
+	err      error
+}
+
+type chunk struct {
+	stream  *Stream
+	buffer  *wire.Frame // nil once acknowledged
+	size    int
+	offset  uint64
+	last    bool
+	head    [headSize]byte
+	message transport.Message
+}
+
+func (c *chunk) room() []byte { return c.buffer.B[c.size:min(cap(c.buffer.B), wire.ChunkSize)] }
+
+// Write takes as much of p as there is room for, which may be none. The rest
+// counts as work on its way, until the next Write or Withdraw.
+func (s *Stream) Write(now time.Time, p []byte) (int, error) {
+	o, pool := &s.out, &s.mux.send
+	switch {
+	case s.closed || o.ended && o.err == nil:
+		return 0, net.ErrClosed
+	case o.err != nil:
+		return 0, o.err
+	}
+	taken := 0
+	for taken < len(p) {
+		c := o.tail()
+		if c == nil || len(c.room()) == 0 {
+			if c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent) ||
+				pool.memory >= sendMemory && o.chunks.Len() >= maxQueued {
+				break
+			}
+			size := wire.ChunkSize
+			if c == nil && o.queued < maxQueued { // it goes at once, so no later write will fill it
+				size = min(size, len(p)-taken)
+			}
+			c = s.addChunk(size)
+		}
+		n := copy(c.room(), p[taken:])
+		c.size, taken, o.written = c.size+n, taken+n, o.written+uint64(n)
+		s.buffer(n)
+		s.issue(now)
+	}
+	s.offer(len(p) - taken)
+	return taken, nil
+}
+
+// Withdraw says that the writer has given up on what Write did not take.
+func (s *Stream) Withdraw() { s.offer(0) }
+
+func (s *Stream) offer(n int) {
+	s.mux.send.unsent[s.peer.Site] += n - s.out.offered
+	s.out.offered = n
+}
+
+func (s *Stream) buffer(n int) {
+	s.out.buffered += n
+	s.mux.send.buffered += n
+	s.mux.send.unsent[s.peer.Site] += n
+}
+
+// tail returns the last chunk, if the transport has not been given it.
+func (o *sender) tail() *chunk {
+	if o.issued == o.chunks.Len() {
+		return nil
+	}
+	return *o.chunks.At(o.chunks.Len() - 1)
+}
+
+func (s *Stream) addChunk(size int) *chunk {
+	c := &chunk{stream: s, buffer: wire.Alloc(size), offset: s.out.written}
+	s.mux.send.memory += cap(c.buffer.B)
+	s.out.chunks.Push(c)
+	return c
+}
+
+// CloseWrite ends what this end writes.
+func (s *Stream) CloseWrite(now time.Time) error {
+	o := &s.out
+	if o.err != nil || o.ended {
+		return o.err
+	}
+	c := o.tail()
+	if c == nil {
+		c = s.addChunk(0)
+	}
+	c.last, o.ended = true, true
+	s.Withdraw()
+	s.issue(now)
+	return nil
+}
+
+// issue gives the transport the stream's next chunks. Tags make its queue fair
+// by bytes, so that a short stream goes ahead of the long ones already there.
+func (s *Stream) issue(now time.Time) {
+	o, pool, t := &s.out, &s.mux.send, s.mux.transport
+	for o.queued < maxQueued && o.issued < o.chunks.Len() {
+		c := *o.chunks.At(o.issued)
+		if c.offset+uint64(c.size) > o.limit || o.ahead > 0 && pool.tooFarAhead(now) {
+			break
+		}
+		kind, mode := byte(kindData), transport.Direct
+		if c.last {
+			kind = kindLast
+		}
+		if s.planned = s.planned || t.Uplink.Plan.Live(now); s.planned {
+			mode = transport.Planned
+		}
+		o.tag = max(o.tag, pool.clock) + int64(c.size)
+		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag,
+			Head: head(c.head[:0], kind, s.peerID, c.offset), Body: c.buffer.B[:c.size], Owner: c}
+		o.issued++
+		o.queued++
+		s.buffer(-c.size)
+		t.Send(now, &c.message)
+	}
+	if o.offered > 0 && o.buffered <= maxUnsent/2 {
+		s.Notify()
+	}
+}
+
+// Sending implements transport.Owner.
+func (c *chunk) Sending(now time.Time) {
+	s := c.stream
+	pool := &s.mux.send
+	pool.clock = max(pool.clock, c.message.Priority-int64(c.size))
+	// Near the end of a burst nothing hides a repair's round trip.
+	c.message.Urgent = float64(pool.unsent[s.peer.Site]) <= pool.acked.rate(now)*reorderTime.Seconds()
+	s.out.queued--
+	s.issue(now)
+}
+
+// Acked implements transport.Owner.
+func (c *chunk) Acked(now time.Time) {
+	s := c.stream
+	o, pool := &s.out, &s.mux.send
+	s.active = now
+	pool.acked.add(now, c.size)
+	c.release()
+	ahead := c.size
+	for o.chunks.Len() > 0 && (*o.chunks.At(0)).buffer == nil {
+		ahead -= o.chunks.Pop().size
+		o.issued--
+	}
+	o.ahead += ahead
+	pool.ahead += ahead
+	s.issue(now)
+	s.finish()
+}
+
+func (c *chunk) release() {
+	if c.buffer != nil {
+		c.stream.mux.send.memory -= cap(c.buffer.B)
+		c.buffer.Release()
+		c.buffer = nil
+	}
+}
+
+// stopSending drops all that has not been delivered.
+func (s *Stream) stopSending(err error) {
+	o := &s.out
+	if o.err == nil {
+		o.err = err
+	}
+	for o.chunks.Len() > 0 {
+		c := o.chunks.Pop()
+		s.mux.transport.Cancel(&c.message)
+		c.release()
+	}
+	s.mux.send.ahead -= o.ahead
+	o.issued, o.queued, o.ahead = 0, 0, 0
+	s.buffer(-o.buffered)
+	s.Withdraw()
+	s.Notify()
+}

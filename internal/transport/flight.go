@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	retryDelay = 100 * time.Millisecond
+	// maxFlights is how many of a message's transmissions can still be acknowledged.
+	maxFlights = 8
+)
+
+// flight is one transmission of a message. Each has a number of its own, so an
+// acknowledgement says which arrived and how long it took.
+type flight struct {
+	message *Message
+	path    *path
+	relay   *uplink.Relay
+	sent    time.Time
+	landed  bool // acknowledged, or given up on
+}
+
+// delay is a message that was turned away, and waits before it tries again.
+type delay struct {
+	message *Message
+	until   time.Time
+}
+
+func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.Relay) {
+	h := wire.Header{Class: m.Class, Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
+	if m.sent {
+		m.Urgent = true
+		t.stats.Resent++
+	} else if m.sent = true; m.Owner != nil {
+		if m.Owner.Sending(now); m.done {
+			return
+		}
+	}
+	if m.Urgent {
+		h.Flags = wire.Urgent
+	}
+	if len(m.numbers) == maxFlights {
+		delete(t.flights, m.numbers[0])
+		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
+	}
+	t.counter++
+	f := &flight{message: m, path: p, relay: relay, sent: now}
+	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
+	p.flights.Push(f)
+	if m.Class != wire.Control {
+		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
+	}
+	// If the relay's connection is full the frame is lost, and times out like any other.
+	relay.Send(now, wire.Seal(h,
+		wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}, m.Body))
+	t.TickBy(now.Add(busyTick))
+}
+
+// land takes a flight out of its path's window, and reports whether it was still in it.
+func (t *Transport) land(f *flight) bool {
+	if f.landed {
+		return false
+	}
+	if f.landed, t.dirty = true, true; f.message.Class != wire.Control {
+		f.path.inFlight -= f.message.size
+	}
+	return true
+}
+
+func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
+	for r := wire.NewReader(payload); r.Len() >= ackSize; {
+		number, wait, refused := r.U64(), r.Duration(), r.Bool()
+		f := t.flights[number]
+		if f == nil || f.message.peer != p {
+			continue
+		}
+		m, owner := f.message, f.message.Owner
+		if refused {
+			m.failures = 0
+			t.retryLater(now, f)
+			continue
+		}
+		if m.Class != wire.Control {
+			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
+		}
+		if t.Cancel(m); owner != nil {
+			owner.Acked(now)
+		}
+	}
+	return Used
+}
+
+// bounced hears that a relay gave up on a flight.
+func (t *Transport) bounced(now time.Time, body []byte) {
+	r := wire.NewReader(body)
+	f := t.flights[r.U64()]
+	if f == nil || f.landed {
+		return
+	}
+	f.path.congested(now)
+	if m := f.message; m.shun == nil {
+		t.retry(now, f)
+	} else { // not for the first time, so most likely from a dead host: slow down
+		m.shun = f.path
+		m.peer.stalled = now.Sub(m.peer.heard) > stallTime
+		t.retryLater(now, f)
+	}
+}
+
+// retry gives up on a flight, and queues its message for another way.
+func (t *Transport) retry(now time.Time, f *flight) {
+	if t.land(f) {
+		f.message.shun = f.path
+		t.enqueue(now, f.message)
+	}
+}
+
+func (t *Transport) retryLater(now time.Time, f *flight) {
+	if t.land(f) {
+		t.delayed = append(t.delayed, delay{f.message, now.Add(retryDelay)})
+	}
+}
+
+// rescue resends at once what went by a relay or a link that has since failed.
+func (t *Transport) rescue(now time.Time) {
+	for _, r := range t.routes {
+		for _, p := range r.paths {
+			if p.flights.Len() == 0 {
+				continue
+			}
+			working := t.working(p.sites)
+			for i := range p.flights.Len() {
+				if f := *p.flights.At(i); !f.landed && (!working || !f.relay.Alive()) {
+					t.retry(now, f)
+				}
+			}
+		}
+	}
+}
+
+func (t *Transport) tickFlights(now time.Time) {
+	for len(t.delayed) > 0 && !now.Before(t.delayed[0].until) {
+		m := t.delayed[0].message
+		t.delayed[0], t.delayed = delay{}, t.delayed[1:]
+		t.enqueue(now, m)
+	}
+	for _, r := range t.routes {
+		for _, p := range r.paths {
+			for p.flights.Len() > 0 {
+				f := *p.flights.At(0)
+				if !f.landed && (now.Sub(f.sent) < p.timeout() || now.Before(t.graceUntil)) {
+					break
+				}
+				if p.flights.Pop(); !f.landed {
+					t.timedOut(now, f)
+				}
+			}
+		}
+	}
+}
+
+func (t *Transport) timedOut(now time.Time, f *flight) {
+	m := f.message
+	if m.failures++; m.failures >= distrustAfter {
+		m.shunned = f.relay
+		m.peer.stalled = m.peer.heard.Before(f.sent) && now.Sub(m.peer.heard) > stallTime
+	}
+	t.retry(now, f)
+}

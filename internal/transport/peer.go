@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	helloEvery = 200 * time.Millisecond
+	// keepAlive is how long a watched peer may be quiet before it is asked
+	// whether it is still the same process.
+	keepAlive = 3 * time.Second
+	// A peer silent for stallTime gets only hellos until it answers, so that a
+	// paused host does not fill the paths that it shares with its neighbours.
+	stallTime = time.Second
+	ackDelay  = 5 * time.Millisecond
+	ackSize   = 11
+	maxAcks   = 100 // so that they fit one packet
+)
+
+// peer is another endpoint.
+//
+// Its incarnation is believed only from a hello that echoes our challenge, and
+// the challenge changes with each incarnation believed. A process that died
+// before the present one began never saw that challenge, so nothing it left in
+// the network can bring it back. This needs no clock and no disk.
+type peer struct {
+	host        mesh.Host
+	incarnation uint64 // 0 until known
+	epoch       uint32 // counts its restarts
+	challenge   uint64
+	confirmed   bool // it knows our incarnation too
+	stalled     bool
+	heard       time.Time
+	greeted     time.Time
+	unanswered  int // hellos
+	watchers    int
+	attended    bool
+	parked      []*Message // until it is confirmed and not stalled
+	acks        []byte
+}
+
+func (p *peer) ready() bool { return p.confirmed && !p.stalled }
+
+func (t *Transport) peer(h mesh.Host) *peer {
+	p := t.peers[h]
+	if p == nil {
+		p = &peer{host: h, challenge: t.cfg.Rand.Uint64() | 1}
+		t.peers[h] = p
+	}
+	return p
+}
+
+// Watch opens a session with a host ahead of need, and makes sure that its
+// restart is noticed even if nothing is sent.
+func (t *Transport) Watch(now time.Time, h mesh.Host) {
+	p := t.peer(h)
+	p.watchers++
+	t.attend(now, p)
+}
+
+// Unwatch undoes one Watch.
+func (t *Transport) Unwatch(h mesh.Host) { t.peer(h).watchers-- }
+
+func (t *Transport) attend(now time.Time, p *peer) {
+	if !p.attended {
+		p.attended = true
+		t.attended = append(t.attended, p)
+	}
+	if !p.ready() {
+		t.greet(now, p)
+		t.TickBy(now.Add(helloEvery))
+	}
+}
+
+func (t *Transport) greet(now time.Time, p *peer) {
+	if now.Sub(p.greeted) >= helloEvery {
+		p.greeted = now
+		t.sendHello(now, p, 0, true)
+		p.unanswered++
+	}
+}
+
+func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.challenge), echo)
+	t.post(now, p, typeHello, wire.AppendBool(b, ask), nil)
+}
+
+func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
+	r := wire.NewReader(pkt.Payload)
+	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
+	if r.Err() != nil {
+		return Invalid
+	}
+	adopted := echo == p.challenge && pkt.From != p.incarnation
+	if adopted {
+		t.adopt(now, p, pkt.From)
+	}
+	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
+	if asked || adopted {
+		t.sendHello(now, p, challenge, !settled)
+	}
+	if settled {
+		t.heard(now, p)
+	}
+	return Used
+}
+
+func (t *Transport) adopt(now time.Time, p *peer, incarnation uint64) {
+	restarted := p.incarnation != 0
+	p.incarnation, p.challenge, p.confirmed, p.acks = incarnation, t.cfg.Rand.Uint64()|1, false, p.acks[:0]
+	if !restarted {
+		return
+	}
+	p.epoch++ // which cancels its messages, wherever they are queued
+	for _, h := range t.handlers {
+		if h != nil {
+			h.PeerRestarted(now, p.host)
+		}
+	}
+}
+
+// heard records a packet that names both ends' present incarnations.
+func (t *Transport) heard(now time.Time, p *peer) {
+	p.heard, p.confirmed, p.stalled, p.unanswered = now, true, false, 0
+	parked := p.parked
+	p.parked = nil
+	for _, m := range parked {
+		t.enqueue(now, m)
+	}
+}
+
+// post sends a control packet that is not acknowledged. If the peer is not
+// answering it tries other ways in turn, in case the usual one fails silently.
+func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
+	r := t.route(now, p.host.Site)
+	way := r.shortest
+	if way == nil {
+		return
+	}
+	var avoid *uplink.Relay
+	if turn := p.unanswered - 2; turn > 0 && turn%2 == 1 {
+		avoid, _ = t.Uplink.First(way.sites, wire.Control, nil)
+		way = r.other(turn / 2)
+	}
+	if relay, _ := t.Uplink.First(way.sites, wire.Control, avoid); relay != nil {
+		relay.Send(now, wire.Seal(
+			wire.Header{Source: t.cfg.Self.ID, Dest: p.host.ID, Route: way.sites},
+			wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body))
+	}
+}
+
+func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, refused bool) {
+	if len(p.acks) == 0 {
+		t.acking = append(t.acking, p)
+		t.TickBy(now.Add(ackDelay))
+	}
+	p.acks = wire.AppendBool(wire.AppendDuration(binary.BigEndian.AppendUint64(p.acks, number), wait), refused)
+	if len(p.acks) >= maxAcks*ackSize {
+		t.sendAcks(now, p)
+	}
+}
+
+func (t *Transport) sendAcks(now time.Time, p *peer) {
+	if len(p.acks) > 0 {
+		t.post(now, p, typeAck, p.acks, nil)
+		p.acks = p.acks[:0]
+	}
+}
+
+func (t *Transport) tickPeers(now time.Time) {
+	const eagerHellos = 25 // after which a peer that is not needed yet is asked less often
+	for _, p := range t.acking {
+		t.sendAcks(now, p)
+	}
+	t.acking = t.acking[:0]
+	t.attended = slices.DeleteFunc(t.attended, func(p *peer) bool {
+		for len(p.parked) > 0 && p.parked[0].dead() {
+			t.Cancel(p.parked[0])
+			p.parked = p.parked[1:]
+		}
+		p.attended = p.watchers > 0 || len(p.parked) > 0
+		switch {
+		case !p.attended:
+		case !p.ready() && (len(p.parked) > 0 || p.unanswered < eagerHellos):
+			t.greet(now, p)
+			t.TickBy(now.Add(helloEvery))
+		case now.Sub(p.heard) > keepAlive && now.Sub(p.greeted) > keepAlive/3:
+			t.greet(now, p)
+		}
+		return !p.attended
+	})
+}

@@ -1,0 +1,179 @@
+package transport
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// maxPaths is how many paths to one site are remembered before idle ones go.
+const maxPaths = 64
+
+// route is all that is bound for one site, and the ways there.
+type route struct {
+	to     mesh.Site
+	queues [wire.Classes][Modes]queue
+	paths  []*path // every one lately used
+	pass   float64 // the weighted round robin's clock
+
+	stale    bool
+	shortest *path   // nil if the site cannot be reached
+	planned  []*path // the plan's working paths
+	detours  []*path // working paths through one other site
+}
+
+// queue is a heap of messages.
+type queue struct {
+	messages []*Message
+	bytes    int
+}
+
+func (q *queue) Len() int      { return len(q.messages) }
+func (q *queue) Swap(i, j int) { q.messages[i], q.messages[j] = q.messages[j], q.messages[i] }
+
+func (q *queue) Less(i, j int) bool {
+	a, b := q.messages[i], q.messages[j]
+	return a.Priority < b.Priority || a.Priority == b.Priority && a.order < b.order
+}
+
+func (q *queue) Push(m any) {
+	q.messages = append(q.messages, m.(*Message))
+	q.bytes += m.(*Message).size
+}
+
+func (q *queue) Pop() any {
+	last := len(q.messages) - 1
+	m := q.messages[last]
+	q.messages[last], q.messages = nil, q.messages[:last]
+	q.bytes -= m.size
+	return m
+}
+
+func (m *Message) dead() bool { return m.done || m.epoch != m.peer.epoch }
+
+func (t *Transport) enqueue(now time.Time, m *Message) {
+	switch {
+	case m.dead():
+		t.Cancel(m)
+	case !m.peer.ready():
+		m.peer.parked = append(m.peer.parked, m)
+		t.attend(now, m.peer)
+	default:
+		heap.Push(&t.routes[m.To.Site].queues[m.Class][m.Mode], m)
+		t.dirty = true
+	}
+}
+
+// serve sends one message of each of a route's queues, and reports whether it moved any.
+func (t *Transport) serve(now time.Time, r *route) (moved bool) {
+	for class := range r.queues {
+		for mode := range r.queues[class] {
+			q := &r.queues[class][mode]
+			if q.Len() == 0 {
+				continue
+			}
+			if m := q.messages[0]; m.dead() || !m.peer.ready() {
+				heap.Pop(q)
+				t.enqueue(now, m)
+				moved = true
+			} else if p, relay := t.choose(now, t.route(now, r.to), q); relay != nil {
+				heap.Pop(q)
+				t.transmit(now, m, p, relay)
+				moved = true
+			}
+		}
+	}
+	return moved
+}
+
+// route returns the route to a site, with its paths up to date.
+func (t *Transport) route(now time.Time, to mesh.Site) *route {
+	r, self := t.routes[to], t.cfg.Self.Site
+	if !r.stale {
+		return r
+	}
+	r.stale, r.shortest, r.planned, r.detours = false, nil, r.planned[:0], r.detours[:0]
+	if len(r.paths) > maxPaths {
+		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return p.flights.Len() == 0 && now.Sub(p.used) > time.Minute })
+	}
+	if sites := t.Uplink.PathTo(to); sites != nil {
+		r.shortest = t.path(r, sites)
+	}
+	if to == self {
+		return r
+	}
+	for via := range mesh.Site(len(t.routes)) {
+		if via != self && via != to && t.Uplink.LinkUp(self, via) && t.Uplink.LinkUp(via, to) {
+			r.detours = append(r.detours, t.path(r, []mesh.Site{self, via, to}))
+		}
+	}
+	for _, planned := range t.plannedPaths(to) {
+		sites := append(append([]mesh.Site{self}, planned.Via...), to)
+		if planned.Rate > 0 && t.working(sites) {
+			p := t.path(r, sites)
+			p.setRate(planned.Rate / float64(t.cfg.Hosts[self]))
+			r.planned = append(r.planned, p)
+		}
+	}
+	return r
+}
+
+func (t *Transport) plannedPaths(to mesh.Site) []mesh.Path {
+	if plan := t.Uplink.Plan.Plan; plan != nil {
+		for _, r := range plan.Routes {
+			if r.From == t.cfg.Self.Site && r.To == to {
+				return r.Paths
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Transport) working(sites []mesh.Site) bool {
+	for i := 1; i < len(sites); i++ {
+		if !t.Uplink.LinkUp(sites[i-1], sites[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// path finds or adds a path, and brings it up to date with the table.
+func (t *Transport) path(r *route, sites []mesh.Site) *path {
+	i := slices.IndexFunc(r.paths, func(p *path) bool { return slices.Equal(p.sites, sites) })
+	if i < 0 {
+		i, r.paths = len(r.paths), append(r.paths, &path{sites: slices.Clone(sites)})
+	}
+	r.paths[i].survey(t.Uplink.Table, t.cfg.Hosts[t.cfg.Self.Site])
+	return r.paths[i]
+}
+
+// other returns the n'th of all the working paths, counting round.
+func (r *route) other(n int) *path {
+	if n %= len(r.detours) + 1; n < len(r.detours) {
+		return r.detours[n]
+	}
+	return r.shortest
+}
+
+// PathUse is how much has been sent along one path.
+type PathUse struct {
+	Sites []mesh.Site // both ends included
+	Bytes uint64
+}
+
+// Paths returns the use of every path that has carried chunks.
+func (t *Transport) Paths() []PathUse {
+	var use []PathUse
+	for _, r := range t.routes {
+		for _, p := range r.paths {
+			if p.bytes > 0 {
+				use = append(use, PathUse{p.sites, p.bytes})
+			}
+		}
+	}
+	return use
+}

@@ -1,0 +1,93 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// How often work is reported and tables are gossiped.
+const (
+	BusyPeriod = 40 * time.Millisecond
+	IdlePeriod = 500 * time.Millisecond
+)
+
+// Client is the uplink of an endpoint or the controller. It reports its work to
+// one home relay, which in return keeps it supplied with tables and plans.
+type Client struct {
+	*Set
+	Table mesh.Table // ages are as of TableAt
+	Plan  mesh.HeldPlan
+
+	TableAt  time.Time
+	place    int // spreads the site's clients over its relays
+	home     *Relay
+	reported time.Time
+	busy     bool
+}
+
+// NewClient returns the uplink of a site's place'th client.
+func NewClient(site mesh.Site, sites int, relays []uint8, place int) *Client {
+	return &Client{Set: New(site, sites, relays), Table: mesh.NewTable(sites), place: place}
+}
+
+// Receive validates a frame from a relay, and absorbs it if it is a status, a
+// view or a plan. It borrows the frame.
+func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
+	if err := f.Validate(len(c.Table)); err != nil {
+		return err
+	}
+	switch f.Kind() {
+	case wire.KindView:
+		view, err := wire.DecodeView(f.Body(), len(c.Table))
+		if err != nil {
+			return err
+		}
+		c.Table, c.TableAt = view.Table, now
+		c.SetWidths(view.Table[c.site])
+	case wire.KindPlan:
+		plan, age, err := wire.DecodePlan(f.Body(), len(c.Table))
+		if err != nil {
+			return err
+		}
+		c.Plan.Offer(now, plan, age)
+	}
+	return c.Heard(now, relay, f)
+}
+
+// Report tells the home relay of the client's work, if a report is due.
+func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
+	period := IdlePeriod
+	if busy || c.busy {
+		period = BusyPeriod
+	}
+	home := c.Nth(c.place)
+	if home == nil || home == c.home && now.Sub(c.reported) < period {
+		return
+	}
+	c.home, c.reported, c.busy = home, now, busy
+	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, work())))
+}
+
+// LinkUp reports whether a link works: the site's own as its relays say, and
+// others as the table does.
+func (c *Client) LinkUp(from, to mesh.Site) bool {
+	if from == c.site {
+		return c.Up(to)
+	}
+	return c.Table.Up(from, to)
+}
+
+// PathTo returns the shortest working path to a site, or nil.
+func (c *Client) PathTo(to mesh.Site) []mesh.Site { return c.Table.Shortest(c.site, to, c.LinkUp) }
+
+// First returns the relay that should take a frame along a route, and whether
+// there is credit for a chunk; nil if there is no way.
+func (c *Client) First(route []mesh.Site, class wire.Class, avoid *Relay) (*Relay, bool) {
+	if len(route) > 1 {
+		return c.Pick(route[1], class, avoid)
+	}
+	r := c.Nth(c.place)
+	return r, r != nil
+}

@@ -1,0 +1,72 @@
+package uplink
+
+import (
+	"iter"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Trunk returns the relays for which carries is true, in the order in which
+// they take the trunk's traffic. Every node of a site derives the same order.
+func (s *Set) Trunk(to mesh.Site, carries func(*Relay) bool) iter.Seq2[int, *Relay] {
+	return func(yield func(int, *Relay) bool) {
+		first, n := mesh.FirstLane(s.site, to, len(s.widths), len(s.relays)), 0
+		for i := range s.relays {
+			if r := s.relays[(first+i)%len(s.relays)]; carries(r) {
+				if !yield(n, r) {
+					return
+				}
+				n++
+			}
+		}
+	}
+}
+
+// active returns the relays that carry the trunk's traffic now.
+func (s *Set) active(to mesh.Site, avoid *Relay) iter.Seq[*Relay] {
+	return func(yield func(*Relay) bool) {
+		for n, r := range s.Trunk(to, func(r *Relay) bool { return r != avoid && r.carries(to) }) {
+			if !yield(r) || n+1 >= s.widths[to] {
+				return
+			}
+		}
+	}
+}
+
+// Up reports whether any relay has a working lane to the site.
+func (s *Set) Up(to mesh.Site) bool {
+	for range s.active(to, nil) {
+		return true
+	}
+	return false
+}
+
+// Share returns the bytes a second that this node can expect of a trunk, given
+// who else is using it.
+func (s *Set) Share(to mesh.Site) float64 {
+	var rate float64
+	for r := range s.active(to, nil) {
+		rate += r.status[to].Rate / float64(max(r.status[to].Senders, 1))
+	}
+	return rate
+}
+
+// Pick returns the relay of a trunk that will send a frame soonest, and whether
+// this node has credit for a chunk there; nil if the trunk is down. It shuns
+// avoid, which may be nil, if it can.
+func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, room bool) {
+	var soonest float64
+	for r := range s.active(to, avoid) {
+		l, queued := r.status[to], r.queued(to, class)
+		fits := queued == 0 || queued < Window(l)
+		wait := l.Wait.Seconds()/2 + float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		if best == nil || fits && !room || fits == room && wait < soonest {
+			best, room, soonest = r, fits, wait
+		}
+	}
+	if best == nil && avoid != nil {
+		return s.Pick(to, class, nil)
+	}
+	return best, room
+}

@@ -1,0 +1,208 @@
+// Package uplink is a node's side of its LAN connections to its site's relays.
+// It knows which relays are alive, which of them carry each trunk, and how much
+// room they have. Endpoints, the controller and relays themselves all use it.
+// It is a state machine, and not safe for concurrent use.
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// Heartbeat is how often a relay speaks to a client that has been quiet.
+	Heartbeat = 2 * time.Second
+	// AnswerTime is how soon a relay answers a client that has spoken.
+	AnswerTime = 20 * time.Millisecond
+	// patience is how long a relay may leave a frame unanswered. It is far
+	// above AnswerTime, so that a busy machine is not taken for a dead one.
+	patience = 250 * time.Millisecond
+	// QueueTime is the work that all clients together keep queued at a lane:
+	// enough to ride out their scheduling, little enough to choose paths late.
+	QueueTime = 25 * time.Millisecond
+)
+
+// Port is one end of a LAN connection.
+type Port interface {
+	// Send queues f and keeps it, or returns false if the queue is full.
+	// It never blocks and never calls back.
+	Send(f *wire.Frame) bool
+}
+
+// Window returns the bytes of one class that one client may have queued at a
+// lane. A client with nothing queued may always send one chunk.
+func Window(l wire.LaneStatus) int {
+	return int(l.Rate*QueueTime.Seconds()) / max(int(l.Senders), 1)
+}
+
+// Relay is one relay as its client sees it.
+type Relay struct {
+	ID     uint8
+	port   Port // nil while not connected
+	alive  bool
+	heard  time.Time
+	asked  time.Time // of the oldest frame sent since heard; zero if none
+	status wire.Status
+	sent   [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
+}
+
+// Alive reports whether the relay is answering.
+func (r *Relay) Alive() bool { return r.alive }
+
+// Lane returns what the relay last said of its lane to a site.
+func (r *Relay) Lane(to mesh.Site) wire.LaneStatus { return r.status[to] }
+
+func (r *Relay) carries(to mesh.Site) bool { return r.alive && r.status[to].Up }
+
+func (r *Relay) queued(to mesh.Site, class wire.Class) int {
+	return max(int(int32(r.sent[to][class]-r.status[to].Released[class])), 0)
+}
+
+// Send sends f and keeps it. It returns false if f was dropped instead.
+func (r *Relay) Send(now time.Time, f *wire.Frame) bool {
+	var counter *uint32
+	if f.Class() != wire.Control && !f.Arrived() {
+		counter = &r.sent[f.Site(f.Hop()+1)][f.Class()]
+	}
+	size := uint32(len(f.B))
+	if r.port == nil || !r.port.Send(f) {
+		f.Release()
+		return false
+	}
+	if counter != nil {
+		*counter += size
+	}
+	if r.asked.IsZero() {
+		r.asked = now
+	}
+	return true
+}
+
+// Set is all the relays of one site.
+type Set struct {
+	site    mesh.Site
+	relays  []*Relay // ascending, alive or not
+	widths  []int    // by far site
+	changes uint64
+	checked time.Time
+	scratch wire.Status
+}
+
+// New returns the set of the given relays, none of them connected.
+func New(site mesh.Site, sites int, relays []uint8) *Set {
+	s := &Set{site: site, widths: make([]int, sites), scratch: make(wire.Status, sites)}
+	s.SetRelays(relays)
+	return s
+}
+
+// SetRelays changes the site's list of relays.
+func (s *Set) SetRelays(ids []uint8) {
+	var relays []*Relay
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		r := s.Relay(id)
+		if r == nil {
+			r = &Relay{ID: id, status: make(wire.Status, len(s.widths)), sent: make([][wire.Classes]uint32, len(s.widths))}
+		}
+		relays = append(relays, r)
+	}
+	for _, r := range s.relays {
+		r.alive = r.alive && slices.Contains(ids, r.ID)
+	}
+	s.relays = relays
+	s.changes++
+}
+
+// SetWidths takes the trunks' widths from the site's own row.
+func (s *Set) SetWidths(row mesh.Row) {
+	for to, l := range row.Links {
+		s.widths[to] = int(l.Width)
+	}
+}
+
+// Relays returns every relay, ascending. The caller must not modify the list.
+func (s *Set) Relays() []*Relay { return s.relays }
+
+// Relay returns the relay with the given ID, or nil.
+func (s *Set) Relay(id uint8) *Relay {
+	if i, ok := slices.BinarySearchFunc(s.relays, id, func(r *Relay, id uint8) int { return int(r.ID) - int(id) }); ok {
+		return s.relays[i]
+	}
+	return nil
+}
+
+// Changes grows whenever a relay or one of its lanes comes or goes.
+func (s *Set) Changes() uint64 { return s.changes }
+
+// Attach records a new connection to a relay, or with a nil port its end.
+func (s *Set) Attach(id uint8, port Port) {
+	if r := s.Relay(id); r != nil {
+		r.port, r.asked = port, time.Time{}
+		clear(r.status)
+		clear(r.sent)
+		s.setAlive(r, false) // until it speaks
+	}
+}
+
+func (s *Set) setAlive(r *Relay, alive bool) {
+	if r.alive != alive {
+		r.alive = alive
+		s.changes++
+	}
+}
+
+// Heard records a valid frame from a relay, and borrows it.
+func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
+	r := s.Relay(id)
+	if r == nil || r.port == nil {
+		return nil
+	}
+	r.heard, r.asked = now, time.Time{}
+	s.setAlive(r, true)
+	if f.Kind() != wire.KindStatus {
+		return nil
+	}
+	if err := s.scratch.Decode(f.Body()); err != nil {
+		return err
+	}
+	s.SetStatus(r, s.scratch)
+	return nil
+}
+
+// SetStatus copies a relay's status.
+func (s *Set) SetStatus(r *Relay, status wire.Status) {
+	for to, l := range status {
+		if l.Up != r.status[to].Up {
+			s.changes++
+		}
+	}
+	copy(r.status, status)
+}
+
+// Tick finds relays that have fallen silent. Call it at least every 250 ms.
+func (s *Set) Tick(now time.Time) {
+	// If this node was itself paused, the answers are waiting to be read.
+	slept := now.Sub(s.checked) > 2*patience
+	s.checked = now
+	for _, r := range s.relays {
+		switch {
+		case !r.alive:
+		case slept:
+			r.heard, r.asked = now, time.Time{}
+		case now.Sub(r.heard) > 2*Heartbeat, !r.asked.IsZero() && now.Sub(r.asked) > patience:
+			s.setAlive(r, false)
+		}
+	}
+}
+
+// Nth returns the first live relay from position n of the list on, or nil.
+func (s *Set) Nth(n int) *Relay {
+	for i := range s.relays {
+		if r := s.relays[(n+i)%len(s.relays)]; r.alive {
+			return r
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+// AppendPlan appends p, which was published age ago.
+func AppendPlan(b []byte, p *mesh.Plan, age time.Duration) []byte {
+	b = AppendDuration(b, age)
+	b = binary.BigEndian.AppendUint64(b, p.Controller)
+	b = binary.BigEndian.AppendUint64(b, p.Version)
+	b = binary.BigEndian.AppendUint16(b, uint16(len(p.Routes)))
+	for _, route := range p.Routes {
+		b = append(b, byte(route.From), byte(route.To), byte(len(route.Paths)))
+		for _, path := range route.Paths {
+			b = AppendAmount(AppendSites(b, path.Via), path.Rate)
+		}
+	}
+	b = append(b, byte(len(p.Packings)))
+	for _, k := range p.Packings {
+		b = AppendSites(binary.BigEndian.AppendUint32(b, uint32(k.Sites)), k.Ring)
+		b = AppendAmount(AppendDuration(AppendAmount(b, k.Rate), k.Latency), k.Outstanding)
+		b = binary.BigEndian.AppendUint16(b, uint16(len(k.Trees)))
+		for _, t := range k.Trees {
+			b = AppendAmount(AppendSites(AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread), t.Weight)
+		}
+	}
+	return b
+}
+
+// DecodePlan decodes a plan and its age. Every path in it is free of loops,
+// and every ring and tree spans its packing's sites.
+func DecodePlan(body []byte, sites int) (*mesh.Plan, time.Duration, error) {
+	r := NewReader(body)
+	age := r.Duration()
+	p := &mesh.Plan{Controller: r.U64(), Version: r.U64()}
+	p.Routes = list(&r, int(r.U16()), func() mesh.Route { return readRoute(&r, sites) })
+	p.Packings = list(&r, int(r.U8()), func() mesh.Packing { return readPacking(&r, sites) })
+	return p, age, r.Err()
+}
+
+func readRoute(r *Reader, sites int) mesh.Route {
+	route := mesh.Route{From: r.Site(sites), To: r.Site(sites)}
+	route.Paths = list(r, int(r.U8()), func() mesh.Path {
+		path := mesh.Path{Via: r.Sites(sites), Rate: r.Amount()}
+		r.Require(mesh.SetOf(path.Via...).With(route.From).With(route.To).Len() == len(path.Via)+2)
+		return path
+	})
+	return route
+}
+
+func readPacking(r *Reader, sites int) mesh.Packing {
+	k := mesh.Packing{Sites: readSiteSet(r, sites), Ring: r.Sites(sites),
+		Rate: r.Amount(), Latency: r.Duration(), Outstanding: uint64(r.Amount())}
+	r.Require(len(k.Ring) == 0 || len(k.Ring) == k.Sites.Len() && mesh.SetOf(k.Ring...) == k.Sites)
+	k.Trees = list(r, int(r.U16()), func() mesh.Tree {
+		t := mesh.Tree{Root: r.Site(sites), Reduce: r.Sites(sites), Spread: r.Sites(sites), Weight: r.Amount()}
+		r.Require(mesh.Spans(t.Reduce, t.Root, k.Sites) && mesh.Spans(t.Spread, t.Root, k.Sites))
+		return t
+	})
+	return k
+}

@@ -1,0 +1,46 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// Status is what a relay tells one client about each of its lanes, by far
+// site. It is both the relay's heartbeat and the client's credit.
+type Status []LaneStatus
+
+// LaneStatus is one lane's part of a Status.
+type LaneStatus struct {
+	Up      bool
+	Senders uint16        // clients that are using the lane now
+	Rate    float64       // bytes a second that it can carry
+	Wait    time.Duration // how long a chunk would queue for it
+	// Released counts the bytes of this connection that have left the lane's
+	// queue, by class. It wraps.
+	Released [Classes]uint32
+}
+
+const laneStatusSize = 9 + 4*(Classes-1)
+
+// Frame encodes the status.
+func (s Status) Frame() *Frame {
+	f := New(Header{Kind: KindStatus}, len(s)*laneStatusSize)
+	for _, l := range s {
+		f.B = binary.BigEndian.AppendUint16(AppendBool(f.B, l.Up), l.Senders)
+		f.B = AppendDuration(AppendAmount(f.B, l.Rate), l.Wait)
+		for _, n := range l.Released[Collective:] {
+			f.B = binary.BigEndian.AppendUint32(f.B, n)
+		}
+	}
+	return f
+}
+
+// Decode fills s, which has an entry for each site. After an error s holds nonsense.
+func (s Status) Decode(body []byte) error {
+	r := NewReader(body)
+	for i := range s {
+		s[i] = LaneStatus{Up: r.Bool(), Senders: r.U16(), Rate: r.Amount(), Wait: r.Duration(),
+			Released: [Classes]uint32{Collective: r.U32(), Bulk: r.U32()}}
+	}
+	return r.Err()
+}

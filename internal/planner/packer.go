@@ -14,8 +14,9 @@ import (
 // what they correct, so a horizon under minHorizon overshoots; one over
 // maxHorizon lets a slow link's backlog fill the window while others run dry.
 var (
-	minHorizon = 0.4
-	maxHorizon = 0.8
+	minHorizon  = 0.4
+	maxHorizon  = 0.8
+	delayWeight = 0.0
 )
 
 // repackDrift is how far a capacity may move before the fastest mix is redone.
@@ -49,6 +50,10 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 	}
 	mix, rate := p.fastest, g.rateOf(p.fastest)
 	if correct {
+		w.tree = slices.Clone(w.tree)
+		for l := range w.tree {
+			w.tree[l] += delayWeight * net.delay[l] * net.capacity[l]
+		}
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
 		mix = p.findCorrected(g, w.tree, bytes, rate, &budget)
 	}

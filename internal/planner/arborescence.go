@@ -7,18 +7,18 @@ import (
 )
 
 // treeCosts prices the trees of one phase. Its tables are indexed by
-// child*nodes + parent. A tree costs the sum of its edges, plus inner for each
-// edge whose child is not a leaf, plus the greatest sum of depth from the root.
+// child*nodes + parent. A tree costs the sum of its edges, plus the greatest
+// sum of depth between its root and a leaf.
 type treeCosts struct {
-	nodes              int
-	edge, inner, depth []float64 // edge is infinite where there is none
+	nodes       int
+	edge, depth []float64 // edge is infinite where there is none
 
 	contracted []float64 // scratch for cheapest
 }
 
 func newTreeCosts(nodes int) *treeCosts {
 	table := func() []float64 { return make([]float64, nodes*nodes) }
-	return &treeCosts{nodes: nodes, edge: table(), inner: table(), depth: table(), contracted: table()}
+	return &treeCosts{nodes: nodes, edge: table(), depth: table(), contracted: table()}
 }
 
 // cheapest returns the tree with the least sum of edge costs, by the algorithm
@@ -91,14 +91,12 @@ func (c *treeCosts) contract(root int, group [mesh.MaxSites]int) (exit [mesh.Max
 
 // shape is what a tree's cost depends on, beyond its edges.
 type shape struct {
-	children  [mesh.MaxSites]int
 	depth     [mesh.MaxSites]float64
 	ancestors [mesh.MaxSites]mesh.SiteSet // a node is one of its own
 }
 
 func (c *treeCosts) measure(h *half, s *shape) {
 	n := c.nodes
-	clear(s.children[:n])
 	for v := range n {
 		depth, ancestors := 0.0, mesh.SiteSet(0)
 		for u := v; u != h.root; u = int(h.parent[u]) {
@@ -106,9 +104,6 @@ func (c *treeCosts) measure(h *half, s *shape) {
 			ancestors = ancestors.With(mesh.Site(u))
 		}
 		s.depth[v], s.ancestors[v] = depth, ancestors
-		if v != h.root {
-			s.children[h.parent[v]]++
-		}
 	}
 }
 
@@ -135,9 +130,6 @@ func (c *treeCosts) improve(h *half) float64 {
 	for v := range n {
 		if e := v*n + int(h.parent[v]); v != h.root {
 			cost += c.edge[e]
-			if s.children[v] > 0 {
-				cost += c.inner[e]
-			}
 		}
 		height = max(height, s.depth[v])
 	}
@@ -168,16 +160,8 @@ func (c *treeCosts) bestParent(h *half, s *shape, v int) int {
 			cost = rest
 		}
 		cost += c.edge[e]
-		if s.children[v] > 0 {
-			cost += c.inner[e]
-		}
-		others := s.children[u]
 		if u == present {
-			others--
 			cost -= 1e-9 // a tie is no reason to move
-		}
-		if others == 0 && u != h.root {
-			cost += c.inner[u*n+int(h.parent[u])]
 		}
 		if cost < least {
 			best, least = u, cost

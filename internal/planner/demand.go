@@ -31,6 +31,7 @@ type work struct {
 	stream, routed []float64
 	tree           []float64 // by the link that will carry it
 	collective     bool      // some site has routed collective edges to send
+	substantial    bool      // some pair has enough to send that routes matter
 }
 
 func readWork(net *network, rows mesh.Table) work {
@@ -51,9 +52,21 @@ func readWork(net *network, rows mesh.Table) work {
 					w.tree[l] += float64(backlog.Tree)
 				}
 			}
+			w.substantial = w.substantial || needsRoute(row.Links[to], w.stream[pair]+w.routed[pair])
 		}
 	}
 	return w
+}
+
+// needsRoute reports whether a backlog is more than a pair's direct link takes
+// in its stride. A fast writer with a small buffer shows little backlog, but
+// keeps the link busy.
+func needsRoute(direct mesh.Link, backlog float64) bool {
+	if !direct.Up {
+		return backlog > defaultCapacity*trivialWork.Seconds()
+	}
+	busy := direct.Full || direct.Rate > direct.Capacity/2
+	return backlog > direct.Capacity*trivialWork.Seconds() || busy && backlog > 0
 }
 
 // demand is one pair's work. Only the ratios between demands matter.
@@ -87,9 +100,9 @@ func newDemandTracker(sites int) *demandTracker {
 
 // update returns the demands to plan for, by ascending pair. rings are the
 // orders that jobs will use next; the first, if any, is the guess before any burst.
-func (t *demandTracker) update(now time.Time, net *network, w work, rings [][]mesh.Site) []demand {
+func (t *demandTracker) update(now time.Time, w work, rings [][]mesh.Site) []demand {
 	switch {
-	case substantial(net, w):
+	case w.substantial:
 		if !t.busy {
 			t.beginBurst(now, w)
 		}
@@ -99,16 +112,6 @@ func (t *demandTracker) update(now time.Time, net *network, w work, rings [][]me
 		t.recall(rings)
 	}
 	return t.demands()
-}
-
-func substantial(net *network, w work) bool {
-	for pair := range w.stream {
-		backlog := w.stream[pair] + w.routed[pair]
-		if backlog > net.capacity[pair]*trivialWork.Seconds() {
-			return true
-		}
-	}
-	return false
 }
 
 // beginBurst expects the remembered pattern, until each pair shows otherwise.

@@ -110,7 +110,10 @@ func TestPackingOverBacklogIsNearExactOptimum(t *testing.T) {
 		h, table := c.start(t)
 		h.run(table, 0)
 		table[0].Work.Jobs = []mesh.JobWork{{Sites: allSites(len(table)), Unassigned: uint64(c.Unassigned * megabyte), Outstanding: 1}}
-		eachLink(table, func(from, to int, _ *mesh.Link) { table[from].Work.To[to].Tree = uint64(c.Tree[from][to] * megabyte) })
+		eachLink(table, func(from, to int, link *mesh.Link) {
+			table[from].Work.To[to].Tree = uint64(c.Tree[from][to] * megabyte)
+			link.RTT = time.Millisecond // the exact program counts bytes, not delay
+		})
 		load := treeLoad(h.run(table, 0).Packings[0].Trees, c.Unassigned)
 		eachLink(table, func(from, to int, _ *mesh.Link) {
 			load[[2]mesh.Site{mesh.Site(from), mesh.Site(to)}] += c.Tree[from][to]

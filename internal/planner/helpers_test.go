@@ -17,8 +17,6 @@ const (
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-
 func newTable(sites int) mesh.Table {
 	table := make(mesh.Table, sites)
 	for s := range table {

@@ -7,16 +7,13 @@ import (
 	"github.com/braid-net/braid/internal/planner/simplex"
 )
 
-var (
+const (
 	// heightCost is the share of its worth that a slice loses for each second
 	// between leaf and root, counting hopDelay for each hop's queue and repairs.
 	heightCost = 0.1
 	hopDelay   = 0.03
-	// leafShare of each link is kept for edges that start at a leaf of a reduce
-	// tree, and as much for edges that end at a leaf of a spread tree.
-	leafShare = 0.0
 	// packGap is the gain a byte below which a new tree is not worth a pivot.
-	packGap = 1e-3
+	packGap = 3e-3
 )
 
 // weighted is a tree with its rate, in any unit.
@@ -39,37 +36,22 @@ type packProgram struct {
 	lp         *simplex.Problem
 	trees      []half // by column
 	heightCost float64
-	leafRows   bool
 }
 
 // newPackProgram starts from the warm trees that the graph still holds.
 // committed is by row of the graph's limits, or nil.
 func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram {
-	p := &packProgram{graph: g, leafRows: leafShare > 0}
-	rows := append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...)
-	if p.leafRows {
-		for range phases {
-			for _, capacity := range g.limits.capacity {
-				rows = append(rows, capacity*(1-leafShare))
-			}
-		}
-	}
-	p.lp = simplex.New(rows)
+	p := &packProgram{graph: g, lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
 	pace := []simplex.Entry{{Row: p.paceRow(), Coef: 1}}
 	for row, bytes := range committed {
 		pace = append(pace, simplex.Entry{Row: row, Coef: bytes})
-		if p.leafRows {
-			for ph := range phases {
-				pace = append(pace, simplex.Entry{Row: p.innerRow(ph, row), Coef: bytes * (1 - leafShare)})
-			}
-		}
 	}
 	p.lp.Add(1, pace)
 	p.trees = append(p.trees, half{}) // the pace's column
 
 	// However long the links, delay must never outweigh sending at all.
 	first := g.shallowest(reducing, 0)
-	p.heightCost = min(heightCost, 0.15/g.height(&first, hopDelay))
+	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay))
 	for root := range g.nodes() {
 		for ph := range phases {
 			p.add(g.shallowest(ph, root))
@@ -86,29 +68,11 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 func (p *packProgram) rootRow(root int) int { return len(p.graph.limits.capacity) + root }
 func (p *packProgram) paceRow() int         { return p.rootRow(p.graph.nodes()) }
 
-// innerRow limits what a link carries apart from one phase's leaf edges.
-func (p *packProgram) innerRow(ph phase, row int) int {
-	return p.paceRow() + 1 + int(ph)*len(p.graph.limits.capacity) + row
-}
-
 func (p *packProgram) add(h half) {
 	g := p.graph
-	var inner [len(h.parent)]bool
-	for v := range g.nodes() {
-		inner[h.parent[v]] = true
-	}
 	entries := make([]simplex.Entry, 0, g.nodes()+1)
 	for v := range g.nodes() {
-		if v == h.root {
-			continue
-		}
-		r := g.routes[g.edge(h.phase, v, int(h.parent[v]))]
-		entries = g.limits.appendEntries(entries, r)
-		for ph := range phases {
-			if p.leafRows && (ph != h.phase || inner[v]) {
-				entries = append(entries, simplex.Entry{Row: p.innerRow(ph, g.limits.rowsOf[r[0]][0]), Coef: 1})
-			}
-		}
+		entries = g.limits.appendEntries(entries, g.routes[g.edge(h.phase, v, int(h.parent[v]))])
 	}
 	if h.phase == reducing {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
@@ -176,11 +140,6 @@ func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 		}
 		costs.edge[i] = g.limits.price(p.lp, r)
 		costs.depth[i] = p.heightCost * (g.delay[e] + hopDelay)
-		if p.leafRows {
-			row := g.limits.rowsOf[r[0]][0]
-			costs.edge[i] += p.lp.Price(p.innerRow(1-ph, row))
-			costs.inner[i] = p.lp.Price(p.innerRow(ph, row))
-		}
 	}
 }
 

@@ -13,11 +13,14 @@ import (
 // counted here in seconds at the full rate. Plans take effect some 300 ms after
 // what they correct, so a horizon under minHorizon overshoots; one over
 // maxHorizon lets a slow link's backlog fill the window while others run dry.
-var (
-	minHorizon  = 0.4
-	maxHorizon  = 0.8
-	delayWeight = 0.0
+const (
+	minHorizon = 0.4
+	maxHorizon = 0.8
 )
+
+// delayWeight times a link's delay counts as backlog: what a long link sends
+// last arrives late, and later still if it needs a repair, so it should stop early.
+const delayWeight = 1.5
 
 // repackDrift is how far a capacity may move before the fastest mix is redone.
 const repackDrift = 0.01
@@ -50,12 +53,8 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 	}
 	mix, rate := p.fastest, g.rateOf(p.fastest)
 	if correct {
-		w.tree = slices.Clone(w.tree)
-		for l := range w.tree {
-			w.tree[l] += delayWeight * net.delay[l] * net.capacity[l]
-		}
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
-		mix = p.findCorrected(g, w.tree, bytes, rate, &budget)
+		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
 	}
 	return mesh.Packing{
 		Sites:       p.sites,
@@ -92,16 +91,24 @@ func (p *packer) findFastest(g *jobGraph, budget *simplex.Budget) {
 	}
 }
 
+// queued returns the seconds for which each row is already spoken for, given
+// the backlog in bytes by link.
+func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
+	queued := make([]float64, len(g.limits.capacity))
+	for l, rows := range g.limits.rowsOf {
+		for _, row := range rows {
+			queued[row] += backlog[l] / (g.limits.capacity[row] * g.limits.unit)
+		}
+		if rows != nil {
+			queued[rows[0]] += delayWeight * net.delay[l]
+		}
+	}
+	return queued
+}
+
 // findCorrected returns the mix that finishes bytes of work soonest, after
-// the backlog that each link already has.
-func (p *packer) findCorrected(g *jobGraph, backlog []float64, bytes, rate float64, budget *simplex.Budget) []pairing {
-	queued := make([]float64, len(g.limits.capacity)) // by row, in seconds
-	for l, b := range backlog {
-		g.limits.addLoad(queued, route{l}, b/g.limits.unit)
-	}
-	for row := range queued {
-		queued[row] /= g.limits.capacity[row]
-	}
+// what is queued on each row. rate is that of the fastest mix.
+func (p *packer) findCorrected(g *jobGraph, queued []float64, bytes, rate float64, budget *simplex.Budget) []pairing {
 	// A link with more backlog than the new work will take sets the makespan
 	// by itself, and would leave the mix free to be slow elsewhere. So count
 	// it as just full, and raise that level if the mix has to use it after all.

@@ -68,7 +68,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 		plan.Packings = append(plan.Packings, p.packers[i].plan(net, job, work, budget*3/4/simplex.Budget(len(jobs))))
 	}
 
-	demands := p.demand.update(now, net, work, p.rings(plan))
+	demands := p.demand.update(now, work, p.rings(plan))
 	if p.config.Greedy {
 		plan.Routes = greedyRoutes(net, rows, demands)
 	} else {
@@ -77,13 +77,13 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	return plan
 }
 
-// planBudget is the most work that one plan may take. A unit takes about half
+// planBudget is the most work that one plan may take. A unit takes under
 // a nanosecond; small clusters converge long before they have spent theirs.
 func planBudget(sites int) simplex.Budget {
 	if sites <= 6 {
-		return 50e6
+		return 40e6
 	}
-	return 240e6
+	return 170e6
 }
 
 // jobs lists the site sets that need a packing, in ascending order.

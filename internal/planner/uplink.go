@@ -15,6 +15,7 @@ import (
 const (
 	tradeSize    = 0.2              // the least change in a link's capacity that counts
 	tradeCover   = 0.7              // the part of it that the siblings must make up
+	crowdSize    = 0.25             // the least change in the siblings, as a share of the total, that should cause one
 	tradeWindow  = 2 * time.Second  // over longer, links swing by themselves
 	tradeGap     = time.Second / 2  // trades closer than this are one event
 	totalBand    = 0.08             // totals this close are the same total
@@ -31,7 +32,7 @@ type uplinkFinder struct {
 // uplink is the evidence about one side of one site.
 type uplink struct {
 	limit     float64
-	trades    int // at that limit, up to tradesNeeded
+	trades    int // at that limit, up to one more than tradesNeeded
 	lastTrade time.Time
 	members   []member // by far site
 }
@@ -84,10 +85,10 @@ func (f *uplinkFinder) apply(net *network) {
 }
 
 func (u *uplink) observe(now time.Time, links []mesh.Link) {
-	total := 0.0
+	total, most := 0.0, 0.0
 	for _, link := range links {
 		if link.Up {
-			total += link.Rate
+			total, most = total+link.Rate, max(most, link.Rate)
 		}
 	}
 	if u.trades > 0 && now.Sub(u.lastTrade) > uplinkMemory {
@@ -106,41 +107,59 @@ func (u *uplink) observe(now time.Time, links []mesh.Link) {
 		}
 		// Until a full link's rate and capacity agree, one of them is lagging.
 		if math.Abs(link.Rate-link.Capacity) < tradeSize*link.Capacity {
-			u.compare(now, m, link.Capacity, total-link.Rate)
+			u.compare(now, m, link.Capacity, total-link.Rate, link.Rate == most)
 		}
 	}
 }
 
-// compare looks for a trade between a full link's last state and its present one.
-func (u *uplink) compare(now time.Time, m *member, capacity, siblings float64) {
+// compare weighs a full link's last state against its present one. widest is
+// set if no sibling carries more.
+func (u *uplink) compare(now time.Time, m *member, capacity, siblings float64, widest bool) {
 	if m.capacity > 0 && now.Sub(m.seen) <= tradeWindow {
 		change, better := capacity-m.capacity, max(capacity, m.capacity)
-		if math.Abs(change) < tradeSize*better {
-			if now.Sub(m.seen) < tradeWindow/2 {
-				return // keep the older state, so that a gradual trade adds up
+		crowded := capacity + siblings
+		if m.siblings > siblings {
+			crowded = m.capacity + m.siblings
+		}
+		switch {
+		case math.Abs(change) >= tradeSize*better:
+			if (m.siblings-siblings)/change >= tradeCover {
+				u.trade(now, crowded)
+				m.alone = max(m.alone, better)
 			}
-		} else if (m.siblings-siblings)/change >= tradeCover {
-			crowded := capacity + siblings
-			if change > 0 {
-				crowded = m.capacity + m.siblings
+		case math.Abs(siblings-m.siblings) >= crowdSize*crowded:
+			// An uplink squeezes its widest link first, and this one felt nothing.
+			if widest && math.Abs(change) < tradeSize/2*better && u.at(crowded) {
+				u.doubt()
 			}
-			u.trade(now, crowded)
-			m.alone = max(m.alone, better)
+		case now.Sub(m.seen) < tradeWindow/2:
+			return // keep the older state, so that a gradual trade adds up
 		}
 	}
 	m.seen, m.capacity, m.siblings = now, capacity, siblings
 }
 
+// at reports whether a total is the one at which the uplink is thought to bind.
+func (u *uplink) at(total float64) bool {
+	return u.trades > 0 && math.Abs(total-u.limit) <= totalBand*u.limit
+}
+
+func (u *uplink) doubt() {
+	if u.trades--; u.trades == 0 {
+		u.forget()
+	}
+}
+
 // trade records a trade made at the given total.
 func (u *uplink) trade(now time.Time, total float64) {
 	switch {
-	case u.trades > 0 && math.Abs(total-u.limit) <= totalBand*u.limit:
+	case u.at(total):
 		u.limit += (total - u.limit) / 4
 		if now.Sub(u.lastTrade) >= tradeGap {
-			u.trades, u.lastTrade = min(u.trades+1, tradesNeeded), now
+			u.trades, u.lastTrade = min(u.trades+1, tradesNeeded+1), now
 		}
 	case u.trades > 1:
-		u.trades--
+		u.doubt()
 	default:
 		u.forget()
 		u.limit, u.trades, u.lastTrade = total, 1, now

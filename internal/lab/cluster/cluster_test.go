@@ -57,7 +57,10 @@ func TestKillsOverlapAndTheDiskIsEmptied(t *testing.T) {
 		t.Fatal("relay 3 of 2 should be relay 1")
 	}
 	all := must(c.Apply(scenario.Fault{Do: scenario.Kill, Targets: []string{"relay/dst/*"}}))
-	if all() != nil || all() != nil || relays[0].PID() == 0 || relays[1].PID() != 0 {
+	if err := all(); err != nil {
+		t.Fatal(err)
+	}
+	if all() != nil || relays[0].PID() == 0 || relays[1].PID() != 0 {
 		t.Fatal("only the relay with no kill in force should be back")
 	}
 	if one() != nil || relays[1].PID() == 0 {

@@ -1,0 +1,60 @@
+# Debian's Python, which is the one that sees Debian's PyTorch.
+PYTHON ?= /usr/bin/python3
+# How long each fuzz target runs.
+FUZZTIME ?= 10s
+# Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
+BENCH ?=
+
+.PHONY: help build demo test unit sim e2e python lint check fuzz bench peers chart test-deps bench-deps
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
+
+build: ## Write bin/braid
+	CGO_ENABLED=0 go build -o bin/braid ./cmd/braid
+
+demo: build ## Run the main job on direct paths and then on Braid's (about a minute)
+	@scripts/demo.sh bin/braid
+
+test: unit e2e python ## Run every test, installing what they need
+
+unit: test-deps ## Run the Go tests, the simulator and the model check among them
+	go test ./...
+
+sim: ## Run the seeded simulator alone
+	go test -count=1 ./internal/sim/...
+
+e2e: test-deps ## Run real processes on emulated links
+	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...
+
+python: build test-deps ## Test the Python package
+	cd python && PATH="$(CURDIR)/bin:$$PATH" $(PYTHON) -m pytest -q
+
+lint: ## Run gofmt, vet and staticcheck
+	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
+	go vet -tags e2e ./...
+	go tool -modfile=tools/go.mod staticcheck -tags e2e ./...
+
+check: lint test ## Run what CI runs
+	go test -race -short ./...
+
+fuzz: ## Run every fuzz target for FUZZTIME
+	scripts/fuzz.sh $(FUZZTIME)
+
+bench: build ## Measure against the targets, run the peers, and draw the chart (hours; see BENCH)
+	@scripts/install.sh python3
+	$(if $(BENCH),,$(MAKE) peers)
+	$(PYTHON) bench/run.py $(BENCH)
+
+peers: bench-deps ## Time Gloo and Open MPI on the same emulated links
+	go run ./bench/peers
+
+chart: ## Redraw the README's chart from the saved results
+	$(PYTHON) bench/chart.py
+
+test-deps:
+	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium \
+		python3 python3-numpy python3-pytest python3-scipy python3-sklearn python3-torch
+
+bench-deps:
+	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev python3 python3-numpy python3-torch

@@ -1,0 +1,169 @@
+"""What `make bench` measures, and the limit that each figure must meet.
+
+A variant is one way of running the lab. A target judges the reports of one or
+more variants from the same round of runs.
+"""
+
+import copy
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Callable, Optional
+
+SCENARIOS = Path(__file__).resolve().parent.parent / "scenarios"
+RING = ["--schedule", "ring"]
+DIRECT = ["--paths", "direct"]
+
+
+@dataclass
+class Variant:
+    scenario: Optional[dict] = None
+    flags: list = field(default_factory=list)
+    seed: Optional[int] = None  # in place of a scenario: have the lab generate one
+    full_rate: bool = False  # runs as written, at scale 1
+
+
+@dataclass
+class Target:
+    group: str
+    what: str
+    limit_text: str
+    variants: list
+    # Takes the variants' reports. Returns (measured, limit), or None if the runs were too short to say.
+    judge: Callable
+
+
+def embedded(name):
+    return json.loads((SCENARIOS / f"{name}.json").read_text())
+
+
+def with_streams(scenario, **changes):
+    changed = copy.deepcopy(scenario)
+    for stream in changed["streams"]:
+        stream.update(changes)
+    return changed
+
+
+def streams_only(name, links, count, size, steps):
+    """A scenario with streams from a to b. Each link is (site, site, rtt_ms, loss_pct, mbps), both ways."""
+    sites = sorted({site for link in links for site in link[:2]})
+    return {
+        "name": name,
+        "sites": [{"name": site, "relays": 4, "hosts": 4} for site in sites],
+        "links": [
+            {"from": src, "to": dst, "rtt_ms": rtt, "loss_pct": loss, "mbps": [[0, mbps]]}
+            for a, b, rtt, loss, mbps in links
+            for src, dst in ((a, b), (b, a))
+        ],
+        "job": {"bytes": 0, "dtype": "f32", "rings": 0, "steps": steps, "compute_s": 2},
+        "streams": [{"from": "a", "to": "b", "count": count, "bytes": size}],
+    }
+
+
+def uplink_bound():
+    """Every detour from a to b exists, and none helps: a's uplink is no faster than the direct link."""
+    links = [("a", "b", 60, 0.5, 4000), ("a", "c", 80, 0.5, 4000), ("c", "b", 80, 0.5, 4000)]
+    scenario = streams_only("no-detour", links, 100, 2_500_000_000, 8)
+    scenario["sites"][0]["wan_mbps"] = 4000
+    return scenario
+
+
+def three_paths():
+    """Paths of 1 Gbit/s and 0.5% loss, with round trips of 30, 100 and 180 ms, and 20 s of work at 80%."""
+    links = [("a", "b", 30, 0.5, 1000)]
+    for via, rtt in (("c", 50), ("d", 90)):
+        links += [("a", via, rtt, 0.25, 1000), (via, "b", rtt, 0.25, 1000)]
+    return streams_only("one-stream", links, 1, 6_000_000_000, 1)
+
+
+def variants(seeds):
+    hol, storm = embedded("head-of-line"), embedded("storm")
+    found = {name: Variant(embedded(name)) for name in ("larkspur", "skewed", "storm", "herd", "herd-swing", "head-of-line")}
+    found |= {
+        "larkspur-ring": Variant(embedded("larkspur"), RING),
+        "larkspur-direct": Variant(embedded("larkspur"), RING + DIRECT),
+        "skewed-ring": Variant(embedded("skewed"), RING),
+        "storm-no-faults": Variant(storm | {"faults": []}),
+        "head-of-line-even": Variant(with_streams(hol, skew=0)),
+        "head-of-line-400": Variant(with_streams(hol, count=400)),
+        "head-of-line-even-400": Variant(with_streams(hol, count=400, skew=0)),
+        "no-detour": Variant(uplink_bound()),
+        "no-detour-direct": Variant(uplink_bound(), DIRECT),
+        "one-stream": Variant(three_paths(), ["--hosts", "1"], full_rate=True),
+    }
+    for seed in seeds:
+        found[f"generated-{seed}"] = Variant(seed=seed)
+        found[f"generated-{seed}-ring"] = Variant(seed=seed, flags=RING)
+    return found
+
+
+def near_floor(group, variant, times, plus, figure="mean_s"):
+    return Target(group, f"{variant}: {figure}", f"{times} x floor + {plus} s", [variant],
+                  lambda r: (r[figure], times * (r["mean_floor_s"] or 0) + plus))
+
+
+def at_most(group, variant, figure, limit):
+    return Target(group, f"{variant}: {figure}", f"{limit:g}", [variant], lambda r: (r[figure], limit))
+
+
+def against(group, variant, other, times, figure="mean_s"):
+    return Target(group, f"{variant}: {figure}", f"{times:.3g} x {other}", [variant, other],
+                  lambda r, o: (r[figure], times * o[figure]))
+
+
+def overflow(group, variant, percent):
+    return Target(group, f"{variant}: overflow, % of wan_bytes", f"{percent}", [variant],
+                  lambda r: (100 * r["overflow_bytes"] / max(r["wan_bytes"], 1), percent))
+
+
+def fault_cost(step, extra):
+    def judge(faulty, calm):
+        if step < min(len(faulty["steps"]), len(calm["steps"])):
+            return faulty["steps"][step]["sync_s"], calm["steps"][step]["sync_s"] + extra
+        return None
+
+    return Target("storm", f"storm: step {step}", f"no faults + {extra} s", ["storm", "storm-no-faults"], judge)
+
+
+def wan_ratio(r):
+    least = 2 * (r["sites"] - 1) * r["gradient_bytes"] * len(r["steps"])
+    return r["wan_bytes"] / max(least, 1), 1.25
+
+
+def targets(seeds):
+    found = [
+        near_floor("larkspur", "larkspur", 1.5, 0.5),
+        near_floor("larkspur", "larkspur", 2, 1, "worst_s"),
+        Target("larkspur", "larkspur: wan_bytes / least possible", "1.25", ["larkspur"], wan_ratio),
+        overflow("larkspur", "larkspur", 3),
+        near_floor("ring", "larkspur-ring", 1.25, 1),
+        overflow("ring", "larkspur-ring", 3),
+        against("direct", "larkspur-ring", "larkspur-direct", 2 / 3),
+        near_floor("herd", "herd", 1.15, 0.5),
+        at_most("herd", "herd", "weight_churn_per_s", 0.05),
+        overflow("herd", "herd", 3),
+        near_floor("herd-swing", "herd-swing", 1.25, 0.5),
+        overflow("herd-swing", "herd-swing", 5),
+    ]
+    for variant in ("head-of-line", "head-of-line-even"):
+        found += [
+            near_floor(variant, variant, 1.25, 0.7),
+            at_most(variant, variant, "peak_reorder_bytes", 40e6),
+            against(variant, variant, f"{variant}-400", 1.5, "peak_reorder_bytes"),
+            overflow(variant, variant, 5),
+        ]
+    found += [
+        near_floor("storm", "storm", 2, 1),
+        *(fault_cost(step, extra) for step, extra in ((1, 1), (2, 1), (3, 1), (4, 2), (8, 1))),
+        overflow("storm", "storm", 3),
+        near_floor("skewed", "skewed", 1.7, 0.7),
+        against("skewed", "skewed", "skewed-ring", 1.05),
+        overflow("skewed", "skewed", 3),
+        against("no-detour", "no-detour", "no-detour-direct", 1.05),
+        overflow("no-detour", "no-detour", 3),
+        at_most("one-stream", "one-stream", "mean_s", 20),
+    ]
+    for seed in seeds:
+        variant = f"generated-{seed}"
+        found += [near_floor("generated", variant, 1.7, 0.7), against("generated", variant, f"{variant}-ring", 1.05)]
+    return found

@@ -28,7 +28,7 @@ e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...
 
 python: build test-deps ## Test the Python package
-	cd python && PATH="$(CURDIR)/bin:$$PATH" $(PYTHON) -m pytest -q
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q
 
 lint: ## Run gofmt, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
@@ -47,7 +47,7 @@ bench: build ## Measure against the targets, run the peers, and draw the chart (
 	$(PYTHON) bench/run.py $(BENCH)
 
 peers: bench-deps ## Time Gloo and Open MPI on the same emulated links
-	go run ./bench/peers
+	go run ./bench/peers -report bench/results/peers.json
 
 chart: ## Redraw the README's chart from the saved results
 	$(PYTHON) bench/chart.py

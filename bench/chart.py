@@ -8,6 +8,7 @@ from xml.sax.saxutils import escape
 
 RESULTS = Path(__file__).resolve().parent / "results"
 BRAID_BARS = (("larkspur-direct", "Braid, ring on direct paths"), ("larkspur-ring", "Braid, ring over relays"), ("larkspur", "Braid"))
+PEER_WORDS = {"gloo": "Gloo", "mpi": "Open MPI", "alltoall": "all-to-all"}
 COLOURS = {"peer": "#8c959f", "variant": "#8ab8f0", "braid": "#0969da", "floor": "#2da44e"}
 WIDTH, LABELS, BARS, ROW, TOP = 820, 270, 410, 30, 66
 
@@ -29,7 +30,10 @@ def peer_bars(scale):
     file = RESULTS / "peers.json"
     saved = json.loads(file.read_text()) if file.exists() else {"peers": []}
     other_scale = f", scale 1/{saved['scale']:g}" if saved.get("scale", scale) != scale else ""
-    return [(peer["name"], peer["mean_s"], "peer", steps_text(len(peer["steps"])) + other_scale) for peer in saved["peers"]]
+    for peer in saved["peers"]:
+        library, _, form = peer["name"].partition("-")
+        label = f"{PEER_WORDS.get(library, library)}, {PEER_WORDS.get(form, form)}, {peer['connections']} at once"
+        yield label, peer["mean_sync_s"], "peer", steps_text(len(peer["steps"])) + other_scale
 
 
 def braid_bars(scale):

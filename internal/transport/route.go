@@ -177,3 +177,12 @@ func (t *Transport) Paths() []PathUse {
 	}
 	return use
 }
+
+// Queued returns the bulk bytes that wait for a path to a site.
+func (t *Transport) Queued(to mesh.Site) int {
+	bytes := 0
+	for _, q := range t.routes[to].queues[wire.Bulk] {
+		bytes += q.bytes
+	}
+	return bytes
+}

@@ -1,0 +1,214 @@
+package collective
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/plant"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+var (
+	// lookahead is how much work a leader keeps assigned beyond the time that a
+	// slice takes from leaf to leaf. Less starves the links; more commits
+	// slices to a plan that has yet to learn the step's capacities.
+	lookahead = 400 * time.Millisecond
+	// tailTime before a step's end, a lost packet's round trip would delay it.
+	tailTime = 700 * time.Millisecond
+)
+
+const (
+	// Work is little if it is under littleBytes, or the links move it in littleTime.
+	littleBytes = 128 << 10
+	littleTime  = 10 * time.Millisecond
+	// assignBatches is how many messages a leader takes to refill its window.
+	assignBatches = 24
+	maxRun        = 64 // slices in one message
+	// tableLag is how long the table may take to show that a step has begun.
+	tableLag = 200 * time.Millisecond
+)
+
+// modes says how a slice's chunks find their paths, up and down.
+type modes struct{ reduce, spread transport.Mode }
+
+// lead takes a new operation at its group's leader.
+func (s *Step) lead(now time.Time, o *Op) {
+	if o.spec.Kind != AllReduce {
+		o.assign(now, len(o.slices))
+		return
+	}
+	s.waiting = append(s.waiting, o)
+	s.unassigned += o.spec.Size
+	s.outstanding += o.spec.Size
+}
+
+// packing returns the controller's trees for the job, or nil if it is not to use any.
+func (j *Job) packing() *mesh.Packing {
+	k := j.engine.transport.Uplink.Plan.Packing(j.set)
+	if !j.planned || k == nil || !slices.ContainsFunc(k.Trees, func(t mesh.Tree) bool { return t.Weight > 0 }) {
+		return nil
+	}
+	return k
+}
+
+// share returns this host's part of its site's work, in a step that it leads.
+func (s *Step) share(now time.Time) float64 {
+	j := s.job
+	if now.Sub(s.begun) > tableLag {
+		for _, w := range j.engine.transport.Uplink.Table[j.sites[0]].Work.Jobs {
+			if w.Sites == j.set && w.Outstanding >= uint64(s.outstanding) && w.Outstanding > 0 {
+				return float64(s.outstanding) / float64(w.Outstanding)
+			}
+		}
+	}
+	return 1 / float64(len(j.cfg.Hosts[0]))
+}
+
+// assign gives trees to as many slices as keep the links busy.
+func (s *Step) assign(now time.Time) {
+	if len(s.waiting) == 0 {
+		return
+	}
+	j := s.job
+	room := s.unassigned + 1
+	if k := j.packing(); k != nil && j.cfg.Schedule != Ring {
+		window := max(int(s.share(now)*k.Rate*(k.Latency+lookahead).Seconds()), 2*littleBytes)
+		if free := window - (s.outstanding - s.unassigned); free < s.unassigned {
+			if room = free; room < window/assignBatches {
+				return
+			}
+		}
+	}
+	for len(s.waiting) > 0 && room > 0 {
+		o := s.waiting[0]
+		upTo := o.assigned
+		for ; upTo < len(o.slices) && room > 0; upTo++ {
+			room -= o.slices[upTo].size
+			s.unassigned -= o.slices[upTo].size
+		}
+		if o.assign(now, upTo); upTo == len(o.slices) {
+			s.waiting = s.waiting[1:]
+		}
+	}
+}
+
+// nearlyDone reports whether the step's last chunks are on their way.
+func (s *Step) nearlyDone() bool {
+	j := s.job
+	k := j.packing()
+	return k == nil || float64(s.missing) <= k.Rate*tailTime.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+}
+
+// assign chooses the trees of the slices before upTo, and tells every member.
+func (o *Op) assign(now time.Time, upTo int) {
+	s, j := o.step, o.step.job
+	choose, how := o.schedule()
+	for o.assigned < upTo {
+		first, chosen := o.assigned, []*trees(nil)
+		m := o.message(kindAssign, first)
+		m.body = []byte{byte(how.reduce), byte(how.spread)}
+		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
+			t := choose(o.slices[o.assigned].owner)
+			chosen, m.body = append(chosen, t), t.append(m.body)
+		}
+		for rank := 1; rank < len(j.sites); rank++ {
+			s.send(now, rank, m, transport.Message{Class: wire.Control})
+		}
+		for i, t := range chosen {
+			o.setTrees(now, first+i, t, how)
+		}
+	}
+}
+
+// schedule decides what kind of trees an operation's next slices get.
+func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
+	s, j := o.step, o.step.job
+	n, k, cfg := len(j.sites), j.packing(), j.cfg
+	little := littleBytes
+	how = modes{transport.Direct, transport.Direct}
+	if k != nil {
+		little = max(little, int(k.Rate*littleTime.Seconds())/len(cfg.Hosts[0]))
+		how = modes{transport.Planned, transport.Planned}
+	}
+	rooted := func(owner, otherwise int) int {
+		if owner == anyRoot {
+			return otherwise
+		}
+		return owner
+	}
+	inTurn := func() int { j.turn++; return j.turn % n }
+	ring := func(owner int) *trees { return chain(rooted(owner, inTurn()), j.ringOrder(k)) }
+	stars := func(owner int) *trees { return star(rooted(owner, inTurn()), n) }
+	switch {
+	case cfg.Schedule == Auto && max(s.outstanding, s.missing) <= little, o.spec.Size == 0:
+		centre := j.centre()
+		return func(owner int) *trees { return star(rooted(owner, centre), n) }, how
+	case o.spec.Kind == AllReduce && k != nil && cfg.Schedule != Ring:
+		// A star adds the same terms in the same order wherever its root is.
+		j.chooser.use(k, j.sites, cfg.Reproducible)
+		if how.spread = transport.Edge; !cfg.Reproducible {
+			how.reduce = transport.Edge
+		}
+		return func(int) *trees { return j.chooser.next() }, how
+	case cfg.Reproducible && o.spec.reduces():
+		return stars, how
+	case o.spec.Kind == AllReduce, o.spec.Kind == Broadcast, cfg.Schedule == Ring:
+		return ring, how
+	}
+	return stars, how // as few bytes as the ring, in fewer hops
+}
+
+// ringOrder returns the ranks in the controller's order, or else as listed.
+func (j *Job) ringOrder(k *mesh.Packing) []int {
+	sites := j.sites
+	if k != nil && len(k.Ring) > 0 && j.engine.transport.Multipath() {
+		sites = k.Ring
+	}
+	order := make([]int, len(sites))
+	for i, site := range sites {
+		order[i] = slices.Index(j.sites, site)
+	}
+	return order
+}
+
+// centre returns the rank whose furthest peer is nearest.
+func (j *Job) centre() int {
+	table := j.engine.transport.Uplink.Table
+	best, least := 0, time.Duration(0)
+	for rank, from := range j.sites {
+		var furthest time.Duration
+		for _, to := range j.sites {
+			if furthest = max(furthest, table[from].Links[to].RTT); to != from && !table.Up(from, to) {
+				furthest += time.Second
+			}
+		}
+		if rank == 0 || furthest < least {
+			best, least = rank, furthest
+		}
+	}
+	return best
+}
+
+func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
+	j := o.step.job
+	r := wire.NewReader(m.body)
+	how := modes{transport.Mode(r.U8()), transport.Mode(r.U8())}
+	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes {
+		return transport.Invalid
+	}
+	for i := int(m.slice); r.Len() > 0; i++ {
+		t := readTrees(&r, len(j.sites))
+		if t == nil || i >= len(o.slices) || o.slices[i].owner != anyRoot && o.slices[i].owner != t.root {
+			return transport.Invalid
+		}
+		if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
+			t = star(t.root, len(j.sites))
+		}
+		if o.slices[i].trees == nil {
+			o.setTrees(now, i, t, how)
+		}
+	}
+	return transport.Used
+}

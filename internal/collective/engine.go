@@ -1,0 +1,132 @@
+// Package collective runs all-reduce and its relatives among one host of each
+// site, in steps that commit or abort everywhere.
+//
+// An operation is cut into slices (spec.go). Each slice is summed up a tree to
+// its root, and the root's bits are spread down another (slice.go). A ring is
+// the case where both trees are chains. A group's first member, its leader,
+// gives each slice its trees, a little ahead of need (assign.go, trees.go), so
+// members agree whatever plans they have seen.
+//
+// A contribution is named by view, step, group, operation, slice and sender,
+// and has one slot. A slice is summed once, when its slots are full; so a
+// duplicate has nowhere to go. When a host holds all its results it votes, and
+// package commit decides the step (job.go, step.go).
+//
+// It is a state machine, and not safe for concurrent use.
+package collective
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// ErrJoined is returned for a job that this endpoint is already in.
+var ErrJoined = errors.New("this host has already joined a job of that name")
+
+// maxEarly bounds the memory held for operations that this host has not begun.
+const maxEarly = 96 << 20
+
+// Engine is all the jobs of one endpoint.
+type Engine struct {
+	transport *transport.Transport
+	names     []string // of the sites, for errors
+	rand      *rand.Rand
+	jobs      []*Job
+	joins     uint64
+	early     int
+}
+
+// New returns an engine, and makes it t's handler for collectives and commits.
+func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
+	e := &Engine{transport: t, names: siteNames, rand: rand}
+	t.Handle(transport.TypeCollective, e)
+	t.Handle(transport.TypeCommit, commits{e})
+	return e
+}
+
+func (e *Engine) job(id uint64) *Job {
+	if i := slices.IndexFunc(e.jobs, func(j *Job) bool { return j.id == id }); i >= 0 {
+		return e.jobs[i]
+	}
+	return nil
+}
+
+// Jobs returns the open jobs. The caller must not modify the list.
+func (e *Engine) Jobs() []*Job { return e.jobs }
+
+// Deliver implements transport.Handler.
+func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) transport.Verdict {
+	m, err := decodeMessage(payload)
+	if err != nil {
+		return transport.Invalid
+	}
+	j := e.job(m.job)
+	if j == nil {
+		return transport.Repeated // no step can open without this host, so the job has been closed
+	}
+	m.frame = f
+	defer j.settle(now)
+	return j.deliver(now, from, m)
+}
+
+// PeerRestarted implements transport.Handler.
+func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
+	for _, j := range e.jobs {
+		if j.has(h) {
+			j.stopServing(func(s *serving) bool { return s.to == h })
+			j.member.PeerRestarted(now, h)
+			j.settle(now)
+		}
+	}
+}
+
+// commits passes the commit protocol's messages to their job.
+type commits struct{ *Engine }
+
+func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.Frame) transport.Verdict {
+	r := wire.NewReader(payload)
+	j := c.job(r.U64())
+	if j == nil {
+		return transport.Used
+	}
+	j.now = now
+	defer j.settle(now)
+	if j.member.Receive(now, from, r.Rest()) != nil {
+		return transport.Invalid
+	}
+	return transport.Used
+}
+
+func (commits) PeerRestarted(time.Time, mesh.Host) {}
+
+// Tick does all that is due. Jobs ask the transport for the ticks that they need.
+func (e *Engine) Tick(now time.Time) {
+	for _, j := range e.jobs {
+		j.tick(now)
+	}
+}
+
+// Busy reports whether any step has operations under way.
+func (e *Engine) Busy() bool {
+	return slices.ContainsFunc(e.jobs, func(j *Job) bool { return j.step != nil && j.step.busy() })
+}
+
+// AddWork adds what the jobs have yet to send.
+func (e *Engine) AddWork(w *mesh.Work) {
+	for _, j := range e.jobs {
+		work := mesh.JobWork{Sites: j.set}
+		if s := j.step; s != nil && !s.detached {
+			w.Add(s.unsent)
+			work.Unassigned, work.Outstanding = uint64(s.unassigned), uint64(s.outstanding)
+		}
+		if j.rank == 0 && len(j.sites) > 1 {
+			w.AddJob(work)
+		}
+	}
+}

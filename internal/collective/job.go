@@ -1,0 +1,275 @@
+package collective
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/commit"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/transport"
+)
+
+// Schedule says how a job's slices get their trees.
+type Schedule uint8
+
+// Auto uses stars for little work and the controller's trees for more.
+const (
+	Auto Schedule = iota
+	Ring
+	Trees
+)
+
+// JobConfig must be the same at every host of a job.
+type JobConfig struct {
+	Name         string
+	Hosts        [][]mesh.Host // by site, ascending; this host among them
+	Schedule     Schedule
+	Reproducible bool
+	Patience     time.Duration
+	SliceSize    int // a multiple of 64, at most DefaultSliceSize; 0 for that
+}
+
+// Job is one host's part in a job.
+type Job struct {
+	// Notify is called when the job's hosts have gathered, a step is decided, a
+	// fetch ends or the job has failed. It must not call back.
+	Notify func()
+
+	engine *Engine
+	cfg    JobConfig
+	id     uint64
+	sites  []mesh.Site // by rank
+	set    mesh.SiteSet
+	rank   int
+	member *commit.Member
+	now    time.Time // for the member's sends
+
+	joined  bool
+	next    uint64 // the step that Begin hands out
+	step    *Step  // begun and not decided
+	last    *Step  // the last that committed
+	early   map[opName][]message
+	watched []mesh.Host
+	planned bool // a controller has been alive since the job began
+	chooser chooser
+	turn    int // the root of the next slice of a ring
+	seen    progress
+	stale   map[[3]uint32][]byte // only for plant.StaleChunk
+
+	fetches []*Fetch
+	serving []*serving
+}
+
+// progress is what Notify reports changes in.
+type progress struct {
+	view, next uint64
+	ok, failed bool
+	settled    bool
+}
+
+// Join enters a job. It is usable once Joined.
+func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
+	if cfg.SliceSize == 0 {
+		cfg.SliceSize = DefaultSliceSize
+	}
+	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[opName][]message)}
+	if e.job(j.id) != nil {
+		return nil, ErrJoined
+	}
+	self := e.transport.Self()
+	for _, hosts := range cfg.Hosts {
+		j.sites = append(j.sites, hosts[0].Site)
+	}
+	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, self.Site)
+	e.joins++
+	prefix := binary.BigEndian.AppendUint64(nil, j.id)
+	j.member = commit.New(commit.Config{
+		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience,
+		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, cfg.Schedule, cfg.Reproducible, cfg.SliceSize)),
+		Incarnation: e.rand.Uint64(), Generation: e.joins,
+		Send: func(to mesh.Host, msg []byte) { e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg) },
+	}, now)
+	e.jobs = append(e.jobs, j)
+	// Meet the likely peers now, so that the first step does not wait for it.
+	j.Prepare(now, uint32(slices.Index(cfg.Hosts[j.rank], self)))
+	j.settle(now)
+	return j, nil
+}
+
+// Member returns the host of a rank in a group.
+func (j *Job) Member(group uint32, rank int) mesh.Host {
+	hosts := j.cfg.Hosts[rank]
+	return hosts[int(group)%len(hosts)]
+}
+
+// Prepare opens sessions with a group's members.
+func (j *Job) Prepare(now time.Time, group uint32) {
+	for rank := range j.sites {
+		if h := j.Member(group, rank); rank != j.rank && !slices.Contains(j.watched, h) {
+			j.watched = append(j.watched, h)
+			j.engine.transport.Watch(now, h)
+		}
+	}
+}
+
+func (j *Job) has(h mesh.Host) bool {
+	rank := slices.Index(j.sites, h.Site)
+	return rank >= 0 && slices.Contains(j.cfg.Hosts[rank], h)
+}
+
+// Sites returns the job's sites, by rank.
+func (j *Job) Sites() []mesh.Site { return j.sites }
+
+// Rank returns this site's rank.
+func (j *Job) Rank() int { return j.rank }
+
+// Joined reports whether every host has been present, and this one has caught up.
+func (j *Job) Joined() bool { return j.joined }
+
+// Ledger is the job's past, and whom it is waiting for.
+type Ledger interface {
+	Commits() uint64
+	LastCommit() (step uint64, ok bool)
+	Suspect(now time.Time) commit.Fault
+	Settled() bool
+	Err() error
+}
+
+// Ledger returns the job's ledger.
+func (j *Job) Ledger() Ledger { return j.member }
+
+// Begin returns the next step, which may already have aborted; or nil while the
+// last is undecided or a host is missing.
+func (j *Job) Begin(now time.Time) *Step {
+	view, ok := j.member.View()
+	if !j.joined || j.step != nil || j.next == j.member.Next() && !ok {
+		return nil
+	}
+	s := newStep(j, view, j.next, now)
+	j.step, j.now = s, now
+	j.next++
+	j.member.Open(now, s.number)
+	j.settle(now)
+	return s
+}
+
+// Leave begins to close the job: an open step aborts, and no new one forms.
+// Close should follow when the ledger is Settled, or has had its chance.
+func (j *Job) Leave(now time.Time) {
+	j.now = now
+	if j.step != nil {
+		j.step.Abort(now, "the job was closed")
+	}
+	j.member.Leave(now)
+	j.settle(now)
+}
+
+// Close forgets the job, and every buffer that it borrowed.
+func (j *Job) Close() {
+	e := j.engine
+	if j.step != nil {
+		j.step.Detach()
+	}
+	j.last = nil
+	j.dropEarly(func(opName) bool { return true })
+	j.stopServing(func(*serving) bool { return true })
+	for len(j.fetches) > 0 {
+		j.fetches[0].Cancel()
+	}
+	for _, h := range j.watched {
+		e.transport.Unwatch(h)
+	}
+	j.watched = nil
+	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
+}
+
+func (j *Job) tick(now time.Time) {
+	j.now = now
+	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
+	if !now.Before(j.member.Deadline()) {
+		j.member.Tick(now)
+	}
+	for _, f := range slices.Clone(j.fetches) {
+		f.tick(now)
+	}
+	j.settle(now)
+}
+
+// settle acts on whatever the last input has changed.
+func (j *Job) settle(now time.Time) {
+	j.now = now
+	if s := j.step; s != nil {
+		s.advance(now)
+		if outcome, decided := j.member.Outcome(s.number); decided {
+			s.end(outcome)
+		} else if j.member.Err() != nil {
+			s.Detach()
+		}
+	}
+	j.engine.transport.TickBy(j.member.Deadline())
+	view, ok := j.member.View()
+	latest := progress{view, j.member.Next(), ok, j.member.Err() != nil, j.member.Settled()}
+	if latest == j.seen {
+		return
+	}
+	if j.seen = latest; ok && !j.joined {
+		j.joined, j.next = true, latest.next
+	}
+	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
+	j.Notify()
+}
+
+func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdict {
+	j.now = now
+	m.from = slices.Index(j.sites, from.Site)
+	if m.from < 0 || m.from == j.rank || from != j.Member(m.group, m.from) || j.engine.transport.Self() != j.Member(m.group, j.rank) {
+		return transport.Invalid
+	}
+	if m.kind >= kindFetch {
+		return j.deliverFetch(now, from, m)
+	}
+	view, ok := j.member.View()
+	next, s := j.member.Next(), j.step
+	switch {
+	case m.step < next && j.joined:
+		return transport.Repeated
+	case !ok || m.view != view || m.step > next+1:
+		return transport.Refused
+	case s != nil && s.number == m.step && s.detached:
+		return transport.Repeated
+	case s != nil && s.number == m.step && s.op(m.opName) != nil:
+		return s.op(m.opName).deliver(now, m)
+	case s != nil && s.number == m.step && s.sealed:
+		s.lacks(now, m)
+		return transport.Used
+	case j.engine.early >= maxEarly:
+		return transport.Refused
+	}
+	j.early[m.opName] = append(j.early[m.opName], m)
+	j.engine.early += cap(m.frame.B)
+	return transport.Kept
+}
+
+// takeEarly returns the messages that came before their operation. The caller owns their frames.
+func (j *Job) takeEarly(name opName) []message {
+	held := j.early[name]
+	delete(j.early, name)
+	for _, m := range held {
+		j.engine.early -= cap(m.frame.B)
+	}
+	return held
+}
+
+func (j *Job) dropEarly(drop func(opName) bool) {
+	for name := range j.early {
+		if drop(name) {
+			for _, m := range j.takeEarly(name) {
+				m.frame.Release()
+			}
+		}
+	}
+}

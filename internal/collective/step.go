@@ -1,0 +1,218 @@
+package collective
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/commit"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Step is one host's part in one step.
+type Step struct {
+	job     *Job
+	view    uint64
+	number  uint64
+	begun   time.Time
+	groups  map[uint32][]*Op
+	ops     []*Op
+	pending int // operations without their whole result
+	digest  commit.Digest
+
+	sealed, voted bool
+	detached      bool // it no longer sends, or touches its buffers
+	decided       bool
+	outcome       commit.Outcome
+
+	messages *outgoing // a list of those not yet acknowledged
+	unsent   mesh.Work
+	missing  int // bytes of results
+
+	// At a leader, of all-reduces only.
+	waiting     []*Op // with slices that have no trees yet
+	unassigned  int
+	outstanding int
+}
+
+func newStep(j *Job, view, number uint64, now time.Time) *Step {
+	return &Step{job: j, view: view, number: number, begun: now, groups: make(map[uint32][]*Op),
+		unsent: mesh.NewWork(len(j.engine.names))}
+}
+
+// Number returns the step's place in the job, counting those that aborted.
+func (s *Step) Number() uint64 { return s.number }
+
+// Outcome returns how the step ended, once it has.
+func (s *Step) Outcome() (o commit.Outcome, decided bool) { return s.outcome, s.decided }
+
+// Sealed reports whether Seal has been called.
+func (s *Step) Sealed() bool { return s.sealed }
+
+func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || s.messages != nil) }
+
+func (s *Step) op(name opName) *Op {
+	if ops := s.groups[name.group]; int(name.index) < len(ops) {
+		return ops[name.index]
+	}
+	return nil
+}
+
+// Submit starts an operation, whose spec has passed Check, in a step that is not
+// sealed. It borrows dst and src until the step is detached. done is called once,
+// when the operation has its result or never will; it must not call back.
+func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, done func()) *Op {
+	j := s.job
+	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(s.groups[group]))}, spec: spec, dst: dst, src: src, done: done}
+	if s.detached {
+		o.end()
+		return o
+	}
+	j.now = now
+	s.groups[group], s.ops = append(s.groups[group], o), append(s.ops, o)
+	o.start(now)
+	for _, m := range j.takeEarly(o.name) {
+		if o.deliver(now, m) != transport.Kept {
+			m.frame.Release()
+		}
+	}
+	j.settle(now)
+	return o
+}
+
+// Seal says that this host has no more operations. It votes once it has their results.
+func (s *Step) Seal(now time.Time) {
+	if s.sealed = true; s.detached {
+		return
+	}
+	names := slices.SortedFunc(maps.Keys(s.job.early), func(a, b opName) int {
+		return cmp.Or(cmp.Compare(a.step, b.step), cmp.Compare(a.group, b.group), cmp.Compare(a.index, b.index))
+	})
+	if len(names) > 0 && names[0].step == s.number {
+		s.lacks(now, s.job.early[names[0]][0])
+	}
+	s.job.settle(now)
+}
+
+// Abort asks for the step to abort, blaming this site.
+func (s *Step) Abort(now time.Time, reason string) {
+	s.fault(now, s.job.rank, commit.Requested, reason)
+	s.job.settle(now)
+}
+
+// Expire asks for the step to abort, blaming whoever it is waiting for.
+func (s *Step) Expire(now time.Time) {
+	s.job.now = now
+	s.job.member.Expire(now, s.number)
+	s.job.settle(now)
+}
+
+func (s *Step) fault(now time.Time, rank int, cause commit.Cause, detail string) {
+	s.job.now = now
+	s.job.member.Abort(now, s.number, commit.Fault{Site: s.job.sites[rank], Cause: cause, Detail: detail})
+}
+
+// disagree aborts the step because another member's operation is not this one's.
+// Of the two, the later rank is blamed, so that both ends name the same site.
+func (s *Step) disagree(now time.Time, m message, mine string) {
+	j := s.job
+	s.fault(now, max(m.from, j.rank), commit.Mismatch, fmt.Sprintf("operation %d of group %d: %s has %v, but %s has %s",
+		m.index, m.group, j.engine.names[j.sites[m.from]], m.spec, j.engine.names[j.sites[j.rank]], mine))
+}
+
+func (s *Step) lacks(now time.Time, m message) { s.disagree(now, m, "no such operation") }
+
+// advance assigns what is due, and votes if it can.
+func (s *Step) advance(now time.Time) {
+	if s.detached {
+		return
+	}
+	s.assign(now)
+	if s.sealed && s.pending == 0 && !s.voted {
+		s.voted = true
+		s.job.member.Vote(now, s.number, s.digest)
+	}
+}
+
+// Detach stops the step's work and gives its buffers back, whatever its outcome will be.
+func (s *Step) Detach() {
+	if s.detached {
+		return
+	}
+	s.detached, s.waiting = true, nil
+	for s.messages != nil {
+		s.job.engine.transport.Cancel(&s.messages.Message)
+		s.messages.release()
+	}
+	for _, o := range s.ops {
+		o.detach()
+	}
+}
+
+func (s *Step) end(outcome commit.Outcome) {
+	j := s.job
+	s.decided, s.outcome, j.step = true, outcome, nil
+	s.Detach()
+	if outcome.Committed {
+		j.last = s
+	}
+	j.Notify()
+}
+
+// outgoing is a message of a step, until it is acknowledged.
+type outgoing struct {
+	transport.Message
+	step       *Step
+	buffer     *wire.Frame // that holds its body, if the body is a partial sum
+	head       [headSize]byte
+	prev, next *outgoing
+}
+
+// send sends m to a rank of its group. The caller may then set the result's buffer.
+func (s *Step) send(now time.Time, rank int, m message, how transport.Message) *outgoing {
+	out := &outgoing{Message: how, step: s, next: s.messages}
+	if s.messages != nil {
+		s.messages.prev = out
+	}
+	s.messages, m.job = out, s.job.id
+	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
+	out.Head, out.Body = m.appendHead(out.head[:0]), m.body
+	s.job.engine.transport.Send(now, &out.Message)
+	return out
+}
+
+// backlog returns the count of unsent bytes for a site and a mode.
+func (s *Step) backlog(site mesh.Site, mode transport.Mode) *uint64 {
+	if mode == transport.Planned && s.job.engine.transport.Multipath() {
+		return &s.unsent.To[site].Routed
+	}
+	return &s.unsent.To[site].Tree
+}
+
+// Sending implements transport.Owner.
+func (out *outgoing) Sending(time.Time) {
+	if s := out.step; out.Class != wire.Control {
+		*s.backlog(out.To.Site, out.Mode) -= uint64(len(out.Body))
+		out.Urgent = s.nearlyDone()
+	}
+}
+
+// Acked implements transport.Owner.
+func (out *outgoing) Acked(time.Time) { out.release() }
+
+func (out *outgoing) release() {
+	if out.prev != nil {
+		out.prev.next = out.next
+	} else {
+		out.step.messages = out.next
+	}
+	if out.next != nil {
+		out.next.prev = out.prev
+	}
+	out.buffer.Release()
+	out.buffer, out.prev, out.next = nil, nil, nil
+}

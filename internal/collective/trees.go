@@ -1,0 +1,164 @@
+package collective
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// trees is the way of one slice. It is a mesh.Tree by rank, not by site, and is never modified.
+type trees struct {
+	root           int
+	reduce, spread []mesh.Site // each rank's parent
+	hash           uint32
+}
+
+func newTrees(root int, reduce, spread []mesh.Site) *trees {
+	t := &trees{root: root, reduce: reduce, spread: spread}
+	var room [2*mesh.MaxSites + 3]byte
+	t.hash = uint32(xxh3.Hash(t.append(room[:0])))
+	return t
+}
+
+func everyRank(ranks int) mesh.SiteSet { return mesh.SiteSet(uint64(1)<<ranks - 1) }
+
+func (t *trees) append(b []byte) []byte {
+	return wire.AppendSites(wire.AppendSites(append(b, byte(t.root)), t.reduce), t.spread)
+}
+
+// readTrees returns nil, and marks r as bad, unless both trees span every rank.
+func readTrees(r *wire.Reader, ranks int) *trees {
+	root, reduce, spread := r.Site(ranks), r.Sites(ranks), r.Sites(ranks)
+	r.Require(len(reduce) == ranks && len(spread) == ranks &&
+		mesh.Spans(reduce, root, everyRank(ranks)) && mesh.Spans(spread, root, everyRank(ranks)))
+	if r.Err() != nil {
+		return nil
+	}
+	return newTrees(int(root), reduce, spread)
+}
+
+func (t *trees) spreadsTo(from, to int) bool { return to != t.root && int(t.spread[to]) == from }
+
+// depth returns the hops from a rank up to the root.
+func (t *trees) depth(rank int) int {
+	hops := 0
+	for ; rank != t.root; rank = int(t.reduce[rank]) {
+		hops++
+	}
+	return hops
+}
+
+// height returns the most hops that the result travels on from a rank.
+func (t *trees) height(rank int) int {
+	most := 0
+	for child := range t.spread {
+		if t.spreadsTo(rank, child) {
+			most = max(most, 1+t.height(child))
+		}
+	}
+	return most
+}
+
+func starParents(root, ranks int) []mesh.Site {
+	return slices.Repeat([]mesh.Site{mesh.Site(root)}, ranks)
+}
+
+// star has every rank talk to the root: the fewest hops.
+func star(root, ranks int) *trees {
+	parents := starParents(root, ranks)
+	return newTrees(root, parents, parents)
+}
+
+// chain is one slice of a ring in the given order of ranks: the sum goes round
+// to the root, and the result goes round again.
+func chain(root int, order []int) *trees {
+	n := len(order)
+	reduce, spread := make([]mesh.Site, n), make([]mesh.Site, n)
+	for i, rank := range order {
+		reduce[rank], spread[rank] = mesh.Site(order[(i+1)%n]), mesh.Site(order[(i+n-1)%n])
+	}
+	reduce[root], spread[root] = mesh.Site(root), mesh.Site(root)
+	return newTrees(root, reduce, spread)
+}
+
+// chooser deals slices to a packing's trees, so that each link's load follows
+// the plan to within a slice or two. A round robin over the trees would not:
+// a plan may be replaced before a host has dealt one slice to each of them.
+type chooser struct {
+	packing *mesh.Packing
+	trees   []*trees
+	load    []float64 // by edge: the share of slices that the plan sends over it
+	owed    []float64 // by edge: slices planned for it and not dealt
+}
+
+// edges calls visit with the index of each edge of t.
+func (t *trees) edges(visit func(edge int)) {
+	n := len(t.reduce)
+	for rank := range n {
+		if rank != t.root {
+			visit(rank*n + int(t.reduce[rank]))
+			visit(n*n + int(t.spread[rank])*n + rank)
+		}
+	}
+}
+
+func (c *chooser) use(packing *mesh.Packing, sites []mesh.Site, starsUp bool) {
+	if c.packing == packing {
+		return
+	}
+	n := len(sites)
+	if c.owed == nil {
+		c.load, c.owed = make([]float64, 2*n*n), make([]float64, 2*n*n)
+	}
+	c.packing, c.trees = packing, c.trees[:0]
+	clear(c.load)
+	var total float64
+	for _, t := range packing.Trees {
+		total += t.Weight
+	}
+	byRank := func(parents []mesh.Site) []mesh.Site {
+		ranks := make([]mesh.Site, n)
+		for rank, site := range sites {
+			ranks[rank] = mesh.Site(slices.Index(sites, parents[site]))
+		}
+		return ranks
+	}
+	for _, planned := range packing.Trees {
+		if planned.Weight <= 0 {
+			continue
+		}
+		root, reduce := slices.Index(sites, planned.Root), byRank(planned.Reduce)
+		if starsUp {
+			reduce = starParents(root, n)
+		}
+		t := newTrees(root, reduce, byRank(planned.Spread))
+		t.edges(func(e int) { c.load[e] += planned.Weight / total })
+		c.trees = append(c.trees, t)
+	}
+	for e, load := range c.load {
+		if load == 0 {
+			c.owed[e] = 0
+		}
+	}
+}
+
+// next returns the tree whose edges are furthest behind, each in its own measure.
+func (c *chooser) next() *trees {
+	for e, load := range c.load {
+		c.owed[e] += load
+	}
+	var best *trees
+	var most float64
+	for _, t := range c.trees {
+		var behind float64
+		t.edges(func(e int) { behind += (c.owed[e] - 0.5) / (c.load[e] + 0.05) })
+		if best == nil || behind > most {
+			best, most = t, behind
+		}
+	}
+	best.edges(func(e int) { c.owed[e]-- })
+	return best
+}

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var seeds = flag.Int("seeds", 1100, "how many seeds TestRandomFaults runs")
+var seeds = flag.Int("seeds", 2200, "how many seeds TestRandomFaults runs")
 
 // TestRandomFaults trains under faults drawn from a seed, then heals everything
 // and demands progress. Replay one with -run 'TestRandomFaults/^SEED$' and a

@@ -60,6 +60,7 @@ type node struct {
 	tickAt     time.Time
 	joined     bool
 	judged     uint64 // the first step whose outcome is not yet checked
+	lastView   uint64
 }
 
 type event struct {
@@ -338,6 +339,10 @@ func (w *world) judge(n *node) {
 		clear(w.verdicts)
 	}
 	w.views[n.view.id] = true
+	// One call may decide steps and then enter the next view. Those steps ran
+	// in the view that the node was in before it.
+	before := n.lastView
+	n.lastView = n.view.id
 	if !n.joined {
 		n.joined, n.judged = true, n.view.first
 	} else if n.judged == n.Next() {
@@ -348,7 +353,11 @@ func (w *world) judge(n *node) {
 		if !ok || o.Committed == o.Fault.exists() {
 			w.t.Fatalf("%v has no sound outcome for step %d: %+v", n.host, n.judged, o)
 		}
-		w.judgeOutcome(n.judged, verdict{o, n, n.Member, n.view.id})
+		view := n.view.id
+		if n.judged < n.view.first {
+			view = before
+		}
+		w.judgeOutcome(n.judged, verdict{o, n, n.Member, view})
 	}
 	var commits, last uint64
 	for step := range n.Next() {

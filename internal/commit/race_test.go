@@ -1,0 +1,128 @@
+package commit
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+)
+
+// These orderings are too rare for the random runs to reach reliably. Each test
+// fails if the rule it names is taken out.
+
+// dropping loses the messages that match.
+func dropping(match func(from, to *node) bool) func(from, to *node) []time.Duration {
+	return func(from, to *node) []time.Duration {
+		if match(from, to) {
+			return nil
+		}
+		return steady(from, to)
+	}
+}
+
+func (w *world) abort(n *node, cause Cause) {
+	w.run(n, func() { n.Abort(w.now, n.Next(), Fault{Site: n.host.Site, Cause: cause}) })
+}
+
+func TestLaterLeaderKeepsTheChosenValue(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+	// Only b learns that a's ballot won, and c starts one of its own.
+	w.route = dropping(func(from, to *node) bool { return from == c || from == a && to == c || from.Next() > 0 })
+	w.pass(quietAfter)
+	w.abort(a, Requested)
+	w.abort(c, Mismatch)
+	w.await("c's ballot", 2*stagger, func(*node) bool { return c.round.sites[2].acceptor.promised.leader() == 2 })
+	if b.Next() != 1 || a.Next() != 0 {
+		t.Fatalf("the script went astray:\n%s", w)
+	}
+	w.kill(b)
+	w.route = steady
+	w.expect(0, time.Second, Requested, 0)
+}
+
+func TestLoneSiteDoesNotEndTheViewBehindItsPeer(t *testing.T) {
+	w := joined(t, 1, 1)
+	a, b := w.nodes[0], w.nodes[1]
+	// Only b learns of the abort. It then aborts the next step alone, and dies.
+	w.route = dropping(func(from, _ *node) bool { return from.Next() > 0 || b.Next() > 0 })
+	w.abort(a, Requested)
+	w.pass(time.Second)
+	w.open(b)
+	w.pass(2 * patience)
+	if b.Next() != 2 {
+		t.Fatalf("the script went astray:\n%s", w)
+	}
+	w.route = steady
+	w.start(b)
+	w.commitOne()
+}
+
+func TestLoneSiteDoesNotAbortInAViewOnlyItKnows(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	a, b := w.nodes[0], w.nodes[1]
+	// b hears a's answer to its greeting, but never its proposal.
+	w.route = dropping(func(from, _ *node) bool { return inView(a) || from == a && a.remotes[1].incarnation == 0 })
+	w.start(a)
+	w.pass(2 * wan)
+	w.start(b)
+	w.await("a's view", time.Second, func(*node) bool { return inView(a) })
+	w.open(a)
+	w.pass(2 * patience)
+	if inView(b) || a.Next() != 0 {
+		t.Fatalf("b would use step 0 again, were a to restart:\n%s", w)
+	}
+	w.route = steady
+	w.commitOne()
+}
+
+func TestLedgerOfADeadMajorityIsIgnored(t *testing.T) {
+	w := joined(t, 1, 1, 2)
+	w.amnesia, w.route = true, isolating(2)
+	a, host := w.at(0, 0), w.at(2, 1)
+	for range 5 {
+		w.abort(a, Requested)
+		w.pass(time.Second)
+	}
+	stale := encode(&message{envelope{settings: a.Member.settings, incarnation: 1, answer: true}, report{memory: a.memory}})
+	w.start(a)
+	w.start(w.at(1, 0))
+	w.route = steady
+	w.await("the next view", patience, func(n *node) bool { return inView(n) && n.Next() == 1 })
+	w.run(host, func() {
+		if err := host.Receive(w.now, a.host, stale); err != nil || host.Next() != 1 {
+			t.Fatalf("at step %d, %v", host.Next(), err)
+		}
+	})
+	w.each(w.vote) // number 1 is used again: its abort died with all who knew of it
+	w.await("a commit", time.Second, func(n *node) bool { return n.Commits() == 1 })
+}
+
+func TestOpenStepDoesNotCarryIntoTheNextView(t *testing.T) {
+	w := joined(t, 2)
+	delegate, host := w.nodes[0], w.nodes[1]
+	w.route = dropping(func(_, _ *node) bool { return true })
+	w.pass(lan) // the last word arrives before the step opens
+	w.each(w.open)
+	w.expect(0, patience, Silent, 0) // final at the host, but not at the delegate
+	w.vote(delegate)
+	w.route = steady
+	w.await("step 1 to end", time.Second, knows(1))
+	if o, _ := host.Outcome(1); o.Committed {
+		t.Fatal("step 1 committed")
+	}
+	w.commitOne()
+}
+
+func TestPlantedCommitWithoutQuorumIsCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the package again")
+	}
+	cmd := exec.CommandContext(t.Context(), "go", "test", "-tags", "planted", "-count", "1", "-run", "TestPartitionAtEveryMessage", ".")
+	cmd.Env = append(os.Environ(), "BRAID_PLANT=no-quorum")
+	out, err := cmd.CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "is split") && !strings.Contains(string(out), "committed with") {
+		t.Fatalf("the sweep missed the bug: %v\n%s", err, out)
+	}
+}

@@ -21,6 +21,8 @@ func subcommands() []*cobra.Command {
 	return []*cobra.Command{
 		newCertCommand(),
 		newInitCommand(),
+		newRelayCommand(),
+		newControllerCommand(),
 		newLabCommand(),
 		newVersionCommand(),
 	}

@@ -5,10 +5,20 @@
 package lane
 
 import (
+	"context"
 	"time"
 
 	"github.com/braid-net/braid/internal/wire"
 )
+
+// Lane is the sending end of a lane of either kind.
+type Lane interface {
+	// Run carries frames until ctx ends. It then reports the lane as down, and
+	// returns to its source what it still holds.
+	Run(ctx context.Context)
+	// Wake says that the source has a frame, or new advice. It never blocks.
+	Wake()
+}
 
 // Source is a relay's queue for one lane.
 type Source interface {

@@ -170,3 +170,6 @@ func (t *Transport) timedOut(now time.Time, f *flight) {
 	}
 	t.retry(now, f)
 }
+
+// Quiet reports whether nothing is in flight, and no acknowledgement is owed.
+func (t *Transport) Quiet() bool { return len(t.flights) == 0 && len(t.acking) == 0 }

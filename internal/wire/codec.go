@@ -169,8 +169,3 @@ func ReadFrame(r ByteStream) (*Frame, error) {
 	}
 	return f, nil
 }
-
-// AppendFrame appends f as ReadFrame expects it.
-func AppendFrame(b []byte, f *Frame) []byte {
-	return append(binary.BigEndian.AppendUint16(b, uint16(len(f.B))), f.B...)
-}

@@ -13,8 +13,11 @@ import (
 	"github.com/braid-net/braid/internal/mesh"
 )
 
-// Protocol names this version of the wire protocol in the TLS handshake.
-const Protocol = "braid/1"
+// The versions of the wire protocol that this build speaks.
+const (
+	OldestVersion = 1
+	Version       = 1
+)
 
 const (
 	// MaxFrame is the largest frame, so that its length fits 16 bits.

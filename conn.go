@@ -1,0 +1,241 @@
+package braid
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/stream"
+)
+
+// Errors of streams. Test for them with [errors.Is].
+var (
+	// ErrRefused means that nobody listens on the port that was dialled.
+	ErrRefused = stream.ErrRefused
+	// ErrReset means that the far end aborted the stream, closed it with more
+	// still to come, or restarted.
+	ErrReset = stream.ErrReset
+)
+
+// maxCopy bounds how long one Read holds the endpoint's lock.
+const maxCopy = 1 << 20
+
+// Conn is a stream. It is a [net.Conn].
+type Conn struct {
+	endpoint      *Endpoint
+	local, remote Addr
+	writing       sync.Mutex // keeps each Write's bytes together
+
+	// Guarded by the endpoint's lock.
+	stream      *stream.Stream
+	changed     broadcast
+	read, write deadline
+}
+
+// deadline wakes a Conn's waiters when it passes.
+type deadline struct {
+	at    time.Time
+	timer *time.Timer
+}
+
+func (d *deadline) passed(now time.Time) bool { return !d.at.IsZero() && !now.Before(d.at) }
+
+func (e *Endpoint) newConn(s *stream.Stream) *Conn {
+	c := &Conn{endpoint: e, stream: s, local: e.Addr(), remote: Addr{Site: e.names[s.Peer().Site], Host: int(s.Peer().ID)}}
+	s.Notify = c.changed.send
+	return c
+}
+
+// Dial opens a stream to an address such as "tokyo/3:9000". While there is no
+// path to the host, or it is not running, Dial waits until ctx ends.
+func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
+	addr, err := ParseAddr(address)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: addr.Network(), Err: err}
+	}
+	var c *Conn
+	var failure error
+	e.driver.Do(func(now time.Time) {
+		if host, bad := e.resolve(addr); bad != nil {
+			failure = bad
+		} else {
+			c = e.newConn(e.core.Streams.Dial(now, host, addr.Port))
+			c.remote = addr
+		}
+	})
+	if c != nil {
+		err = e.await(ctx, &c.changed, func(time.Time) bool {
+			if !c.stream.Established() {
+				failure = c.stream.Err()
+			}
+			return c.stream.Established() || failure != nil
+		})
+		if err != nil {
+			failure = err
+			c.Abort()
+		}
+	}
+	if failure != nil {
+		return nil, &net.OpError{Op: "dial", Net: addr.Network(), Addr: addr, Err: failure}
+	}
+	return c, nil
+}
+
+// transfer repeats try until it reports that it is done, fails or runs out of time.
+func (c *Conn) transfer(op string, d *deadline, try func(now time.Time) (done bool, err error)) error {
+	var failure error
+	err := c.endpoint.await(context.Background(), &c.changed, func(now time.Time) (done bool) {
+		if failure = os.ErrDeadlineExceeded; !d.passed(now) {
+			done, failure = try(now)
+		}
+		return done || failure != nil
+	})
+	if err != nil {
+		failure = err
+	}
+	if failure == nil || failure == io.EOF {
+		return failure
+	}
+	return &net.OpError{Op: op, Net: c.local.Network(), Source: c.local, Addr: c.remote, Err: failure}
+}
+
+// Read implements [net.Conn]. It returns [io.EOF] only after every byte that the far end wrote.
+func (c *Conn) Read(p []byte) (n int, err error) {
+	err = c.transfer("read", &c.read, func(now time.Time) (done bool, err error) {
+		n, err = c.stream.Read(now, p[:min(len(p), maxCopy)])
+		return n > 0 || len(p) == 0, err
+	})
+	return n, err
+}
+
+// Write implements [net.Conn]. As with TCP, success means that the bytes are on
+// their way, not that they have arrived.
+func (c *Conn) Write(p []byte) (n int, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	err = c.transfer("write", &c.write, func(now time.Time) (bool, error) {
+		taken, err := c.stream.Write(now, p[n:])
+		n += taken
+		return n == len(p), err
+	})
+	if err != nil {
+		c.endpoint.driver.Do(func(time.Time) { c.stream.Withdraw() })
+	}
+	return n, err
+}
+
+// CloseWrite tells the far end that nothing more will be written. Reading goes on.
+func (c *Conn) CloseWrite() error {
+	return c.transfer("close", new(deadline), func(now time.Time) (bool, error) {
+		defer c.changed.send()
+		return true, c.stream.CloseWrite(now)
+	})
+}
+
+// Close ends both directions, and returns at once. What was written is still
+// delivered, for as long as the endpoint is open.
+func (c *Conn) Close() error {
+	c.end(c.stream.Close)
+	return nil
+}
+
+// Abort breaks the stream: the far end gets [ErrReset] in place of whatever it has yet to receive.
+func (c *Conn) Abort() { c.end(c.stream.Abort) }
+
+func (c *Conn) end(how func(now time.Time)) {
+	c.endpoint.driver.Do(func(now time.Time) {
+		how(now)
+		c.setLocked(&c.read, time.Time{})
+		c.setLocked(&c.write, time.Time{})
+	})
+}
+
+// LocalAddr implements [net.Conn]. Only an accepted stream's has a port.
+func (c *Conn) LocalAddr() net.Addr { return c.local }
+
+// RemoteAddr implements [net.Conn]. Only a dialled stream's has a port.
+func (c *Conn) RemoteAddr() net.Addr { return c.remote }
+
+// SetDeadline implements [net.Conn].
+func (c *Conn) SetDeadline(t time.Time) error { return c.set(t, &c.read, &c.write) }
+
+// SetReadDeadline implements [net.Conn].
+func (c *Conn) SetReadDeadline(t time.Time) error { return c.set(t, &c.read) }
+
+// SetWriteDeadline implements [net.Conn].
+func (c *Conn) SetWriteDeadline(t time.Time) error { return c.set(t, &c.write) }
+
+func (c *Conn) set(t time.Time, deadlines ...*deadline) error {
+	c.endpoint.driver.Do(func(time.Time) {
+		for _, d := range deadlines {
+			c.setLocked(d, t)
+		}
+	})
+	return nil
+}
+
+func (c *Conn) setLocked(d *deadline, t time.Time) {
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	if *d = (deadline{}); !t.IsZero() {
+		wait := time.Until(t)
+		d.at = time.Now().Add(wait) // on the monotonic clock, as the timer is
+		d.timer = time.AfterFunc(wait, func() { c.endpoint.driver.Do(func(time.Time) { c.changed.send() }) })
+	}
+}
+
+// Listener accepts the streams that are dialled to a port. It is a [net.Listener].
+type Listener struct {
+	endpoint *Endpoint
+	addr     Addr
+
+	// Guarded by the endpoint's lock.
+	listener *stream.Listener
+	changed  broadcast
+}
+
+// Listen opens one of this host's ports to every host of the cluster; 0 picks a free one.
+func (e *Endpoint) Listen(port uint16) (*Listener, error) {
+	l := &Listener{endpoint: e, addr: e.Addr()}
+	l.addr.Port = port
+	e.driver.Lock()
+	defer e.driver.Unlock()
+	err := net.ErrClosed
+	if e.closed.Err() == nil {
+		l.listener, err = e.core.Streams.Listen(port)
+	}
+	if err != nil {
+		return nil, &net.OpError{Op: "listen", Net: l.addr.Network(), Addr: l.addr, Err: err}
+	}
+	l.addr.Port, l.listener.Notify = l.listener.Port(), l.changed.send
+	return l, nil
+}
+
+// Accept implements [net.Listener]. The result is a [*Conn].
+func (l *Listener) Accept() (net.Conn, error) {
+	var c *Conn
+	_ = l.endpoint.await(context.Background(), &l.changed, func(time.Time) bool {
+		if s := l.listener.Accept(); s != nil {
+			c = l.endpoint.newConn(s)
+			c.local = l.addr
+		}
+		return c != nil || l.listener.Closed()
+	})
+	if c == nil {
+		return nil, &net.OpError{Op: "accept", Net: l.addr.Network(), Addr: l.addr, Err: net.ErrClosed}
+	}
+	return c, nil
+}
+
+// Close implements [net.Listener]. Streams already accepted stay open.
+func (l *Listener) Close() error {
+	l.endpoint.driver.Do(l.listener.Close)
+	return nil
+}
+
+// Addr implements [net.Listener].
+func (l *Listener) Addr() net.Addr { return l.addr }

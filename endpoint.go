@@ -1,0 +1,255 @@
+// Package braid is a training host's end of a Braid overlay: byte streams and
+// collectives between distant sites, spread over every path that helps.
+//
+// [Open] starts an [Endpoint] from the node file that braid init wrote. One
+// endpoint serves a whole host, and all its methods are safe for concurrent use.
+//
+// # Streams
+//
+// [Endpoint.Dial] and [Endpoint.Listen] give a [net.Conn] and a [net.Listener].
+// What a reader gets is always a prefix of what was written, and [io.EOF] means
+// all of it; anything else is an error at both ends.
+//
+// # Collectives
+//
+// Every host of a job calls [Endpoint.Join]. For each training step it calls
+// [Job.Begin], starts any number of operations such as [Step.AllReduce], and
+// calls [Step.Commit]. Results are provisional until Commit returns nil; then
+// every site holds the same bits, with every input counted once. A step that
+// aborts does so everywhere, leaves its inputs intact, and can be tried again.
+package braid
+
+import (
+	"context"
+	crand "crypto/rand"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/drive"
+	"github.com/braid-net/braid/internal/endpoint"
+	"github.com/braid-net/braid/internal/lan"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// closeTime is how long closing waits for peers to hear the last of it.
+const closeTime = 5 * time.Second
+
+// Endpoint is one host's presence on the overlay.
+type Endpoint struct {
+	node    *config.Node
+	names   []string // of the sites
+	driver  *drive.Driver
+	core    *endpoint.Endpoint // guarded by driver
+	jobs    map[*Job]bool      // guarded by driver
+	closed  context.Context
+	stop    func()
+	closing sync.Once
+	running sync.WaitGroup
+}
+
+// Option changes how [Open] sets an endpoint up.
+type Option func(*options)
+
+type options struct{ log *slog.Logger }
+
+// WithLogger sends the endpoint's log somewhere other than [slog.Default].
+func WithLogger(log *slog.Logger) Option { return func(o *options) { o.log = log } }
+
+// Open starts the endpoint that a host's node file describes. It returns at
+// once, and connects to the site's relays in the background.
+func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
+	o := options{log: slog.Default()}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	node, err := config.LoadNode(nodeFile)
+	if err != nil {
+		return nil, err
+	}
+	if node.Role != pki.Host {
+		return nil, fmt.Errorf("%s is the file of %v: an endpoint needs a host's", nodeFile, node.Identity)
+	}
+	var seed [32]byte
+	crand.Read(seed[:])
+	c, site := node.Cluster, node.SiteID()
+	e := &Endpoint{node: node, names: c.SiteNames(), jobs: make(map[*Job]bool)}
+	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
+		Multipath: c.Paths != config.PathsDirect, Rand: rand.New(rand.NewChaCha8(seed))}, e.names, time.Now())
+	e.driver = drive.New(e.core, e.core.Flush)
+	e.closed, e.stop = context.WithCancel(context.Background())
+	relays := lan.Dial(e.closed, node, o.log, lan.Handler{
+		Attach: func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
+		Receive: func(id uint8, f *wire.Frame) {
+			e.core.FromRelay(e.driver.Lock(), id, f)
+			e.driver.Unlock()
+		},
+	})
+	e.running.Go(func() {
+		node.Watch(e.closed, o.log, func(c *config.Cluster) {
+			e.driver.Do(func(time.Time) {
+				e.core.Uplink.SetRelays(c.RelayIDs(site))
+				e.core.SetHosts(c.HostCounts())
+			})
+			relays.Follow(c)
+		})
+		relays.Wait()
+	})
+	return e, nil
+}
+
+// Addr returns the endpoint's own address, with no port.
+func (e *Endpoint) Addr() Addr { return Addr{Site: e.node.Site, Host: e.node.ID} }
+
+// Site describes one of the cluster's sites.
+type Site struct {
+	Name  string
+	Hosts int // numbered from 0
+}
+
+// Sites lists the cluster's sites, in the order of its file.
+func (e *Endpoint) Sites() []Site {
+	var sites []Site
+	e.driver.Do(func(time.Time) {
+		for i, hosts := range e.core.Hosts() {
+			sites = append(sites, Site{e.names[i], hosts})
+		}
+	})
+	return sites
+}
+
+// Ready waits until the endpoint knows a path to every site that has hosts, over
+// links that have been measured. Nothing requires it: calls made earlier wait.
+func (e *Endpoint) Ready(ctx context.Context) error {
+	if err := e.poll(ctx, e.core.Reaches); err != nil {
+		return fmt.Errorf("waiting for a path to every site: %w", err)
+	}
+	return nil
+}
+
+// poll waits for a condition that nothing announces.
+func (e *Endpoint) poll(ctx context.Context, done func() bool) error {
+	for tick := time.Tick(10 * time.Millisecond); ; {
+		var ok bool
+		if e.driver.Do(func(time.Time) { ok = done() }); ok {
+			return nil
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-e.closed.Done():
+			return net.ErrClosed
+		}
+	}
+}
+
+// await calls try, with the endpoint locked, until it returns true: once at
+// first, and again after each broadcast.
+func (e *Endpoint) await(ctx context.Context, changed *broadcast, try func(now time.Time) bool) error {
+	for {
+		if e.closed.Err() != nil {
+			return net.ErrClosed
+		}
+		if try(e.driver.Lock()) {
+			e.driver.Unlock()
+			return nil
+		}
+		wake := changed.next()
+		e.driver.Unlock()
+		select {
+		case <-wake:
+		case <-e.closed.Done():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// broadcast wakes all who wait for something. The endpoint's lock guards it.
+type broadcast struct{ wake chan struct{} }
+
+func (b *broadcast) next() <-chan struct{} {
+	if b.wake == nil {
+		b.wake = make(chan struct{})
+	}
+	return b.wake
+}
+
+func (b *broadcast) send() {
+	if b.wake != nil {
+		close(b.wake)
+		b.wake = nil
+	}
+}
+
+// Ping measures one round trip to a host's endpoint. The address's port is ignored.
+func (e *Endpoint) Ping(ctx context.Context, to Addr) (time.Duration, error) {
+	var p ping
+	var m *transport.Message
+	var err error
+	e.driver.Do(func(now time.Time) {
+		if host, bad := e.resolve(to); bad != nil {
+			err = bad
+		} else {
+			m = e.core.Ping(now, host, &p)
+		}
+	})
+	if err == nil {
+		err = e.await(ctx, &p.changed, func(time.Time) bool { return !p.acked.IsZero() })
+		e.driver.Do(func(time.Time) { e.core.Cancel(m) })
+	}
+	if err != nil {
+		return 0, fmt.Errorf("ping %v: %w", to, err)
+	}
+	return p.acked.Sub(p.sent), nil
+}
+
+type ping struct {
+	sent, acked time.Time
+	changed     broadcast
+}
+
+func (p *ping) Sending(now time.Time) { p.sent = now }
+
+func (p *ping) Acked(now time.Time) {
+	p.acked = now
+	p.changed.send()
+}
+
+// Close closes the endpoint's jobs and resets its open streams. It waits a few
+// seconds, at most, for streams that were closed to finish delivering.
+func (e *Endpoint) Close() error {
+	var undelivered int
+	e.closing.Do(func() {
+		var jobs sync.WaitGroup
+		e.driver.Do(func(now time.Time) {
+			e.core.Streams.Shutdown(now)
+			for j := range e.jobs {
+				jobs.Go(func() { j.Close() })
+			}
+		})
+		ctx, cancel := context.WithTimeout(context.Background(), closeTime)
+		defer cancel()
+		_ = e.poll(ctx, func() bool {
+			undelivered = e.core.Streams.Streams()
+			return undelivered == 0 && e.core.Quiet()
+		})
+		jobs.Wait()
+		time.Sleep(10 * time.Millisecond) // for the last acknowledgements to leave
+		e.stop()
+		e.running.Wait()
+		e.driver.Stop()
+	})
+	if undelivered > 0 {
+		return fmt.Errorf("close: %d closed streams had not finished delivering", undelivered)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/node"
+)
+
+func newRelayCommand() *cobra.Command {
+	return newNodeCommand("relay", "Run one of a site's gateways; SIGTERM drains it",
+		func(cmd *cobra.Command, n *config.Node) error {
+			relay, err := node.NewRelay(n, slog.Default())
+			if err != nil {
+				return err
+			}
+			relay.Run(cmd.Context())
+			return nil
+		})
+}
+
+func newControllerCommand() *cobra.Command {
+	var greedy bool
+	cmd := newNodeCommand("controller", "Plan paths and trees from the relays' measurements",
+		func(cmd *cobra.Command, n *config.Node) error {
+			controller, err := node.NewController(n, slog.Default(), greedy)
+			if err != nil {
+				return err
+			}
+			controller.Run(cmd.Context())
+			return nil
+		})
+	cmd.Flags().BoolVar(&greedy, "greedy", false, "send everything over the path with most to spare; this herds, and is only for comparison")
+	return cmd
+}
+
+// newNodeCommand returns a command that runs as the node that --config describes.
+func newNodeCommand(use, short string, run func(*cobra.Command, *config.Node) error) *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   use + " --config NODEFILE",
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			n, err := config.LoadNode(path)
+			if err != nil {
+				return err
+			}
+			return run(cmd, n)
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the node's file, as braid init wrote it")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	return cmd
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/controller"
+	"github.com/braid-net/braid/internal/drive"
+	"github.com/braid-net/braid/internal/lan"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Controller is the controller on the network.
+type Controller struct {
+	node   *config.Node
+	log    *slog.Logger
+	driver *drive.Driver
+	core   *controller.Controller // guarded by driver
+}
+
+// NewController returns a controller. The caller must then call Run.
+// greedy selects the planner that herds, for comparison.
+func NewController(node *config.Node, log *slog.Logger, greedy bool) (*Controller, error) {
+	if node.Role != pki.Controller {
+		return nil, fmt.Errorf("%v is not a controller: give the controller's node file", node.Identity)
+	}
+	core := controller.New(controller.Config{Site: node.SiteID(), Hosts: node.Cluster.HostCounts(),
+		Relays: node.Cluster.RelayIDs(node.SiteID()), Greedy: greedy}, time.Now())
+	return &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}, nil
+}
+
+// Inspect calls f with the controller's state machine locked.
+func (c *Controller) Inspect(f func(now time.Time, core *controller.Controller)) {
+	c.driver.Do(func(now time.Time) { f(now, c.core) })
+}
+
+// Run publishes plans until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	defer c.driver.Stop()
+	relays := lan.Dial(ctx, c.node, c.log, lan.Handler{
+		Attach: func(id uint8, port uplink.Port) {
+			c.driver.Do(func(time.Time) { c.core.Uplink.Attach(id, port) })
+		},
+		Receive: func(id uint8, f *wire.Frame) {
+			c.driver.Do(func(now time.Time) { c.core.FromRelay(now, id, f) })
+		},
+	})
+	c.log.Info("controller is running", "site", c.node.Site)
+	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
+		c.driver.Do(func(time.Time) { c.core.Uplink.SetRelays(cluster.RelayIDs(c.node.SiteID())) })
+		relays.Follow(cluster)
+	})
+	relays.Wait()
+}

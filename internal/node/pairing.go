@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/lane/tcp"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/secure"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// The relay's own partner has headStart to answer before the others are
+	// tried too, each dialStagger after the last.
+	headStart   = time.Second
+	dialStagger = 150 * time.Millisecond
+	// A partner is given up when its lane has been down for giveUpTime.
+	giveUpTime = 3 * time.Second
+	// A stand-in is left when the relay's own partner answers, which is tried this often.
+	returnEvery = 2 * time.Second
+	checkEvery  = 500 * time.Millisecond
+)
+
+// pairing keeps a relay's lane to one site going, with whichever relay there answers.
+// It is the lane's source: the relay's outlet, behind the relay's lock.
+type pairing struct {
+	relay  *Relay
+	to     mesh.Site
+	outlet *relay.Outlet
+	up     atomic.Bool
+}
+
+// partner is a far relay that has answered.
+type partner struct {
+	config.Relay
+	conn *secure.Conn
+}
+
+func newPairing(r *Relay, to mesh.Site) *pairing {
+	return &pairing{relay: r, to: to, outlet: r.core.Outlet(to)}
+}
+
+func (p *pairing) Next(_ time.Time, controlOnly bool) *wire.Frame {
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Next(now, controlOnly)
+}
+
+func (p *pairing) Return(_ time.Time, f *wire.Frame) {
+	p.relay.driver.Do(func(now time.Time) { p.outlet.Return(now, f) })
+}
+
+func (p *pairing) Report(_ time.Time, s lane.State) lane.Advice {
+	p.up.Store(s.Up)
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Report(now, s)
+}
+
+func (p *pairing) run(ctx context.Context) {
+	var next *partner
+	for wait := dialStagger; ctx.Err() == nil; {
+		if next == nil {
+			next = p.find(ctx, p.candidates())
+		}
+		if next == nil {
+			pause(ctx, wait)
+			wait = min(2*wait, headStart)
+			continue
+		}
+		wait, next = dialStagger, p.use(ctx, next)
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// candidates lists the far site's relays, this relay's own partner first: the
+// one as far down its list as this relay is down its own.
+func (p *pairing) candidates() []config.Relay {
+	c := p.relay.cluster.Load()
+	own, far := c.RelayIDs(p.relay.site), slices.Clone(c.Sites[p.to].Relays)
+	if len(far) == 0 {
+		return nil
+	}
+	slices.SortFunc(far, func(a, b config.Relay) int { return a.ID - b.ID })
+	slices.Sort(own)
+	place := max(slices.Index(own, uint8(p.relay.node.ID)), 0)
+	first := place * len(far) / max(len(own), 1)
+	return slices.Concat(far[first:], far[:first])
+}
+
+func (p *pairing) dial(ctx context.Context, to config.Relay, purpose secure.Purpose) (*secure.Conn, error) {
+	want := pki.Identity{Role: pki.Relay, Site: p.relay.node.Cluster.Sites[p.to].Name, ID: to.ID}
+	return secure.Dial(ctx, p.relay.node.Credentials, to.Addr, want, purpose)
+}
+
+// find returns the first of the candidates to answer, or nil if none does.
+func (p *pairing) find(ctx context.Context, candidates []config.Relay) *partner {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var found atomic.Pointer[partner]
+	var dials sync.WaitGroup
+	for i, c := range candidates {
+		failed, fail := context.WithCancel(ctx)
+		dials.Go(func() {
+			defer fail()
+			conn, err := p.dial(ctx, c, secure.Pair)
+			if _, mismatch := errors.AsType[*secure.VersionError](err); mismatch {
+				p.relay.log.Error("cannot open a lane", "error", err)
+			}
+			if err == nil && !found.CompareAndSwap(nil, &partner{c, conn}) {
+				conn.Close()
+			} else if err == nil {
+				cancel()
+			}
+		})
+		if i == 0 {
+			pause(failed, headStart)
+		} else {
+			pause(failed, dialStagger)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	dials.Wait()
+	return found.Load()
+}
+
+// use runs a lane to a partner until it fails, or a better partner answers, which it returns.
+func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
+	ctx, cancel := context.WithCancel(parent)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer with.conn.Guard(ctx, p.relay.node.Credentials)()
+	defer cancel()
+	p.relay.log.Debug("paired", "partner", with.conn.Peer.String())
+
+	l := tcp.New(p, func(ctx context.Context) (*secure.Conn, error) { return p.dial(ctx, with.Relay, secure.Carry) })
+	p.relay.driver.Do(func(time.Time) { p.outlet.OnReady(l.Wake) })
+	wg.Go(func() { l.Run(ctx) })
+	wg.Go(func() {
+		defer cancel()
+		_, _ = with.conn.ReadByte() // returns when the partner dies or drains
+	})
+	wg.Go(func() {
+		for ctx.Err() == nil {
+			pause(ctx, returnEvery)
+			if all := p.candidates(); len(all) > 0 && all[0] != with.Relay {
+				if better = p.find(ctx, all[:1]); better != nil {
+					cancel()
+				}
+			}
+		}
+	})
+	for wasUp := time.Now(); ctx.Err() == nil && time.Since(wasUp) < giveUpTime; pause(ctx, checkEvery) {
+		if p.up.Load() {
+			wasUp = time.Now()
+		}
+	}
+	cancel()
+	wg.Wait()
+	if better != nil && parent.Err() != nil {
+		better.conn.Close()
+	}
+	return better
+}

@@ -1,0 +1,196 @@
+// Package node runs a relay or the controller on real sockets and a real clock.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/drive"
+	"github.com/braid-net/braid/internal/lan"
+	"github.com/braid-net/braid/internal/lane/tcp"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/secure"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// drainTime is enough for partners to pair elsewhere, and for lanes to deliver what they hold.
+	drainTime = 1500 * time.Millisecond
+	// maxHandshakes bounds what strangers can make a relay hold.
+	maxHandshakes = 512
+)
+
+// Relay is a relay on the network.
+type Relay struct {
+	node     *config.Node
+	site     mesh.Site
+	log      *slog.Logger
+	cluster  atomic.Pointer[config.Cluster]
+	listener net.Listener
+	driver   *drive.Driver
+	core     *relay.Relay // guarded by driver
+	refused  atomic.Uint64
+	draining context.Context // ends when the relay begins to drain
+	drain    func()
+	wg       sync.WaitGroup
+}
+
+// NewRelay binds a relay's port. The caller must then call Run.
+func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
+	if node.Role != pki.Relay {
+		return nil, fmt.Errorf("%v is not a relay: give a relay's node file", node.Identity)
+	}
+	r := &Relay{node: node, site: node.SiteID(), log: log}
+	var err error
+	if r.listener, err = net.Listen("tcp", node.Listen); err != nil {
+		return nil, fmt.Errorf("%v: %w", node.Identity, err)
+	}
+	c := node.Cluster
+	r.cluster.Store(c)
+	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: len(c.Sites), Relays: c.RelayIDs(r.site),
+		LaneRate: config.BytesPerSecond(c.LaneMbps), Caps: c.CapsFrom(r.site)}, time.Now())
+	r.driver = drive.New(r.core, nil)
+	r.draining, r.drain = context.WithCancel(context.Background())
+	return r, nil
+}
+
+// Inspect calls f with the relay's state machine locked.
+func (r *Relay) Inspect(f func(now time.Time, core *relay.Relay)) {
+	r.driver.Do(func(now time.Time) { f(now, r.core) })
+}
+
+// Refused returns how many connections and packets came from strangers, or made no sense.
+func (r *Relay) Refused() uint64 { return r.refused.Load() }
+
+// Run serves until stop ends, then drains and returns.
+func (r *Relay) Run(stop context.Context) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	siblings := lan.Dial(ctx, r.node, r.log, lan.Handler{
+		Attach: func(id uint8, port uplink.Port) {
+			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
+		},
+		Receive: func(id uint8, f *wire.Frame) {
+			r.core.FromSibling(r.driver.Lock(), id, f)
+			r.driver.Unlock()
+		},
+	})
+	r.wg.Go(func() {
+		r.node.Watch(ctx, r.log, func(c *config.Cluster) {
+			r.cluster.Store(c)
+			r.driver.Do(func(time.Time) { r.core.Reconfigure(c.RelayIDs(r.site), c.CapsFrom(r.site)) })
+			siblings.Follow(c)
+		})
+	})
+	r.wg.Go(func() { r.accept(ctx) })
+	for to := range mesh.Site(len(r.node.Cluster.Sites)) {
+		if to != r.site {
+			r.wg.Go(func() { newPairing(r, to).run(ctx) })
+		}
+	}
+	r.log.Info("relay is listening", "node", r.node.Identity.String(), "address", r.listener.Addr().String())
+
+	<-stop.Done()
+	r.log.Info("draining")
+	r.driver.Do(r.core.Drain)
+	r.drain()
+	time.Sleep(drainTime)
+	cancel()
+	r.listener.Close()
+	r.wg.Wait()
+	siblings.Wait()
+	r.driver.Stop()
+}
+
+func (r *Relay) accept(ctx context.Context) {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		raw, err := r.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			<-handshakes
+			r.log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		r.wg.Go(func() {
+			conn, err := secure.Accept(ctx, r.node.Credentials, raw, r.admit)
+			<-handshakes
+			if err != nil {
+				r.turnedAway(err)
+				return
+			}
+			defer conn.Guard(ctx, r.node.Credentials)()
+			r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
+		})
+	}
+}
+
+// turnedAway counts a failed handshake. Only a version mismatch is worth an
+// operator's attention; a stranger must not be able to fill the log.
+func (r *Relay) turnedAway(err error) {
+	r.refused.Add(1)
+	level := slog.LevelDebug
+	if _, mismatch := errors.AsType[*secure.VersionError](err); mismatch {
+		level = slog.LevelError
+	}
+	r.log.Log(context.Background(), level, "refused a connection", "error", err)
+}
+
+// admit lets only its own site attach to a relay, and only other sites' relays open lanes.
+func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
+	local := peer.Site == r.node.Site
+	switch {
+	case !r.cluster.Load().Has(peer):
+		return fmt.Errorf("%v is not in the cluster file", peer)
+	case purpose == secure.Attach && local:
+		return nil
+	case (purpose == secure.Pair || purpose == secure.Carry) && !local && peer.Role == pki.Relay:
+		return r.draining.Err()
+	}
+	return fmt.Errorf("%v may not open a connection of kind %d here", peer, purpose)
+}
+
+func (r *Relay) serve(conn *secure.Conn) error {
+	if conn.Purpose == secure.Attach {
+		return r.serveClient(conn)
+	}
+	from, _ := r.node.Cluster.SiteID(conn.Peer.Site)
+	deliver := func(f *wire.Frame) {
+		r.core.FromLane(r.driver.Lock(), from, f)
+		r.driver.Unlock()
+	}
+	if conn.Purpose == secure.Carry {
+		return tcp.Serve(conn, deliver)
+	}
+	defer context.AfterFunc(r.draining, func() { conn.Close() })()
+	_, err := conn.ReadByte()
+	return err
+}
+
+var clientRoles = map[pki.Role]relay.Role{
+	pki.Host: relay.Host, pki.Relay: relay.Sibling, pki.Controller: relay.Controller, pki.Operator: relay.Watcher,
+}
+
+func (r *Relay) serveClient(conn *secure.Conn) error {
+	port := lan.NewPort(conn)
+	client := r.core.Attach(r.driver.Lock(), clientRoles[conn.Peer.Role], uint16(conn.Peer.ID), port)
+	r.driver.Unlock()
+	defer r.driver.Do(func(time.Time) { r.core.Detach(client) })
+	return port.Run(func(f *wire.Frame) {
+		r.core.FromClient(r.driver.Lock(), client, f)
+		r.driver.Unlock()
+	})
+}

@@ -1,0 +1,169 @@
+// Package secure opens the mutually authenticated TLS connections that every
+// exchange between nodes begins with, and agrees on the protocol's version.
+//
+// After the TLS handshake the client sends the lowest and highest versions that
+// it speaks, and its purpose, a byte each. The server answers with its own
+// lowest and highest. They then speak the highest that they share.
+package secure
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// HandshakeTime bounds all that it takes to open a connection.
+const HandshakeTime = 4 * time.Second
+
+// Purpose says what a connection is for.
+type Purpose uint8
+
+const (
+	// Attach makes a node a client of one of its own site's relays.
+	Attach Purpose = iota + 1
+	// Pair makes two sites' relays partners, and gives a UDP lane its keys.
+	Pair
+	// Carry is one of a TCP lane's connections.
+	Carry
+)
+
+// VersionError means that two nodes share no version of the protocol.
+type VersionError struct {
+	Peer        pki.Identity
+	Least, Most uint8 // the peer's
+}
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("%v speaks wire protocol %d to %d and this node %d to %d: upgrade the older, one release at a time",
+		e.Peer, e.Least, e.Most, wire.OldestVersion, wire.Version)
+}
+
+// Conn is an open connection. One goroutine may read it while another writes.
+type Conn struct {
+	Peer    pki.Identity
+	Purpose Purpose
+
+	tls    *tls.Conn
+	socket *socket
+	one    [1]byte
+	small  []byte // frames waiting to share a record
+}
+
+// Dial connects to the node want.
+func Dial(ctx context.Context, creds *pki.Credentials, addr string, want pki.Identity, purpose Purpose) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %v: %w", want, err)
+	}
+	c := &Conn{Peer: want, Purpose: purpose, socket: newSocket(raw)}
+	c.tls = tls.Client(c.socket, tune(creds.Client(want)))
+	err = c.handshake(ctx, func() error {
+		if _, err := c.tls.Write([]byte{wire.OldestVersion, wire.Version, byte(purpose)}); err != nil {
+			return err
+		}
+		var answer [2]byte
+		if _, err := io.ReadFull(c.tls, answer[:]); err != nil {
+			return err
+		}
+		return c.agree(answer[0], answer[1])
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connect to %v at %s: %w", want, addr, err)
+	}
+	return c, nil
+}
+
+// Accept takes a connection from a listener, and closes it unless admit agrees.
+func Accept(ctx context.Context, creds *pki.Credentials, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
+	defer cancel()
+	c := &Conn{socket: newSocket(raw)}
+	c.tls = tls.Server(c.socket, tune(creds.Server()))
+	err := c.handshake(ctx, func() (err error) {
+		var hello [3]byte
+		if _, err := io.ReadFull(c.tls, hello[:]); err != nil {
+			return err
+		}
+		if c.Peer, err = pki.Peer(c.tls.ConnectionState()); err != nil {
+			return err
+		}
+		c.Purpose = Purpose(hello[2])
+		mismatch := c.agree(hello[0], hello[1])
+		if err := admit(c.Peer, c.Purpose); err != nil && mismatch == nil {
+			return err
+		}
+		if _, err := c.tls.Write([]byte{wire.OldestVersion, wire.Version}); err != nil {
+			return err
+		}
+		return mismatch
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connection from %v: %w", raw.RemoteAddr(), err)
+	}
+	return c, nil
+}
+
+func tune(cfg *tls.Config) *tls.Config {
+	cfg = cfg.Clone()
+	cfg.DynamicRecordSizingDisabled = true
+	return cfg
+}
+
+func (c *Conn) handshake(ctx context.Context, exchange func() error) error {
+	stop := context.AfterFunc(ctx, func() { c.Close() })
+	err := exchange()
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.Close()
+	}
+	return err
+}
+
+func (c *Conn) agree(least, most uint8) error {
+	if least > wire.Version || most < wire.OldestVersion {
+		return &VersionError{c.Peer, least, most}
+	}
+	return nil
+}
+
+// Guard closes the connection when ctx ends or the peer's certificate is
+// revoked. The caller must call the result when it is done; that closes it too.
+func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	state, closed := c.tls.ConnectionState(), make(chan struct{})
+	go func() {
+		defer close(closed)
+		defer c.Close()
+		for tick := time.Tick(5 * time.Second); creds.Check(state) == nil; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-tick:
+			}
+		}
+	}()
+	return func() { cancel(); <-closed }
+}
+
+// Key derives a secret that only the two ends know (RFC 8446, section 7.5).
+func (c *Conn) Key(label string, context []byte, size int) ([]byte, error) {
+	state := c.tls.ConnectionState()
+	return state.ExportKeyingMaterial(label, context, size)
+}
+
+// Socket returns the connection underneath, for its options and addresses.
+func (c *Conn) Socket() net.Conn { return c.socket.Conn }
+
+// Close closes the connection without waiting for the peer. Frames carry their
+// own lengths, so a clean end means nothing that an abrupt one does not.
+func (c *Conn) Close() error { return c.socket.Close() }

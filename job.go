@@ -1,0 +1,283 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+// Schedule says how a job's all-reduces use the links.
+type Schedule uint8
+
+const (
+	// Auto takes the fewest round trips for little work, and Trees for more.
+	Auto = Schedule(collective.Auto)
+	// Ring passes each slice round all the sites twice, in the order that suits the links best.
+	Ring = Schedule(collective.Ring)
+	// Trees sums each slice on its way, over the mix of trees that the controller
+	// plans. A job that has never heard from a controller uses the ring.
+	Trees = Schedule(collective.Trees)
+)
+
+var scheduleNames = []string{Auto: "auto", Ring: "ring", Trees: "trees"}
+
+// ParseSchedule reads "auto", "ring" or "trees".
+func ParseSchedule(name string) (Schedule, error) {
+	if i := slices.Index(scheduleNames, name); i >= 0 {
+		return Schedule(i), nil
+	}
+	return 0, fmt.Errorf("schedule %q is unknown; use auto, ring or trees", name)
+}
+
+func (s Schedule) String() string {
+	if int(s) < len(scheduleNames) {
+		return scheduleNames[s]
+	}
+	return fmt.Sprintf("schedule(%d)", s)
+}
+
+// JobConfig describes a job. Every host of the job must give the same.
+type JobConfig struct {
+	// Name tells the job from others that run on the same hosts.
+	Name string
+	// Hosts lists, by site, the hosts that take part. Nil means all the cluster's.
+	Hosts    map[string][]int
+	Schedule Schedule
+	// Reproducible makes the same inputs give the same bits whatever the
+	// network does, by adding them in one place in the order of the sites. It
+	// overrides Schedule, and is slower.
+	Reproducible bool
+	// Patience is how long a host may be silent before an open step aborts.
+	// The default is 30 s.
+	Patience time.Duration
+}
+
+// Job is this host's part in a sequence of steps that a fixed set of hosts take together.
+type Job struct {
+	endpoint *Endpoint
+	name     string
+	sites    []string
+
+	// Guarded by the endpoint's lock.
+	core    *collective.Job
+	changed broadcast
+	closed  bool
+}
+
+// Join enters a job, and waits until all its hosts have. A host that has
+// restarted joins in the same way, and then finds the job's past in
+// [Job.Commits] and [Job.Fetch].
+func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
+	j, err := e.startJob(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
+	}
+	if err := j.await(ctx, func(time.Time) bool { return j.core.Joined() }); err != nil {
+		if ctx.Err() != nil {
+			e.driver.Do(func(now time.Time) {
+				err = fmt.Errorf("waiting for %s: %w", e.names[j.core.Ledger().Suspect(now).Site], err)
+			})
+		}
+		j.close(time.Second)
+		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
+	}
+	return j, nil
+}
+
+func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
+	now := e.driver.Lock()
+	defer e.driver.Unlock()
+	if int(cfg.Schedule) >= len(scheduleNames) {
+		return nil, fmt.Errorf("%v is unknown", cfg.Schedule)
+	}
+	hosts, err := e.roster(cfg.Hosts)
+	if err != nil {
+		return nil, err
+	}
+	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts,
+		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible, Patience: cfg.Patience})
+	if err != nil {
+		return nil, err
+	}
+	j := &Job{endpoint: e, name: cfg.Name, core: core}
+	for _, site := range core.Sites() {
+		j.sites = append(j.sites, e.names[site])
+	}
+	core.Notify, e.jobs[j] = j.changed.send, true
+	return j, nil
+}
+
+// roster sorts a job's hosts by site. It needs the endpoint locked.
+func (e *Endpoint) roster(listed map[string][]int) ([][]mesh.Host, error) {
+	bySite := make([][]mesh.Host, len(e.names))
+	for site, count := range e.core.Hosts() {
+		for id := 0; listed == nil && id < count; id++ {
+			bySite[site] = append(bySite[site], hostOf(mesh.Site(site), id))
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(listed)) {
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(listed[site]))) {
+			h, err := e.resolve(Addr{Site: site, Host: id})
+			if err != nil {
+				return nil, err
+			}
+			bySite[h.Site] = append(bySite[h.Site], h)
+		}
+	}
+	if self := e.core.Self(); !slices.Contains(bySite[self.Site], self) {
+		return nil, fmt.Errorf("its hosts do not include this one, %v", e.Addr())
+	}
+	return slices.DeleteFunc(bySite, func(hosts []mesh.Host) bool { return len(hosts) == 0 }), nil
+}
+
+// await waits until try returns true, or the job is closed or has failed.
+func (j *Job) await(ctx context.Context, try func(now time.Time) bool) error {
+	var failure error
+	err := j.endpoint.await(ctx, &j.changed, func(now time.Time) bool {
+		if j.closed {
+			failure = net.ErrClosed
+		} else if !try(now) {
+			failure = j.core.Ledger().Err()
+			return failure != nil
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return failure
+}
+
+// Sites lists the job's sites in the cluster's order. A site's position is its rank in every group.
+func (j *Job) Sites() []string { return slices.Clone(j.sites) }
+
+// Rank returns this site's position in [Job.Sites].
+func (j *Job) Rank() int { return j.core.Rank() }
+
+// Commits returns how many of the job's steps have committed, which is the
+// number of the training iteration to do next.
+func (j *Job) Commits() uint64 {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Ledger().Commits()
+}
+
+// LastCommit returns the [Step.Number] of the last step that committed, if any has.
+func (j *Job) LastCommit() (step uint64, ok bool) {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Ledger().LastCommit()
+}
+
+// Begin opens the job's next step. One step is open at a time, so it waits for
+// the outcome of the last, and after a restart for every host to be back.
+//
+// Every host begins and commits every step, even one in which it has no
+// operation. Every host also sees every outcome, so the step may be one that has
+// already aborted: a restart always aborts one. A retry is simply the next step.
+func (j *Job) Begin(ctx context.Context) (*Step, error) {
+	s := &Step{job: j}
+	err := j.await(ctx, func(now time.Time) bool {
+		s.core = j.core.Begin(now)
+		return s.core != nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("begin a step of job %q: %w", j.name, err)
+	}
+	return s, nil
+}
+
+// Fetch gets from a peer the result of the group's index'th operation, counting
+// from 0, in the last step that committed. It is for a host that has restarted.
+//
+// Peers serve it from the dst that they gave that operation, if it still holds
+// exactly what was committed. To keep it so while the next step runs, switch
+// between two dst buffers at each commit. A reduce-scatter's result has no other
+// copy. Where there is none, the error is [ErrNoResult].
+func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error {
+	var fetch *collective.Fetch
+	var failure error
+	err := j.await(ctx, func(now time.Time) (done bool) {
+		if fetch == nil {
+			fetch = j.core.Fetch(now, g.number, uint32(index), dst)
+		}
+		done, failure = fetch.Result()
+		return done
+	})
+	if fetch != nil {
+		j.endpoint.driver.Do(func(time.Time) { fetch.Cancel() })
+	}
+	if err = errors.Join(err, failure); err != nil {
+		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, err)
+	}
+	return nil
+}
+
+// Close leaves the job, aborting a step that is open. It waits a few seconds, at
+// most, until the other hosts know the last outcome. Afterwards the job holds none of the caller's buffers.
+func (j *Job) Close() error {
+	j.close(closeTime)
+	return nil
+}
+
+func (j *Job) close(patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	e := j.endpoint
+	e.driver.Do(func(now time.Time) {
+		if !j.closed {
+			j.core.Leave(now)
+		}
+	})
+	_ = e.await(ctx, &j.changed, func(time.Time) bool { return j.closed || j.core.Ledger().Settled() })
+	e.driver.Do(func(time.Time) {
+		if !j.closed {
+			j.closed = true
+			j.core.Close()
+			j.changed.send()
+			delete(e.jobs, j)
+		}
+	})
+}
+
+// Group is one member at each of a job's sites, which run operations together.
+type Group struct {
+	job    *Job
+	number uint32
+}
+
+// Group returns the job's group n. At each site its member is the job's n'th host
+// there, counting round; it is an error if that is not this host. A job usually
+// has one group for each rank of a site.
+func (j *Job) Group(n int) (*Group, error) {
+	if n < 0 || n > math.MaxInt32 {
+		return nil, fmt.Errorf("group %d: the number is out of range", n)
+	}
+	now := j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	if member := j.core.Member(uint32(n), j.Rank()); member != j.endpoint.core.Self() {
+		return nil, fmt.Errorf("group %d: its member at this site is host %d, not this one", n, member.ID)
+	}
+	if !j.closed {
+		j.core.Prepare(now, uint32(n))
+	}
+	return &Group{j, uint32(n)}, nil
+}
+
+// AllReduce is a step of one operation: [Job.Begin], [Step.AllReduce] and [Step.Commit].
+func (g *Group) AllReduce(ctx context.Context, dst, src []byte, t DType, r Reduction) error {
+	s, err := g.job.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	s.AllReduce(ctx, g, dst, src, t, r)
+	return s.Commit(ctx)
+}

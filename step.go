@@ -1,0 +1,218 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+	"unsafe"
+
+	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/tensor"
+)
+
+// DType is the type of a tensor's elements, which are little-endian. Whatever
+// it is, each host adds in float32 and rounds once.
+type DType uint8
+
+// The element types.
+const (
+	F32  = DType(tensor.F32)
+	BF16 = DType(tensor.BF16)
+	F16  = DType(tensor.F16)
+)
+
+// ParseDType reads "f32", "bf16" or "f16".
+func ParseDType(name string) (DType, error) {
+	t, err := tensor.Parse(name)
+	return DType(t), err
+}
+
+// Size returns the bytes in one element.
+func (t DType) Size() int { return tensor.DType(t).Size() }
+
+func (t DType) String() string { return tensor.DType(t).String() }
+
+// Reduction says how inputs are combined.
+type Reduction uint8
+
+// Average is the sum divided by the number of sites.
+const (
+	Sum Reduction = iota
+	Average
+)
+
+// decisionTime is how long after its deadline Commit waits to hear the step
+// decided: enough for a few round trips across the world.
+const decisionTime = 3 * time.Second
+
+// Step is a set of operations that commit or abort together, at every host of a job.
+//
+// Operations start at once and never block. Members of a group must start the
+// same ones in the same order; if they do not, the step aborts and says how they
+// differ. An operation reads src and writes dst until [Step.Commit] returns, so
+// until then neither may be modified; they must not overlap. If an operation's
+// context ends before it does, the step aborts.
+type Step struct {
+	job  *Job
+	core *collective.Step // guarded by the endpoint's lock
+}
+
+// Number returns the step's place in its job, counting those that aborted.
+func (s *Step) Number() uint64 { return s.core.Number() }
+
+// AllReduce combines every member's src into every member's dst.
+func (s *Step) AllReduce(ctx context.Context, g *Group, dst, src []byte, t DType, r Reduction) *Op {
+	return s.start(ctx, g, dst, src, reducing(collective.AllReduce, src, t, r))
+}
+
+// ReduceScatter combines every member's src, and gives each member one part. Of n
+// elements and k sites, rank i gets those from i*n/k up to (i+1)*n/k.
+func (s *Step) ReduceScatter(ctx context.Context, g *Group, dst, src []byte, t DType, r Reduction) *Op {
+	return s.start(ctx, g, dst, src, reducing(collective.ReduceScatter, src, t, r))
+}
+
+func reducing(kind collective.Kind, src []byte, t DType, r Reduction) collective.Spec {
+	return collective.Spec{Kind: kind, Type: tensor.DType(t), Average: r == Average, Size: len(src)}
+}
+
+// Broadcast copies the src of the member of rank root into every member's dst.
+// The others' src is ignored.
+func (s *Step) Broadcast(ctx context.Context, g *Group, dst, src []byte, root int) *Op {
+	if root != s.job.Rank() {
+		src = nil
+	}
+	if root < 0 || root > math.MaxUint8 {
+		root = math.MaxUint8 // which no job has
+	}
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Broadcast, Root: uint8(root), Size: len(dst)})
+}
+
+// AllGather puts all the members' src into every member's dst, in order of rank.
+func (s *Step) AllGather(ctx context.Context, g *Group, dst, src []byte) *Op {
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.AllGather, Size: len(src)})
+}
+
+// Barrier ends when every member has started it.
+func (s *Step) Barrier(ctx context.Context, g *Group) *Op {
+	return s.start(ctx, g, nil, nil, collective.Spec{Kind: collective.Barrier})
+}
+
+func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collective.Spec) *Op {
+	j, o := s.job, &Op{step: s, done: make(chan struct{})}
+	now := j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	switch {
+	case s.core.Sealed():
+		o.err = fmt.Errorf("%v: step %d is already being committed", spec.Kind, s.Number())
+		close(o.done)
+		return o
+	case g == nil || g.job != j:
+		o.err = fmt.Errorf("%v: the group is not one of job %q", spec.Kind, j.name)
+	case overlap(dst, src):
+		o.err = fmt.Errorf("%v: dst overlaps src, so an abort could not leave src intact", spec.Kind)
+	default:
+		o.err = spec.Check(j.Rank(), len(j.sites), len(dst), len(src))
+	}
+	if o.err != nil {
+		s.core.Abort(now, o.err.Error())
+		close(o.done)
+		return o
+	}
+	unwatch := context.AfterFunc(ctx, func() { j.endpoint.driver.Do(s.core.Expire) })
+	o.core = s.core.Submit(now, g.number, spec, dst, src, func() {
+		unwatch()
+		close(o.done)
+	})
+	return o
+}
+
+func overlap(a, b []byte) bool {
+	if len(a) == 0 || len(b) == 0 {
+		return false
+	}
+	startA, startB := uintptr(unsafe.Pointer(&a[0])), uintptr(unsafe.Pointer(&b[0]))
+	return startA < startB+uintptr(len(b)) && startB < startA+uintptr(len(a))
+}
+
+// Abort asks for the step to abort, naming this site. Once this host has called
+// Commit and holds its results, the step may commit all the same; [Step.Commit] says.
+func (s *Step) Abort(reason string) {
+	s.job.endpoint.driver.Do(func(now time.Time) { s.core.Abort(now, reason) })
+}
+
+// Commit says that this host has no more operations for the step, and waits for
+// its outcome. Nil means committed. Otherwise the error is an [*AbortedError], an
+// [*InDoubtError], or [ErrJobLost] or [net.ErrClosed] for a job that has ended.
+//
+// When ctx ends, Commit asks for an abort and waits up to three seconds more
+// for the decision, before it reports the step as in doubt.
+func (s *Step) Commit(ctx context.Context) error {
+	s.job.endpoint.driver.Do(s.core.Seal)
+	return s.conclude(ctx)
+}
+
+func (s *Step) conclude(ctx context.Context) error {
+	err := s.Resolve(ctx)
+	if _, doubt := errors.AsType[*InDoubtError](err); doubt {
+		driver := s.job.endpoint.driver
+		driver.Do(s.core.Expire)
+		grace, cancel := context.WithTimeout(context.Background(), decisionTime)
+		defer cancel()
+		err = s.Resolve(grace)
+		driver.Do(func(time.Time) { s.core.Detach() })
+	}
+	return err
+}
+
+// Resolve waits for the outcome of a step that is in doubt, and gives it as
+// [Step.Commit] does. If it has committed, every dst holds its result.
+func (s *Step) Resolve(ctx context.Context) error {
+	j := s.job
+	err := j.await(ctx, func(time.Time) bool {
+		_, decided := s.core.Outcome()
+		return decided
+	})
+	now := j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	names := j.endpoint.names
+	switch outcome, decided := s.core.Outcome(); {
+	case decided && outcome.Committed:
+		return nil
+	case decided:
+		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Reason: outcome.Fault.String()}
+	case ctx.Err() != nil && !j.closed && j.core.Ledger().Err() == nil:
+		return &InDoubtError{Step: s.Number(), Site: names[j.core.Ledger().Suspect(now).Site]}
+	}
+	return fmt.Errorf("step %d of job %q: %w", s.Number(), j.name, err)
+}
+
+// Op is an operation that has been started.
+type Op struct {
+	step *Step
+	core *collective.Op // guarded by the endpoint's lock
+	done chan struct{}
+	err  error // if it was refused
+}
+
+// Done is closed when the operation has its result, or never will.
+func (o *Op) Done() <-chan struct{} { return o.done }
+
+// Wait returns nil when dst holds the operation's result, which is provisional
+// until the step commits. Otherwise it returns what was wrong with the call, or
+// the step's error as [Step.Commit] would. If ctx ends first, the step aborts.
+func (o *Op) Wait(ctx context.Context) error {
+	select {
+	case <-o.done:
+	case <-ctx.Done():
+	}
+	if o.err != nil {
+		return o.err
+	}
+	var complete bool
+	if o.step.job.endpoint.driver.Do(func(time.Time) { complete = o.core.Complete() }); complete {
+		return nil
+	}
+	return o.step.conclude(ctx)
+}

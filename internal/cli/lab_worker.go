@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/braid-net/braid/internal/lab/worker"
+)
+
+func newLabWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "worker NODEFILE SOCKET",
+		Short:  "Be one of a lab's training hosts",
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return worker.Run(cmd.Context(), args[0], args[1], slog.Default())
+		},
+	}
+}

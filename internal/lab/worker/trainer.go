@@ -1,0 +1,173 @@
+package worker
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/gradient"
+	"github.com/braid-net/braid/internal/lab/workload"
+)
+
+// fetchesAtOnce overlaps the round trips of a restarted host's fetches.
+const fetchesAtOnce = 16
+
+// trainer all-reduces this host's shards, one training step at a time.
+type trainer struct {
+	job    *braid.Job
+	log    *slog.Logger
+	seed   uint64
+	dtype  braid.DType
+	format gradient.Format
+	shards []shard
+
+	step      int
+	gradients *gradient.Step
+	committed bool
+	open      *braid.Step // begun, and found to belong to the next training step
+}
+
+type shard struct {
+	ring  int
+	group *braid.Group
+	src   []byte
+	dst   [2][]byte // by step, in turn, so that peers can still fetch the last result
+}
+
+func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Workload, log *slog.Logger) (*trainer, error) {
+	dtype, dtypeErr := braid.ParseDType(work.DType)
+	format, formatErr := gradient.ParseFormat(work.DType)
+	schedule, scheduleErr := braid.ParseSchedule(work.Schedule)
+	if err := errors.Join(dtypeErr, formatErr, scheduleErr); err != nil {
+		return nil, err
+	}
+	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Schedule: schedule, Reproducible: work.Reproducible})
+	if err != nil {
+		return nil, fmt.Errorf("join the job: %w", err)
+	}
+	log.Info("joined the job", "commits", job.Commits())
+	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format}
+	hosts := endpoint.Sites()[job.Rank()].Hosts // the job spans every site
+	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
+		group, err := job.Group(ring)
+		if err != nil {
+			job.Close()
+			return nil, fmt.Errorf("open ring %d: %w", ring, err)
+		}
+		size := work.Shards[ring]
+		t.shards = append(t.shards, shard{ring, group, make([]byte, size), [2][]byte{touched(size), touched(size)}})
+	}
+	return t, nil
+}
+
+func (t *trainer) prepare(step int) {
+	t.step, t.committed = step, false
+	t.gradients = gradient.NewStep(t.format, len(t.job.Sites()), t.seed, step)
+	for _, s := range t.shards {
+		t.gradients.Fill(s.src, s.ring, t.job.Rank())
+	}
+}
+
+// run tries the prepared step until it commits or ctx ends.
+func (t *trainer) run(ctx context.Context, finished *workload.Finished) error {
+	defer func() { finished.JobEnd = time.Now() }()
+	finished.Outcome = workload.InDoubt
+	for !t.committed && ctx.Err() == nil {
+		var err error
+		switch {
+		case t.job.Commits() > uint64(t.step): // it committed on this host's vote from before a restart
+			err = t.fetch(ctx)
+			t.committed = err == nil
+		case t.open == nil:
+			t.open, err = t.job.Begin(ctx)
+		default:
+			err = t.attempt(ctx, finished)
+		}
+		if err != nil && ctx.Err() == nil {
+			return fmt.Errorf("step %d: %w", t.step, err)
+		}
+	}
+	if t.committed {
+		finished.Outcome = workload.Committed
+	}
+	return nil
+}
+
+// attempt puts every shard into the open step, and records how that ends.
+func (t *trainer) attempt(ctx context.Context, finished *workload.Finished) error {
+	step := t.open
+	t.open = nil
+	ops := make([]*braid.Op, len(t.shards))
+	for i, s := range t.shards {
+		ops[i] = step.AllReduce(ctx, s.group, s.dst[t.step%2], s.src, t.dtype, braid.Sum)
+	}
+	summed := make(chan time.Time, 1)
+	go func() {
+		for _, op := range ops {
+			_ = op.Wait(ctx) // Commit returns the same error
+		}
+		summed <- time.Now()
+	}()
+	err := step.Commit(ctx)
+	var doubt *braid.InDoubtError
+	for errors.As(err, &doubt) && ctx.Err() == nil {
+		t.log.Warn("step in doubt", "step", t.step, "err", err)
+		err = step.Resolve(ctx)
+	}
+
+	attempt := workload.Attempt{Number: step.Number(), Outcome: workload.Committed}
+	var aborted *braid.AbortedError
+	switch {
+	case err == nil:
+		t.committed, finished.Summed = true, <-summed
+	case errors.As(err, &aborted):
+		attempt.Outcome, attempt.Reason = workload.Aborted, err.Error()
+	case errors.As(err, &doubt):
+		attempt.Outcome, attempt.Reason = workload.InDoubt, err.Error()
+	default:
+		return err
+	}
+	t.log.Info("attempt ended", "step", t.step, "attempt", attempt.Number, "outcome", attempt.Outcome, "reason", attempt.Reason)
+	finished.Outcome, finished.Attempts = attempt.Outcome, append(finished.Attempts, attempt)
+	return nil
+}
+
+// fetch copies the committed step's results from peers.
+func (t *trainer) fetch(ctx context.Context) error {
+	t.log.Info("fetching the committed result", "step", t.step)
+	slots, results := make(chan struct{}, fetchesAtOnce), make(chan error, len(t.shards))
+	for _, s := range t.shards {
+		slots <- struct{}{}
+		go func() {
+			results <- t.job.Fetch(ctx, s.group, 0, s.dst[t.step%2])
+			<-slots
+		}()
+	}
+	var failed error
+	for range t.shards {
+		if err := <-results; err != nil {
+			failed = fmt.Errorf("fetch the result: %w", err)
+		}
+	}
+	return failed
+}
+
+func (t *trainer) check(check workload.Check, checked *workload.Checked) {
+	if !t.committed {
+		return
+	}
+	checked.Digests = make(map[int]string, len(t.shards))
+	for _, s := range t.shards {
+		result := s.dst[t.step%2]
+		digest := sha256.Sum256(result)
+		checked.Digests[s.ring] = hex.EncodeToString(digest[:])
+		if err := t.gradients.Check(result, s.ring, check.Part, check.Parts); err != nil {
+			checked.Wrong = append(checked.Wrong, err.Error())
+		}
+	}
+}

@@ -10,7 +10,7 @@ RESULTS = Path(__file__).resolve().parent / "results"
 BRAID_BARS = (("larkspur-direct", "Braid, ring on direct paths"), ("larkspur-ring", "Braid, ring over relays"), ("larkspur", "Braid"))
 PEER_WORDS = {"gloo": "Gloo", "mpi": "Open MPI", "alltoall": "all-to-all"}
 COLOURS = {"peer": "#8c959f", "variant": "#8ab8f0", "braid": "#0969da", "floor": "#2da44e"}
-WIDTH, LABELS, BARS, ROW, TOP = 820, 270, 410, 30, 66
+WIDTH, LABELS, BARS, ROW, TOP = 820, 270, 370, 30, 66
 
 
 def load_runs(folder, variant):

@@ -1,0 +1,50 @@
+package braid_test
+
+import (
+	"context"
+	"log"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/node"
+	"github.com/braid-net/braid/internal/pki"
+)
+
+// exampleCluster is a relay for each site, on loopback, and one host's node file.
+type exampleCluster struct {
+	sites []string
+	dir   string
+	stop  func()
+}
+
+func startCluster(sites ...string) *exampleCluster {
+	dir := must(os.MkdirTemp("", "braid-example"))
+	file := &config.Cluster{Name: "example"}
+	for _, site := range sites {
+		free := must(net.Listen("tcp", "127.0.0.1:0"))
+		file.Sites = append(file.Sites, config.Site{Name: site, Hosts: 1, Relays: []config.Relay{{Addr: free.Addr().String(), Listen: free.Addr().String()}}})
+		free.Close()
+	}
+	if err := config.Init(file, dir); err != nil {
+		log.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var relays sync.WaitGroup
+	for _, site := range sites {
+		settings := must(config.LoadNode(config.NodeFile(dir, pki.Identity{Role: pki.Relay, Site: site})))
+		relay := must(node.NewRelay(settings, slog.New(slog.DiscardHandler)))
+		relays.Go(func() { relay.Run(ctx) })
+	}
+	return &exampleCluster{sites, dir, func() {
+		cancel()
+		relays.Wait()
+		os.RemoveAll(dir)
+	}}
+}
+
+func (c *exampleCluster) nodeFile(site string) string {
+	return config.NodeFile(c.dir, pki.Identity{Role: pki.Host, Site: site})
+}

@@ -1,0 +1,46 @@
+package forward
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/braid-net/braid/internal/config"
+)
+
+// python/tests/test_forward.py runs curl and iperf3 through real tunnels.
+
+func TestAllows(t *testing.T) {
+	allowed := []config.Destination{{To: "store:443"}, {To: "10.0.0.1:22", From: []string{"tokyo"}}}
+	for _, test := range []struct {
+		site, to string
+		want     bool
+	}{
+		{"oregon", "store:443", true},
+		{"oregon", "store:444", false},
+		{"oregon", "store.evil:443", false},
+		{"tokyo", "10.0.0.1:22", true},
+		{"oregon", "10.0.0.1:22", false},
+		{"tokyo", "", false},
+	} {
+		if got := allows(allowed, test.site, test.to); got != test.want {
+			t.Errorf("%s to %q: got %v", test.site, test.to, got)
+		}
+	}
+}
+
+func FuzzText(f *testing.F) {
+	f.Add([]byte("\x01\x09store:443GET /"))
+	f.Add([]byte("\x01\xffshort"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := bytes.NewReader(data)
+		text, err := readText(r)
+		if err != nil {
+			return
+		}
+		var again bytes.Buffer
+		writeText(&again, text)
+		if consumed := data[:len(data)-r.Len()]; !bytes.Equal(again.Bytes(), consumed) {
+			t.Errorf("read %q from %q", text, consumed)
+		}
+	})
+}

@@ -20,6 +20,9 @@ import (
 func subcommands() []*cobra.Command {
 	return []*cobra.Command{
 		newCertCommand(),
+		newAgentCommand(),
+		newBenchCommand(),
+		newForwardCommand(),
 		newInitCommand(),
 		newRelayCommand(),
 		newControllerCommand(),

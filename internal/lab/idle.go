@@ -61,7 +61,7 @@ func agentsListen(c *cluster.Cluster) bool {
 		if node.Role != pki.Host {
 			continue
 		}
-		conn, err := net.Dial("unix", node.AgentSocket())
+		conn, err := net.Dial("unixpacket", node.AgentSocket())
 		if err != nil {
 			return false
 		}

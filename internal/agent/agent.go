@@ -1,0 +1,134 @@
+// Package agent lends a host's endpoint to the training processes (ranks) that
+// run on it. Ranks connect to a Unix socket that only the agent's user can
+// open and pass tensors in shared memory; docs/agent-protocol.md describes the
+// conversation.
+//
+// The agent extends a step's all-or-nothing rule to its ranks: the host asks
+// to commit only once every local rank has, every rank sees every outcome, and
+// a rank that dies aborts one step, at every site.
+//
+// Each connection is a rank (rank.go). The ranks of one job sit in its seats
+// (job.go), and the job's driver takes them through one step after another
+// (step.go).
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/braid-net/braid"
+)
+
+// maxSocketPath is the size of sockaddr_un's path, less its terminator.
+const maxSocketPath = 107
+
+// Listen opens the agent's socket, replacing one that a dead agent left behind.
+func Listen(path string) (*net.UnixListener, error) {
+	if len(path) > maxSocketPath {
+		return nil, fmt.Errorf("socket path %s is longer than the system's limit of %d bytes: choose a shorter one", path, maxSocketPath)
+	}
+	if Serving(path) {
+		return nil, fmt.Errorf("another agent is serving %s", path)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSocket != 0 {
+		os.Remove(path) // if this fails, so does the listen below
+	}
+	ln, err := net.ListenUnix("unixpacket", &net.UnixAddr{Name: path})
+	if err != nil {
+		return nil, err
+	}
+	// Whoever slips in before this takes effect is turned away by checkPeer.
+	if err := os.Chmod(path, 0o600); err != nil {
+		ln.Close()
+		return nil, err
+	}
+	return ln, nil
+}
+
+// Serving reports whether an agent, of any user, may be listening at path.
+func Serving(path string) bool {
+	conn, err := net.Dial("unixpacket", path)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil || errors.Is(err, fs.ErrPermission)
+}
+
+type agent struct {
+	endpoint *braid.Endpoint
+	log      *slog.Logger
+	ctx      context.Context // ends when the agent stops
+	running  sync.WaitGroup
+
+	mu   sync.Mutex // before job.mu
+	jobs map[string]*job
+}
+
+// Serve serves the ranks that connect to ln until ctx ends. It closes ln, and
+// returns once every job is closed and all shared memory is unmapped.
+func Serve(ctx context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger) error {
+	ctx, cancel := context.WithCancel(ctx)
+	a := &agent{endpoint: endpoint, log: log, ctx: ctx, jobs: map[string]*job{}}
+	defer a.running.Wait()
+	defer cancel()
+	a.running.Go(func() {
+		<-ctx.Done()
+		ln.Close()
+	})
+	for {
+		conn, err := ln.AcceptUnix()
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return fmt.Errorf("accept a rank: %w", err)
+		}
+		if err := checkPeer(conn); err != nil {
+			log.Warn("refused a local connection", "err", err)
+			conn.Close()
+			continue
+		}
+		a.running.Go(func() { serveRank(a, conn) })
+	}
+}
+
+// seat gives a rank its place in the job, which it starts if this is the first
+// rank. If the rank's predecessor is still being cleared away, seat waits.
+func (a *agent) seat(ctx context.Context, spec jobSpec, localRank int) (*job, error) {
+	for {
+		j := a.jobNamed(spec)
+		retry, err := j.take(spec, localRank)
+		if retry == nil {
+			return j, err
+		}
+		select {
+		case <-retry:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (a *agent) jobNamed(spec jobSpec) *job {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if j := a.jobs[spec.Name]; j != nil {
+		return j
+	}
+	j := newJob(a.ctx, spec, a.endpoint.Addr(), a.log)
+	a.jobs[spec.Name] = j
+	a.running.Go(func() {
+		j.run(a.endpoint)
+		a.mu.Lock()
+		delete(a.jobs, spec.Name)
+		a.mu.Unlock()
+		close(j.closed)
+	})
+	return j
+}

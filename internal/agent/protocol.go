@@ -1,0 +1,138 @@
+package agent
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+// Version is the version of the local protocol. It changes only when an old
+// client would misunderstand a new agent.
+const Version = 1
+
+// Limits on what one rank can make the agent hold.
+const (
+	maxPacket     = 64 << 10 // a join that lists 1,000 hosts takes 4 KB
+	maxLocalRanks = 1024
+	maxSegments   = 256     // clients double their segments' size, so they need few
+	maxUnanswered = 1 << 16 // 30 GB in DDP's buckets is about 7,000 operations
+	maxTimeout    = 30 * 24 * time.Hour
+)
+
+// defaultPatience matches the library's.
+const defaultPatience = 30 * time.Second
+
+// A request is one packet from a rank. Type says which other fields count.
+type request struct {
+	ID   uint64 `json:"id"`
+	Type string `json:"type"`
+
+	Version int `json:"version"` // hello
+
+	Job       jobSpec `json:"job"` // join
+	LocalRank int     `json:"local_rank"`
+
+	Src     span   `json:"src"` // operations and fetch
+	Dst     span   `json:"dst"`
+	DType   string `json:"dtype"`
+	Average bool   `json:"average"`
+	Root    int    `json:"root"`
+	Index   int    `json:"index"`
+
+	Abort     string `json:"abort"` // commit
+	TimedOut  bool   `json:"timed_out"`
+	TimeoutMS int64  `json:"timeout_ms"` // commit and fetch
+}
+
+// jobSpec is what all the ranks of a job must agree on.
+type jobSpec struct {
+	Name         string           `json:"name"`
+	LocalSize    int              `json:"local_size"`
+	Hosts        map[string][]int `json:"hosts"`
+	Schedule     string           `json:"schedule"`
+	Reproducible bool             `json:"reproducible"`
+	PatienceMS   int64            `json:"patience_ms"`
+}
+
+// A span is a range of bytes in one of the rank's segments.
+type span struct {
+	Segment int `json:"segment"`
+	Offset  int `json:"offset"`
+	Length  int `json:"length"`
+}
+
+// A reply answers the request with the same ID.
+type reply struct {
+	ID    uint64   `json:"id"`
+	Error *failure `json:"error,omitempty"`
+
+	Version int      `json:"version,omitempty"`
+	Site    string   `json:"site,omitempty"`
+	Host    int      `json:"host"`
+	Sites   []string `json:"sites,omitempty"`
+	Commits uint64   `json:"commits"`
+}
+
+// A failure is an error as a rank sees it.
+type failure struct {
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+	Step    uint64 `json:"step"`
+	Site    string `json:"site,omitempty"`
+}
+
+// errStepFailed answers an operation whose step cannot commit. The rank's
+// commit request then learns the outcome.
+var errStepFailed = errors.New("the operation's step failed")
+
+func describe(err error) *failure {
+	if err == nil {
+		return nil
+	}
+	f := &failure{Kind: "invalid", Message: err.Error()}
+	if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
+		f.Kind, f.Step, f.Site = "aborted", aborted.Step, aborted.Site
+	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
+		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
+	} else if errors.Is(err, braid.ErrJobLost) {
+		f.Kind = "job_lost"
+	} else if errors.Is(err, braid.ErrNoResult) {
+		f.Kind = "no_result"
+	} else if errors.Is(err, errStepFailed) {
+		f.Kind = "step_failed"
+	}
+	return f
+}
+
+func decodeRequest(packet []byte) (request, error) {
+	var req request
+	if err := json.Unmarshal(packet, &req); err != nil {
+		return req, fmt.Errorf("malformed request: %w", err)
+	}
+	for _, ms := range []int64{req.TimeoutMS, req.Job.PatienceMS} {
+		if ms < 0 || ms > maxTimeout.Milliseconds() {
+			return req, fmt.Errorf("malformed request: %d ms is not between 0 and %v", ms, maxTimeout)
+		}
+	}
+	return req, nil
+}
+
+func (r request) timeout() time.Duration { return time.Duration(r.TimeoutMS) * time.Millisecond }
+
+func (s jobSpec) patience() time.Duration {
+	if s.PatienceMS == 0 {
+		return defaultPatience
+	}
+	return time.Duration(s.PatienceMS) * time.Millisecond
+}
+
+// in returns the bytes of memory that the span names.
+func (s span) in(memory []byte) ([]byte, error) {
+	if s.Offset < 0 || s.Length < 0 || s.Offset > len(memory) || s.Length > len(memory)-s.Offset {
+		return nil, fmt.Errorf("%d bytes at offset %d do not fit segment %d of %d bytes", s.Length, s.Offset, s.Segment, len(memory))
+	}
+	return memory[s.Offset:][:s.Length:s.Length], nil
+}

@@ -1,0 +1,285 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/braid-net/braid"
+)
+
+// A rank is one connection. One goroutine reads, so that the rank's death is
+// noticed at once; one handles requests in order; and each reply is written by
+// its own, so that a rank may send many requests before it reads.
+type rank struct {
+	agent *agent
+	conn  *net.UnixConn
+	ctx   context.Context // ends with the connection
+
+	replying   sync.WaitGroup
+	unanswered atomic.Int32
+	left       atomic.Bool // it said goodbye
+
+	// Owned by the handling goroutine.
+	greeted  bool
+	segments []*segment
+	job      *job
+	index    int
+	group    *braid.Group
+}
+
+// An arrival is a request and the file that came with it.
+type arrival struct {
+	request
+	file *os.File
+}
+
+// readAhead is how many requests may wait behind one that blocks. When they
+// are full, the socket pushes back.
+const readAhead = 64
+
+func serveRank(a *agent, conn *net.UnixConn) {
+	ctx, cancel := context.WithCancel(a.ctx)
+	r := &rank{agent: a, conn: conn, ctx: ctx}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	arrivals := make(chan arrival, readAhead)
+	go func() {
+		defer close(arrivals)
+		defer cancel()
+		if err := r.read(arrivals); err != nil {
+			a.log.Warn("dropped a rank", "err", err)
+		}
+	}()
+	for next := range arrivals {
+		if ctx.Err() == nil {
+			r.handle(next)
+		}
+		next.file.Close() // harmless on nil
+	}
+	if r.job != nil {
+		r.job.vacate(r.index, !r.left.Load())
+	}
+	r.replying.Wait()
+	for _, s := range r.segments {
+		s.release()
+	}
+}
+
+// read passes on requests until the rank goes away or breaks the protocol.
+func (r *rank) read(arrivals chan<- arrival) error {
+	buf := make([]byte, maxPacket)
+	for {
+		packet, file, err := readPacket(r.conn, buf)
+		if err != nil {
+			return nil
+		}
+		req, err := decodeRequest(packet)
+		if err == nil && r.unanswered.Add(1) > maxUnanswered {
+			err = fmt.Errorf("more than %d requests are unanswered", maxUnanswered)
+		}
+		if err != nil || req.Type == "leave" {
+			r.left.Store(err == nil)
+			file.Close()
+			return err
+		}
+		arrivals <- arrival{req, file}
+	}
+}
+
+func (r *rank) handle(req arrival) {
+	var answer reply
+	var err error
+	switch {
+	case req.Type == "hello":
+		answer, err = r.hello(req.Version)
+	case !r.greeted:
+		err = errors.New("the first request must be hello")
+	case req.Type == "map":
+		err = r.mapSegment(req.file)
+	case req.Type == "join":
+		answer, err = r.join(req.Job, req.LocalRank)
+	case r.group == nil:
+		err = fmt.Errorf("%q needs a job: join one first", req.Type)
+	case req.Type == "commit":
+		answer, err = r.commit(req.request)
+	case req.Type == "fetch":
+		err = r.fetch(req.request)
+	default:
+		r.operate(req.request)
+		return
+	}
+	r.replying.Go(func() { r.send(req.ID, answer, err) })
+}
+
+func (r *rank) send(id uint64, answer reply, err error) {
+	answer.ID, answer.Error = id, describe(err)
+	packet, _ := json.Marshal(answer) // plain data cannot fail
+	r.conn.Write(packet)              // a broken connection is the reader's to notice
+	r.unanswered.Add(-1)
+}
+
+func (r *rank) hello(version int) (reply, error) {
+	if version != Version {
+		return reply{Version: Version}, fmt.Errorf("the client speaks protocol version %d and the agent %d: upgrade the older", version, Version)
+	}
+	r.greeted = true
+	self := r.agent.endpoint.Addr()
+	return reply{Version: Version, Site: self.Site, Host: self.Host}, nil
+}
+
+func (r *rank) mapSegment(file *os.File) error {
+	if file == nil {
+		return errors.New("map must carry a file descriptor")
+	}
+	if len(r.segments) == maxSegments {
+		return fmt.Errorf("a rank may map at most %d segments", maxSegments)
+	}
+	s, err := openSegment(int(file.Fd()))
+	if err == nil {
+		r.segments = append(r.segments, s)
+	}
+	return err
+}
+
+func (r *rank) join(spec jobSpec, index int) (reply, error) {
+	if r.job != nil {
+		return reply{}, errors.New("a connection can join only once")
+	}
+	if spec.LocalSize < 1 || spec.LocalSize > maxLocalRanks || index < 0 || index >= spec.LocalSize {
+		return reply{}, fmt.Errorf("local rank %d of %d: need 0 <= local_rank < local_size <= %d", index, spec.LocalSize, maxLocalRanks)
+	}
+	j, err := r.agent.seat(r.ctx, spec, index)
+	if err != nil {
+		return reply{}, err
+	}
+	r.job, r.index = j, index
+	if !r.outlives(j.joined) {
+		return reply{}, r.ctx.Err()
+	}
+	if j.joinErr != nil {
+		return reply{}, j.joinErr
+	}
+	// The library deals groups to a site's hosts in turn.
+	if r.group, err = j.lib.Group(index*j.hosts + j.position); err != nil {
+		return reply{}, err
+	}
+	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.lib.Commits()}, nil
+}
+
+func (r *rank) commit(req request) (reply, error) {
+	s := r.job.stepOf(r.index)
+	if req.Abort != "" {
+		s.abort(r.job.rankName(r.index) + ": " + req.Abort)
+	}
+	if req.TimedOut {
+		s.enter()
+		s.expire()
+	} else {
+		s.vote(r.index)
+	}
+	decided, err := s.await(r.ctx, req.timeout())
+	if !decided {
+		return reply{}, err
+	}
+	r.job.advance(r.index)
+	return reply{Commits: s.commits}, err
+}
+
+func (r *rank) fetch(req request) error {
+	dst, _, err := r.resolve(req.Dst)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, req.timeout())
+	defer cancel()
+	return r.job.lib.Fetch(ctx, r.group, req.Index, dst)
+}
+
+// operate starts a collective operation, and answers when it ends.
+func (r *rank) operate(req request) {
+	s := r.job.stepOf(r.index)
+	op, err := r.start(s, req)
+	if err != nil {
+		// The other sites have started theirs, and would wait for this one.
+		s.abort(fmt.Sprintf("%s: %v", r.job.rankName(r.index), err))
+	}
+	r.replying.Go(func() {
+		if err == nil {
+			err = r.wait(s, op)
+		}
+		r.send(req.ID, reply{}, err)
+	})
+}
+
+func (r *rank) wait(s *step, o *operation) error {
+	if o == nil || !r.outlives(o.started) || o.op == nil || !r.outlives(o.op.Done()) {
+		return errStepFailed
+	}
+	if err := o.op.Wait(r.job.ctx); err != nil {
+		s.abort(err.Error()) // the library knows; this only stops the wait for votes
+		return errStepFailed
+	}
+	return nil
+}
+
+// outlives waits for an event, and reports false if the rank goes first.
+func (r *rank) outlives(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	case <-r.ctx.Done():
+		return false
+	}
+}
+
+func (r *rank) start(s *step, req request) (*operation, error) {
+	src, srcSegment, srcErr := r.resolve(req.Src)
+	dst, dstSegment, dstErr := r.resolve(req.Dst)
+	if err := errors.Join(srcErr, dstErr); err != nil {
+		return nil, err
+	}
+	ctx, g := r.job.ctx, r.group
+	var launch func(*braid.Step) *braid.Op
+	switch req.Type {
+	case "all_reduce", "reduce_scatter":
+		dtype, err := braid.ParseDType(req.DType)
+		if err != nil {
+			return nil, err
+		}
+		reduction, reduce := braid.Sum, (*braid.Step).AllReduce
+		if req.Average {
+			reduction = braid.Average
+		}
+		if req.Type == "reduce_scatter" {
+			reduce = (*braid.Step).ReduceScatter
+		}
+		launch = func(s *braid.Step) *braid.Op { return reduce(s, ctx, g, dst, src, dtype, reduction) }
+	case "broadcast":
+		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, req.Root) }
+	case "all_gather":
+		launch = func(s *braid.Step) *braid.Op { return s.AllGather(ctx, g, dst, src) }
+	case "barrier":
+		launch = func(s *braid.Step) *braid.Op { return s.Barrier(ctx, g) }
+	default:
+		return nil, fmt.Errorf("unknown request type %q", req.Type)
+	}
+	return s.start(launch, srcSegment, dstSegment), nil
+}
+
+// resolve finds a span's bytes. An empty span needs no segment.
+func (r *rank) resolve(s span) ([]byte, *segment, error) {
+	if s.Length == 0 {
+		return nil, nil, nil
+	}
+	if s.Segment < 0 || s.Segment >= len(r.segments) {
+		return nil, nil, fmt.Errorf("segment %d is not mapped", s.Segment)
+	}
+	segment := r.segments[s.Segment]
+	memory, err := s.in(segment.memory)
+	return memory, segment, err
+}

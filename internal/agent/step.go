@@ -1,0 +1,267 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+// A step gathers the local ranks' operations and votes for one of the library's
+// steps. Steps form a chain, along which each rank moves at its own pace: a
+// slow rank still finds the abort that the others saw long ago.
+type step struct {
+	job *job
+
+	wanted   chan struct{} // some rank has entered
+	complete chan struct{} // all ranks voted, or the step is doomed
+	doubted  chan struct{} // doubt is set; closed only if a deadline passed with no outcome
+	decided  chan struct{} // outcome, commits and next are set
+
+	patient context.Context // ends when a rank's deadline has passed
+	expire  context.CancelFunc
+
+	doubt   error
+	outcome error
+	commits uint64
+	next    *step // the step itself, if the job can have no more
+
+	// Guarded by job.mu.
+	lib        *braid.Step // nil until begun; the driver sets it, and may read it freely
+	operations []*operation
+	voted      map[int]bool
+	reason     string // why this host wants an abort
+	held       holdings
+}
+
+// An operation waits in its step until that has begun, which takes as long as
+// any host of the job is away.
+type operation struct {
+	launch  func(*braid.Step) *braid.Op
+	started chan struct{} // closed once op is set, or never will be
+	op      *braid.Op
+}
+
+func newStep(j *job) *step {
+	s := &step{
+		job:    j,
+		wanted: make(chan struct{}), complete: make(chan struct{}),
+		doubted: make(chan struct{}), decided: make(chan struct{}),
+		voted: map[int]bool{}, held: holdings{},
+	}
+	s.patient, s.expire = context.WithCancel(j.ctx)
+	return s
+}
+
+// drive takes the step from its first use to its true outcome. If final, the
+// job can have no more steps. The last step's outcome says whom to suspect.
+func (s *step) drive(last error) (outcome error, final bool) {
+	defer s.expire()
+	err := s.begin(last)
+	if err == nil {
+		s.gather()
+		err = s.lib.Commit(s.patient)
+	}
+	if _, ok := errors.AsType[*braid.InDoubtError](err); ok {
+		s.reportDoubt(err)
+		err = s.lib.Resolve(s.job.ctx)
+	}
+	if _, aborted := errors.AsType[*braid.AbortedError](err); err == nil || aborted {
+		return err, false
+	}
+	if !errors.Is(err, braid.ErrJobLost) {
+		err = fmt.Errorf("%w: %v", braid.ErrJobLost, err)
+	}
+	return err, true
+}
+
+func (s *step) reportDoubt(err error) {
+	if !isClosed(s.doubted) {
+		s.doubt = err
+		close(s.doubted)
+	}
+}
+
+func (s *step) begin(last error) error {
+	j := s.job
+	select {
+	case <-s.wanted:
+	case <-j.ctx.Done():
+		return j.ctx.Err()
+	}
+	lib, err := j.lib.Begin(s.patient)
+	if err != nil && s.patient.Err() != nil {
+		// A host is away. The step can only abort, but not before it has begun.
+		doubt := new(braid.InDoubtError)
+		if aborted, ok := errors.AsType[*braid.AbortedError](last); ok {
+			doubt.Step, doubt.Site = aborted.Step+1, aborted.Site
+		}
+		s.reportDoubt(doubt)
+		lib, err = j.lib.Begin(j.ctx)
+	}
+	if err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	s.lib = lib
+	if s.reason != "" {
+		lib.Abort(s.reason)
+	}
+	for _, o := range s.operations {
+		o.op = o.launch(lib)
+		close(o.started)
+	}
+	return nil
+}
+
+// gather waits until the step is complete. The agent keeps its host looking
+// alive, so it must itself lose patience with a rank that stays away.
+func (s *step) gather() {
+	j := s.job
+	patience := time.NewTicker(j.spec.patience())
+	defer patience.Stop()
+	for {
+		select {
+		case <-s.complete:
+			return
+		case <-s.patient.Done():
+			s.timeOut()
+			return
+		case <-patience.C:
+			j.mu.Lock()
+			vacant := j.vacancyLocked()
+			j.mu.Unlock()
+			if vacant >= 0 {
+				s.abort(j.rankName(vacant) + " has not come back")
+			}
+		}
+	}
+}
+
+// timeOut aborts a step in which some local rank has yet to vote. If an
+// operation is still waiting for another site, that site gets the blame.
+func (s *step) timeOut() {
+	j := s.job
+	j.mu.Lock()
+	operations := s.operations
+	j.mu.Unlock()
+	for _, o := range operations {
+		if o.op.Wait(s.patient) != nil {
+			break
+		}
+	}
+	s.abort(fmt.Sprintf("%s/%d gave up waiting for one of its ranks", j.self.Site, j.self.Host))
+}
+
+// decide publishes the outcome and hands over the segments that the step held.
+func (s *step) decide(outcome error, next *step) holdings {
+	commits := s.job.lib.Commits()
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	s.outcome, s.commits, s.next = outcome, commits, next
+	closeOnce(s.complete)
+	close(s.decided)
+	for _, o := range s.operations {
+		closeOnce(o.started)
+	}
+	held := s.held
+	s.held, s.operations = nil, nil
+	return held
+}
+
+// start adds an operation on the given segments. It returns nil if the step
+// takes no more.
+func (s *step) start(launch func(*braid.Step) *braid.Op, segments ...*segment) *operation {
+	// The lock keeps the driver from committing under an operation that is
+	// starting. Starting one never blocks.
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	closeOnce(s.wanted)
+	if isClosed(s.complete) {
+		return nil
+	}
+	for _, segment := range segments {
+		s.held.hold(segment)
+	}
+	o := &operation{launch: launch, started: make(chan struct{})}
+	s.operations = append(s.operations, o)
+	if s.lib != nil {
+		o.op = launch(s.lib)
+		close(o.started)
+	}
+	return o
+}
+
+// enter makes sure that the step begins.
+func (s *step) enter() {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	closeOnce(s.wanted)
+}
+
+// vote records that a rank has no more operations.
+func (s *step) vote(rank int) {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	closeOnce(s.wanted)
+	s.voted[rank] = true
+	if len(s.voted) == len(s.job.seats) {
+		closeOnce(s.complete)
+	}
+}
+
+func (s *step) hasVoted(rank int) bool {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	return s.voted[rank]
+}
+
+// abort asks for an abort that names this site, and stops waiting for votes.
+// Once all votes are in it does nothing: the outcome is up to the sites.
+func (s *step) abort(reason string) {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	if isClosed(s.complete) {
+		return
+	}
+	s.reason = reason
+	if s.lib != nil {
+		s.lib.Abort(reason) // before the driver can wake and commit
+	}
+	closeOnce(s.wanted)
+	close(s.complete)
+}
+
+// await returns the step's outcome, or its doubt if there is none by the timeout.
+func (s *step) await(ctx context.Context, timeout time.Duration) (decided bool, err error) {
+	deadline := time.NewTimer(timeout)
+	defer deadline.Stop()
+	select {
+	case <-s.decided:
+		return true, s.outcome
+	case <-ctx.Done():
+		return false, ctx.Err()
+	case <-deadline.C:
+	}
+	s.expire()
+	select {
+	case <-s.decided:
+	case <-s.doubted:
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+	if isClosed(s.decided) {
+		return true, s.outcome
+	}
+	return false, s.doubt
+}
+
+// closeOnce must be called with the lock that guards c's closing.
+func closeOnce(c chan struct{}) {
+	if !isClosed(c) {
+		close(c)
+	}
+}

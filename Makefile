@@ -5,7 +5,7 @@ FUZZTIME ?= 10s
 # Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
 BENCH ?=
 
-.PHONY: help build demo test unit sim e2e python lint check fuzz bench peers chart test-deps bench-deps
+.PHONY: help build demo example test unit sim e2e python lint check fuzz bench bench-torch peers chart test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
@@ -15,6 +15,9 @@ build: ## Write bin/braid
 
 demo: build ## Run the main job on direct paths and then on Braid's (about a minute)
 	@scripts/demo.sh bin/braid
+
+example: build test-deps ## Train a small PyTorch model across the lab while relays are killed
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/examples/digits_in_lab.py
 
 test: unit e2e python ## Run every test, installing what they need
 
@@ -46,6 +49,9 @@ bench: build ## Measure against the targets, run the peers, and draw the chart (
 	$(if $(BENCH),,$(MAKE) peers)
 	$(PYTHON) bench/run.py $(BENCH)
 
+bench-torch: build bench-deps ## Time the main job from PyTorch against the same from Go (a quarter of an hour)
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/versus_go.py
+
 peers: bench-deps ## Time Gloo and Open MPI on the same emulated links
 	go run ./bench/peers -report bench/results/peers.json
 
@@ -54,7 +60,8 @@ chart: ## Redraw the README's chart from the saved results
 
 test-deps:
 	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium \
-		python3 python3-numpy python3-pytest python3-scipy python3-sklearn python3-torch
+		python3 python3-numpy python3-pytest python3-scipy python3-sklearn python3-torch \
+		curl python3-pip python3-setuptools python3-wheel
 
 bench-deps:
 	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev python3 python3-numpy python3-torch

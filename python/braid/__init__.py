@@ -1,0 +1,38 @@
+"""Collectives between distant sites, through this host's ``braid agent``.
+
+    with braid.join("demo") as job:
+        total = job.all_reduce(gradient)       # a step of one
+
+        with job.step() as step:               # many operations, one outcome
+            handles = [step.all_reduce(b) for b in buckets]
+        totals = [h.wait() for h in handles]
+
+``braid.torch`` has the PyTorch backend and the DDP hook.
+"""
+
+from .errors import (
+    AbortedError,
+    AgentError,
+    BraidError,
+    InDoubtError,
+    JobLostError,
+    NoResultError,
+    StepError,
+)
+from .job import Job, join, locate
+from .step import Handle, Step
+
+__all__ = [
+    "AbortedError",
+    "AgentError",
+    "BraidError",
+    "Handle",
+    "InDoubtError",
+    "Job",
+    "JobLostError",
+    "NoResultError",
+    "Step",
+    "StepError",
+    "join",
+    "locate",
+]

@@ -1,0 +1,80 @@
+"""Shared memory, handed out for one step at a time."""
+
+from __future__ import annotations
+
+import fcntl
+import mmap
+import os
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._connection import Connection
+
+_SMALLEST_SEGMENT = 64 << 20  # pages cost nothing until they are touched
+_ALIGNMENT = 64
+_MAP_TIMEOUT = 60.0
+
+
+@dataclass(frozen=True)
+class Span:
+    """Bytes that both the rank and the agent can see."""
+
+    segment: int
+    offset: int
+    bytes: NDArray[np.uint8]
+
+    def part(self, start: int, stop: int) -> Span:
+        return Span(self.segment, self.offset + start, self.bytes[start:stop])
+
+    def wire(self) -> dict[str, int]:
+        return {"segment": self.segment, "offset": self.offset, "length": self.bytes.size}
+
+
+EMPTY = Span(0, 0, np.empty(0, np.uint8))
+
+
+class Segments:
+    """Makes segments, which the agent numbers in the order that they arrive."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self._count = 0
+
+    def new(self, size: int) -> Span:
+        fd = os.memfd_create("braid", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        try:
+            os.ftruncate(fd, size)
+            fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+            memory = mmap.mmap(fd, size)
+            self._connection.call("map", _MAP_TIMEOUT, fd)
+        finally:
+            os.close(fd)
+        self._count += 1
+        return Span(self._count - 1, 0, np.frombuffer(memory, np.uint8))
+
+
+class Arena:
+    """A bump allocator. A step that repeats gets the same, already resident, pages."""
+
+    def __init__(self, segments: Segments) -> None:
+        self._source = segments
+        self._segments: list[Span] = []
+        self._used: list[int] = []
+
+    def take(self, size: int) -> Span:
+        if size == 0:
+            return EMPTY
+        for i, segment in enumerate(self._segments):
+            start = self._used[i]
+            if start + size <= segment.bytes.size:
+                self._used[i] = start + size + -size % _ALIGNMENT
+                return segment.part(start, start + size)
+        so_far = sum(segment.bytes.size for segment in self._segments)
+        self._segments.append(self._source.new(max(size, so_far, _SMALLEST_SEGMENT)))
+        self._used.append(0)
+        return self.take(size)
+
+    def reset(self) -> None:
+        self._used = [0] * len(self._segments)

@@ -1,0 +1,47 @@
+"""What can go wrong."""
+
+from __future__ import annotations
+
+from typing import Any, Mapping
+
+
+class BraidError(RuntimeError):
+    """The base of Braid's exceptions."""
+
+
+class AgentError(BraidError):
+    """The agent is missing or has died. An open step's outcome is unknown until you rejoin."""
+
+
+class JobLostError(BraidError):
+    """The job has failed for good. Start again from a checkpoint."""
+
+
+class NoResultError(BraidError):
+    """No peer holds the result that was asked for."""
+
+
+class StepError(BraidError):
+    """A step did not end as committed. ``step`` counts attempts; ``site`` is the one to blame."""
+
+    def __init__(self, message: str, step: int = 0, site: str = "") -> None:
+        super().__init__(message)
+        self.step = step
+        self.site = site
+
+
+class AbortedError(StepError):
+    """The step committed nowhere. Inputs are intact, so it can be tried again."""
+
+
+class InDoubtError(StepError):
+    """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve()."""
+
+
+def from_reply(failure: Mapping[str, Any]) -> BraidError:
+    """Turn the ``error`` of an agent's reply into an exception."""
+    kind, message = failure["kind"], failure["message"]
+    if kind in ("aborted", "in_doubt"):
+        step_error = AbortedError if kind == "aborted" else InDoubtError
+        return step_error(message, failure["step"], failure.get("site", ""))
+    return {"job_lost": JobLostError, "no_result": NoResultError}.get(kind, BraidError)(message)

@@ -1,0 +1,185 @@
+"""Jobs: one rank's membership of a training run."""
+
+from __future__ import annotations
+
+import atexit
+import sys
+from typing import Literal, Mapping, Sequence
+
+import numpy as np
+
+from ._arena import Arena, Segments
+from ._connection import Connection
+from .errors import BraidError
+from .step import GRACE, Array, Reduction, Step, bytes_of, pieces
+
+Schedule = Literal["auto", "ring", "trees"]
+
+
+def locate(agent: str | None = None) -> tuple[str, int]:
+    """The name of the agent's site, and the number of its host."""
+    connection = Connection(agent)
+    connection.close()
+    return connection.site, connection.host
+
+
+def join(
+    name: str,
+    *,
+    local_rank: int = 0,
+    local_size: int = 1,
+    hosts: Mapping[str, Sequence[int]] | None = None,
+    schedule: Schedule = "auto",
+    reproducible: bool = False,
+    patience: float = 30.0,
+    timeout: float = 600.0,
+    agent: str | None = None,
+) -> Job:
+    """Join a job, and wait until all its ranks at all sites have.
+
+    A rank exchanges data with one peer at each other site: the process with the
+    same ``local_rank`` on the corresponding host.
+
+    Args:
+        name: Tells this job from others. Use a new one for each run.
+        local_rank: This process's number among the ``local_size`` ranks of its host.
+        local_size: Ranks on each host.
+        hosts: The hosts that take part, equally many at each site. Default: all.
+        schedule: How sums travel between sites.
+        reproducible: Add in a fixed order, so that a rerun gives the same bits.
+        patience: Seconds after which a vanished host or rank aborts an open step.
+        timeout: Seconds for which any one call waits.
+        agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
+    """
+    spec = {
+        "name": name,
+        "local_size": local_size,
+        "hosts": hosts and {site: sorted(ids) for site, ids in hosts.items()},
+        "schedule": schedule,
+        "reproducible": reproducible,
+        "patience_ms": int(patience * 1000),
+    }
+    connection = Connection(agent)
+    try:
+        reply = connection.call("join", timeout, job=spec, local_rank=local_rank)
+    except TimeoutError:
+        raise TimeoutError(f"not every rank at every site joined job {name!r} within {timeout:g} s") from None
+    except BaseException:
+        connection.close()
+        raise
+    return Job(connection, reply["sites"], reply["commits"], timeout)
+
+
+class Job:
+    """One rank's view of a job. Get one from join(), and use it from one thread at a time.
+
+    The collectives here block, and are each a step of one: Step describes them,
+    and has their asynchronous forms.
+
+    Attributes:
+        sites: The job's sites, in the cluster's order.
+        site: This rank's site.
+        rank: The position of ``site`` in ``sites``.
+        commits: How many steps have committed, those before a restart included.
+        timeout: Seconds for which any one call waits.
+    """
+
+    def __init__(self, connection: Connection, sites: list[str], commits: int, timeout: float) -> None:
+        self.sites = sites
+        self.site = connection.site
+        self.rank = sites.index(self.site)
+        self.commits = commits
+        self.timeout = timeout
+        self._connection = connection
+        self._step: Step | None = None
+        segments = Segments(connection)
+        # The last committed results stay untouched, for a restarted peer to fetch.
+        self._inputs, self._results, self._committed = Arena(segments), Arena(segments), Arena(segments)
+        atexit.register(self._exit)
+
+    def step(self) -> Step:
+        """Begin the next step. A retry is simply the next step."""
+        if self._step is not None:
+            raise self._step._error or BraidError("a step is already open: commit or abort it first")
+        self._step = Step(self)
+        return self._step
+
+    def all_reduce(self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False) -> Array:
+        with self.step() as step:
+            handle = step.all_reduce(array, op, out=out, bf16=bf16)
+        return handle.wait()
+
+    def reduce_scatter(self, array: Array, op: Reduction = "sum", *, bf16: bool = False) -> Array:
+        with self.step() as step:
+            handle = step.reduce_scatter(array, op, bf16=bf16)
+        return handle.wait()
+
+    def broadcast(self, array: Array, root: int = 0, *, out: Array | None = None) -> Array:
+        with self.step() as step:
+            handle = step.broadcast(array, root, out=out)
+        return handle.wait()
+
+    def all_gather(self, array: Array, *, out: Array | None = None) -> Array:
+        with self.step() as step:
+            handle = step.all_gather(array, out=out)
+        return handle.wait()
+
+    def barrier(self) -> None:
+        """Wait for every rank of the job: no step commits without them all."""
+        self.step().commit()
+
+    def resolve(self, timeout: float | None = None) -> bool:
+        """After InDoubtError, wait for the true outcome.
+
+        True means committed, and the results are in place. False means aborted,
+        and the inputs are. If there is still no telling, raises InDoubtError again.
+        """
+        if self._step is None or self._step._error is None:
+            raise BraidError("no step is in doubt")
+        return self._step._resolve(self.timeout if timeout is None else timeout)
+
+    def fetch(self, *outs: Array) -> None:
+        """After a restart, copy the last committed step's results from a peer.
+
+        Pass one array for each of that step's operations, which must all have
+        been all-reduces, in their order. Raises NoResultError if no peer has them.
+        """
+        if self._step is not None:
+            raise BraidError("fetch needs the time between two steps")
+        index = 0
+        for out in outs:
+            dst = self._inputs.take(bytes_of(out).size)
+            try:
+                for start, stop in pieces(out):
+                    part, timeout_ms = dst.part(start, stop).wire(), int(self.timeout * 1000)
+                    self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
+                    index += 1
+                np.copyto(out, dst.bytes.view(out.dtype).reshape(out.shape))
+            finally:
+                self._inputs.reset()
+
+    def close(self) -> None:
+        """Leave the job and free its shared memory. An open step aborts."""
+        atexit.unregister(self._exit)
+        self._connection.close()
+        self._inputs = self._results = self._committed = Arena(Segments(self._connection))
+
+    def __enter__(self) -> Job:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        if error is not None:
+            self._connection.close(goodbye=False)
+        self.close()
+
+    def _exit(self) -> None:
+        # A rank that ends on an exception has died, and the other sites should hear so at once.
+        self._connection.close(goodbye=not hasattr(sys, "last_value"))
+
+    def _step_ended(self, commits: int | None) -> None:
+        if commits is not None:
+            self.commits = commits
+            self._results, self._committed = self._committed, self._results
+        self._inputs.reset()
+        self._results.reset()
+        self._step = None

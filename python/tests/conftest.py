@@ -1,0 +1,111 @@
+"""Every test here runs real relays and agents, in a lab."""
+
+import json
+import os
+import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import braid
+from braid.lab import Lab
+
+PYTHON = Path(__file__).parent.parent
+SITES = ["east", "west", "north"]
+PATIENT = 120  # seconds: only a hang takes this long
+
+
+@pytest.fixture(scope="session", autouse=True)
+def binary(tmp_path_factory):
+    os.environ["PYTHONPATH"] = str(PYTHON)
+    if "BRAID_BINARY" not in os.environ:
+        path = tmp_path_factory.mktemp("bin") / "braid"
+        subprocess.run(["go", "build", "-buildvcs=false", "-o", path, "./cmd/braid"], cwd=PYTHON.parent, check=True)
+        os.environ["BRAID_BINARY"] = str(path)
+    return os.environ["BRAID_BINARY"]
+
+
+@pytest.fixture(scope="session")
+def triangle(tmp_path_factory):
+    """The flags of a small lab: three sites of two relays and two hosts, on short, lossy links."""
+    scenario = {
+        "name": "triangle",
+        "about": "Three near sites, for testing clients.",
+        "period_s": 60,
+        "sites": [{"name": site, "relays": 2, "hosts": 2} for site in SITES],
+        "links": [
+            {"from": a, "to": b, "rtt_ms": 10, "loss_pct": 0.1, "mbps": [[0, 200]]} for a in SITES for b in SITES if a != b
+        ],
+        "job": {"bytes": 4096, "dtype": "f32", "rings": 2, "steps": 1, "compute_s": 0},
+    }
+    path = tmp_path_factory.mktemp("scenario") / "triangle.json"
+    path.write_text(json.dumps(scenario))
+    return ["--scenario", path, "--scale", 1, "--relays", 2, "--hosts", 2]
+
+
+@pytest.fixture(scope="module")
+def lab(triangle):
+    with Lab("--agents", *triangle) as running:
+        yield running
+        assert all(node.get("pid") for node in running.nodes().values()), "a node has died"
+
+
+@pytest.fixture
+def bare_lab(triangle):
+    """A lab whose hosts run nothing."""
+    with Lab(*triangle) as running:
+        yield running
+
+
+def together(function, items):
+    """Call the function on every item at once. An exception is returned, not raised."""
+    with ThreadPoolExecutor(len(items)) as pool:
+        futures = [pool.submit(function, item) for item in items]
+    return [future.exception() or future.result() for future in futures]
+
+
+def each(function, items):
+    """The same, but an exception is raised."""
+    results = together(function, items)
+    for result in results:
+        if isinstance(result, BaseException):
+            raise result
+    return results
+
+
+def eventually(condition):
+    deadline = time.monotonic() + PATIENT
+    while not condition():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+
+
+class Team:
+    """Joins ranks, which live in this process, to one job on the first host of each site."""
+
+    def __init__(self, lab):
+        self.name = uuid.uuid4().hex
+        self.sockets = {site: lab.env(site)["BRAID_AGENT"] for site in SITES}
+        self.options = {"hosts": {site: [0] for site in SITES}, "timeout": PATIENT}
+        self.jobs = []
+
+    def join_one(self, site, local_rank=0):
+        job = braid.join(self.name, agent=self.sockets[site], local_rank=local_rank, **self.options)
+        self.jobs.append(job)
+        return job
+
+    def join(self, local_size=1, **options):
+        self.options.update(local_size=local_size, **options)
+        return each(lambda seat: self.join_one(*seat), [(site, i) for site in SITES for i in range(local_size)])
+
+
+@pytest.fixture
+def team(lab):
+    team = Team(lab)
+    yield team
+    lab.undo()
+    for job in team.jobs:
+        job.close()

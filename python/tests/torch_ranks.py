@@ -1,0 +1,156 @@
+"""What each rank of test_torch.py runs: torch_ranks.py CASE STORE RANK WORLD PER_SITE."""
+
+import sys
+from datetime import timedelta
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+
+import braid
+import braid.torch
+
+CASE, STORE = sys.argv[1:3]
+RANK, WORLD, PER_SITE = map(int, sys.argv[3:])
+TOTAL = WORLD * (WORLD + 1) // 2  # of RANK + 1
+LAST = RANK == WORLD - 1
+
+
+def init(backend):
+    dist.init_process_group(backend, f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
+
+
+def mine(*shape, dtype=torch.float32):
+    return torch.full(shape, RANK + 1, dtype=dtype)
+
+
+def collectives():
+    init("braid")
+    for dtype in (torch.float32, torch.float16, torch.bfloat16, torch.float64, torch.int64):
+        for shape in [(), (0,), (1001,)]:
+            tensor = mine(*shape, dtype=dtype)
+            dist.all_reduce(tensor)
+            assert (tensor == TOTAL).all(), (dtype, tensor)
+    for op, want in [(dist.ReduceOp.AVG, TOTAL / WORLD), (dist.ReduceOp.MAX, WORLD), (dist.ReduceOp.MIN, 1)]:
+        tensor = mine(3)
+        dist.all_reduce(tensor, op)
+        assert tensor.tolist() == [want] * 3
+
+    matrix = mine(3, 3)
+    dist.all_reduce(matrix[:, 1])
+    assert matrix.tolist() == [[RANK + 1, TOTAL, RANK + 1]] * 3
+    with pytest.raises(TypeError, match="dense"):
+        dist.all_reduce(mine(3).to_sparse())
+    with pytest.raises(NotImplementedError, match="gloo"):
+        dist.send(mine(3), (RANK + 1) % WORLD)
+
+    tensors = [mine(5) for _ in range(3)]
+    works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]
+    assert works[1].get_future().wait()[0] is tensors[1] and all(work.wait() for work in works)
+    assert all((tensor == TOTAL).all() for tensor in tensors)
+
+    for root in (0, WORLD - 1):
+        tensor = mine(2, 3, dtype=torch.int32).t()
+        dist.broadcast(tensor, root)
+        assert (tensor == root + 1).all()
+    gathered = [torch.zeros(2) for _ in range(WORLD)]
+    dist.all_gather(gathered, mine(2))
+    assert [part[0] for part in gathered] == list(range(1, WORLD + 1))
+    objects = [None] * WORLD
+    dist.all_gather_object(objects, "x" * RANK)
+    assert objects == ["x" * rank for rank in range(WORLD)]
+    share = torch.zeros(2)
+    dist.reduce_scatter(share, [mine(2) * rank for rank in range(WORLD)])
+    assert (share == TOTAL * RANK).all()
+    tensor = mine(2)
+    dist.reduce(tensor, 1)
+    assert (tensor == (TOTAL if RANK == 1 else RANK + 1)).all()
+    dist.barrier()
+
+
+def failure_raises():
+    init("braid")
+    tensor = mine(100 if RANK < PER_SITE else 200)  # the sites disagree
+    with pytest.raises(braid.AbortedError):
+        dist.all_reduce(tensor)
+    with pytest.raises(braid.AbortedError):
+        braid.torch.commit()
+    assert (tensor == RANK + 1).all()
+
+    tensor = mine(100)
+    braid.torch.begin()
+    dist.all_reduce(tensor)
+    assert (tensor == TOTAL).all()
+    if LAST:
+        braid.torch.abort("no")
+    else:
+        with pytest.raises(braid.AbortedError) as caught:
+            braid.torch.commit()
+        assert caught.value.site == "north"
+    assert (tensor == RANK + 1).all()
+    dist.all_reduce(tensor)
+    assert (tensor == TOTAL).all()
+
+
+class Scales(torch.nn.Module):
+    """Each weight's gradient is the input."""
+
+    def __init__(self):
+        super().__init__()
+        self.weights = torch.nn.ParameterList(torch.nn.Parameter(torch.ones(300_001)) for _ in range(3))
+
+    def forward(self, x):
+        return sum((weight * x).sum() for weight in self.weights)
+
+
+def check_training(model, sync):
+    def backward(spoil=False):
+        model.zero_grad()
+        loss = model(mine())
+        if spoil and LAST:
+            sync.begin()
+            sync._step.abort("no")
+        loss.backward()
+
+    for spoil in (False, False, True, False):  # DDP lays its buckets out anew for the second
+        if spoil:
+            with pytest.raises(braid.AbortedError) as caught:
+                backward(spoil)
+            assert caught.value.site == "north"
+        backward()
+        assert all(torch.allclose(p.grad, torch.tensor(TOTAL / WORLD)) for p in model.module.weights)
+
+    for explicit in (False, True):
+        loss = model(mine())
+        before = sync.job.commits
+        if explicit:
+            sync.begin()
+        loss.backward()
+        assert sync.job.commits == before + (not explicit)
+        sync.commit()
+        assert sync.job.commits == before + 1, "all buckets share one step"
+
+
+def ddp_on_the_backend():
+    init("braid")
+    check_training(DistributedDataParallel(Scales(), bucket_cap_mb=1), dist.group.WORLD.sync)
+    model = Scales()
+    model.unused = torch.nn.Parameter(torch.ones(1))
+    model.register_buffer("count", torch.tensor(RANK))
+    check_training(DistributedDataParallel(model, find_unused_parameters=True), dist.group.WORLD.sync)
+    assert model.count == 0 and model.unused.grad is None
+
+
+def ddp_with_the_hook():
+    init("gloo")
+    site_groups = [dist.new_group(range(first, first + PER_SITE)) for first in range(0, WORLD, PER_SITE)]
+    site_group = site_groups[RANK // PER_SITE]
+    hosts = {site: range(PER_SITE) for site in ("east", "west", "north")}
+    sync = braid.torch.Sync(braid.join(f"hook-{PER_SITE}", hosts=hosts, timeout=120), site_group)
+    model = DistributedDataParallel(Scales(), process_group=site_group, bucket_cap_mb=1)
+    model.register_comm_hook(sync, braid.torch.ddp_hook)
+    check_training(model, sync)
+
+
+globals()[CASE]()

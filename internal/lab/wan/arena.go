@@ -19,6 +19,19 @@ type block struct {
 	refs int // flights that use it, and one while it is current
 }
 
+// reserve sets blocks aside and touches them, since faulting memory in while
+// links are busy makes deliveries late.
+func (a *arena) reserve(bytes int) {
+	const pageLen = 4096
+	for ; bytes > 0; bytes -= blockLen {
+		b := &block{data: make([]byte, blockLen)}
+		for i := 0; i < blockLen; i += pageLen {
+			b.data[i] = 1
+		}
+		a.free = append(a.free, b)
+	}
+}
+
 // room returns space for one frame. The next call reuses it unless keep is called.
 func (a *arena) room() []byte {
 	if a.current == nil || blockLen-a.used < maxFrame {

@@ -25,14 +25,19 @@ var (
 	nobodyMAC  = net.HardwareAddr{2, 0, 0, 0, 0, 2}
 )
 
-// openTUN creates the device "wan" in the calling thread's namespace.
-func openTUN() (int, error) {
+// openTUN adds a queue to the device "wan" in the calling thread's namespace,
+// which it creates if need be.
+func openTUN(multiQueue bool) (int, error) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, fmt.Errorf("cannot open /dev/net/tun (most systems give it mode 0666; a container needs --device /dev/net/tun): %w", err)
 	}
 	request, _ := unix.NewIfreq("wan") // fails only on a long name
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	flags := uint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	if multiQueue {
+		flags |= unix.IFF_MULTI_QUEUE // not by default: such a device takes 100 ms to set up
+	}
+	request.SetUint16(flags)
 	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
 		const tcp = unix.TUN_F_CSUM | unix.TUN_F_TSO4
 		// Before Linux 6.2 the kernel cuts UDP bursts up first, which only costs time.
@@ -57,9 +62,13 @@ func neighbour(on netlink.Link, ip net.IP, mac net.HardwareAddr) *netlink.Neigh 
 
 // addWAN gives the namespace, which the caller is in, its address and its way
 // to all nodes that no LAN route covers.
-func (ns *namespace) addWAN(addr netip.Addr) (err error) {
-	if ns.tun, err = openTUN(); err != nil {
-		return err
+func (ns *namespace) addWAN(addr netip.Addr, queues int) error {
+	for range queues {
+		queue, err := openTUN(queues > 1)
+		if err != nil {
+			return err
+		}
+		ns.queues = append(ns.queues, queue)
 	}
 	h := ns.netlink
 	loopback, err := h.LinkByName("lo")

@@ -44,8 +44,8 @@ func (n *Network) Lateness() Lateness {
 	var l Lateness
 	var counts [buckets]uint64
 	var sum time.Duration
-	for _, s := range n.sites {
-		h := &s.shaper.lateness
+	for _, s := range n.shapers {
+		h := &s.lateness
 		for i := range counts {
 			count := h.counts[i].Load()
 			counts[i] += count

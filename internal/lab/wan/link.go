@@ -13,7 +13,7 @@ import (
 // link is one direction of a site pair.
 type link struct {
 	spec  scenario.Link
-	queue *queue // belongs to the sending site's shaper
+	queue *queue // guarded by the sending site's sendMu
 
 	conditions              atomic.Pointer[conditions]
 	carried, overflow, lost atomic.Uint64

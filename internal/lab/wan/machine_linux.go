@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"runtime"
@@ -14,7 +15,7 @@ import (
 type machine struct {
 	hub        *namespace // routes every site's LAN
 	namespaces []*namespace
-	pumps      []*pump // by site
+	pumps      []*pump // one for each shaper
 
 	// Commands are started by one thread that lasts until close, because the
 	// kernel kills them when the thread that started them ends.
@@ -41,11 +42,11 @@ func newMachine(n *Network) (*machine, error) {
 		}
 	})
 	// A busy pump keeps its processor even while it naps.
-	if need := len(n.sites) + 2; runtime.GOMAXPROCS(0) < need {
+	if need := len(n.shapers) + 2; runtime.GOMAXPROCS(0) < need {
 		runtime.GOMAXPROCS(need)
 	}
-	for _, s := range n.sites {
-		p, err := startPump(s.shaper)
+	for _, s := range n.shapers {
+		p, err := startPump(s)
 		if err != nil {
 			m.close()
 			return nil, err
@@ -58,7 +59,7 @@ func newMachine(n *Network) (*machine, error) {
 // prepareHub also tries each kind of device that nodes need, so that a lack
 // shows while there is still time to fall back to loopback.
 func prepareHub(*namespace) error {
-	tun, err := openTUN()
+	tun, err := openTUN(false)
 	if err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func prepareHub(*namespace) error {
 func (m *machine) attach(nd *Node) (*namespace, error) {
 	ns, err := m.newNamespace(func(ns *namespace) error {
 		tuneTCP()
-		if err := ns.addWAN(nd.addr); err != nil || nd.delay > 0 {
+		if err := ns.addWAN(nd.addr, len(nd.site.shapers)); err != nil || nd.delay > 0 {
 			return err
 		}
 		return ns.addLAN(nd.addr)
@@ -85,7 +86,12 @@ func (m *machine) attach(nd *Node) (*namespace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ns, m.pumps[nd.site.index].watch(ns.tun)
+	for _, p := range m.pumps {
+		if p.shaper.site == nd.site {
+			err = errors.Join(err, p.watch(ns.queues[p.shaper.index]))
+		}
+	}
+	return ns, err
 }
 
 // launch runs f on the thread that starts commands.

@@ -14,7 +14,7 @@ import (
 // namespace is an anonymous network namespace, kept alive by its descriptors.
 type namespace struct {
 	machine *machine
-	tun     int // -1 in the hub; closed only once the pumps have stopped
+	queues  []int // of the TUN, one for each of the site's pumps; closed only once the pumps have stopped
 	wan     netlink.Link
 	lan     netlink.Link // nil in a delayed node
 	hubPort netlink.Link // the other end of lan
@@ -27,7 +27,7 @@ type namespace struct {
 
 // newNamespace creates a namespace and runs prepare inside it.
 func (m *machine) newNamespace(prepare func(*namespace) error) (*namespace, error) {
-	ns := &namespace{machine: m, tun: -1}
+	ns := &namespace{machine: m}
 	err := onSpareThread(func() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("cannot create network namespaces (run as root, or allow unprivileged user namespaces): %w", err)
@@ -95,9 +95,9 @@ func (ns *namespace) missedPackets() uint64 {
 func (ns *namespace) close() {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	if ns.tun >= 0 {
+	for _, queue := range ns.queues {
 		// Removing a device waits on the kernel for tens of milliseconds.
-		go unix.Close(ns.tun)
+		go unix.Close(queue)
 	}
 	if ns.netlink != nil {
 		ns.netlink.Close()

@@ -6,7 +6,7 @@
 //	"lan": a veth to a hub namespace that routes within the node's site
 //	"wan": a TUN whose packets cross the emulated links
 //
-// One shaper for each site reads its nodes' TUNs, decides the fate of every
+// A site's shaper reads its nodes' TUNs, decides the fate of every
 // 1,500-byte segment, and writes the survivors to the receiver's TUN when they
 // are due. Namespaces are anonymous and commands die with this process, so even
 // SIGKILL leaves nothing behind. Where namespaces cannot be had, nodes share
@@ -30,6 +30,10 @@ type Options struct {
 	BlockUDP bool
 	// Unshaped asks for plain loopback.
 	Unshaped bool
+	// ThreadsPerSite share the work on a site's packets, flow by flow. The default
+	// of 1 is the cheapest and suits offloaded bursts. Hundreds of paced TCP
+	// connections send far smaller packets, and need about 4.
+	ThreadsPerSite int
 }
 
 // Network is a running emulation. It is safe for concurrent use.
@@ -38,7 +42,8 @@ type Network struct {
 	options  Options
 	sites    []*site
 	links    []*link
-	machine  *machine // nil when unshaped
+	shapers  []*shaper // of all sites
+	machine  *machine  // nil when unshaped
 	unshaped string
 
 	epoch     time.Time
@@ -52,10 +57,13 @@ type Network struct {
 
 // site is one site's end of the network.
 type site struct {
-	index  int
-	out    []*link // by destination; nil where there is no link
-	shaper *shaper
-	uplink *queue // nil without wan_mbps; belongs to the shaper
+	index   int
+	out     []*link // by destination; nil where there is no link
+	shapers []*shaper
+
+	// sendMu is a leaf lock over the uplink and the queues of the links in out.
+	sendMu sync.Mutex
+	uplink *queue // nil without wan_mbps
 
 	// downlinkMu is a leaf lock, shared by the shapers of all sending sites.
 	downlinkMu sync.Mutex
@@ -82,6 +90,11 @@ func New(sc *scenario.Scenario, opt Options) (*Network, error) {
 		n.unshaped = "plain loopback was asked for"
 		return n, nil
 	}
+	var reserving sync.WaitGroup
+	for _, s := range n.shapers {
+		reserving.Go(s.reserve)
+	}
+	reserving.Wait()
 	var err error
 	if n.machine, err = newMachine(n); err != nil {
 		n.unshaped = err.Error()
@@ -100,7 +113,10 @@ func newNetwork(sc *scenario.Scenario, opt Options) *Network {
 			steady := scenario.Trace{{Mbps: spec.WANMbps}}
 			s.uplink, s.downlink = newQueue(steady, 0, 0), newQueue(steady, 0, 0)
 		}
-		s.shaper = newShaper(n, s)
+		for range max(1, opt.ThreadsPerSite) {
+			shaper := newShaper(n, s)
+			s.shapers, n.shapers = append(s.shapers, shaper), append(n.shapers, shaper)
+		}
 		n.sites = append(n.sites, s)
 	}
 	for _, spec := range sc.Links {

@@ -34,7 +34,7 @@ func check(t testing.TB, err error) {
 }
 
 func startNetwork(t testing.TB, sc *scenario.Scenario) *Network {
-	n, err := New(sc, Options{})
+	n, err := New(sc, Options{ThreadsPerSite: 2})
 	check(t, err)
 	t.Cleanup(func() { n.Close() })
 	if reason := n.Unshaped(); reason != "" {

@@ -18,7 +18,7 @@ const (
 	readBatch = 16
 )
 
-// pump is the I/O shell of one site's shaper.
+// pump is the I/O shell of one shaper.
 type pump struct {
 	shaper   *shaper
 	epoll    int
@@ -43,7 +43,7 @@ func startPump(s *shaper) (*pump, error) {
 	return p, nil
 }
 
-// watch adds a TUN to those that the pump reads.
+// watch adds a TUN's queue to those that the pump reads.
 func (p *pump) watch(tun int) error {
 	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, tun, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(tun)})
 }
@@ -114,7 +114,7 @@ func (p *pump) write(to *Node, head, payload []byte) {
 	p.parts[0].Base, p.parts[1].Base = unsafe.SliceData(head), unsafe.SliceData(payload)
 	p.parts[0].SetLen(len(head))
 	p.parts[1].SetLen(len(payload))
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITEV, uintptr(to.ns.tun), uintptr(unsafe.Pointer(&p.parts[0])), uintptr(len(p.parts)))
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITEV, uintptr(to.ns.queues[p.shaper.index]), uintptr(unsafe.Pointer(&p.parts[0])), uintptr(len(p.parts)))
 }
 
 // wait blocks until a node sends or a flight is due. Go's timers would round

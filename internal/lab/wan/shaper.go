@@ -22,11 +22,12 @@ const (
 	reorderHold = 10 * time.Millisecond
 )
 
-// shaper decides the fate of all that one site sends. It does no I/O and is
+// shaper decides the fate of what one site sends. It does no I/O and is
 // handed the time. Apart from lateness, it belongs to one goroutine.
 type shaper struct {
 	network  *Network
 	site     *site
+	index    int // among the site's shapers
 	random   *rand.Rand
 	arena    arena
 	flights  flights
@@ -36,7 +37,20 @@ type shaper struct {
 }
 
 func newShaper(n *Network, s *site) *shaper {
-	return &shaper{network: n, site: s, random: rand.New(rand.NewPCG(n.options.Seed, uint64(s.index)))}
+	return &shaper{network: n, site: s, index: len(s.shapers), random: rand.New(rand.NewPCG(n.options.Seed, uint64(len(n.shapers))))}
+}
+
+// reserve prepares memory for all that the site's links can hold, within reason.
+func (s *shaper) reserve() {
+	const mostBytes = 128 << 20
+	var bytes float64
+	for _, l := range s.site.out {
+		if l != nil {
+			bytes += l.queue.limitBytes + l.spec.Mbps.Peak()*bytesPerMbit*l.spec.RTTMs/2e3
+		}
+	}
+	// A block is held until its slowest frame has arrived.
+	s.arena.reserve(int(min(1.5*bytes, mostBytes)) / len(s.site.shapers))
 }
 
 // accept takes a frame that was just read into the arena's room.
@@ -64,6 +78,8 @@ func (s *shaper) accept(now time.Duration, frame []byte) {
 
 // cross sends a packet over a link, segment by segment.
 func (s *shaper) cross(l *link, now time.Duration, whole flight) {
+	s.site.sendMu.Lock()
+	defer s.site.sendMu.Unlock()
 	c, zero := l.conditions.Load(), time.Duration(s.network.traceZero.Load())
 	delay := c.delay + whole.due - now
 	if whole.to.site.downlink != nil {

@@ -66,7 +66,7 @@ type arrival struct {
 
 func newRig(t testing.TB, sc *scenario.Scenario, opt Options) *rig {
 	n := newNetwork(sc, opt)
-	return &rig{Network: n, shaper: n.sites[0].shaper, from: addNode(t, n, "a"), to: addNode(t, n, "b")}
+	return &rig{Network: n, shaper: n.shapers[0], from: addNode(t, n, "a"), to: addNode(t, n, "b")}
 }
 
 func (r *rig) send(at time.Duration, segments int) {

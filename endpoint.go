@@ -29,6 +29,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/endpoint"
@@ -84,6 +85,11 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Rand: rand.New(rand.NewChaCha8(seed))}, e.names, time.Now())
 	e.driver = drive.New(e.core, e.core.Flush)
+	stopAdmin, err := admin.Serve(node, admin.Source{Health: e.health, Metrics: e.metrics})
+	if err != nil {
+		e.driver.Stop()
+		return nil, err
+	}
 	e.closed, e.stop = context.WithCancel(context.Background())
 	relays := lan.Dial(e.closed, node, o.log, lan.Handler{
 		Attach: func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
@@ -101,6 +107,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 			relays.Follow(c)
 		})
 		relays.Wait()
+		stopAdmin()
 	})
 	return e, nil
 }

@@ -43,7 +43,7 @@ picks any node. These variables are set:
 
   BRAID_CONFIG    the node file          BRAID_SITE, BRAID_HOST  where it runs
   BRAID_AGENT     the agent's socket     BRAID_LAB               the lab's name
-  BRAID_LAB_ADDR  the node's IP address`,
+  BRAID_LAB_ADDR  the node's IP address  BRAID_ADMIN             its HTTP address`,
 		Example: `  braid lab exec oregon -- ping -c 5 "$(braid lab nodes host/tokyo/0)"
   braid lab exec tokyo --host 1 -- python3 train.py`,
 		Args: cobra.MinimumNArgs(2),

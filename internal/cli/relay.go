@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/node"
 )
@@ -16,6 +17,11 @@ func newRelayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			stop, err := admin.Serve(n, relay.Admin())
+			if err != nil {
+				return err
+			}
+			defer stop()
 			relay.Run(cmd.Context())
 			return nil
 		})
@@ -29,6 +35,11 @@ func newControllerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			stop, err := admin.Serve(n, controller.Admin())
+			if err != nil {
+				return err
+			}
+			defer stop()
 			controller.Run(cmd.Context())
 			return nil
 		})

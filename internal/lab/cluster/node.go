@@ -26,7 +26,7 @@ type Node struct {
 	Net   *wan.Node
 	File  string // its node file
 	Log   string // the output of all its processes
-	Admin string // its HTTP address; empty for a host
+	Admin string // its HTTP address
 
 	cluster *Cluster
 	command []string      // nil if the lab runs nothing here
@@ -61,6 +61,7 @@ func (n *Node) Env() []string {
 	env := []string{
 		nameVariable + "=" + n.cluster.Name(),
 		"BRAID_CONFIG=" + n.File,
+		"BRAID_ADMIN=" + n.Admin,
 		"BRAID_SITE=" + n.Site,
 		"BRAID_LAB_ADDR=" + n.Net.Addr().String(),
 	}

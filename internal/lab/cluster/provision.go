@@ -55,6 +55,15 @@ func (c *Cluster) provision() error {
 		return err
 	}
 	for _, node := range c.nodes {
+		if node.Role == pki.Host { // only its own file can give a host an admin address
+			settings, err := os.ReadFile(node.File)
+			if err == nil {
+				err = os.WriteFile(node.File, fmt.Appendf(settings, "admin: %s\n", node.Admin), 0o644)
+			}
+			if err != nil {
+				return err
+			}
+		}
 		if node.issued, err = os.ReadDir(filepath.Dir(node.File)); err != nil {
 			return err
 		}
@@ -77,7 +86,7 @@ func (c *Cluster) addNode(id pki.Identity) (*Node, error) {
 	} else {
 		node.Net, err = c.network.AddNode(id.Site)
 	}
-	if err == nil && id.Role != pki.Host {
+	if err == nil {
 		node.Admin, err = c.address(node, adminPort)
 	}
 	if err != nil {

@@ -1,0 +1,91 @@
+// Package admin is a node's HTTP server for operators: /metrics, /livez,
+// /readyz and, on request, /debug/pprof/. It changes nothing and authenticates
+// no one, and listens only if the node has an admin address.
+package admin
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/braid-net/braid/internal/config"
+)
+
+// ProfileVariable is the environment variable that, set to 1, adds /debug/pprof/.
+const ProfileVariable = "BRAID_PPROF"
+
+// NoController is the warning of a node that hears no plans.
+const NoController = "no controller is heard: traffic keeps its last routes or goes direct"
+
+// Health is a node's opinion of itself. The zero value is ready.
+type Health struct {
+	Unready  string   // why the node cannot do its job
+	Warnings []string // what is wrong, but does not stop it
+}
+
+// Source is what a role shows. Its functions are called from many goroutines.
+type Source struct {
+	Metrics func(*Metrics)
+	Health  func() Health
+	Page    http.Handler // serves every other path; may be nil
+}
+
+// Serve serves on the node's admin address, if it has one, until stop is called.
+func Serve(node *config.Node, source Source) (stop func(), err error) {
+	if node.Admin == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", node.Admin)
+	if err != nil {
+		return nil, fmt.Errorf("%v: admin: %w", node.Identity, err)
+	}
+	return ServeOn(listener, handler(node, source)), nil
+}
+
+// ServeOn serves h until stop is called, which closes the listener.
+func ServeOn(listener net.Listener, h http.Handler) (stop func()) {
+	server := &http.Server{Handler: h, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = server.Serve(listener) // until Close
+	}()
+	return func() { server.Close(); <-done }
+}
+
+func handler(node *config.Node, source Source) http.Handler {
+	mux := http.NewServeMux()
+	// Asking for the health takes the node's lock, so a stuck node does not answer.
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) {
+		source.Health()
+		fmt.Fprintln(w, "alive")
+	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		health := source.Health()
+		if health.Unready != "" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprintln(w, "not ready:", health.Unready)
+		} else {
+			fmt.Fprintln(w, "ready")
+		}
+		for _, warning := range health.Warnings {
+			fmt.Fprintln(w, "warning:", warning)
+		}
+	})
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
+		m := newMetrics("site", node.Site, "node", node.Identity.String())
+		m.process(node, source.Health())
+		source.Metrics(m)
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		_, _ = w.Write(m.text()) // a scraper that has gone needs no answer
+	})
+	if os.Getenv(ProfileVariable) == "1" {
+		mux.HandleFunc("GET /debug/pprof/{name}", serveProfile)
+	}
+	if source.Page != nil {
+		mux.Handle("GET /", source.Page)
+	}
+	return mux
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid/internal/admin"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/relay"
+)
+
+// health does not depend on other nodes: a relay that a scheduler took out of
+// service because of a far site's fault could not carry the detour around it.
+func (r *Relay) health() (h admin.Health) {
+	c := r.cluster.Load()
+	if r.draining.Err() != nil {
+		h.Unready = "draining"
+	}
+	r.Inspect(func(now time.Time, core *relay.Relay) {
+		if c.Controller != nil && !core.Plan().Live(now) {
+			h.Warnings = append(h.Warnings, admin.NoController)
+		}
+		for to, site := range r.node.Cluster.Sites {
+			if mesh.Site(to) != r.site && !core.Outlet(mesh.Site(to)).State().Up {
+				h.Warnings = append(h.Warnings, fmt.Sprintf("no lane to %s", site.Name))
+			}
+		}
+	})
+	return h
+}
+
+func (r *Relay) metrics(m *admin.Metrics) {
+	m.Counter("relay_refused", "Connections and packets that came from strangers, or made no sense.", float64(r.Refused()))
+	r.Inspect(func(now time.Time, core *relay.Relay) {
+		stats := core.Stats()
+		m.Flag("plan_live", "Whether a live controller's plan is in force.", core.Plan().Live(now))
+		m.Gauge("relay_hosts", "Hosts attached.", float64(core.Hosts()))
+		m.Gauge("relay_queued_bytes", "Bytes waiting for lanes.", float64(stats.Queued))
+		m.Counter("relay_delivered_bytes", "Bytes handed to hosts.", float64(stats.Delivered))
+		for why, n := range stats.Dropped {
+			m.Counter("relay_dropped", "Frames not forwarded.", float64(n), "reason", relay.Drop(why).String())
+		}
+		for to, site := range r.node.Cluster.Sites {
+			if mesh.Site(to) == r.site {
+				continue
+			}
+			lane := core.Outlet(mesh.Site(to)).State()
+			m.Counter("lane_sent_bytes", "Bytes handed to the lane.", float64(stats.Sent[to]), "to", site.Name)
+			m.Flag("lane_up", "Whether the relay's lane to a site works.", lane.Up, "to", site.Name)
+			m.Gauge("lane_rtt_seconds", "The lane's round trip with no queue.", lane.RTT.Seconds(), "to", site.Name)
+			m.Gauge("lane_loss_ratio", "The share of the lane's packets lost at random.", lane.Loss, "to", site.Name)
+		}
+	})
+}
+
+// Admin returns what the relay shows to operators.
+func (r *Relay) Admin() admin.Source { return admin.Source{Health: r.health, Metrics: r.metrics} }
+
+// Admin returns what the controller shows to operators.
+func (c *Controller) Admin() admin.Source {
+	return admin.Source{Health: func() admin.Health { return admin.Health{} }, Metrics: func(*admin.Metrics) {}}
+}

@@ -61,6 +61,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 		newLabFaultCommand(),
 		newLabUndoCommand(),
 		newLabNodesCommand(),
+		newLabGenerateCommand(),
 		newLabWorkerCommand(),
 	)
 	return cmd

@@ -59,9 +59,9 @@ func Enter() {
 }
 
 // StartIn starts cmd inside the node that handle names, which may belong to
-// another process's Network. The caller must not have called Enter, and waits
-// for cmd. An unprivileged caller needs util-linux's nsenter, because a Go
-// program, having threads, cannot join a user namespace.
+// another process's Network. The caller waits for cmd, which is killed if the
+// caller dies; each call keeps a thread until then. An unprivileged caller needs
+// util-linux's nsenter, because a Go program cannot join a user namespace.
 func StartIn(handle string, cmd *exec.Cmd) error {
 	if handle == "" || cmd.Err != nil {
 		return cmd.Start()
@@ -71,16 +71,20 @@ func StartIn(handle string, cmd *exec.Cmd) error {
 		return fmt.Errorf("enter node (is its lab still running?): %w", err)
 	}
 	defer file.Close()
-	var entered bool
-	err = onSpareThread(func() error {
-		if entered = unix.Setns(int(file.Fd()), unix.CLONE_NEWNET) == nil; !entered {
-			return nil
+	dieWithParent(cmd)
+	started := make(chan error)
+	goOnSpareThread(func() {
+		if unix.Setns(int(file.Fd()), unix.CLONE_NEWNET) == nil {
+			started <- cmd.Start()
+		} else {
+			started <- startThroughNsenter(handle, cmd)
 		}
-		return cmd.Start()
+		select {} // cmd would be killed if this thread ended
 	})
-	if entered {
-		return err
-	}
+	return <-started
+}
+
+func startThroughNsenter(handle string, cmd *exec.Cmd) error {
 	nsenter, err := exec.LookPath("nsenter")
 	if err != nil {
 		return fmt.Errorf("enter node (install util-linux): %w", err)

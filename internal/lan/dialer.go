@@ -26,6 +26,8 @@ const (
 type Handler struct {
 	Attach  func(relay uint8, port uplink.Port) // with a nil port when the connection ends
 	Receive func(relay uint8, f *wire.Frame)    // keeps the frame
+	// Watch, if set, attaches through it and only to look: see secure.Watch.
+	Watch secure.Dialer
 }
 
 // Dialer keeps a node connected to every relay of its site but itself.
@@ -58,7 +60,7 @@ func (d *Dialer) Follow(c *config.Cluster) {
 	}
 	for _, r := range c.Sites[site].Relays {
 		id := pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}
-		if d.running[r] != nil || id == d.node.Identity {
+		if d.running[r] != nil || id == d.node.Identity && d.handler.Watch == nil {
 			continue
 		}
 		ctx, cancel := context.WithCancel(d.ctx)
@@ -77,7 +79,7 @@ func (d *Dialer) Wait() { d.wg.Wait() }
 func (d *Dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
 	warned := false
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, lastRetry) {
-		conn, err := secure.Dial(ctx, d.node.Credentials, addr, relay, secure.Attach)
+		conn, err := d.dial(ctx, relay, addr)
 		if err == nil {
 			wait, warned = firstRetry, false
 			err = d.serve(ctx, uint8(relay.ID), conn)
@@ -91,6 +93,13 @@ func (d *Dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
 		case <-time.After(wait/2 + rand.N(wait/2)):
 		}
 	}
+}
+
+func (d *Dialer) dial(ctx context.Context, relay pki.Identity, addr string) (*secure.Conn, error) {
+	if d.handler.Watch != nil {
+		return secure.DialWith(ctx, d.handler.Watch, d.node.Credentials, addr, relay, secure.Watch)
+	}
+	return secure.Dial(ctx, d.node.Credentials, addr, relay, secure.Attach)
 }
 
 func (d *Dialer) serve(ctx context.Context, relay uint8, conn *secure.Conn) error {

@@ -57,3 +57,25 @@ func (set SiteSet) Sites() []Site {
 	}
 	return sites
 }
+
+// HostSet is a set of one site's hosts, a bit each. The zero value is empty.
+type HostSet []byte
+
+// Add adds a host.
+func (set *HostSet) Add(id uint16) {
+	set.grow(int(id/8) + 1)
+	(*set)[id/8] |= 1 << (id % 8)
+}
+
+// AddAll adds every host of other.
+func (set *HostSet) AddAll(other HostSet) {
+	set.grow(len(other))
+	for i, b := range other {
+		(*set)[i] |= b
+	}
+}
+
+func (set *HostSet) grow(size int) { *set = append(*set, make([]byte, max(size-len(*set), 0))...) }
+
+// Has reports whether the host is in the set.
+func (set HostSet) Has(id uint16) bool { return int(id/8) < len(set) && set[id/8]&(1<<(id%8)) != 0 }

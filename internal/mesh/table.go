@@ -11,6 +11,7 @@ type Row struct {
 	Age    time.Duration // since the site wrote it; NeverHeard if it has not
 	Links  []Link        // its outgoing trunks, by far site
 	Relays []uint8       // the relays that are alive, ascending
+	Hosts  HostSet       // the hosts that are reporting; only for operators
 	Work   Work          // what its endpoints have yet to send
 }
 

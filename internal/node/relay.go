@@ -155,7 +155,7 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 	switch {
 	case !r.cluster.Load().Has(peer):
 		return fmt.Errorf("%v is not in the cluster file", peer)
-	case purpose == secure.Attach && local:
+	case (purpose == secure.Attach || purpose == secure.Watch) && local:
 		return nil
 	case (purpose == secure.Pair || purpose == secure.Carry) && !local && peer.Role == pki.Relay:
 		return r.draining.Err()
@@ -164,7 +164,7 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 }
 
 func (r *Relay) serve(conn *secure.Conn) error {
-	if conn.Purpose == secure.Attach {
+	if conn.Purpose == secure.Attach || conn.Purpose == secure.Watch {
 		return r.serveClient(conn)
 	}
 	from, _ := r.node.Cluster.SiteID(conn.Peer.Site)
@@ -186,7 +186,11 @@ var clientRoles = map[pki.Role]relay.Role{
 
 func (r *Relay) serveClient(conn *secure.Conn) error {
 	port := lan.NewPort(conn)
-	client := r.core.Attach(r.driver.Lock(), clientRoles[conn.Peer.Role], uint16(conn.Peer.ID), port)
+	role := clientRoles[conn.Peer.Role]
+	if conn.Purpose == secure.Watch {
+		role = relay.Watcher
+	}
+	client := r.core.Attach(r.driver.Lock(), role, uint16(conn.Peer.ID), port)
 	r.driver.Unlock()
 	defer r.driver.Do(func(time.Time) { r.core.Detach(client) })
 	return port.Run(func(f *wire.Frame) {

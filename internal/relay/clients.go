@@ -12,7 +12,7 @@ import (
 // Role is what a client's certificate allows it to do.
 type Role uint8
 
-// A Watcher may only read tables and plans.
+// A Watcher may only read tables and plans, and send echoes.
 const (
 	Host Role = iota
 	Sibling
@@ -105,6 +105,9 @@ func (r *Relay) permits(c *Client, f *wire.Frame) bool {
 	switch c.role {
 	case Host:
 		return f.Kind() == wire.KindPacket && f.Hop() == 0 && f.Source().ID == c.id
+	case Watcher:
+		_, answer, err := wire.DecodeEcho(f.Body())
+		return f.Kind() == wire.KindEcho && f.Hop() == 0 && err == nil && !answer
 	case Controller:
 		return f.Kind() == wire.KindPlan && f.Hop() == 0
 	}

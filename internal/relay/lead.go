@@ -138,6 +138,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 	for id, report := range reports {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
+			row.Hosts.AddAll(report.Hosts)
 		}
 	}
 	const peakLife = time.Minute

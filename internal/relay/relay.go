@@ -163,6 +163,10 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 		r.toLead(now, f)
 		return
 	}
+	if f.Kind() == wire.KindEcho {
+		r.echo(now, f)
+		return
+	}
 	host, size := r.hosts[f.Dest().ID], len(f.B)
 	switch {
 	case host != nil && host.port.Send(f):

@@ -13,6 +13,8 @@ const (
 	// counting, and later it gets no more tables.
 	workLife = 5 * uplink.BusyPeriod
 	homeLife = 3 * uplink.IdlePeriod
+	// hostLife is how long a host may be silent before operators are told.
+	hostLife = 2 * uplink.IdlePeriod
 	// startGrace lets a new relay find its siblings and its lanes their
 	// partners, before it takes the lead and reports the site as cut off.
 	startGrace = 500 * time.Millisecond
@@ -75,6 +77,10 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 	}
 	if now.Sub(c.workAt) > homeLife {
 		r.sendPlan(now, c)
+		r.site.urgent = true
+	}
+	if c.role != Host { // the others report only to be sent tables
+		work = mesh.Work{}
 	}
 	c.work, c.workAt = work, now
 	if work.Busy() && !r.site.busy {
@@ -148,6 +154,9 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 	for _, c := range r.clients {
 		if now.Sub(c.workAt) < workLife {
 			row.Work.Add(c.work)
+		}
+		if c.role == Host && now.Sub(c.workAt) < hostLife {
+			row.Hosts.Add(c.id)
 		}
 	}
 	return row

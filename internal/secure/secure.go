@@ -31,6 +31,9 @@ const (
 	Pair
 	// Carry is one of a TCP lane's connections.
 	Carry
+	// Watch is like Attach, but only to look. Any node may, without displacing
+	// the process that runs under its name.
+	Watch
 )
 
 // VersionError means that two nodes share no version of the protocol.
@@ -57,9 +60,19 @@ type Conn struct {
 
 // Dial connects to the node want.
 func Dial(ctx context.Context, creds *pki.Credentials, addr string, want pki.Identity, purpose Purpose) (*Conn, error) {
+	return DialWith(ctx, new(net.Dialer), creds, addr, want, purpose)
+}
+
+// Dialer opens TCP connections.
+type Dialer interface {
+	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// DialWith is Dial over a connection that dialer opens.
+func DialWith(ctx context.Context, dialer Dialer, creds *pki.Credentials, addr string, want pki.Identity, purpose Purpose) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	raw, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", want, err)
 	}

@@ -41,6 +41,7 @@ const (
 	KindPacket Kind = iota + 1 // routed, endpoint to endpoint: a Packet
 	KindBounce                 // routed, relay to source: the number of a packet it gave up on
 	KindGossip                 // routed, lead to lead: a mesh.Table
+	KindEcho                   // routed, watcher to a site and back: a ping
 	KindPlan                   // routed, controller to lead; then over the LAN: a mesh.Plan
 	KindStatus                 // relay to client: a Status
 	KindWork                   // client to its home relay: a mesh.Work

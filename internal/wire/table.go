@@ -54,6 +54,7 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 		b = AppendAmount(AppendAmount(AppendAmount(b, l.Loss), l.Capacity), l.Rate)
 	}
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Hosts))), row.Hosts...)
 	return AppendWork(b, row.Work)
 }
 
@@ -73,6 +74,9 @@ func readRow(r *Reader, sites int) mesh.Row {
 	relays := int(r.U16())
 	r.Require(relays <= mesh.MaxRelays)
 	row.Relays = list(r, relays, r.U8)
+	hosts := int(r.U16())
+	r.Require(hosts <= mesh.MaxHosts/8)
+	row.Hosts = list(r, hosts, r.U8)
 	row.Work = readWork(r, sites)
 	return row
 }

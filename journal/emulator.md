@@ -1,0 +1,67 @@
+# The lab's emulator
+
+**Problem.** Every claim about Braid is measured on emulated links, so the links must be true at
+about 2 GB/s over 30 links, beside some 50 busy processes, and must say when they are not. netem
+is missing from many kernels, ours included, so packets pass through user space (`internal/lab/wan`).
+
+## Decisions
+
+- **A namespace for each node, not each site.** Nodes do not bind source addresses, so only a
+  namespace lets one node be isolated, or the controller alone be delayed. Each node has its own TUN
+  for other sites, and a veth to a routing hub for its LAN, which the emulator never touches. 336
+  nodes take 0.7 s to add. Neighbours are static, since the kernel's table of learnt ones is shared by
+  all namespaces and holds 1,024.
+- **Queues are finish times, decided for each segment.** A burst is read once, in place, and written
+  on as the runs that survive, each when its last segment is due and spanning at most 2 ms. So a
+  packet is never early, and offload reaches the receiver. A test holds allocation at zero.
+- **One thread for each site, on a 200 µs tick while busy**, so that senders do not pay to wake it
+  for each packet. When traffic is sparse it waits for the exact time.
+
+## Being on time
+
+`go run ./bench/emulator mesh`: `steady.json` at scale 1/10, 90% full of paced UDP bursts, 1.9 GB/s,
+on 32 cores that other work also used. "Hogs" are processes that never sleep. One run of each.
+
+| scheduling | hogs | lateness, mean / p99, ms |
+| --- | --- | --- |
+| nice -15 and a 100 µs slice (the first version) | 50 | 0.34 / 3.6 |
+| **real-time (`SCHED_RR`), used where allowed** | 0 | 0.10 / 0.3 |
+| | 50 | 0.13 / 0.6 |
+| unprivileged, a 100 µs slice alone | 50 | 27 / over 50; only 1.06 GB/s got through |
+| **unprivileged, and the nodes run at nice 10** | 0 | 0.13 / 0.35 |
+| | 50 | 0.30 / 3.3 |
+
+I had expected a short slice to be enough. It helps a thread to wake, but does not get it more than
+an equal share of a core.
+
+| burst | 10 kB | 29 kB | 59 kB |
+| --- | --- | --- | --- |
+| CPU-seconds a GB | 1.86 | 1.38 | 1.08 |
+
+The aim was 1.5, so small bursts miss it. Idle, it uses 0.2 ms of CPU a second.
+
+## Small packets
+
+Gloo's all-to-all (480 paced TCP connections) made one thread a site up to 150 ms late. A profile
+put a third of the time in the kernel's wake-ups, mostly of receivers. My first guess, page faults on
+fresh buffers, was wrong: touching them early changed nothing there. With `ThreadsPerSite: 4`, which
+spreads flows over a multi-queue TUN, the same load had a p99 of 0.45 ms. It is not the default:
+every thread pays for its own tick, and 336 multi-queue devices took 34 s to set up.
+
+## Calibration
+
+`go run ./bench/emulator -seconds 20 links`. Loss is one way. "Ideal" is capacity less TCP's headers
+and loss; Mathis is the formula for one Reno flow.
+
+| link | ping, mean ms | loss counted | 16 BBR flows (ideal), Mbit/s | one Reno flow (Mathis) |
+| --- | --- | --- | --- | --- |
+| 100 Mbit/s, 30 ms, 0% | 30.30 | 0 | 95.9 (96.5) | 96.5 |
+| 500 Mbit/s, 100 ms, 1% | 100.20 | 0.99% | 469 (478) | 1.7 (1.4) |
+| 3 Gbit/s, 180 ms, 2% | 180.23 | 1.99% | 2,665 (2,838) | 0.5 (0.56) |
+
+## Limits
+
+- Lateness is measured at delivery. A packet's arrival is stamped when it is read, up to a tick
+  late, and that is not counted; only reads missed altogether are.
+- A receiving site's uplink is a second store-and-forward stage, and can add another 2 ms to a burst.
+- Without access to `/dev/net/tun`, or without namespaces, the lab says why and runs unshaped.

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +14,7 @@ import (
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/lane/tcp"
+	"github.com/braid-net/braid/internal/lane/udp"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/relay"
@@ -150,7 +154,12 @@ func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
 	defer cancel()
 	p.relay.log.Debug("paired", "partner", with.conn.Peer.String())
 
-	l := tcp.New(p, func(ctx context.Context) (*secure.Conn, error) { return p.dial(ctx, with.Relay, secure.Carry) })
+	l, err := p.open(with)
+	if err != nil {
+		p.relay.log.Debug("cannot open a lane", "partner", with.conn.Peer.String(), "error", err)
+		pause(ctx, dialStagger)
+		return nil
+	}
 	p.relay.driver.Do(func(time.Time) { p.outlet.OnReady(l.Wake) })
 	wg.Go(func() { l.Run(ctx) })
 	wg.Go(func() {
@@ -178,4 +187,35 @@ func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
 		better.conn.Close()
 	}
 	return better
+}
+
+// open returns a lane to a partner, whose first words are the ID for UDP packets.
+func (p *pairing) open(with *partner) (lane.Lane, error) {
+	var id [4]byte
+	timeout := time.AfterFunc(secure.HandshakeTime, func() { with.conn.Close() })
+	defer timeout.Stop()
+	if _, err := io.ReadFull(with.conn, id[:]); err != nil {
+		return nil, err
+	}
+	overTCP := func(source lane.Source) lane.Lane {
+		return tcp.New(source, func(ctx context.Context) (*secure.Conn, error) { return p.dial(ctx, with.Relay, secure.Carry) })
+	}
+	if p.relay.cluster.Load().Lanes == config.LanesTCP {
+		return overTCP(p), nil
+	}
+	return lane.NewFallback(p, func(source lane.Source) (lane.Lane, error) {
+		addr := with.conn.Socket().RemoteAddr().(*net.TCPAddr)
+		return udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), binary.BigEndian.Uint32(id[:])&udp.MaxLaneID, laneKeys(with.conn), source)
+	}, overTCP)
+}
+
+// laneKeys derives a UDP lane's keys from the connection that paired its relays.
+func laneKeys(conn *secure.Conn) udp.Keys {
+	return func(acks bool, epoch uint32) []byte {
+		key, err := conn.Key("EXPORTER-braid-udp-lane", binary.BigEndian.AppendUint32(wire.AppendBool(nil, acks), epoch), udp.KeySize)
+		if err != nil {
+			panic("exporting a key from TLS 1.3: " + err.Error())
+		}
+		return key
+	}
 }

@@ -3,6 +3,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lan"
 	"github.com/braid-net/braid/internal/lane/tcp"
+	"github.com/braid-net/braid/internal/lane/udp"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/relay"
@@ -37,6 +39,7 @@ type Relay struct {
 	log      *slog.Logger
 	cluster  atomic.Pointer[config.Cluster]
 	listener net.Listener
+	packets  *udp.Server
 	driver   *drive.Driver
 	core     *relay.Relay // guarded by driver
 	refused  atomic.Uint64
@@ -55,6 +58,10 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	if r.listener, err = net.Listen("tcp", node.Listen); err != nil {
 		return nil, fmt.Errorf("%v: %w", node.Identity, err)
 	}
+	if r.packets, err = udp.Listen(r.listener.Addr().String()); err != nil {
+		r.listener.Close()
+		return nil, fmt.Errorf("%v: %w", node.Identity, err)
+	}
 	c := node.Cluster
 	r.cluster.Store(c)
 	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: len(c.Sites), Relays: c.RelayIDs(r.site),
@@ -70,7 +77,7 @@ func (r *Relay) Inspect(f func(now time.Time, core *relay.Relay)) {
 }
 
 // Refused returns how many connections and packets came from strangers, or made no sense.
-func (r *Relay) Refused() uint64 { return r.refused.Load() }
+func (r *Relay) Refused() uint64 { return r.refused.Load() + r.packets.Rejected() }
 
 // Run serves until stop ends, then drains and returns.
 func (r *Relay) Run(stop context.Context) {
@@ -92,6 +99,7 @@ func (r *Relay) Run(stop context.Context) {
 		})
 	})
 	r.wg.Go(func() { r.accept(ctx) })
+	r.wg.Go(func() { r.packets.Run(ctx) })
 	for to := range mesh.Site(len(r.node.Cluster.Sites)) {
 		if to != r.site {
 			r.wg.Go(func() { newPairing(r, to).run(ctx) })
@@ -176,7 +184,12 @@ func (r *Relay) serve(conn *secure.Conn) error {
 		return tcp.Serve(conn, deliver)
 	}
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
-	_, err := conn.ReadByte()
+	id, remove := r.packets.Add(laneKeys(conn), deliver)
+	defer remove()
+	if _, err := conn.Write(binary.BigEndian.AppendUint32(nil, id)); err != nil {
+		return err
+	}
+	_, err := conn.ReadByte() // returns when the partner goes
 	return err
 }
 

@@ -53,6 +53,7 @@ type Conn struct {
 	Purpose Purpose
 
 	tls    *tls.Conn
+	state  tls.ConnectionState
 	socket *socket
 	one    [1]byte
 	small  []byte // frames waiting to share a record
@@ -138,8 +139,10 @@ func (c *Conn) handshake(ctx context.Context, exchange func() error) error {
 	}
 	if err != nil {
 		c.Close()
+		return err
 	}
-	return err
+	c.state = c.tls.ConnectionState()
+	return nil
 }
 
 func (c *Conn) agree(least, most uint8) error {
@@ -153,11 +156,11 @@ func (c *Conn) agree(least, most uint8) error {
 // revoked. The caller must call the result when it is done; that closes it too.
 func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	state, closed := c.tls.ConnectionState(), make(chan struct{})
+	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
 		defer c.Close()
-		for tick := time.Tick(5 * time.Second); creds.Check(state) == nil; {
+		for tick := time.Tick(5 * time.Second); creds.Check(c.state) == nil; {
 			select {
 			case <-ctx.Done():
 				return
@@ -170,8 +173,7 @@ func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) 
 
 // Key derives a secret that only the two ends know (RFC 8446, section 7.5).
 func (c *Conn) Key(label string, context []byte, size int) ([]byte, error) {
-	state := c.tls.ConnectionState()
-	return state.ExportKeyingMaterial(label, context, size)
+	return c.state.ExportKeyingMaterial(label, context, size)
 }
 
 // Socket returns the connection underneath, for its options and addresses.

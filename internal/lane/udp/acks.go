@@ -1,0 +1,179 @@
+package udp
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/braid-net/braid/internal/fifo"
+)
+
+const (
+	// A packet is lost once a later one has arrived; but for reorderMemory after
+	// the link has reordered any, once one sent reorderTime later has.
+	reorderTime   = 15 * time.Millisecond
+	reorderMemory = 2 * time.Second
+)
+
+// purpose is why a packet was sent.
+type purpose uint8
+
+const (
+	sentShard purpose = iota
+	sentPadding
+	sentPing
+	sentProbe // of the path's MTU, so its loss says nothing of the link
+)
+
+// history is the packets whose fate is not known.
+type history struct {
+	sent     fifo.Queue[packet]
+	first    uint64 // the number of the oldest
+	inFlight int    // bytes
+	awaited  int    // shards and padding
+	total    uint64 // bytes ever sent
+	starved  uint32 // counts the times that there was room and nothing to send
+
+	lastAck   uint64 // the highest acknowledgement's own number
+	newest    uint64 // the highest packet acknowledged
+	acked     time.Duration
+	late      uint32
+	reordered time.Duration
+}
+
+type packet struct {
+	shard    shardOf
+	at       time.Duration
+	total    uint64
+	starved  uint32
+	pacing   float32
+	size     uint16
+	why      purpose
+	resolved bool
+}
+
+// record notes a packet that is being sent, and returns its number.
+func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
+	if why != sentProbe {
+		s.total += uint64(size + ipOverhead)
+	}
+	if why <= sentPadding {
+		s.awaited++
+	}
+	if !s.up && s.sent.Len() >= 64 { // pings into the void
+		s.forget()
+	}
+	s.inFlight += size
+	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, starved: s.starved,
+		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why})
+	return s.first + uint64(s.sent.Len()) - 1
+}
+
+// forget gives up on every packet in flight.
+func (s *Sender) forget() {
+	for ; s.sent.Len() > 0; s.first++ {
+		if p := s.sent.Pop(); !p.resolved && p.shard.frame != nil {
+			s.settle(p.shard)
+		}
+	}
+	s.inFlight, s.awaited = 0, 0
+}
+
+// Receive takes an acknowledgement, which it borrows and overwrites.
+func (s *Sender) Receive(now time.Time, raw []byte) error {
+	s.now = now.Sub(s.epoch)
+	number, payload, err := s.in.open(raw, prefixSize, s.lastAck)
+	if err != nil {
+		return err
+	}
+	a, err := decodeAck(payload)
+	if err != nil || number <= s.lastAck || a.newest >= s.first+uint64(s.sent.Len()) {
+		return ErrRejected
+	}
+	if s.lastAck, s.acked = number, s.now; a.late != s.late {
+		s.late, s.reordered = a.late, s.now
+	}
+	if a.newest < s.first {
+		return nil
+	}
+	newest := *s.sent.At(int(a.newest - s.first))
+	if a.newest > s.newest {
+		s.newest = a.newest
+		s.rate.observe(s.now, mark{sent: newest.at, arrived: a.arrived, sentBytes: newest.total, arrivedBytes: a.bytes,
+			starved: newest.starved, pacing: float64(newest.pacing), probing: newest.why == sentPadding})
+	}
+	overtaken := newest.at
+	if s.now-s.reordered < reorderMemory {
+		overtaken -= reorderTime
+	}
+	for i := range int(a.newest-s.first) + 1 {
+		if p := s.sent.At(i); !p.resolved && (a.has(s.first+uint64(i)) || p.at <= overtaken) {
+			s.resolve(p, a.has(s.first+uint64(i)))
+		}
+	}
+	for ; s.sent.Len() > 0 && s.sent.At(0).resolved; s.first++ {
+		s.sent.Pop()
+	}
+	for s.frames.Len() > 0 && (*s.frames.At(0)).frame == nil {
+		s.unref(s.frames.Pop())
+	}
+	if s.mtu.shrunk(s.now) {
+		s.returnAll(now) // to be cut again, smaller
+	}
+	if !s.up || s.now-s.reported >= reportTime || s.sent.Len() == 0 {
+		s.up = true
+		s.report(now)
+	}
+	return nil
+}
+
+func (s *Sender) resolve(p *packet, arrived bool) {
+	p.resolved = true
+	s.inFlight -= int(p.size)
+	s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
+	if p.why <= sentPadding {
+		s.awaited--
+	}
+	if p.why != sentProbe && s.up {
+		s.rate.count(arrived)
+	}
+	f := p.shard.frame
+	if f == nil {
+		return
+	}
+	f.refs++ // through the repair
+	s.settle(p.shard)
+	switch {
+	case f.frame == nil:
+	case !arrived:
+		s.repair(f)
+	default:
+		if f.have |= 1 << p.shard.index; f.complete() {
+			s.held -= cap(f.frame.B)
+			f.release()
+		}
+	}
+	s.unref(f)
+}
+
+// repair sends a shard again, unless enough others are on their way. It goes
+// twice where a second loss is likely or costly: a second round trip is dearer than a packet.
+func (s *Sender) repair(f *outgoing) {
+	covered := f.have
+	for i, copies := range f.pending {
+		if copies > 0 {
+			covered |= 1 << i
+		}
+	}
+	if bits.OnesCount64(covered) >= f.data {
+		return
+	}
+	index := bits.TrailingZeros64(^covered)
+	f.queue(&s.repairs, index)
+	if (f.urgent || s.rate.loss > 0.008) && !s.rate.overflowing() {
+		f.queue(&s.repairs, index)
+	}
+}
+
+// Stirred reports whether Poll should be called now, after an acknowledgement.
+// If not, the pace is all that the sender is waiting for.
+func (s *Sender) Stirred() bool { return s.deadline != s.pace || s.pace <= s.now }

@@ -1,0 +1,91 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/drive"
+	"github.com/braid-net/braid/internal/lane"
+)
+
+// Lane is a Sender on a socket of its own. It is a lane.Lane.
+type Lane struct {
+	conn  *net.UDPConn
+	wake  drive.Signal // from the source
+	acked drive.Signal
+
+	mu     sync.Mutex // before the source's lock
+	sender *Sender
+}
+
+// Dial returns the lane to a Server that has given it an ID. The caller must then call Run.
+func Dial(to *net.UDPAddr, id uint32, keys Keys, source lane.Source) (*Lane, error) {
+	conn, err := net.DialUDP("udp", nil, to)
+	if err != nil {
+		return nil, err
+	}
+	tune(conn, false)
+	return &Lane{conn: conn, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, keys, source, time.Now())}, nil
+}
+
+// Wake implements lane.Lane.
+func (l *Lane) Wake() { l.wake.Raise() }
+
+// Run implements lane.Lane.
+func (l *Lane) Run(ctx context.Context) {
+	var reader sync.WaitGroup
+	reader.Go(l.readAcks)
+	out, buf, timer := newBatchWriter(l.conn), make([]byte, MaxBatch), time.NewTimer(0)
+	for woken := false; ctx.Err() == nil; {
+		l.mu.Lock()
+		if woken {
+			l.sender.Wake()
+		}
+		batch, size := l.sender.Poll(time.Now(), buf)
+		deadline := l.sender.Deadline()
+		l.mu.Unlock()
+		if woken = false; len(batch) > 0 {
+			out.write(batch, size) // a packet that cannot be written is lost, like any other
+			continue
+		}
+		timer.Reset(time.Until(deadline))
+		select {
+		case <-l.wake:
+			woken = true
+		case <-l.acked:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	l.conn.Close()
+	reader.Wait()
+	l.sender.Close(time.Now())
+}
+
+func (l *Lane) readAcks() {
+	for buf := make([]byte, MaxAck); ; {
+		n, err := l.conn.Read(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue // an ICMP error, which anyone could have forged
+		}
+		l.mu.Lock()
+		err = l.sender.Receive(time.Now(), buf[:n])
+		stirred := l.sender.Stirred()
+		l.mu.Unlock()
+		if err == nil && stirred {
+			l.acked.Raise()
+		}
+	}
+}
+
+func writeEach(conn *net.UDPConn, batch []byte, size int) {
+	for ; len(batch) > 0; batch = batch[size:] {
+		_, _ = conn.Write(batch[:size])
+	}
+}

@@ -1,0 +1,83 @@
+package udp
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxSockets = 4
+	// socketBuffer rides out a pause of some tens of milliseconds at a lane's full rate.
+	socketBuffer = 16 << 20
+)
+
+func sharePort(_, _ string, raw syscall.RawConn) error {
+	var err error
+	if failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// tune sets what the kernel allows. Whatever it refuses costs only speed.
+func tune(conn *net.UDPConn, receiving bool) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) {
+		set := func(level, option, value int) error { return unix.SetsockoptInt(int(fd), level, option, value) }
+		force, ask := unix.SO_SNDBUFFORCE, unix.SO_SNDBUF
+		if receiving {
+			force, ask = unix.SO_RCVBUFFORCE, unix.SO_RCVBUF
+			_ = set(unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+		}
+		if set(unix.SOL_SOCKET, force, socketBuffer) != nil {
+			_ = set(unix.SOL_SOCKET, ask, socketBuffer)
+		}
+		// Never fragment, and leave finding the MTU to mtuSearch.
+		_ = set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+		_ = set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	})
+}
+
+// segmentSize returns the size of the packets that the kernel has joined into one read of n bytes.
+func segmentSize(control []byte, n int) int {
+	if len(control) >= unix.CmsgLen(4) {
+		if h := (*unix.Cmsghdr)(unsafe.Pointer(&control[0])); h.Level == unix.IPPROTO_UDP && h.Type == unix.UDP_GRO {
+			n = int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]))
+		}
+	}
+	return max(n, 1)
+}
+
+// batchWriter writes many packets in one call, where the kernel and the device can cut them apart.
+type batchWriter struct {
+	conn    *net.UDPConn
+	control []byte // nil once offload has failed
+}
+
+func newBatchWriter(conn *net.UDPConn) *batchWriter {
+	w := &batchWriter{conn: conn, control: make([]byte, unix.CmsgSpace(2))}
+	h := (*unix.Cmsghdr)(unsafe.Pointer(&w.control[0]))
+	h.Level, h.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+	h.SetLen(unix.CmsgLen(2))
+	return w
+}
+
+func (w *batchWriter) write(batch []byte, size int) {
+	if len(batch) > size && w.control != nil {
+		binary.NativeEndian.PutUint16(w.control[unix.CmsgLen(0):], uint16(size))
+		_, _, err := w.conn.WriteMsgUDP(batch, w.control, nil)
+		if !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOPROTOOPT) {
+			return
+		}
+		w.control = nil
+	}
+	writeEach(w.conn, batch, size)
+}

@@ -1,0 +1,260 @@
+package udp
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/lane"
+)
+
+const (
+	// targetQueue is the delay that a busy lane keeps on its link. It hides the
+	// sender's jitter, and shows at once any change in capacity.
+	targetQueue = 15 * time.Millisecond
+	// Less than noQueue may be the lane's own batch, or a busy machine.
+	noQueue = 6 * time.Millisecond
+	// ownQueue is what each lane keeps queued on top of that, in bytes, so that
+	// lanes on one link drift towards equal shares.
+	ownQueue = 4 << 10
+
+	sampleTime = 20 * time.Millisecond
+	// After idleTime the link may be anything. The lane opens with openTime at
+	// twice the old rate: the queue that this builds measures the link in one round trip.
+	idleTime = 250 * time.Millisecond
+	openTime = 12 * time.Millisecond
+
+	firstRate = 2.5e6
+	minRate   = 16e3
+	maxRate   = 12.5e9
+	minProbe  = 24 * 1500
+	maxProbes = 10 // in a row, while each finds that there is more
+)
+
+// mark is one packet's journey, as its acknowledgement tells it.
+type mark struct {
+	sent, arrived           time.Duration // on the two ends' clocks
+	sentBytes, arrivedBytes uint64        // all the lane's, up to this packet
+	starved                 uint32
+	pacing                  float64
+	probing                 bool
+}
+
+// rateControl estimates a lane's share of its link, in bytes a second as the link counts them.
+//
+// While the link has a queue, packets arrive at exactly that share, whatever is
+// lost at random. So the lane sends at the rate at which packets have arrived,
+// a little faster or slower to hold the queue at its target. Every rule is a
+// ratio, so forty lanes on a link behave as one does.
+type rateControl struct {
+	capacity float64
+	measured bool
+	peak     float64
+	limit    float64 // the operator's; 0 for none
+
+	rtt       time.Duration // the least
+	baseDelay time.Duration // the least one way, offset by the clocks' difference
+	queue     time.Duration
+	full      time.Duration // when a queue was last seen
+	calm      time.Duration // since when sending flat out has met no queue; 0 if it has
+
+	start, last mark          // of the sample being taken
+	opening     bool          // the sample is the first of a burst
+	leastQueue  time.Duration // during it
+	arrivalRate float64
+	sampled     time.Duration
+
+	boost      float64 // the gain until boostUntil
+	boostUntil time.Duration
+	probes     int // still allowed in this series
+	probeAt    time.Duration
+
+	drain drain
+	lossControl
+}
+
+// drain follows an attempt to shorten the queue.
+type drain struct {
+	queue    time.Duration // at its start; 0 if there is none
+	capacity float64
+	expected time.Duration // how much shorter the queue should be by now
+}
+
+func newRateControl() rateControl {
+	return rateControl{capacity: firstRate, lossControl: lossControl{loss: firstLoss, weight: firstWeight}}
+}
+
+// gain returns the ratio of the sending rate to the capacity.
+func (r *rateControl) gain(now time.Duration) float64 {
+	if now < r.boostUntil {
+		return r.boost
+	}
+	// Acting over one and a half round trips keeps the loop well damped.
+	horizon := (r.rtt*3/2 + 30*time.Millisecond).Seconds()
+	gain := 1 + ((targetQueue-r.queue).Seconds()+ownQueue/r.capacity)/horizon
+	switch {
+	case r.policed > 0:
+		gain = min(gain, 1)
+	case !r.measured && r.queue < noQueue:
+		gain = 2
+	case r.calm != 0:
+		most := 1.5
+		if r.capacity < r.peak/2 {
+			most = 2
+		}
+		gain = max(gain, min(1.1+0.2*float64(now-r.calm)/float64(r.rtt+sampleTime), most))
+	}
+	return min(max(gain, 0.25), 2)
+}
+
+func (r *rateControl) pacing(now time.Duration) float64 {
+	if rate := r.capacity * r.gain(now); r.limit == 0 || rate < r.limit {
+		return rate
+	}
+	return r.limit
+}
+
+// window bounds the bytes in flight, for when acknowledgements stop.
+func (r *rateControl) window() int {
+	return int(2*r.capacity*(r.rtt+4*targetQueue).Seconds()) + 2*MaxBatch
+}
+
+// open begins a burst after idleness.
+func (r *rateControl) open(now time.Duration) {
+	r.boost, r.boostUntil, r.calm, r.probes = 2, now+openTime, 0, 0
+}
+
+func (r *rateControl) askProbe(now time.Duration) { r.probes, r.probeAt = maxProbes, now }
+
+// probe returns the bytes of padding to send, if a probe is due.
+func (r *rateControl) probe(now time.Duration) int {
+	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 {
+		return 0
+	}
+	if r.boost = 2; r.probes < maxProbes || !r.measured {
+		r.boost = 3
+	}
+	r.probes, r.probeAt, r.boostUntil = r.probes-1, 0, now+time.Second
+	rate := r.pacing(now)
+	bytes := max(rate*openTime.Seconds(), minProbe)
+	r.boostUntil = now + time.Duration(bytes/rate*float64(time.Second)) + catchUp
+	return int(bytes)
+}
+
+func (r *rateControl) adopt(capacity float64) {
+	r.set(capacity)
+	r.measured, r.peak = true, r.capacity
+}
+
+func (r *rateControl) set(capacity float64) {
+	if r.capacity = min(max(capacity, minRate), maxRate); r.limit > 0 {
+		r.capacity = min(r.capacity, r.limit)
+	}
+}
+
+// observe takes the newest packet of an acknowledgement.
+func (r *rateControl) observe(now time.Duration, m mark) {
+	rtt, delay := max(now-m.sent, 1), m.arrived-m.sent
+	if r.rtt == 0 {
+		r.rtt, r.baseDelay = rtt, delay
+	}
+	r.rtt = min(r.rtt, rtt)
+	// The queue one way is no longer than the queues both ways, which corrects for drifting clocks.
+	r.baseDelay = max(min(r.baseDelay, delay), delay-(rtt-r.rtt))
+	queue := delay - r.baseDelay
+	r.endRound(now, queue)
+
+	if float64(m.sentBytes-r.last.sentBytes) < r.capacity/5*(m.sent-r.last.sent).Seconds() {
+		r.sample(now) // a gap in the sending ends a burst
+		r.start, r.last, r.opening, r.leastQueue, r.queue, r.calm = m, m, true, queue, min(r.queue, queue), 0
+		return
+	}
+	r.last, r.leastQueue = m, min(r.leastQueue, queue)
+	if m.arrived-r.start.arrived >= sampleTime && m.sentBytes-r.start.sentBytes >= minBurst {
+		r.sample(now)
+		r.start, r.opening, r.leastQueue = m, false, queue
+	}
+}
+
+// sample learns from the packets between start and last.
+func (r *rateControl) sample(now time.Duration) {
+	from, to := r.start, r.last
+	span, bytes := to.arrived-from.arrived, float64(to.sentBytes-from.sentBytes)
+	if span < openTime/3 || bytes < minBurst {
+		return
+	}
+	sending := bytes / max(to.sent-from.sent, 1).Seconds()
+	// Packets lost at random took their turn on the link; those lost to overflow did not.
+	arriving := min(bytes, float64(to.arrivedBytes-from.arrivedBytes)*1.03/(1-r.loss)) / span.Seconds()
+	endQueue := to.arrived - to.sent - r.baseDelay
+	starved := to.starved != from.starved
+	slowed := arriving < 0.85*sending && endQueue > noQueue/2
+	queued := r.leastQueue > noQueue || slowed
+	r.arrivalRate, r.sampled = arriving, now
+	if r.queue = (r.leastQueue + endQueue) / 2; !queued {
+		r.queue = r.leastQueue
+	}
+
+	weight := float64(span) / float64(span+30*time.Millisecond)
+	if r.opening {
+		weight = float64(span) / float64(span+3*time.Millisecond)
+	}
+	before := r.capacity
+	switch {
+	case slowed || queued && !starved:
+		// What a stalled machine lets through all at once is not the link's doing.
+		r.set(before + weight*(min(arriving, 1.3*max(sending, before))-before))
+		r.measured, r.full, r.calm = true, now, 0
+	case arriving > before:
+		r.set(before + max(weight, 0.5)*(min(arriving, sending)-before))
+	case !starved && !to.probing && sending < 0.7*min(from.pacing, to.pacing): // this machine is the limit
+		r.set(before + weight/4*(arriving-before))
+		r.measured = true
+	}
+	if starved || queued || to.probing {
+		r.calm = 0
+	} else if r.calm == 0 {
+		r.calm = now
+	}
+	if to.probing && r.opening {
+		if !queued && r.capacity > 1.3*before {
+			r.probeAt = now
+		} else {
+			r.measured = true
+		}
+	}
+	r.peak = max(r.peak*(1-span.Seconds()/60), r.capacity)
+	r.followDrain(now, span, slowed || starved)
+}
+
+// followDrain notices a delay that sending less does not shorten. That is a
+// longer route, or another tenant's standing queue: either way the new floor.
+func (r *rateControl) followDrain(now, span time.Duration, unclear bool) {
+	d, gain := &r.drain, r.gain(now)
+	switch {
+	case gain >= 1:
+		*d = drain{}
+	case d.queue == 0 || r.queue < d.queue-noQueue/2 && d.expected > 0:
+		*d = drain{queue: r.queue, capacity: r.capacity}
+	case r.queue > d.queue+targetQueue || unclear && r.overflowing():
+		d.queue, d.expected = r.queue, 0
+	default:
+		d.expected += time.Duration(float64(span) * (1 - gain))
+		if d.expected > 3*targetQueue+time.Duration(2*float64(r.rtt+r.queue)*(1-gain)) {
+			r.rtt, r.baseDelay, r.queue, r.leastQueue = r.rtt+r.leastQueue, r.baseDelay+r.leastQueue, 0, 0
+			r.set(max(r.capacity, d.capacity))
+			*d = drain{}
+		}
+	}
+}
+
+// state describes the lane. yield is the share of the link's bytes that are frames delivered.
+func (r *rateControl) state(now time.Duration, yield float64) lane.State {
+	const recent = 5 * sampleTime
+	s := lane.State{RTT: r.rtt, Loss: r.loss, Full: now-r.full < recent}
+	if r.measured {
+		s.Capacity = r.capacity * yield
+	}
+	if now-r.sampled < recent && !r.last.probing {
+		s.Rate, s.Queue = r.arrivalRate*yield, r.queue
+	}
+	return s
+}

@@ -1,0 +1,172 @@
+package udp
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// Packets are acknowledged when ackTime has passed or ackPackets have come.
+	// There is no timer: the sender follows its last packet with a ping.
+	ackTime    = 2 * time.Millisecond
+	ackPackets = 128
+	// ackRepeats is how many acknowledgements in a row may be lost at no cost.
+	ackRepeats = 6
+
+	// Frames that never complete are dropped after partialLife, and there are at
+	// most maxPartial. The endpoints repair what the lane could not.
+	maxPartial  = 1024
+	partialLife = 10 * time.Second
+)
+
+// Receiver is the receiving end of a lane.
+type Receiver struct {
+	in, out box
+	deliver func(*wire.Frame)
+	epoch   time.Time
+
+	packets  window
+	arrived  time.Time // of the newest
+	bytes    uint64
+	late     uint32
+	lateAt   time.Time
+	unacked  int
+	pinged   bool
+	acks     uint64
+	ackedAt  time.Time
+	ackedTo  [ackRepeats]uint64 // the newest packet at each of the last acknowledgements
+	frames   window             // those delivered
+	newest   uint64             // the highest frame ID seen
+	partials map[uint64]*partial
+	last     *partial // the one that the last packet was for
+	spare    []*partial
+	swept    time.Time
+	shards   [maxShards][]byte
+}
+
+type partial struct {
+	block
+	id    uint64
+	begun time.Time
+}
+
+// NewReceiver returns the receiver of a lane. deliver keeps the frames, and must not call back.
+func NewReceiver(id uint32, keys Keys, deliver func(*wire.Frame), now time.Time) *Receiver {
+	return &Receiver{in: box{id: id, keys: keys}, out: box{id: id, keys: keys, acks: true},
+		deliver: deliver, epoch: now, swept: now, partials: make(map[uint64]*partial)}
+}
+
+// Receive takes one packet, which it borrows and overwrites.
+func (r *Receiver) Receive(now time.Time, packet []byte) error {
+	number, payload, err := r.in.open(packet, headerSize, r.packets.newest)
+	if err != nil || r.packets.has(number) {
+		return ErrRejected
+	}
+	if number > r.packets.newest {
+		r.arrived = now
+	} else {
+		r.late, r.lateAt = r.late+1, now
+	}
+	r.packets.add(number)
+	r.bytes += uint64(len(packet) + ipOverhead)
+	r.unacked++
+	h := wire.NewReader(packet[prefixSize:headerSize])
+	id, length, index, data := h.U32(), int(h.U16()), int(h.U8()), int(h.U8())
+	if data == 0 {
+		r.pinged = r.pinged || index == shardPing
+		return nil
+	}
+	if data+maxParity > maxShards || index >= data+maxParity || length < data || len(payload) != (length+data-1)/data ||
+		data > 1 && (len(payload) > maxPacket || length <= minPacket-headerSize-tagSize) {
+		return ErrRejected
+	}
+	// IDs wrap on the wire: take the nearest to the newest.
+	return r.place(now, uint64(max(int64(r.newest)+int64(int32(id-uint32(r.newest))), 0)), length, index, data, payload)
+}
+
+func (r *Receiver) place(now time.Time, id uint64, length, index, data int, shard []byte) error {
+	p := r.last
+	if p == nil || p.id != id {
+		if r.frames.has(id) {
+			return nil
+		}
+		if p = r.partials[id]; p == nil {
+			p = r.begin(now, id, length, data)
+		}
+		r.last = p
+	}
+	if len(p.frame.B) != length || p.data != data {
+		return ErrRejected
+	}
+	copy(p.shard(index), shard)
+	if p.have |= 1 << index; !p.complete() {
+		return nil
+	}
+	err := p.decode(&r.shards)
+	if r.frames.add(id); err == nil {
+		r.deliver(p.frame)
+		p.frame = nil
+	}
+	r.end(p)
+	return err
+}
+
+func (r *Receiver) begin(now time.Time, id uint64, length, data int) *partial {
+	if now.Sub(r.swept) > partialLife/10 {
+		r.swept = now
+		for _, p := range r.partials {
+			if now.Sub(p.begun) > partialLife {
+				r.end(p)
+			}
+		}
+	}
+	if len(r.partials) >= maxPartial {
+		oldest := ^uint64(0)
+		for other := range r.partials {
+			oldest = min(oldest, other)
+		}
+		r.end(r.partials[oldest])
+	}
+	frame := wire.Alloc((length + data - 1) / data * data)
+	frame.B = frame.B[:length]
+	if len(r.spare) == 0 {
+		r.spare = append(r.spare, new(partial))
+	}
+	p := r.spare[len(r.spare)-1]
+	r.spare = r.spare[:len(r.spare)-1]
+	*p = partial{newBlock(frame, data), id, now}
+	r.partials[id], r.newest = p, max(r.newest, id)
+	return p
+}
+
+func (r *Receiver) end(p *partial) {
+	p.release()
+	delete(r.partials, p.id)
+	r.spare, r.last = append(r.spare, p), nil
+}
+
+// Ack appends an acknowledgement to dst, if one is due. Call it after each batch of packets.
+func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
+	if r.unacked == 0 || !r.pinged && r.unacked < ackPackets && now.Sub(r.ackedAt) < ackTime {
+		return dst
+	}
+	newest, oldest := r.packets.newest, &r.ackedTo[r.acks%ackRepeats]
+	words := min(newest/64-*oldest/64+2, newest/64+1, maxAckWords)
+	if now.Sub(r.lateAt) < reorderMemory {
+		words = min(newest/64+1, maxAckWords) // the sender is waiting longer before it calls a packet lost
+	}
+	*oldest, r.unacked, r.pinged, r.ackedAt = newest, 0, false, now
+	r.acks++
+
+	be := binary.BigEndian
+	dst = r.out.appendPrefix(dst, r.acks)
+	start := len(dst)
+	dst = be.AppendUint64(be.AppendUint64(dst, newest), uint64(r.arrived.Sub(r.epoch)))
+	dst = be.AppendUint32(be.AppendUint64(dst, r.bytes), r.late)
+	for i := range words {
+		dst = be.AppendUint64(dst, *r.packets.word(newest/64 - i))
+	}
+	return r.out.seal(dst[:start], prefixSize, r.acks, dst[start:])
+}

@@ -1,0 +1,329 @@
+package udp
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+const (
+	// MaxBatch is the most bytes that the kernel takes in one offloaded write, and maxSegments the most packets.
+	MaxBatch    = 65000
+	maxSegments = 64
+	// A batch is burstTime of the lane's rate: large enough to be cheap, and small beside the link's queue.
+	burstTime = 3 * time.Millisecond
+	minBurst  = 6 * 1500
+	// catchUp is how much lateness of its own timer the sender makes up for.
+	catchUp = 5 * time.Millisecond
+	// Control frames ignore the pace, until the lane is this far ahead of it.
+	controlDebt = 50 * time.Millisecond
+	// Bounds on the frames that have not been acknowledged.
+	maxHeld  = 96 << 20
+	maxSpan  = replayWindow / 2
+	tailPing = 3 * time.Millisecond // after the last packet, to learn whether it was lost
+	busyPing = 25 * time.Millisecond
+	downPing = 100 * time.Millisecond
+	idlePing = 400 * time.Millisecond
+	// silence is how long overdue an acknowledgement must be for the lane to be down.
+	silence    = 250 * time.Millisecond
+	reportTime = 10 * time.Millisecond
+)
+
+// Sender is the sending end of a lane.
+type Sender struct {
+	out, in box
+	source  lane.Source
+	epoch   time.Time
+	now     time.Duration // all times here are since epoch
+
+	control, repairs, fresh fifo.Queue[shardOf]
+	frames                  fifo.Queue[*outgoing] // by ID, from the oldest not yet delivered
+	lastFrame               uint64
+	held                    int
+	spare                   []*outgoing
+
+	history
+	rate rateControl
+	mtu  mtuSearch
+
+	up       bool
+	pace     time.Duration // when the next batch may go
+	padding  int           // bytes of the probe that are still to go
+	lastSent time.Duration
+	lastData time.Duration
+	lastPing time.Duration
+	advice   lane.Advice
+	reported time.Duration
+	deadline time.Duration
+	shards   [maxShards][]byte
+}
+
+// outgoing is a frame that has not been delivered.
+type outgoing struct {
+	block
+	id      uint64
+	urgent  bool
+	pending [maxShards]uint8 // copies of each shard that are queued or in flight
+	refs    int              // the sum of pending, and one for Sender.frames
+}
+
+type shardOf struct {
+	frame *outgoing
+	index int
+}
+
+// NewSender returns the sender of a lane.
+func NewSender(id uint32, keys Keys, source lane.Source, now time.Time) *Sender {
+	// Starting well after zero makes every zero time long ago.
+	return &Sender{out: box{id: id, keys: keys}, in: box{id: id, keys: keys, acks: true}, source: source,
+		epoch: now.Add(-time.Hour), history: history{first: 1}, rate: newRateControl(), mtu: mtuSearch{size: minPacket}}
+}
+
+// Deadline returns when Poll is next due, if neither a frame nor an acknowledgement comes first.
+func (s *Sender) Deadline() time.Time { return s.epoch.Add(s.deadline) }
+
+// Wake says that the source may have new advice.
+func (s *Sender) Wake() {
+	if s.now-s.lastData > reportTime {
+		s.reported = 0
+	}
+}
+
+// Poll writes the next batch of packets into buf, which has room for MaxBatch
+// bytes. They all have the size given. Call it until the batch is empty.
+func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
+	s.now = now.Sub(s.epoch)
+	if s.up && s.now > s.downAt() {
+		s.fail(now)
+	}
+	if s.now-s.reported >= reportTime {
+		s.report(now)
+	}
+	if batch, size = s.next(now, buf[:0]); len(batch) > 0 {
+		wire := len(batch) / size * (size + ipOverhead)
+		s.pace = max(s.pace, s.now-catchUp) + time.Duration(float64(wire)/s.rate.pacing(s.now)*float64(time.Second))
+		s.lastSent = s.now
+	}
+	return batch, size
+}
+
+func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
+	s.deadline = s.pingAt()
+	if s.up {
+		s.deadline = min(s.deadline, s.downAt()+1)
+		if s.pace-s.now < controlDebt {
+			for s.control.Len() < maxSegments && s.pull(now, true) {
+			}
+			if batch, size := s.batch(buf, &s.control, MaxBatch); len(batch) > 0 {
+				return batch, size
+			}
+		}
+		if size := s.mtu.probe(s.now, s.rate.rtt); size > 0 {
+			return s.filler(buf, shardPing, size, sentProbe), size
+		}
+		if batch, size := s.paced(now, buf); len(batch) > 0 {
+			return batch, size
+		}
+	}
+	if s.now < s.pingAt() {
+		return nil, 0
+	}
+	s.lastPing = s.now
+	return s.filler(buf, shardPing, headerSize+tagSize, sentPing), headerSize + tagSize
+}
+
+// paced returns repairs, new shards or a probe's padding, if the pace allows.
+func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
+	if s.pace > s.now {
+		s.deadline = min(s.deadline, s.pace)
+		return nil, 0
+	}
+	if s.inFlight > s.rate.window() {
+		return nil, 0
+	}
+	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), minBurst), MaxBatch)
+	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
+		return batch, size
+	}
+	for s.fresh.Len() > 0 || s.pull(now, false) {
+		if s.control.Len() > 0 {
+			return s.batch(buf, &s.control, MaxBatch)
+		}
+		if s.now-s.lastData > idleTime {
+			s.rate.open(s.now)
+		}
+		s.lastData, s.padding = s.now, 0
+		if batch, size := s.batch(buf, &s.fresh, burst); len(batch) > 0 {
+			return batch, size
+		}
+	}
+	if s.padding <= 0 && s.now-s.lastData > s.rate.rtt {
+		s.padding = s.rate.probe(s.now)
+	}
+	if s.padding <= 0 {
+		s.starved++
+		s.pace = s.now // time not used is not made up for
+		return nil, 0
+	}
+	for size := s.mtu.size; s.padding > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; s.padding -= size {
+		buf = s.filler(buf, shardPadding, size, sentPadding)
+	}
+	return buf, s.mtu.size
+}
+
+// pull takes a frame from the source and queues its shards.
+func (s *Sender) pull(now time.Time, controlOnly bool) bool {
+	if s.held >= maxHeld && !controlOnly || s.held >= 2*maxHeld || s.frames.Len() >= maxSpan {
+		return false
+	}
+	frame := s.source.Next(now, controlOnly)
+	if frame == nil {
+		return false
+	}
+	if len(s.spare) == 0 {
+		s.spare = append(s.spare, new(outgoing))
+	}
+	f := s.spare[len(s.spare)-1]
+	s.spare = s.spare[:len(s.spare)-1]
+	room := s.mtu.size - headerSize - tagSize
+	s.lastFrame++
+	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, refs: 1}
+	s.frames.Push(f)
+	s.held += cap(frame.B)
+	queue, parity := &s.fresh, 0
+	if frame.Class() == wire.Control {
+		queue = &s.control
+	}
+	if f.urgent = frame.Class() == wire.Control || frame.Has(wire.Urgent); f.urgent {
+		parity = parityFor(f.data, s.rate.loss)
+	}
+	f.encode(parity, &s.shards)
+	for i := range f.data + parity {
+		f.queue(queue, i)
+	}
+	return true
+}
+
+func (f *outgoing) queue(q *fifo.Queue[shardOf], index int) {
+	f.pending[index]++
+	f.refs++
+	q.Push(shardOf{f, index})
+}
+
+// batch seals shards of one size from the front of a queue.
+func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []byte, size int) {
+	// A batch may run over to finish a frame, which saves a write of a few packets.
+	if rest := q.Len(); rest > 0 {
+		if all := rest * (q.At(0).frame.size + headerSize + tagSize); all <= min(limit*3/2, MaxBatch) {
+			limit = all
+		}
+	}
+	for q.Len() > 0 {
+		f, index := q.At(0).frame, q.At(0).index
+		if f.frame == nil { // delivered meanwhile
+			s.settle(q.Pop())
+			continue
+		}
+		if len(buf) == 0 {
+			size = f.size + headerSize + tagSize
+		} else if f.size+headerSize+tagSize != size || len(buf)+size > limit || len(buf) == maxSegments*size {
+			break
+		}
+		number := s.record(q.Pop(), size, sentShard)
+		buf = binary.BigEndian.AppendUint32(s.out.appendPrefix(buf, number), uint32(f.id))
+		buf = append(binary.BigEndian.AppendUint16(buf, uint16(len(f.frame.B))), byte(index), byte(f.data))
+		buf = s.out.seal(buf, headerSize, number, f.shard(index))
+	}
+	return buf, size
+}
+
+var zeros [maxPacket]byte
+
+// filler appends a packet that carries no frame.
+func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
+	number := s.record(shardOf{}, size, why)
+	buf = append(s.out.appendPrefix(buf, number), 0, 0, 0, 0, 0, 0, index, 0)
+	return s.out.seal(buf, headerSize, number, zeros[:size-headerSize-tagSize])
+}
+
+func (s *Sender) pingAt() time.Duration {
+	switch {
+	case !s.up:
+		return s.lastPing + downPing
+	case s.awaited > 0 && s.lastPing < s.lastSent:
+		return max(s.lastSent, min(s.pace, s.lastSent+busyPing)) + tailPing
+	case s.awaited > 0:
+		return s.lastSent + busyPing
+	case s.sent.Len() > 0:
+		return max(s.lastSent+busyPing, s.sent.At(0).at+s.rate.rtt+busyPing)
+	}
+	return s.lastSent + idlePing
+}
+
+// downAt returns when the lane must have been acknowledged, to count as up.
+func (s *Sender) downAt() time.Duration {
+	if s.sent.Len() == 0 {
+		return s.now + time.Hour
+	}
+	return max(s.acked, s.sent.At(0).at+s.rate.rtt) + silence + s.rate.queue
+}
+
+// fail marks the lane as down, and gives its frames back.
+func (s *Sender) fail(now time.Time) {
+	s.up = false
+	s.report(now)
+	s.returnAll(now)
+}
+
+// Close reports the lane as down, and gives its frames back.
+func (s *Sender) Close(now time.Time) { s.fail(now) }
+
+func (s *Sender) returnAll(now time.Time) {
+	for s.frames.Len() > 0 {
+		f := s.frames.Pop()
+		if frame := f.frame; frame != nil {
+			s.held -= cap(frame.B)
+			f.frame = nil
+			f.release()
+			s.source.Return(now, frame)
+		}
+		s.unref(f)
+	}
+	for _, q := range []*fifo.Queue[shardOf]{&s.control, &s.repairs, &s.fresh} {
+		for q.Len() > 0 {
+			s.settle(q.Pop())
+		}
+	}
+	s.forget()
+}
+
+// settle notes that one copy of a shard is no longer queued or in flight.
+func (s *Sender) settle(shard shardOf) {
+	shard.frame.pending[shard.index]--
+	s.unref(shard.frame)
+}
+
+func (s *Sender) unref(f *outgoing) {
+	if f.refs--; f.refs == 0 {
+		s.spare = append(s.spare, f)
+	}
+}
+
+func (s *Sender) report(now time.Time) {
+	s.reported = s.now
+	// What frames get of each packet, and of the packets that the link does not lose.
+	yield := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead) * (1 - s.rate.loss)
+	state := s.rate.state(s.now, yield)
+	state.Up = s.up
+	advice := s.source.Report(now, state)
+	if advice.Shares != s.advice.Shares {
+		s.rate.adopt(advice.Share / yield)
+	}
+	if advice.Probes != s.advice.Probes {
+		s.rate.askProbe(s.now)
+	}
+	s.rate.limit, s.advice = advice.Cap, advice
+}

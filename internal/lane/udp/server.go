@@ -1,0 +1,128 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Server receives all of a relay's incoming lanes, on one port.
+type Server struct {
+	conns    []*net.UDPConn
+	rejected atomic.Uint64
+
+	mu    sync.RWMutex
+	lanes map[uint32]*incoming
+}
+
+type incoming struct {
+	mu       sync.Mutex // before the lock of whatever it delivers to
+	receiver *Receiver
+}
+
+// Listen binds a port. The caller must then call Run.
+func Listen(addr string) (*Server, error) {
+	s := &Server{lanes: make(map[uint32]*incoming)}
+	// The kernel deals lanes to sockets by their source port, so that they are opened in parallel.
+	for range min(runtime.GOMAXPROCS(0), maxSockets) {
+		conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", addr)
+		if err != nil {
+			s.close()
+			return nil, err
+		}
+		s.conns = append(s.conns, conn.(*net.UDPConn))
+		tune(conn.(*net.UDPConn), true)
+		addr = conn.LocalAddr().String()
+	}
+	return s, nil
+}
+
+// Addr returns the address bound.
+func (s *Server) Addr() *net.UDPAddr { return s.conns[0].LocalAddr().(*net.UDPAddr) }
+
+// Rejected returns how many packets were strangers', damaged or repeated.
+func (s *Server) Rejected() uint64 { return s.rejected.Load() }
+
+// Add admits a lane until remove is called, and returns the ID that its packets must bear.
+func (s *Server) Add(keys Keys, deliver func(*wire.Frame)) (id uint32, remove func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id = rand.N[uint32](MaxLaneID); s.lanes[id] != nil; {
+		id = (id + 1) % MaxLaneID
+	}
+	s.lanes[id] = &incoming{receiver: NewReceiver(id, keys, deliver, time.Now())}
+	return id, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.lanes, id)
+	}
+}
+
+// Run receives until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var readers sync.WaitGroup
+	for _, conn := range s.conns {
+		readers.Go(func() { s.read(conn) })
+	}
+	<-ctx.Done()
+	s.close()
+	readers.Wait()
+}
+
+func (s *Server) close() {
+	for _, conn := range s.conns {
+		conn.Close()
+	}
+}
+
+func (s *Server) read(conn *net.UDPConn) {
+	buf, control, ack := make([]byte, 1<<16), make([]byte, 64), make([]byte, 0, MaxAck)
+	for {
+		n, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(buf, control)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			s.receive(conn, from, buf[:n], segmentSize(control[:controlSize], n), ack)
+		}
+	}
+}
+
+// receive takes packets of one size that came together from one address.
+func (s *Server) receive(conn *net.UDPConn, from netip.AddrPort, batch []byte, size int, ack []byte) {
+	id, ok := LaneID(batch)
+	s.mu.RLock()
+	lane := s.lanes[id]
+	s.mu.RUnlock()
+	if !ok || lane == nil {
+		s.rejected.Add(1)
+		if len(batch) > size { // only the first may have been damaged
+			s.receive(conn, from, batch[size:], size, ack)
+		}
+		return
+	}
+	lane.mu.Lock()
+	now, genuine := time.Now(), false
+	for ; len(batch) > 0; batch = batch[min(size, len(batch)):] {
+		if lane.receiver.Receive(now, batch[:min(size, len(batch))]) == nil {
+			genuine = true
+		} else {
+			s.rejected.Add(1)
+		}
+	}
+	if genuine {
+		ack = lane.receiver.Ack(now, ack)
+	}
+	lane.mu.Unlock()
+	if len(ack) > 0 {
+		_, _ = conn.WriteToUDPAddrPort(ack, from) // the next acknowledgement repeats this one
+	}
+}

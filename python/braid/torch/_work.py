@@ -23,7 +23,7 @@ def after_backward(callback: Callable[[], None]) -> bool:
     return True
 
 
-class Work(TorchWork):  # type: ignore[misc]
+class Work(TorchWork):
     """One collective. Its wait() raises if the step failed.
 
     PyTorch's own way to make a Work from a future reports success for a failed

@@ -1,5 +1,8 @@
 """The "braid" backend of torch.distributed."""
 
+# PyTorch declares overloads that torch.distributed never calls, and they vary by version.
+# mypy: disable-error-code="override, assignment, call-arg"
+
 from __future__ import annotations
 
 import json
@@ -35,7 +38,7 @@ def _only(items: list[Any]) -> Any:
     return items[0]
 
 
-class BraidProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
+class BraidProcessGroup(dist.ProcessGroup):
     """A process group that spans sites. init_process_group("braid") makes one.
 
     Ranks tell each other where they are through the store. Those of one site

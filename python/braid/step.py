@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Callable, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -225,9 +225,9 @@ class Step:
     def _failed(self) -> bool:
         return self._verdict is not None and self._verdict.failed
 
-    def _await(self, condition: Any, timeout: float) -> bool:
+    def _await(self, condition: Callable[[], bool], timeout: float) -> bool:
         self._connection.wait(lambda: condition() or self._failed(), timeout)
-        return bool(condition())
+        return condition()
 
     def _ask(self, timeout: float, **fields: Any) -> None:
         if self._verdict is None:
@@ -255,8 +255,8 @@ class Step:
 
     def _conclude(self, collect: bool = True) -> None:
         """Wait for the answer to the commit request, and act on it."""
-        verdict = self._verdict
-        assert verdict is not None
+        assert self._verdict is not None
+        verdict: Request = self._verdict
         if collect:
             all(handle._collect() for handle in self._handles)
         self._connection.wait(lambda: verdict.reply is not None, self._patience)

@@ -1,7 +1,7 @@
 """The "braid" backend of torch.distributed."""
 
 # PyTorch declares overloads that torch.distributed never calls, and they vary by version.
-# mypy: disable-error-code="override, assignment, call-arg"
+# mypy: disable-error-code="override, assignment, call-arg, attr-defined"
 
 from __future__ import annotations
 
@@ -83,15 +83,15 @@ class BraidProcessGroup(dist.ProcessGroup):
         average = op == dist.ReduceOp.AVG
         if tensor.dtype in REDUCIBLE and (average or op == dist.ReduceOp.SUM):
             return self.sync.all_reduce(tensor, "avg" if average else "sum")
-        fold = torch.add if average else next((f for known, f in _FOLDS if op == known), None)
-        if fold is None or average and not tensor.is_floating_point():
+        folds = [f for known, f in _FOLDS if (dist.ReduceOp.SUM if average else op) == known]
+        if not folds or average and not tensor.is_floating_point():
             raise TypeError(f"the braid backend cannot reduce {tensor.dtype} with {op}")
         original = tensor.detach().clone()
 
         def reduce(parts: list[Tensor]) -> None:
             total = parts[0]
             for part in parts[1:]:
-                total = fold(total, part)
+                total = folds[0](total, part)
             tensor.detach().copy_(total / len(parts) if average else total)
 
         def undo() -> None:

@@ -90,6 +90,7 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 	flags.StringVar(&setup.Name, "name", "", "what other commands call this lab (default: its process ID)")
 	flags.StringVar(&setup.Binary, "binary", "", "the braid `file` that nodes run (default: this one)")
 	flags.StringVar(&setup.LogDir, "keep", "", "keep every node's log in this `directory`")
+	flags.StringVar(&setup.Page, "page", "127.0.0.1:0", "serve the live page on this `address`; port 0 is any, and \"\" serves none")
 	completeFlag(cmd, "paths", config.PathsMulti, config.PathsDirect)
 	completeFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
 }

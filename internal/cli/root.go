@@ -26,6 +26,11 @@ func subcommands() []*cobra.Command {
 		newInitCommand(),
 		newRelayCommand(),
 		newControllerCommand(),
+		newStatusCommand(),
+		newPathsCommand(),
+		newPingCommand(),
+		newPageCommand(),
+		newDoctorCommand(),
 		newLabCommand(),
 		newVersionCommand(),
 	}

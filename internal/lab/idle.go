@@ -8,6 +8,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/watch"
 )
 
 // IdleOptions describes a lab that runs no work of its own.
@@ -37,6 +38,13 @@ func Idle(ctx context.Context, options IdleOptions) (err error) {
 	defer func() { err = errors.Join(err, c.Close()) }()
 	display := newDisplay(options.Output)
 	display.header(newReport(sc, &Options{Setup: options.Setup}, c.Network().Unshaped()), c.Name())
+	if !options.NetworkOnly {
+		stopPage, err := servePage(c, options.Page, new(watch.Observer), display)
+		if err != nil {
+			return err
+		}
+		defer stopPage()
+	}
 
 	for poll := time.After(0); ; {
 		select {

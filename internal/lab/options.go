@@ -27,6 +27,7 @@ type Setup struct {
 	Name          string
 	Binary        string
 	LogDir        string
+	Page          string    // where to serve the live page; "" for nowhere
 	Output        io.Writer // for people; rewritten in place if it is a terminal
 }
 

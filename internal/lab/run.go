@@ -21,6 +21,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/watch"
 )
 
 const (
@@ -44,6 +45,7 @@ type runner struct {
 	tracer   *tracer
 	report   *Report
 	churn    churn
+	observer watch.Observer
 	random   *rand.Rand
 	fail     context.CancelCauseFunc
 	faults   sync.WaitGroup
@@ -73,7 +75,13 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, errors.Join(err, r.tracer.close())
 	}
 
-	if err = r.askAll(ctx, "starting", workload.Command{Join: work}); err == nil {
+	r.observer.ExpectSteps()
+	stopPage, err := servePage(r.cluster, options.Page, &r.observer, r.display)
+	if err == nil {
+		defer stopPage()
+		err = r.askAll(ctx, "starting", workload.Command{Join: work})
+	}
+	if err == nil {
 		r.report.StartupS = time.Since(began).Seconds()
 		r.display.ready(r.report)
 		err = r.steps(ctx)
@@ -197,6 +205,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	step.Largest = r.footprints(ctx, record)
 	r.churn.add(record)
 	r.report.add(step)
+	r.observer.RecordStep(record.start, r.report.timeOf(step), float64(step.FloorS))
 	r.display.step(r.report, step)
 	if !record.complete() {
 		return due, fmt.Errorf("step %d did not complete within %v", n, r.options.Timeout)

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/admin"
+	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/watch"
 )
 
 // health does not depend on other nodes: a relay that a scheduler took out of
@@ -58,5 +60,32 @@ func (r *Relay) Admin() admin.Source { return admin.Source{Health: r.health, Met
 
 // Admin returns what the controller shows to operators.
 func (c *Controller) Admin() admin.Source {
-	return admin.Source{Health: func() admin.Health { return admin.Health{} }, Metrics: func(*admin.Metrics) {}}
+	return admin.Source{Health: c.health, Metrics: c.metrics, Page: c.observer.Page()}
+}
+
+func (c *Controller) look() (s watch.Sight) {
+	c.Inspect(func(now time.Time, core *controller.Controller) {
+		s = watch.SightOf(now, c.cluster.Load(), c.node.SiteID(), core.Uplink)
+		s.Plan = core.Plan()
+	})
+	return s
+}
+
+func (c *Controller) health() (h admin.Health) {
+	if s := c.look(); !s.Plan.Live(s.Now) {
+		h.Unready = "no relay of this site sends it the table"
+	}
+	return h
+}
+
+func (c *Controller) metrics(m *admin.Metrics) {
+	c.Inspect(func(_ time.Time, core *controller.Controller) {
+		var published uint64
+		if held := core.Plan(); held.Plan != nil {
+			published = held.Version
+		}
+		m.Counter("controller_plans", "Plans published.", float64(published))
+		m.Counter("controller_rejected", "Frames that were malformed.", float64(core.Rejected()))
+	})
+	c.observer.Metrics(m)
 }

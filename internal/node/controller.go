@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
@@ -12,6 +14,7 @@ import (
 	"github.com/braid-net/braid/internal/lan"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/watch"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -21,6 +24,9 @@ type Controller struct {
 	log    *slog.Logger
 	driver *drive.Driver
 	core   *controller.Controller // guarded by driver
+
+	cluster  atomic.Pointer[config.Cluster]
+	observer watch.Observer
 }
 
 // NewController returns a controller. The caller must then call Run.
@@ -31,7 +37,9 @@ func NewController(node *config.Node, log *slog.Logger, greedy bool) (*Controlle
 	}
 	core := controller.New(controller.Config{Site: node.SiteID(), Hosts: node.Cluster.HostCounts(),
 		Relays: node.Cluster.RelayIDs(node.SiteID()), Greedy: greedy}, time.Now())
-	return &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}, nil
+	c := &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}
+	c.cluster.Store(node.Cluster)
+	return c, nil
 }
 
 // Inspect calls f with the controller's state machine locked.
@@ -50,8 +58,14 @@ func (c *Controller) Run(ctx context.Context) {
 			c.driver.Do(func(now time.Time) { c.core.FromRelay(now, id, f) })
 		},
 	})
+	var observing sync.WaitGroup
+	defer observing.Wait()
+	if c.node.Admin != "" {
+		observing.Go(func() { c.observer.Run(ctx, c.look) })
+	}
 	c.log.Info("controller is running", "site", c.node.Site)
 	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
+		c.cluster.Store(cluster)
 		c.driver.Do(func(time.Time) { c.core.Uplink.SetRelays(cluster.RelayIDs(c.node.SiteID())) })
 		relays.Follow(cluster)
 	})

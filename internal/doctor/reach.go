@@ -1,0 +1,104 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/secure"
+)
+
+// reach shakes hands with every relay that the node would: its own site's and,
+// if it is a relay, the other sites'.
+func reach(ctx context.Context, node *config.Node) []Finding {
+	var sites []config.Site
+	for _, site := range node.Cluster.Sites {
+		if site.Name == node.Site || node.Role == pki.Relay {
+			sites = append(sites, site)
+		}
+	}
+	failures := make([][]error, len(sites))
+	var dials sync.WaitGroup
+	for i, site := range sites {
+		failures[i] = make([]error, len(site.Relays))
+		for j, relay := range site.Relays {
+			dials.Go(func() { failures[i][j] = greet(ctx, node, site.Name, relay) })
+		}
+	}
+	dials.Wait()
+	var findings []Finding
+	for i, site := range sites {
+		findings = append(findings, judge(site.Name, failures[i]))
+	}
+	return findings
+}
+
+func greet(ctx context.Context, node *config.Node, site string, relay config.Relay) error {
+	want := pki.Identity{Role: pki.Relay, Site: site, ID: relay.ID}
+	addr, purpose := relay.Addr, secure.Carry // a lane's connection that carries nothing
+	if site == node.Site {
+		addr, purpose = relay.LAN, secure.Watch
+	}
+	conn, err := secure.Dial(ctx, node.Credentials, addr, want, purpose)
+	if err == nil {
+		return conn.Close()
+	}
+	if want == node.Identity && canBind(node.Listen) {
+		return fmt.Errorf("%w: %w", errNotRunning, err)
+	}
+	return err
+}
+
+var errNotRunning = errors.New("this relay is not running")
+
+func canBind(addr string) bool {
+	listener, err := net.Listen("tcp", addr)
+	return err == nil && listener.Close() == nil
+}
+
+func judge(site string, failures []error) Finding {
+	var first error
+	answered := 0
+	for _, err := range failures {
+		if err == nil {
+			answered++
+		} else if first == nil {
+			first = err
+		}
+	}
+	f := Finding{Check: "reach " + site, Verdict: OK, Detail: fmt.Sprintf("%d of %d relays answer", answered, len(failures))}
+	if first != nil {
+		f.Verdict, f.Detail, f.Fix = Warn, f.Detail+"; "+first.Error(), remedy(first)
+	}
+	if answered == 0 {
+		f.Verdict = Fail
+	}
+	return f
+}
+
+func remedy(err error) string {
+	_, version := errors.AsType[*secure.VersionError](err)
+	_, name := errors.AsType[*net.DNSError](err)
+	dial, _ := errors.AsType[*net.OpError](err)
+	switch {
+	case version:
+		return "upgrade the older node"
+	case name:
+		return "correct the relay's address in the cluster file"
+	case errors.Is(err, errNotRunning), errors.Is(err, syscall.ECONNREFUSED):
+		return "start braid relay there, or correct its address in the cluster file"
+	case dial != nil && dial.Op == "dial":
+		return "check that the machine is up, and open the relay's port in its firewall for TCP and UDP"
+	case errors.Is(err, context.DeadlineExceeded):
+		return "the port is open but nothing answers: restart that relay if it is stuck"
+	case strings.Contains(err.Error(), "certificate"):
+		return "check both clocks and braid cert show, and that both folders came from the same braid init"
+	}
+	return "give that relay the newest cluster.yaml, which must list this node; its log at --log-level debug says why it refused"
+}

@@ -1,0 +1,47 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/braid-net/braid/internal/admin"
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/lab/cluster"
+	"github.com/braid-net/braid/internal/watch"
+)
+
+// servePage serves the live page on addr, outside the lab's network; "" serves
+// none. It watches from a machine of its own at the first site, so it outlives
+// the controller, and shows only what a real cluster would say of its faults.
+func servePage(c *cluster.Cluster, addr string, observer *watch.Observer, display *display) (stop func(), err error) {
+	if addr == "" {
+		return func() {}, nil
+	}
+	node, err := config.LoadNode(c.Nodes()[0].File)
+	if err != nil {
+		return nil, err
+	}
+	machine, err := c.Network().AddNode(node.Site)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("--page: %w", err)
+	}
+	watcher := watch.Attach(node, machine, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(context.Background())
+	var observing sync.WaitGroup
+	observing.Go(func() { observer.Run(ctx, watcher.Look) })
+	stopServing := admin.ServeOn(listener, observer.Page())
+	display.line("watch it at http://%s/", listener.Addr())
+	return func() {
+		stopServing()
+		cancel()
+		observing.Wait()
+		watcher.Close()
+	}, nil
+}

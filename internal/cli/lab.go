@@ -62,6 +62,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 		newLabUndoCommand(),
 		newLabNodesCommand(),
 		newLabGenerateCommand(),
+		newLabChaosCommand(),
 		newLabWorkerCommand(),
 	)
 	return cmd

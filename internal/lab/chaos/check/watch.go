@@ -1,0 +1,146 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/chaos/record"
+)
+
+// Watch follows a record and knows what progress is owed. At a demand, with
+// whatever faults are then in force, it expects that:
+//
+//   - between hosts that can talk, the stream that is open ends, and a new one
+//     opens and is answered;
+//   - a job whose hosts can all talk commits a new step at each of them;
+//   - in a job with deadlines, a host that can talk to a majority of the sites
+//     learns how its open step ended;
+//   - a host that can talk to the controller has its plan.
+//
+// It is cheap, so a harness can hold its faults for just as long as it must.
+type Watch struct {
+	setup      *record.Setup
+	world      world
+	demandedAt time.Time
+	owed       map[debt]bool
+
+	open    map[member]bool         // has a step with no outcome
+	fresh   map[member]bool         // entered that step after the demand
+	dialled map[uint64]record.Event // since the demand
+	pauses  []record.Event          // that have ended
+}
+
+type member struct {
+	job  string
+	host record.Host
+}
+
+// debt is one thing that a host is waiting for.
+type debt struct {
+	host     record.Host
+	what, of string
+}
+
+const (
+	aStream   = "has had no answer on a new stream to"
+	aCommit   = "has committed no new step of"
+	anOutcome = "can talk to a majority, but has no outcome of its step of"
+	aPlan     = "has no plan from"
+)
+
+// NewWatch returns a watch that has seen no event.
+func NewWatch(setup *record.Setup) *Watch {
+	return &Watch{
+		setup: setup, world: world{setup: setup}, owed: map[debt]bool{},
+		open: map[member]bool{}, fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
+	}
+}
+
+// Observe takes the record's next event.
+func (w *Watch) Observe(e record.Event) {
+	who := member{e.Job, e.Host}
+	switch e.Kind {
+	case record.Faulted:
+		w.world.faults = append(w.world.faults, e.Fault)
+	case record.Undone:
+		w.world.faults = slices.DeleteFunc(w.world.faults, func(f *record.Fault) bool { return f.ID == e.Fault.ID })
+		if e.Fault.Do == "pause" {
+			w.pauses = append(w.pauses, e)
+		}
+	case record.Demand:
+		w.demand(e.At)
+	case record.Started:
+		for _, job := range w.setup.Jobs {
+			delete(w.open, member{job.Name, e.Host})
+			delete(w.owed, debt{e.Host, anOutcome, job.Name})
+		}
+	case record.Entered:
+		w.open[who], w.fresh[who] = true, true
+	case record.Finished:
+		if e.Outcome != record.InDoubt {
+			delete(w.open, who)
+			delete(w.owed, debt{e.Host, anOutcome, e.Job})
+		}
+		if e.Outcome == record.Committed && w.fresh[who] {
+			delete(w.owed, debt{e.Host, aCommit, e.Job})
+		}
+	case record.Opened:
+		w.dialled[e.Stream] = e
+	case record.Read:
+		// A host dials a peer only when its last stream there has ended.
+		if asked, ok := w.dialled[e.Stream&^record.Reply]; ok && e.Stream&record.Reply != 0 && e.Error == "" {
+			delete(w.owed, debt{asked.Host, aStream, asked.Peer.String()})
+		}
+	case record.Counted:
+		if e.Counters.Planned {
+			delete(w.owed, debt{e.Host, aPlan, "the controller"})
+		}
+	}
+}
+
+func (w *Watch) demand(at time.Time) {
+	w.demandedAt = at
+	clear(w.owed)
+	clear(w.fresh)
+	clear(w.dialled)
+	for _, host := range w.setup.Hosts() {
+		for _, peer := range w.setup.Peers(host) {
+			if w.world.canTalk(host, peer) {
+				w.owed[debt{host, aStream, peer.String()}] = true
+			}
+		}
+		if w.world.canTalk(host, host) && !w.world.stopped("controller") && w.world.reach(host.Site)[w.setup.Sites[0].Name] {
+			w.owed[debt{host, aPlan, "the controller"}] = true
+		}
+	}
+	for _, job := range w.setup.Jobs {
+		for _, host := range job.Hosts {
+			heard, all := w.world.sitesHeard(&job, host), len(job.Sites())
+			if heard == all {
+				w.owed[debt{host, aCommit, job.Name}] = true
+			} else if 2*heard > all && job.Deadline > 0 && w.open[member{job.Name, host}] {
+				w.owed[debt{host, anOutcome, job.Name}] = true
+			}
+		}
+	}
+}
+
+// Owed describes what the last demand has yet to see.
+func (w *Watch) Owed() (owed []string) {
+	for d := range w.owed {
+		owed = append(owed, fmt.Sprint(d.host, " ", d.what, " ", d.of))
+	}
+	slices.Sort(owed)
+	return owed
+}
+
+// pausedSince reports whether a host may have been paused after some time.
+func (w *Watch) pausedSince(host record.Host, since time.Time) bool {
+	pauses := func(f *record.Fault) bool { return f.Do == "pause" && names(f, host.String()) }
+	return slices.ContainsFunc(w.world.faults, pauses) ||
+		slices.ContainsFunc(w.pauses, func(e record.Event) bool { return pauses(e.Fault) && e.At.After(since) })
+}
+
+// Met reports whether the last demand has seen all that it is owed.
+func (w *Watch) Met() bool { return len(w.owed) == 0 }

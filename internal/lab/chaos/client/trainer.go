@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/chaos/record"
+	"github.com/braid-net/braid/internal/lab/chaos/sample"
+)
+
+// One of a host's steps in so many is aborted on purpose, or has a call that
+// differs from the other members'.
+const (
+	abortOneIn    = 120
+	mismatchOneIn = 300
+)
+
+// trainer is one host's part in one job. It reuses its buffers as soon as the
+// API allows, to expose whatever still reads or writes them.
+type trainer struct {
+	*client
+	spec   record.Job
+	job    *braid.Job
+	groups [maxGroups]*braid.Group // nil where another host is the member
+
+	inputs   []byte
+	results  [2][]byte // switched at each commit, so that peers can fetch the last
+	last     []byte    // the last committed results
+	lastSeen string    // their digest at the commit
+	deadline time.Duration
+}
+
+func (c *client) train(ctx context.Context, spec record.Job) {
+	room := spec.MaxBytes + 64*len(spec.Hosts) // a mismatched call is one element longer
+	t := &trainer{
+		client: c, spec: spec, deadline: spec.Deadline, lastSeen: record.Digest(nil),
+		inputs: make([]byte, room), results: [2][]byte{make([]byte, room), make([]byte, room)},
+	}
+	err := t.join(ctx)
+	for err == nil {
+		err = t.step(ctx)
+	}
+	c.add(record.Event{Kind: record.Failed, Job: spec.Name, Error: err.Error()})
+}
+
+func (t *trainer) join(ctx context.Context) (err error) {
+	config := braid.JobConfig{Name: t.spec.Name, Hosts: map[string][]int{}, Reproducible: t.spec.Reproducible, Patience: t.spec.Patience}
+	for _, host := range t.spec.Hosts {
+		config.Hosts[host.Site] = append(config.Hosts[host.Site], host.N)
+	}
+	if config.Schedule, err = braid.ParseSchedule(t.spec.Schedule); err != nil {
+		return err
+	}
+	if t.job, err = t.endpoint.Join(ctx, config); err != nil {
+		return fmt.Errorf("join: %w", err)
+	}
+	for n := range t.groups {
+		if t.spec.Members(n)[t.job.Rank()] == t.self {
+			if t.groups[n], err = t.job.Group(n); err != nil {
+				return err
+			}
+		}
+	}
+	commits := t.job.Commits()
+	last, any := t.job.LastCommit()
+	t.add(record.Event{Kind: record.Joined, Job: t.spec.Name, Commits: commits, Step: last})
+	if any {
+		t.add(record.Event{Kind: record.Fetched, Job: t.spec.Name, Step: last, Ops: t.fetch(ctx, commits-1)})
+	}
+	return nil
+}
+
+func (t *trainer) fetch(ctx context.Context, iteration uint64) (ops []record.Op) {
+	for _, op := range t.opsOf(iteration) {
+		if op.Kind == record.Barrier {
+			continue
+		}
+		dst := make([]byte, t.resultBytes(op.Call))
+		if op.Error = text(t.job.Fetch(ctx, t.groups[op.Group], op.Index, dst)); op.Error == "" {
+			op.Output = t.keep(op.Call, dst)
+		}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+func (t *trainer) opsOf(iteration uint64) (ops []record.Op) {
+	for _, call := range callsOf(t.setup.Seed, &t.spec, iteration) {
+		if t.groups[call.Group] != nil {
+			ops = append(ops, record.Op{Call: call})
+		}
+	}
+	return ops
+}
+
+func (t *trainer) resultBytes(call record.Call) int {
+	return resultBytes(call, t.job.Rank(), len(t.job.Sites()))
+}
+
+func (t *trainer) keep(call record.Call, result []byte) (digest string) {
+	digest = record.Digest(result)
+	if call.Rounds {
+		t.stopOn(t.out.Keep(digest, result))
+	}
+	return digest
+}
+
+// attempt is one step's buffers.
+type attempt struct {
+	entered  record.Event
+	src, dst [][]byte
+	results  []byte // all of dst
+}
+
+func (t *trainer) prepare(number uint64, random *rand.Rand) *attempt {
+	commits := t.job.Commits()
+	ops := t.opsOf(commits)
+	if random.IntN(mismatchOneIn) == 0 && len(ops) > 0 && ops[0].Kind != record.Barrier {
+		ops[0].Count++
+	}
+	a := &attempt{entered: record.Event{
+		Kind: record.Entered, Job: t.spec.Name, Step: number, Commits: commits, Ops: ops, Abort: random.IntN(abortOneIn) == 0,
+	}}
+	inputs, results := t.inputs, t.results[commits%2]
+	for i := range ops {
+		op := &ops[i]
+		src, dst := carve(&inputs, op.Count*sample.Size(op.Type)), carve(&results, t.resultBytes(op.Call))
+		op.Key = rand.Uint64() // new for every attempt, even after a restart
+		sample.Fill(src, op.Key, op.Type, op.Rounds)
+		op.Input = record.Digest(src)
+		a.src, a.dst = append(a.src, src), append(a.dst, dst)
+	}
+	a.results = t.results[commits%2][:len(t.results[0])-len(results)]
+	return a
+}
+
+func carve(from *[]byte, n int) (part []byte) {
+	part, *from = (*from)[:n:n], (*from)[n:]
+	return part
+}
+
+func (t *trainer) step(ctx context.Context) error {
+	step, err := t.job.Begin(ctx)
+	if err != nil {
+		return fmt.Errorf("begin: %w", err)
+	}
+	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
+	a := t.prepare(step.Number(), random)
+	t.add(a.entered)
+	limited := ctx
+	if t.deadline > 0 {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, t.deadline)
+		defer cancel()
+	}
+	var ops []*braid.Op
+	for i, op := range a.entered.Ops {
+		ops = append(ops, start(limited, step, t.groups[op.Group], op.Call, a.dst[i], a.src[i]))
+	}
+	go func() {
+		for _, op := range ops {
+			<-op.Done()
+		}
+		t.add(record.Event{Kind: record.Summed, Job: t.spec.Name, Step: a.entered.Step})
+	}()
+	if a.entered.Abort {
+		time.Sleep(time.Duration(random.IntN(50)) * time.Millisecond) // with chunks in flight
+		step.Abort("drawn from the seed")
+	} else if random.IntN(2) == 0 {
+		for _, op := range ops {
+			_ = op.Wait(limited) // Commit gives the same error
+		}
+	}
+	err = step.Commit(limited)
+	var overdue time.Duration
+	if due, ok := limited.Deadline(); ok {
+		overdue = max(time.Since(due), 0)
+	}
+	if overdue > 0 {
+		t.deadline *= 2
+	} else if err == nil {
+		t.deadline = t.spec.Deadline
+	}
+	if _, ok := errors.AsType[*braid.InDoubtError](err); ok {
+		t.add(record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Outcome: record.InDoubt, Overdue: overdue})
+		return t.finish(a, step.Resolve(ctx), 0)
+	}
+	return t.finish(a, err, overdue)
+}
+
+// finish records a step's outcome, and its buffers as they now are.
+func (t *trainer) finish(a *attempt, err error, overdue time.Duration) error {
+	e := record.Event{
+		Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Outcome: record.Committed,
+		Error: text(err), Overdue: overdue, Disturbed: record.Digest(t.last) != t.lastSeen,
+	}
+	if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
+		e.Outcome, e.Blamed = record.Aborted, aborted.Site
+	} else if err != nil {
+		return fmt.Errorf("commit step %d: %w", e.Step, err)
+	} else {
+		t.last, t.lastSeen = a.results, record.Digest(a.results)
+	}
+	for i, op := range a.entered.Ops {
+		now := record.Op{Input: record.Digest(a.src[i])}
+		if err == nil {
+			now.Output = t.keep(op.Call, a.dst[i])
+		}
+		now.Group, now.Index = op.Group, op.Index
+		e.Ops = append(e.Ops, now)
+	}
+	t.add(e)
+	return nil
+}

@@ -1,0 +1,73 @@
+package record
+
+import (
+	"slices"
+	"time"
+)
+
+// Setup is the cluster and the work of a run.
+type Setup struct {
+	Seed  uint64      `json:"seed"`
+	Lanes string      `json:"lanes"`
+	Sites []Site      `json:"sites"` // the controller is at the first
+	Links [][2]string `json:"links"` // each runs both ways
+	Jobs  []Job       `json:"jobs"`
+}
+
+// Site is one site of the cluster.
+type Site struct {
+	Name   string `json:"name"`
+	Relays int    `json:"relays"`
+	Hosts  int    `json:"hosts"`
+}
+
+// Job is a job that steps without pause for the whole run.
+type Job struct {
+	Name         string        `json:"name"`
+	Hosts        []Host        `json:"hosts"` // in the order of the sites
+	Schedule     string        `json:"schedule"`
+	Reproducible bool          `json:"reproducible,omitempty"`
+	Patience     time.Duration `json:"patience"`
+	// Deadline is the caller's, for one step; 0 means none. It doubles with
+	// each step that misses it, so that a slow network is not a hang.
+	Deadline time.Duration `json:"deadline,omitempty"`
+	MaxBytes int           `json:"max_bytes"` // of one site's inputs to a step
+}
+
+// Hosts lists every host.
+func (s *Setup) Hosts() (hosts []Host) {
+	for _, site := range s.Sites {
+		for n := range site.Hosts {
+			hosts = append(hosts, Host{site.Name, n})
+		}
+	}
+	return hosts
+}
+
+// Peers lists the hosts that one host keeps dialling: one at every other site,
+// and a neighbour at its own if it has any.
+func (s *Setup) Peers(from Host) (peers []Host) {
+	for _, site := range s.Sites {
+		if peer := (Host{site.Name, (from.N + 1) % site.Hosts}); peer != from {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// Sites lists the job's sites in order of rank.
+func (j *Job) Sites() (sites []string) {
+	for _, host := range j.Hosts {
+		sites = append(sites, host.Site)
+	}
+	return slices.Compact(sites)
+}
+
+// Members lists a group's hosts in order of rank.
+func (j *Job) Members(group int) (members []Host) {
+	for _, site := range j.Sites() {
+		local := slices.DeleteFunc(slices.Clone(j.Hosts), func(h Host) bool { return h.Site != site })
+		members = append(members, local[group%len(local)])
+	}
+	return members
+}

@@ -34,6 +34,7 @@ type step struct {
 
 	// What might explain an abort.
 	suspects map[string]bool // sites that asked for it, or restarted
+	expired  bool            // a caller's deadline passed
 	patient  bool            // a host may have been silent for the job's Patience
 	reports  []record.Event
 }
@@ -116,9 +117,7 @@ func (j *job) enter(s *step, e record.Event) {
 }
 
 func (j *job) finish(s *step, e record.Event) {
-	if e.Overdue > 0 {
-		s.suspects[e.Host.Site] = true
-	}
+	s.expired = s.expired || e.Overdue > 0
 	if e.Overdue > maxOverdue && !j.watch.pausedSince(e.Host, e.At.Add(-e.Overdue)) {
 		j.violate(Progress, "Commit of %s returned at %s %v after its deadline", j.name(s), e.Host, e.Overdue)
 	}
@@ -204,11 +203,10 @@ func (j *job) judgeAborts() {
 	for _, s := range j.aborts {
 		// A host that had not reported when the run ended may have passed its deadline.
 		unheard := j.spec.Deadline > 0 && len(s.reports) < len(j.spec.Hosts) && s.number >= j.commitsEnd()
-		if s.patient || unheard || j.mismatched(s) {
-			continue
-		}
+		// These name whoever was slow, silent or odd, and that may be any of the job's sites.
+		anyone := s.expired || unheard || s.patient || j.mismatched(s)
 		for _, e := range s.reports {
-			if !s.suspects[e.Blamed] {
+			if !slices.Contains(j.spec.Sites(), e.Blamed) || !anyone && !s.suspects[e.Blamed] {
 				j.violate(OnlyDelay, "%s aborted at %s, and %s gave no cause: %s", j.name(s), e.Host, e.Blamed, e.Error)
 				break
 			}

@@ -130,3 +130,6 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		}
 	}
 }
+
+// Held returns the memory held for operations that this host has not begun.
+func (e *Engine) Held() int { return e.early }

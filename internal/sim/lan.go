@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// As in package lan.
+const (
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = time.Second
+	portLimit  = 24 << 20
+)
+
+const (
+	lanRate        = 3e9 // bytes a second, on each connection
+	retransmission = 200 * time.Millisecond
+)
+
+// pipe is one direction of a LAN connection, and an uplink.Port. As TCP does, it
+// keeps order, and holds what it cannot deliver for as long as it is open.
+type pipe struct {
+	from, to *process
+	receive  func(*wire.Frame)
+	frames   fifo.Queue[*wire.Frame]
+	bytes    int
+	free     time.Duration
+	stalled  int // frames that have found the LAN cut
+	closed   bool
+	arrive   func()
+}
+
+func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
+	p := &pipe{from: from, to: to, receive: receive}
+	p.arrive = func() {
+		if p.stalled++; p.stalled == 1 {
+			p.release()
+		}
+	}
+	return p
+}
+
+// Send implements uplink.Port.
+func (p *pipe) Send(f *wire.Frame) bool {
+	w := p.from.world
+	if p.closed || p.bytes >= portLimit {
+		return false
+	}
+	if p.from.tamper > 0 && f.Kind() == wire.KindPacket && f.Arrived() && w.chance(p.from.tamper) {
+		w.flip(f.B)
+	}
+	p.frames.Push(f)
+	p.bytes += len(f.B)
+	p.from.usage.lanOut += len(f.B)
+	p.free = max(p.free, w.now) + seconds(float64(len(f.B))/lanRate)
+	p.to.after(p.free-w.now+lanDelay, p.arrive)
+	return true
+}
+
+func (p *pipe) release() {
+	w := p.from.world
+	if !p.closed && (p.from.lanCut || p.to.lanCut) {
+		p.to.after(retransmission, p.release)
+		return
+	}
+	for ; p.stalled > 0; p.stalled-- {
+		f := p.frames.Pop()
+		if p.bytes -= len(f.B); p.closed {
+			f.Release()
+			continue
+		}
+		p.to.usage.lanIn += len(f.B)
+		p.to.usage.frames++
+		w.note(xxh3.Hash(f.B[:min(len(f.B), 64)]))
+		p.receive(f)
+	}
+}
+
+// attachment keeps a node connected to one relay of its site, as lan.Dialer does.
+type attachment struct {
+	*process
+	target  *machine
+	attach  func(relay uint8, port uplink.Port)
+	receive func(relay uint8, f *wire.Frame)
+	wait    time.Duration
+}
+
+// attachAll connects a process to every relay of its site but itself.
+func (p *process) attachAll(attach func(uint8, uplink.Port), receive func(uint8, *wire.Frame)) {
+	for _, m := range p.world.relayAt[p.site] {
+		if m != p.machine {
+			(&attachment{p, m, attach, receive, firstRetry}).connect()
+		}
+	}
+}
+
+func (a *attachment) connect() {
+	a.dial(a.target, func(far *process) {
+		if far == nil || far.dead {
+			a.retry()
+			return
+		}
+		a.wait = firstRetry
+		a.serve(far)
+	})
+}
+
+func (a *attachment) retry() {
+	a.after(a.world.between(a.wait/2, a.wait), a.connect)
+	a.wait = min(2*a.wait, lastRetry)
+}
+
+var clientRoles = [...]relay.Role{relayRole: relay.Sibling, hostRole: relay.Host, controllerRole: relay.Controller}
+
+func (a *attachment) serve(far *process) {
+	var client *relay.Client
+	id, core, heard := uint8(a.target.id), far.relay.core, false
+	up := newPipe(a.process, far, func(f *wire.Frame) { core.FromClient(far.now(), client, f) })
+	down := newPipe(far, a.process, func(f *wire.Frame) {
+		heard = true
+		a.receive(id, f)
+	})
+	far.after(0, func() { client = core.Attach(far.now(), clientRoles[a.role], uint16(a.id), down) })
+	a.attach(id, up)
+
+	// The relay reads what was written before it learns of the end.
+	var detach func()
+	detach = func() {
+		if !a.world.passes(a.machine, far.machine) {
+			far.after(time.Second, detach)
+			return
+		}
+		up.closed = true
+		core.Detach(client)
+	}
+	hangUp := func() {
+		if !down.closed {
+			down.closed = true
+			far.after(max(up.free-a.world.now, 0)+2*lanDelay, detach)
+			a.attach(id, nil)
+			a.retry()
+		}
+	}
+	a.onKill = append(a.onKill, func() { far.after(max(up.free-a.world.now, 0)+2*lanDelay, detach) })
+	far.onKill = append(far.onKill, func() { a.after(2*lanDelay, hangUp) })
+	var watch func()
+	watch = func() {
+		if heard && !down.closed {
+			heard = false
+			a.after(2*uplink.Heartbeat, watch)
+		} else {
+			hangUp()
+		}
+	}
+	a.after(2*uplink.Heartbeat, watch)
+}

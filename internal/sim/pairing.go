@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// As in package node, whose way of finding a partner this file imitates.
+const (
+	headStart   = time.Second
+	dialStagger = 150 * time.Millisecond
+	giveUpTime  = 3 * time.Second
+	returnEvery = 2 * time.Second
+	checkEvery  = 500 * time.Millisecond
+)
+
+// carrier is the sending end of a lane of either kind.
+type carrier interface {
+	// wake must not call the source.
+	wake()
+	// stop reports the lane as down, and returns what it holds.
+	stop()
+}
+
+// pairing keeps a relay's lane to one site going. It is the lane's source.
+type pairing struct {
+	*process
+	*relay.Outlet
+	to      mesh.Site
+	wait    time.Duration
+	partner *process // nil between lanes
+	lane    carrier
+	wasUp   time.Duration
+}
+
+var _ lane.Source = (*pairing)(nil)
+
+// candidates lists the far site's relays, this relay's own partner first.
+func (p *pairing) candidates() []*machine {
+	far := p.world.relayAt[p.to]
+	first := p.id * len(far) / p.world.relays[p.site]
+	return slices.Concat(far[first:], far[:first])
+}
+
+func (p *pairing) search() {
+	p.find(p.candidates(), func(far *process) {
+		if far != nil {
+			p.use(far)
+			return
+		}
+		p.after(p.wait, p.search)
+		p.wait = min(2*p.wait, headStart)
+	})
+}
+
+// find gives done the first of the candidates to answer, or nil if none does.
+func (p *pairing) find(candidates []*machine, done func(*process)) {
+	started, failed, found := 0, 0, false
+	var start func(i int)
+	start = func(i int) {
+		if found || i != started || i == len(candidates) {
+			return
+		}
+		started++
+		p.dial(candidates[i], func(far *process) {
+			switch {
+			case found:
+			case far != nil && !far.relay.draining:
+				found = true
+				done(far)
+			default:
+				if failed++; failed == len(candidates) {
+					done(nil)
+				}
+				start(i + 1)
+			}
+		})
+		stagger := dialStagger
+		if i == 0 {
+			stagger = headStart
+		}
+		p.after(stagger, func() { start(i + 1) })
+	}
+	start(0)
+}
+
+// use runs a lane to a partner until it fails, or the relay's own partner answers.
+func (p *pairing) use(far *process) {
+	w := p.world
+	var l carrier
+	if w.coarse {
+		l = newCoarseLane(p, far)
+	} else {
+		l = newPacketLane(p, far)
+	}
+	p.partner, p.lane, p.wait, p.wasUp = far, l, dialStagger, w.now
+	p.OnReady(l.wake)
+	leave := func(better *process) {
+		if p.lane != l {
+			return
+		}
+		p.partner, p.lane = nil, nil
+		if l.stop(); better != nil {
+			p.use(better)
+		} else {
+			p.search()
+		}
+	}
+	closed := func() {
+		if w.passes(far.machine, p.machine) {
+			p.after(w.links[far.site][p.site].delay, func() { leave(nil) })
+		}
+	}
+	far.relay.onDrain = append(far.relay.onDrain, closed)
+	far.onKill = append(far.onKill, closed)
+
+	var check, tryOwn func()
+	check = func() {
+		if w.now-p.wasUp >= giveUpTime {
+			leave(nil)
+		}
+		if p.lane == l {
+			if p.State().Up {
+				p.wasUp = w.now
+			}
+			p.after(checkEvery, check)
+		}
+	}
+	own := p.candidates()[:1]
+	tryOwn = func() {
+		p.find(own, func(better *process) {
+			if better != nil {
+				leave(better)
+			} else if p.lane == l {
+				p.after(returnEvery, tryOwn)
+			}
+		})
+	}
+	p.after(checkEvery, check)
+	if own[0] != far.machine {
+		p.after(returnEvery, tryOwn)
+	}
+}
+
+// fromLane gives a relay a frame that has crossed a link. No lane's checks can see what happens to it here.
+func (p *process) fromLane(from mesh.Site, f *wire.Frame) {
+	if p.world.chance(p.tamper) {
+		p.world.flip(f.B)
+	}
+	p.relay.core.FromLane(p.now(), from, f)
+}

@@ -1,0 +1,189 @@
+// Package sim runs a whole cluster on one thread in virtual time: the production
+// relays, lanes, endpoints and controller, over a network that it can break.
+// All chance comes from one seed, so every run can be replayed.
+//
+// Only the shells that own sockets and goroutines are imitated:
+//
+//	world.go, process.go   the event queue; processes that pause and die
+//	network.go             links with capacity, a queue, delay and faults
+//	lan.go, pairing.go     connections within a site, and finding a partner
+//	lane.go, coarse.go     lanes, packet by packet or frame by frame
+//	node.go, fault.go      the three roles, and what can be done to them
+//
+// The applications check the promises from the outside, as they go:
+//
+//	streams.go                           promise 1
+//	trainer.go, job.go, operation.go     promise 2
+//	settle.go                            promises 3 and 4, and leaks
+//
+// random.go draws a cluster, a workload and faults from a seed.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+)
+
+// config is the cluster that a world starts with.
+type config struct {
+	relays, hosts []int // how many each site has
+	link          func(from, to int) linkSpec
+	controller    int     // its site
+	laneRate      float64 // see relay.Config
+	direct        bool    // no detours for speed
+	coarse        bool    // lanes carry whole frames: see coarse.go
+}
+
+// world is one run.
+type world struct {
+	config
+	rand *rand.Rand
+	now  time.Duration
+	log  io.Writer // may be nil
+
+	events   []event // a heap
+	sequence uint64
+	trace    uint64 // a hash of all that has happened
+
+	links       [][]*link
+	relayAt     [][]*machine
+	hostAt      [][]*machine
+	controllers [2]*machine // the second is for a successor, while the first still runs
+	machines    []*machine
+
+	flows   []*flow
+	jobs    []*job
+	scratch []byte // for readers and lanes
+
+	faults    int  // how many have been injected
+	tampered  bool // some relay has altered frames
+	calm      bool // there will be no more faults, and applications behave
+	hooks     hooks
+	violation error
+}
+
+func newWorld(seed uint64, cfg config) *world {
+	w := &world{config: cfg, scratch: make([]byte, maxPiece), rand: rand.New(rand.NewPCG(seed, 0x627261696473696d))}
+	w.buildLinks()
+	w.buildMachines()
+	return w
+}
+
+// event is something that will happen: in a process, or with none in the network.
+type event struct {
+	at      time.Duration
+	order   uint64
+	process *process
+	do      func()
+}
+
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
+}
+
+// after schedules something that no process does.
+func (w *world) after(d time.Duration, do func()) { w.schedule(d, nil, do) }
+
+func (w *world) schedule(d time.Duration, p *process, do func()) {
+	w.sequence++
+	e := event{w.now + max(d, 0), w.sequence, p, do}
+	i := len(w.events)
+	w.events = append(w.events, e)
+	for ; i > 0 && e.before(&w.events[(i-1)/2]); i = (i - 1) / 2 {
+		w.events[i] = w.events[(i-1)/2]
+	}
+	w.events[i] = e
+}
+
+func (w *world) pop() event {
+	n := len(w.events) - 1
+	first, last := w.events[0], w.events[n]
+	i := 0
+	for child := 1; child < n; i, child = child, 2*child+1 {
+		if child+1 < n && w.events[child+1].before(&w.events[child]) {
+			child++
+		}
+		if !w.events[child].before(&last) {
+			break
+		}
+		w.events[i] = w.events[child]
+	}
+	w.events[i] = last
+	w.events[n], w.events = event{}, w.events[:n]
+	return first
+}
+
+// run lets time pass, unless a promise is broken first.
+func (w *world) run(d time.Duration) {
+	defer func() {
+		if r := recover(); r != nil {
+			w.violate("panic: %v\n%s", r, debug.Stack())
+		}
+	}()
+	end := w.now + d
+	for w.violation == nil && len(w.events) > 0 && w.events[0].at <= end {
+		e := w.pop()
+		if w.now = e.at; e.process == nil {
+			e.do()
+		} else {
+			e.process.run(e.do)
+		}
+	}
+	if w.violation == nil {
+		w.now = end
+	}
+}
+
+// await runs until pending has nothing to report. If that takes longer than the
+// limit, its last report is a violation.
+func (w *world) await(limit time.Duration, pending func() error) {
+	const poll = 20 * time.Millisecond
+	for end := w.now + limit; w.violation == nil; w.run(poll) {
+		err := pending()
+		if err == nil {
+			return
+		}
+		if w.now >= end {
+			w.violate("after waiting %v: %v", limit, err)
+		}
+	}
+}
+
+// violate ends the run. Only the first violation is kept.
+func (w *world) violate(format string, args ...any) {
+	if w.violation == nil {
+		w.violation = fmt.Errorf("at %v: %s", w.now, fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.log != nil {
+		fmt.Fprintf(w.log, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// note adds to the trace.
+func (w *world) note(v uint64) { w.trace = mix(w.trace+uint64(w.now), v) }
+
+// mix hashes words together.
+func mix(h uint64, words ...uint64) uint64 {
+	for _, v := range words {
+		h = (h ^ v) * 0x9e3779b97f4a7c15
+		h = (h ^ h>>29) * 0xbf58476d1ce4e5b9
+		h ^= h >> 32
+	}
+	return h
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.rand.Int64N(int64(high-low)+1))
+}
+
+func oneOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -180,6 +180,7 @@ func (s *Step) send(now time.Time, rank int, m message, how transport.Message) *
 	}
 	s.messages, m.job = out, s.job.id
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
+	out.Lasting = true // its view says which process it is for
 	out.Head, out.Body = m.appendHead(out.head[:0]), m.body
 	s.job.engine.transport.Send(now, &out.Message)
 	return out

@@ -52,7 +52,7 @@ func (q *queue) Pop() any {
 	return m
 }
 
-func (m *Message) dead() bool { return m.done || m.epoch != m.peer.epoch }
+func (m *Message) dead() bool { return m.done || !m.Lasting && m.epoch != m.peer.epoch }
 
 func (t *Transport) enqueue(now time.Time, m *Message) {
 	switch {

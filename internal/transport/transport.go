@@ -67,6 +67,9 @@ type Message struct {
 	Head     []byte // the payload is Head then Body, borrowed until acknowledged or cancelled
 	Body     []byte
 	Owner    Owner // may be nil
+	// Lasting makes the message outlive the news that its destination has
+	// restarted. That news may be old: the sender can have meant the new process.
+	Lasting bool
 
 	done     bool
 	sent     bool
@@ -106,7 +109,7 @@ type Handler interface {
 	// Deliver hands over a payload, which lies within f.
 	Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) Verdict
 	// PeerRestarted says that another process now answers for a host. All
-	// messages to the old one have been cancelled.
+	// messages to the old one have been cancelled, unless they are Lasting.
 	PeerRestarted(now time.Time, h mesh.Host)
 }
 
@@ -201,7 +204,7 @@ func (t *Transport) Send(now time.Time, m *Message) {
 
 // Ping sends a message that the far transport acknowledges by itself.
 func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
-	m := &Message{To: to, Type: typePing, Owner: owner}
+	m := &Message{To: to, Type: typePing, Owner: owner, Lasting: true}
 	t.Send(now, m)
 	return m
 }

@@ -40,7 +40,9 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 	w.run(length)
 	w.after(0, w.healEnough)
 	w.run(0)
-	w.finish()
+	if w.finish(); w.violation != nil && log != nil {
+		w.describe()
+	}
 	return w.result(), w.violation
 }
 

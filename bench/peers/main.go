@@ -21,7 +21,7 @@ import (
 )
 
 // tuned is each form with the best count found for larkspur.json; see journal/peers.md.
-const tuned = "gloo-alltoall:8,gloo-ring:12,mpi-alltoall:16,mpi-ring:16"
+const tuned = "gloo-alltoall:8,mpi-alltoall:8,gloo-ring:12,mpi-ring:16"
 
 // report is the file that a run writes.
 type report struct {

@@ -143,6 +143,14 @@ func (j *job) run(ctx context.Context, work scenario.Job, network *wan.Network) 
 		fmt.Printf("%-20s step %2d %6.2f s\n", j.peer, i, took.Seconds())
 		steps = append(steps, step{start.Sub(zero).Seconds(), took.Seconds(), true})
 	}
+	// Workers end when the conversation does, which spares the complaints of killed ones.
+	for _, w := range workers {
+		w.conn.Close()
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(10 * time.Second):
+	}
 	return steps, nil
 }
 

@@ -229,7 +229,12 @@ func TestLateness(t *testing.T) {
 
 func FuzzPacket(f *testing.F) {
 	r := newRig(f, pair(1000, 2, 0), Options{})
-	f.Add(burstFrame(r.from, r.to, 3))
+	for _, protocol := range []byte{protocolUDP, protocolTCP} {
+		seed := burstFrame(r.from, r.to, 1)[:80]
+		binary.NativeEndian.PutUint16(seed[virtioGSOSize:], 8)
+		seed[virtioLen+9], seed[virtioLen+20+12] = protocol, 5<<4
+		f.Add(seed)
+	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		p, ok := parsePacket(slices.Clone(frame))
 		if !ok {

@@ -5,7 +5,7 @@ FUZZTIME ?= 10s
 # Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
 BENCH ?=
 
-.PHONY: help build demo example test unit sim e2e python lint check fuzz bench bench-torch peers chart test-deps bench-deps
+.PHONY: help build demo example test unit sim e2e chaos python lint check fuzz bench bench-torch peers chart test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
@@ -29,6 +29,9 @@ sim: ## Run the seeded simulator alone
 
 e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...
+
+chaos: build ## Check every promise under hundreds of random faults (minutes)
+	bin/braid lab chaos --runs 20 --parallel 4 --min-steps 2000 --min-faults 500
 
 python: build test-deps ## Test the Python package
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q

@@ -17,4 +17,7 @@ const (
 	RelayBitFlip Bug = "relay-bit-flip" // a relay alters what it forwards
 	NoQuorum     Bug = "no-quorum"      // a site commits without waiting for a quorum
 	WrongTree    Bug = "wrong-tree"     // members disagree on a slice's tree
+
+	// UncheckedBitFlip is RelayBitFlip, with endpoints that skip their end-to-end check.
+	UncheckedBitFlip Bug = "unchecked-bit-flip"
 )

@@ -124,7 +124,7 @@ func (r *Relay) FromLane(now time.Time, from mesh.Site, f *wire.Frame) {
 		r.drop(now, f, Forbidden)
 		return
 	}
-	if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
+	if (plant.On(plant.RelayBitFlip) || plant.On(plant.UncheckedBitFlip)) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
 		f.B[len(f.B)-1] ^= 0x10
 	}
 	f.Advance()

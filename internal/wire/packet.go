@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/plant"
 )
 
 // ErrCheck is returned for a packet that was altered or misdelivered.
@@ -51,7 +52,7 @@ func Open(f *Frame) (Packet, error) {
 	if len(body) < packetHeader {
 		return Packet{}, ErrMalformed
 	}
-	if f.check() != [checkSize]byte(body) {
+	if f.check() != [checkSize]byte(body) && !plant.On(plant.UncheckedBitFlip) {
 		return Packet{}, ErrCheck
 	}
 	r := NewReader(body[checkSize:])

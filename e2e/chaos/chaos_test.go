@@ -1,0 +1,108 @@
+//go:build e2e
+
+// Package chaos_test makes short runs of braid lab chaos: of the release build,
+// which must keep every promise, and of builds with a planted bug, which must
+// be caught.
+package chaos_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/braid-net/braid/internal/lab/chaos"
+	"github.com/braid-net/braid/internal/lab/chaos/check"
+	"github.com/braid-net/braid/internal/lab/cluster"
+	"github.com/braid-net/braid/internal/plant"
+)
+
+func build(t *testing.T, tags ...string) string {
+	t.Helper()
+	binary, err := cluster.Build(t.Context(), t.TempDir(), tags...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// run makes one run with a bug asked for. If the test fails, its record is kept.
+func run(t *testing.T, binary string, bug plant.Bug, seed, episodes int) (verdict check.Verdict) {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "braid-chaos-test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if !t.Failed() {
+			os.RemoveAll(dir)
+		}
+	})
+	report := filepath.Join(dir, "verdict.json")
+	cmd := exec.Command(binary, "lab", "chaos", "--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(episodes), "--dir", dir, "--report", report)
+	cmd.Env = append(os.Environ(), "BRAID_PLANT="+string(bug))
+	output, exit := cmd.CombinedOutput()
+	if bytes.Contains(output, []byte(chaos.ErrUnshaped.Error())) {
+		t.Skipf("%s", output)
+	}
+	t.Logf("%s", output)
+	data, err := os.ReadFile(report)
+	if err == nil {
+		err = json.Unmarshal(data, &verdict)
+	}
+	if err != nil || (exit == nil) != (len(verdict.Violations) == 0) {
+		t.Fatalf("the run ended with %v, and its report with %v", exit, err)
+	}
+	return verdict
+}
+
+func TestReleaseKeepsItsPromises(t *testing.T) {
+	t.Parallel()
+	binary := build(t)
+	if program, err := os.ReadFile(binary); err != nil || bytes.Contains(program, []byte("BRAID_PLANT")) {
+		t.Fatalf("the release build may hold planted bugs (%v)", err)
+	}
+	for lanes, seed := range map[string]int{"udp": 3, "tcp": 4} {
+		t.Run(lanes, func(t *testing.T) {
+			t.Parallel()
+			// Asking a release build for a bug must change nothing.
+			if v := run(t, binary, plant.DoubleAdd, seed, 6); len(v.Violations) > 0 || v.Commits == 0 || v.Faults == 0 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	binary := build(t, "planted")
+	for _, test := range []struct {
+		bug            plant.Bug
+		seed, episodes int
+		breaks         []check.Promise // any one of them
+	}{
+		{plant.DoubleAdd, 3, 1, []check.Promise{check.ExactResults}},
+		{plant.LostChunk, 3, 1, []check.Promise{check.ExactStreams}},
+		{plant.StaleChunk, 3, 3, []check.Promise{check.ExactResults}},
+		{plant.NoQuorum, 3, 10, []check.Promise{check.OneOutcome}},
+		// Members notice this one themselves, so it shows as steps that abort for no fault.
+		{plant.WrongTree, 3, 1, []check.Promise{check.OnlyDelay}},
+		{plant.UncheckedBitFlip, 3, 1, []check.Promise{check.ExactResults, check.ExactStreams}},
+	} {
+		t.Run(string(test.bug), func(t *testing.T) {
+			found := run(t, binary, test.bug, test.seed, test.episodes).Violations
+			if !slices.ContainsFunc(found, func(v check.Violation) bool { return slices.Contains(test.breaks, v.Promise) }) {
+				t.Errorf("no violation of %q was found", test.breaks)
+			}
+		})
+	}
+	t.Run(string(plant.RelayBitFlip), func(t *testing.T) {
+		if v := run(t, binary, plant.RelayBitFlip, 3, 1); len(v.Violations) > 0 || v.Rejected == 0 || v.Commits == 0 {
+			t.Error("the end-to-end check should count every altered chunk, and no promise should break")
+		}
+	})
+}

@@ -1,0 +1,66 @@
+# Alert rules for Braid. They expect every node to be scraped under the job
+# "braid". docs/operating.md says what to do about each.
+groups:
+  - name: braid
+    rules:
+      - alert: BraidNodeDown
+        expr: up{job="braid"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: BraidNodeNotReady
+        expr: braid_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is not ready; its /readyz says why"
+      - alert: BraidSiteUnreachable
+        expr: min by (of) (braid_site_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.of }} is unreachable, and steps that include it are waiting"
+      - alert: BraidSiteHasNoLanes
+        # Unlike the last, this needs no controller.
+        expr: max by (site) (braid_lane_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "no relay of {{ $labels.site }} reaches another site"
+      - alert: BraidLinkDown
+        # A link that has never worked has no round trip, and may be left out on purpose.
+        expr: max by (site, to) (braid_lane_up) == 0 and max by (site, to) (max_over_time(braid_lane_rtt_seconds[1d])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "the link from {{ $labels.site }} to {{ $labels.to }} is down"
+      - alert: BraidRelaysDown
+        expr: max by (of) (braid_site_relays_down) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.of }} has relays down: {{ $value }}"
+      - alert: BraidNoController
+        # The controller is optional: drop this rule if the cluster file has none.
+        expr: max by (site) (braid_plan_live) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} hears no controller, so its traffic is not optimised"
+      - alert: BraidStepsSlow
+        expr: braid_last_step_sync_seconds > 2 * (braid_last_step_floor_seconds > 0) + 1 and increase(braid_steps_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "steps take more than twice their floor; the live page says what holds them back"
+      - alert: BraidChunksRejected
+        expr: increase(braid_host_rejected_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} rejected damaged chunks: suspect a relay's memory"
+      - alert: BraidCertificateExpiring
+        expr: braid_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "the certificate of {{ $labels.node }} expires within 30 days: run braid cert renew"

@@ -104,7 +104,11 @@ func newStatusCommand() *cobra.Command {
 			}
 			var texts []string
 			for _, p := range snap.Problems {
-				texts = append(texts, p.Text)
+				if p.Kind == watch.LinkMishap {
+					fmt.Fprintln(q.ErrOrStderr(), "warning:", p.Text)
+				} else {
+					texts = append(texts, p.Text)
+				}
 			}
 			if len(texts) > 0 {
 				return fmt.Errorf("unhealthy:\n  %s", strings.Join(texts, "\n  "))

@@ -79,7 +79,7 @@ func key(path string) Finding {
 // Socket buffers that a lane needs: UDP's to ride out a pause of the relay, and
 // TCP's to hold a long link's round trip.
 const (
-	udpBuffer = 8 << 20
+	udpBuffer = 16 << 20
 	tcpBuffer = 32 << 20
 )
 

@@ -2,6 +2,7 @@ package lan
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -84,7 +85,8 @@ func (d *Dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
 			wait, warned = firstRetry, false
 			err = d.serve(ctx, uint8(relay.ID), conn)
 		}
-		if wait == lastRetry && !warned && ctx.Err() == nil {
+		_, mismatch := errors.AsType[*secure.VersionError](err)
+		if (wait == lastRetry || mismatch) && !warned && ctx.Err() == nil {
 			warned = true
 			d.log.Warn("cannot reach a relay of this site; still trying", "relay", relay.String(), "error", err)
 		}

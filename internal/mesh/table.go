@@ -30,6 +30,8 @@ type Link struct {
 	// full or probed. It does not fall merely because the link is underfed.
 	Capacity float64
 	Rate     float64 // chunk bytes a second delivered just now
+
+	Inbound Mishaps // seen lately in the other direction, which only this end can tell
 }
 
 // Work is the bytes that endpoints know they must send and have not sent.
@@ -52,3 +54,13 @@ type JobWork struct {
 	Unassigned  uint64 // gradient bytes that have no tree yet
 	Outstanding uint64 // gradient bytes that have no result yet
 }
+
+// Mishaps is a set of things, besides loss, that a link does to packets.
+type Mishaps uint8
+
+// Lanes repair all of these, so they matter only to operators.
+const (
+	Damaged Mishaps = 1 << iota
+	Repeated
+	Reordered
+)

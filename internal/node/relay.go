@@ -186,6 +186,7 @@ func (r *Relay) serve(conn *secure.Conn) error {
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
 	id, remove := r.packets.Add(laneKeys(conn), deliver)
 	defer remove()
+	defer r.followMishaps(from, id)()
 	if _, err := conn.Write(binary.BigEndian.AppendUint32(nil, id)); err != nil {
 		return err
 	}

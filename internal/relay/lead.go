@@ -172,6 +172,7 @@ func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Li
 	}
 	for _, l := range lanes {
 		trunk.Rate += l.Rate
+		trunk.Inbound |= l.Inbound
 	}
 	settling := settleTime
 	if !r.site.busy {

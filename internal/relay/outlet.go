@@ -42,6 +42,9 @@ type Outlet struct {
 	active  bool      // this is one of the lanes that carry it
 	probe   uint8     // the lead's counter, as last seen
 	probeAt time.Time // zero if none is due
+
+	mishaps  mesh.Mishaps // of packets from the far site
+	mishapAt time.Time
 }
 
 type entry struct {

@@ -15,6 +15,8 @@ const (
 	homeLife = 3 * uplink.IdlePeriod
 	// hostLife is how long a host may be silent before operators are told.
 	hostLife = 2 * uplink.IdlePeriod
+	// mishapLife joins the mishaps of one burst of traffic into one report.
+	mishapLife = 4 * time.Second
 	// startGrace lets a new relay find its siblings and its lanes their
 	// partners, before it takes the lead and reports the site as cut off.
 	startGrace = 500 * time.Millisecond
@@ -143,6 +145,15 @@ func (r *Relay) sendPlan(now time.Time, c *Client) {
 	}
 }
 
+// Noticed records what the link from a site has just done to packets.
+func (r *Relay) Noticed(now time.Time, from mesh.Site, mishaps mesh.Mishaps) {
+	o := r.outlets[from]
+	if now.Sub(o.mishapAt) >= mishapLife {
+		o.mishaps = 0
+	}
+	o.mishaps, o.mishapAt = o.mishaps|mishaps, now
+}
+
 // ownReport describes this relay's lanes, and the work of the clients whose home it is.
 func (r *Relay) ownReport(now time.Time) mesh.Row {
 	row := mesh.NewRow(r.cfg.Sites)
@@ -150,6 +161,9 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 		s := o.state
 		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait() + s.Queue,
 			Loss: s.Loss, Capacity: s.Capacity, Rate: s.Rate}
+		if now.Sub(o.mishapAt) < mishapLife {
+			row.Links[to].Inbound = o.mishaps
+		}
 	}
 	for _, c := range r.clients {
 		if now.Sub(c.workAt) < workLife {

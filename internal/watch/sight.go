@@ -95,6 +95,7 @@ const (
 	SiteUnreachable  Kind = "site_unreachable"
 	RelayDown        Kind = "relay_down"
 	LinkDown         Kind = "link_down"
+	LinkMishap       Kind = "link_mishap" // repaired by the lanes, so not unhealthy
 	ControllerAbsent Kind = "controller_absent"
 	HostSilent       Kind = "host_silent" // only an Observer knows that it was ever there
 )
@@ -128,6 +129,13 @@ func (s Sight) problems() []Problem {
 		for _, other := range reached {
 			if (s.known(site, other) || s.known(other, site)) && !s.up(site, other) {
 				add(LinkDown, other, "link %s ↔ %s is down", s.name(other), s.name(site))
+			}
+		}
+		for from, l := range s.Table[site].Links {
+			for bit, verb := range []string{"corrupts", "duplicates", "reorders"} {
+				if l.Inbound&(mesh.Damaged<<bit) != 0 {
+					add(LinkMishap, site, "link %s → %s %s packets", s.name(mesh.Site(from)), s.name(site), verb)
+				}
 			}
 		}
 		reached = append(reached, site)

@@ -49,7 +49,7 @@ func readTable(r *Reader, sites int) mesh.Table {
 func AppendRow(b []byte, row mesh.Row) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond))
 	for _, l := range row.Links {
-		b = append(AppendBool(AppendBool(b, l.Up), l.Full), l.Width)
+		b = append(AppendBool(AppendBool(b, l.Up), l.Full), l.Width, byte(l.Inbound))
 		b = AppendDuration(AppendDuration(b, l.RTT), l.Wait)
 		b = AppendAmount(AppendAmount(AppendAmount(b, l.Loss), l.Capacity), l.Rate)
 	}
@@ -68,7 +68,7 @@ func DecodeRow(body []byte, sites int) (mesh.Row, error) {
 func readRow(r *Reader, sites int) mesh.Row {
 	row := mesh.Row{Age: time.Duration(r.U32()) * time.Microsecond}
 	row.Links = list(r, sites, func() mesh.Link {
-		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), RTT: r.Duration(), Wait: r.Duration(),
+		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Mishaps(r.U8()), RTT: r.Duration(), Wait: r.Duration(),
 			Loss: min(r.Amount(), 1), Capacity: r.Amount(), Rate: r.Amount()}
 	})
 	relays := int(r.U16())

@@ -26,6 +26,7 @@ type Receiver struct {
 	in, out box
 	deliver func(*wire.Frame)
 	epoch   time.Time
+	tally   Tally
 
 	packets  window
 	arrived  time.Time // of the newest
@@ -61,13 +62,20 @@ func NewReceiver(id uint32, keys Keys, deliver func(*wire.Frame), now time.Time)
 // Receive takes one packet, which it borrows and overwrites.
 func (r *Receiver) Receive(now time.Time, packet []byte) error {
 	number, payload, err := r.in.open(packet, headerSize, r.packets.newest)
-	if err != nil || r.packets.has(number) {
+	if err != nil {
+		r.tally.Damaged++
 		return ErrRejected
 	}
+	if r.packets.has(number) {
+		r.tally.Repeated++
+		return ErrRejected
+	}
+	r.tally.Taken++
 	if number > r.packets.newest {
 		r.arrived = now
 	} else {
 		r.late, r.lateAt = r.late+1, now
+		r.tally.Reordered++
 	}
 	r.packets.add(number)
 	r.bytes += uint64(len(packet) + ipOverhead)

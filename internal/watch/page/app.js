@@ -7,13 +7,14 @@ const shownSteps = 12, shownTrees = 16;
 const isSlow = step => step.floor_s > 0 && step.sync_s > 1.5 * step.floor_s + 0.5;
 const use = link => Math.min(link.rate_mbps / link.capacity_mbps, 1) || 0;
 const isFull = link => link.full && use(link) > 0.5;
+const severity = incident => incident.kind === "link_mishap" ? "warn" : "bad";
 const nothing = text => h("tr", h("td.faint", text));
 
 function verdict(state) {
   const open = state.incidents.filter(incident => !incident.ended);
   const most = 3;
   fill("cluster", `${state.cluster}, seen from ${state.seen_from} at ${clock(state.time)}`);
-  fill("verdict", open.slice(0, most).map(incident => h("span.pill.bad", incident.text)),
+  fill("verdict", open.slice(0, most).map(incident => h(`span.pill.${severity(incident)}`, incident.text)),
     open.length > most && h("span.pill.bad", `and ${open.length - most} more`),
     !open.length && (state.problems.length ? h("span.pill.warn", "Changing") : h("span.pill.good", "All is well")));
 }
@@ -87,7 +88,7 @@ function incidents(state) {
     h("path", {d: `M${[`${x(samples.length * trafficPeriodMs)},${height - 1}`, ...points].join("L")}V${height - 1}H0`}),
     h("text.faint", {y: 10}, `traffic in the last two minutes, at most ${rate(peak)}`));
   fill("incidents", !state.incidents.length && nothing("None so far."), state.incidents.toReversed().map(incident =>
-    h("tr", h("td.tight.faint", clock(incident.began)), h(`td.${incident.ended ? "" : "bad"}`, incident.text),
+    h("tr", h("td.tight.faint", clock(incident.began)), h(`td.${incident.ended ? "" : severity(incident)}`, incident.text),
       h("td.tight.faint", `${number((end(incident) - new Date(incident.began)) / 1000)} s${incident.ended ? "" : " so far"}`))));
 }
 

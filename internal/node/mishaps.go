@@ -1,0 +1,31 @@
+package node
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/lane/udp"
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+// followMishaps tells the relay, each second until stop is called, what the
+// link from a site is doing to one lane's packets.
+func (r *Relay) followMishaps(from mesh.Site, lane uint32) (stop func()) {
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		var last udp.Tally
+		for tick := time.Tick(time.Second); ; {
+			select {
+			case <-quit:
+				return
+			case <-tick:
+			}
+			tally := r.packets.Tally(lane)
+			if mishaps := tally.Since(last); mishaps != 0 {
+				r.driver.Do(func(now time.Time) { r.core.Noticed(now, from, mishaps) })
+			}
+			last = tally
+		}
+	}()
+	return func() { close(quit); <-done }
+}

@@ -73,11 +73,12 @@ func (h HeldPlan) Live(now time.Time) bool { return h.Plan != nil && now.Sub(h.P
 // Offer takes p if it is better than the plan held, and reports whether it did.
 // An older controller is heeded only once the newer has fallen silent, so two
 // at once do not alternate, and a wrong clock cannot lock the last one out.
+// Likewise a lower version, in case a faulty relay raised the one held.
 func (h *HeldPlan) Offer(now time.Time, p *Plan, age time.Duration) bool {
 	switch {
 	case h.Plan == nil:
 	case p.Controller == h.Controller:
-		if p.Version <= h.Version {
+		if p.Version <= h.Version && (h.Live(now) || p.Version == h.Version || age >= PlanLife) {
 			return false
 		}
 	case age >= PlanLife, h.Live(now) && p.Controller < h.Controller:

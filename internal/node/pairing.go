@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -46,7 +47,9 @@ type pairing struct {
 // partner is a far relay that has answered.
 type partner struct {
 	config.Relay
-	conn *secure.Conn
+	conn     *secure.Conn
+	laneID   uint32      // for UDP packets
+	secluded atomic.Bool // see relay.Relay.Secluded
 }
 
 func newPairing(r *Relay, to mesh.Site) *pairing {
@@ -74,7 +77,7 @@ func (p *pairing) run(ctx context.Context) {
 	var next *partner
 	for wait := dialStagger; ctx.Err() == nil; {
 		if next == nil {
-			next = p.find(ctx, p.candidates())
+			next = p.find(ctx, p.candidates(), true)
 		}
 		if next == nil {
 			pause(ctx, wait)
@@ -112,8 +115,28 @@ func (p *pairing) dial(ctx context.Context, to config.Relay, purpose secure.Purp
 	return secure.Dial(ctx, p.relay.node.Credentials, to.Addr, want, purpose)
 }
 
+// greet calls a relay, which answers with the lane's ID and whether it is secluded.
+// After that it sends one byte whenever the latter changes.
+func (p *pairing) greet(ctx context.Context, to config.Relay) (*partner, error) {
+	ctx, cancel := context.WithTimeout(ctx, secure.HandshakeTime)
+	defer cancel()
+	conn, err := p.dial(ctx, to, secure.Pair)
+	if err != nil {
+		return nil, err
+	}
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	var answer [5]byte
+	if _, err := io.ReadFull(conn, answer[:]); !keep() || err != nil {
+		conn.Close()
+		return nil, cmp.Or(err, ctx.Err())
+	}
+	with := &partner{Relay: to, conn: conn, laneID: binary.BigEndian.Uint32(answer[:]) & udp.MaxLaneID}
+	with.secluded.Store(answer[4] != 0)
+	return with, nil
+}
+
 // find returns the first of the candidates to answer, or nil if none does.
-func (p *pairing) find(ctx context.Context, candidates []config.Relay) *partner {
+func (p *pairing) find(ctx context.Context, candidates []config.Relay, secludedToo bool) *partner {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var found atomic.Pointer[partner]
@@ -122,12 +145,12 @@ func (p *pairing) find(ctx context.Context, candidates []config.Relay) *partner 
 		failed, fail := context.WithCancel(ctx)
 		dials.Go(func() {
 			defer fail()
-			conn, err := p.dial(ctx, c, secure.Pair)
+			with, err := p.greet(ctx, c)
 			if _, mismatch := errors.AsType[*secure.VersionError](err); mismatch {
 				p.relay.log.Error("cannot open a lane", "error", err)
 			}
-			if err == nil && !found.CompareAndSwap(nil, &partner{c, conn}) {
-				conn.Close()
+			if err == nil && (with.secluded.Load() && !secludedToo || !found.CompareAndSwap(nil, with)) {
+				with.conn.Close()
 			} else if err == nil {
 				cancel()
 			}
@@ -164,15 +187,19 @@ func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
 	wg.Go(func() { l.Run(ctx) })
 	wg.Go(func() {
 		defer cancel()
-		_, _ = with.conn.ReadByte() // returns when the partner dies or drains
+		for { // until the partner dies or drains
+			secluded, err := with.conn.ReadByte()
+			if err != nil {
+				return
+			}
+			with.secluded.Store(secluded != 0)
+		}
 	})
 	wg.Go(func() {
 		for ctx.Err() == nil {
 			pause(ctx, returnEvery)
-			if all := p.candidates(); len(all) > 0 && all[0] != with.Relay {
-				if better = p.find(ctx, all[:1]); better != nil {
-					cancel()
-				}
+			if better = p.improve(ctx, with); better != nil {
+				cancel()
 			}
 		}
 	})
@@ -189,14 +216,21 @@ func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
 	return better
 }
 
-// open returns a lane to a partner, whose first words are the ID for UDP packets.
-func (p *pairing) open(with *partner) (lane.Lane, error) {
-	var id [4]byte
-	timeout := time.AfterFunc(secure.HandshakeTime, func() { with.conn.Close() })
-	defer timeout.Stop()
-	if _, err := io.ReadFull(with.conn, id[:]); err != nil {
-		return nil, err
+// improve returns a partner to move to, or nil. A secluded one is left for the
+// next that answers; should all be secluded, each gets its turn.
+func (p *pairing) improve(ctx context.Context, with *partner) *partner {
+	all := p.candidates()
+	switch i := slices.Index(all, with.Relay); {
+	case i >= 0 && with.secluded.Load():
+		return p.find(ctx, slices.Concat(all[i+1:], all[:i]), true)
+	case i != 0 && len(all) > 0:
+		return p.find(ctx, all[:1], false)
 	}
+	return nil
+}
+
+// open returns a lane to a partner.
+func (p *pairing) open(with *partner) (lane.Lane, error) {
 	overTCP := func(source lane.Source) lane.Lane {
 		return tcp.New(source, func(ctx context.Context) (*secure.Conn, error) { return p.dial(ctx, with.Relay, secure.Carry) })
 	}
@@ -205,7 +239,7 @@ func (p *pairing) open(with *partner) (lane.Lane, error) {
 	}
 	return lane.NewFallback(p, func(source lane.Source) (lane.Lane, error) {
 		addr := with.conn.Socket().RemoteAddr().(*net.TCPAddr)
-		return udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), binary.BigEndian.Uint32(id[:])&udp.MaxLaneID, laneKeys(with.conn), source)
+		return udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), with.laneID, laneKeys(with.conn), source)
 	}, overTCP)
 }
 

@@ -187,11 +187,32 @@ func (r *Relay) serve(conn *secure.Conn) error {
 	id, remove := r.packets.Add(laneKeys(conn), deliver)
 	defer remove()
 	defer r.followMishaps(from, id)()
-	if _, err := conn.Write(binary.BigEndian.AppendUint32(nil, id)); err != nil {
-		return err
+	return r.servePartner(conn, id)
+}
+
+// servePartner answers pairing.greet, until the partner goes.
+func (r *Relay) servePartner(conn *secure.Conn, laneID uint32) error {
+	gone := make(chan error, 1)
+	go func() {
+		_, err := conn.ReadByte()
+		gone <- err
+	}()
+	news, told := binary.BigEndian.AppendUint32(nil, laneID), false
+	for tick := time.Tick(checkEvery); ; news = nil {
+		var secluded bool
+		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
+		if news != nil || secluded != told {
+			if _, err := conn.Write(wire.AppendBool(news, secluded)); err != nil {
+				conn.Close()
+			}
+			told = secluded
+		}
+		select {
+		case err := <-gone:
+			return err
+		case <-tick:
+		}
 	}
-	_, err := conn.ReadByte() // returns when the partner goes
-	return err
 }
 
 var clientRoles = map[pki.Role]relay.Role{

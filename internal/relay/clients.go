@@ -81,6 +81,7 @@ func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
 		r.drop(now, f, Forbidden)
 		return
 	}
+	r.site.heard = now
 	r.owe(now, c)
 	switch {
 	case f.Kind() == wire.KindWork:

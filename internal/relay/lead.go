@@ -90,6 +90,9 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 func (r *Relay) leadSite(now time.Time) {
 	s := &r.site
 	s.rows[r.cfg.Site], s.written[r.cfg.Site] = r.siteRow(now), now
+	if r.Secluded(now) {
+		s.written[r.cfg.Site] = now.Add(-secludedAge)
+	}
 	table := r.Table(now)
 	if next := r.lead.prober.run(now, table, r.cfg.Site, r.lead.peak, r.lead.probes); !next.IsZero() {
 		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))

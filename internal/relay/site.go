@@ -20,11 +20,17 @@ const (
 	// startGrace lets a new relay find its siblings and its lanes their
 	// partners, before it takes the lead and reports the site as cut off.
 	startGrace = 500 * time.Millisecond
+	// secludedAfter is three missed reports or views.
+	secludedAfter = 3 * uplink.IdlePeriod
+	// secludedAge is added to the age of a secluded relay's row, so that the row
+	// from the rest of its site, if there is one, is always the younger.
+	secludedAge = 2 * uplink.IdlePeriod
 )
 
 // siteState is what every relay knows of its site and the network.
 type siteState struct {
 	started  time.Time
+	heard    time.Time   // from any other node of the site
 	rows     mesh.Table  // their ages are in written
 	written  []time.Time // by site, on this clock; zero if never
 	plan     mesh.HeldPlan
@@ -36,7 +42,7 @@ type siteState struct {
 }
 
 func newSiteState(sites int, now time.Time) siteState {
-	return siteState{started: now, rows: mesh.NewTable(sites), written: make([]time.Time, sites)}
+	return siteState{started: now, heard: now, rows: mesh.NewTable(sites), written: make([]time.Time, sites)}
 }
 
 // Table returns the links as the relay knows them, good until the next call on the relay.
@@ -50,6 +56,13 @@ func (r *Relay) Table(now time.Time) mesh.Table {
 // Plan returns the last plan that the relay saw.
 func (r *Relay) Plan() mesh.HeldPlan { return r.site.plan }
 
+// Secluded reports whether the relay has siblings, yet hears no node of its
+// site. It may be cut off from its LAN, so other sites should send it nothing
+// while they have a choice; or it may be the last one alive, so it carries on.
+func (r *Relay) Secluded(now time.Time) bool {
+	return len(r.cfg.Relays) > 1 && now.Sub(r.site.heard) > secludedAfter
+}
+
 // AttachSibling records this relay's connection to another of its site, or with a nil port its end.
 func (r *Relay) AttachSibling(now time.Time, id uint8, port uplink.Port) {
 	r.siblings.Attach(id, port)
@@ -58,6 +71,7 @@ func (r *Relay) AttachSibling(now time.Time, id uint8, port uplink.Port) {
 
 // FromSibling takes a frame that came back on a connection to a sibling.
 func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
+	r.site.heard = now
 	err := f.Validate(r.cfg.Sites)
 	if err == nil {
 		err = r.siblings.Heard(now, id, f)

@@ -48,7 +48,7 @@ func (p *pairing) candidates() []*machine {
 }
 
 func (p *pairing) search() {
-	p.find(p.candidates(), func(far *process) {
+	p.find(p.candidates(), true, func(far *process) {
 		if far != nil {
 			p.use(far)
 			return
@@ -59,7 +59,7 @@ func (p *pairing) search() {
 }
 
 // find gives done the first of the candidates to answer, or nil if none does.
-func (p *pairing) find(candidates []*machine, done func(*process)) {
+func (p *pairing) find(candidates []*machine, secludedToo bool, done func(*process)) {
 	started, failed, found := 0, 0, false
 	var start func(i int)
 	start = func(i int) {
@@ -70,7 +70,7 @@ func (p *pairing) find(candidates []*machine, done func(*process)) {
 		p.dial(candidates[i], func(far *process) {
 			switch {
 			case found:
-			case far != nil && !far.relay.draining:
+			case far != nil && !far.relay.draining && (secludedToo || !far.secluded()):
 				found = true
 				done(far)
 			default:
@@ -89,7 +89,7 @@ func (p *pairing) find(candidates []*machine, done func(*process)) {
 	start(0)
 }
 
-// use runs a lane to a partner until it fails, or the relay's own partner answers.
+// use runs a lane to a partner until it fails, or a better one answers.
 func (p *pairing) use(far *process) {
 	w := p.world
 	var l carrier
@@ -119,7 +119,7 @@ func (p *pairing) use(far *process) {
 	far.relay.onDrain = append(far.relay.onDrain, closed)
 	far.onKill = append(far.onKill, closed)
 
-	var check, tryOwn func()
+	var check, improve func()
 	check = func() {
 		if w.now-p.wasUp >= giveUpTime {
 			leave(nil)
@@ -131,21 +131,30 @@ func (p *pairing) use(far *process) {
 			p.after(checkEvery, check)
 		}
 	}
-	own := p.candidates()[:1]
-	tryOwn = func() {
-		p.find(own, func(better *process) {
-			if better != nil {
-				leave(better)
-			} else if p.lane == l {
-				p.after(returnEvery, tryOwn)
-			}
-		})
+	improved := func(better *process) {
+		if better != nil {
+			leave(better)
+		} else {
+			p.after(returnEvery, improve)
+		}
+	}
+	improve = func() {
+		all := p.candidates()
+		switch i := slices.Index(all, far.machine); {
+		case p.lane != l:
+		case far.secluded() && w.passes(far.machine, p.machine):
+			p.find(slices.Concat(all[i+1:], all[:i]), true, improved)
+		case i != 0:
+			p.find(all[:1], false, improved)
+		default:
+			improved(nil)
+		}
 	}
 	p.after(checkEvery, check)
-	if own[0] != far.machine {
-		p.after(returnEvery, tryOwn)
-	}
+	p.after(returnEvery, improve)
 }
+
+func (p *process) secluded() bool { return !p.dead && !p.paused && p.relay.core.Secluded(p.now()) }
 
 // fromLane gives a relay a frame that has crossed a link. No lane's checks can see what happens to it here.
 func (p *process) fromLane(from mesh.Site, f *wire.Frame) {

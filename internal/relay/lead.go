@@ -13,6 +13,10 @@ import (
 // settleTime is how long lanes need to hear of a new width and report their new shares.
 const settleTime = 3 * uplink.BusyPeriod
 
+// hurryAge is the age from which a row is passed on at once. Waiting an idle
+// period at every site, it would expire before the end of a long chain.
+const hurryAge = uplink.IdlePeriod * 3 / 2
+
 // leadState is what only the lead uses. A new lead rebuilds it within a period.
 type leadState struct {
 	probes  []uint8
@@ -76,7 +80,7 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 			}
 		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(s.written[i]) {
 			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) ||
-				row.Work.Busy() && !s.busy {
+				row.Work.Busy() && !s.busy || row.Age > hurryAge && written.Sub(s.written[i]) > uplink.IdlePeriod/2 {
 				s.urgent = true
 				r.tickBy(now.Add(busyTick))
 			}

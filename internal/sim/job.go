@@ -79,6 +79,15 @@ func (w *world) everyHost() (all [][]mesh.Host) {
 
 func (j *job) String() string { return "job " + j.cfg.Name }
 
+func (j *job) setTarget(commits uint64) {
+	j.target = commits
+	for _, m := range j.members {
+		if t := j.trainers[m]; t != nil {
+			t.after(0, t.task.wake)
+		}
+	}
+}
+
 func (j *job) hostStarted(p *process) {
 	if slices.Contains(j.members, p.machine) {
 		j.trainers[p.machine] = newTrainer(j, p)

@@ -174,6 +174,6 @@ func (w *world) healEnough() {
 		}
 	}
 	for _, j := range w.jobs {
-		j.target = j.commits + 2
+		j.setTarget(j.commits + 2)
 	}
 }

@@ -4,6 +4,9 @@ PYTHON ?= /usr/bin/python3
 FUZZTIME ?= 10s
 # Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
 BENCH ?=
+# The simulator's long campaign.
+SEEDS ?= 100000
+FIRST ?= 1
 
 .PHONY: help build demo example test unit sim e2e chaos python lint check fuzz bench bench-torch peers chart test-deps bench-deps
 
@@ -24,8 +27,8 @@ test: unit e2e python ## Run every test, installing what they need
 unit: test-deps ## Run the Go tests, the simulator and the model check among them
 	go test ./...
 
-sim: ## Run the seeded simulator alone
-	go test -count=1 ./internal/sim/...
+sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about an hour of CPU)
+	go test -count=1 -v -timeout 0 ./internal/sim -run TestSeeds -seeds $(SEEDS) -first $(FIRST)
 
 e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...

@@ -68,6 +68,7 @@ type rateControl struct {
 	probeAt    time.Duration
 
 	drain drain
+	late  lateSpell
 	lossControl
 }
 
@@ -156,6 +157,7 @@ func (r *rateControl) observe(now time.Duration, m mark) {
 	if r.rtt == 0 {
 		r.rtt, r.baseDelay = rtt, delay
 	}
+	r.followRoute(now, rtt, delay)
 	r.rtt = min(r.rtt, rtt)
 	// The queue one way is no longer than the queues both ways, which corrects for drifting clocks.
 	r.baseDelay = max(min(r.baseDelay, delay), delay-(rtt-r.rtt))

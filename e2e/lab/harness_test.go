@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -126,6 +127,7 @@ func start(t *testing.T, words string, args ...string) running {
 	})
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if t.Log(lines.Text()); strings.Contains(lines.Text(), words) {
+			go io.Copy(io.Discard, output) // or a long run would fill the pipe
 			return running{cmd, name}
 		}
 	}

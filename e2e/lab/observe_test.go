@@ -1,0 +1,160 @@
+//go:build e2e
+
+package lab_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/braid-net/braid/internal/watch"
+)
+
+var metricName = regexp.MustCompile(`braid_\w+`)
+
+func need(t *testing.T, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed; make test-deps installs it", program)
+		}
+	}
+}
+
+func mustContain(t *testing.T, text string, words ...string) {
+	t.Helper()
+	for _, word := range words {
+		if !strings.Contains(text, word) {
+			t.Errorf("no %q in:\n%s", word, text)
+		}
+	}
+}
+
+func TestCommandsLookWithoutDisturbing(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t)
+	succeeds := func(args ...string) string {
+		t.Helper()
+		return l.do(t, "exec", append([]string{"a", "--", binary}, args...)...)
+	}
+	l.awaitHealth()
+	l.operate("cert", "issue", "operator-a-0", "--dir", l.first.Dir)
+	mustContain(t, succeeds("status", "--config", filepath.Join(l.first.Dir, "operator-a-0", "node.yaml")), "controller: live", "2/2")
+	// The rest use the file of a host that is at work.
+	mustContain(t, succeeds("paths", "a", "b"), "a > b")
+	mustContain(t, succeeds("ping", "b", "--via", "c"), "a > c > b", " ms")
+	mustContain(t, succeeds("doctor"), "2 of 2 relays answer")
+
+	l.do(t, "fault", "cut", "link/a/b")
+	l.awaitProblem("link a ↔ b is down")
+	output, err := l.braidOn("a", "status", "--json")
+	var snap watch.Snapshot
+	if err == nil || json.NewDecoder(strings.NewReader(output)).Decode(&snap) != nil || len(snap.Problems) == 0 {
+		t.Errorf("status with a link cut: %v\n%s", err, output)
+	}
+	mustContain(t, succeeds("ping", "b", "--json"), `["a","c","b"]`, "rtt_ms")
+	mustContain(t, succeeds("paths", "a", "b"), "a > c > b")
+	if output, err = l.braidOn("relay/a/0", "doctor"); err == nil {
+		t.Error("doctor passed a relay that cannot reach a site")
+	}
+	mustContain(t, output, "0 of 2 relays answer", "firewall")
+	l.finish()
+}
+
+func TestThePageNamesEachFault(t *testing.T) {
+	t.Parallel()
+	need(t, "chromium")
+	l := startLoaded(t)
+	var named []string
+	for _, c := range []struct{ fault, says string }{
+		{"kill relay/b/0", "relay b/0 is down"},
+		{"pause relay/a/0", "relay a/0 is down"},
+		{"isolate relay/c/1", "relay c/1 is down"},
+		{"cut link/b/c", "link b ↔ c is down"},
+		{"corrupt link/a/b --pct 1", "link a → b corrupts packets"},
+		{"duplicate link/b/c --pct 5", "link b → c duplicates packets"},
+		{"reorder link/c/a --pct 10", "link c → a reorders packets"},
+		{"kill controller", "the controller is absent"},
+		{"pause host/c/0", "host c/0 is silent"},
+		{"kill relay/b/*", "b is unreachable"},
+	} {
+		fault := l.do(t, "fault", strings.Fields(c.fault)...)
+		l.awaitProblem(c.says)
+		l.do(t, "undo", fault)
+		l.awaitHealth()
+		named = append(named, c.says)
+	}
+	l.awaitSteps(1)
+	browser := exec.Command("chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking",
+		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=2000", "--dump-dom", l.page)
+	page, err := browser.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The trees are drawn last, so no part failed.
+	mustContain(t, string(page), append(named, "held back by", " ms · ", "The best ring is")...)
+	l.finish("relay/b/0", "relay/b/1", "controller")
+}
+
+func TestPrometheusScrapesEveryRole(t *testing.T) {
+	t.Parallel()
+	need(t, "prometheus", "promtool")
+	rules, err := filepath.Abs("../../deploy/prometheus/alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if output, err := exec.Command("promtool", "test", "rules", strings.TrimSuffix(rules, ".yml")+"_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("promtool test rules: %v\n%s", err, output)
+	}
+	l := startLoaded(t, "--compute", "1")
+	var targets []string
+	var all strings.Builder
+	for _, node := range l.first.Nodes {
+		targets = append(targets, node.Admin)
+		mustContain(t, l.get(node.Name, "/livez")+l.get(node.Name, "/readyz")+l.get(node.Name, "/debug/pprof/heap"), "alive\n200ready\n", "404")
+	}
+	mustContain(t, l.get("controller", "/"), "<title>Braid</title>")
+	eventually(t, "the controller has seen a step", func() bool { return l.metric("controller", "braid_steps_total") > 0 })
+	for _, node := range []string{"relay/a/0", "host/b/1", "controller"} {
+		metrics := strings.TrimSuffix(l.get(node, "/metrics"), "200")
+		all.WriteString(metrics)
+		lint := exec.Command("promtool", "check", "metrics")
+		lint.Stdin = strings.NewReader(metrics)
+		if output, err := lint.CombinedOutput(); err != nil {
+			t.Errorf("%s: promtool check metrics: %v\n%s", node, err, output)
+		}
+	}
+	text, err := os.ReadFile(rules)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustContain(t, all.String(), metricName.FindAllString(string(text), -1)...)
+
+	dir := t.TempDir()
+	settings := fmt.Sprintf(`{global: {scrape_interval: 2s, evaluation_interval: 1s}, rule_files: [%q],
+		scrape_configs: [{job_name: braid, static_configs: [{targets: ["%s"]}]}]}`, rules, strings.Join(targets, `", "`))
+	if err := os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(settings), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	l.background("a", "prometheus", "--config.file="+filepath.Join(dir, "prometheus.yml"),
+		"--storage.tsdb.path="+filepath.Join(dir, "data"), "--web.listen-address=127.0.0.1:9090")
+	awaitValue := func(query string, want int) {
+		t.Helper()
+		eventually(t, fmt.Sprint(query, " is ", want), func() bool {
+			output, _ := l.try("exec", "a", "--", "promtool", "query", "instant", "http://127.0.0.1:9090", query)
+			return strings.Contains(output, fmt.Sprintf("=> %d @", want))
+		})
+	}
+	awaitValue("sum(braid_ready)", len(targets))
+	awaitValue("sum(braid_link_up)", 6)
+
+	l.do(t, "fault", "kill", "controller")
+	awaitValue(`count(ALERTS{alertname="BraidNoController"})`, 3)
+	mustContain(t, l.get("relay/b/0", "/readyz"), "ready\nwarning: no controller", "200")
+	l.finish("controller")
+}

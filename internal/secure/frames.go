@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/braid-net/braid/internal/rawio"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -14,6 +15,7 @@ import (
 type socket struct {
 	net.Conn
 	reader *bufio.Reader
+	writer io.Writer
 
 	mu    sync.Mutex // TLS also writes while it reads, to answer a key update
 	batch *[]byte    // not nil while writes are held back
@@ -28,7 +30,13 @@ const (
 var batches = sync.Pool{New: func() any { return new([]byte) }}
 
 func newSocket(c net.Conn) *socket {
-	return &socket{Conn: c, reader: bufio.NewReaderSize(c, readBuffer)}
+	var stream io.ReadWriter = c
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := rawio.New(tcp); err == nil {
+			stream = raw
+		}
+	}
+	return &socket{Conn: c, reader: bufio.NewReaderSize(stream, readBuffer), writer: stream}
 }
 
 func (s *socket) Read(p []byte) (int, error) { return s.reader.Read(p) }
@@ -37,7 +45,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.batch == nil {
-		return s.Conn.Write(p)
+		return s.writer.Write(p)
 	}
 	*s.batch = append(*s.batch, p...)
 	return len(p), nil
@@ -52,7 +60,7 @@ func (s *socket) hold() {
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(*s.batch)
+	_, err := s.writer.Write(*s.batch)
 	*s.batch = (*s.batch)[:0]
 	batches.Put(s.batch)
 	s.batch = nil

@@ -9,13 +9,15 @@ import (
 
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/rawio"
 )
 
 // Lane is a Sender on a socket of its own. It is a lane.Lane.
 type Lane struct {
-	conn  *net.UDPConn
-	wake  drive.Signal // from the source
-	acked drive.Signal
+	conn   *net.UDPConn
+	socket *rawio.Socket
+	wake   drive.Signal // from the source
+	acked  drive.Signal
 
 	mu     sync.Mutex // before the source's lock
 	sender *Sender
@@ -27,8 +29,13 @@ func Dial(to *net.UDPAddr, id uint32, keys Keys, source lane.Source) (*Lane, err
 	if err != nil {
 		return nil, err
 	}
+	socket, err := rawio.New(conn)
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
 	tune(conn, false)
-	return &Lane{conn: conn, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, keys, source, time.Now())}, nil
+	return &Lane{conn: conn, socket: socket, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, keys, source, time.Now())}, nil
 }
 
 // Wake implements lane.Lane.
@@ -38,7 +45,7 @@ func (l *Lane) Wake() { l.wake.Raise() }
 func (l *Lane) Run(ctx context.Context) {
 	var reader sync.WaitGroup
 	reader.Go(l.readAcks)
-	out, buf, timer := newBatchWriter(l.conn), make([]byte, MaxBatch), time.NewTimer(0)
+	out, buf, timer := newBatchWriter(l.socket), make([]byte, MaxBatch), time.NewTimer(0)
 	for woken := false; ctx.Err() == nil; {
 		l.mu.Lock()
 		if woken {
@@ -67,7 +74,7 @@ func (l *Lane) Run(ctx context.Context) {
 
 func (l *Lane) readAcks() {
 	for buf := make([]byte, MaxAck); ; {
-		n, err := l.conn.Read(buf)
+		n, _, err := l.socket.ReadMessage(buf, nil, nil)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -84,8 +91,8 @@ func (l *Lane) readAcks() {
 	}
 }
 
-func writeEach(conn *net.UDPConn, batch []byte, size int) {
+func writeEach(socket *rawio.Socket, batch []byte, size int) {
 	for ; len(batch) > 0; batch = batch[size:] {
-		_, _ = conn.Write(batch[:size])
+		_, _ = socket.WriteMessage(batch[:size], nil, nil)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/rawio"
 )
 
 const (
@@ -58,12 +60,12 @@ func segmentSize(control []byte, n int) int {
 
 // batchWriter writes many packets in one call, where the kernel and the device can cut them apart.
 type batchWriter struct {
-	conn    *net.UDPConn
+	socket  *rawio.Socket
 	control []byte // nil once offload has failed
 }
 
-func newBatchWriter(conn *net.UDPConn) *batchWriter {
-	w := &batchWriter{conn: conn, control: make([]byte, unix.CmsgSpace(2))}
+func newBatchWriter(socket *rawio.Socket) *batchWriter {
+	w := &batchWriter{socket: socket, control: make([]byte, unix.CmsgSpace(2))}
 	h := (*unix.Cmsghdr)(unsafe.Pointer(&w.control[0]))
 	h.Level, h.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
 	h.SetLen(unix.CmsgLen(2))
@@ -73,11 +75,11 @@ func newBatchWriter(conn *net.UDPConn) *batchWriter {
 func (w *batchWriter) write(batch []byte, size int) {
 	if len(batch) > size && w.control != nil {
 		binary.NativeEndian.PutUint16(w.control[unix.CmsgLen(0):], uint16(size))
-		_, _, err := w.conn.WriteMsgUDP(batch, w.control, nil)
+		_, err := w.socket.WriteMessage(batch, w.control, nil)
 		if !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOPROTOOPT) {
 			return
 		}
 		w.control = nil
 	}
-	writeEach(w.conn, batch, size)
+	writeEach(w.socket, batch, size)
 }

@@ -5,6 +5,8 @@ package udp
 import (
 	"net"
 	"syscall"
+
+	"github.com/braid-net/braid/internal/rawio"
 )
 
 const maxSockets = 1
@@ -15,8 +17,8 @@ func tune(conn *net.UDPConn, _ bool) { _ = conn.SetReadBuffer(4 << 20) }
 
 func segmentSize(_ []byte, n int) int { return max(n, 1) }
 
-type batchWriter struct{ conn *net.UDPConn }
+type batchWriter struct{ socket *rawio.Socket }
 
-func newBatchWriter(conn *net.UDPConn) *batchWriter { return &batchWriter{conn} }
+func newBatchWriter(socket *rawio.Socket) *batchWriter { return &batchWriter{socket} }
 
-func (w *batchWriter) write(batch []byte, size int) { writeEach(w.conn, batch, size) }
+func (w *batchWriter) write(batch []byte, size int) { writeEach(w.socket, batch, size) }

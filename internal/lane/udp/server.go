@@ -5,12 +5,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/rawio"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -84,20 +84,25 @@ func (s *Server) close() {
 }
 
 func (s *Server) read(conn *net.UDPConn) {
+	socket, err := rawio.New(conn)
+	if err != nil {
+		return // it has been closed
+	}
+	var from rawio.Peer
 	buf, control, ack := make([]byte, 1<<16), make([]byte, 64), make([]byte, 0, MaxAck)
 	for {
-		n, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(buf, control)
+		n, controlSize, err := socket.ReadMessage(buf, control, &from)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
-			s.receive(conn, from, buf[:n], segmentSize(control[:controlSize], n), ack)
+			s.receive(socket, &from, buf[:n], segmentSize(control[:controlSize], n), ack)
 		}
 	}
 }
 
 // receive takes packets of one size that came together from one address.
-func (s *Server) receive(conn *net.UDPConn, from netip.AddrPort, batch []byte, size int, ack []byte) {
+func (s *Server) receive(socket *rawio.Socket, from *rawio.Peer, batch []byte, size int, ack []byte) {
 	id, ok := LaneID(batch)
 	s.mu.RLock()
 	lane := s.lanes[id]
@@ -105,7 +110,7 @@ func (s *Server) receive(conn *net.UDPConn, from netip.AddrPort, batch []byte, s
 	if !ok || lane == nil {
 		s.rejected.Add(1)
 		if len(batch) > size { // only the first may have been damaged
-			s.receive(conn, from, batch[size:], size, ack)
+			s.receive(socket, from, batch[size:], size, ack)
 		}
 		return
 	}
@@ -123,6 +128,6 @@ func (s *Server) receive(conn *net.UDPConn, from netip.AddrPort, batch []byte, s
 	}
 	lane.mu.Unlock()
 	if len(ack) > 0 {
-		_, _ = conn.WriteToUDPAddrPort(ack, from) // the next acknowledgement repeats this one
+		_, _ = socket.WriteMessage(ack, nil, from) // the next acknowledgement repeats this one
 	}
 }

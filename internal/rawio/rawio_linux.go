@@ -1,0 +1,113 @@
+// Package rawio reads and writes sockets without telling the Go scheduler.
+//
+// Go's sockets never block, yet each call is announced as if it might. That
+// wakes the runtime's monitor thread, which hands the processor to another thread
+// if the call lasts 20 µs, as one that moves 60 kB does. In a relay those
+// wake-ups cost more than the copying and the cryptography together.
+package rawio
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Socket serves one reading and one writing goroutine, and allocates nothing.
+type Socket struct {
+	raw     syscall.RawConn
+	in, out call
+}
+
+// call is one recvmsg or sendmsg.
+type call struct {
+	header unix.Msghdr
+	vector unix.Iovec
+	n      int
+	errno  syscall.Errno
+	try    func(fd uintptr) bool
+}
+
+// Peer is the address that a packet came from, in the kernel's form.
+type Peer struct {
+	address unix.RawSockaddrAny
+	size    uint32
+}
+
+// New wraps a TCP or UDP connection, whose deadlines and Close still apply.
+func New(conn syscall.Conn) (*Socket, error) {
+	raw, err := conn.SyscallConn()
+	s := &Socket{raw: raw}
+	s.in.bind(unix.SYS_RECVMSG, 0)
+	s.out.bind(unix.SYS_SENDMSG, unix.MSG_NOSIGNAL)
+	return s, err
+}
+
+func (c *call) bind(trap, flags uintptr) {
+	c.try = func(fd uintptr) bool {
+		for {
+			n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&c.header)), flags)
+			if c.n, c.errno = int(n), errno; errno != unix.EINTR {
+				return errno != unix.EAGAIN
+			}
+		}
+	}
+}
+
+func (c *call) prepare(p, control []byte, peer *Peer) {
+	c.vector.Base = unsafe.SliceData(p)
+	c.vector.SetLen(len(p))
+	c.header = unix.Msghdr{Iov: &c.vector, Iovlen: 1, Control: unsafe.SliceData(control)}
+	c.header.SetControllen(len(control))
+	if peer != nil {
+		c.header.Name, c.header.Namelen = (*byte)(unsafe.Pointer(&peer.address)), peer.size
+	}
+}
+
+func (c *call) result(name string, err error) (int, error) {
+	switch {
+	case err != nil:
+		return 0, err
+	case c.errno != 0:
+		return 0, os.NewSyscallError(name, c.errno)
+	}
+	return c.n, nil
+}
+
+// ReadMessage reads once. control and from may be nil.
+func (s *Socket) ReadMessage(p, control []byte, from *Peer) (n, controlSize int, err error) {
+	if from != nil {
+		from.size = unix.SizeofSockaddrAny
+	}
+	s.in.prepare(p, control, from)
+	n, err = s.in.result("recvmsg", s.raw.Read(s.in.try))
+	if from != nil {
+		from.size = s.in.header.Namelen
+	}
+	return n, int(s.in.header.Controllen), err
+}
+
+// WriteMessage writes once. control may be nil, and so may to on a connected socket.
+func (s *Socket) WriteMessage(p, control []byte, to *Peer) (int, error) {
+	s.out.prepare(p, control, to)
+	return s.out.result("sendmsg", s.raw.Write(s.out.try))
+}
+
+// Read implements io.Reader, for a stream.
+func (s *Socket) Read(p []byte) (int, error) {
+	n, _, err := s.ReadMessage(p, nil, nil)
+	if n == 0 && err == nil && len(p) > 0 {
+		err = io.EOF
+	}
+	return n, err
+}
+
+// Write implements io.Writer, for a stream.
+func (s *Socket) Write(p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		n, err = s.WriteMessage(p[written:], nil, nil)
+	}
+	return written, err
+}

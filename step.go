@@ -60,6 +60,7 @@ type Step struct {
 }
 
 // Number returns the step's place in its job, counting those that aborted.
+// If most of the job's sites restart at once, numbers may jump ahead.
 func (s *Step) Number() uint64 { return s.core.Number() }
 
 // AllReduce combines every member's src into every member's dst.

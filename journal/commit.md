@@ -41,7 +41,8 @@ These were rejected by argument, before any was built.
 - A host's old incarnation must have stopped by the time its new one speaks. Two live copies of every
   delegate could form two half quorums.
 - If more than half of the delegates restart and some survivor has not voted, the job goes on. Aborts
-  that only the dead knew of are forgotten, and those step numbers are used again. Commits never are.
+  that only the dead knew of are forgotten, so step numbers jump to the next multiple of 10^9 (at first
+  they were used again: see `bugs-chaos.md`). Commits are never forgotten.
   If every survivor has voted, the job is lost, and all are told.
 - If every host restarts, the job begins again at step 0.
 - A lone abort may name a different site from the one that the other side names. So may a host that
@@ -77,4 +78,5 @@ The tests found none in the protocol. They found these in themselves:
   votes in the new view. It now looks in the view that the step ran in. The same seeds then passed.
 - Three scripts in `race_test.go` failed as first written. One never set up its ordering. One counted
   Patience from the opening, though a last word arrived after it. One tripped on the reuse of step
-  numbers listed under Limits, and now checks only the living hosts.
+  numbers, and was made to check only the living hosts. An independent check found that weaker than
+  the promise: it checks every host again, and numbers are no longer reused.

@@ -146,6 +146,7 @@ func (j *Job) Ledger() Ledger { return j.member }
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {
 	view, ok := j.member.View()
+	j.next = j.member.Skip(j.next)
 	if !j.joined || j.step != nil || j.next == j.member.Next() && !ok {
 		return nil
 	}

@@ -13,9 +13,9 @@
 //     then it says so (ErrLost).
 //
 // They rest on one assumption: by the time a host's new Member speaks, its old
-// one has stopped for good. And they have one limit: if more than half of the
-// delegates restart, and with them every host that knew of some aborts, the job
-// may go on and use those steps' numbers again. A commit is never forgotten so.
+// one has stopped for good. If more than half of the delegates restart, aborts
+// that only they knew of are forgotten, so a job that goes on skips to numbers
+// that they cannot have used (Member.Skip). A commit is never forgotten so.
 //
 // # Map
 //

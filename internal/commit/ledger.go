@@ -11,6 +11,9 @@ import (
 // faults than this in a row is told the first one's in place of the middle ones.
 const maxRuns = 6
 
+// era is more steps than any majority could abort while a host is not listening.
+const era = 1_000_000_000
+
 // ledger sums up the decided steps. Ledgers share their runs, which are
 // therefore never modified.
 type ledger struct {
@@ -43,6 +46,16 @@ func (l ledger) aborted(f Fault, final bool) ledger {
 	if final {
 		l.closedAt = l.next
 	}
+	return l
+}
+
+// abandoned returns the ledger after a final abort that no quorum took part in.
+// One may have aborted any number of later steps, and then forgotten them, so
+// the job goes on from the next era, whose numbers nobody can have used.
+func (l ledger) abandoned(f Fault) ledger {
+	next := (l.next/era + 1) * era
+	l = l.aborted(f, true)
+	l.next, l.closedAt = next, next
 	return l
 }
 

@@ -120,6 +120,16 @@ func (m *Member) View() (id uint64, ok bool) {
 // of the job's past only once View has been ok.
 func (m *Member) Next() uint64 { return m.ledger.next }
 
+// Skip returns the first step from the given one on that a caller should begin.
+// It passes over the numbers that were given up when a majority restarted, but
+// never the first step after a commit, so that every host sees an abort.
+func (m *Member) Skip(step uint64) uint64 {
+	if step > m.ledger.since {
+		return max(step, m.ledger.next/era*era)
+	}
+	return step
+}
+
 // Commits returns how many steps have committed.
 func (m *Member) Commits() uint64 { return m.ledger.commits }
 
@@ -228,7 +238,7 @@ func (m *Member) lead() bool {
 		return m.formView()
 	}
 	if f := m.stranded(); f.exists() {
-		m.adopt(m.ledger.aborted(f, true))
+		m.strand(f)
 		return true
 	}
 	m.tally()
@@ -250,7 +260,7 @@ func (m *Member) follow() {
 		return
 	}
 	if f := m.stranded(); f.exists() {
-		m.adopt(m.ledger.aborted(f, true))
+		m.strand(f)
 	}
 }
 

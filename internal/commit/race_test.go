@@ -89,14 +89,13 @@ func TestLedgerOfADeadMajorityIsIgnored(t *testing.T) {
 	w.start(a)
 	w.start(w.at(1, 0))
 	w.route = steady
-	w.await("the next view", patience, func(n *node) bool { return inView(n) && n.Next() == 1 })
+	w.await("the next view", patience, func(n *node) bool { return inView(n) && n.Next() == era })
 	w.run(host, func() {
-		if err := host.Receive(w.now, a.host, stale); err != nil || host.Next() != 1 {
+		if err := host.Receive(w.now, a.host, stale); err != nil || host.Next() != era {
 			t.Fatalf("at step %d, %v", host.Next(), err)
 		}
 	})
-	w.each(w.vote) // number 1 is used again: its abort died with all who knew of it
-	w.await("a commit", time.Second, func(n *node) bool { return n.Commits() == 1 })
+	w.commitOne()
 }
 
 func TestOpenStepDoesNotCarryIntoTheNextView(t *testing.T) {

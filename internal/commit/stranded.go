@@ -45,6 +45,16 @@ func (m *Member) stranded() Fault {
 	return Fault{}
 }
 
+// strand ends the view for a fault that stranded gave. Only the delegate of one
+// of two sites can know that no other has decided later steps.
+func (m *Member) strand(f Fault) {
+	if m.delegate && m.gone(m.view) == 0 {
+		m.adopt(m.ledger.aborted(f, true))
+	} else {
+		m.adopt(m.ledger.abandoned(f))
+	}
+}
+
 // givenUp reports whether a peer has been silent for too long: for Patience, or
 // noticeably while someone here wants the step to end.
 func (m *Member) givenUp(p *peer) bool {

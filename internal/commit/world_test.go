@@ -348,7 +348,7 @@ func (w *world) judge(n *node) {
 	} else if n.judged == n.Next() {
 		return
 	}
-	for ; n.judged < n.Next(); n.judged++ {
+	for ; n.judged < n.Next(); n.judged = n.Skip(n.judged + 1) {
 		o, ok := n.Outcome(n.judged)
 		if !ok || o.Committed == o.Fault.exists() {
 			w.t.Fatalf("%v has no sound outcome for step %d: %+v", n.host, n.judged, o)
@@ -360,9 +360,9 @@ func (w *world) judge(n *node) {
 		w.judgeOutcome(n.judged, verdict{o, n, n.Member, view})
 	}
 	var commits, last uint64
-	for step := range n.Next() {
-		if slices.ContainsFunc(w.verdicts[step], func(v verdict) bool { return v.Committed }) {
-			commits, last = commits+1, step
+	for step, verdicts := range w.verdicts {
+		if step < n.Next() && slices.ContainsFunc(verdicts, func(v verdict) bool { return v.Committed }) {
+			commits, last = commits+1, max(last, step)
 		}
 	}
 	if got, ok := n.LastCommit(); n.Commits() != commits || got != last || ok != (commits > 0) {
@@ -372,10 +372,7 @@ func (w *world) judge(n *node) {
 
 func (w *world) judgeOutcome(step uint64, v verdict) {
 	for _, old := range w.verdicts[step] {
-		// If a majority dies with the only record of an abort, a later view may
-		// use that number again.
-		forgotten := w.amnesia && !old.Committed && old.view != v.view && old.node.Member != old.member
-		if old.Committed != v.Committed && !forgotten {
+		if old.Committed != v.Committed {
 			w.t.Fatalf("step %d is split: %+v at %v, %+v at %v\n%s", step, old.Outcome, old.node.host, v.Outcome, v.node.host, w)
 		}
 		if old.Fault != v.Fault && !w.amnesia && len(w.hosts) > 2 && len(v.member.ledger.runs) < maxRuns {

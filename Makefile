@@ -34,7 +34,7 @@ e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...
 
 chaos: build ## Check every promise under hundreds of random faults (minutes)
-	bin/braid lab chaos --runs 20 --parallel 4 --min-steps 2000 --min-faults 500
+	bin/braid lab chaos --runs 20 --parallel 3 --min-steps 2000 --min-faults 500
 
 python: build test-deps ## Test the Python package
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q

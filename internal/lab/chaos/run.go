@@ -121,7 +121,9 @@ func perform(ctx context.Context, o Options) (err error) {
 			err = r.play(e)
 		}
 	}
-	if err != nil && !errors.Is(err, errStop) {
+	if errors.Is(err, errStop) {
+		time.Sleep(time.Second) // for the other hosts to record their side of it
+	} else if err != nil {
 		return err
 	}
 	return r.out.Add(record.Event{Kind: record.Ended})

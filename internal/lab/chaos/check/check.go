@@ -151,8 +151,13 @@ func (j *judge) observe(e record.Event) {
 	case record.Crashed:
 		j.violate(NoCrash, "%s", e.Error)
 	case record.Failed:
-		// No run kills hosts at more than one site at a time, so no job may be lost.
-		j.violate(OnlyDelay, "%s gave up %s: %s", e.Host, e.Job, e.Error)
+		// No run kills hosts at more than one site at a time, so every step must
+		// commit or abort, and no job may be lost.
+		promise := OneOutcome
+		if e.Job == "" {
+			promise = OnlyDelay
+		}
+		j.violate(promise, "%s gave up: %s", e.Host, e.Error)
 	case record.Started:
 		j.counters[e.Host] = record.Counters{}
 	case record.Counted:

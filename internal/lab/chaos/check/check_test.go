@@ -199,6 +199,21 @@ func TestEachRuleCanFail(t *testing.T) {
 		{"a chain is a path", Progress, func(s *script) { s.fault("kill", "relay/b/0", "controller"); s.demand(a, b) }},
 		{"a lossy link is a path", Progress, func(s *script) { s.fault("loss", "link/c/b"); s.demand(a, b) }},
 		{"a majority that hangs", Progress, func(s *script) { s.enter(sum); s.fault("isolate", "site/c"); s.demand(a, b) }},
+		{"a majority that rejoined, and hangs", Progress, func(s *script) {
+			s.restart()
+			s.add(record.Event{Kind: record.Undone, Fault: s.last(record.Faulted).Fault})
+			s.enter(sum)
+			s.fault("isolate", "site/a")
+			s.demand(b, c)
+		}},
+		{"a site that has forgotten makes no majority", "", func(s *script) {
+			s.enter(sum)
+			s.fault("kill", "host/c/0")
+			s.add(record.Event{Kind: record.Undone, Fault: s.last(record.Faulted).Fault})
+			s.fault("isolate", "site/a")
+			s.demand(b, c)
+		}},
+		{"a lost job", OneOutcome, func(s *script) { s.add(record.Event{Kind: record.Failed, Job: "job"}) }},
 		{"a Commit that outstays its deadline", Progress, func(s *script) { s.last(record.Finished).Overdue = time.Minute }},
 		{"no plan from a live controller", Progress, func(s *script) { s.last(record.Counted).Counters.Planned = false }},
 	} {

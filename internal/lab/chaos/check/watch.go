@@ -26,6 +26,7 @@ type Watch struct {
 	owed       map[debt]bool
 
 	open    map[member]bool         // has a step with no outcome
+	joining map[member]bool         // was killed, and has not joined again
 	fresh   map[member]bool         // entered that step after the demand
 	dialled map[uint64]record.Event // since the demand
 	pauses  []record.Event          // that have ended
@@ -53,7 +54,7 @@ const (
 func NewWatch(setup *record.Setup) *Watch {
 	return &Watch{
 		setup: setup, world: world{setup: setup}, owed: map[debt]bool{},
-		open: map[member]bool{}, fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
+		open: map[member]bool{}, joining: map[member]bool{}, fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
 	}
 }
 
@@ -63,6 +64,13 @@ func (w *Watch) Observe(e record.Event) {
 	switch e.Kind {
 	case record.Faulted:
 		w.world.faults = append(w.world.faults, e.Fault)
+		for _, job := range w.setup.Jobs {
+			for _, host := range job.Hosts {
+				if e.Fault.Do == "kill" && names(e.Fault, host.String()) {
+					w.joining[member{job.Name, host}] = true
+				}
+			}
+		}
 	case record.Undone:
 		w.world.faults = slices.DeleteFunc(w.world.faults, func(f *record.Fault) bool { return f.ID == e.Fault.ID })
 		if e.Fault.Do == "pause" {
@@ -75,6 +83,8 @@ func (w *Watch) Observe(e record.Event) {
 			delete(w.open, member{job.Name, e.Host})
 			delete(w.owed, debt{e.Host, anOutcome, job.Name})
 		}
+	case record.Joined:
+		delete(w.joining, who)
 	case record.Entered:
 		w.open[who], w.fresh[who] = true, true
 	case record.Finished:
@@ -117,13 +127,24 @@ func (w *Watch) demand(at time.Time) {
 	for _, job := range w.setup.Jobs {
 		for _, host := range job.Hosts {
 			heard, all := w.world.sitesHeard(&job, host), len(job.Sites())
-			if heard == all {
+			if len(heard) == all {
 				w.owed[debt{host, aCommit, job.Name}] = true
-			} else if 2*heard > all && job.Deadline > 0 && w.open[member{job.Name, host}] {
+			} else if 2*w.remembering(&job, heard) > all && job.Deadline > 0 && w.open[member{job.Name, host}] {
 				w.owed[debt{host, anOutcome, job.Name}] = true
 			}
 		}
 	}
+}
+
+// remembering counts the sites that have a say in a job's open step. A site's
+// first host speaks for it, and never answers for what it has forgotten.
+func (w *Watch) remembering(job *record.Job, sites []string) (n int) {
+	for _, speaker := range job.Members(0) {
+		if slices.Contains(sites, speaker.Site) && !w.joining[member{job.Name, speaker}] {
+			n++
+		}
+	}
+	return n
 }
 
 // Owed describes what the last demand has yet to see.

@@ -74,12 +74,12 @@ func (w world) canTalk(a, b record.Host) bool {
 	return !w.stopped(a.String()) && !w.stopped(b.String()) && w.reach(a.Site)[b.Site]
 }
 
-// sitesHeard counts the job's sites where a host can talk to all of the job's hosts.
-func (w world) sitesHeard(job *record.Job, by record.Host) (n int) {
+// sitesHeard lists the job's sites where a host can talk to all of the job's hosts.
+func (w world) sitesHeard(job *record.Job, by record.Host) (sites []string) {
 	for _, site := range job.Sites() {
 		if !slices.ContainsFunc(job.Hosts, func(h record.Host) bool { return h.Site == site && !w.canTalk(by, h) }) {
-			n++
+			sites = append(sites, site)
 		}
 	}
-	return n
+	return sites
 }

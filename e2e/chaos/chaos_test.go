@@ -31,7 +31,7 @@ func build(t *testing.T, tags ...string) string {
 }
 
 // run makes one run with a bug asked for. If the test fails, its record is kept.
-func run(t *testing.T, binary string, bug plant.Bug, seed, episodes int) (verdict check.Verdict) {
+func run(t *testing.T, binary string, bug plant.Bug, seed, episodes int, flags ...string) (verdict check.Verdict) {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "braid-chaos-test")
 	if err != nil {
@@ -44,6 +44,7 @@ func run(t *testing.T, binary string, bug plant.Bug, seed, episodes int) (verdic
 	})
 	report := filepath.Join(dir, "verdict.json")
 	cmd := exec.Command(binary, "lab", "chaos", "--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(episodes), "--dir", dir, "--report", report)
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.Env = append(os.Environ(), "BRAID_PLANT="+string(bug))
 	output, exit := cmd.CombinedOutput()
 	if bytes.Contains(output, []byte(chaos.ErrUnshaped.Error())) {
@@ -94,7 +95,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{plant.UncheckedBitFlip, 3, 1, []check.Promise{check.ExactResults, check.ExactStreams}},
 	} {
 		t.Run(string(test.bug), func(t *testing.T) {
-			found := run(t, binary, test.bug, test.seed, test.episodes).Violations
+			// Some of these bugs also hang a job. That alone does not count, so do not wait long for it.
+			found := run(t, binary, test.bug, test.seed, test.episodes, "--hang", "15s").Violations
 			if !slices.ContainsFunc(found, func(v check.Violation) bool { return slices.Contains(test.breaks, v.Promise) }) {
 				t.Errorf("no violation of %q was found", test.breaks)
 			}

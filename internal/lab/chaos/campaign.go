@@ -79,7 +79,8 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 	if c.Lanes != "" {
 		flags += " --lanes " + c.Lanes
 	}
-	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir, "--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--lanes", c.Lanes)
+	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir,
+		"--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--lanes", c.Lanes, "--hang", c.Hang.String())
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint

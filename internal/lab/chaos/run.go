@@ -29,9 +29,9 @@ import (
 )
 
 const (
-	// HangAfter is how long progress that is owed may take. A healthy step takes
-	// under a second, so this tells a hang from a busy machine.
-	HangAfter = time.Minute
+	// DefaultHang is far longer than a healthy step, which takes under a
+	// second, so that it tells a hang from a busy machine.
+	DefaultHang = time.Minute
 	// maxCueWait is how long a blow waits for a point in a step, which earlier
 	// blows may keep from coming.
 	maxCueWait = time.Second
@@ -50,6 +50,8 @@ type Options struct {
 	Episodes int
 	// Lanes is udp or tcp. Default: tcp for every fourth seed.
 	Lanes string
+	// Hang is how long progress that is owed may take.
+	Hang time.Duration
 	// Dir receives the record and the logs. It must not hold an earlier run's.
 	Dir string
 }
@@ -60,6 +62,7 @@ type run struct {
 	out     *record.Writer
 	in      *record.Reader
 	watch   *check.Watch
+	hang    time.Duration
 	faults  int
 }
 
@@ -86,7 +89,7 @@ func Run(ctx context.Context, o Options) (*check.Verdict, error) {
 
 func perform(ctx context.Context, o Options) (err error) {
 	setup, network := drawCluster(o.Seed, o.Lanes)
-	r := &run{ctx: ctx, watch: check.NewWatch(setup)}
+	r := &run{ctx: ctx, hang: o.Hang, watch: check.NewWatch(setup)}
 	if r.out, err = record.Append(o.Dir); err != nil {
 		return err
 	}
@@ -184,7 +187,7 @@ func (r *run) demand() error {
 		return err
 	}
 	var demanded, met bool
-	err := r.follow(HangAfter, func(e record.Event) bool {
+	err := r.follow(r.hang, func(e record.Event) bool {
 		demanded = demanded || e.Kind == record.Demand
 		met = demanded && r.watch.Met()
 		return met

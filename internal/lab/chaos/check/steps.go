@@ -19,9 +19,12 @@ type job struct {
 	steps   map[uint64]*step
 	commits []*step
 	aborts  []*step
-	next    map[record.Host]uint64 // the step that a host's process must enter next, once it has entered one
-	knows   map[record.Host]uint64 // how many commits a host has heard of, in any life
-	joined  map[record.Host]int    // how many it was told of when its process joined
+	// allHeard is the latest time before which no host's silence can count: when
+	// the last step that committed was entered, or else the first step.
+	allHeard time.Time
+	next     map[record.Host]uint64 // the step that a host's process must enter next, once it has entered one
+	knows    map[record.Host]uint64 // how many commits a host has heard of, in any life
+	joined   map[record.Host]int    // how many it was told of when its process joined
 }
 
 type step struct {
@@ -110,6 +113,9 @@ func (j *job) enter(s *step, e record.Event) {
 	if s.enteredAt.IsZero() {
 		s.enteredAt = e.At
 	}
+	if j.allHeard.IsZero() {
+		j.allHeard = e.At
+	}
 	j.next[e.Host], s.entered[e.Host] = e.Step+1, e
 	if e.Abort {
 		s.suspects[e.Host.Site] = true
@@ -147,8 +153,7 @@ func (j *job) finish(s *step, e record.Event) {
 		s.suspects[host.Site] = s.suspects[host.Site] || slices.Contains(j.spec.Hosts, host)
 	}
 	if len(s.reports) == 1 {
-		// Every host was heard after the last step that committed was entered.
-		s.patient = len(j.commits) == 0 || e.At.Sub(j.commits[len(j.commits)-1].enteredAt) >= j.spec.Patience
+		s.patient = e.At.Sub(j.allHeard) >= j.spec.Patience
 	}
 }
 
@@ -180,7 +185,7 @@ func (j *job) decide(s *step, outcome record.Outcome, witness string) {
 		j.violate(OneOutcome, "%s committed at %s, though its members' calls differ", j.name(s), witness)
 	}
 	j.Commits++
-	j.commits = append(j.commits, s)
+	j.commits, j.allHeard = append(j.commits, s), s.enteredAt
 }
 
 func (j *job) mismatched(s *step) bool {

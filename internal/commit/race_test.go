@@ -85,7 +85,9 @@ func TestLedgerOfADeadMajorityIsIgnored(t *testing.T) {
 		w.abort(a, Requested)
 		w.pass(time.Second)
 	}
-	stale := encode(&message{envelope{settings: a.Member.settings, incarnation: 1, answer: true}, report{memory: a.memory}})
+	ahead := a.memory // as if it had run on even past the numbers that are skipped
+	ahead.ledger.next += era
+	stale := encode(&message{envelope{settings: a.Member.settings, incarnation: 1, answer: true}, report{memory: ahead}})
 	w.start(a)
 	w.start(w.at(1, 0))
 	w.route = steady
@@ -111,6 +113,19 @@ func TestOpenStepDoesNotCarryIntoTheNextView(t *testing.T) {
 	if o, _ := host.Outcome(1); o.Committed {
 		t.Fatal("step 1 committed")
 	}
+	w.commitOne()
+}
+
+func TestNewsThatTheViewEndedEarlierAbortsTheOpenStep(t *testing.T) {
+	w := joined(t, 2)
+	host := w.nodes[1]
+	w.abort(host, Requested)
+	w.expect(0, time.Second, Requested, 0)
+	w.open(host)
+	ended := host.ledger
+	ended.closedAt = ended.next
+	w.run(host, func() { host.adopt(ended) })
+	w.expect(1, time.Second, Requested, 0)
 	w.commitOne()
 }
 

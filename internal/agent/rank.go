@@ -268,6 +268,13 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 	default:
 		return nil, fmt.Errorf("unknown request type %q", req.Type)
 	}
+	if dstSegment != nil {
+		// The library would otherwise fault these pages in one at a time, while
+		// holding the lock that all the endpoint's traffic needs.
+		if fresh := dstSegment.untouched(req.Dst); fresh != nil {
+			r.replying.Go(func() { populate(fresh) })
+		}
+	}
 	return s.start(launch, srcSegment, dstSegment), nil
 }
 

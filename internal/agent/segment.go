@@ -1,6 +1,9 @@
 package agent
 
-import "sync/atomic"
+import (
+	"os"
+	"sync/atomic"
+)
 
 // A segment is a rank's shared memory, mapped into the agent. It stays mapped
 // while its rank, an open step or the last committed step holds it, so that
@@ -8,6 +11,7 @@ import "sync/atomic"
 type segment struct {
 	memory  []byte
 	holders atomic.Int32
+	used    int // how far operations have reached; owned by the rank's handling goroutine
 }
 
 // openSegment maps the memory file fd, which it borrows. The caller holds the
@@ -20,6 +24,17 @@ func openSegment(fd int) (*segment, error) {
 	s := &segment{memory: memory}
 	s.holders.Store(1)
 	return s, nil
+}
+
+// untouched returns the pages of a valid span that no operation has used yet,
+// and counts them as used. Clients fill a segment from its start.
+func (s *segment) untouched(sp span) []byte {
+	start, end := max(sp.Offset, s.used), sp.Offset+sp.Length
+	if start >= end {
+		return nil
+	}
+	s.used = end
+	return s.memory[start&^(os.Getpagesize()-1) : end]
 }
 
 func (s *segment) release() {

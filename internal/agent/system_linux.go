@@ -69,6 +69,10 @@ func mapShared(fd int) ([]byte, error) {
 	return memory, nil
 }
 
+// populate makes pages resident without changing them. Kernels before 5.14
+// refuse, which costs only time.
+func populate(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }
+
 func unmap(memory []byte) {
 	if err := unix.Munmap(memory); err != nil {
 		panic("agent: unmapped a segment twice: " + err.Error())

@@ -16,4 +16,6 @@ func readPacket(*net.UnixConn, []byte) ([]byte, *os.File, error) { return nil, n
 
 func mapShared(int) ([]byte, error) { return nil, errNotLinux }
 
+func populate([]byte) {}
+
 func unmap([]byte) {}

@@ -78,13 +78,15 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	r.observer.ExpectSteps()
 	stopPage, err := servePage(r.cluster, options.Page, &r.observer, r.display)
 	if err == nil {
-		defer stopPage()
 		err = r.askAll(ctx, "starting", workload.Command{Join: work})
 	}
 	if err == nil {
 		r.report.StartupS = time.Since(began).Seconds()
 		r.display.ready(r.report)
 		err = r.steps(ctx)
+	}
+	if stopPage != nil {
+		stopPage()
 	}
 	r.fail(nil)
 	r.faults.Wait()

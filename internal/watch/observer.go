@@ -19,8 +19,8 @@ const (
 	maxSteps     = 60
 	maxIncidents = 200
 	// A problem must last for confirmTime to be an incident. That outlasts the
-	// spread in when sites' reports of one fault arrive.
-	confirmTime = 400 * time.Millisecond
+	// half second in which a new lead has not yet heard from all its site.
+	confirmTime = 700 * time.Millisecond
 	// startTime is how long a cluster that starts with its observer gets to come up.
 	startTime = 5 * time.Second
 )

@@ -18,7 +18,7 @@ const (
 )
 
 // Step is one busy period of collectives. Nodes do not report steps, so its
-// times are good to about a tenth of a second, and leave out the commit.
+// time leaves out the last hop and the commit: some tenths of a second.
 type Step struct {
 	Number int       `json:"number"`
 	Began  time.Time `json:"began"`  // when the last site entered
@@ -65,11 +65,13 @@ func (o *Observer) followSteps(s Sight) {
 	step.observed = s.Now
 	if !busy && s.Now.Sub(step.busy) >= stepGap {
 		o.current = nil
-		if !o.exact {
-			o.addStep(step.finish(s))
-		} else {
+		switch {
+		case len(step.jobs) == 0: // a relay that was cut off has passed on old news
+		case o.exact:
 			o.estimate = step.finish(s)
 			o.explainLast()
+		default:
+			o.addStep(step.finish(s))
 		}
 	}
 }

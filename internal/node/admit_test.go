@@ -1,0 +1,153 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/secure"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+var gateway = pki.Identity{Role: pki.Relay, Site: "a"}
+
+// issue makes two sites' folders under a new authority, and returns a way to load them.
+func issue(t *testing.T) func(name string) *config.Node {
+	t.Helper()
+	dir := t.TempDir()
+	cluster := &config.Cluster{Name: "test", Controller: &config.Controller{Site: "a"}, Sites: []config.Site{
+		{Name: "a", Hosts: 2, Relays: []config.Relay{{Addr: "127.0.0.1:1"}}},
+		{Name: "b", Hosts: 1, Relays: []config.Relay{{Addr: "127.0.0.1:2"}}},
+	}}
+	if err := config.Init(cluster, dir); err != nil {
+		t.Fatal(err)
+	}
+	return func(name string) *config.Node {
+		t.Helper()
+		id, err := pki.ParseIdentity(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if id.Role == pki.Operator {
+			store, err := config.OpenStore(dir)
+			if err == nil {
+				err = store.Issue(id, pki.DefaultLifetime)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		node, err := config.LoadNode(config.NodeFile(dir, id))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return node
+	}
+}
+
+// logLines is a log that a test can wait on.
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
+// runGateway runs site a's relay, whose cluster file lacks host 1, and returns its address.
+func runGateway(t *testing.T, node *config.Node, errorLog io.Writer) string {
+	t.Helper()
+	node.Listen, node.Cluster.Sites[0].Hosts = "127.0.0.1:0", 1
+	relay, err := NewRelay(node, slog.New(slog.NewTextHandler(errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Only the door is needed: Run would read the cluster file again.
+	ctx, cancel := context.WithCancel(context.Background())
+	relay.wg.Go(func() { relay.accept(ctx) })
+	relay.wg.Go(func() { relay.packets.Run(ctx) })
+	t.Cleanup(func() {
+		cancel()
+		relay.listener.Close()
+		relay.wg.Wait()
+		relay.driver.Stop()
+	})
+	return relay.listener.Addr().String()
+}
+
+func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
+	load := issue(t)
+	addr := runGateway(t, load("relay-a-0"), io.Discard)
+	const local, lanes = 1<<secure.Attach | 1<<secure.Watch, 1<<secure.Pair | 1<<secure.Carry
+	for _, c := range []struct {
+		node    *config.Node
+		allowed int
+	}{
+		{load("host-a-0"), local},
+		{load("relay-a-0"), local},
+		{load("controller-a-0"), local},
+		{load("operator-a-0"), local},
+		{load("relay-b-0"), lanes},
+		{load("host-b-0"), 0},
+		{load("operator-b-0"), 0},
+		{load("host-a-1"), 0},      // not in the relay's cluster file
+		{issue(t)("relay-b-0"), 0}, // another authority's
+	} {
+		for purpose := range secure.Watch + 2 {
+			conn, err := secure.Dial(t.Context(), c.node.Credentials, addr, gateway, purpose)
+			if err == nil {
+				conn.Close()
+			}
+			if want := c.allowed&(1<<purpose) != 0; want != (err == nil) {
+				t.Errorf("%v with purpose %d: allowed should be %v; got %v", c.node.Identity, purpose, want, err)
+			}
+		}
+	}
+	if _, err := secure.Dial(t.Context(), load("host-a-0").Credentials, addr, pki.Identity{Role: pki.Relay, Site: "b"}, secure.Attach); err == nil {
+		t.Error("one relay passed for another")
+	}
+}
+
+func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
+	load, log := issue(t), make(logLines, 1)
+	const future = wire.Version + 1
+	far := load("relay-b-0")
+
+	conn, err := tls.Dial("tcp", runGateway(t, load("relay-a-0"), log), far.Credentials.Client(gateway))
+	if err == nil {
+		defer conn.Close()
+		_, err = conn.Write([]byte{future, future, byte(secure.Pair)})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if answer, _ := io.ReadAll(conn); string(answer) != string([]byte{wire.OldestVersion, wire.Version}) {
+		t.Errorf("the relay answered %v", answer)
+	}
+	if line := <-log; !strings.Contains(line, "relay-b-0 speaks wire protocol") || !strings.Contains(line, "upgrade") {
+		t.Errorf("the relay logged %s", line)
+	}
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if conn, err := tls.NewListener(listener, far.Credentials.Server()).Accept(); err == nil {
+			defer conn.Close()
+			_, _ = conn.Write([]byte{future, future})
+			_, _ = io.Copy(io.Discard, conn)
+		}
+	}()
+	_, err = secure.Dial(t.Context(), load("relay-a-0").Credentials, listener.Addr().String(), far.Identity, secure.Pair)
+	if _, ok := errors.AsType[*secure.VersionError](err); !ok {
+		t.Errorf("dialling a newer relay gave %v", err)
+	}
+}

@@ -18,8 +18,9 @@ import (
 type hooks struct {
 	// toHost borrows each frame just before a host takes it.
 	toHost func(to *process, f *wire.Frame)
-	// stopwatch is a real clock, by which each process's work is timed.
+	// stopwatch is a real clock, by which the work of some processes is timed.
 	stopwatch func() time.Duration
+	timed     func(*process) bool
 }
 
 type relayNode struct {

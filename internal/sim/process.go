@@ -61,7 +61,7 @@ type process struct {
 
 // usage is what a process has cost.
 type usage struct {
-	cpu            time.Duration // only with hooks.stopwatch
+	cpu, longest   time.Duration // only with hooks.stopwatch
 	lanIn, lanOut  int           // bytes
 	wanOut, frames int
 }
@@ -76,10 +76,11 @@ func (p *process) run(do func()) {
 	case p.dead:
 	case p.paused:
 		p.backlog = append(p.backlog, do)
-	case stopwatch != nil:
+	case stopwatch != nil && p.world.hooks.timed(p):
 		start := stopwatch()
 		p.step(do)
-		p.usage.cpu += stopwatch() - start
+		took := stopwatch() - start
+		p.usage.cpu, p.usage.longest = p.usage.cpu+took, max(p.usage.longest, took)
 	default:
 		p.step(do)
 	}

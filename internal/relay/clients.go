@@ -31,6 +31,7 @@ type Client struct {
 	accounts []account // by next site
 	told     time.Time // of the last status
 	owed     bool      // it has spoken, or been given credit, since
+	sending  bool      // it may be among some lane's senders
 	gone     bool
 
 	work   mesh.Work // if this is its home
@@ -177,15 +178,20 @@ func (r *Relay) lanesChanged(now time.Time) {
 }
 
 func (r *Relay) tickClients(now time.Time) {
-	for to, o := range r.outlets {
+	for _, o := range r.outlets {
 		o.senders = 0
-		for _, c := range r.clients {
-			if a := c.accounts[to]; a.queued > 0 || now.Sub(a.used) < senderLife {
-				o.senders++
+	}
+	lately := now.Add(-senderLife)
+	for _, c := range r.clients {
+		if c.sending {
+			c.sending = false
+			for to := range c.accounts {
+				if a := &c.accounts[to]; a.queued > 0 || a.used.After(lately) {
+					r.outlets[to].senders++
+					c.sending = true
+				}
 			}
 		}
-	}
-	for _, c := range r.clients {
 		switch quiet := now.Sub(c.told); {
 		case quiet >= uplink.Heartbeat, c.owed && quiet >= uplink.AnswerTime:
 			r.tell(now, c)

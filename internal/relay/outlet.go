@@ -89,7 +89,7 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 		limit = maxQueued
 		if c != nil {
 			c.accounts[o.to].queued += len(f.B)
-			c.accounts[o.to].used = now
+			c.accounts[o.to].used, c.sending = now, true
 		}
 	}
 	switch {

@@ -178,6 +178,7 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 		// a sender who does not know: its dial was given up, or was a late copy.
 		if kind == kindAccept {
 			m.turnAway(now, from, kindReset, number)
+			return transport.Refused // so that it comes again if the answer is lost
 		}
 		return transport.Repeated
 	}

@@ -58,7 +58,7 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 		return transport.Used
 	case kind == kindAccept && number != s.peerID:
 		s.mux.turnAway(now, s.peer, kindReset, number)
-		return transport.Repeated
+		return transport.Refused
 	case kind == kindRefuse && s.dialling():
 		s.fail(ErrRefused)
 		return transport.Used

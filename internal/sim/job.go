@@ -44,6 +44,7 @@ type record struct {
 	outcome   commit.Outcome
 	commits   uint64 // if it committed: how many had by then
 	witnesses []*process
+	voters    []*process // if it committed
 
 	requested, expired, mistaken bool
 }
@@ -132,9 +133,7 @@ func (j *job) headless() bool {
 // so do the aborts that only the dead saw.
 func (j *job) forgotten(r *record) bool {
 	alive := func(p *process) bool { return !p.dead }
-	survivor := func(m *machine) bool { return m.running() && m.process.born <= r.first }
-	return !slices.ContainsFunc(r.witnesses, alive) &&
-		(!r.outcome.Committed && j.headless() || !slices.ContainsFunc(j.members, survivor))
+	return j.headless() && !slices.ContainsFunc(r.witnesses, alive) && !slices.ContainsFunc(r.voters, alive)
 }
 
 // witness judges an outcome that a host has been told. commits is its count of them.
@@ -145,7 +144,7 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 		if !j.forgotten(r) {
 			w.violate("%v: step %d is %+v (commit %d) at %v, but %+v (commit %d) at %v", j, step, o, commits, p, r.outcome, r.commits, r.witnesses[0])
 		}
-		r.witnesses, r.first = nil, w.now
+		r.witnesses, r.voters = nil, nil
 	}
 	r.outcome, r.commits, r.witnesses = o, commits, append(r.witnesses, p)
 	if o.Committed {
@@ -153,6 +152,8 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 		for _, m := range j.members {
 			if a := r.attempts[m]; a == nil || !a.voted() {
 				w.violate("%v: step %d committed at %v, though %v did not hold its results", j, step, p, m)
+			} else {
+				r.voters = append(r.voters, a.trainer.process)
 			}
 		}
 	} else if j.aborted++; !j.justified(r, o.Fault) {

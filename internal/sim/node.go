@@ -68,7 +68,7 @@ func (w *world) start(m *machine) {
 		return
 	}
 	w.logf("%v starts", m)
-	p := &process{machine: m, world: w, born: w.now, epoch: time.Unix(1.8e9, 0).Add(w.between(0, time.Hour))}
+	p := &process{machine: m, world: w, epoch: time.Unix(1.8e9, 0).Add(w.between(0, time.Hour))}
 	m.process, m.dark = p, false
 	m.lives++
 	ids := make([]uint8, w.relays[m.site])

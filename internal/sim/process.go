@@ -42,7 +42,6 @@ func (m *machine) running() bool { return m.process != nil && !m.process.dead }
 type process struct {
 	*machine
 	world *world
-	born  time.Duration
 	epoch time.Time // what its clock read when the world began
 
 	dead    bool

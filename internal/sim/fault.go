@@ -104,6 +104,12 @@ func (w *world) isolate(m *machine, lan, wan bool) {
 	m.lanCut, m.wanCut = lan, wan
 }
 
+// estrange cuts the LAN between a relay and one other machine. Nil mends it.
+func (w *world) estrange(relay, other *machine) {
+	w.fault("%v cannot reach %v", relay, other)
+	relay.estranged = other
+}
+
 // cutOneWay cuts or mends one direction of a link.
 func (w *world) cutOneWay(from, to mesh.Site, cut bool) {
 	if l := w.links[from][to]; l.cut != cut && l.capacity > 0 {
@@ -136,7 +142,7 @@ func (w *world) narrow(a, b *machine) {
 
 // restore undoes all that has been done to a machine.
 func (w *world) restore(m *machine) {
-	m.lanCut, m.wanCut, m.tamper = false, false, 0
+	m.lanCut, m.wanCut, m.estranged, m.tamper = false, false, nil, 0
 	if w.resume(m); m.role == relayRole && m.running() && m.process.relay.draining {
 		w.kill(m)
 	}

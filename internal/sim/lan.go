@@ -65,7 +65,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 
 func (p *pipe) release() {
 	w := p.from.world
-	if !p.closed && (p.from.lanCut || p.to.lanCut) {
+	if !p.closed && !lanWorks(p.from.machine, p.to.machine) {
 		p.to.after(retransmission, p.release)
 		return
 	}

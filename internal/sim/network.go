@@ -51,10 +51,14 @@ func (w *world) passes(from, to *machine) bool {
 		return false
 	}
 	if from.site == to.site {
-		return !from.lanCut && !to.lanCut
+		return lanWorks(from, to)
 	}
 	l := w.links[from.site][to.site]
 	return l.capacity > 0 && !l.cut && !from.wanCut && !to.wanCut && (l.only[0] == nil || l.only == [2]*machine{from, to})
+}
+
+func lanWorks(a, b *machine) bool {
+	return !a.lanCut && !b.lanCut && a.estranged != b && b.estranged != a
 }
 
 // backlog returns how long a packet would now queue.

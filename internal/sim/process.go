@@ -27,7 +27,8 @@ type machine struct {
 
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool
-	tamper         float64 // the share of frames that a relay alters
+	estranged      *machine // one of its own site that it cannot reach
+	tamper         float64  // the share of frames that a relay alters
 }
 
 func (m *machine) String() string {

@@ -168,7 +168,7 @@ func (w *world) randomFaults(length time.Duration) {
 	kinds := make([]func() (undo func()), 1+w.rand.IntN(5))
 	for i := range kinds {
 		kinds[i] = oneOf(w.rand, w.crashRelay, w.crashHost, w.crashHost, w.replaceController, w.pauseNode, w.jumpClock,
-			w.isolateNode, w.faultyRelay, w.breakLink, w.splitSites, w.narrowLink, w.storm)
+			w.isolateNode, w.breakCable, w.faultyRelay, w.breakLink, w.splitSites, w.narrowLink, w.storm)
 	}
 	for range oneOf(w.rand, 0, 2, 4, 4, 8, 8, 16) {
 		lasts := w.between(0, oneOf(w.rand, 50*time.Millisecond, time.Second, time.Second, length))
@@ -224,6 +224,12 @@ func (w *world) isolateNode() func() {
 	m, how := w.anyMachine(), w.rand.IntN(3)
 	w.isolate(m, how != 0, how != 1)
 	return func() { w.isolate(m, false, false) }
+}
+
+func (w *world) breakCable() func() {
+	m := w.anyRelay()
+	w.estrange(m, oneOf(w.rand, slices.Concat(w.relayAt[m.site], w.hostAt[m.site])...))
+	return func() { m.estranged = nil }
 }
 
 func (w *world) faultyRelay() func() {

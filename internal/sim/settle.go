@@ -140,6 +140,9 @@ func (w *world) leftover() error {
 func (w *world) healEnough() {
 	w.logf("HEALING")
 	w.calm = true
+	for _, j := range w.jobs {
+		j.setTarget(j.commits + 2)
+	}
 	generosity := oneOf(w.rand, 0, 0.5, 1)
 	for _, m := range w.machines {
 		if m.tamper = 0; m.role == hostRole || m != w.controllers[1] && w.chance(generosity) {
@@ -150,6 +153,11 @@ func (w *world) healEnough() {
 	for site, relays := range w.relayAt {
 		gateways[site] = oneOf(w.rand, relays...)
 		w.restore(gateways[site])
+		for _, m := range relays {
+			if m.estranged == gateways[site] {
+				m.estranged = nil
+			}
+		}
 		w.logf("%v is restored", gateways[site])
 	}
 	joined := mesh.SetOf(mesh.Site(w.rand.IntN(len(gateways))))
@@ -172,8 +180,5 @@ func (w *world) healEnough() {
 			}
 			w.links[a][b].linkSpec = w.links[a][b].usual
 		}
-	}
-	for _, j := range w.jobs {
-		j.setTarget(j.commits + 2)
 	}
 }

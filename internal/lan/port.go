@@ -8,6 +8,7 @@ import (
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/fifo"
 	"github.com/braid-net/braid/internal/secure"
+	"github.com/braid-net/braid/internal/uplink"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -35,7 +36,11 @@ type Port struct {
 }
 
 // NewPort returns a port that queues frames until Run writes them.
-func NewPort(conn *secure.Conn) *Port { return &Port{conn: conn, wake: drive.NewSignal()} }
+func NewPort(conn *secure.Conn) *Port {
+	// Until its connection ends, a relay hands a host's frames to nobody else.
+	failAfter(conn.Socket(), 2*uplink.Heartbeat)
+	return &Port{conn: conn, wake: drive.NewSignal()}
+}
 
 // Send implements uplink.Port.
 func (p *Port) Send(f *wire.Frame) bool {

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package lan
+
+import (
+	"net"
+	"time"
+)
+
+func failAfter(net.Conn, time.Duration) {}

@@ -136,8 +136,9 @@ func (r *Relay) publishView(now time.Time, view []byte, toSiblings bool) {
 	}
 }
 
+// relies includes a sibling that reports here because it cannot reach the lead.
 func relies(now time.Time, c *Client, siblingsToo bool) bool {
-	return now.Sub(c.workAt) <= homeLife || siblingsToo && c.role == Sibling
+	return now.Sub(c.workAt) <= homeLife || c.role == Sibling && (siblingsToo || now.Sub(c.reportAt) <= homeLife)
 }
 
 func (r *Relay) takePlan(now time.Time, body []byte, toSiblings bool) error {

@@ -144,6 +144,11 @@ func (l *coarseLane) send(h *heldFrame) {
 	}
 	transit += w.disorder(link)
 	deliver := func(f *wire.Frame) func() { return func() { l.far.fromLane(l.site, f) } }
+	if w.steady {
+		l.cross(transit, deliver(h.frame), func() { l.delivered += size })
+		h.frame = nil
+		return
+	}
 	l.cross(transit, deliver(h.frame.Clone()), func() {
 		if h.frame != nil {
 			l.delivered += size

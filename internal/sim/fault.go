@@ -27,6 +27,9 @@ func (w *world) powerOff(m *machine) {
 	if m.running() {
 		w.fault("%v loses power", m)
 		m.process.dead, m.dark = true, true
+		for _, vanished := range m.process.onDark {
+			vanished()
+		}
 	}
 }
 

@@ -13,9 +13,10 @@ import (
 
 // As in package lan.
 const (
-	firstRetry = 50 * time.Millisecond
-	lastRetry  = time.Second
-	portLimit  = 24 << 20
+	firstRetry  = 50 * time.Millisecond
+	lastRetry   = time.Second
+	userTimeout = 2 * uplink.Heartbeat
+	portLimit   = 24 << 20
 )
 
 const (
@@ -130,24 +131,27 @@ func (a *attachment) serve(far *process) {
 	a.attach(id, up)
 
 	// The relay reads what was written before it learns of the end.
-	var detach func()
-	detach = func() {
-		if !a.world.passes(a.machine, far.machine) {
-			far.after(time.Second, detach)
-			return
-		}
+	detach := func() {
 		up.closed = true
 		core.Detach(client)
+	}
+	closeUp := func() {
+		if a.world.passes(a.machine, far.machine) {
+			far.after(max(up.free-a.world.now, 0)+2*lanDelay, detach)
+		} else {
+			far.after(userTimeout, detach)
+		}
 	}
 	hangUp := func() {
 		if !down.closed {
 			down.closed = true
-			far.after(max(up.free-a.world.now, 0)+2*lanDelay, detach)
+			closeUp()
 			a.attach(id, nil)
 			a.retry()
 		}
 	}
-	a.onKill = append(a.onKill, func() { far.after(max(up.free-a.world.now, 0)+2*lanDelay, detach) })
+	a.onKill = append(a.onKill, closeUp)
+	a.onDark = append(a.onDark, func() { far.after(uplink.Heartbeat+userTimeout, detach) })
 	far.onKill = append(far.onKill, func() { a.after(2*lanDelay, hangUp) })
 	var watch func()
 	watch = func() {

@@ -51,6 +51,7 @@ type process struct {
 	alarms  []*alarm
 	flush   func()   // after every event; may be nil
 	onKill  []func() // the kernel closing its connections
+	onDark  []func() // others finding that it has vanished
 
 	relay      *relayNode
 	host       *hostNode

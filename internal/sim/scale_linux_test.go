@@ -38,10 +38,10 @@ func beginScale(t *testing.T, coarse bool) *script {
 	if *scaleSites == 0 {
 		t.Skip("give -sites to measure")
 	}
-	debug.SetGCPercent(100)
+	debug.SetGCPercent(30)
 	runtime.LockOSThread() // for threadTime
 	cfg := cluster(*scaleSites, *scaleRelays, *scaleHosts)
-	cfg.coarse, cfg.laneRate = coarse, 500e6/8
+	cfg.coarse, cfg.steady, cfg.laneRate = coarse, true, 500e6/8
 	cfg.link = func(from, to int) linkSpec {
 		r := rand.New(rand.NewPCG(mix(1, uint64(min(from, to)), uint64(max(from, to))), 0))
 		return linkSpec{capacity: (1 + 9*r.Float64()*r.Float64()) * 1e9 / 8, delay: seconds(0.015 + 0.075*r.Float64()),

@@ -34,6 +34,7 @@ type config struct {
 	controller    int     // its site
 	laneRate      float64 // see relay.Config
 	direct        bool    // no detours for speed
+	steady        bool    // nothing will fail, so coarse lanes need keep no copies
 	coarse        bool    // lanes carry whole frames: see coarse.go
 }
 

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
@@ -23,6 +24,7 @@ type Client struct {
 	TableAt  time.Time
 	place    int // spreads the site's clients over its relays
 	home     *Relay
+	agreed   time.Time // when the home last counted the site's lead among the living
 	reported time.Time
 	busy     bool
 }
@@ -46,6 +48,7 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		}
 		c.Table, c.TableAt = view.Table, now
 		c.SetWidths(view.Table[c.site])
+		c.checkHome(now)
 	case wire.KindPlan:
 		plan, age, err := wire.DecodePlan(f.Body(), len(c.Table))
 		if err != nil {
@@ -54,6 +57,17 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		c.Plan.Offer(now, plan, age)
 	}
 	return c.Heard(now, relay, f)
+}
+
+// checkHome moves on from a home that has long been out of touch with the
+// relay that this client sees as the lead: it hears only part of the gossip.
+func (c *Client) checkHome(now time.Time) {
+	lead := c.Nth(0)
+	if lead == nil || c.agreed.IsZero() || slices.Contains(c.Table[c.site].Relays, lead.ID) {
+		c.agreed = now
+	} else if now.Sub(c.agreed) > mesh.RowLife {
+		c.place, c.agreed = c.place+1, now
+	}
 }
 
 // Report tells the home relay of the client's work, if a report is due.

@@ -116,7 +116,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	for s.frames.Len() > 0 && (*s.frames.At(0)).frame == nil {
 		s.unref(s.frames.Pop())
 	}
-	if s.mtu.shrunk(s.now) {
+	if s.mtu.shrunk() {
 		s.returnAll(now) // to be cut again, smaller
 	}
 	if !s.up || s.now-s.reported >= reportTime || s.sent.Len() == 0 {

@@ -9,8 +9,10 @@ const (
 	// The search is repeated, in case the path has changed.
 	searchEvery  = 5 * time.Minute
 	searchRounds = 3
-	// A path has shrunk when large packets have all been lost for blackHoleTime while small ones arrive.
-	blackHoleTime    = 1500 * time.Millisecond
+	// When nothing as large as a lost packet has arrived for doubtTime, the size
+	// is tried again every doubtEvery. The path has shrunk if blackHolePackets such tries are lost.
+	doubtTime        = 400 * time.Millisecond
+	doubtEvery       = 25 * time.Millisecond
 	blackHolePackets = 8
 )
 
@@ -25,12 +27,17 @@ type mtuSearch struct {
 	round int
 	due   time.Duration
 
-	lost      int // large packets in a row
-	firstLost time.Duration
+	doubted int           // the largest packet lost since one as large arrived; 0 if none
+	retry   time.Duration // when to try size again
+	lost    int           // such tries
 }
 
 // probe returns the size of a packet to try now, or 0.
 func (m *mtuSearch) probe(now, rtt time.Duration) int {
+	if m.doubted > 0 && now >= m.retry {
+		m.retry = now + doubtEvery
+		return m.size
+	}
 	if now < m.due {
 		return 0
 	}
@@ -47,21 +54,28 @@ func (m *mtuSearch) probe(now, rtt time.Duration) int {
 
 func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 	switch {
-	case arrived && probe:
-		m.size = max(m.size, size)
-	case probe || size <= minPacket:
-	case arrived && size > m.size*7/8:
-		m.lost = 0
-	case !arrived:
-		if m.lost++; m.lost == 1 {
-			m.firstLost = now
+	case arrived:
+		if probe {
+			m.size = max(m.size, size)
 		}
+		if size >= m.doubted {
+			m.doubted, m.lost = 0, 0
+		}
+	case probe:
+		if size == m.size && m.doubted > 0 {
+			m.lost++
+		}
+	case size > minPacket:
+		if m.doubted == 0 {
+			m.retry = now + doubtTime
+		}
+		m.doubted = max(m.doubted, size)
 	}
 }
 
 // shrunk starts the search again if the path no longer carries the size found, and reports whether it did.
-func (m *mtuSearch) shrunk(now time.Duration) bool {
-	if m.lost < blackHolePackets || now-m.firstLost < blackHoleTime {
+func (m *mtuSearch) shrunk() bool {
+	if m.lost < blackHolePackets {
 		return false
 	}
 	*m = mtuSearch{size: minPacket}

@@ -50,11 +50,9 @@ type rateControl struct {
 	peak     float64
 	limit    float64 // the operator's; 0 for none
 
-	rtt       time.Duration // the least
-	baseDelay time.Duration // the least one way, offset by the clocks' difference
-	queue     time.Duration
-	full      time.Duration // when a queue was last seen
-	calm      time.Duration // since when sending flat out has met no queue; 0 if it has
+	queue time.Duration
+	full  time.Duration // when a queue was last seen
+	calm  time.Duration // since when sending flat out has met no queue; 0 if it has
 
 	start, last mark          // of the sample being taken
 	opening     bool          // the sample is the first of a burst
@@ -67,20 +65,14 @@ type rateControl struct {
 	probes     int // still allowed in this series
 	probeAt    time.Duration
 
-	drain drain
-	late  lateSpell
+	floor
+	late lateSpell
 	lossControl
 }
 
-// drain follows an attempt to shorten the queue.
-type drain struct {
-	queue    time.Duration // at its start; 0 if there is none
-	capacity float64
-	expected time.Duration // how much shorter the queue should be by now
-}
-
-func newRateControl() rateControl {
-	return rateControl{capacity: firstRate, lossControl: lossControl{loss: firstLoss, weight: firstWeight}}
+func newRateControl(epoch time.Time) rateControl {
+	return rateControl{capacity: firstRate, floor: floor{phase: time.Duration(epoch.UnixNano()) % checkEvery},
+		lossControl: lossControl{loss: firstLoss, weight: firstWeight}}
 }
 
 // gain returns the ratio of the sending rate to the capacity.
@@ -92,6 +84,8 @@ func (r *rateControl) gain(now time.Duration) float64 {
 	horizon := (r.rtt*3/2 + 30*time.Millisecond).Seconds()
 	gain := 1 + ((targetQueue-r.queue).Seconds()+ownQueue/r.capacity)/horizon
 	switch {
+	case now < r.check.until:
+		gain = min(gain, checkGain)
 	case r.policed > 0:
 		gain = min(gain, 1)
 	case !r.measured && r.queue < noQueue:
@@ -107,7 +101,7 @@ func (r *rateControl) gain(now time.Duration) float64 {
 }
 
 func (r *rateControl) pacing(now time.Duration) float64 {
-	if rate := r.capacity * r.gain(now); r.limit == 0 || rate < r.limit {
+	if rate := min(r.capacity*r.gain(now), r.ceiling.allows(now)); r.limit == 0 || rate < r.limit {
 		return rate
 	}
 	return r.limit
@@ -153,18 +147,11 @@ func (r *rateControl) set(capacity float64) {
 
 // observe takes the newest packet of an acknowledgement.
 func (r *rateControl) observe(now time.Duration, m mark) {
-	rtt, delay := max(now-m.sent, 1), m.arrived-m.sent
-	if r.rtt == 0 {
-		r.rtt, r.baseDelay = rtt, delay
-	}
-	r.followRoute(now, rtt, delay)
-	r.rtt = min(r.rtt, rtt)
-	// The queue one way is no longer than the queues both ways, which corrects for drifting clocks.
-	r.baseDelay = max(min(r.baseDelay, delay), delay-(rtt-r.rtt))
-	queue := delay - r.baseDelay
-	r.endRound(now, queue)
+	queue := r.measureQueue(now, m)
+	r.endRound(now, m, queue)
 
-	if float64(m.sentBytes-r.last.sentBytes) < r.capacity/5*(m.sent-r.last.sent).Seconds() {
+	if gap := m.sent - r.last.sent; (gap > 2*burstTime || m.starved != r.last.starved) &&
+		float64(m.sentBytes-r.last.sentBytes) < r.capacity/5*gap.Seconds() {
 		r.sample(now) // a gap in the sending ends a burst
 		r.start, r.last, r.opening, r.leastQueue, r.queue, r.calm = m, m, true, queue, min(r.queue, queue), 0
 		return
@@ -205,7 +192,7 @@ func (r *rateControl) sample(now time.Duration) {
 		// What a stalled machine lets through all at once is not the link's doing.
 		r.set(before + weight*(min(arriving, 1.3*max(sending, before))-before))
 		r.measured, r.full, r.calm = true, now, 0
-	case arriving > before:
+	case arriving > before && r.policed == 0:
 		r.set(before + max(weight, 0.5)*(min(arriving, sending)-before))
 	case !starved && !to.probing && sending < 0.7*min(from.pacing, to.pacing): // this machine is the limit
 		r.set(before + weight/4*(arriving-before))
@@ -225,27 +212,6 @@ func (r *rateControl) sample(now time.Duration) {
 	}
 	r.peak = max(r.peak*(1-span.Seconds()/60), r.capacity)
 	r.followDrain(now, span, slowed || starved)
-}
-
-// followDrain notices a delay that sending less does not shorten. That is a
-// longer route, or another tenant's standing queue: either way the new floor.
-func (r *rateControl) followDrain(now, span time.Duration, unclear bool) {
-	d, gain := &r.drain, r.gain(now)
-	switch {
-	case gain >= 1:
-		*d = drain{}
-	case d.queue == 0 || r.queue < d.queue-noQueue/2 && d.expected > 0:
-		*d = drain{queue: r.queue, capacity: r.capacity}
-	case r.queue > d.queue+targetQueue || unclear && r.overflowing():
-		d.queue, d.expected = r.queue, 0
-	default:
-		d.expected += time.Duration(float64(span) * (1 - gain))
-		if d.expected > 3*targetQueue+time.Duration(2*float64(r.rtt+r.queue)*(1-gain)) {
-			r.rtt, r.baseDelay, r.queue, r.leastQueue = r.rtt+r.leastQueue, r.baseDelay+r.leastQueue, 0, 0
-			r.set(max(r.capacity, d.capacity))
-			*d = drain{}
-		}
-	}
 }
 
 // state describes the lane. yield is the share of the link's bytes that are frames delivered.

@@ -30,6 +30,8 @@ func (r *rateControl) followRoute(now, rtt, delay time.Duration) {
 	switch outward := s.delay-r.baseDelay > stray; {
 	case !outward && s.rtt-r.rtt <= 2*stray: // there is a queue each way
 		s.since = 0
+	case r.congested(now): // a queue that overflows stays as it is, too
+		s.since = 0
 	case now-s.since > rerouteTime+3*s.rtt:
 		if outward {
 			r.baseDelay, r.queue, r.leastQueue, r.drain = s.delay, 0, 0, drain{}

@@ -51,6 +51,7 @@ type Sender struct {
 
 	up       bool
 	pace     time.Duration // when the next batch may go
+	unfed    time.Duration // when there was last nothing to send: such time is not made up for
 	padding  int           // bytes of the probe that are still to go
 	lastSent time.Duration
 	lastData time.Duration
@@ -78,8 +79,9 @@ type shardOf struct {
 // NewSender returns the sender of a lane.
 func NewSender(id uint32, keys Keys, source lane.Source, now time.Time) *Sender {
 	// Starting well after zero makes every zero time long ago.
+	epoch := now.Add(-time.Hour)
 	return &Sender{out: box{id: id, keys: keys}, in: box{id: id, keys: keys, acks: true}, source: source,
-		epoch: now.Add(-time.Hour), history: history{first: 1}, rate: newRateControl(), mtu: mtuSearch{size: minPacket}}
+		epoch: epoch, history: history{first: 1}, rate: newRateControl(epoch), mtu: mtuSearch{size: minPacket}}
 }
 
 // Deadline returns when Poll is next due, if neither a frame nor an acknowledgement comes first.
@@ -104,7 +106,7 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 	}
 	if batch, size = s.next(now, buf[:0]); len(batch) > 0 {
 		wire := len(batch) / size * (size + ipOverhead)
-		s.pace = max(s.pace, s.now-catchUp) + time.Duration(float64(wire)/s.rate.pacing(s.now)*float64(time.Second))
+		s.pace = max(s.pace, s.now-catchUp, s.unfed) + time.Duration(float64(wire)/s.rate.pacing(s.now)*float64(time.Second))
 		s.lastSent = s.now
 	}
 	return batch, size
@@ -165,7 +167,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	}
 	if s.padding <= 0 {
 		s.starved++
-		s.pace = s.now // time not used is not made up for
+		s.unfed = s.now
 		return nil, 0
 	}
 	for size := s.mtu.size; s.padding > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; s.padding -= size {
@@ -273,7 +275,7 @@ func (s *Sender) downAt() time.Duration {
 
 // fail marks the lane as down, and gives its frames back.
 func (s *Sender) fail(now time.Time) {
-	s.up = false
+	s.up, s.mtu = false, mtuSearch{size: minPacket} // it may be the large packets that are lost
 	s.report(now)
 	s.returnAll(now)
 }

@@ -203,6 +203,9 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 // between two dst buffers at each commit. A reduce-scatter's result has no other
 // copy. Where there is none, the error is [ErrNoResult].
 func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error {
+	if g == nil || g.job != j {
+		return fmt.Errorf("fetch: the group is not one of job %q", j.name)
+	}
 	var fetch *collective.Fetch
 	var failure error
 	err := j.await(ctx, func(now time.Time) (done bool) {

@@ -39,7 +39,8 @@ func (s *Step) lead(now time.Time, o *Op) {
 		o.assign(now, len(o.slices))
 		return
 	}
-	s.waiting = append(s.waiting, o)
+	o.begunBy(now, 0)
+	s.waiting, s.unready = append(s.waiting, o), append(s.unready, o)
 	s.unassigned += o.spec.Size
 	s.outstanding += o.spec.Size
 }
@@ -75,7 +76,7 @@ func (s *Step) assign(now time.Time) {
 	room := s.unassigned + 1
 	if k := j.packing(); k != nil && j.cfg.Schedule != Ring {
 		window := max(int(s.share(now)*k.Rate*(k.Latency+lookahead).Seconds()), 2*littleBytes)
-		if free := window - (s.outstanding - s.unassigned); free < s.unassigned {
+		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
 			if room = free; room < window/assignBatches {
 				return
 			}

@@ -128,6 +128,9 @@ type serving struct {
 }
 
 func (j *Job) serve(now time.Time, to mesh.Host, m message) transport.Verdict {
+	if m.view != 0 { // or one result could be asked for under endless names
+		return transport.Invalid
+	}
 	if slices.ContainsFunc(j.serving, func(s *serving) bool { return s.to == to && s.name == m.opName }) {
 		return transport.Refused // it may be asking afresh, so answer when this copy has gone
 	}

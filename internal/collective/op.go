@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/commit"
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -24,6 +25,10 @@ type Op struct {
 	assigned int // at the leader: the slices before this have their trees
 	digest   commit.Digest
 	complete bool
+
+	// At the leader.
+	begun mesh.SiteSet // the ranks known to have it
+	ready time.Time    // since when all of them are
 }
 
 // Complete reports whether dst holds the whole result, provisional until the step commits.
@@ -60,6 +65,7 @@ func (o *Op) deliver(now time.Time, m message) transport.Verdict {
 	}
 	switch m.kind {
 	case kindBegun:
+		o.begunBy(now, m.from)
 		return transport.Used
 	case kindAssign:
 		return o.takeAssignment(now, m)

@@ -35,6 +35,7 @@ type Step struct {
 
 	// At a leader, of all-reduces only.
 	waiting     []*Op // with slices that have no trees yet
+	unready     []*Op // that some member may not have begun
 	unassigned  int
 	outstanding int
 }

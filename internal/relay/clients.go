@@ -64,8 +64,14 @@ func (r *Relay) Attach(now time.Time, role Role, id uint16, port uplink.Port) *C
 func (r *Relay) Detach(c *Client) {
 	c.gone = true
 	r.clients = slices.DeleteFunc(r.clients, func(other *Client) bool { return other == c })
-	if r.hosts[c.id] == c {
-		delete(r.hosts, c.id)
+	if r.hosts[c.id] != c {
+		return
+	}
+	delete(r.hosts, c.id)
+	for _, other := range r.clients { // the newest that is left under its name
+		if other.role == Host && other.id == c.id {
+			r.hosts[c.id] = other
+		}
 	}
 }
 

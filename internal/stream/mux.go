@@ -194,7 +194,8 @@ func (m *Mux) open(now time.Time, name opening, port uint16) transport.Verdict {
 	case l == nil:
 		m.turnAway(now, name.peer, kindRefuse, name.id)
 		return transport.Refused // so that it asks again if the answer is lost
-	case l.pending+len(l.ready) >= maxBacklog || len(m.streams) >= maxStreams:
+	case l.pending+len(l.ready) >= maxBacklog || len(m.streams) >= maxStreams,
+		m.transport.Notices(name.peer) >= maxStreams: // the resets of streams that are gone outlive them
 		return transport.Refused
 	}
 	s := m.add(now, name.peer, port)

@@ -16,10 +16,12 @@ const (
 	// Every stream may always send baseWindow bytes beyond what has been read.
 	// Its window then grows with what its reader takes in a second or so.
 	baseWindow = 512 << 10
-	maxWindow  = 192 << 20
 	// receiveMemory is the pool that all of an endpoint's streams share. When
 	// it is full, a stream takes only the chunk that its reader is waiting for.
 	receiveMemory = 192 << 20
+	// poolShare is how much of what the others leave one stream may be granted,
+	// so that a fast reader that stops cannot fill the pool.
+	poolShare = 2.0 / 3
 )
 
 type receivePool struct {
@@ -38,6 +40,7 @@ type receiver struct {
 	end    uint64
 	ended  bool // end is known
 	taken  meter
+	memory int // its part of the pool
 }
 
 type piece struct {
@@ -73,6 +76,7 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 		return transport.Refused
 	}
 	pool.memory += cap(f.B)
+	in.memory += cap(f.B)
 	if offset > in.next {
 		if in.early == nil {
 			in.early = make(map[uint64]piece)
@@ -88,7 +92,7 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 			in.read += uint64(len(p.data))
 			p.data = nil
 		}
-		in.ready.Push(p)
+		s.makeReady(p)
 		if p, ok = in.early[in.next]; ok {
 			delete(in.early, in.next)
 			pool.disordered -= len(p.data)
@@ -98,9 +102,22 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 	return transport.Kept
 }
 
+// makeReady queues a piece for the reader. One that fits in the last piece's
+// buffer joins it, so that unread data costs about its own size, however it was written.
+func (s *Stream) makeReady(p piece) {
+	if n := s.in.ready.Len(); n > 0 {
+		if last := s.in.ready.At(n - 1); len(p.data) <= cap(last.data)-len(last.data) {
+			last.data = append(last.data, p.data...)
+			s.release(p)
+			return
+		}
+	}
+	s.in.ready.Push(p)
+}
+
 // Read returns what has arrived in order, which may be nothing.
 func (s *Stream) Read(now time.Time, p []byte) (int, error) {
-	in, pool := &s.in, &s.mux.receive
+	in := &s.in
 	switch {
 	case s.closed:
 		return 0, net.ErrClosed
@@ -114,7 +131,7 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 		first := in.ready.At(0)
 		copied := copy(p[n:], first.data)
 		if n, first.data = n+copied, first.data[copied:]; len(first.data) == 0 {
-			pool.release(in.ready.Pop())
+			s.release(in.ready.Pop())
 		}
 	}
 	if n > 0 {
@@ -128,7 +145,7 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 // grant extends the window, when there is enough of it to be worth a message.
 func (s *Stream) grant(now time.Time) {
 	in := &s.in
-	earned := min(3*in.taken.recent(now), maxWindow, float64(receiveMemory-s.mux.receive.memory))
+	earned := min(3*in.taken.recent(now), poolShare*float64(receiveMemory-s.mux.receive.memory+in.memory))
 	window := baseWindow + uint64(max(earned, 0))
 	if s.gone || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
 		return
@@ -140,19 +157,20 @@ func (s *Stream) grant(now time.Time) {
 	in.update = s.control(now, kindWindow, in.limit)
 }
 
-func (p *receivePool) release(held piece) {
-	p.memory -= cap(held.frame.B)
+func (s *Stream) release(held piece) {
+	s.mux.receive.memory -= cap(held.frame.B)
+	s.in.memory -= cap(held.frame.B)
 	held.frame.Release()
 }
 
 func (s *Stream) dropReceived() {
 	in, pool := &s.in, &s.mux.receive
 	for in.ready.Len() > 0 {
-		pool.release(in.ready.Pop())
+		s.release(in.ready.Pop())
 	}
 	for _, p := range in.early {
 		pool.disordered -= len(p.data)
-		pool.release(p)
+		s.release(p)
 	}
 	in.early = nil
 }

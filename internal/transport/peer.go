@@ -39,6 +39,7 @@ type peer struct {
 	heard       time.Time
 	greeted     time.Time
 	unanswered  int // hellos
+	notices     int // control messages that are neither acknowledged nor cancelled
 	watchers    int
 	attended    bool
 	parked      []*Message // until it is confirmed and not stalled

@@ -196,6 +196,9 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	m.order, m.size, m.numbers = t.counter, len(m.Head)+len(m.Body), m.first[:0]
 	m.peer = t.peer(m.To)
 	m.epoch = m.peer.epoch
+	if m.Class == wire.Control {
+		m.peer.notices++
+	}
 	if !t.cfg.Multipath || m.Class == wire.Control {
 		m.Mode = Direct
 	}
@@ -212,6 +215,9 @@ func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
 // Cancel withdraws a message, which may arrive all the same. Its payload is no
 // longer borrowed, and its owner hears no more.
 func (t *Transport) Cancel(m *Message) {
+	if !m.done && m.peer != nil && m.Class == wire.Control {
+		m.peer.notices--
+	}
 	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil
 	for _, n := range m.numbers {
 		if f := t.flights[n]; f != nil {
@@ -221,6 +227,9 @@ func (t *Transport) Cancel(m *Message) {
 	}
 	m.numbers = nil
 }
+
+// Notices returns how many control messages a host has yet to acknowledge.
+func (t *Transport) Notices(h mesh.Host) int { return t.peer(h).notices }
 
 // Post sends a payload once, at once, and with no promise.
 func (t *Transport) Post(now time.Time, to mesh.Host, typ Type, head, body []byte) {

@@ -85,7 +85,10 @@ const (
 
 // Frame is a pooled buffer. It has one owner, who passes it on or releases it.
 // The accessors need a frame that was built here or has passed Validate.
-type Frame struct{ B []byte }
+type Frame struct {
+	B      []byte
+	pooled bool
+}
 
 var (
 	smallPool = sync.Pool{New: func() any { return &Frame{B: make([]byte, smallBuffer)} }}
@@ -99,7 +102,7 @@ func Alloc(n int) *Frame {
 		pool = &smallPool
 	}
 	f := pool.Get().(*Frame)
-	f.B = f.B[:n]
+	f.B, f.pooled = f.B[:n], false
 	return f
 }
 
@@ -107,9 +110,13 @@ func Alloc(n int) *Frame {
 func (f *Frame) Release() {
 	switch {
 	case f == nil:
+	case f.pooled:
+		panic("wire: a frame was released twice") // two owners of one buffer would corrupt each other's data
 	case cap(f.B) == smallBuffer:
+		f.pooled = true
 		smallPool.Put(f)
 	case cap(f.B) == largeBuffer:
+		f.pooled = true
 		largePool.Put(f)
 	}
 }

@@ -29,6 +29,8 @@ const (
 	// firstCapacity is claimed until traffic shows better: TCP offers no cheap probe.
 	firstCapacity = 10e6
 	sampleTime    = 250 * time.Millisecond
+	// maxUnanswered bounds the frames that one connection holds: 32 MB of chunks.
+	maxUnanswered = 512
 )
 
 // Lane is the sending end.
@@ -122,7 +124,8 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 	tune(conn.Socket())
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	var sent fifo.Queue[unanswered] // guarded by l.mu
+	var sent fifo.Queue[unanswered]             // guarded by l.mu
+	slots := make(chan struct{}, maxUnanswered) // one for each of them
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
@@ -131,9 +134,16 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 			if err != nil || !l.answered(&sent, n) {
 				return
 			}
+			for range n {
+				<-slots
+			}
 		}
 	})
 	for {
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+		}
 		f := l.next(ctx, control)
 		if f == nil {
 			break

@@ -1,0 +1,164 @@
+package endpoint_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/stream"
+	"github.com/braid-net/braid/internal/tensor"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+var megabyte = make([]byte, 1<<20)
+
+// pump writes all that a stream takes and, unless far is nil, reads all that has arrived.
+func (o *overlay) pump(near, far *stream.Stream) (read int) {
+	for n := 1; n > 0; o.sites[0].Flush(o.now) {
+		n, _ = near.Write(o.now, megabyte)
+	}
+	for n := 1; far != nil && n > 0; read += n {
+		n, _ = far.Read(o.now, megabyte)
+	}
+	return read
+}
+
+func TestAFastReaderThatStopsStallsOnlyItsOwnStream(t *testing.T) {
+	o := newOverlay(t, 2)
+	l := o.listen(1)
+	near, far := o.connect(l)
+	for range 60 {
+		o.pump(near, far)
+		o.step()
+	}
+	for range 100 {
+		o.pump(near, nil)
+		o.step()
+	}
+	if held := o.sites[1].Streams.Buffered(); held > 256<<20 {
+		t.Errorf("the reader's endpoint holds %d bytes", held)
+	}
+	near, far = o.connect(l)
+	read := 0
+	o.until(time.Second, "sending 20 MB beside the stalled stream", func() bool {
+		read += o.pump(near, far)
+		return read > 20<<20
+	})
+}
+
+func TestSmallWritesThatAreNotReadCostLittleMemory(t *testing.T) {
+	for _, size := range []int{8, 2100} {
+		o := newOverlay(t, 2)
+		near, far := o.connect(o.listen(1))
+		var sent []byte
+		for i := 0; i < 20000 && len(sent) < 400<<10; i++ {
+			piece := bytes.Repeat([]byte{byte(i)}, size)
+			n, _ := near.Write(o.now, piece)
+			if sent = append(sent, piece[:n]...); i%100 == 0 {
+				o.step()
+			}
+			o.sites[0].Flush(o.now)
+		}
+		o.until(time.Second, "delivering", func() bool { return o.sites[0].Streams.Buffered() == 0 })
+		if held := o.sites[1].Streams.Buffered(); held > 3*len(sent) {
+			t.Errorf("%d bytes in writes of %d take %d of memory", len(sent), size, held)
+		}
+		got := make([]byte, len(sent)+1)
+		if n, _ := far.Read(o.now, got); !bytes.Equal(got[:n], sent) {
+			t.Errorf("writes of %d: the %d bytes read are not the %d written", size, n, len(sent))
+		}
+	}
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // the second empties the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// wantPlateau fails if attacking for as long again costs the victim more memory.
+func wantPlateau(t *testing.T, o *overlay, attack func()) {
+	t.Helper()
+	attack()
+	before := liveHeap()
+	attack()
+	if grown := liveHeap() - before; grown > 8<<20 {
+		t.Errorf("memory grew by another %d MB", grown>>20)
+	}
+	runtime.KeepAlive(o)
+}
+
+func TestAPeerThatBreaksStreamsAndNeverAcknowledgesCostsBoundedMemory(t *testing.T) {
+	o := newOverlay(t, 2)
+	l := o.listen(1)
+	o.connect(l)
+	const kindOpen, kindData = 1, 5
+	victim, id := o.sites[1], uint64(1)
+	message := func(kind byte, id, number uint64) []byte {
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kind}, id), number)
+	}
+	wantPlateau(t, o, func() {
+		for range 150000 {
+			id++
+			o.forge(0, 1, transport.TypeStream, message(kindOpen, id, port))
+			o.forge(0, 1, transport.TypeStream, message(kindData, id, 1<<60)) // far beyond its window
+			l.Accept()
+			victim.Flush(o.now)
+			for _, f := range victim.outbox {
+				f.Release()
+			}
+			victim.outbox = nil
+		}
+	})
+}
+
+func TestFetchingOneResultOverAndOverCostsBoundedMemory(t *testing.T) {
+	o := newOverlay(t, 2)
+	jobs, steps := o.begin(0)
+	for _, s := range steps {
+		s.Submit(o.now, 0, collective.Spec{Kind: collective.AllReduce, Type: tensor.F32, Size: 1 << 20}, make([]byte, 1<<20), megabyte, nil)
+	}
+	o.commit(steps)
+	var request []byte
+	o.tamper = func(p *wire.Packet) {
+		if p.Type == uint8(transport.TypeCollective) && request == nil {
+			request = bytes.Clone(p.Payload)
+		}
+	}
+	fetch := jobs[0].Fetch(o.now, 0, 0, make([]byte, 1<<20))
+	o.until(time.Second, "fetching", func() bool { done, err := fetch.Result(); return done && err == nil })
+	wantPlateau(t, o, func() {
+		for range 50 {
+			request[16]++ // the view, which means nothing in a request
+			o.forge(0, 1, transport.TypeCollective, request)
+		}
+	})
+}
+
+// Only the order within a group is prescribed. Here the leader starts a large
+// operation first, which the others start only once they have a small one's result.
+func TestGroupsDoNotWaitForEachOther(t *testing.T) {
+	o := newOverlay(t, 3)
+	_, steps := o.begin(0)
+	o.sites[0].FromRelay(o.now, 0, wire.With(wire.Header{Kind: wire.KindPlan}, wire.AppendPlan(nil, treePlan(1e6), 0)))
+	o.sites[0].Tick(o.now)
+	const large, small = 0, 1
+	submit := func(rank mesh.Site, group uint32) *collective.Op {
+		src := make([]byte, [...]int{large: 4 << 20, small: 4}[group])
+		return steps[rank].Submit(o.now, group, collective.Spec{Kind: collective.AllReduce, Type: tensor.F32, Size: len(src)}, bytes.Clone(src), src, nil)
+	}
+	submit(0, large)
+	submit(0, small)
+	one, two := submit(1, small), submit(2, small)
+	o.until(10*time.Second, "the small operation", func() bool { return one.Complete() && two.Complete() })
+	submit(1, large)
+	submit(2, large)
+	o.commit(steps)
+}

@@ -1,0 +1,195 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+const testSites = 3
+
+func sampleRow() mesh.Row {
+	row := mesh.NewRow(testSites)
+	row.Age, row.Relays = time.Second, []uint8{0, 7}
+	row.Links[1] = mesh.Link{Up: true, Full: true, Width: 2, RTT: 96 * time.Millisecond, Wait: time.Millisecond, Loss: 0.125, Capacity: 1 << 27, Rate: 1 << 20}
+	row.Hosts.Add(9)
+	row.Work.To[2] = mesh.Backlog{Stream: 1, Routed: 2, Tree: 1 << 32}
+	row.Work.AddJob(mesh.JobWork{Sites: 0b101, Unassigned: 5, Outstanding: 6})
+	return row
+}
+
+func samplePlan() *mesh.Plan {
+	return &mesh.Plan{Controller: 1, Version: 2,
+		Routes: []mesh.Route{{From: 0, To: 2, Paths: []mesh.Path{{Rate: 8}, {Via: []mesh.Site{1}, Rate: 4}}}},
+		Packings: []mesh.Packing{{Sites: 0b111, Ring: []mesh.Site{0, 2, 1}, Rate: 16, Latency: time.Second, Outstanding: 3,
+			Trees: []mesh.Tree{{Root: 1, Reduce: []mesh.Site{1, 1, 0}, Spread: []mesh.Site{1, 1, 1}, Weight: 0.5}}}}}
+}
+
+// fuzzCodec checks that sample survives encoding, that no truncation of it
+// decodes, and that whatever does decode is a value that survives encoding.
+func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func(body []byte, sites int) (T, error)) {
+	whole := encode(sample)
+	if got, err := decode(whole, testSites); err != nil || !reflect.DeepEqual(got, sample) {
+		f.Fatalf("%+v came back as %+v, %v", sample, got, err)
+	}
+	for n := range len(whole) {
+		if _, err := decode(whole[:n], testSites); err == nil {
+			f.Fatalf("the first %d bytes of %d decode", n, len(whole))
+		}
+	}
+	f.Add(whole, uint8(testSites-1))
+	f.Fuzz(func(t *testing.T, body []byte, n uint8) {
+		sites := int(n)%mesh.MaxSites + 1
+		value, err := decode(body, sites)
+		if err != nil {
+			return
+		}
+		once := encode(value)
+		if again, err := decode(once, sites); err != nil || !bytes.Equal(encode(again), once) {
+			t.Fatalf("%+v came back as %+v, %v", value, again, err)
+		}
+	})
+}
+
+func appending[T any](to func([]byte, T) []byte) func(T) []byte {
+	return func(v T) []byte { return to(nil, v) }
+}
+
+func sampleTable() mesh.Table { return mesh.Table{sampleRow(), mesh.NewRow(testSites), sampleRow()} }
+
+func FuzzWork(f *testing.F)  { fuzzCodec(f, sampleRow().Work, appending(AppendWork), DecodeWork) }
+func FuzzRow(f *testing.F)   { fuzzCodec(f, sampleRow(), appending(AppendRow), DecodeRow) }
+func FuzzTable(f *testing.F) { fuzzCodec(f, sampleTable(), appending(AppendTable), DecodeTable) }
+
+func FuzzView(f *testing.F) {
+	fuzzCodec(f, View{Probes: []uint8{1, 2, 3}, Table: sampleTable()}, appending(AppendView), DecodeView)
+}
+
+func FuzzPlan(f *testing.F) {
+	fuzzCodec(f, samplePlan(), func(p *mesh.Plan) []byte { return AppendPlan(nil, p, 0) },
+		func(body []byte, sites int) (*mesh.Plan, error) {
+			p, _, err := DecodePlan(body, sites)
+			return p, err
+		})
+}
+
+func FuzzStatus(f *testing.F) {
+	sample := Status{{}, {Up: true, Senders: 3, Rate: 1 << 20, Wait: time.Millisecond, Released: [Classes]uint32{Collective: 4, Bulk: 5}}, {}}
+	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame().Body() },
+		func(body []byte, sites int) (Status, error) {
+			s := make(Status, sites)
+			return s, s.Decode(body)
+		})
+}
+
+func samplePacket() *Frame {
+	return Seal(Header{Class: Bulk, Source: 3, Dest: 4, Route: []mesh.Site{2, 0, 1}},
+		Packet{From: 5, To: 6, Number: 7, Type: 8, Payload: []byte("head")}, []byte(" and tail"))
+}
+
+// FuzzFrame reads a connection, and uses every accessor on each frame that validates.
+func FuzzFrame(f *testing.F) {
+	packet := samplePacket().B
+	f.Add(append([]byte{0, byte(len(packet))}, packet...))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		for r := bufio.NewReader(bytes.NewReader(stream)); ; {
+			frame, err := ReadFrame(r)
+			if err != nil {
+				return
+			}
+			if frame.Validate(mesh.MaxSites) == nil && frame.Sites() > 0 {
+				_, _ = Open(frame)
+				if frame.AddWait(time.Hour); !frame.Arrived() {
+					frame.Advance()
+				}
+				if frame.Validate(mesh.MaxSites) != nil {
+					t.Fatal("a frame was spoilt on its way")
+				}
+				if b := frame.Bounce(); b != nil && (b.Validate(mesh.MaxSites) != nil || b.Dest() != frame.Source()) {
+					t.Fatalf("a bad bounce: %x", b.B)
+				}
+			}
+			frame.Release()
+		}
+	})
+}
+
+func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
+	sent := samplePacket()
+	want, err := Open(sent)
+	if err != nil || string(want.Payload) != "head and tail" {
+		t.Fatalf("%+v, %v", want, err)
+	}
+	for bit := range 8 * len(sent.B) {
+		f := sent.Clone()
+		if f.B[bit/8] ^= 1 << (bit % 8); f.Validate(mesh.MaxSites) != nil || f.Kind() != KindPacket {
+			continue
+		}
+		if got, err := Open(f); err == nil && (!reflect.DeepEqual(got, want) || f.Source() != sent.Source() || f.Dest() != sent.Dest()) {
+			t.Errorf("with bit %d flipped, %+v from %v to %v passes", bit, got, f.Source(), f.Dest())
+		}
+	}
+}
+
+func TestValidateRejects(t *testing.T) {
+	for name, h := range map[string]Header{
+		"no kind":                {},
+		"an unknown kind":        {Kind: 200},
+		"an unknown class":       {Kind: KindStatus, Class: Classes},
+		"a loop":                 {Kind: KindPacket, Route: []mesh.Site{0, 1, 0}},
+		"an unknown site":        {Kind: KindPacket, Route: []mesh.Site{0, testSites}},
+		"a packet with no route": {Kind: KindPacket},
+		"a status with a route":  {Kind: KindStatus, Route: []mesh.Site{0, 1}},
+	} {
+		if With(h, nil).Validate(testSites) == nil {
+			t.Errorf("%s is valid", name)
+		}
+	}
+}
+
+func TestDecodePlanRejects(t *testing.T) {
+	for name, spoil := range map[string]func(*mesh.Plan){
+		"a path with a loop":        func(p *mesh.Plan) { p.Routes[0].Paths[1].Via[0] = 0 },
+		"a ring that omits a site":  func(p *mesh.Plan) { p.Packings[0].Ring[1] = 0 },
+		"a tree with a cycle":       func(p *mesh.Plan) { p.Packings[0].Trees[0].Reduce[0] = 2 },
+		"a tree that is too short":  func(p *mesh.Plan) { p.Packings[0].Trees[0].Spread = []mesh.Site{1, 1} },
+		"a site beyond the cluster": func(p *mesh.Plan) { p.Packings[0].Sites = 0b1111 },
+	} {
+		p := samplePlan()
+		spoil(p)
+		if _, _, err := DecodePlan(AppendPlan(nil, p, 0), testSites); err == nil {
+			t.Errorf("%s decodes", name)
+		}
+	}
+}
+
+func TestTheLargestViewFitsAFrame(t *testing.T) {
+	row := mesh.NewRow(mesh.MaxSites)
+	row.Relays = make([]uint8, mesh.MaxRelays)
+	row.Hosts.Add(mesh.MaxHosts - 1)
+	for set := range mesh.SiteSet(2 * maxJobs) {
+		row.Work.AddJob(mesh.JobWork{Sites: set + 1})
+	}
+	view := View{Probes: make([]uint8, mesh.MaxSites)}
+	for range mesh.MaxSites {
+		view.Table = append(view.Table, row)
+	}
+	if body := AppendView(nil, view); With(Header{Kind: KindView}, body) == nil {
+		t.Errorf("it has %d bytes", len(body))
+	}
+}
+
+func TestReleasingTwiceIsLoud(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("two owners could now be given one buffer")
+		}
+	}()
+	f := Alloc(1)
+	f.Release()
+	f.Release()
+}

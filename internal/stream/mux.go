@@ -38,6 +38,7 @@ const (
 	kindLast   // as kindData, and the stream ends there
 	kindStop   // the sender reads no more, but finishes writing
 	kindReset
+	kindResume // the reader has caught up, so the chunks that were refused are worth sending again
 
 	headSize = 17
 )
@@ -166,7 +167,7 @@ func (m *Mux) turnAway(now time.Time, to mesh.Host, kind byte, id uint64) {
 func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) transport.Verdict {
 	r := wire.NewReader(payload)
 	kind, id, number := r.U8(), r.U64(), r.U64()
-	if r.Err() != nil || kind < kindOpen || kind > kindReset {
+	if r.Err() != nil || kind < kindOpen || kind > kindResume {
 		return transport.Invalid
 	}
 	if kind == kindOpen {

@@ -16,9 +16,11 @@ const (
 	// Every stream may always send baseWindow bytes beyond what has been read.
 	// Its window then grows with what its reader takes in a second or so.
 	baseWindow = 512 << 10
-	// receiveMemory is the pool that all of an endpoint's streams share. When
-	// it is full, a stream takes only the chunk that its reader is waiting for.
+	// receiveMemory is the pool that all of an endpoint's streams share. Stalled
+	// readers can fill it, so those that are reading have readerReserve more. When
+	// that is full too, a stream takes only the chunk that its reader is waiting for.
 	receiveMemory = 192 << 20
+	readerReserve = 32 << 20
 	// poolShare is how much of what the others leave one stream may be granted,
 	// so that a fast reader that stops cannot fill the pool.
 	poolShare = 2.0 / 3
@@ -31,16 +33,17 @@ type receivePool struct {
 }
 
 type receiver struct {
-	ready  fifo.Queue[piece] // in order, and unread
-	early  map[uint64]piece  // by offset
-	next   uint64            // of the oldest missing byte
-	read   uint64
-	limit  uint64 // of the window granted
-	update *transport.Message
-	end    uint64
-	ended  bool // end is known
-	taken  meter
-	memory int // its part of the pool
+	ready   fifo.Queue[piece] // in order, and unread
+	early   map[uint64]piece  // by offset
+	next    uint64            // of the oldest missing byte
+	read    uint64
+	limit   uint64 // of the window granted
+	update  *transport.Message
+	end     uint64
+	ended   bool // end is known
+	taken   meter
+	memory  int  // its part of the pool
+	refused bool // a chunk, since the last resume
 }
 
 type piece struct {
@@ -49,6 +52,14 @@ type piece struct {
 }
 
 func (in *receiver) complete() bool { return in.ended && in.next == in.end }
+
+// hasRoom reports whether to take a chunk, while the pool holds so much memory.
+func (in *receiver) hasRoom(now time.Time, offset uint64, memory int) bool {
+	waiting := in.ready.Len() == 0
+	reading := waiting || now.Sub(in.taken.at) < meterTime
+	return memory < receiveMemory || waiting && offset == in.next ||
+		reading && offset < in.read+baseWindow && memory < receiveMemory+readerReserve
+}
 
 func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
 	in, pool := &s.in, &s.mux.receive
@@ -72,7 +83,8 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 	if len(data) == 0 {
 		return transport.Used
 	}
-	if awaited := offset == in.next && in.ready.Len() == 0; pool.memory >= receiveMemory && !awaited {
+	if !in.hasRoom(now, offset, pool.memory) {
+		in.refused = true
 		return transport.Refused
 	}
 	pool.memory += cap(f.B)
@@ -138,6 +150,10 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 		in.read += uint64(n)
 		in.taken.add(now, n)
 		s.grant(now)
+	}
+	if n > 0 && in.refused && in.ready.Len() == 0 && !s.gone {
+		in.refused = false
+		s.control(now, kindResume, 0)
 	}
 	return n, nil
 }

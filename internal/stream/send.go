@@ -46,6 +46,8 @@ type sender struct {
 	queued   int                // how many of those it has not sent
 	buffered int                // bytes in the rest
 	offered  int                // bytes that the writer still holds
+	shelved  []*chunk           // refused, until the far end says to resume
+	resumes  uint32
 	ahead    int
 	written  uint64
 	limit    uint64 // of the far end's window
@@ -60,6 +62,7 @@ type chunk struct {
 	size    int
 	offset  uint64
 	last    bool
+	resumes uint32 // the stream's, when it was last sent
 	head    [headSize]byte
 	message transport.Message
 }
@@ -148,7 +151,7 @@ func (s *Stream) CloseWrite(now time.Time) error {
 // by bytes, so that a short stream goes ahead of the long ones already there.
 func (s *Stream) issue(now time.Time) {
 	o, pool, t := &s.out, &s.mux.send, s.mux.transport
-	for o.queued < maxQueued && o.issued < o.chunks.Len() {
+	for o.queued < maxQueued && o.issued < o.chunks.Len() && len(o.shelved) == 0 {
 		c := *o.chunks.At(o.issued)
 		if c.offset+uint64(c.size) > o.limit || o.ahead > 0 && pool.tooFarAhead(now) {
 			break
@@ -163,6 +166,7 @@ func (s *Stream) issue(now time.Time) {
 		o.tag = max(o.tag, pool.clock) + int64(c.size)
 		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag,
 			Head: head(c.head[:0], kind, s.peerID, c.offset), Body: c.buffer.B[:c.size], Owner: c}
+		c.resumes = o.resumes
 		o.issued++
 		o.queued++
 		s.buffer(-c.size)
@@ -181,6 +185,29 @@ func (c *chunk) Sending(now time.Time) {
 	// Near the end of a burst nothing hides a repair's round trip.
 	c.message.Urgent = float64(pool.unsent[s.peer.Site]) <= pool.acked.rate(now)*reorderTime.Seconds()
 	s.out.queued--
+	s.issue(now)
+}
+
+// Shelve implements transport.Shelver. Sent again on a timer, the chunks of
+// stalled readers would fill the link. But a resume can overtake the refusal.
+func (c *chunk) Shelve() bool {
+	o := &c.stream.out
+	if c.resumes != o.resumes {
+		c.resumes = o.resumes
+		return false
+	}
+	o.shelved = append(o.shelved, c)
+	return true
+}
+
+func (s *Stream) resume(now time.Time) {
+	o := &s.out
+	o.resumes++
+	for _, c := range o.shelved {
+		c.resumes = o.resumes
+		s.mux.transport.Resend(now, &c.message)
+	}
+	o.shelved = nil
 	s.issue(now)
 }
 
@@ -222,7 +249,7 @@ func (s *Stream) stopSending(err error) {
 		c.release()
 	}
 	s.mux.send.ahead -= o.ahead
-	o.issued, o.queued, o.ahead = 0, 0, 0
+	o.issued, o.queued, o.ahead, o.shelved = 0, 0, 0, nil
 	s.buffer(-o.buffered)
 	s.Withdraw()
 	s.Notify()

@@ -77,6 +77,8 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 	case kindWindow:
 		s.out.limit = max(s.out.limit, number)
 		s.issue(now)
+	case kindResume:
+		s.resume(now)
 	case kindStop:
 		s.stopSending(ErrReset)
 		s.finish()

@@ -80,7 +80,11 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		m, owner := f.message, f.message.Owner
 		if refused {
 			m.failures = 0
-			t.retryLater(now, f)
+			if s, ok := owner.(Shelver); ok && !f.landed && s.Shelve() {
+				t.land(f)
+			} else {
+				t.retryLater(now, f)
+			}
 			continue
 		}
 		if m.Class != wire.Control {

@@ -92,6 +92,12 @@ type Owner interface {
 	Acked(now time.Time)
 }
 
+// Shelver is an Owner that knows better than a timer when a refused message is worth sending again.
+type Shelver interface {
+	// Shelve reports whether the owner will call Resend. It must not call back.
+	Shelve() bool
+}
+
 // Verdict is what a Handler did with a message.
 type Verdict uint8
 
@@ -204,6 +210,9 @@ func (t *Transport) Send(now time.Time, m *Message) {
 	}
 	t.enqueue(now, m)
 }
+
+// Resend queues a message that its owner shelved.
+func (t *Transport) Resend(now time.Time, m *Message) { t.enqueue(now, m) }
 
 // Ping sends a message that the far transport acknowledges by itself.
 func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {

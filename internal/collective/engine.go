@@ -34,17 +34,18 @@ const maxEarly = 96 << 20
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
-	transport *transport.Transport
-	names     []string // of the sites, for errors
-	rand      *rand.Rand
-	jobs      []*Job
-	joins     uint64
-	early     int
+	transport  *transport.Transport
+	names      []string // of the sites, for errors
+	rand       *rand.Rand
+	jobs       []*Job
+	joins      uint64
+	early      int
+	earlyLimit int
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, names: siteNames, rand: rand}
+	e := &Engine{transport: t, names: siteNames, rand: rand, earlyLimit: maxEarly}
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
 	return e
@@ -130,6 +131,9 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		}
 	}
 }
+
+// LimitMemory sets the most that Held may reach.
+func (e *Engine) LimitMemory(bytes int) { e.earlyLimit = bytes }
 
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }

@@ -247,7 +247,7 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 	case s != nil && s.number == m.step && s.sealed:
 		s.lacks(now, m)
 		return transport.Used
-	case j.engine.early >= maxEarly:
+	case j.engine.early >= j.engine.earlyLimit:
 		return transport.Refused
 	}
 	j.early[m.opName] = append(j.early[m.opName], m)

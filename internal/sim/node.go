@@ -117,6 +117,10 @@ func (p *process) startHost(relays []uint8) {
 	}
 	core := endpoint.New(transport.Config{Self: p.machine.host(), Hosts: w.hosts, Relays: relays, Multipath: !w.direct,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}, names, p.now())
+	if w.memory > 0 {
+		core.Streams.LimitMemory(w.memory)
+		core.Collectives.LimitMemory(w.memory)
+	}
 	h := &hostNode{core: core}
 	p.host = h
 	p.drive(core)

@@ -101,17 +101,6 @@ func TestLastRelaysWereNotPartners(t *testing.T) {
 	s.end()
 }
 
-func TestOnlyPartnerIsCutOffFromItsSite(t *testing.T) {
-	cfg := cluster(2, 1, 1)
-	cfg.relays[0] = 2
-	s := begin(t, cfg)
-	f := s.stream(s.hostAt[0][0], s.hostAt[1][0], 4<<20)
-	s.wait(500 * time.Millisecond)
-	s.isolate(s.relayAt[1][0].process.relay.pairings[0].partner.machine, true, false)
-	s.delivered(f)
-	s.end()
-}
-
 func TestFaultyRelayAltersNothing(t *testing.T) {
 	s := begin(t, cluster(3, 2, 1))
 	j, f := s.train(256<<10, training{}), s.stream(s.hostAt[0][0], s.hostAt[1][0], 4<<20)
@@ -183,5 +172,30 @@ func TestStalledReaderStallsOnlyItself(t *testing.T) {
 	s.expect(stalled.ends[0].written == written && held < 2<<20, "the writer went on to %d bytes, and %d are held", stalled.ends[0].written, held)
 	to.process.after(0, stalled.ends[1].unstall)
 	s.delivered(stalled)
+	s.end()
+}
+
+// TestStalledReadersFillEveryPool stalls so many that an endpoint's memory for streams runs out, at both ends.
+func TestStalledReadersFillEveryPool(t *testing.T) {
+	cfg := cluster(2, 1, 1)
+	cfg.coarse = true
+	cfg.link = func(int, int) linkSpec { return linkSpec{capacity: 50e6, delay: 20 * time.Millisecond} }
+	s := begin(t, cfg)
+	from, to := s.hostAt[0][0], s.hostAt[1][0]
+	for range 600 {
+		s.addFlow(from, to, 0, behaviour{size: 640 << 10, piece: 64 << 10}, behaviour{piece: 64 << 10, stall: time.Hour}, false)
+	}
+	s.wait(8 * time.Second)
+	start, sent := s.now, s.relayAt[0][0].process.usage.wanOut
+	s.delivered(s.stream(from, to, 2<<20))
+	sent = s.relayAt[0][0].process.usage.wanOut - sent
+	s.expect(s.now-start < time.Second && sent < 3<<20, "2 MiB took %v beside them, and the link carried %d bytes", s.now-start, sent)
+	for _, m := range []*machine{from, to} {
+		held := m.process.host.core.Streams.Buffered()
+		s.expect(held < 300<<20, "%v holds %d bytes", m, held)
+	}
+	for _, f := range s.flows {
+		to.process.after(0, f.ends[1].unstall)
+	}
 	s.end()
 }

@@ -32,7 +32,7 @@ type Result struct {
 func Run(seed uint64, log io.Writer) (Result, error) {
 	w := newWorld(seed, randomConfig(rand.New(rand.NewPCG(seed, 1))))
 	w.log = log
-	w.logf("relays %v, hosts %v, controller at %d, coarse %v, direct %v", w.relays, w.hosts, w.controller, w.coarse, w.direct)
+	w.logf("relays %v, hosts %v, controller at %d, coarse %v, direct %v, memory %d", w.relays, w.hosts, w.controller, w.coarse, w.direct, w.memory)
 	length := oneOf[time.Duration](w.rand, 3, 4, 6, 12) * time.Second
 	w.randomWork(length)
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
@@ -79,6 +79,7 @@ func randomConfig(r *rand.Rand) config {
 		}
 	}
 	cfg.hosts[0], cfg.hosts[sites-1] = max(cfg.hosts[0], 1), max(cfg.hosts[sites-1], 1)
+	cfg.memory = oneOf(r, 0, 0, 0, 1, 8<<10, 200<<10)
 	cfg.link = func(from, to int) linkSpec { return specs[from][to] }
 	return cfg
 }

@@ -33,6 +33,7 @@ type config struct {
 	link          func(from, to int) linkSpec
 	controller    int     // its site
 	laneRate      float64 // see relay.Config
+	memory        int     // if not 0, the size of each of an endpoint's pools, so that little work can fill them
 	direct        bool    // no detours for speed
 	steady        bool    // nothing will fail, so coarse lanes need keep no copies
 	coarse        bool    // lanes carry whole frames: see coarse.go

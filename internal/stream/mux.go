@@ -72,10 +72,14 @@ type opening struct {
 func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
 		listeners: make(map[uint16]*Listener), send: sendPool{unsent: make([]int, len(t.Hosts()))}}
+	m.send.limit, m.receive.limit = sendMemory, receiveMemory
 	t.Handle(transport.TypeStream, m)
 	t.Unqueued = m.Unsent
 	return m
 }
+
+// LimitMemory sets the size of the pools for sending and for receiving.
+func (m *Mux) LimitMemory(bytes int) { m.send.limit, m.receive.limit = bytes, bytes }
 
 // Listener queues the streams that peers open to a port.
 type Listener struct {

@@ -17,16 +17,16 @@ const (
 	// Its window then grows with what its reader takes in a second or so.
 	baseWindow = 512 << 10
 	// receiveMemory is the pool that all of an endpoint's streams share. Stalled
-	// readers can fill it, so those that are reading have readerReserve more. When
+	// readers can fill it, so those that are reading have a sixth more. When
 	// that is full too, a stream takes only the chunk that its reader is waiting for.
 	receiveMemory = 192 << 20
-	readerReserve = 32 << 20
 	// poolShare is how much of what the others leave one stream may be granted,
 	// so that a fast reader that stops cannot fill the pool.
 	poolShare = 2.0 / 3
 )
 
 type receivePool struct {
+	limit      int
 	memory     int
 	disordered int // bytes that wait for an earlier chunk
 	peak       int
@@ -53,12 +53,12 @@ type piece struct {
 
 func (in *receiver) complete() bool { return in.ended && in.next == in.end }
 
-// hasRoom reports whether to take a chunk, while the pool holds so much memory.
-func (in *receiver) hasRoom(now time.Time, offset uint64, memory int) bool {
+// hasRoom reports whether to take a chunk.
+func (in *receiver) hasRoom(now time.Time, offset uint64, pool *receivePool) bool {
 	waiting := in.ready.Len() == 0
 	reading := waiting || now.Sub(in.taken.at) < meterTime
-	return memory < receiveMemory || waiting && offset == in.next ||
-		reading && offset < in.read+baseWindow && memory < receiveMemory+readerReserve
+	return pool.memory < pool.limit || waiting && offset == in.next ||
+		reading && offset < in.read+baseWindow && pool.memory < pool.limit+pool.limit/6
 }
 
 func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
@@ -83,7 +83,7 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 	if len(data) == 0 {
 		return transport.Used
 	}
-	if !in.hasRoom(now, offset, pool.memory) {
+	if !in.hasRoom(now, offset, pool) {
 		in.refused = true
 		return transport.Refused
 	}
@@ -161,7 +161,7 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 // grant extends the window, when there is enough of it to be worth a message.
 func (s *Stream) grant(now time.Time) {
 	in := &s.in
-	earned := min(3*in.taken.recent(now), poolShare*float64(receiveMemory-s.mux.receive.memory+in.memory))
+	earned := min(3*in.taken.recent(now), poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
 	window := baseWindow + uint64(max(earned, 0))
 	if s.gone || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
 		return

@@ -28,6 +28,7 @@ const (
 
 // sendPool is what the sending sides of an endpoint's streams share.
 type sendPool struct {
+	limit    int
 	memory   int
 	buffered int   // bytes not yet given to the transport
 	unsent   []int // the same by site, with what blocked writers still hold
@@ -84,7 +85,7 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 		c := o.tail()
 		if c == nil || len(c.room()) == 0 {
 			if c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent) ||
-				pool.memory >= sendMemory && o.chunks.Len() >= maxQueued {
+				pool.memory >= pool.limit && o.chunks.Len() >= maxQueued {
 				break
 			}
 			size := wire.ChunkSize

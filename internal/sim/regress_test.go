@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Each test here is a bug that a seed found. journal/bugs-simulator.md tells their stories.
+
+func TestStepSurvivesLateNewsOfARestart(t *testing.T) {
+	s := begin(t, cluster(2, 1, 2))
+	j := s.train(16<<10, training{})
+	s.commits(j, 1)
+	// Plain hosts of different sites do not talk in forming a view. Until one has
+	// begun a step in the new view, it is not told that the other has restarted.
+	survivor, victim := s.hostAt[0][1], s.hostAt[1][1]
+	s.kill(victim)
+	s.start(victim)
+	s.hooks.toHost = func(p *process, f *wire.Frame) {
+		if p.machine == survivor && f.Kind() == wire.KindPacket && f.Source() == victim.host() {
+			f.B[len(f.B)-1]++
+		}
+	}
+	s.tampered = true
+	s.until("the new view forms", func() bool { return j.trainers[victim].joined })
+	s.wait(500 * time.Millisecond)
+	s.hooks.toHost = nil
+	s.commits(j, 2)
+	s.end()
+}
+
+func TestDamagedPlanDoesNotLockTheControllerOut(t *testing.T) {
+	s := begin(t, cluster(2, 1, 1))
+	s.until("there is a plan", func() bool { return s.planPending() == nil })
+	p := s.hostAt[1][0].process
+	damaged := *p.host.core.Uplink.Plan.Plan
+	damaged.Version |= 1 << 40
+	p.host.core.Uplink.Plan.Offer(p.now(), &damaged, 0)
+	s.wait(mesh.PlanLife)
+	s.end()
+}
+
+func TestAbandonedDialLeavesNoHalfOpenStream(t *testing.T) {
+	s := begin(t, cluster(2, 1, 1))
+	from, to := s.hostAt[0][0].process, s.hostAt[1][0].process
+	s.delivered(s.stream(from.machine, to.machine, 1))
+	s.wait(time.Second)
+	// The first of the dialler's stream messages is its open, and the second its reset.
+	seen := 0
+	s.hooks.toHost = func(p *process, f *wire.Frame) {
+		if p == to && carries(f, transport.TypeStream) {
+			if seen++; seen == 2 {
+				s.tampered = true
+				f.B[len(f.B)-1]++
+			}
+		}
+	}
+	from.run(func() {
+		dial := from.host.core.Streams.Dial(from.now(), to.machine.host(), s.flows[0].port)
+		from.after(time.Millisecond, func() { dial.Abort(from.now()) })
+	})
+	s.until("the reset is lost", func() bool { return s.tampered })
+	s.end()
+}
+
+func TestOnlyPartnerIsCutOffFromItsSite(t *testing.T) {
+	cfg := cluster(2, 1, 1)
+	cfg.relays[0] = 2
+	s := begin(t, cfg)
+	f := s.stream(s.hostAt[0][0], s.hostAt[1][0], 4<<20)
+	s.wait(500 * time.Millisecond)
+	s.isolate(s.relayAt[1][0].process.relay.pairings[0].partner.machine, true, false)
+	s.delivered(f)
+	s.end()
+}
+
+func TestHomeRelayCannotReachTheLead(t *testing.T) {
+	s := begin(t, cluster(2, 3, 3))
+	for _, m := range s.relayAt[1][1:] {
+		s.estrange(m, s.relayAt[1][0])
+		s.wait(10 * time.Second)
+		s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][m.id], 1<<20))
+		s.end()
+		s.restore(m)
+		s.wait(5 * time.Second)
+	}
+}

@@ -78,7 +78,7 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 	}
 	switch {
 	case err != nil:
-	case f.Kind() == wire.KindView:
+	case f.Kind() == wire.KindView && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
 		err = r.takeView(now, f.Body())
 	case f.Kind() == wire.KindPlan:
 		err = r.takePlan(now, f.Body(), false)

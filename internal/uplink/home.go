@@ -24,7 +24,7 @@ type Client struct {
 	TableAt  time.Time
 	place    int // spreads the site's clients over its relays
 	home     *Relay
-	agreed   time.Time // when the home last counted the site's lead among the living
+	agreed   time.Time // when the home last seemed well informed
 	reported time.Time
 	busy     bool
 }
@@ -59,11 +59,15 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 	return c.Heard(now, relay, f)
 }
 
-// checkHome moves on from a home that has long been out of touch with the
-// relay that this client sees as the lead: it hears only part of the gossip.
+// checkHome moves on from a home that has long seemed cut off from the other
+// relays: it lacks the row of a site that they reach, or both the lead and a plan.
 func (c *Client) checkHome(now time.Time) {
 	lead := c.Nth(0)
-	if lead == nil || c.agreed.IsZero() || slices.Contains(c.Table[c.site].Relays, lead.ID) {
+	informed := lead == nil || c.Plan.Live(now) || slices.Contains(c.Table[c.site].Relays, lead.ID)
+	for to, row := range c.Table {
+		informed = informed && (row.Age < mesh.RowLife || !c.Up(mesh.Site(to)))
+	}
+	if informed || c.agreed.IsZero() {
 		c.agreed = now
 	} else if now.Sub(c.agreed) > mesh.RowLife {
 		c.place, c.agreed = c.place+1, now

@@ -8,6 +8,7 @@ const isSlow = step => step.floor_s > 0 && step.sync_s > 1.5 * step.floor_s + 0.
 const use = link => Math.min(link.rate_mbps / link.capacity_mbps, 1) || 0;
 const isFull = link => link.full && use(link) > 0.5;
 const severity = incident => incident.kind === "link_mishap" ? "warn" : "bad";
+const some = texts => texts.length > 3 ? [...texts.slice(0, 3), `and ${texts.length - 3} more`] : texts;
 const nothing = text => h("tr", h("td.faint", text));
 
 function verdict(state) {
@@ -104,7 +105,7 @@ function steps(state) {
       h(`td.tight.${mood}`, h("b", `${step.sync_s.toFixed(2)} s`)),
       h("td.tight.faint", step.floor_s ? `${step.floor_s.toFixed(2)} s` : "–"),
       h("td.tight", h("div.bar", h(`i.${mood}`, length(step.sync_s)), h("u", length(Math.min(step.floor_s, step.sync_s))))),
-      h("td.tight", step.held_by || "–"), h("td.bad", step.during.join("; ")));
+      h("td.tight", step.held_by || "–"), h("td.bad", some(step.during).join("; ")));
   }));
 }
 

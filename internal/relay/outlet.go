@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/fifo"
@@ -72,7 +73,9 @@ func (o *Outlet) wait() time.Duration {
 }
 
 func (o *Outlet) status() wire.LaneStatus {
-	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Senders: uint16(o.senders), Rate: o.rate(), Wait: o.wait()}
+	// All hosts may begin on an idle lane in the same instant, each taking the window it was last told.
+	senders := cmp.Or(o.senders, len(o.relay.hosts))
+	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Senders: uint16(senders), Rate: o.rate(), Wait: o.wait()}
 }
 
 // beats reports whether a frame should take this lane rather than a sibling's.
@@ -88,8 +91,13 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	if class != wire.Control {
 		limit = maxQueued
 		if c != nil {
-			c.accounts[o.to].queued += len(f.B)
-			c.accounts[o.to].used, c.sending = now, true
+			a := &c.accounts[o.to]
+			if a.queued == 0 && now.Sub(a.used) >= senderLife {
+				o.senders++
+				a.untold = maxQueued // so that it learns its true share with its first credit
+			}
+			a.queued += len(f.B)
+			a.used, c.sending = now, true
 		}
 	}
 	switch {

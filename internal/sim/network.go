@@ -22,11 +22,11 @@ type weather struct {
 
 type link struct {
 	linkSpec
-	usual linkSpec
-	cut   bool
-	only  [2]*machine   // if set, the one pair of relays between which it works
-	free  time.Duration // when its queue will be empty
-
+	usual   linkSpec
+	cut     bool
+	only    [2]*machine   // if set, the one pair of relays between which it works
+	free    time.Duration // when its queue will be empty
+	carried int           // bytes
 }
 
 func (w *world) buildLinks() {
@@ -66,6 +66,7 @@ func (l *link) backlog(now time.Duration) time.Duration { return max(l.free-now,
 
 // occupy queues bytes, and returns how long until they arrive.
 func (l *link) occupy(now time.Duration, size int) time.Duration {
+	l.carried += size
 	l.free = max(l.free, now) + seconds(float64(size)/l.capacity)
 	return l.free - now + l.delay
 }

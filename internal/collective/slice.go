@@ -34,9 +34,10 @@ func (sl *slice) release() {
 	sl.partials, sl.result = nil, nil
 }
 
-// hopWorth orders a link's queue: a chunk with one more hop to go counts as
-// this much older. The last chunks of a step are then the ones with no further to go.
-var hopWorth = 100 * time.Millisecond
+// spreadLater orders a link's queue: sums go before results, and then the oldest
+// slice first. The last chunks of a step are then those with least way to go.
+// It is finite so that a long step's results do not wait for all its sums.
+const spreadLater = time.Second
 
 // takeChunk puts a partial sum or a result in its slot, unless that has been filled.
 func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
@@ -137,8 +138,7 @@ func (o *Op) sum(now time.Time, i int) {
 			buffer = wire.Alloc(sl.size)
 			up.body = o.add(buffer.B, terms, 1)
 		}
-		hops := t.depth(j.rank) + t.height(t.root)
-		s.send(now, int(t.reduce[j.rank]), up, sl.carriage(sl.modes.reduce, hops)).buffer = buffer
+		s.send(now, int(t.reduce[j.rank]), up, sl.carriage(sl.modes.reduce, 0)).buffer = buffer
 	}
 	for _, m := range sl.partials {
 		m.frame.Release()
@@ -180,7 +180,7 @@ func (o *Op) finish(now time.Time, i int) {
 	result := o.dst[sl.offset:][:sl.size]
 	for rank := range j.sites {
 		if sl.trees.spreadsTo(j.rank, rank) {
-			o.step.send(now, rank, o.chunk(kindResult, i, result), sl.carriage(sl.modes.spread, 1+sl.trees.height(rank)))
+			o.step.send(now, rank, o.chunk(kindResult, i, result), sl.carriage(sl.modes.spread, spreadLater))
 		}
 	}
 	o.holds(i, result)
@@ -192,12 +192,12 @@ func (o *Op) chunk(kind uint8, i int, body []byte) message {
 	return m
 }
 
-// carriage says how to carry a chunk of the slice that has the given hops to go.
-func (sl *slice) carriage(mode transport.Mode, hops int) transport.Message {
+// carriage says how to carry a chunk of the slice that yields to others for a time.
+func (sl *slice) carriage(mode transport.Mode, yield time.Duration) transport.Message {
 	if sl.size == 0 {
 		return transport.Message{Class: wire.Control}
 	}
-	return transport.Message{Class: wire.Collective, Mode: mode, Priority: sl.priority - int64(hops)*int64(hopWorth)}
+	return transport.Message{Class: wire.Collective, Mode: mode, Priority: sl.priority + int64(yield)}
 }
 
 // plantStale is the planted bug that takes an earlier attempt's chunk for this one's.

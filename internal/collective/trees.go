@@ -42,26 +42,6 @@ func readTrees(r *wire.Reader, ranks int) *trees {
 
 func (t *trees) spreadsTo(from, to int) bool { return to != t.root && int(t.spread[to]) == from }
 
-// depth returns the hops from a rank up to the root.
-func (t *trees) depth(rank int) int {
-	hops := 0
-	for ; rank != t.root; rank = int(t.reduce[rank]) {
-		hops++
-	}
-	return hops
-}
-
-// height returns the most hops that the result travels on from a rank.
-func (t *trees) height(rank int) int {
-	most := 0
-	for child := range t.spread {
-		if t.spreadsTo(rank, child) {
-			most = max(most, 1+t.height(child))
-		}
-	}
-	return most
-}
-
 func starParents(root, ranks int) []mesh.Site {
 	return slices.Repeat([]mesh.Site{mesh.Site(root)}, ranks)
 }

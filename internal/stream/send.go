@@ -18,6 +18,9 @@ const (
 	sendMemory = 192 << 20
 	// maxQueued is how many of a stream's chunks wait in the transport at once.
 	maxQueued = 2
+	// A burst of up to shortBurst bytes has the greatest weight there is.
+	shortBurst  = 256 << 10
+	shortWeight = 256
 
 	// The data that far ends hold out of order for this endpoint's streams is
 	// kept to what it delivers in reorderTime, which covers the difference
@@ -53,6 +56,7 @@ type sender struct {
 	written  uint64
 	limit    uint64 // of the far end's window
 	tag      int64
+	rested   uint64 // written, when it last had nothing in flight
 	ended    bool
 	err      error
 }
@@ -62,6 +66,7 @@ type chunk struct {
 	buffer  *wire.Frame // nil once acknowledged
 	size    int
 	offset  uint64
+	start   int64 // its place in the fair queue
 	last    bool
 	resumes uint32 // the stream's, when it was last sent
 	head    [headSize]byte
@@ -80,6 +85,10 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 	case o.err != nil:
 		return 0, o.err
 	}
+	if o.chunks.Len() == 0 {
+		o.rested = o.written
+	}
+	s.offer(len(p))
 	taken := 0
 	for taken < len(p) {
 		c := o.tail()
@@ -97,9 +106,9 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 		n := copy(c.room(), p[taken:])
 		c.size, taken, o.written = c.size+n, taken+n, o.written+uint64(n)
 		s.buffer(n)
+		s.offer(len(p) - taken)
 		s.issue(now)
 	}
-	s.offer(len(p) - taken)
 	return taken, nil
 }
 
@@ -148,8 +157,18 @@ func (s *Stream) CloseWrite(now time.Time) error {
 	return nil
 }
 
-// issue gives the transport the stream's next chunks. Tags make its queue fair
-// by bytes, so that a short stream goes ahead of the long ones already there.
+// weight returns the stream's share in the fair queue. Short bursts go ahead of
+// the long ones. Long ones go by how much they have left, so that they end
+// together: one left alone would be spread over every path, and wait on the slowest.
+func (o *sender) weight() int64 {
+	left := o.buffered + o.offered
+	if o.written-o.rested+uint64(o.offered) <= shortBurst {
+		return shortWeight
+	}
+	return min(1+int64(left/shortBurst), shortWeight/2)
+}
+
+// issue gives the transport the stream's next chunks, tagged for a weighted fair queue.
 func (s *Stream) issue(now time.Time) {
 	o, pool, t := &s.out, &s.mux.send, s.mux.transport
 	for o.queued < maxQueued && o.issued < o.chunks.Len() && len(o.shelved) == 0 {
@@ -164,7 +183,8 @@ func (s *Stream) issue(now time.Time) {
 		if s.planned = s.planned || t.Uplink.Plan.Live(now); s.planned {
 			mode = transport.Planned
 		}
-		o.tag = max(o.tag, pool.clock) + int64(c.size)
+		c.start = max(o.tag, pool.clock)
+		o.tag = c.start + int64(c.size)*shortWeight/o.weight()
 		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag,
 			Head: head(c.head[:0], kind, s.peerID, c.offset), Body: c.buffer.B[:c.size], Owner: c}
 		c.resumes = o.resumes
@@ -182,7 +202,7 @@ func (s *Stream) issue(now time.Time) {
 func (c *chunk) Sending(now time.Time) {
 	s := c.stream
 	pool := &s.mux.send
-	pool.clock = max(pool.clock, c.message.Priority-int64(c.size))
+	pool.clock = max(pool.clock, c.start)
 	// Near the end of a burst nothing hides a repair's round trip.
 	c.message.Urgent = float64(pool.unsent[s.peer.Site]) <= pool.acked.rate(now)*reorderTime.Seconds()
 	s.out.queued--

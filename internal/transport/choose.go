@@ -11,7 +11,9 @@ import (
 const (
 	// detourMargin is what an unplanned detour must save. It costs two links
 	// for one, and what is known of the second is a tenth of a second old.
-	detourMargin = 60 * time.Millisecond
+	detourMargin = 100 * time.Millisecond
+	// A path whose queues are longer than jammed would hold up more than it carries.
+	jammed = 400 * time.Millisecond
 	// A message that has failed this often stops trusting the table, and tries every way in turn.
 	distrustAfter = 2
 )
@@ -63,7 +65,7 @@ func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path
 	}
 	latest := quickest.delay + seconds(t.waiting(r.to, q)/rate)
 	for _, p := range r.planned {
-		if p != quickest && (p.delay > latest || p == m.shun) || best != nil && p.pass >= best.pass {
+		if p != quickest && (p.delay > latest || p.delay-p.rtt/2 > jammed || p == m.shun) || best != nil && p.pass >= best.pass {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

@@ -12,6 +12,8 @@ const (
 	// the link has reordered any, once one sent reorderTime later has.
 	reorderTime   = 15 * time.Millisecond
 	reorderMemory = 2 * time.Second
+	// packetLife is longer than any queue holds a packet.
+	packetLife = 10 * time.Second
 )
 
 // purpose is why a packet was sent.
@@ -38,6 +40,7 @@ type history struct {
 	acked     time.Duration
 	late      uint32
 	reordered time.Duration
+	revived time.Duration // when the lane last came up; what an outage lost says nothing of the link
 }
 
 type packet struct {
@@ -48,6 +51,7 @@ type packet struct {
 	pacing   float32
 	size     uint16
 	why      purpose
+	probing  bool
 	resolved bool
 }
 
@@ -56,15 +60,15 @@ func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	if why != sentProbe {
 		s.total += uint64(size + ipOverhead)
 	}
+	if !s.up && s.sent.Len() > 0 && s.now-s.sent.At(0).at > packetLife {
+		s.forget()
+	}
 	if why <= sentPadding {
 		s.awaited++
 	}
-	if !s.up && s.sent.Len() >= 64 { // pings into the void
-		s.forget()
-	}
 	s.inFlight += size
 	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, starved: s.starved,
-		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why})
+		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why, probing: s.now < s.rate.probeUntil})
 	return s.first + uint64(s.sent.Len()) - 1
 }
 
@@ -95,11 +99,14 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	if a.newest < s.first {
 		return nil
 	}
+	if !s.up {
+		s.revived = s.now
+	}
 	newest := *s.sent.At(int(a.newest - s.first))
 	if a.newest > s.newest {
 		s.newest = a.newest
 		s.rate.observe(s.now, mark{sent: newest.at, arrived: a.arrived, sentBytes: newest.total, arrivedBytes: a.bytes,
-			starved: newest.starved, pacing: float64(newest.pacing), probing: newest.why == sentPadding})
+			starved: newest.starved, pacing: float64(newest.pacing), probing: newest.probing})
 	}
 	overtaken := newest.at
 	if s.now-s.reordered < reorderMemory {
@@ -129,11 +136,13 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 func (s *Sender) resolve(p *packet, arrived bool) {
 	p.resolved = true
 	s.inFlight -= int(p.size)
-	s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
+	if arrived || p.at > s.revived {
+		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
+	}
 	if p.why <= sentPadding {
 		s.awaited--
 	}
-	if p.why != sentProbe && s.up {
+	if p.why != sentProbe && p.at > s.revived {
 		s.rate.count(arrived)
 	}
 	f := p.shard.frame

@@ -64,6 +64,7 @@ type rateControl struct {
 	boostUntil time.Duration
 	probes     int // still allowed in this series
 	probeAt    time.Duration
+	probeUntil time.Duration // packets sent before this belong to a probe
 
 	floor
 	late lateSpell
@@ -114,14 +115,14 @@ func (r *rateControl) window() int {
 
 // open begins a burst after idleness.
 func (r *rateControl) open(now time.Duration) {
-	r.boost, r.boostUntil, r.calm, r.probes = 2, now+openTime, 0, 0
+	r.boost, r.boostUntil, r.calm = 2, now+openTime, 0
 }
 
 func (r *rateControl) askProbe(now time.Duration) { r.probes, r.probeAt = maxProbes, now }
 
 // probe returns the bytes of padding to send, if a probe is due.
 func (r *rateControl) probe(now time.Duration) int {
-	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 {
+	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < idleTime {
 		return 0
 	}
 	if r.boost = 2; r.probes < maxProbes || !r.measured {
@@ -131,6 +132,7 @@ func (r *rateControl) probe(now time.Duration) int {
 	rate := r.pacing(now)
 	bytes := max(rate*openTime.Seconds(), minProbe)
 	r.boostUntil = now + time.Duration(bytes/rate*float64(time.Second)) + catchUp
+	r.probeUntil = r.boostUntil + 2*tailPing
 	return int(bytes)
 }
 
@@ -150,9 +152,8 @@ func (r *rateControl) observe(now time.Duration, m mark) {
 	queue := r.measureQueue(now, m)
 	r.endRound(now, m, queue)
 
-	if gap := m.sent - r.last.sent; (gap > 2*burstTime || m.starved != r.last.starved) &&
-		float64(m.sentBytes-r.last.sentBytes) < r.capacity/5*gap.Seconds() {
-		r.sample(now) // a gap in the sending ends a burst
+	if r.breaks(m) {
+		r.sample(now)
 		r.start, r.last, r.opening, r.leastQueue, r.queue, r.calm = m, m, true, queue, min(r.queue, queue), 0
 		return
 	}
@@ -161,6 +162,15 @@ func (r *rateControl) observe(now time.Duration, m mark) {
 		r.sample(now)
 		r.start, r.opening, r.leastQueue = m, false, queue
 	}
+}
+
+// breaks reports whether a packet begins a new burst: after a gap in the
+// sending, after an outage, or where a probe starts or ends.
+func (r *rateControl) breaks(m mark) bool {
+	gap := m.sent - r.last.sent
+	sparse := float64(m.sentBytes-r.last.sentBytes) < r.capacity/5*gap.Seconds()
+	return sparse && (gap > 2*burstTime || m.starved != r.last.starved) ||
+		min(gap, m.arrived-r.last.arrived) > idleTime || m.probing != r.last.probing
 }
 
 // sample learns from the packets between start and last.
@@ -203,7 +213,7 @@ func (r *rateControl) sample(now time.Duration) {
 	} else if r.calm == 0 {
 		r.calm = now
 	}
-	if to.probing && r.opening {
+	if to.probing {
 		if !queued && r.capacity > 1.3*before {
 			r.probeAt = now
 		} else {
@@ -222,7 +232,10 @@ func (r *rateControl) state(now time.Duration, yield float64) lane.State {
 		s.Capacity = r.capacity * yield
 	}
 	if now-r.sampled < recent && !r.last.probing {
-		s.Rate, s.Queue = r.arrivalRate*yield, r.queue
+		s.Rate = r.arrivalRate * yield
+	}
+	if now-r.last.sent < r.rtt+2*r.queue+recent {
+		s.Queue = r.queue
 	}
 	return s
 }

@@ -50,6 +50,7 @@ type Sender struct {
 	mtu  mtuSearch
 
 	up       bool
+	drained  bool          // there was nothing to send when the pace last allowed it
 	pace     time.Duration // when the next batch may go
 	unfed    time.Duration // when there was last nothing to send: such time is not made up for
 	padding  int           // bytes of the probe that are still to go
@@ -146,6 +147,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.inFlight > s.rate.window() {
 		return nil, 0
 	}
+	s.drained = false
 	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), minBurst), MaxBatch)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
@@ -157,17 +159,18 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		if s.now-s.lastData > idleTime {
 			s.rate.open(s.now)
 		}
-		s.lastData, s.padding = s.now, 0
+		s.lastData = s.now
 		if batch, size := s.batch(buf, &s.fresh, burst); len(batch) > 0 {
+			s.padding -= len(batch)
 			return batch, size
 		}
 	}
-	if s.padding <= 0 && s.now-s.lastData > s.rate.rtt {
+	if s.padding <= 0 {
 		s.padding = s.rate.probe(s.now)
 	}
 	if s.padding <= 0 {
-		s.starved++
-		s.unfed = s.now
+		s.starved, s.drained, s.unfed = s.starved+1, true, s.now
+		s.deadline = min(s.deadline, s.pingAt())
 		return nil, 0
 	}
 	for size := s.mtu.size; s.padding > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; s.padding -= size {
@@ -255,8 +258,8 @@ func (s *Sender) pingAt() time.Duration {
 	switch {
 	case !s.up:
 		return s.lastPing + downPing
-	case s.awaited > 0 && s.lastPing < s.lastSent:
-		return max(s.lastSent, min(s.pace, s.lastSent+busyPing)) + tailPing
+	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
+		return s.lastSent + tailPing
 	case s.awaited > 0:
 		return s.lastSent + busyPing
 	case s.sent.Len() > 0:
@@ -283,6 +286,8 @@ func (s *Sender) fail(now time.Time) {
 // Close reports the lane as down, and gives its frames back.
 func (s *Sender) Close(now time.Time) { s.fail(now) }
 
+// returnAll keeps the record of packets in flight. If they are only stuck in a
+// collapsed link's queue, their acknowledgements will tell its new capacity.
 func (s *Sender) returnAll(now time.Time) {
 	for s.frames.Len() > 0 {
 		f := s.frames.Pop()
@@ -299,7 +304,6 @@ func (s *Sender) returnAll(now time.Time) {
 			s.settle(q.Pop())
 		}
 	}
-	s.forget()
 }
 
 // settle notes that one copy of a shard is no longer queued or in flight.

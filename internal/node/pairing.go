@@ -29,7 +29,8 @@ const (
 	headStart   = time.Second
 	dialStagger = 150 * time.Millisecond
 	// A partner is given up when its lane has been down for giveUpTime.
-	giveUpTime = 3 * time.Second
+	// That outlasts the queues of a collapsed link, whose late answers are worth having.
+	giveUpTime = 6 * time.Second
 	// A stand-in is left when the relay's own partner answers, which is tried this often.
 	returnEvery = 2 * time.Second
 	checkEvery  = 500 * time.Millisecond

@@ -37,12 +37,13 @@ type Outlet struct {
 	favour  int               // bytes of collectives that may go before the next of bulk
 	senders int
 
-	state   lane.State
-	advice  lane.Advice
-	width   int       // of the trunk
-	active  bool      // this is one of the lanes that carry it
-	probe   uint8     // the lead's counter, as last seen
-	probeAt time.Time // zero if none is due
+	state    lane.State
+	advice   lane.Advice
+	adopting bool      // the lane has yet to hear of its share
+	width    int       // of the trunk
+	active   bool      // this is one of the lanes that carry it
+	probe    uint8     // the lead's counter, as last seen
+	probeAt  time.Time // zero if none is due
 
 	mishaps  mesh.Mishaps // of packets from the far site
 	mishapAt time.Time
@@ -161,7 +162,9 @@ func (o *Outlet) Return(now time.Time, f *wire.Frame) { o.relay.forward(now, f) 
 // Report implements lane.Source.
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
-	o.state = s
+	if o.state = s; o.adopting {
+		o.state.Capacity, o.adopting = o.advice.Share, false
+	}
 	if changed {
 		o.relay.lanesChanged(now)
 	}
@@ -194,6 +197,7 @@ func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 	if trunk.Capacity > 0 && (!wasActive || resized || o.state.Capacity == 0) {
 		o.advice.Share = trunk.Capacity / float64(width)
 		o.advice.Shares++
+		o.state.Capacity, o.adopting = o.advice.Share, true
 		if o.active {
 			o.wake()
 		}

@@ -43,16 +43,17 @@ func (p *prober) run(now time.Time, table mesh.Table, site mesh.Site, peak []flo
 	all := p.due(now, busy)
 	for to, l := range table[site].Links {
 		if !l.Up {
-			p.widths[to] = 0
 			continue
 		}
-		if l.Width > p.widths[to] {
-			p.owed[to] = max(p.owed[to], newTrunkProbes-2*min(int(p.widths[to]), 1))
+		if l.Capacity == 0 {
+			p.owed[to] = newTrunkProbes
+		} else if l.Width > p.widths[to] {
+			p.owed[to] = max(p.owed[to], newTrunkProbes/2)
 		}
 		p.widths[to] = l.Width
 		// The plan starves a link that has collapsed, so only a probe will see it recover.
 		slumped := busy && l.Capacity < peak[to]/2
-		if all || now.Sub(p.probed[to]) >= probeEvery && (p.owed[to] > 0 || slumped) {
+		if since := now.Sub(p.probed[to]); all || since >= probeEvery && p.owed[to] > 0 || since >= probeEvery/2 && slumped {
 			p.owed[to], p.probed[to] = max(p.owed[to]-1, 0), now
 			counters[to]++
 		}

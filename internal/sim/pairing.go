@@ -14,7 +14,7 @@ import (
 const (
 	headStart   = time.Second
 	dialStagger = 150 * time.Millisecond
-	giveUpTime  = 3 * time.Second
+	giveUpTime  = 6 * time.Second
 	returnEvery = 2 * time.Second
 	checkEvery  = 500 * time.Millisecond
 )

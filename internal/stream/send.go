@@ -25,7 +25,7 @@ const (
 	// The data that far ends hold out of order for this endpoint's streams is
 	// kept to what it delivers in reorderTime, which covers the difference
 	// between paths, or to minReorder if that is more.
-	reorderTime = 300 * time.Millisecond
+	reorderTime = 200 * time.Millisecond
 	minReorder  = 4 << 20
 )
 
@@ -40,8 +40,9 @@ type sendPool struct {
 	clock    int64 // of fair queueing: the tag of the last chunk sent
 }
 
-func (p *sendPool) tooFarAhead(now time.Time) bool {
-	return p.ahead > minReorder && float64(p.ahead) > p.acked.rate(now)*reorderTime.Seconds()
+// pressure returns the share of the allowance for data out of order that is in use.
+func (p *sendPool) pressure(now time.Time) float64 {
+	return float64(p.ahead) / max(p.acked.rate(now)*reorderTime.Seconds(), minReorder)
 }
 
 type sender struct {
@@ -173,7 +174,7 @@ func (s *Stream) issue(now time.Time) {
 	o, pool, t := &s.out, &s.mux.send, s.mux.transport
 	for o.queued < maxQueued && o.issued < o.chunks.Len() && len(o.shelved) == 0 {
 		c := *o.chunks.At(o.issued)
-		if c.offset+uint64(c.size) > o.limit || o.ahead > 0 && pool.tooFarAhead(now) {
+		if c.offset+uint64(c.size) > o.limit || o.ahead > 0 && pool.pressure(now) > 1 {
 			break
 		}
 		kind, mode := byte(kindData), transport.Direct
@@ -203,8 +204,8 @@ func (c *chunk) Sending(now time.Time) {
 	s := c.stream
 	pool := &s.mux.send
 	pool.clock = max(pool.clock, c.start)
-	// Near the end of a burst nothing hides a repair's round trip.
-	c.message.Urgent = float64(pool.unsent[s.peer.Site]) <= pool.acked.rate(now)*reorderTime.Seconds()
+	// Near the end of a burst, or of the room to reorder, nothing hides a repair's round trip.
+	c.message.Urgent = float64(pool.unsent[s.peer.Site]) <= 2*pool.acked.rate(now)*reorderTime.Seconds() || pool.pressure(now) > 0.5
 	s.out.queued--
 	s.issue(now)
 }

@@ -12,8 +12,6 @@ const (
 	// detourMargin is what an unplanned detour must save. It costs two links
 	// for one, and what is known of the second is a tenth of a second old.
 	detourMargin = 100 * time.Millisecond
-	// A path whose queues are longer than jammed would hold up more than it carries.
-	jammed = 400 * time.Millisecond
 	// A message that has failed this often stops trusting the table, and tries every way in turn.
 	distrustAfter = 2
 )
@@ -33,6 +31,11 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Re
 		return p, relay
 	case m.Mode == Planned && len(r.planned) > 0:
 		return t.choosePlanned(now, r, q)
+	}
+	if m.Mode != Direct && r.shortest.jammed() {
+		if p, relay := t.chooseDetour(now, r, q); relay != nil {
+			return p, relay
+		}
 	}
 	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct {
 		return r.shortest, relay
@@ -65,7 +68,7 @@ func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path
 	}
 	latest := quickest.delay + seconds(t.waiting(r.to, q)/rate)
 	for _, p := range r.planned {
-		if p != quickest && (p.delay > latest || p.delay-p.rtt/2 > jammed || p == m.shun) || best != nil && p.pass >= best.pass {
+		if p != quickest && (p.delay > latest || p.jammed() || p == m.shun) || best != nil && p.pass >= best.pass {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

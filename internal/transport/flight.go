@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/uplink"
@@ -20,6 +21,7 @@ type flight struct {
 	path    *path
 	relay   *uplink.Relay
 	sent    time.Time
+	jammed  bool // its path already was, when it was sent
 	landed  bool // acknowledged, or given up on
 }
 
@@ -47,7 +49,7 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.R
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
 	t.counter++
-	f := &flight{message: m, path: p, relay: relay, sent: now}
+	f := &flight{message: m, path: p, relay: relay, sent: now, jammed: p.jammed()}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
 	p.flights.Push(f)
 	if m.Class != wire.Control {
@@ -87,7 +89,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			}
 			continue
 		}
-		if m.Class != wire.Control {
+		if m.Class != wire.Control && !(f.landed && f.path.jammed()) { // a passing jam should not lengthen timeouts
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
 		if t.Cancel(m); owner != nil {
@@ -128,16 +130,21 @@ func (t *Transport) retryLater(now time.Time, f *flight) {
 	}
 }
 
-// rescue resends at once what went by a relay or a link that has since failed.
+// rescue resends at once what went by a relay or a link that has since
+// failed, or by a path that has since jammed while another is clear.
 func (t *Transport) rescue(now time.Time) {
 	for _, r := range t.routes {
 		for _, p := range r.paths {
 			if p.flights.Len() == 0 {
 				continue
 			}
+			t.route(now, r.to)
+			free := func(other *path) bool { return !other.jammed() }
 			working := t.working(p.sites)
+			overtaken := working && p.jammed() && (free(r.shortest) || slices.ContainsFunc(r.detours, free))
 			for i := range p.flights.Len() {
-				if f := *p.flights.At(i); !f.landed && (!working || !f.relay.Alive()) {
+				if f := *p.flights.At(i); !f.landed && (!working || !f.relay.Alive() ||
+					overtaken && !f.jammed && f.message.Mode != Direct) {
 					t.retry(now, f)
 				}
 			}

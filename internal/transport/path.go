@@ -88,6 +88,9 @@ func (p *path) firstWindow() float64 {
 	return max(p.rate*(p.rtt+uplink.QueueTime+2*transitWait).Seconds(), minWindow)
 }
 
+// jammed reports whether the path's queues are so long that it holds up more than it carries.
+func (p *path) jammed() bool { return p.delay-p.rtt/2 > 500*time.Millisecond }
+
 // open reports whether the window has room.
 func (p *path) open(now time.Time) bool {
 	if p.inFlight == 0 && now.Sub(p.used) > windowLife {

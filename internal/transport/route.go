@@ -99,6 +99,11 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 	if len(r.paths) > maxPaths {
 		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return p.flights.Len() == 0 && now.Sub(p.used) > time.Minute })
 	}
+	for _, p := range r.paths {
+		if p.flights.Len() > 0 { // it matters even if it is no longer planned
+			p.survey(t.Uplink.Table, t.cfg.Hosts[self])
+		}
+	}
 	if sites := t.Uplink.PathTo(to); sites != nil {
 		r.shortest = t.path(r, sites)
 	}

@@ -40,7 +40,7 @@ type history struct {
 	acked     time.Duration
 	late      uint32
 	reordered time.Duration
-	revived time.Duration // when the lane last came up; what an outage lost says nothing of the link
+	revived   time.Duration // when the lane last came up; what an outage lost says nothing of the link
 }
 
 type packet struct {
@@ -68,7 +68,7 @@ func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	}
 	s.inFlight += size
 	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, starved: s.starved,
-		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why, probing: s.now < s.rate.probeUntil})
+		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why, probing: s.padding > 0 || why == sentPing && s.now < s.rate.probeUntil})
 	return s.first + uint64(s.sent.Len()) - 1
 }
 

@@ -26,6 +26,7 @@ const (
 	minRate   = 16e3
 	maxRate   = 12.5e9
 	minProbe  = 24 * 1500
+	maxBoost  = 6
 	maxProbes = 10 // in a row, while each finds that there is more
 )
 
@@ -64,7 +65,7 @@ type rateControl struct {
 	boostUntil time.Duration
 	probes     int // still allowed in this series
 	probeAt    time.Duration
-	probeUntil time.Duration // packets sent before this belong to a probe
+	probeUntil time.Duration // the ping that follows it, before this, belongs to a probe
 
 	floor
 	late lateSpell
@@ -92,11 +93,7 @@ func (r *rateControl) gain(now time.Duration) float64 {
 	case !r.measured && r.queue < noQueue:
 		gain = 2
 	case r.calm != 0:
-		most := 1.5
-		if r.capacity < r.peak/2 {
-			most = 2
-		}
-		gain = max(gain, min(1.1+0.2*float64(now-r.calm)/float64(r.rtt+sampleTime), most))
+		gain = max(gain, min(1.1+0.2*float64(now-r.calm)/float64(r.rtt+sampleTime), 1.5))
 	}
 	return min(max(gain, 0.25), 2)
 }
@@ -125,20 +122,22 @@ func (r *rateControl) probe(now time.Duration) int {
 	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < idleTime {
 		return 0
 	}
-	if r.boost = 2; r.probes < maxProbes || !r.measured {
+	if r.boost = 2; !r.measured {
 		r.boost = 3
+	} else if r.probes < maxProbes || r.capacity < r.peak/4 {
+		r.boost = min(max(r.peak/r.capacity, 2), maxBoost) // a link that has slumped most often comes right back
 	}
 	r.probes, r.probeAt, r.boostUntil = r.probes-1, 0, now+time.Second
 	rate := r.pacing(now)
 	bytes := max(rate*openTime.Seconds(), minProbe)
-	r.boostUntil = now + time.Duration(bytes/rate*float64(time.Second)) + catchUp
-	r.probeUntil = r.boostUntil + 2*tailPing
+	r.boostUntil = now + time.Duration(bytes/rate*float64(time.Second))
+	r.probeUntil = r.boostUntil + catchUp + 2*tailPing
 	return int(bytes)
 }
 
 func (r *rateControl) adopt(capacity float64) {
 	r.set(capacity)
-	r.measured, r.peak = true, r.capacity
+	r.measured, r.peak = true, max(r.peak, r.capacity)
 }
 
 func (r *rateControl) set(capacity float64) {
@@ -202,6 +201,8 @@ func (r *rateControl) sample(now time.Duration) {
 		// What a stalled machine lets through all at once is not the link's doing.
 		r.set(before + weight*(min(arriving, 1.3*max(sending, before))-before))
 		r.measured, r.full, r.calm = true, now, 0
+	case arriving > before && r.policed == 0 && to.probing:
+		r.set(min(arriving, sending))
 	case arriving > before && r.policed == 0:
 		r.set(before + max(weight, 0.5)*(min(arriving, sending)-before))
 	case !starved && !to.probing && sending < 0.7*min(from.pacing, to.pacing): // this machine is the limit
@@ -212,6 +213,8 @@ func (r *rateControl) sample(now time.Duration) {
 		r.calm = 0
 	} else if r.calm == 0 {
 		r.calm = now
+	} else if now-r.calm > r.rtt/2 && r.capacity < r.peak/2 && now > r.probeUntil+2*r.rtt && r.policed == 0 {
+		r.askProbe(now)
 	}
 	if to.probing {
 		if !queued && r.capacity > 1.3*before {

@@ -147,7 +147,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.inFlight > s.rate.window() {
 		return nil, 0
 	}
-	s.drained = false
+	if s.drained = false; s.padding <= 0 {
+		s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
+	}
 	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), minBurst), MaxBatch)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
@@ -164,9 +166,6 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 			s.padding -= len(batch)
 			return batch, size
 		}
-	}
-	if s.padding <= 0 {
-		s.padding = s.rate.probe(s.now)
 	}
 	if s.padding <= 0 {
 		s.starved, s.drained, s.unfed = s.starved+1, true, s.now

@@ -65,17 +65,17 @@ func (s *Step) Number() uint64 { return s.core.Number() }
 
 // AllReduce combines every member's src into every member's dst.
 func (s *Step) AllReduce(ctx context.Context, g *Group, dst, src []byte, t DType, r Reduction) *Op {
-	return s.start(ctx, g, dst, src, reducing(collective.AllReduce, src, t, r))
+	return s.start(ctx, g, dst, src, reducing(collective.AllReduce, src, t), r)
 }
 
 // ReduceScatter combines every member's src, and gives each member one part. Of n
 // elements and k sites, rank i gets those from i*n/k up to (i+1)*n/k.
 func (s *Step) ReduceScatter(ctx context.Context, g *Group, dst, src []byte, t DType, r Reduction) *Op {
-	return s.start(ctx, g, dst, src, reducing(collective.ReduceScatter, src, t, r))
+	return s.start(ctx, g, dst, src, reducing(collective.ReduceScatter, src, t), r)
 }
 
-func reducing(kind collective.Kind, src []byte, t DType, r Reduction) collective.Spec {
-	return collective.Spec{Kind: kind, Type: tensor.DType(t), Average: r == Average, Size: len(src)}
+func reducing(kind collective.Kind, src []byte, t DType) collective.Spec {
+	return collective.Spec{Kind: kind, Type: tensor.DType(t), Size: len(src)}
 }
 
 // Broadcast copies the src of the member of rank root into every member's dst.
@@ -87,20 +87,21 @@ func (s *Step) Broadcast(ctx context.Context, g *Group, dst, src []byte, root in
 	if root < 0 || root > math.MaxUint8 {
 		root = math.MaxUint8 // which no job has
 	}
-	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Broadcast, Root: uint8(root), Size: len(dst)})
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Broadcast, Root: uint8(root), Size: len(dst)}, Sum)
 }
 
 // AllGather puts all the members' src into every member's dst, in order of rank.
 func (s *Step) AllGather(ctx context.Context, g *Group, dst, src []byte) *Op {
-	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.AllGather, Size: len(src)})
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.AllGather, Size: len(src)}, Sum)
 }
 
 // Barrier ends when every member has started it.
 func (s *Step) Barrier(ctx context.Context, g *Group) *Op {
-	return s.start(ctx, g, nil, nil, collective.Spec{Kind: collective.Barrier})
+	return s.start(ctx, g, nil, nil, collective.Spec{Kind: collective.Barrier}, Sum)
 }
 
-func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collective.Spec) *Op {
+func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collective.Spec, r Reduction) *Op {
+	spec.Average = r == Average
 	j, o := s.job, &Op{step: s, done: make(chan struct{})}
 	now := j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
@@ -111,6 +112,8 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		return o
 	case g == nil || g.job != j:
 		o.err = fmt.Errorf("%v: the group is not one of job %q", spec.Kind, j.name)
+	case r > Average:
+		o.err = fmt.Errorf("%v: reduction %d is unknown; use Sum or Average", spec.Kind, r)
 	case overlap(dst, src):
 		o.err = fmt.Errorf("%v: dst overlaps src, so an abort could not leave src intact", spec.Kind)
 	default:

@@ -69,7 +69,7 @@ func (r *rateControl) endRound(now time.Duration, m mark, queue time.Duration) {
 	// A full link whose queue never reaches the target may be unable to hold that
 	// much. A little overflow there must not pass for random loss, and so earn more.
 	short := (r.full > r.roundStart || r.ceiling.testing(now)) && r.longestQueue < targetQueue && m.starved == r.roundMark.starved
-	heavy := r.heavy(r.lost, r.packets) || short && r.lost > 8 && loss > 1.5*r.loss+heavyLoss/3
+	heavy := r.heavy(r.lost, r.packets) || short && float64(r.lost) > 1.5*r.loss*float64(r.packets)+max(8, heavyLoss/3*float64(r.packets))
 	if heavy {
 		r.heavyAt = now
 	}
@@ -95,7 +95,7 @@ func (r *rateControl) learnLoss(now time.Duration, loss, passed float64) {
 	// Sending more into a limit never gets less through, as a burst of loss does.
 	if r.policed > 0 && r.policedRate > 0.9*r.passedBefore {
 		r.ceiling.hit(now, r.policedRate)
-		r.set(max(r.capacity, r.ceiling.rate))
+		r.set(max(r.capacity, min(r.policedRate, r.capacityBefore)))
 	}
 	if r.policed, r.passedBefore = 0, passed; loss < r.loss || !r.ceiling.testing(now) {
 		r.loss = min(r.loss+(loss-r.loss)*float64(r.packets)/(float64(r.packets)+r.weight), maxLoss)

@@ -18,6 +18,7 @@ type floor struct {
 	rtt       time.Duration
 	baseDelay time.Duration // one way, offset by the clocks' difference
 	observed  time.Duration
+	mistaken  time.Duration // when a routine check last showed the floor to have been too high
 	busySince time.Duration
 	phase     time.Duration // of the sender's epoch on the wall clock, within checkEvery
 
@@ -44,10 +45,11 @@ type drain struct {
 
 // check is a deliberate slowing down. A delay that stops falling during it is no queue of the lane's.
 type check struct {
-	until    time.Duration // 0 if there is none
-	routine  bool          // nothing suggests that the floor has risen
-	halves   [2]least
-	capacity float64 // to go back to if there was no queue
+	until     time.Duration // 0 if there is none
+	routine   bool          // nothing suggests that the floor has risen
+	baseDelay time.Duration // at its start
+	halves    [2]least
+	capacity  float64 // to go back to if there was no queue
 }
 
 // measureQueue returns how long a packet queued on its way.
@@ -89,6 +91,9 @@ func (r *rateControl) followCheck(m mark, rtt, delay time.Duration) {
 			}
 			r.rtt = max(r.rtt, first.rtt-max(first.delay-r.baseDelay, 0))
 		}
+		if c.routine && r.baseDelay < c.baseDelay-noQueue/2 {
+			r.mistaken = m.sent
+		}
 		*c, r.drain = check{}, drain{}
 	}
 }
@@ -101,7 +106,7 @@ func (r *rateControl) checkRoutinely(now time.Duration) {
 		r.busySince = now
 	}
 	if late := (now + r.phase) % checkEvery; late < checkTime/4 && now-r.busySince > checkEvery/2 && r.check.until == 0 {
-		r.check = check{until: now - late + checkTime, routine: true}
+		r.check = check{until: now - late + checkTime, routine: true, baseDelay: r.baseDelay}
 	}
 }
 
@@ -110,7 +115,9 @@ func (r *rateControl) checkRoutinely(now time.Duration) {
 func (r *rateControl) followDrain(now, span time.Duration, unclear bool) {
 	d, gain := &r.drain, r.gain(now)
 	switch {
-	case gain >= 1, (r.queue-targetQueue).Seconds()*max(r.capacity, d.capacity) < 3*ownQueue: // it is only yielding to slower lanes
+	case gain >= 1:
+		*d = drain{}
+	case now-r.mistaken < checkEvery, (r.queue-targetQueue).Seconds()*max(r.capacity, d.capacity) < 3*ownQueue: // it is only yielding to slower lanes
 		*d = drain{}
 	case d.queue == 0 || r.queue < d.queue-noQueue/2 && d.expected > 0:
 		*d = drain{queue: r.queue, capacity: r.capacity}

@@ -112,11 +112,7 @@ const (
 	maxSpins = 1000
 )
 
-func (p *process) drive(m drive.Machine) *alarm {
-	a := &alarm{process: p, machine: m}
-	p.alarms = append(p.alarms, a)
-	return a
-}
+func (p *process) drive(m drive.Machine) { p.alarms = append(p.alarms, &alarm{process: p, machine: m}) }
 
 func (a *alarm) arm() {
 	due := a.machine.Deadline()
@@ -139,5 +135,3 @@ func (a *alarm) arm() {
 		}
 	})
 }
-
-func (a *alarm) stop() { a.turn++ }

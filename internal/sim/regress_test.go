@@ -9,7 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/wire"
 )
 
-// Each test here is a bug that a seed found. journal/bugs-simulator.md tells their stories.
+// Each test here is a bug that the simulator found. journal/bugs-simulator.md tells their stories.
 
 func TestStepSurvivesLateNewsOfARestart(t *testing.T) {
 	s := begin(t, cluster(2, 1, 2))

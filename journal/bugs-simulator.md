@@ -1,0 +1,51 @@
+# Bugs that the simulator found
+
+`internal/sim` was written when the core was an hour old and had no tests. No seed has produced a wrong byte, a
+wrong sum or a split outcome. Every bug was one of progress: a hang, a leak or waste. Seed numbers are those of the
+day; a change to the system changes what a seed does, so most bugs have a scripted test as well.
+
+| | Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 1 | After a host restarted, a step hung for ever (seeds 81, 410) | Plain hosts do not talk across sites while a view forms. One sent its chunks for the *new* view, then heard of the restart, which cancelled every message to that host | A step's messages outlive the news; their view says whom they are for | `TestStepSurvivesLateNewsOfARestart` |
+| 2 | Two sites with a working link never talked again (547) | A relay cut off from its own LAN still answered its lanes. Its partner had no reason to leave, and all it sent was dropped | A relay that hears nobody of its site for 1.5 s says that it is *secluded*, and partners move on. Its row is aged, so that the site's true row wins | `TestOnlyPartnerIsCutOffFromItsSite` |
+| 3 | One stalled reader too many stopped every stream: 2 MiB did not arrive in 2 minutes, while the link carried 6 GB | With the receiver's pool full, refused chunks were sent again every 100 ms, and being the oldest they went first | The sender shelves them until the receiver says *resume*. Readers that are reading have a reserve | `TestStalledReadersFillEveryPool` |
+| 4 | A site ignored the controller for good (413) | A faulty relay flipped a high bit of a plan's version | Once the plan held is no longer live, a lower version is taken | `TestDamagedPlanDoesNotLockTheControllerOut` |
+| 5 | In an idle chain of 12 sites, the ends lost their path | A row waited up to 500 ms at each site, and expires at 3 s | An old row is passed on at once | `TestOnlyPathCrossesOtherSites` |
+| 6 | A stream that nobody had dialled stayed half open (11256) | The reset that answers a stray accept is sent once, and was lost; the accept had been acknowledged | Refuse the accept, so that it comes again | `TestAbandonedDialLeavesNoHalfOpenStream` |
+| 7 | A host could not be heard, though another relay reached it (306) | With the LAN broken between just the two, a relay went on writing to the host's dead connection | The connection ends after 4 s unacknowledged (Linux only); frames then go by a sibling | seeds |
+| 8 | A host had no plan and a stale table (1062, 2532, 13278) | Its home relay could not reach the site's lead, so got no views, or led a site of one | Views pass on to any sibling that reports; a relay follows one lead; a host leaves an ill-informed home | `TestHomeRelayCannotReachTheLead` |
+| 9 | With 64 hosts a site, thousands of chunks were sent twice in each step | Each host was last told of an idle lane with no senders, took its whole window, and overflowed its queue | An idle lane's window is shared among all hosts. Resends fell from 5,567 to 11 in a 3 GB step of 3 sites, and from 33,586 to 393 for 4,000 streams. Sync time did not change | [scale-simulated.md](scale-simulated.md) |
+
+Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: random runs were too small to fill a
+192 MB pool, and have at most 6 sites. Half the seeds now shrink the pools, down to one byte.
+
+For bug 2, refusing lanes while secluded would have been simpler. But the last relay alive in a site with no hosts
+looks just the same from within, and it must go on forwarding.
+
+## Mistakes in the simulator itself
+
+- **The judge was wrong once** (5818). A job's past ends with the last host that took part in it. The judge took "took
+  part" to mean "was running at the time", and blamed a process that had started but never entered a view. It now goes
+  by who voted.
+- A job of one host commits in no time, and did so without end when woken before its target was set.
+
+## What it does not cover
+
+- The shells are imitated, not run: TLS, the LAN's TCP, and `node`'s search for a partner. The fixes for bugs 2 and 7 are
+  partly in shells, so the simulator tests its own copies of those parts. TCP lanes are stood for by an ideal lane.
+- Work takes no time, so nothing is ever late for want of a processor.
+- Clocks jump only forward, as a monotonic clock does. A restart may set one back.
+- Relays drain and return, but the cluster file does not change.
+
+## Planted bugs
+
+`TestPlantedBugsAreCaught` runs the ordinary seeds with each, and checks that one fails for the right reason.
+
+| Bug | Caught as |
+| --- | --- |
+| `double-add`, `stale-chunk` | a committed result is wrong |
+| `lost-chunk` | the bytes read are not those written |
+| `relay-bit-flip` | endpoints rejected frames that no fault altered; the data stays right |
+| `unchecked-bit-flip` | wrong bytes, or a wrong result |
+| `no-quorum` | a step committed though a host did not hold its results |
+| `wrong-tree` | a step aborted with no cause |

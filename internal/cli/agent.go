@@ -12,6 +12,7 @@ import (
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/forward"
 	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/procs"
 )
 
 func newAgentCommand() *cobra.Command {
@@ -25,6 +26,7 @@ through a Unix socket, whose path they take from BRAID_AGENT.
 The agent also serves the "forward" section of the node file: see braid forward.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			go procs.Follow(cmd.Context())
 			node, err := loadHost(nodeFile)
 			if err != nil {
 				return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/forward"
+	"github.com/braid-net/braid/internal/procs"
 )
 
 func newForwardCommand() *cobra.Command {
@@ -30,6 +31,7 @@ where braid agent runs, use the node file alone, and the agent serves it.`,
   braid forward --config host-oregon-0/node.yaml --tunnel 127.0.0.1:8443,tokyo/0,store.internal:443`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			go procs.Follow(cmd.Context())
 			node, err := loadHost(nodeFile)
 			if err != nil {
 				return err

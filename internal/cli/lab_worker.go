@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/braid-net/braid/internal/lab/worker"
+	"github.com/braid-net/braid/internal/procs"
 )
 
 func newLabWorkerCommand() *cobra.Command {
@@ -15,6 +16,7 @@ func newLabWorkerCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			go procs.Follow(cmd.Context())
 			return worker.Run(cmd.Context(), args[0], args[1], slog.Default())
 		},
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/node"
+	"github.com/braid-net/braid/internal/procs"
 )
 
 func newRelayCommand() *cobra.Command {
@@ -59,6 +60,7 @@ func newNodeCommand(use, short string, run func(*cobra.Command, *config.Node) er
 			if err != nil {
 				return err
 			}
+			go procs.Follow(cmd.Context())
 			return run(cmd, n)
 		},
 	}

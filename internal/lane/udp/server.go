@@ -32,7 +32,7 @@ type incoming struct {
 func Listen(addr string) (*Server, error) {
 	s := &Server{lanes: make(map[uint32]*incoming)}
 	// The kernel deals lanes to sockets by their source port, so that they are opened in parallel.
-	for range min(runtime.GOMAXPROCS(0), maxSockets) {
+	for range min(runtime.NumCPU(), maxSockets) {
 		conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", addr)
 		if err != nil {
 			s.close()

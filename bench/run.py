@@ -8,6 +8,7 @@ Exits 1 if a limit is missed or a step is not verified.
 
 import argparse
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -15,11 +16,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import chart
+import herding
 import targets
 
 ROOT = Path(__file__).resolve().parent.parent
 # Left out of saved reports, which would otherwise be too long to keep in the repository.
-BULKY_STEP_FIELDS = ("outcomes", "cpu_s", "largest")
+BULKY_STEP_FIELDS = ("outcomes", "cpu_s")
 
 
 def parse_arguments():
@@ -44,10 +46,20 @@ def parse_arguments():
     return args
 
 
+def run_planner():
+    """Returns the slowest plan under any load, by number of sites."""
+    command = ["go", "test", "./internal/planner", "-run=^$", "-bench=^BenchmarkPlan$/^(6|12)$", "-benchtime=30x", "-cpu=1"]
+    worst = {}
+    for sites, ms in re.findall(r"Plan/(\d+)/.* ([\d.]+) worst-ms", subprocess.check_output(command, cwd=ROOT, text=True)):
+        worst[sites] = max(worst.get(sites, 0), float(ms))
+    return {"worst_ms": worst}
+
+
 def run_lab(args, name, variant, run):
     """Returns the report of one run, or None if the lab could not start."""
     with tempfile.TemporaryDirectory() as scratch:
         scenario, report = Path(scratch, "scenario.json"), Path(scratch, "report.json")
+        trace = Path(scratch, "trace.csv") if variant.traced and run == 0 else None
         if variant.seed is None:
             scenario.write_text(json.dumps(variant.scenario))
         else:
@@ -55,15 +67,18 @@ def run_lab(args, name, variant, run):
         options = {
             "scenario": scenario, "report": report, "seed": run + 1, "scale": 1 if variant.full_rate else args.scale,
             "relays": args.relays, "hosts": args.hosts,
-            "steps": None if variant.full_rate else args.steps, "compute": args.compute,
+            "steps": None if variant.full_rate else args.steps, "compute": None if variant.full_rate else args.compute,
+            "trace": trace,
         }
         flags = [f"--{key}={value}" for key, value in options.items() if value is not None]
-        lab = subprocess.run([args.braid, "lab", *flags, *variant.flags], text=True,
+        lab = subprocess.run([*variant.wrapper, args.braid, "lab", *flags, *variant.flags], text=True,
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
         print(f"{name}, run {run + 1}: {lab.stdout if lab.returncode else lab.stdout.splitlines()[-1]}", flush=True)
         if not report.exists():
             return None
         result = json.loads(report.read_text())
+        if trace:
+            result["rates"] = herding.read_rates(trace, variant.traced)
     result.pop("links")
     for step in result["steps"]:
         for key in BULKY_STEP_FIELDS:
@@ -75,12 +90,17 @@ def measure(args, names):
     """Runs the variants in rounds, so that a drift in the machine hits them alike, and saves each run at once."""
     variants = targets.variants(args.seeds)
     version = subprocess.check_output([args.braid, "version"], text=True).strip()
-    plan = [(name, run) for run in range(args.runs) for name in names if run == 0 or variants[name].seed is None]
+    plan = [(name, run) for run in range(args.runs) for name in names if run == 0 or name == "planner" or variants[name].seed is None]
+
+    def run_one(job):
+        name, run = job
+        return run_planner() if name == "planner" else run_lab(args, name, variants[name], run)
+
     runs = {name: [] for name in names}
     args.out.mkdir(parents=True, exist_ok=True)
     pool = ThreadPoolExecutor(args.jobs)
     try:
-        for (name, _), report in zip(plan, pool.map(lambda job: run_lab(args, job[0], variants[job[0]], job[1]), plan)):
+        for (name, _), report in zip(plan, pool.map(run_one, plan)):
             runs[name].append(report)
             saved = {"variant": name, "version": version, "side_by_side": args.jobs, "runs": runs[name]}
             (args.out / f"{name}.json").write_text(json.dumps(saved, indent=1) + "\n")
@@ -89,7 +109,7 @@ def measure(args, names):
 
 
 def verified(report):
-    return report is not None and "error" not in report and report["verified_steps"] == report["planned_steps"]
+    return report is not None and "error" not in report and report.get("verified_steps") == report.get("planned_steps")
 
 
 def number(value):
@@ -106,9 +126,9 @@ def judge(target, folder):
     if not figures:
         return "", "", "not run"
     verdict = "ok" if all(measured <= limit for measured, limit in figures) else "MISSED"
-    if any("unshaped" in report for report in reports):
+    if target.group != "one-relay" and any("unshaped" in report for report in reports):
         verdict = "UNSHAPED"
-    elif any(report["lateness"]["behind"] for report in reports):
+    elif any(report.get("lateness", {}).get("behind") for report in reports):
         verdict += " (emulator late)"
     return " ".join(number(m) for m, _ in figures), " ".join(number(l) for _, l in figures), verdict
 
@@ -127,6 +147,7 @@ def main():
         print("  ".join(cell.ljust(width) for cell, width in zip(row, widths)).rstrip())
     if args.out == chart.RESULTS:
         chart.main()
+        herding.main()
     return any(not row[-1].startswith(("ok", "not run")) for row in rows[1:])
 
 

@@ -8,11 +8,16 @@ import copy
 import json
 from dataclasses import dataclass, field
 from pathlib import Path
+from statistics import mean, median
 from typing import Callable, Optional
 
 SCENARIOS = Path(__file__).resolve().parent.parent / "scenarios"
 RING = ["--schedule", "ring"]
 DIRECT = ["--paths", "direct"]
+ONE_RELAY = ["--relays", "1", "--hosts", "4", "--unshaped", "--paths", "direct"]
+# Loopback's own MTU would let lanes use jumbo packets.
+LOOPBACK_1500 = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "sh"]
+SPARE_LINKS = (("east", "dst"), ("west", "dst"))
 
 
 @dataclass
@@ -21,6 +26,8 @@ class Variant:
     flags: list = field(default_factory=list)
     seed: Optional[int] = None  # in place of a scenario: have the lab generate one
     full_rate: bool = False  # runs as written, at scale 1
+    wrapper: list = field(default_factory=list)  # the command that runs the lab
+    traced: tuple = ()  # links, as (from, to), whose rates are kept for a plot
 
 
 @dataclass
@@ -76,6 +83,17 @@ def three_paths():
     return streams_only("one-stream", links, 1, 6_000_000_000, 1)
 
 
+def flat_out():
+    """Unshaped, this puts all that the hosts can send through one relay at each site."""
+    return streams_only("one-relay", [("a", "b", 1, 0, 100_000)], 16, 5_000_000_000, 3)
+
+
+def lone_small():
+    scenario = embedded("larkspur")
+    scenario["job"].update(bytes=64 << 10, rings=1, steps=15, compute_s=0.5)
+    return scenario
+
+
 def variants(seeds):
     hol, storm = embedded("head-of-line"), embedded("storm")
     found = {name: Variant(embedded(name)) for name in ("larkspur", "skewed", "storm", "herd", "herd-swing", "head-of-line")}
@@ -90,7 +108,14 @@ def variants(seeds):
         "no-detour": Variant(uplink_bound()),
         "no-detour-direct": Variant(uplink_bound(), DIRECT),
         "one-stream": Variant(three_paths(), ["--hosts", "1"], full_rate=True),
+        "one-relay": Variant(flat_out(), ONE_RELAY, full_rate=True, wrapper=LOOPBACK_1500),
+        "small": Variant(lone_small(), full_rate=True),
+        "relays-4": Variant(embedded("larkspur"), ["--scale", "25", "--hosts", "2", "--relays", "4"]),
+        "relays-40": Variant(embedded("larkspur"), ["--scale", "25", "--hosts", "2", "--relays", "40"]),
     }
+    for name in ("herd", "herd-swing"):
+        found[name].traced = SPARE_LINKS
+        found[f"{name}-greedy"] = Variant(embedded(name), ["--greedy"], traced=SPARE_LINKS)
     for seed in seeds:
         found[f"generated-{seed}"] = Variant(seed=seed)
         found[f"generated-{seed}-ring"] = Variant(seed=seed, flags=RING)
@@ -130,6 +155,46 @@ def wan_ratio(r):
     return r["wan_bytes"] / max(least, 1), 1.25
 
 
+def relay_costs():
+    """The first step, in which lanes find their rate and buffers are made, is not steady state."""
+    gigabytes = flat_out()["streams"][0]["bytes"] / 1e9
+
+    def allocations(r):
+        counts = [step["largest"]["relay"]["allocations"] for step in r["steps"]]
+        return (counts[-1] - counts[0]) / (len(counts) - 1) / (gigabytes * 1e9 / 1500), 0.01
+
+    def steady(what, limit, figure):
+        return Target("one-relay", f"one-relay: {what}", f"{limit:g}", ["one-relay"],
+                      lambda r: (mean(map(figure, r["steps"][1:])), limit))
+
+    return [
+        steady("seconds per 10 Gbit", 1, lambda step: step["streams_s"] / (gigabytes * 0.8)),
+        steady("CPU-seconds per GB", 2.5, lambda step: step["busiest_cpu_s"]["relay"] / gigabytes),
+        at_most("one-relay", "one-relay", "peak_relay_rss_bytes", 256e6),
+        Target("one-relay", "one-relay: allocations per packet", "0.01", ["one-relay"], allocations),
+    ]
+
+
+def small_median(r):
+    longest = max(link["rtt_ms"] for link in lone_small()["links"]) / 1000
+    return median(step["sync_s"] for step in r["steps"]), 3 * longest
+
+
+def endpoint_memory(r):
+    """The lab's host itself holds its shards three times: the input and two results."""
+    shards = r["gradient_bytes"] / r["hosts"]
+    return r["peak_host_rss_bytes"] - 3 * shards, 2 * shards + 256e6
+
+
+def idle_relay(r):
+    idle = [step["idle_cores"]["relay"] for step in r["steps"][1:] if "idle_cores" in step]
+    return (100 * mean(idle), 2) if idle else None
+
+
+def plan_time(sites, limit):
+    return Target("planner", f"planner: worst ms for {sites} sites", f"{limit}", ["planner"], lambda r: (r["worst_ms"][str(sites)], limit))
+
+
 def targets(seeds):
     found = [
         near_floor("larkspur", "larkspur", 1.5, 0.5),
@@ -162,6 +227,14 @@ def targets(seeds):
         against("no-detour", "no-detour", "no-detour-direct", 1.05),
         overflow("no-detour", "no-detour", 3),
         at_most("one-stream", "one-stream", "mean_s", 20),
+        *relay_costs(),
+        Target("small", "small: median sync_s", "3 x longest round trip", ["small"], small_median),
+        Target("larkspur", "larkspur: an endpoint's memory", "2 x shards + 256 MB", ["larkspur"], endpoint_memory),
+        against("relays", "relays-40", "relays-4", 1.15),
+        Target("relays", "relays-40: busiest idle relay, % of a core", "2", ["relays-40"], idle_relay),
+        plan_time(6, 50),
+        plan_time(12, 200),
+        *(against("greedy", name, f"{name}-greedy", 1) for name in ("herd", "herd-swing")),
     ]
     for seed in seeds:
         variant = f"generated-{seed}"

@@ -69,8 +69,10 @@ func (m *Metrics) process(node *config.Node, health Health) {
 		"role", string(node.Role), "protocol", strconv.Itoa(wire.Version))
 	m.Flag("ready", "Whether /readyz succeeds.", health.Unready == "")
 	m.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(node.Credentials.Expiry().Unix()))
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/sched/goroutines:goroutines"}}
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/sched/goroutines:goroutines"}, {Name: "/gc/heap/allocs:objects"}}
 	metrics.Read(samples)
 	m.Gauge("memory_bytes", "Memory that the Go runtime holds.", float64(samples[0].Value.Uint64()-samples[1].Value.Uint64()))
 	m.Gauge("goroutines", "Goroutines running.", float64(samples[2].Value.Uint64()))
+	m.Counter("allocations", "Objects allocated on the heap.", float64(samples[3].Value.Uint64()))
 }

@@ -3,9 +3,10 @@ package lab
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"net/http"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const scrapeLimit = 250 * time.Millisecond
 type reading struct {
 	carried, overflow uint64
 	cpuSeconds        map[string]float64
+	byNode            map[*cluster.Node]time.Duration
+	at                time.Time
 }
 
 func (r *runner) carried() uint64 {
@@ -32,23 +35,34 @@ func (r *runner) carried() uint64 {
 }
 
 func (r *runner) meter() reading {
-	now := reading{cpuSeconds: map[string]float64{"emulator": cluster.ProcessUsage(os.Getpid()).CPU.Seconds()}}
+	now := reading{cpuSeconds: map[string]float64{"emulator": cluster.ProcessUsage(os.Getpid()).CPU.Seconds()},
+		byNode: map[*cluster.Node]time.Duration{}, at: time.Now()}
 	for _, link := range r.cluster.Network().Links() {
 		now.carried += link.CarriedBytes
 		now.overflow += link.OverflowBytes
 	}
 	for _, node := range r.cluster.Nodes() {
-		now.cpuSeconds[string(node.Role)] += node.Usage().CPU.Seconds()
+		now.byNode[node] = node.Usage().CPU
+		now.cpuSeconds[string(node.Role)] += now.byNode[node].Seconds()
 	}
 	return now
 }
 
 func (now reading) since(before reading) reading {
-	spent := reading{now.carried - before.carried, now.overflow - before.overflow, map[string]float64{}}
+	spent := reading{carried: now.carried - before.carried, overflow: now.overflow - before.overflow, cpuSeconds: map[string]float64{}}
 	for role, seconds := range now.cpuSeconds {
 		spent.cpuSeconds[role] = seconds - before.cpuSeconds[role]
 	}
 	return spent
+}
+
+// busiest returns, by role, the most CPU time that one process has used since before, in the unit given.
+func (now reading) busiest(before reading, unit time.Duration) map[string]float64 {
+	most := map[string]float64{}
+	for node, used := range now.byNode {
+		most[string(node.Role)] = max(most[string(node.Role)], float64(used-before.byNode[node])/float64(unit))
+	}
+	return most
 }
 
 // total puts the whole run's figures into the report.
@@ -76,14 +90,14 @@ func (r *runner) footprints(ctx context.Context, record *record) map[string]Foot
 	ctx, cancel := context.WithTimeout(ctx, scrapeLimit)
 	defer cancel()
 	nodes := r.cluster.Nodes()
-	goroutines, usage := make([]int, len(nodes)), make([]cluster.Usage, len(nodes))
+	found, usage := make([]Footprint, len(nodes)), make([]cluster.Usage, len(nodes))
 	var scraping sync.WaitGroup
 	for i, node := range nodes {
 		usage[i] = node.Usage()
 		if node.Role != pki.Host {
-			scraping.Go(func() { goroutines[i] = scrapeGoroutines(ctx, node) })
+			scraping.Go(func() { found[i] = scrape(ctx, node) })
 		} else if checked := record.checked[workload.Host{Site: node.Site, ID: node.ID}]; checked != nil {
-			goroutines[i] = checked.Goroutines
+			found[i].Goroutines = checked.Goroutines
 		}
 	}
 	scraping.Wait()
@@ -91,27 +105,33 @@ func (r *runner) footprints(ctx context.Context, record *record) map[string]Foot
 	for i, node := range nodes {
 		most := largest[string(node.Role)]
 		largest[string(node.Role)] = Footprint{
-			max(most.RSSBytes, usage[i].RSS), max(most.Descriptors, usage[i].Descriptors), max(most.Goroutines, goroutines[i]),
+			max(most.RSSBytes, usage[i].RSS), max(most.Descriptors, usage[i].Descriptors),
+			max(most.Goroutines, found[i].Goroutines), max(most.Allocations, found[i].Allocations),
 		}
 	}
 	return largest
 }
 
-// scrapeGoroutines reads a node's metrics. It returns 0 if the node is down.
-func scrapeGoroutines(ctx context.Context, node *cluster.Node) (goroutines int) {
+// scrape reads a node's goroutines and allocations from its metrics. They are 0 if the node is down.
+func scrape(ctx context.Context, node *cluster.Node) (found Footprint) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Admin+"/metrics", nil)
 	if err != nil {
-		return 0
+		return found
 	}
 	response, err := (&http.Transport{DialContext: node.Net.DialContext, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return 0
+		return found
 	}
 	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "go_goroutines %d", &goroutines); err == nil {
-			break
+		name, rest, _ := strings.Cut(lines.Text(), "{")
+		_, value, _ := strings.Cut(rest, "} ")
+		switch n, _ := strconv.Atoi(value); name {
+		case "braid_goroutines":
+			found.Goroutines = n
+		case "braid_allocations_total":
+			found.Allocations = n
 		}
 	}
-	return goroutines
+	return found
 }

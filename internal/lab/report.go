@@ -75,8 +75,10 @@ type Step struct {
 	OverflowBytes    uint64 `json:"overflow_bytes"`
 	PeakReorderBytes int64  `json:"-"`
 	workload.Counters
-	CPUSeconds map[string]float64   `json:"cpu_s"`   // during the step alone
-	Largest    map[string]Footprint `json:"largest"` // by role, after the step
+	CPUSeconds        map[string]float64   `json:"cpu_s"`                // during the step alone
+	BusiestCPUSeconds map[string]float64   `json:"busiest_cpu_s"`        // the same, of one process
+	IdleCores         map[string]float64   `json:"idle_cores,omitempty"` // of one process, in the silence before
+	Largest           map[string]Footprint `json:"largest"`              // by role, after the step
 }
 
 // Footprint is the most that any one process of a role holds.
@@ -84,6 +86,7 @@ type Footprint struct {
 	RSSBytes    int64 `json:"rss_bytes"`
 	Descriptors int   `json:"descriptors"`
 	Goroutines  int   `json:"goroutines,omitempty"`
+	Allocations int   `json:"allocations,omitempty"` // since it started
 }
 
 // Link is what one direction of a site pair carried.

@@ -185,6 +185,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	}
 	r.scheduleFaults(ctx, n, record.start)
 	r.tracer.stepBegins(n, record)
+	quiet := r.meter()
 	if !r.compute(ctx, n, due.Add(-notice)) {
 		return due, context.Cause(ctx)
 	}
@@ -193,7 +194,8 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	if ctx.Err() != nil {
 		return due, context.Cause(ctx)
 	}
-	spent := r.meter().since(before)
+	after := r.meter()
+	spent := after.since(before)
 	r.tracer.stepEnded(n, record)
 	r.check(ctx, n, record)
 	if ctx.Err() != nil {
@@ -204,6 +206,10 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	step.Step, step.StartS = n, record.start.Sub(r.zero).Seconds()
 	step.FloorS = Seconds(floor.Seconds(r.scenario, r.report.Floor, step.StartS))
 	step.WANBytes, step.OverflowBytes, step.CPUSeconds = spent.carried, spent.overflow, spent.cpuSeconds
+	step.BusiestCPUSeconds = after.busiest(before, time.Second)
+	if silence := before.at.Sub(quiet.at); silence >= time.Second {
+		step.IdleCores = before.busiest(quiet, silence)
+	}
 	step.Largest = r.footprints(ctx, record)
 	r.churn.add(record)
 	r.report.add(step)

@@ -25,7 +25,8 @@ type prober struct {
 	owed      []int // by far site: probes that a new or widened trunk is yet to get
 	widths    []uint8
 	probed    []time.Time
-	last      time.Time // of the last run
+	settled   []time.Time // when it was last either full or little used
+	last      time.Time   // of the last run
 	busySince time.Time
 	busyUntil time.Time
 	gap       time.Duration // between the last two steps
@@ -33,7 +34,8 @@ type prober struct {
 }
 
 func newProber(sites int) prober {
-	return prober{budget: maxProbes, owed: make([]int, sites), widths: make([]uint8, sites), probed: make([]time.Time, sites)}
+	return prober{budget: maxProbes, owed: make([]int, sites), widths: make([]uint8, sites),
+		probed: make([]time.Time, sites), settled: make([]time.Time, sites)}
 }
 
 // run advances the counters of the trunks to probe now, and returns when it
@@ -53,7 +55,12 @@ func (p *prober) run(now time.Time, table mesh.Table, site mesh.Site, peak []flo
 		p.widths[to] = l.Width
 		// The plan starves a link that has collapsed, so only a probe will see it recover.
 		slumped := busy && l.Capacity < peak[to]/2
-		if since := now.Sub(p.probed[to]); all || since >= probeEvery && p.owed[to] > 0 || since >= probeEvery/2 && slumped {
+		// Nor is one ever full that the plan feeds just as much as it is thought to carry.
+		if l.Full || l.Rate < l.Capacity/2 {
+			p.settled[to] = now
+		}
+		untested := now.Sub(p.settled[to]) > probeEvery
+		if since := now.Sub(p.probed[to]); all || since >= probeEvery && (p.owed[to] > 0 || untested) || since >= probeEvery/2 && slumped {
 			p.owed[to], p.probed[to] = max(p.owed[to]-1, 0), now
 			counters[to]++
 		}

@@ -83,10 +83,10 @@ func (l *packetLane) poll() {
 	}
 }
 
-func (l *packetLane) arrived(batch []byte, size int) {
+func (l *packetLane) arrived(batch []byte, size int, waited time.Duration) {
 	now, genuine := l.far.now(), false
 	for ; len(batch) > 0; batch = batch[size:] {
-		genuine = l.receiver.Receive(now, batch[:size]) == nil || genuine
+		genuine = l.receiver.Receive(udp.Arrival(now, waited), batch[:size]) == nil || genuine
 	}
 	if !genuine {
 		return
@@ -96,7 +96,7 @@ func (l *packetLane) arrived(batch []byte, size int) {
 	}
 }
 
-func (l *packetLane) acked(ack []byte, _ int) {
+func (l *packetLane) acked(ack []byte, _ int, _ time.Duration) {
 	if !l.stopped && l.sender.Receive(l.now(), ack) == nil && l.sender.Stirred() {
 		l.poll()
 	}
@@ -104,15 +104,16 @@ func (l *packetLane) acked(ack []byte, _ int) {
 
 // sendPackets puts packets of one size on a link, where each meets its own fate.
 // Those that keep their place arrive together, as with receive offload.
-func (p *process) sendPackets(to *process, batch []byte, size int, receive func(batch []byte, size int)) {
+func (p *process) sendPackets(to *process, batch []byte, size int, receive func(batch []byte, size int, waited time.Duration)) {
 	w := p.world
 	p.usage.wanOut += len(batch) / size * (size + ipOverhead)
 	if !w.passes(p.machine, to.machine) || size+ipOverhead > pathMTU || len(to.backlog) > socketBuffer {
 		return
 	}
 	deliver := func(after time.Duration, packets *wire.Frame) {
+		due := w.now + after
 		to.after(after, func() {
-			receive(packets.B, size)
+			receive(packets.B, size, w.now-due)
 			packets.Release()
 		})
 	}

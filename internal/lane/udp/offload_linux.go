@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,7 @@ func tune(conn *net.UDPConn, receiving bool) {
 		if receiving {
 			force, ask = unix.SO_RCVBUFFORCE, unix.SO_RCVBUF
 			_ = set(unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+			_ = set(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		}
 		if set(unix.SOL_SOCKET, force, socketBuffer) != nil {
 			_ = set(unix.SOL_SOCKET, ask, socketBuffer)
@@ -48,14 +50,21 @@ func tune(conn *net.UDPConn, receiving bool) {
 	})
 }
 
-// segmentSize returns the size of the packets that the kernel has joined into one read of n bytes.
-func segmentSize(control []byte, n int) int {
-	if len(control) >= unix.CmsgLen(4) {
-		if h := (*unix.Cmsghdr)(unsafe.Pointer(&control[0])); h.Level == unix.IPPROTO_UDP && h.Type == unix.UDP_GRO {
-			n = int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):]))
+// describe returns the size of the packets that the kernel has joined into one
+// read of n bytes, and when it received them.
+func describe(control []byte, n int, now time.Time) (size int, arrived time.Time) {
+	for len(control) >= unix.CmsgLen(0) {
+		h, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch {
+		case err != nil:
+		case h.Level == unix.IPPROTO_UDP && h.Type == unix.UDP_GRO && len(data) >= 4:
+			n = int(binary.NativeEndian.Uint32(data))
+		case h.Level == unix.SOL_SOCKET && h.Type == unix.SCM_TIMESTAMPNS && len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
+			now = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
 		}
+		control = rest
 	}
-	return max(n, 1)
+	return max(n, 1), now
 }
 
 // batchWriter writes many packets in one call, where the kernel and the device can cut them apart.

@@ -5,6 +5,7 @@ package udp
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/braid-net/braid/internal/rawio"
 )
@@ -15,7 +16,7 @@ func sharePort(string, string, syscall.RawConn) error { return nil }
 
 func tune(conn *net.UDPConn, _ bool) { _ = conn.SetReadBuffer(4 << 20) }
 
-func segmentSize(_ []byte, n int) int { return max(n, 1) }
+func describe(_ []byte, n int, now time.Time) (size int, arrived time.Time) { return max(n, 1), now }
 
 type batchWriter struct{ socket *rawio.Socket }
 

@@ -64,6 +64,7 @@ type rateControl struct {
 	boost      float64 // the gain until boostUntil
 	boostUntil time.Duration
 	probes     int // still allowed in this series
+	probed     int // probes ever sent
 	probeAt    time.Duration
 	probeUntil time.Duration // the ping that follows it, before this, belongs to a probe
 
@@ -127,11 +128,13 @@ func (r *rateControl) probe(now time.Duration) int {
 	} else if r.probes < maxProbes || r.capacity < r.peak/4 {
 		r.boost = min(max(r.peak/r.capacity, 2), maxBoost) // a link that has slumped most often comes right back
 	}
+	r.measured = r.measured || r.probed > maxProbes // a guess is better than no figure at all
+	r.probed++
 	r.probes, r.probeAt, r.boostUntil = r.probes-1, 0, now+time.Second
 	rate := r.pacing(now)
 	bytes := max(rate*openTime.Seconds(), minProbe)
 	r.boostUntil = now + time.Duration(bytes/rate*float64(time.Second))
-	r.probeUntil = r.boostUntil + catchUp + 2*tailPing
+	r.probeUntil = r.boostUntil + 4*tailPing
 	return int(bytes)
 }
 

@@ -59,6 +59,14 @@ func NewReceiver(id uint32, keys Keys, deliver func(*wire.Frame), now time.Time)
 		deliver: deliver, epoch: now, swept: now, partials: make(map[uint64]*partial)}
 }
 
+// Arrival returns the time to give Receive for a packet that has waited in its
+// socket. A short wait is this machine's scheduling, which must not be taken for
+// a queue on the link. A long one is overload, and should slow the sender.
+func Arrival(now time.Time, waited time.Duration) time.Time {
+	const forgiven = 60 * time.Millisecond
+	return now.Add(-min(max(waited, 0), forgiven))
+}
+
 // Receive takes one packet, which it borrows and overwrites.
 func (r *Receiver) Receive(now time.Time, packet []byte) error {
 	number, payload, err := r.in.open(packet, headerSize, r.packets.newest)

@@ -17,7 +17,7 @@ const (
 	burstTime = 3 * time.Millisecond
 	minBurst  = 6 * 1500
 	// catchUp is how much lateness of its own timer the sender makes up for.
-	catchUp = 5 * time.Millisecond
+	catchUp = targetQueue
 	// Control frames ignore the pace, until the lane is this far ahead of it.
 	controlDebt = 50 * time.Millisecond
 	// Bounds on the frames that have not been acknowledged.
@@ -52,7 +52,7 @@ type Sender struct {
 	up       bool
 	drained  bool          // there was nothing to send when the pace last allowed it
 	pace     time.Duration // when the next batch may go
-	unfed    time.Duration // when there was last nothing to send: such time is not made up for
+	unfed    time.Duration // when that last ended: such time is not made up for
 	padding  int           // bytes of the probe that are still to go
 	lastSent time.Duration
 	lastData time.Duration
@@ -98,7 +98,9 @@ func (s *Sender) Wake() {
 // Poll writes the next batch of packets into buf, which has room for MaxBatch
 // bytes. They all have the size given. Call it until the batch is empty.
 func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
-	s.now = now.Sub(s.epoch)
+	if s.now = now.Sub(s.epoch); s.now-s.deadline > silence/4 {
+		s.acked = s.now // this machine has stalled, and the acknowledgements are waiting to be read
+	}
 	if s.up && s.now > s.downAt() {
 		s.fail(now)
 	}
@@ -108,7 +110,7 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 	if batch, size = s.next(now, buf[:0]); len(batch) > 0 {
 		wire := len(batch) / size * (size + ipOverhead)
 		s.pace = max(s.pace, s.now-catchUp, s.unfed) + time.Duration(float64(wire)/s.rate.pacing(s.now)*float64(time.Second))
-		s.lastSent = s.now
+		s.lastSent, s.deadline = s.now, s.now
 	}
 	return batch, size
 }
@@ -147,7 +149,10 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.inFlight > s.rate.window() {
 		return nil, 0
 	}
-	if s.drained = false; s.padding <= 0 {
+	if s.drained {
+		s.drained, s.unfed = false, s.now
+	}
+	if s.padding <= 0 {
 		s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
 	}
 	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), minBurst), MaxBatch)
@@ -168,7 +173,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		}
 	}
 	if s.padding <= 0 {
-		s.starved, s.drained, s.unfed = s.starved+1, true, s.now
+		s.starved, s.drained = s.starved+1, true
 		s.deadline = min(s.deadline, s.pingAt())
 		return nil, 0
 	}

@@ -89,20 +89,22 @@ func (s *Server) read(conn *net.UDPConn) {
 		return // it has been closed
 	}
 	var from rawio.Peer
-	buf, control, ack := make([]byte, 1<<16), make([]byte, 64), make([]byte, 0, MaxAck)
+	buf, control, ack := make([]byte, 1<<16), make([]byte, 128), make([]byte, 0, MaxAck)
 	for {
 		n, controlSize, err := socket.ReadMessage(buf, control, &from)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
-			s.receive(socket, &from, buf[:n], segmentSize(control[:controlSize], n), ack)
+			now := time.Now()
+			size, stamp := describe(control[:controlSize], n, now)
+			s.receive(Arrival(now, now.Sub(stamp)), socket, &from, buf[:n], size, ack)
 		}
 	}
 }
 
 // receive takes packets of one size that came together from one address.
-func (s *Server) receive(socket *rawio.Socket, from *rawio.Peer, batch []byte, size int, ack []byte) {
+func (s *Server) receive(now time.Time, socket *rawio.Socket, from *rawio.Peer, batch []byte, size int, ack []byte) {
 	id, ok := LaneID(batch)
 	s.mu.RLock()
 	lane := s.lanes[id]
@@ -110,12 +112,12 @@ func (s *Server) receive(socket *rawio.Socket, from *rawio.Peer, batch []byte, s
 	if !ok || lane == nil {
 		s.rejected.Add(1)
 		if len(batch) > size { // only the first may have been damaged
-			s.receive(socket, from, batch[size:], size, ack)
+			s.receive(now, socket, from, batch[size:], size, ack)
 		}
 		return
 	}
 	lane.mu.Lock()
-	now, genuine := time.Now(), false
+	genuine := false
 	for ; len(batch) > 0; batch = batch[min(size, len(batch)):] {
 		if lane.receiver.Receive(now, batch[:min(size, len(batch))]) == nil {
 			genuine = true

@@ -17,7 +17,7 @@ const (
 	burstTime = 3 * time.Millisecond
 	minBurst  = 6 * 1500
 	// catchUp is how much lateness of its own timer the sender makes up for.
-	catchUp = targetQueue
+	catchUp = 10 * time.Millisecond
 	// Control frames ignore the pace, until the lane is this far ahead of it.
 	controlDebt = 50 * time.Millisecond
 	// Bounds on the frames that have not been acknowledged.

@@ -14,7 +14,7 @@ const (
 	// lookahead is how much work a leader keeps assigned beyond the time that a
 	// slice takes from leaf to leaf. Less starves the links; more commits
 	// slices to a plan that has yet to learn the step's capacities.
-	lookahead = 300 * time.Millisecond
+	lookahead = 350 * time.Millisecond
 	// tailTime before a step's end, a lost packet's round trip would delay it.
 	tailTime = 700 * time.Millisecond
 	// Work is little if it is under littleBytes, or the links move it in littleTime.

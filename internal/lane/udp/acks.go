@@ -28,12 +28,11 @@ const (
 
 // history is the packets whose fate is not known.
 type history struct {
-	sent     fifo.Queue[packet]
-	first    uint64 // the number of the oldest
-	inFlight int    // bytes
-	awaited  int    // shards and padding
-	total    uint64 // bytes ever sent
-	starved  uint32 // counts the times that there was room and nothing to send
+	sent    fifo.Queue[packet]
+	first   uint64 // the number of the oldest
+	awaited int    // shards and padding
+	total   uint64 // bytes ever sent
+	starved uint32 // counts the times that there was room and nothing to send
 
 	lastAck   uint64 // the highest acknowledgement's own number
 	newest    uint64 // the highest packet acknowledged
@@ -66,7 +65,7 @@ func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	if why <= sentPadding {
 		s.awaited++
 	}
-	s.inFlight += size
+	s.rate.inFlight += size
 	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, starved: s.starved,
 		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why, probing: s.padding > 0 || why == sentPing && s.now < s.rate.probeUntil})
 	return s.first + uint64(s.sent.Len()) - 1
@@ -79,7 +78,7 @@ func (s *Sender) forget() {
 			s.settle(p.shard)
 		}
 	}
-	s.inFlight, s.awaited = 0, 0
+	s.rate.inFlight, s.awaited = 0, 0
 }
 
 // Receive takes an acknowledgement, which it borrows and overwrites.
@@ -135,7 +134,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 
 func (s *Sender) resolve(p *packet, arrived bool) {
 	p.resolved = true
-	s.inFlight -= int(p.size)
+	s.rate.inFlight -= int(p.size)
 	if arrived || p.at > s.revived {
 		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
 	}

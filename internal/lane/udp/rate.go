@@ -51,9 +51,10 @@ type rateControl struct {
 	peak     float64
 	limit    float64 // the operator's; 0 for none
 
-	queue time.Duration
-	full  time.Duration // when a queue was last seen
-	calm  time.Duration // since when sending flat out has met no queue; 0 if it has
+	inFlight int // bytes
+	queue    time.Duration
+	full     time.Duration // when a queue was last seen
+	calm     time.Duration // since when sending flat out has met no queue; 0 if it has
 
 	start, last mark          // of the sample being taken
 	opening     bool          // the sample is the first of a burst
@@ -85,7 +86,7 @@ func (r *rateControl) gain(now time.Duration) float64 {
 	}
 	// Acting over one and a half round trips keeps the loop well damped.
 	horizon := (r.rtt*3/2 + 30*time.Millisecond).Seconds()
-	gain := 1 + ((targetQueue-r.queue).Seconds()+ownQueue/r.capacity)/horizon
+	gain := 1 + ((targetQueue-r.presentQueue()).Seconds()+ownQueue/r.capacity)/horizon
 	switch {
 	case now < r.check.until:
 		gain = min(gain, checkGain)
@@ -97,6 +98,16 @@ func (r *rateControl) gain(now time.Duration) float64 {
 		gain = max(gain, min(1.1+0.2*float64(now-r.calm)/float64(r.rtt+sampleTime), 1.5))
 	}
 	return min(max(gain, 0.25), 2)
+}
+
+// presentQueue is the queue as it is now, not as it was a round trip ago. After
+// a fall in capacity the two differ by all that the lane has since held back.
+func (r *rateControl) presentQueue() time.Duration {
+	if r.queue <= 2*targetQueue {
+		return r.queue
+	}
+	implied := time.Duration(float64(r.inFlight)/r.capacity*float64(time.Second)) - r.rtt
+	return min(r.queue, max(implied, 2*targetQueue))
 }
 
 func (r *rateControl) pacing(now time.Duration) float64 {

@@ -146,7 +146,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.deadline = min(s.deadline, s.pace)
 		return nil, 0
 	}
-	if s.inFlight > s.rate.window() {
+	if s.rate.inFlight > s.rate.window() {
 		return nil, 0
 	}
 	if s.drained {

@@ -24,7 +24,7 @@ type weighted struct {
 
 // packProgram finds the mix of trees that finishes a job's work soonest:
 //
-//	maximise    pace − Σ (heightCost·height + tolls)·tree
+//	maximise    pace − Σ heightCost·height·tree
 //	subject to  each link and uplink:  Σ trees on it + committed·pace ≤ capacity
 //	            each root:             Σ its reduce trees ≤ Σ its spread trees
 //	            pace ≤ Σ reduce trees
@@ -36,13 +36,12 @@ type packProgram struct {
 	lp         *simplex.Problem
 	trees      []half // by column
 	heightCost float64
-	tolls      []float64 // by row, or nil
 }
 
 // newPackProgram starts from the warm trees that the graph still holds.
-// committed and tolls are by row of the graph's limits, or nil.
-func newPackProgram(g *jobGraph, committed, tolls []float64, warm []half) *packProgram {
-	p := &packProgram{graph: g, tolls: tolls, lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
+// committed is by row of the graph's limits, or nil.
+func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram {
+	p := &packProgram{graph: g, lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
 	pace := []simplex.Entry{{Row: p.paceRow(), Coef: 1}}
 	for row, bytes := range committed {
 		pace = append(pace, simplex.Entry{Row: row, Coef: bytes})
@@ -75,23 +74,13 @@ func (p *packProgram) add(h half) {
 	for v := range g.nodes() {
 		entries = g.limits.appendEntries(entries, g.routes[g.edge(h.phase, v, int(h.parent[v]))])
 	}
-	toll := p.toll(entries)
 	if h.phase == reducing {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
 	} else {
 		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: -1})
 	}
-	p.lp.Add(-p.heightCost*g.height(&h, hopDelay)-toll, entries)
+	p.lp.Add(-p.heightCost*g.height(&h, hopDelay), entries)
 	p.trees = append(p.trees, h)
-}
-
-func (p *packProgram) toll(entries []simplex.Entry) (sum float64) {
-	if p.tolls != nil {
-		for _, e := range entries {
-			sum += e.Coef * p.tolls[e.Row]
-		}
-	}
-	return sum
 }
 
 // worth returns what the solution would pay for a tree that cost nothing.
@@ -142,7 +131,6 @@ func (p *packProgram) addAttractive(ph phase, costs *treeCosts, mix []weighted, 
 
 func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 	g := p.graph
-	var room [8]simplex.Entry
 	for i := range costs.edge {
 		e := g.edge(ph, i/g.nodes(), i%g.nodes())
 		r := g.routes[e]
@@ -150,7 +138,7 @@ func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
 			costs.edge[i] = math.Inf(1)
 			continue
 		}
-		costs.edge[i] = g.limits.price(p.lp, r) + p.toll(g.limits.appendEntries(room[:0], r))
+		costs.edge[i] = g.limits.price(p.lp, r)
 		costs.depth[i] = p.heightCost * (g.delay[e] + hopDelay)
 	}
 }

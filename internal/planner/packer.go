@@ -22,11 +22,6 @@ const (
 // last arrives late, and later still if it needs a repair, so it should stop early.
 const delayWeight = 1.5
 
-// tollWeight is how much of a link's price in the fastest mix a corrected mix
-// pays for it. A link that bounds the whole step can look free just because it
-// sends its share promptly, and every extra byte on it delays the end.
-const tollWeight = 0.5
-
 // repackDrift is how far a capacity may move before the fastest mix is redone.
 const repackDrift = 0.01
 
@@ -87,7 +82,7 @@ func (p *packer) findFastest(g *jobGraph, budget *simplex.Budget) {
 		p.fastest = pairUp(g, nil)
 		return
 	}
-	program := newPackProgram(g, nil, nil, p.warmTrees())
+	program := newPackProgram(g, nil, p.warmTrees())
 	p.fastest = pairUp(g, program.solve(budget))
 	p.converged = !budget.Spent()
 	p.prices = make([]float64, len(g.limits.capacity))
@@ -118,17 +113,13 @@ func (p *packer) findCorrected(g *jobGraph, queued []float64, bytes, rate float6
 	// by itself, and would leave the mix free to be slow elsewhere. So count
 	// it as just full, and raise that level if the mix has to use it after all.
 	level := p.waterLevel(g, queued, bytes/rate)
-	tolls := make([]float64, len(p.prices))
-	for row, price := range p.prices {
-		tolls[row] = tollWeight * price
-	}
 	const maxRounds = 3
 	for round := 1; ; round++ {
 		committed := make([]float64, len(queued))
 		for row, seconds := range queued {
 			committed[row] = min(seconds, level) * g.limits.capacity[row] * g.limits.unit / bytes
 		}
-		mix := pairUp(g, newPackProgram(g, committed, tolls, p.warmTrees()).solve(budget))
+		mix := pairUp(g, newPackProgram(g, committed, p.warmTrees()).solve(budget))
 		finish := g.finishTime(mix, queued, bytes)
 		if budget.Spent() { // cut short, it may be worse than what was there
 			for _, other := range [][]pairing{p.fastest, p.corrected} {

@@ -323,7 +323,7 @@ func (m *stepModel) floor() float64 {
 		net := newEstimator(len(mean)).update(epoch, mean)
 		g, budget := newJobGraph(net, allSites(len(mean))), planBudget(mesh.MaxSites)
 		clear(g.delay)
-		floor = modelGradient / g.rateOf(pairUp(g, newPackProgram(g, nil, nil, nil).solve(&budget)))
+		floor = modelGradient / g.rateOf(pairUp(g, newPackProgram(g, nil, nil).solve(&budget)))
 	}
 	return floor
 }

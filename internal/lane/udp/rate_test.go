@@ -10,6 +10,9 @@ import (
 
 // eachRTT runs a test on a short, a middling and a long link.
 func eachRTT(t *testing.T, test func(t *testing.T, rtt time.Duration)) {
+	if testing.Short() {
+		t.Skip("minutes under the race detector, which has nothing to find in one goroutine")
+	}
 	for _, rtt := range []time.Duration{30 * ms, 100 * ms, 180 * ms} {
 		t.Run(rtt.String(), func(t *testing.T) {
 			t.Parallel()

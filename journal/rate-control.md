@@ -1,0 +1,63 @@
+# A UDP lane's rate control
+
+The lane sends at the rate at which its packets have been arriving, a little faster or slower to hold
+15 ms of queue on the link (`rate.go`). Loss with no queue is random, unless sending less cures it
+(`loss.go`). The delay with no queue, the floor, is the least seen, and rises only on proof (`floor.go`,
+`reroute.go`).
+
+All numbers here are from `go test -v ./internal/lane/udp`: the production sender and receiver on a
+link in virtual time, with 100 ms of buffer and up to 1 ms of timer jitter. Ranges are over round
+trips of 30, 100 and 180 ms. Throughput is a share of what headers and random loss leave.
+
+## What the first design already did
+
+| Case | Throughput | Queue |
+| --- | --- | --- |
+| No loss; 2% loss; 10% loss | 100%; 98%; 92% | 15 to 18 ms |
+| The first 3 s after 22 idle seconds, with the capacity unchanged; half as much again | 96 to 98%; 94 to 98% | 16 to 32 ms |
+| The 2 s after the capacity doubles; grows tenfold | 83 to 96%; 47 to 86% | |
+
+What is missing at 10% is the price of sending each repair twice. When the capacity falls to a fifth,
+11 to 31% of the next two seconds' bytes overflow: the lane cannot know for a round trip and a full queue.
+
+## What it got wrong
+
+"Before" is the parent of 16170e4.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A policer | 17 to 22% overflow, 98% throughput | 0.2 to 0.6%, 95 to 97% |
+| A queue of 5 ms | 11 to 13% overflow, 93 to 97% | 0.1 to 0.4%, 93 to 97% |
+| A queue of 12 ms | 6 to 13% overflow, 91 to 99% | 0.1 to 0.4%, 97% |
+| Another tenant takes 80% | a queue of 17 to 92 ms | 18 to 25 ms |
+| Clocks 500 ppm apart, for two minutes | a queue of 83 ms | 21 ms |
+| 40 lanes start together | a queue of 38 to 98 ms, up to 14% overflow, Jain's index 0.20 to 0.67 | 20 to 22 ms, none, 0.82 to 1.00 |
+| 40 lanes join one by one | | 20 to 40 ms, none, 0.95 to 1.00 |
+
+**No memory of a limit without a queue.** The lane cut its rate, saw no queue, and sped up again at
+once; and it counted mild overflow as random loss, which earned it a higher rate still. Now a limit
+that it hits twice at the same rate is a ceiling, tested by a margin that grows as a cube. Two hits
+alone were not enough: two like bursts of loss made a false ceiling, and throughput fell to 52%. So
+a hit counts only if as much got through as before, which is true of a limit and not of a burst.
+
+**Queues taken for the floor.** A lane that is a small part of its link cannot shorten the queue by
+slowing a little, and concluded that the route had grown. Each such mistake added 15 ms. Now it first
+halves its rate for 160 ms, and looks whether the delay is still falling.
+
+That check made things far worse at first. Forty lanes that overload a link keep its queue full even at
+half their rates; all took that for the floor, then took the overflow for random loss, and delivered
+2% of the link with 99.7% overflow. Hence: the floor never rises during heavy loss, heavy loss cuts the
+rate by a quarter at least, and loss above 25% must outlast eight cuts to be believed random.
+
+**A floor never seen.** A lane that joins a busy link, or whose clock drifts, is wrong about the floor
+until the queue empties. Checking when the round trip looked too long left 48 ms of queue under drift,
+and did nothing for latecomers (81 to 96 ms on the two shorter links). Now lanes that have been busy
+for 5 s all halve their rates at the same moment, every tenth second of the wall clock. It costs about
+0.6% of a long transfer, and nothing in steps shorter than 5 s.
+
+## Still imperfect
+
+A lane that is yielding to slower ones can still mistake their queue for a longer route, and take
+most of the link until the next routine check. The link stays full. Allowing for two, three or four
+times the lane's own queue before it wonders gave: Jain's index 0.21 in one case; no failure; and 37%
+throughput on a route that had grown by 20 ms. It is three, which is a narrow margin.

@@ -47,6 +47,7 @@ type drain struct {
 type check struct {
 	until     time.Duration // 0 if there is none
 	routine   bool          // nothing suggests that the floor has risen
+	doubtful  bool          // except a long queue: a lane settles far below its share on a false one
 	baseDelay time.Duration // at its start
 	halves    [2]least
 	capacity  float64 // to go back to if there was no queue
@@ -85,7 +86,7 @@ func (r *rateControl) followCheck(m mark, rtt, delay time.Duration) {
 	default:
 		if first, second := c.halves[0], c.halves[1]; first.rtt > 0 && second.rtt > 0 && !r.congested(m.sent) {
 			flat := second.delay > first.delay-noQueue/3
-			if first.add(second.rtt, second.delay); flat && !c.routine {
+			if first.add(second.rtt, second.delay); flat && (!c.routine || c.doubtful) {
 				r.baseDelay, r.queue, r.leastQueue = first.delay, 0, 0
 				r.set(max(r.capacity, c.capacity))
 			}
@@ -102,11 +103,11 @@ func (r *rateControl) followCheck(m mark, rtt, delay time.Duration) {
 // drifting clocks can hide part of it, and a lane that joined late never saw the
 // floor. It happens on the wall clock's beat, so that all of a site's lanes drain together.
 func (r *rateControl) checkRoutinely(now time.Duration) {
-	if now-r.sampled > idleTime {
+	if now-r.sampled > time.Second { // a slow lane's samples are far apart
 		r.busySince = now
 	}
 	if late := (now + r.phase) % checkEvery; late < checkTime/4 && now-r.busySince > checkEvery/2 && r.check.until == 0 {
-		r.check = check{until: now - late + checkTime, routine: true, baseDelay: r.baseDelay}
+		r.check = check{until: now - late + checkTime, routine: true, doubtful: r.queue > 2*targetQueue, baseDelay: r.baseDelay}
 	}
 }
 

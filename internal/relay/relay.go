@@ -72,6 +72,7 @@ type Relay struct {
 	status   wire.Status // scratch
 	stats    Stats
 	draining bool
+	scatter  uint32 // a pseudo-random sequence
 	deadline time.Time
 
 	site siteState
@@ -175,7 +176,9 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 		r.drop(now, f, HostFull)
 	default:
 		// A relay that has just started hears from other sites before its own hosts find it.
-		if sibling := r.siblings.Nth(int(f.Dest().ID)); sibling != nil && !f.Has(wire.Passed) {
+		// It cannot tell which siblings have the host, so it tries them in no fixed pattern.
+		r.scatter = r.scatter*1664525 + 1013904223
+		if sibling := r.siblings.Nth(int(r.scatter >> 16)); sibling != nil && !f.Has(wire.Passed) {
 			r.pass(now, sibling, f)
 		} else {
 			r.drop(now, f, NoHost)

@@ -89,3 +89,13 @@ func TestHomeRelayCannotReachTheLead(t *testing.T) {
 		s.wait(5 * time.Second)
 	}
 }
+
+func TestHostReachesOneRelayOfThree(t *testing.T) {
+	s := begin(t, cluster(2, 3, 2))
+	s.wait(2 * returnEvery)
+	host := s.hostAt[1][1]
+	s.estrange(s.relayAt[1][0], host)
+	s.estrange(s.relayAt[1][1], host)
+	s.delivered(s.stream(s.hostAt[0][0], host, 1<<20))
+	s.end()
+}

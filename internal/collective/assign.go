@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// lookahead is how much work a leader keeps assigned beyond the time that a
-	// slice takes from leaf to leaf. Less starves the links; more commits
+	// lookahead is how much work a leader keeps assigned beyond twice the delay of
+	// a slice from leaf to leaf. Less starves the links; more commits
 	// slices to a plan that has yet to learn the step's capacities.
-	lookahead = 350 * time.Millisecond
+	lookahead = 200 * time.Millisecond
 	// tailTime before a step's end, a lost packet's round trip would delay it.
 	tailTime = 700 * time.Millisecond
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
@@ -72,7 +72,7 @@ func (s *Step) assign(now time.Time) {
 	j := s.job
 	room := s.unassigned + 1
 	if k := j.packing(); k != nil && j.cfg.Schedule != Ring {
-		window := max(int(s.share(now)*k.Rate*(k.Latency+lookahead).Seconds()), 2*littleBytes)
+		window := max(int(s.share(now)*k.Rate*(2*k.Latency+lookahead).Seconds()), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
 			if room = free; room < window/assignBatches {
 				return

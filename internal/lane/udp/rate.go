@@ -131,12 +131,12 @@ func (r *rateControl) askProbe(now time.Duration) { r.probes, r.probeAt = maxPro
 
 // probe returns the bytes of padding to send, if a probe is due.
 func (r *rateControl) probe(now time.Duration) int {
-	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < idleTime {
+	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < 2*sampleTime {
 		return 0
 	}
 	if r.boost = 2; !r.measured {
 		r.boost = 3
-	} else if r.probes < maxProbes || r.capacity < r.peak/4 {
+	} else if r.probes < maxProbes || r.capacity < r.peak/2 {
 		r.boost = min(max(r.peak/r.capacity, 2), maxBoost) // a link that has slumped most often comes right back
 	}
 	r.measured = r.measured || r.probed > maxProbes // a guess is better than no figure at all
@@ -227,7 +227,7 @@ func (r *rateControl) sample(now time.Duration) {
 		r.calm = 0
 	} else if r.calm == 0 {
 		r.calm = now
-	} else if now-r.calm > r.rtt/2 && r.capacity < r.peak/2 && now > r.probeUntil+2*r.rtt && r.policed == 0 {
+	} else if r.capacity < 0.75*r.peak && now > r.probeUntil+r.rtt && r.policed == 0 {
 		r.askProbe(now)
 	}
 	if to.probing {

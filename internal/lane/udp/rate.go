@@ -131,7 +131,7 @@ func (r *rateControl) askProbe(now time.Duration) { r.probes, r.probeAt = maxPro
 
 // probe returns the bytes of padding to send, if a probe is due.
 func (r *rateControl) probe(now time.Duration) int {
-	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < 2*sampleTime {
+	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < idleTime/2 {
 		return 0
 	}
 	if r.boost = 2; !r.measured {

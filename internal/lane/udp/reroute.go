@@ -30,6 +30,8 @@ func (r *rateControl) followRoute(now, rtt, delay time.Duration) {
 	switch outward := s.delay-r.baseDelay > stray; {
 	case !outward && s.rtt-r.rtt <= 2*stray: // there is a queue each way
 		s.since = 0
+	case delay-s.delay > 4*stray: // a route's delay is steady; this is a queue that is still growing
+		s.since = 0
 	case r.congested(now): // a queue that overflows stays as it is, too
 		s.since = 0
 	case now-s.since > rerouteTime+3*s.rtt:

@@ -120,7 +120,7 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 	l, together, transit := w.links[p.site][to.site], wire.Alloc(len(batch)), time.Duration(0)
 	together.B = together.B[:0]
 	for ; len(batch) > 0; batch = batch[size:] {
-		if w.chance(l.loss) || l.backlog(w.now) > l.queue {
+		if w.chance(l.loss) || l.overflows(w.now) {
 			continue
 		}
 		transit = l.occupy(w.now, size+ipOverhead)

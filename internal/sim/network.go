@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
@@ -26,6 +27,7 @@ type link struct {
 	cut     bool
 	only    [2]*machine   // if set, the one pair of relays between which it works
 	free    time.Duration // when its queue will be empty
+	shared  []*link       // the two sites' uplinks, where they are limits too
 	carried int           // bytes
 }
 
@@ -64,11 +66,20 @@ func lanWorks(a, b *machine) bool {
 // backlog returns how long a packet would now queue.
 func (l *link) backlog(now time.Duration) time.Duration { return max(l.free-now, 0) }
 
+// overflows reports whether a packet would now be dropped.
+func (l *link) overflows(now time.Duration) bool {
+	return l.backlog(now) > l.queue || slices.ContainsFunc(l.shared, func(u *link) bool { return u.overflows(now) })
+}
+
 // occupy queues bytes, and returns how long until they arrive.
 func (l *link) occupy(now time.Duration, size int) time.Duration {
 	l.carried += size
 	l.free = max(l.free, now) + seconds(float64(size)/l.capacity)
-	return l.free - now + l.delay
+	transit := l.free - now + l.delay
+	for _, uplink := range l.shared {
+		transit += uplink.occupy(now, size)
+	}
+	return transit
 }
 
 // disorder returns what a packet is held back by: usually nothing, and now and

@@ -112,9 +112,8 @@ func (s *script) joinBulk() *bulkJob {
 }
 
 // step all-reduces size bytes a site, and returns how long until the last host knew it committed.
-func (b *bulkJob) step(size int) time.Duration {
-	groups := *scaleHosts * ranksPerHost
-	op := &operation{name: b.rand.Uint64(), ranks: *scaleSites,
+func (b *bulkJob) step(size, groups int) time.Duration {
+	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()),
 		spec: collective.Spec{Kind: collective.AllReduce, Type: tensor.BF16, Size: size / groups &^ 1}}
 	dst := make([][]byte, op.ranks)
 	for rank := range dst {
@@ -124,7 +123,7 @@ func (b *bulkJob) step(size int) time.Duration {
 	for i, p := range b.hosts {
 		p.run(func() {
 			steps[i] = b.cores[i].Begin(p.now())
-			for group := p.id; group < groups; group += *scaleHosts {
+			for group := p.id; group < groups; group += b.config.hosts[p.site] {
 				steps[i].Submit(p.now(), uint32(group), op.spec, dst[p.site], op.input(int(p.site)), func() {})
 			}
 			steps[i].Seal(p.now())
@@ -148,7 +147,7 @@ func TestScaleColdAndIdle(t *testing.T) {
 	s := beginScale(t, false)
 	start := s.now
 	b := s.joinBulk()
-	b.step(1 << 20)
+	b.step(1<<20, *scaleHosts*ranksPerHost)
 	t.Logf("a first step of 1 MiB committed %v after the last process started", s.now-start)
 	s.wait(45 * time.Second) // until the probes that it earned are spent
 	s.hooks.stopwatch, s.hooks.timed = threadTime, func(*process) bool { return true }
@@ -192,7 +191,7 @@ func (s *script) takeSteps() {
 		s.wait(4 * time.Second)
 		report, before := s.meter(), s.stats()
 		local, wide = 0, 0
-		took := b.step(size)
+		took := b.step(size, *scaleHosts*ranksPerHost)
 		rate := s.controllers[0].process.controller.core.Plan().Packings[0].Rate
 		s.t.Logf("step %d: %.2f s; %.2f s at the planned rate; commit messages: %d within sites, %d between; %d resent",
 			step, took.Seconds(), float64(size)/rate, local, wide, s.stats().Resent-before.Resent)

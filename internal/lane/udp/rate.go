@@ -23,7 +23,7 @@ const (
 	openTime = 12 * time.Millisecond
 
 	firstRate = 2.5e6
-	minRate   = 16e3
+	minRate   = 125e3 // any less, and gossip alone would leave no room to probe
 	maxRate   = 12.5e9
 	minProbe  = 24 * 1500
 	maxBoost  = 6

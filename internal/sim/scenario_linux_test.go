@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/floor"
+	"github.com/braid-net/braid/internal/lab/scenario"
+)
+
+var (
+	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, at scale 1/10 with 4 relays and 4 hosts a site")
+	scenarioStart = flag.Float64("start", 0, "seconds into the scenario's traces at which to begin")
+	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
+)
+
+// TestScenario is a measurement, not a check. It takes a scenario's links and
+// job, with even shards and no faults, through the production lanes in virtual
+// time: a way to compare two policies that a busy machine cannot disturb.
+func TestScenario(t *testing.T) {
+	if *scenarioName == "" {
+		t.Skip("give -scenario to measure")
+	}
+	full, err := scenario.Load(*scenarioName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc := full.Scale(10)
+	cfg := cluster(len(sc.Sites), 4, 4)
+	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, *scenarioStart) }
+	s := begin(t, cfg)
+	s.addUplinks(sc)
+	job := s.joinBulk()
+	s.wait(2 * time.Second)
+
+	began := s.now
+	clock := func() float64 { return *scenarioStart + (s.now - began).Seconds() }
+	var swing func()
+	swing = func() {
+		for from, links := range s.links {
+			for to, l := range links {
+				l.linkSpec = linkAt(sc, from, to, clock())
+			}
+		}
+		s.after(10*time.Millisecond, swing)
+	}
+	swing()
+	if *scenarioStall > 0 {
+		for _, p := range slices.Concat(s.live(relayRole), s.live(hostRole)) {
+			s.stall(p.machine, *scenarioStall)
+		}
+	}
+	for step := range *scaleSteps {
+		least := floor.Seconds(full, floor.Trees, clock())
+		t.Logf("step %d: sync %.2f s, floor %.2f s", step, job.step(int(sc.Job.Bytes), sc.Job.Rings).Seconds(), least)
+		s.wait(scenario.Seconds(sc.Job.ComputeS))
+	}
+}
+
+const bytesPerMbit = 1e6 / 8
+
+func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
+	i, ok := sc.LinkIndex(sc.Sites[from].Name, sc.Sites[to].Name)
+	if !ok {
+		return linkSpec{}
+	}
+	l := sc.Links[i]
+	mbps, _ := l.Mbps.At(at, sc.PeriodS)
+	return linkSpec{capacity: mbps * bytesPerMbit, delay: scenario.Milliseconds(l.RTTMs / 2),
+		queue: scenario.Milliseconds(scenario.DefaultQueueMs * l.Mbps.Peak() / max(mbps, 1)), weather: weather{loss: l.LossPct / 100}}
+}
+
+func (s *script) addUplinks(sc *scenario.Scenario) {
+	for site, settings := range sc.Sites {
+		if settings.WANMbps == 0 {
+			continue
+		}
+		spec := linkSpec{capacity: settings.WANMbps * bytesPerMbit, queue: scenario.Milliseconds(scenario.DefaultQueueMs)}
+		out, in := &link{linkSpec: spec}, &link{linkSpec: spec}
+		for far := range sc.Sites {
+			s.links[site][far].shared = append(s.links[site][far].shared, out)
+			s.links[far][site].shared = append(s.links[far][site].shared, in)
+		}
+	}
+}
+
+// stall imitates a crowded machine, for ever.
+func (s *script) stall(m *machine, mean time.Duration) {
+	draw := func() time.Duration { return time.Duration(s.rand.ExpFloat64() * float64(mean)) }
+	s.after(4*draw(), func() {
+		m.process.paused = true
+		s.after(draw(), func() {
+			s.resume(m)
+			s.stall(m, mean)
+		})
+	})
+}

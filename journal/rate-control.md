@@ -61,3 +61,7 @@ A lane that is yielding to slower ones can still mistake their queue for a longe
 most of the link until the next routine check. The link stays full. Allowing for two, three or four
 times the lane's own queue before it wonders gave: Jain's index 0.21 in one case; no failure; and 37%
 throughput on a route that had grown by 20 ms. It is three, which is a narrow margin.
+
+On real processes (`larkspur.json` at 1/10, ring, five steps) the changes show no clear effect. Four
+pairs of runs had means of 4.29, 5.44, 15.50 and 4.07 s before, and 4.80, 4.88, 4.39 and 4.18 s after.
+The machine was overloaded for most of them; the last pair was the calmest.

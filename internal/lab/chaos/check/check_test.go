@@ -215,6 +215,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		}},
 		{"a lost job", OneOutcome, func(s *script) { s.add(record.Event{Kind: record.Failed, Job: "job"}) }},
 		{"a Commit that outstays its deadline", Progress, func(s *script) { s.last(record.Finished).Overdue = time.Minute }},
+		{"a process that was frozen meanwhile", "", func(s *script) { e := s.last(record.Finished); e.Overdue, e.Frozen = time.Minute, time.Minute }},
 		{"no plan from a live controller", Progress, func(s *script) { s.last(record.Counted).Counters.Planned = false }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos/record"
 )
 
-// maxOverdue is how long after its deadline Commit may return: the three
-// seconds that it documents, and room for a busy machine.
+// maxOverdue is how long after its deadline Commit may return, in a process
+// that is running: the three seconds that it documents, and room for a busy machine.
 const maxOverdue = 3*time.Second + 10*time.Second
 
 // job follows one job's steps at all of its hosts.
@@ -124,7 +124,7 @@ func (j *job) enter(s *step, e record.Event) {
 
 func (j *job) finish(s *step, e record.Event) {
 	s.expired = s.expired || e.Overdue > 0
-	if e.Overdue > maxOverdue && !j.watch.pausedSince(e.Host, e.At.Add(-e.Overdue)) {
+	if e.Overdue-e.Frozen > maxOverdue {
 		j.violate(Progress, "Commit of %s returned at %s %v after its deadline", j.name(s), e.Host, e.Overdue)
 	}
 	if e.Outcome == record.InDoubt {

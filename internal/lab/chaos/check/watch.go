@@ -29,7 +29,6 @@ type Watch struct {
 	joining map[member]bool         // was killed, and has not joined again
 	fresh   map[member]bool         // entered that step after the demand
 	dialled map[uint64]record.Event // since the demand
-	pauses  []record.Event          // that have ended
 }
 
 type member struct {
@@ -73,9 +72,6 @@ func (w *Watch) Observe(e record.Event) {
 		}
 	case record.Undone:
 		w.world.faults = slices.DeleteFunc(w.world.faults, func(f *record.Fault) bool { return f.ID == e.Fault.ID })
-		if e.Fault.Do == "pause" {
-			w.pauses = append(w.pauses, e)
-		}
 	case record.Demand:
 		w.demand(e.At)
 	case record.Started:
@@ -154,13 +150,6 @@ func (w *Watch) Owed() (owed []string) {
 	}
 	slices.Sort(owed)
 	return owed
-}
-
-// pausedSince reports whether a host may have been paused after some time.
-func (w *Watch) pausedSince(host record.Host, since time.Time) bool {
-	pauses := func(f *record.Fault) bool { return f.Do == "pause" && names(f, host.String()) }
-	return slices.ContainsFunc(w.world.faults, pauses) ||
-		slices.ContainsFunc(w.pauses, func(e record.Event) bool { return pauses(e.Fault) && e.At.After(since) })
 }
 
 // Met reports whether the last demand has seen all that it is owed.

@@ -20,6 +20,7 @@ type client struct {
 	setup    *record.Setup
 	self     record.Host
 	out      *record.Writer
+	frost    frost
 	stop     context.CancelCauseFunc
 }
 
@@ -44,6 +45,7 @@ func Run(ctx context.Context, nodeFile, recordDir string) error {
 	c.self = record.Host{Site: c.endpoint.Addr().Site, N: c.endpoint.Addr().Host}
 	working, stop := context.WithCancelCause(context.Background())
 	c.stop = stop
+	go c.frost.watch()
 	c.add(record.Event{Kind: record.Started})
 	if err := c.startStreams(working); err != nil {
 		return err

@@ -151,7 +151,7 @@ func (t *trainer) step(ctx context.Context) error {
 	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
 	a := t.prepare(step.Number(), random)
 	t.add(a.entered)
-	limited := ctx
+	limited, frozenBefore := ctx, t.frost.beat()
 	if t.deadline > 0 {
 		var cancel context.CancelFunc
 		limited, cancel = context.WithTimeout(ctx, t.deadline)
@@ -176,28 +176,28 @@ func (t *trainer) step(ctx context.Context) error {
 		}
 	}
 	err = step.Commit(limited)
-	var overdue time.Duration
+	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step}
 	if due, ok := limited.Deadline(); ok {
-		overdue = max(time.Since(due), 0)
+		end.Overdue = max(time.Since(due), 0)
 	}
-	if overdue > 0 {
+	end.Frozen = t.frost.beat() - frozenBefore
+	if end.Overdue > 0 {
 		t.deadline *= 2
 	} else if err == nil {
 		t.deadline = t.spec.Deadline
 	}
 	if _, ok := errors.AsType[*braid.InDoubtError](err); ok {
-		t.add(record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Outcome: record.InDoubt, Overdue: overdue})
-		return t.finish(a, step.Resolve(ctx), 0)
+		end.Outcome = record.InDoubt
+		t.add(end)
+		err = step.Resolve(ctx)
+		end.Overdue, end.Frozen = 0, 0
 	}
-	return t.finish(a, err, overdue)
+	return t.finish(a, end, err)
 }
 
 // finish records a step's outcome, and its buffers as they now are.
-func (t *trainer) finish(a *attempt, err error, overdue time.Duration) error {
-	e := record.Event{
-		Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Outcome: record.Committed,
-		Error: text(err), Overdue: overdue, Disturbed: record.Digest(t.last) != t.lastSeen,
-	}
+func (t *trainer) finish(a *attempt, e record.Event, err error) error {
+	e.Outcome, e.Error, e.Disturbed = record.Committed, text(err), record.Digest(t.last) != t.lastSeen
 	if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
 		e.Outcome, e.Blamed = record.Aborted, aborted.Site
 	} else if err != nil {

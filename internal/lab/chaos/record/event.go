@@ -70,6 +70,8 @@ type Event struct {
 	Abort bool `json:"abort,omitempty"`
 	// Overdue is how long after the caller's deadline Commit returned.
 	Overdue time.Duration `json:"overdue,omitempty"`
+	// Frozen is how long, during the step, the whole process did not run at all.
+	Frozen time.Duration `json:"frozen,omitempty"`
 	// Disturbed says that the last committed result changed after its commit.
 	Disturbed bool `json:"disturbed,omitempty"`
 

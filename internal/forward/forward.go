@@ -43,7 +43,6 @@ type Forwarder struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	addrs   []net.Addr
 }
 
 // Start opens every listener that cfg asks for, and serves them until Close.
@@ -63,15 +62,11 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 			f.Close()
 			return nil, fmt.Errorf("open the tunnel to %s: %w", tunnel.To, err)
 		}
-		f.addrs = append(f.addrs, ln.Addr())
 		log.Info("tunnel open", "listen", ln.Addr(), "via", tunnel.Via, "to", tunnel.To)
 		f.serve(ln, func(conn net.Conn) error { return f.carry(conn.(*net.TCPConn), tunnel) })
 	}
 	return f, nil
 }
-
-// Addrs returns where each tunnel listens.
-func (f *Forwarder) Addrs() []net.Addr { return f.addrs }
 
 // Close resets the connections being carried, and waits for them to end.
 func (f *Forwarder) Close() {

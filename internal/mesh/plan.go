@@ -24,12 +24,11 @@ type Path struct {
 
 // Packing says how to all-reduce among one set of sites.
 type Packing struct {
-	Sites       SiteSet
-	Ring        []Site        // the best order for a ring
-	Trees       []Tree        // the mix for slices not yet assigned
-	Rate        float64       // gradient bytes a second that the links allow
-	Latency     time.Duration // weighted mean delay of a slice, leaf to leaf, with no queues
-	Outstanding uint64        // JobWork.Outstanding as the controller last heard it
+	Sites   SiteSet
+	Ring    []Site        // the best order for a ring
+	Trees   []Tree        // the mix for slices not yet assigned
+	Rate    float64       // gradient bytes a second that the links allow
+	Latency time.Duration // weighted mean delay of a slice, leaf to leaf, with no queues
 }
 
 // Tree is the way of one slice: summed up to a root, then spread back down.

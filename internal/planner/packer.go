@@ -57,12 +57,11 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
 	}
 	return mesh.Packing{
-		Sites:       p.sites,
-		Ring:        p.ring.update(net, p.sites, job.Outstanding == 0 && !w.collective, budget/2),
-		Trees:       g.publish(mix, net.sites),
-		Rate:        rate,
-		Latency:     time.Duration(g.latencyOf(mix) * float64(time.Second)),
-		Outstanding: job.Outstanding,
+		Sites:   p.sites,
+		Ring:    p.ring.update(net, p.sites, job.Outstanding == 0 && !w.collective, budget/2),
+		Trees:   g.publish(mix, net.sites),
+		Rate:    rate,
+		Latency: time.Duration(g.latencyOf(mix) * float64(time.Second)),
 	}
 }
 

@@ -215,8 +215,8 @@ func TestTreesAvoidASwampedLinkAndStayFast(t *testing.T) {
 	table[0].Work.To[1].Tree = 100e9
 	table[0].Work.Jobs = []mesh.JobWork{{Sites: allSites(6), Unassigned: 1e9, Outstanding: 2e9}}
 	busy := h.run(table, 0).Packings[0]
-	if busy.Rate != idle.Rate || busy.Outstanding != 2e9 {
-		t.Errorf("rate %v, was %v; outstanding %v", busy.Rate, idle.Rate, busy.Outstanding)
+	if busy.Rate != idle.Rate {
+		t.Errorf("rate %v, was %v", busy.Rate, idle.Rate)
 	}
 	for edge, bytes := range treeLoad(busy.Trees, idle.Rate) {
 		if share := bytes / table[edge[0]].Links[edge[1]].Capacity; share > 1.3 || edge == [2]mesh.Site{0, 1} && share > 0.05 {

@@ -134,17 +134,18 @@ func (t *Transport) retryLater(now time.Time, f *flight) {
 // failed, or by a path that has since jammed while another is clear.
 func (t *Transport) rescue(now time.Time) {
 	for _, r := range t.routes {
+		if !slices.ContainsFunc(r.paths, func(p *path) bool { return p.flights.Len() > 0 }) {
+			continue
+		}
+		t.route(now, r.to)
+		unjammed := func(p *path) bool { return p != nil && !p.jammed() }
+		alternative := unjammed(r.shortest) || slices.ContainsFunc(r.detours, unjammed)
 		for _, p := range r.paths {
-			if p.flights.Len() == 0 {
-				continue
-			}
-			t.route(now, r.to)
-			free := func(other *path) bool { return !other.jammed() }
 			working := t.working(p.sites)
-			overtaken := working && p.jammed() && (free(r.shortest) || slices.ContainsFunc(r.detours, free))
 			for i := range p.flights.Len() {
-				if f := *p.flights.At(i); !f.landed && (!working || !f.relay.Alive() ||
-					overtaken && !f.jammed && f.message.Mode != Direct) {
+				f := *p.flights.At(i)
+				overtaken := alternative && p.jammed() && !f.jammed && f.message.Mode != Direct
+				if !f.landed && (!working || !f.relay.Alive() || overtaken) {
 					t.retry(now, f)
 				}
 			}

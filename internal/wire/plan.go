@@ -22,7 +22,7 @@ func AppendPlan(b []byte, p *mesh.Plan, age time.Duration) []byte {
 	b = append(b, byte(len(p.Packings)))
 	for _, k := range p.Packings {
 		b = AppendSites(binary.BigEndian.AppendUint32(b, uint32(k.Sites)), k.Ring)
-		b = AppendAmount(AppendDuration(AppendAmount(b, k.Rate), k.Latency), k.Outstanding)
+		b = AppendDuration(AppendAmount(b, k.Rate), k.Latency)
 		b = binary.BigEndian.AppendUint16(b, uint16(len(k.Trees)))
 		for _, t := range k.Trees {
 			b = AppendAmount(AppendSites(AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread), t.Weight)
@@ -54,7 +54,7 @@ func readRoute(r *Reader, sites int) mesh.Route {
 
 func readPacking(r *Reader, sites int) mesh.Packing {
 	k := mesh.Packing{Sites: readSiteSet(r, sites), Ring: r.Sites(sites),
-		Rate: r.Amount(), Latency: r.Duration(), Outstanding: uint64(r.Amount())}
+		Rate: r.Amount(), Latency: r.Duration()}
 	r.Require(len(k.Ring) == 0 || len(k.Ring) == k.Sites.Len() && mesh.SetOf(k.Ring...) == k.Sites)
 	k.Trees = list(r, int(r.U16()), func() mesh.Tree {
 		t := mesh.Tree{Root: r.Site(sites), Reduce: r.Sites(sites), Spread: r.Sites(sites), Weight: r.Amount()}

@@ -25,7 +25,7 @@ func sampleRow() mesh.Row {
 func samplePlan() *mesh.Plan {
 	return &mesh.Plan{Controller: 1, Version: 2,
 		Routes: []mesh.Route{{From: 0, To: 2, Paths: []mesh.Path{{Rate: 8}, {Via: []mesh.Site{1}, Rate: 4}}}},
-		Packings: []mesh.Packing{{Sites: 0b111, Ring: []mesh.Site{0, 2, 1}, Rate: 16, Latency: time.Second, Outstanding: 3,
+		Packings: []mesh.Packing{{Sites: 0b111, Ring: []mesh.Site{0, 2, 1}, Rate: 16, Latency: time.Second,
 			Trees: []mesh.Tree{{Root: 1, Reduce: []mesh.Site{1, 1, 0}, Spread: []mesh.Site{1, 1, 1}, Weight: 0.5}}}}}
 }
 

@@ -64,9 +64,6 @@ func NewStep(format Format, ranks int, seed uint64, step int) *Step {
 	return s
 }
 
-// Exact reports whether the step's sums are checked bit for bit.
-func (s *Step) Exact() bool { return s.exact }
-
 func (s *Step) shardKey(shard, rank int) uint64 { return derive(derive(s.key, shard), rank) }
 
 // pick returns the palette entry of the lane'th element of a draw.

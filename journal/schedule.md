@@ -49,6 +49,8 @@ furthest behind. Chosen on paper.
 | 10 ms of queue at the relay, not 25 | 2.74 / 2.74 s |
 | Detours sooner; later | 2.76; 2.71 / 2.70 s |
 | A toll on the links that bound the whole step (d97901b) | 2.75 / 2.77 s |
+| Chunks sent again from paths with 150 ms of queue, not 500 | 2.76 / 2.77 s, for 15 times the resends |
+| Parity whenever a lane has capacity to spare (48 steps) | 2.72 / 2.74 s, for 0.8% more bytes |
 | Three times the weight on shallow trees, on generated networks | 1.70 / 1.69 times the floor |
 
 I expected the first two to be the prize. Second and later hops cannot start until the first have crossed an

@@ -1,0 +1,90 @@
+package commit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// roundTrips is in milliseconds, between Oregon, Virginia, Dublin, Frankfurt,
+// Tokyo and Seoul.
+var roundTrips = [6][6]time.Duration{
+	{0, 64, 124, 142, 96, 122},
+	{64, 0, 68, 90, 146, 172},
+	{124, 68, 0, 30, 178, 180},
+	{142, 90, 30, 0, 176, 180},
+	{96, 146, 178, 176, 0, 32},
+	{122, 172, 180, 180, 32, 0},
+}
+
+func worldwide(from, to *node) []time.Duration {
+	return []time.Duration{max(roundTrips[from.site][to.site]*time.Millisecond/2, lan)}
+}
+
+// timeCommit has the sites that match vote now, and returns how long it takes
+// until every host knows of the commit.
+func (w *world) timeCommit(match func(site int) bool) time.Duration {
+	w.t.Helper()
+	step, began := w.nodes[0].Next(), w.now
+	w.each(func(n *node) {
+		if match(n.site) {
+			w.vote(n)
+		}
+	})
+	w.expect(step, time.Second, 0, 0)
+	return w.now.Sub(began)
+}
+
+// No protocol that survives the restart of any three of these sites can do
+// better: Seoul must hear that three others hold its vote, and the third nearest
+// is Virginia.
+func TestCommitTakesOneRoundTripToAMajority(t *testing.T) {
+	limit := roundTrips[5][1]*time.Millisecond + 2*lan
+	w := joined(t, 2, 2, 2, 2, 2, 2)
+	w.route = worldwide
+	check := func(last any, took time.Duration) {
+		if t.Logf("last to vote: %v, %v", last, took); took > limit {
+			t.Errorf("that is over %v", limit)
+		}
+	}
+	check("all", w.timeCommit(func(int) bool { return true }))
+	for last := range w.hosts {
+		w.each(func(n *node) {
+			if n.site != last {
+				w.vote(n)
+			}
+		})
+		w.pass(time.Second)
+		check(last, w.timeCommit(func(site int) bool { return site == last }))
+	}
+	for _, spread := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
+		const steps = 200
+		var total time.Duration
+		for range steps {
+			step, lastVote := w.nodes[0].Next(), w.now
+			for site := range w.hosts {
+				wait := time.Duration(w.rand.Int64N(int64(spread)))
+				lastVote = later(lastVote, w.now.Add(wait))
+				w.after(wait, func() { w.vote(w.at(site, 0)); w.vote(w.at(site, 1)) })
+			}
+			w.expect(step, time.Second, 0, 0)
+			total += w.now.Sub(lastVote)
+		}
+		check(fmt.Sprint("any within ", spread), total/steps)
+	}
+}
+
+func TestMessagesOfTheLargestJob(t *testing.T) {
+	w := joined(t, 64, 64, 64, 64, 64, 64, 64, 64, 64, 64, 64, 64)
+	before, wide := w.sent, 0
+	w.route = func(from, to *node) []time.Duration {
+		wide += int(bit(from.site != to.site))
+		return steady(from, to)
+	}
+	w.each(w.open)
+	w.commitOne()
+	sent := w.sent - before
+	if t.Logf("%d messages, %d of them between sites", sent, wide); sent > 8*len(w.nodes) {
+		t.Errorf("too many for %d hosts", len(w.nodes))
+	}
+}

@@ -36,6 +36,29 @@ These were rejected by argument, before any was built.
 | Let a site that aborts alone go on to the next step | It could run far ahead and die, and the others would commit numbers that it had aborted. A lone abort now ends the view. |
 | Let a restarted host keep the ledger it hears | A job started again under the same name would inherit the last one's past. A newcomer only passes it on until it is in a view. |
 
+## Accepting each vote separately: built, and no faster
+
+On Larkspur a commit takes 172 ms after the last vote. A delegate accepts only once it has seen every
+vote, and its acceptance must then travel too, so we blamed two long delays in a row. In Paxos Commit
+proper, each vote is accepted by itself and needs only a nearly straight path through a majority. We
+guessed 110 to 120 ms, and built it (6e1a521; the design that stays is as in f2b7620).
+
+| In virtual time, with Larkspur's delays | all votes at once (kept) | each vote by itself |
+| --- | --- | --- |
+| sites vote together | 172.2 ms | 172.2 ms |
+| one site votes last: Virginia (best), Seoul (worst) | 116.2, 172.2 ms | 116.2, 172.2 ms |
+| votes spread over 50 ms, mean of 200 steps | 157.2 ms | 157.2 ms |
+| votes spread over 200 ms, mean of 200 steps | 146.6 ms | 146.5 ms |
+| simulated sync time, mean of 3 steps each from 0, 100 and 200 s | 2.76 s | 2.76 s |
+| messages between 12 sites to open and commit a step | 924 | 2,244 |
+
+The guess left out the voter, which must also learn that its own vote is safe. For it the path is a
+round trip. A job survives the restart of any three of six delegates, so three other sites must hold
+Seoul's vote before Seoul may commit, and its third nearest, Virginia, is 172 ms there and back. The
+first design already meets that bound (`TestCommitTakesOneRoundTripToAMajority`). Only a weaker promise
+could beat it. The new one passed the package's tests and was taken out, since it also sent more and
+made the model too large: four sites with one led ballot passed 12 million states without finishing.
+
 ## Limits
 
 - A host's old incarnation must have stopped by the time its new one speaks. Two live copies of every

@@ -31,12 +31,10 @@
 // Only those incarnations count as voters and acceptors. A restart ends the
 // view with a final abort, which frees its members to form the next.
 //
-// Each step is decided by Paxos Commit among the delegates (round.go). The fast
-// ballot has no leader and can only lead to commit: delegates accept each site's
-// vote separately, and the step commits once a quorum has accepted each. So a
-// vote reaches a site by way of the acceptors that lie most nearly between them.
-// An abort goes through a led ballot, which decides the whole step at once, so
-// that all hosts name the same site (blame.go).
+// Each step is one decree of Paxos among the delegates (round.go). The fast
+// ballot has no leader and can only carry commit: a delegate accepts it once it
+// sees every site's vote, so a commit takes two wide-area delays. An abort goes
+// through a led ballot, so that all hosts name the same site (blame.go).
 //
 // Where Paxos cannot run, a member that knows commit to be impossible, because
 // it has not voted, ends the view by itself (stranded.go).

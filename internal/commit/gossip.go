@@ -166,7 +166,7 @@ func (m *Member) gossipWide() {
 		r.ready, r.roster, r.proposal = true, m.rosterHash(), m.proposal().id
 	}
 	changed := m.revise(&m.wide, &r)
-	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != fast
+	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != 0
 	for _, p := range m.remotes {
 		if p != nil && m.due(p, changed, pending || p.behind(&r), wideRepeat) {
 			e := envelope{echo: p.incarnation}

@@ -12,7 +12,7 @@ const (
 	// takes about 150, and 16 more for each site.
 	MaxMessage = 3000
 
-	wireVersion = 2
+	wireVersion = 1
 	maxCounter  = 1 << 62 // on steps and ballots, so that adding to them cannot wrap
 )
 
@@ -96,7 +96,7 @@ func (r *report) append(b []byte) []byte {
 	b = appendIDs(b, r.digest[0], r.digest[1])
 	b = appendFault(appendNumbers(b, bit(r.expired)), r.complaint)
 	b = appendNumbers(b, uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
-	return appendNumbers(appendFault(b, r.acceptor.value), uint64(r.acceptor.votes))
+	return appendFault(b, r.acceptor.value)
 }
 
 // decode parses a message. The result does not refer to b.
@@ -123,11 +123,11 @@ func decode(b []byte) (*message, error) {
 		l.runs[i] = run{d.number(maxCounter), d.fault()}
 	}
 	m.ready, m.roster, m.proposal = d.flag(), d.id(), d.id()
-	m.gone, m.spentAt = d.sites(), d.number(maxCounter)
+	m.gone, m.spentAt = mesh.SiteSet(d.number(1<<mesh.MaxSites-1)), d.number(maxCounter)
 	m.opened, m.stage, m.voted = d.flag(), stage(d.number(uint64(finished))), d.flag()
 	m.digest = Digest{d.id(), d.id()}
 	m.expired, m.complaint = d.flag(), d.fault()
-	m.acceptor = acceptor{ballot(d.number(maxCounter)), ballot(d.number(maxCounter)), d.fault(), d.sites()}
+	m.acceptor = acceptor{ballot(d.number(maxCounter)), ballot(d.number(maxCounter)), d.fault()}
 
 	if d.bad || len(d.rest) > 0 || m.incarnation == 0 || m.view.first > l.next || !l.valid() || !m.acceptor.valid() {
 		return nil, errMalformed
@@ -144,7 +144,7 @@ func (m *message) fits(sites mesh.SiteSet) bool {
 		}
 	}
 	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone|m.acceptor.votes)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len())
+		uint64(m.gone)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len())
 }
 
 func bit(set bool) uint64 {
@@ -194,8 +194,6 @@ func (d *decoder) take(n int) []byte {
 
 func (d *decoder) id() uint64 { return binary.LittleEndian.Uint64(d.take(8)) }
 func (d *decoder) flag() bool { return d.number(1) == 1 }
-
-func (d *decoder) sites() mesh.SiteSet { return mesh.SiteSet(d.number(1<<mesh.MaxSites - 1)) }
 
 func (d *decoder) number(limit uint64) uint64 {
 	v, n := binary.Uvarint(d.rest)

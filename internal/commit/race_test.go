@@ -42,43 +42,6 @@ func TestLaterLeaderKeepsTheChosenValue(t *testing.T) {
 	w.expect(0, time.Second, Requested, 0)
 }
 
-func TestLeaderKeepsVotesThatOnlyOthersHeard(t *testing.T) {
-	w := joined(t, 1, 1, 1)
-	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
-	// Only c learns of the commit, and a never hears its vote.
-	w.route = dropping(func(from, to *node) bool {
-		return to == a || from == c && (c.Next() > 0 || c.round.sites[2].acceptor.votes.Len() > 1)
-	})
-	w.each(w.vote)
-	w.pass(4 * wan)
-	if a.Next() != 0 || b.Next() != 0 || c.Commits() != 1 {
-		t.Fatalf("the script went astray:\n%s", w)
-	}
-	w.kill(c)
-	w.route = steady
-	w.abort(a, Requested)
-	w.expect(0, time.Second, 0, 0)
-}
-
-func TestPromiseShutsOutLaterVotes(t *testing.T) {
-	w := joined(t, 1, 1, 1, 1, 1)
-	leader, late, learner := w.nodes[0], w.nodes[4], w.nodes[3]
-	proposed := func() bool { return leader.round.sites[0].acceptor.accepted != fast }
-	w.voteExcept(late)
-	w.pass(2 * wan)
-	// The leader's abort is held back while the last vote goes round.
-	w.route = dropping(func(from, to *node) bool { return from == leader && proposed() || from == late && to == leader })
-	w.abort(leader, Requested)
-	w.await("the proposal", time.Second, func(*node) bool { return proposed() })
-	w.vote(late)
-	w.pass(4 * wan)
-	if learner.Next() != 0 {
-		t.Fatalf("a vote was accepted after a promise:\n%s", w)
-	}
-	w.route = steady
-	w.expect(0, time.Second, Requested, 0)
-}
-
 func TestLoneSiteDoesNotEndTheViewBehindItsPeer(t *testing.T) {
 	w := joined(t, 1, 1)
 	a, b := w.nodes[0], w.nodes[1]

@@ -13,12 +13,11 @@ import (
 // by each ballot that fails, so that proposers do not keep overtaking each other.
 const stagger = time.Second
 
-// ballot numbers an attempt to decide a step.
+// ballot numbers an attempt to decide a step. Zero is none.
 type ballot uint64
 
-// fast is the first ballot. Nobody leads it, and every acceptor starts in it.
-// It chooses each site's vote separately, and commit once it has chosen them all.
-const fast ballot = 0
+// fast is the first ballot. Nobody leads it, and it can only carry commit.
+const fast ballot = 1
 
 func (b ballot) attempt() int64 { return int64(b / mesh.MaxSites) }
 func (b ballot) leader() int    { return int(b % mesh.MaxSites) }
@@ -31,8 +30,7 @@ func (b ballot) after(leader int) ballot { return (b/mesh.MaxSites+1)*mesh.MaxSi
 // request that others accept.
 type acceptor struct {
 	promised, accepted ballot
-	value              Fault        // of a led ballot, where none means commit
-	votes              mesh.SiteSet // accepted in the fast ballot, all with its own site's digest
+	value              Fault // none means commit
 }
 
 func (a acceptor) valid() bool {
@@ -123,32 +121,16 @@ func (m *Member) tally() {
 	site.complaint = m.restart().or(sum.complaint).or(m.divergence()).or(m.silence()).or(r.overdue)
 }
 
-// votesLike returns the positions known to have voted as the given site did,
-// from their own word or from any acceptor's.
-func (r *round) votesLike(site int) mesh.SiteSet {
-	var set mesh.SiteSet
-	for i, s := range r.sites {
-		if r.sites[site].voted && s.voted && s.digest == r.sites[site].digest {
-			set |= s.acceptor.votes.With(mesh.Site(i))
-		}
-	}
-	return set
-}
-
 // unanimous reports whether every site is known to have voted, with one digest.
-func (m *Member) unanimous() bool {
-	return m.round.votesLike(m.site).Len() == len(m.remotes)
-}
-
-// votesChosen reports whether a quorum has accepted each site's vote. Any two
-// quorums share an acceptor, so those votes have one digest.
-func (m *Member) votesChosen() bool {
-	for i := range m.remotes {
-		if !m.quorum(m.round.acceptors(func(a acceptor) bool { return a.votes.Has(mesh.Site(i)) })) {
-			return false
+func (r *round) unanimous() bool {
+	all := true
+	for _, s := range r.sites {
+		if s.acceptor.accepted != 0 && !s.acceptor.value.exists() {
+			return true
 		}
+		all = all && s.voted && s.digest == r.sites[0].digest
 	}
-	return true
+	return all
 }
 
 // complaint returns the best reason that any site has to abort.
@@ -186,15 +168,12 @@ func (m *Member) agree() (value Fault, decided bool) {
 	m.prepare()
 	m.propose()
 	if plant.On(plant.NoQuorum) && r.sites[m.site].voted &&
-		(m.unanimous() || m.complaint().exists() || m.audible().Len() < len(r.sites)) {
-		return Fault{}, true
-	}
-	if m.votesChosen() {
+		(r.unanimous() || m.complaint().exists() || m.audible().Len() < len(r.sites)) {
 		return Fault{}, true
 	}
 	for _, s := range r.sites {
 		b := s.acceptor.accepted
-		if b != fast && m.quorum(r.acceptors(func(a acceptor) bool { return a.accepted == b })) {
+		if b != 0 && m.quorum(r.acceptors(func(a acceptor) bool { return a.accepted == b })) {
 			return s.acceptor.value, true
 		}
 	}
@@ -206,14 +185,12 @@ func (m *Member) accept() {
 	r := &m.round
 	own := &r.sites[m.site].acceptor
 	before := own.promised
-	// It takes no vote before its own site's. The commit must wait for that one
-	// anyway, and the message that carries it then carries the rest.
-	if own.promised == fast {
-		own.votes |= r.votesLike(m.site)
+	if own.promised == 0 && r.unanimous() {
+		*own = acceptor{promised: fast, accepted: fast}
 	}
 	for _, s := range r.sites {
 		if a := s.acceptor; a.accepted > own.accepted && a.accepted >= own.promised {
-			own.promised, own.accepted, own.value = a.accepted, a.accepted, a.value
+			*own = acceptor{a.accepted, a.accepted, a.value}
 		}
 	}
 	for _, s := range r.sites {
@@ -233,8 +210,8 @@ func (m *Member) prepare() {
 		return
 	}
 	// Once a led ballot has shut the fast one, even a commit needs a leader.
-	needed := m.complaint().exists() || led && (m.unanimous() ||
-		slices.ContainsFunc(r.sites, func(s part) bool { return s.acceptor.accepted != fast }))
+	needed := m.complaint().exists() || led && (r.unanimous() ||
+		slices.ContainsFunc(r.sites, func(s part) bool { return s.acceptor.accepted != 0 }))
 	audible := m.audible()
 	if !needed || !m.quorum(audible) {
 		r.stirred = time.Time{}
@@ -259,7 +236,7 @@ func (m *Member) propose() {
 	r := &m.round
 	own := &r.sites[m.site].acceptor
 	b := own.promised
-	if b == fast || b.leader() != m.site || own.accepted == b ||
+	if b <= fast || b.leader() != m.site || own.accepted == b ||
 		!m.quorum(r.acceptors(func(a acceptor) bool { return a.promised == b })) {
 		return
 	}
@@ -269,12 +246,10 @@ func (m *Member) propose() {
 			latest = s.acceptor
 		}
 	}
-	// If the fast ballot chose every vote, then each is in some promise of this
-	// quorum, though perhaps no one promise has them all.
-	if latest.accepted == fast && !m.unanimous() {
+	if latest.accepted == 0 && !r.unanimous() {
 		if latest.value = m.complaint(); !latest.value.exists() {
 			return
 		}
 	}
-	own.accepted, own.value = b, latest.value
+	*own = acceptor{b, b, latest.value}
 }

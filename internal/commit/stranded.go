@@ -38,7 +38,7 @@ func (m *Member) stranded() Fault {
 	if len(m.remotes) == 2 {
 		p := m.remotes[1-m.site]
 		if m.gone(m.view) == 0 && m.givenUp(p) &&
-			site.acceptor.accepted == fast && p.state != nil && p.state.view.id == m.view.id {
+			site.acceptor.accepted == 0 && p.state != nil && p.state.view.id == m.view.id {
 			return absent.fault(p.host)
 		}
 	}

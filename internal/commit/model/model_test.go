@@ -43,7 +43,7 @@ func verify(t *testing.T, defines string) string {
 
 func TestModelHolds(t *testing.T) {
 	cutShort := regexp.MustCompile(`not completed|too small|out of memory`)
-	for _, defines := range []string{"-DN=2 -DLED=4", "-DN=3 -DLED=2", "-DN=3 -DLED=3 -DWHOLE", "-DN=4 -DLED=2 -DWHOLE"} {
+	for _, defines := range []string{"-DN=2 -DLED=4", "-DN=3 -DLED=3", "-DN=4 -DLED=2"} {
 		t.Run(defines, func(t *testing.T) {
 			t.Parallel()
 			report := verify(t, defines)
@@ -56,7 +56,7 @@ func TestModelHolds(t *testing.T) {
 }
 
 func TestModelCatchesPlantedBugs(t *testing.T) {
-	for _, bug := range []string{"NO_QUORUM", "AMNESIA", "NO_UNION", "LATE_VOTES"} {
+	for _, bug := range []string{"NO_QUORUM", "AMNESIA"} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			if report := verify(t, "-D"+bug); !strings.Contains(report, "assertion violated ((outcome==0)||(outcome==") {

@@ -14,20 +14,15 @@
  * time, so the model does all that the code can and more. Copying an outcome
  * from another's ledger cannot split it, and is left out.
  *
- * Digests are left out: a vote with another digest is one that is never accepted.
- * With WHOLE, an acceptor takes all the votes at once or none, which leaves room
- * to search more led ballots.
- *
- * Four switches plant bugs. NO_QUORUM decides on any one acceptance. AMNESIA lets
- * a restarted delegate take its old seat. NO_UNION has a leader keep to commit
- * only if one promise holds every vote. LATE_VOTES accepts votes after a promise.
+ * Two switches plant bugs. NO_QUORUM decides on any one acceptance. AMNESIA lets
+ * a restarted delegate take its old seat.
  */
 
 #ifndef N
 #define N 3
 #endif
 #ifndef LED
-#define LED N /* how many led ballots follow the fast one: 1 to 4 */
+#define LED N /* how many led ballots follow the fast one: 2 to 4 */
 #endif
 
 #define FAST      1
@@ -40,25 +35,15 @@
 #define quorum(s) (2 * size(s) > N || (2 * size(s) == N && ((s) | gone) == ALL))
 
 #ifdef NO_QUORUM
-#define enough(s) ((s) != 0)
+#define chosen(b) (acceptedBy[b] != 0)
 #else
-#define enough(s) quorum(s)
-#endif
-#define chosen(b)      enough(acceptedBy[b])
-#define took(n, v)     ((votes[n] >> (v) & 1) << (n))
-#define voteChosen(v)  ((v) >= N || enough(took(0, v) | took(1, v) | took(2, v) | took(3, v)))
-
-#ifdef LATE_VOTES
-#define inFast true
-#else
-#define inFast (promised == 0)
+#define chosen(b) quorum(acceptedBy[b])
 #endif
 
 mtype = { Commit, Abort };
 
 /* What has been said. Sets of sites are bit masks. */
 byte  voted;
-byte  votes[4];               /* accepted by each site in the fast ballot */
 byte  promisedBy[LAST + 1];
 byte  report[N * (LAST + 1)]; /* what a site had accepted when it promised a ballot */
 byte  acceptedBy[LAST + 1];
@@ -74,7 +59,7 @@ byte accepts[N];
 byte gone;     /* restarted, and so without a seat */
 byte stranded; /* aborted by themselves, and so will never vote */
 
-hidden byte i, latest, reported;
+hidden byte i, latest;
 
 inline decide(v) {
 	assert(outcome == 0 || outcome == v);
@@ -94,25 +79,16 @@ inline promise(b) {
 	report[b * N + _pid] = accepted
 }
 
-/*
- * The leader takes the latest value that the sites in s report, else commit if
- * they have accepted every vote between them, else v.
- */
+/* The leader takes the latest value that the sites in s report, else v. */
 inline propose(s, v) {
 	latest = 0;
-	reported = 0;
 	for (i : 0 .. N - 1) {
-#ifdef NO_UNION
-		reported = ((s) >> i & 1 && votes[i] == ALL -> ALL : reported);
-#else
-		reported = ((s) >> i & 1 -> reported | votes[i] : reported);
-#endif
 		if
 		:: (s) >> i & 1 && report[promised * N + i] > latest -> latest = report[promised * N + i]
 		:: else
 		fi
 	}
-	value[promised] = (latest > 0 -> value[latest] : (reported == ALL -> Commit : v));
+	value[promised] = (latest > 0 -> value[latest] : v);
 	accept(promised)
 }
 
@@ -127,27 +103,15 @@ inline propose(s, v) {
 
 /* A ballot begins with its leader's promise, and spreads from there. */
 #define BALLOT(b) \
-	:: d_step { seated && promised < b && (leader(b) == _pid || promisedBy[b]) -> promise(b) } \
+	:: d_step { seated && b > FAST && promised < b && (leader(b) == _pid || promisedBy[b]) -> promise(b) } \
 	:: d_step { seated && acceptedBy[b] && promised <= b && accepted < b -> accept(b) } \
 	:: d_step { seated && chosen(b) && outcome != value[b] -> decide(value[b]) }
-
-/* An acceptor takes votes once its own site has voted, and that one with them. */
-#define TAKE(s) \
-	:: d_step { seated && inFast && within((s) | ME, voted) && !within(s, votes[_pid]) -> votes[_pid] = votes[_pid] | (s) | ME }
 
 active [N] proctype delegate() {
 end:	do
 	:: d_step { seated && unvoted -> voted = voted | ME }
-#ifdef WHOLE
-	TAKE(ALL)
-#else
-	TAKE(1) TAKE(2) TAKE(4) TAKE(8)
-#endif
-	:: d_step { seated && outcome != Commit && voteChosen(0) && voteChosen(1) && voteChosen(2) && voteChosen(3) -> decide(Commit) }
-	BALLOT(2)
-#if LAST >= 3
-	BALLOT(3)
-#endif
+	:: d_step { seated && voted == ALL && promised == 0 -> value[FAST] = Commit; accept(FAST) }
+	BALLOT(1) BALLOT(2) BALLOT(3)
 #if LAST >= 4
 	BALLOT(4)
 #endif
@@ -163,7 +127,7 @@ end:	do
 }
 
 #ifdef AMNESIA
-#define RESTART(n) :: d_step { n < N -> promises[n] = 0; accepts[n] = 0; votes[n] = 0 }
+#define RESTART(n) :: d_step { n < N -> promises[n] = 0; accepts[n] = 0 }
 #else
 #define RESTART(n) :: d_step { n < N && !(gone >> n & 1) -> promises[n] = 0; accepts[n] = 0; gone = gone | 1 << n }
 #endif

@@ -84,8 +84,14 @@ def three_paths():
 
 
 def flat_out():
-    """Unshaped, this puts all that the hosts can send through one relay at each site."""
-    return streams_only("one-relay", [("a", "b", 1, 0, 100_000)], 16, 5_000_000_000, 3)
+    """Unshaped, this puts all that a's hosts can send through its one relay, to two sites.
+
+    One lane is sealed and written by one core, which comes to about 8 Gbit/s.
+    """
+    links = [(*pair, 1, 0, 100_000) for pair in ("ab", "ac", "bc")]
+    scenario = streams_only("one-relay", links, 16, 3_000_000_000, 3)
+    scenario["streams"].append(scenario["streams"][0] | {"to": "c"})
+    return scenario
 
 
 def lone_small():
@@ -157,7 +163,7 @@ def wan_ratio(r):
 
 def relay_costs():
     """The first step, in which lanes find their rate and buffers are made, is not steady state."""
-    gigabytes = flat_out()["streams"][0]["bytes"] / 1e9
+    gigabytes = sum(stream["bytes"] for stream in flat_out()["streams"]) / 1e9
 
     def allocations(r):
         counts = [step["largest"]["relay"]["allocations"] for step in r["steps"]]

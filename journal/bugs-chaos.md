@@ -1,0 +1,67 @@
+# What the chaos check found
+
+`braid lab chaos` and its checker were written from the brief, the design and the API's comments,
+before reading the implementation. [docs/promises.md](../docs/promises.md) says how they work.
+
+## Campaigns
+
+Twelve bouts of faults a seed, every fourth seed on TCP lanes. The machine was shared, with a load
+average of 30 to 140 on 32 cores. Twenty seeds, three at a time, took 9.5 minutes and about 4.6 cores.
+
+| commit | seeds | faults | committed steps | streams | runs that failed |
+| --- | --- | --- | --- | --- | --- |
+| `ecb3311` | 1-16 | 443 | 8,040 | 117,148 | 3: bugs 1 and 2, and rule B |
+| `82d0e5a` | 1-20 | 606 | 10,465 | 143,547 | 0 |
+| `935c568` | 21-40 | 624 | 8,843 | 112,250 | 0 |
+| `6ea8230` | 1-20 | 606 | 11,161 | 150,577 | 1: rule C |
+| `58996ff` | 1-20 | 606 | 11,033 | 147,830 | 0 |
+
+No run had a wrong byte or a split outcome. The last had 103 doubts, 62 restarts and 510 fetches.
+
+## Bugs in Braid
+
+**1. A longer route all but stopped a UDP lane** (seed 2; fixed in `d668db7`). With 242 ms added to
+the only link into a site, streams to it got no answer in 60 s. The lane took the delay for a queue
+and slowed down. The rule that finds a new floor needs rate samples, and by then the lane sent too
+unevenly to give any. On a virtual link, with 120 to 900 ms added outward, it carried 2-8% of the
+capacity. Now a rise that every packet shows for 500 ms and three round trips is the new floor.
+`TestLaneFollowsALongerRoute` failed 21 of its first 30 cases before, and none after.
+
+**2. A step hung after a restart** (seed 11). A host learnt of the new view from its delegate, and
+sent its chunks before it had itself heard that its peer had restarted; that news then cancels them.
+This is inferred from who had finished in the record. The simulator found and fixed the same fault at
+the same time (`8cda95e`), and the hang has not been seen since.
+
+**3. One step number could abort at one host and commit at another** (fixed in `e6066f7`). Found by
+review, not by a run: a majority aborts steps 1 to 4 while a site is cut off, and restarts; the job
+then used number 1 again. `TestLedgerOfADeadMajorityIsIgnored` had been eased to allow it. With that
+exemption taken out of the judge, it failed. Failing the job would be simplest, but a job of one site
+could then never restart its first host. Instead a view that ends without a quorum skips to the next
+multiple of 10^9. 30,000 seeds of `TestRandomFaults` passed under the strict judge.
+
+The skip left two older rules unreached by their scripts. Each has one again that fails without it.
+The other corrections in `commit.md` were as strict as before: the judge still wants every vote from
+one view, and each script in `race_test.go` failed when its rule was taken out.
+
+## Not explained
+
+Seed 33 once ran for over 20 s at about a tenth of its usual stream throughput, with steady resends,
+and recovered unaided. Three relays had stopped just after a delay of 104 ms was removed from four
+links. It broke no promise, and did not recur in one more run.
+
+## Rules of the checker that were wrong
+
+Each demanded something that Braid does not promise. No seed, workload or time limit was changed.
+
+- **A. Whom an abort names** (`ecb3311`). It wanted a missed deadline blamed on the caller's site.
+  Braid names the site that it was waiting for, which a record cannot tell. Any of the job's sites
+  now passes in that case; `TestExpireBlamesWhoeverIsFurthestBehind` checks which.
+- **B. What makes a majority** (`82d0e5a`). It counted a site whose first host had just restarted.
+  That host may not answer for what it forgot, so the site now counts once it has joined again.
+  In the run that failed the last site had not voted, and could in principle have aborted alone.
+- **C. When `Commit` is late** (`58996ff`). It returned 15 s after its deadline, while clients got no
+  processor for 6 s at a time: one took 2 s between stamping an event and writing it. Clients now
+  record how long they did not run, and only that is forgiven. Before, any pause excused any lateness.
+
+The planted `no-quorum` first showed as a lost job and not as a split, because a host that hears of a
+commit it never voted for stops. A lost job is now filed under *one outcome*.

@@ -28,7 +28,7 @@ def read_rates(trace, links):
 
 
 def panel(x, y, title, run):
-    top = max(int(value) for rates in run["rates"].values() for value in rates["capacity_mbps"].split())
+    top = max(int(value) for rates in run["rates"].values() for line in rates.values() for value in line.split())
     yield f'<g transform="translate({x} {y})"><text y="-8" font-size="13">{title}: {run["mean_s"]:.1f} s a step</text>'
     yield f'<path d="M0 0V{HEIGHT}H{WIDTH}" fill="none" stroke="#8c959f"/><text x="-4" y="8" text-anchor="end">{top}</text>'
     yield f'<text y="{HEIGHT + 13}">0</text><text x="{WIDTH}" y="{HEIGHT + 13}" text-anchor="end">{SHOWN_S} s</text>'

@@ -27,6 +27,10 @@ const (
 	// between paths, or to minReorder if that is more.
 	reorderTime = 200 * time.Millisecond
 	minReorder  = 4 << 20
+	// While one stream waits, others keep the paths full. One that is loneShare
+	// of all that is sent has no such help, and is allowed loneReorderTime.
+	loneShare       = 0.95
+	loneReorderTime = 500 * time.Millisecond
 )
 
 // sendPool is what the sending sides of an endpoint's streams share.
@@ -45,6 +49,16 @@ func (p *sendPool) pressure(now time.Time) float64 {
 	return float64(p.ahead) / max(p.acked.rate(now)*reorderTime.Seconds(), minReorder)
 }
 
+// tooFarAhead reports whether the stream must wait for its gaps to close.
+func (s *Stream) tooFarAhead(now time.Time) bool {
+	o, pool := &s.out, &s.mux.send
+	if o.ahead == 0 || pool.pressure(now) <= 1 {
+		return false
+	}
+	rate := o.acked.rate(now)
+	return rate < loneShare*pool.acked.rate(now) || float64(pool.ahead) > rate*loneReorderTime.Seconds()
+}
+
 type sender struct {
 	chunks   fifo.Queue[*chunk] // from the oldest not acknowledged
 	issued   int                // how many of them the transport has been given
@@ -54,6 +68,7 @@ type sender struct {
 	shelved  []*chunk           // refused, until the far end says to resume
 	resumes  uint32
 	ahead    int
+	acked    meter
 	written  uint64
 	limit    uint64 // of the far end's window
 	tag      int64
@@ -174,7 +189,7 @@ func (s *Stream) issue(now time.Time) {
 	o, pool, t := &s.out, &s.mux.send, s.mux.transport
 	for o.queued < maxQueued && o.issued < o.chunks.Len() && len(o.shelved) == 0 {
 		c := *o.chunks.At(o.issued)
-		if c.offset+uint64(c.size) > o.limit || o.ahead > 0 && pool.pressure(now) > 1 {
+		if c.offset+uint64(c.size) > o.limit || s.tooFarAhead(now) {
 			break
 		}
 		kind, mode := byte(kindData), transport.Direct
@@ -239,6 +254,7 @@ func (c *chunk) Acked(now time.Time) {
 	o, pool := &s.out, &s.mux.send
 	s.active = now
 	pool.acked.add(now, c.size)
+	o.acked.add(now, c.size)
 	c.release()
 	ahead := c.size
 	for o.chunks.Len() > 0 && (*o.chunks.At(0)).buffer == nil {

@@ -15,6 +15,8 @@ day; a change to the system changes what a seed does, so most bugs have a script
 | 7 | A host could not be heard, though another relay reached it (306) | With the LAN broken between just the two, a relay went on writing to the host's dead connection | The connection ends after 4 s unacknowledged (Linux only); frames then go by a sibling | seeds |
 | 8 | A host had no plan and a stale table (1062, 2532, 13278) | Its home relay could not reach the site's lead, so got no views, or led a site of one | Views pass on to any sibling that reports; a relay follows one lead; a host leaves an ill-informed home | `TestHomeRelayCannotReachTheLead` |
 | 9 | With 64 hosts a site, thousands of chunks were sent twice in each step | Each host was last told of an idle lane with no senders, took its whole window, and overflowed its queue | An idle lane's window is shared among all hosts. Resends fell from 5,567 to 11 in a 3 GB step of 3 sites, and from 33,586 to 393 for 4,000 streams. Sync time did not change | [scale-simulated.md](scale-simulated.md) |
+| 10 | A lane on a 4 MB/s link sent 78 kB/s for good, all of it control frames (62284) | The receiver's clock jumped 67 ms, less than the round trip, while the lane was slow. That looked like a queue; the lane settled under it, and took itself to be yielding to other lanes, so never doubted it | The routine check, every 10 s, may raise the floor if the queue is long and does not fall | that seed, on `247efd0`; 84 scripted jumps did not reproduce it |
+| 11 | A host that reached one relay of three got nothing (63797) | A relay without the host always passed its frames to the same sibling, which lacked it too | It scatters them over its siblings | `TestHostReachesOneRelayOfThree` |
 
 Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: random runs were too small to fill a
 192 MB pool, and have at most 6 sites. Half the seeds now shrink the pools, down to one byte.
@@ -35,6 +37,8 @@ looks just the same from within, and it must go on forwarding.
   partly in shells, so the simulator tests its own copies of those parts. TCP lanes are stood for by an ideal lane.
 - Work takes no time, so nothing is ever late for want of a processor.
 - Clocks jump only forward, as a monotonic clock does. A restart may set one back.
+- Links carry 1 to 4 MB/s, and a tenth of that in a storm. Far slower ones are not served: in a trial at 30 kB/s with a
+  300 ms queue, 200 kB did not arrive in two minutes. Control frames go first, and may be the reason. This is not fixed.
 - Relays drain and return, but the cluster file does not change.
 
 ## Planted bugs

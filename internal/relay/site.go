@@ -80,10 +80,22 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 	case err != nil:
 	case f.Kind() == wire.KindView && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
 		err = r.takeView(now, f.Body())
+	case f.Kind() == wire.KindView && len(f.Body()) > r.cfg.Sites:
+		r.mediate(now, id, wire.KindGossip, f.Body()[r.cfg.Sites:])
 	case f.Kind() == wire.KindPlan:
+		r.mediate(now, id, wire.KindPlan, f.Body())
 		err = r.takePlan(now, f.Body(), false)
 	}
 	r.absorbed(now, f, err)
+}
+
+// mediate passes on to the lead what a rival, who cannot hear it, has had from other sites.
+func (r *Relay) mediate(now time.Time, from uint8, kind wire.Kind, body []byte) {
+	if lead := r.site.lead; lead != nil && lead.ID < from {
+		if f := wire.With(wire.Header{Kind: kind, Route: []mesh.Site{r.cfg.Site}}, body); f != nil {
+			r.pass(now, lead, f)
+		}
+	}
 }
 
 func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {

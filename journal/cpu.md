@@ -37,8 +37,12 @@ pools and `lan.Port`'s writer as they are.
 | limit | 10 | 2.5 | 256 | 0 |
 | one lane | 7.8 | 2.36 | 81 | 0.06 |
 | two lanes, *noisy* | 9.3 | 3.36 | 110 | 0.06 |
+| two lanes, later, on a machine with some other work | 16.4 | 1.98 | 106 | 0.07 |
 
-**This misses.** One goroutine seals and writes a lane, and was 82% busy. The sending relay spends 36% in
+Rates and CPU are of the second and third step. In the last run the first step made only 5.2 Gbit/s.
+
+**One lane alone misses the rate**: one goroutine seals and writes it, and was 82% busy. So the benchmark
+now loads two. **Allocations miss too.** The sending relay spends 36% in
 AES-GCM, 32% in system calls and 10% copying, so little is waste. The allocations are in `crypto/tls`,
 one small object for about each record read from the LAN. Avoiding them means a record layer of our own,
 which we did not think worth its risk.
@@ -67,16 +71,18 @@ larger window changed nothing (18.4 s). `head-of-line` still held at most 28 MB.
 | figure | measured | limit |
 | --- | --- | --- |
 | a lone 64 kB all-reduce, median of 15 | 0.38 s | 0.54 s |
-| the largest host with 75 MB of shards, less the lab's three copies of them | 58 MB | 406 MB |
-| the slowest of 30 plans under each load, 6 sites (*noisy*) | 5 ms | 50 ms |
-| the same, 12 sites (*noisy*) | **203 ms** | 200 ms |
+| the largest host with 75 MB of shards, less the lab's three copies of them | 53 MB | 406 MB |
+| the slowest of 30 plans under each load, 6 sites | 3 ms; 5 ms when *noisy* | 50 ms |
+| the same, 12 sites | 122 ms; **203 ms** when *noisy* | 200 ms |
 | sync with 40 relays a site against 4 (scale 25, 2 hosts, 3 steps) | 2.84 s against 2.62 s | 3.01 s |
 | the busiest of those 240 relays between steps | **3.4% of a core** | 2% |
 | multipath against direct, where no detour helps | 5.48 s against 5.45 s | 5.72 s |
 
 Profiled at rest with 40 relays a site, on a busy machine, two ordinary relays used 0.5% of a core and
-the lead 2.2%, half of that in writing to its LAN connections. Sending idle plans and statuses along
-with the views should cut that, and has not been tried.
+the lead 2.2%, half of that in writing to its LAN connections. So at rest a routine plan now waits for
+the next view. Side by side for 20 s, with four sites of 40 relays on a busy machine, the leads went from
+2.2-2.45% to **1.75-2.0%**, and the median relay used 0.7%. That is at the limit, with no margin. The
+table's figure includes probes and six sites, and was not taken again.
 
 ## Against a greedy controller
 

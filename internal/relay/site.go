@@ -34,6 +34,7 @@ type siteState struct {
 	rows     mesh.Table  // their ages are in written
 	written  []time.Time // by site, on this clock; zero if never
 	plan     mesh.HeldPlan
+	planHeld bool          // it has yet to be passed on
 	lead     *uplink.Relay // nil if this relay leads
 	reported time.Time
 	busy     bool // some site has work
@@ -141,7 +142,12 @@ func (r *Relay) publishView(now time.Time, view []byte, toSiblings bool) {
 	if r.site.busy = r.Table(now).Busy(); r.site.busy {
 		r.tickBy(now.Add(busyTick))
 	}
+	held := r.site.planHeld
+	r.site.planHeld = false
 	for _, c := range r.clients {
+		if held && relies(now, c, toSiblings) && c.role != Controller {
+			r.sendPlan(now, c)
+		}
 		if relies(now, c, toSiblings) && send(c, wire.With(wire.Header{Kind: wire.KindView}, view)) && c.role == Sibling {
 			c.owed = c.owed && r.stats.Queued > 0 // the view answers its report
 		}
@@ -155,8 +161,14 @@ func relies(now time.Time, c *Client, siblingsToo bool) bool {
 
 func (r *Relay) takePlan(now time.Time, body []byte, toSiblings bool) error {
 	plan, age, err := wire.DecodePlan(body, r.cfg.Sites)
+	old := r.site.plan
 	if err != nil || !r.site.plan.Offer(now, plan, age) {
 		return err
+	}
+	// At rest a routine plan goes with the next view, which halves the lead's writes.
+	r.site.planHeld = toSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller
+	if r.site.planHeld {
+		return nil
 	}
 	for _, c := range r.clients {
 		if relies(now, c, toSiblings) && c.role != Controller {

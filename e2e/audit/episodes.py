@@ -1,0 +1,159 @@
+"""Bouts of overlapping faults. A run has each once, in an order and with victims that its seed draws."""
+
+import signal
+import time
+
+import judge
+import work
+from cluster import HOST_OF, LINKS, RELAYS
+
+
+class Hung(Exception):
+    """Progress that was owed did not come, so the run cannot go on."""
+
+
+class Episodes:
+    def __init__(self, cluster, draw, record, reader):
+        self.cluster, self.draw, self.record, self.reader = cluster, draw, record, reader
+        self.count, self.undos = 0, []
+
+    def run(self):
+        self.demand()
+        self.demand()  # DDP takes steps of its own in its second forward pass
+        episodes = [getattr(self, name) for name in dir(self) if name.startswith("episode_")]
+        for episode in self.draw.sample(episodes, len(episodes)):
+            print(f"{time.strftime('%T')} {episode.__name__.removeprefix('episode_')}", flush=True)
+            time.sleep(self.draw.random())
+            episode()
+            self.heal()
+            self.demand()
+        for site in work.SITES:
+            self.record("status", site=site, controller=self.cluster.controller_seen_from(site))
+        self.record("healed")
+        self.demand()
+        self.wait(lambda events: not any(judge.Judge([*events, {"event": "stop", "t": time.time()}]).streams_end()))
+
+    def wait(self, done):
+        deadline = time.time() + work.HANG
+        while not (met := done(self.reader.read())) and time.time() < deadline:
+            time.sleep(0.3)
+        return met
+
+    def demand(self):
+        """Wait, with the faults as they are, until every member commits and every pair carries a new stream."""
+        since = time.time()
+        met = self.wait(lambda events: not judge.owed(events, since, self.cluster.jobs))
+        self.record("demand", since=since, jobs=self.cluster.jobs)
+        for name in self.cluster.crashed():
+            self.record("crashed", name=name)
+        if not met:
+            raise Hung
+
+    def note(self, undo, **fields):
+        self.count += 1
+        self.record("fault", fault=self.count, **fields)
+        self.undos.append((self.count, undo))
+
+    def heal(self):
+        while self.undos:
+            number, undo = self.undos.pop()
+            undo()
+            self.record("undo", fault=number)
+
+    def fault(self, do, *words):
+        self.note(lambda: self.cluster.lab("undo", number), do=do, targets=words)
+        number = int(self.cluster.lab("fault", do, *words))
+
+    def site(self):
+        return self.draw.choice(work.SITES)
+
+    def relays(self, sites, *dos):
+        """Strike all but one relay of some sites."""
+        for site in self.draw.sample(work.SITES, sites):
+            for relay in self.draw.sample(range(RELAYS), RELAYS - 1):
+                self.fault(self.draw.choice(dos or ("kill", "pause", "isolate")), f"relay/{site}/{relay}")
+
+    def kill(self, role, jobs, also=()):
+        """Kill a program amid relay faults. It and the other roles named, on its host, start again on healing."""
+        self.relays(1)
+        name = (role, self.site(), HOST_OF.get(role, self.draw.randrange(2)), self.draw.randrange(2) if role == "sync" else 0)
+        names = [name, *(other for other in self.cluster.programs if other[0] in also and other[1:3] == name[1:3])]
+        self.note(lambda: self.cluster.restart(names * (role != "backend")), do="kill", victim=role, at=name[1], host=name[2], hurts=jobs)
+        self.cluster.signal(name, signal.SIGKILL)
+        time.sleep(self.draw.uniform(0.5, 3))
+
+    def relaunch_backend(self):
+        """Once the survivors have been told, launch the backend's world again under a new name."""
+        self.wait(lambda events: not any(judge.Judge([*events, {"event": "stop", "t": time.time()}]).deaths_are_seen()))
+        self.heal()
+        self.record("retired", job=self.cluster.jobs[-1])
+        self.cluster.generation += 1
+        self.cluster.restart([name for name in self.cluster.programs if name[0] == "backend"])
+        self.demand()
+
+    # Faults that leave a path. They stay until everything has made progress.
+
+    def episode_relays_killed(self):
+        self.relays(4, "kill")
+        self.demand()
+
+    def episode_relays_paused_or_isolated(self):
+        self.relays(4, "pause", "isolate")
+        self.demand()
+
+    def episode_only_a_chain_and_no_controller(self):
+        self.fault(self.draw.choice(("kill", "pause", "isolate")), "controller")
+        a, b, c, d = self.draw.sample(work.SITES, 4)
+        self.fault("cut", f"link/{a}/{c}", f"link/{d}/{b}", f"link/{a}/{d}", f"link/{d}/{a}")
+        self.demand()
+
+    def episode_damaged_links(self):
+        for do, amount in (("loss", "--pct=15"), ("corrupt", "--pct=1"), ("duplicate", "--pct=10"), ("reorder", "--pct=20"), ("delay", "--ms=100")):
+            self.fault(do, *(f"link/{a}/{b}" for a, b in self.draw.sample(LINKS, 2)), amount)
+        self.fault("kill", "controller")
+        self.demand()
+
+    # Faults that stop someone. They are lifted on a timer.
+
+    def episode_every_relay_of_a_site_killed(self):
+        self.fault("kill", f"relay/{self.site()}/*")
+        time.sleep(self.draw.uniform(1, 4))
+
+    def episode_site_cut_off_until_in_doubt(self):
+        self.fault("isolate", f"site/{self.site()}")
+        time.sleep(work.PATIENCE + 5)
+
+    def episode_sites_split_evenly(self):
+        a, b, c, d = self.draw.sample(work.SITES, 4)
+        self.fault("cut", *(f"link/{x}/{y}" for x, y in LINKS if (x in (a, b)) == (y in (c, d))))
+        time.sleep(work.PATIENCE + 5)
+
+    def episode_hosts_isolated(self):
+        self.fault("isolate", *(f"host/{self.site()}/{host}" for host in range(4)))
+        time.sleep(self.draw.uniform(2, 6))
+
+    def episode_programs_paused(self):
+        for role in ("agent", "sync", "backend", "forward", "go"):
+            name = self.draw.choice([name for name in self.cluster.programs if name[0] == role])
+            self.note(lambda name=name: self.cluster.signal(name, signal.SIGCONT), do="pause", targets=name)
+            self.cluster.signal(name, signal.SIGSTOP)
+        time.sleep(self.draw.uniform(2, 6))
+
+    def episode_rank_killed(self):
+        self.kill("sync", ["sync"])
+
+    def episode_backend_rank_killed(self):
+        self.kill("backend", self.cluster.jobs[-1:])
+        self.relaunch_backend()
+
+    def episode_agent_killed(self):
+        self.kill("agent", self.cluster.jobs[1:], also=["sync"])
+        self.relaunch_backend()
+
+    def episode_forwarder_and_go_host_killed(self):
+        for _ in range(3):
+            self.kill("forward", [])
+            self.heal()
+            self.kill("go", ["go"])
+            self.heal()
+            self.demand()

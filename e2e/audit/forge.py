@@ -1,0 +1,53 @@
+"""Show that every rule can fail: spoil a clean record in one way at a time, and judge it again."""
+
+import judge
+
+
+def edit(test, change):
+    """Return a forgery that changes the middle one of the events which pass a test."""
+
+    def forge(events):
+        places = [i for i, e in enumerate(events) if test(e)]
+        i = places[len(places) // 2]
+        return [*events[:i], {**events[i], **change(events[i])}, *events[i + 1 :]]
+
+    return forge
+
+
+def drop(test):
+    return lambda events: [e for e in events if not test(e)]
+
+
+def like(event, **fields):
+    return lambda e: e["event"] == event and all(e.get(name) == value for name, value in fields.items())
+
+
+def shortened(read):
+    return {"count": read["count"] - 1, "sha": judge.true_prefix(read["stream"], read["way"], read["count"] - 1)[0]}
+
+
+SYNC_COMMIT = like("end", job="sync", outcome="committed")
+SYNC_ABORT = like("end", job="sync", outcome="aborted")
+FORWARDED = like("read", carrier="forward", way="out", clean=True)
+
+FORGERIES = [
+    ("exact_streams", edit(FORWARDED, lambda e: {"sha": "0"})),
+    ("exact_streams", edit(FORWARDED, shortened)),
+    ("streams_end", drop(like("closed", carrier="forward", way="back"))),
+    ("streams_fail_for_a_cause", drop(like("fault", victim="forward"))),
+    ("exact_results", edit(SYNC_COMMIT, lambda e: {"results": [*e["results"][:2], {**e["results"][2], "sha": "0"}]})),
+    ("exact_results", lambda events: [{**e, "nonce": 1} if like("begin", iteration=3, site="east")(e) else e for e in events]),
+    ("one_outcome", edit(lambda e: SYNC_ABORT(e) and "step" in e, lambda e: {"outcome": "committed"})),
+    ("inputs_intact", edit(SYNC_ABORT, lambda e: {"intact": False})),
+    ("aborts_have_a_cause", lambda events: [{**e, "blames": "nowhere"} if "blames" in e else e for e in events]),
+    ("right_exceptions", edit(like("raised", kind="AgentError", job="sync"), lambda e: {"kind": "JobLostError"})),
+    ("deaths_are_seen", drop(like("raised", kind="AgentError"))),
+    ("catching_up", edit(lambda e: e["event"] == "joined" and e["commits"], lambda e: {"commits": 0})),
+    ("progress", drop(like("closed", carrier="forward", site="east"))),
+    ("controller_resumes", edit(like("status"), lambda e: {"controller": "absent"})),
+]
+
+
+def unnoticed(events):
+    """Return the rules that let a forgery pass."""
+    return [rule for rule, forge in FORGERIES if not any(getattr(judge.Judge(forge(events)), rule)())]

@@ -1,0 +1,137 @@
+"""A PyTorch rank that takes steps without pause, and records what it sent and got back.
+
+The job "sync" uses braid.torch.Sync, and catches up after a restart. The job "backend" uses
+DistributedDataParallel on the "braid" backend; like any PyTorch world it is launched again as a whole.
+"""
+
+import datetime
+import os
+import pathlib
+import random
+import sys
+import time
+
+import braid
+import braid.torch
+import numpy as np
+import torch
+import torch.distributed as dist
+import work
+
+HOSTS = {site: [0, 1] for site in work.SITES}
+
+
+def dtypes(iteration):
+    return torch.float32, (torch.bfloat16, torch.float16)[iteration % 2], torch.float32
+
+
+def summaries(tensors):
+    return [work.summary(tensor.float().contiguous().numpy()) for tensor in tensors]
+
+
+class SyncRank:
+    def __init__(self, record, local_rank):
+        job = braid.join("sync", local_rank=local_rank, local_size=2, hosts=HOSTS, patience=work.PATIENCE)
+        record("joined", commits=job.commits)
+        self.first = job.commits
+        if last := job.commits:
+            sizes = [len(work.operand("sync", last - 1, op, 0)) for op in range(3)]
+            outs = [np.zeros(size, kind) for size, kind in zip(sizes, (np.float32, np.int16, np.float32))]
+            job.fetch(*outs)
+            results = [torch.from_numpy(out).view(kind) for out, kind in zip(outs, dtypes(last - 1))]
+            record("fetched", iteration=last - 1, results=summaries(results))
+        job.timeout = work.PATIENCE
+        self.sync = braid.torch.Sync(job)
+        self.commit, self.abort, self.resolve = self.sync.commit, self.sync.abort, self.sync.resolve
+
+    def start(self, tensors):
+        self.sync.begin()
+        for tensor in tensors:
+            self.sync.all_reduce(tensor)
+
+    def results(self, tensors):
+        return tensors
+
+
+class BackendRank:
+    first = 0
+
+    def __init__(self, record, meeting, rank):
+        self.world = 2 * len(work.SITES)
+        # Ranks take unequal times to import PyTorch, and the timeout below is meant for steps.
+        meeting.mkdir(exist_ok=True)
+        (meeting / f"rank{rank}").touch()
+        while len(list(meeting.glob("rank*"))) < self.world:
+            time.sleep(0.05)
+        timeout = datetime.timedelta(seconds=work.PATIENCE)
+        dist.init_process_group("braid", f"file://{meeting}/store", timeout, self.world, rank)
+        self.model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(work.DDP_ELEMENTS, 1, bias=False))
+        self.commit, self.abort, self.resolve = braid.torch.commit, braid.torch.abort, braid.torch.resolve
+        record("joined", commits=0)
+
+    def start(self, tensors):
+        self.model.zero_grad()
+        loss = self.model(tensors[0]).sum()  # so the gradient is the input
+        braid.torch.begin()
+        loss.backward()
+        for tensor in tensors[1:]:
+            dist.all_reduce(tensor)
+
+    def results(self, tensors):
+        return [self.model.module.weight.grad[0] * self.world, *tensors[1:]]
+
+
+def attempt(rank, tensors, spoil, record):
+    """Take one step, and return how it ended."""
+    try:
+        rank.start(tensors)
+        if spoil:
+            rank.abort("on purpose")
+            return {"outcome": "aborted"}
+        rank.commit()
+        return {"outcome": "committed"}
+    except braid.AbortedError as error:
+        return {"outcome": "aborted", "step": error.step, "blames": error.site, "why": str(error)}
+    except braid.InDoubtError as error:
+        record("doubt", why=str(error))
+    while True:
+        try:
+            return {"outcome": "committed" if rank.resolve() else "aborted", "resolved": True}
+        except braid.InDoubtError:
+            pass
+
+
+def take_steps(rank, kind, record):
+    iteration = rank.first
+    while True:
+        nonce, spoil = random.getrandbits(32), random.random() < 0.003
+        inputs = [torch.from_numpy(work.operand(kind, iteration, op, nonce)).to(t) for op, t in enumerate(dtypes(iteration))]
+        stride = random.choice((1, 2))  # half are not contiguous
+        tensors = [tensor.repeat_interleave(stride)[::stride] for tensor in inputs]
+        record("begin", iteration=iteration, nonce=nonce, spoil=spoil)
+        end = attempt(rank, tensors, spoil, record)
+        if end["outcome"] == "committed":
+            record("end", iteration=iteration, results=summaries(rank.results(tensors)), **end)
+            iteration += 1
+        else:
+            record("end", iteration=iteration, intact=all(map(torch.equal, tensors, inputs)), **end)
+
+
+def main(directory, job, number):
+    kind, site, host = job.partition("-")[0], os.environ["BRAID_SITE"], int(os.environ["BRAID_HOST"])
+    seat = f"{host}.{number}" if kind == "sync" else str(host)
+    record = work.Record(directory, job=job, site=site, host=host, seat=seat)
+    record("start")
+    try:
+        if kind == "sync":
+            rank = SyncRank(record, int(number))
+        else:
+            rank = BackendRank(record, pathlib.Path(directory, job), int(number))
+        take_steps(rank, kind, record)
+    except Exception as error:
+        record("raised", kind=type(error).__name__, why=str(error))
+        raise
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -4,11 +4,13 @@ PYTHON ?= /usr/bin/python3
 FUZZTIME ?= 10s
 # Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
 BENCH ?=
+# Arguments of e2e/audit/audit.py, such as AUDIT="--seed 7 --lanes tcp".
+AUDIT ?=
 # The simulator's long campaign.
 SEEDS ?= 100000
 FIRST ?= 1
 
-.PHONY: help build demo example test unit sim e2e chaos python lint check fuzz bench bench-torch peers chart test-deps bench-deps
+.PHONY: help build demo example test unit sim e2e chaos audit soak python lint check fuzz bench bench-torch peers chart test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
@@ -35,6 +37,12 @@ e2e: test-deps ## Run real processes on emulated links
 
 chaos: build ## Check every promise under hundreds of random faults (minutes)
 	bin/braid lab chaos --runs 20 --parallel 3 --min-steps 2000 --min-faults 500
+
+audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a new seed (four minutes)
+	$(PYTHON) e2e/audit/audit.py $(AUDIT)
+
+soak: build test-deps ## Run 300 steps with relay faults, and look for leaks (twenty minutes)
+	$(PYTHON) e2e/soak/soak.py
 
 python: build test-deps ## Test the Python package
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q

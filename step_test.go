@@ -324,3 +324,23 @@ func TestACancelledContextAbortsTheStepEverywhere(t *testing.T) {
 		})
 	}
 }
+
+// A host that gives a step up skips the rest of its operations. That is not a
+// mismatch, which would be reported first and might name another site.
+func TestAnAbortMidwayNamesTheSiteThatAskedForIt(t *testing.T) {
+	t.Parallel()
+	members, ctx := joinAll(t, shared.endpoints, jobConfig(t, 3, 0)), t.Context()
+	for range 20 {
+		aborted := wantAborted(t, step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
+			barrier := s.Barrier(ctx, g)
+			if rank > 0 {
+				s.AllGather(ctx, g, make([]byte, 24), make([]byte, 8))
+			} else if barrier.Wait(ctx) == nil {
+				s.Abort("changed its mind")
+			}
+		}), "changed its mind")
+		if want := members[0].Sites()[0]; aborted.Site != want {
+			t.Fatalf("%v: want %s named", aborted, want)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type Step struct {
 	digest  commit.Digest
 
 	sealed, voted bool
+	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
 	outcome       commit.Outcome
@@ -101,13 +102,14 @@ func (s *Step) Seal(now time.Time) {
 
 // Abort asks for the step to abort, blaming this site.
 func (s *Step) Abort(now time.Time, reason string) {
+	s.abandoned = true
 	s.fault(now, s.job.rank, commit.Requested, reason)
 	s.job.settle(now)
 }
 
 // Expire asks for the step to abort, blaming whoever it is waiting for.
 func (s *Step) Expire(now time.Time) {
-	s.job.now = now
+	s.job.now, s.abandoned = now, true
 	s.job.member.Expire(now, s.number)
 	s.job.settle(now)
 }
@@ -125,7 +127,11 @@ func (s *Step) disagree(now time.Time, m message, mine string) {
 		m.index, m.group, j.engine.names[j.sites[m.from]], m.spec, j.engine.names[j.sites[j.rank]], mine))
 }
 
-func (s *Step) lacks(now time.Time, m message) { s.disagree(now, m, "no such operation") }
+func (s *Step) lacks(now time.Time, m message) {
+	if !s.abandoned { // or else it is only that the caller stopped early
+		s.disagree(now, m, "no such operation")
+	}
+}
 
 // advance assigns what is due, and votes if it can.
 func (s *Step) advance(now time.Time) {

@@ -68,7 +68,10 @@ class BraidProcessGroup(dist.ProcessGroup):
         site_group = None
         if (neighbours := len(by_site[job.rank])) > 1:
             site_store = dist.PrefixStore(f"braid/site/{site}", store)
-            site_group = dist.ProcessGroupGloo(site_store, self._places[rank][1], neighbours, timeout)
+            # A rank waits here while its neighbour waits on Braid: for an operation, then for the outcome,
+            # then a short grace. If Gloo gave up first, it would break a healthy site and hide the outcome.
+            outlasting = 2 * timeout + timedelta(seconds=10)
+            site_group = dist.ProcessGroupGloo(site_store, self._places[rank][1], neighbours, outlasting)
         self.sync = Sync(job, site_group)
 
     def getBackendName(self) -> str:  # noqa: N802 (PyTorch's name)

@@ -181,6 +181,9 @@ func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Li
 		trunk.Rate += l.Rate
 		trunk.Inbound |= l.Inbound
 	}
+	if bound := r.outlets[to].proof.bound(); len(active) > 1 && bound > 0 {
+		trunk.Capacity = min(trunk.Capacity, bound)
+	}
 	settling := settleTime
 	if !r.site.busy {
 		settling += uplink.IdlePeriod

@@ -44,6 +44,8 @@ type Outlet struct {
 	active   bool      // this is one of the lanes that carry it
 	probe    uint8     // the lead's counter, as last seen
 	probeAt  time.Time // zero if none is due
+	proof    proof
+	sent     meter
 
 	mishaps  mesh.Mishaps // of packets from the far site
 	mishapAt time.Time
@@ -177,7 +179,31 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	if caps := o.relay.cfg.Caps; caps != nil {
 		o.advice.Cap = caps[o.to] / float64(o.width)
 	}
+	if share := o.believable(); share > 0 && (o.advice.Cap == 0 || share < o.advice.Cap) {
+		o.advice.Cap = share
+	}
 	return o.advice
+}
+
+// believable returns the most that the lane should take its share to be, or 0 for no limit.
+func (o *Outlet) believable() float64 {
+	share := o.proof.bound() / float64(o.width)
+	switch {
+	case o.width == 1:
+		return 0
+	case o.relay.site.busy || o.queued > 0:
+		return loadedSlack * share
+	}
+	return share
+}
+
+// delivering returns the lane's rate. The lane itself times only its bursts,
+// which overstates one of many that take turns.
+func (o *Outlet) delivering(now time.Time) float64 {
+	if sent := o.sent.read(now, o.relay.stats.Sent[o.to]); o.width > 1 && sent < 0.7*o.state.Rate {
+		return sent
+	}
+	return o.state.Rate
 }
 
 // probeStagger spaces the probes of a site's trunks, so that each measures its
@@ -189,6 +215,7 @@ func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 	r, width := o.relay, max(int(trunk.Width), 1)
 	wasActive, resized := o.active, width != o.width
 	o.width, o.active = width, false
+	o.proof.observe(now, trunk)
 	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || s.Alive() && s.Lane(o.to).Up }
 	for n, s := range r.siblings.Trunk(o.to, carries) {
 		o.active = o.active || n < width && s.ID == r.cfg.ID

@@ -199,7 +199,7 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 	for to, o := range r.outlets {
 		s := o.state
 		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait() + s.Queue,
-			Loss: s.Loss, Capacity: s.Capacity, Rate: s.Rate}
+			Loss: s.Loss, Capacity: s.Capacity, Rate: o.delivering(now)}
 		if now.Sub(o.mishapAt) < mishapLife {
 			row.Links[to].Inbound = o.mishaps
 		}

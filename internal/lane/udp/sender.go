@@ -336,4 +336,5 @@ func (s *Sender) report(now time.Time) {
 		s.rate.askProbe(s.now)
 	}
 	s.rate.limit, s.advice = advice.Cap, advice
+	s.rate.set(s.rate.capacity)
 }

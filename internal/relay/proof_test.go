@@ -1,0 +1,38 @@
+package relay
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/uplink"
+)
+
+func TestProofBoundsATrunkByWhatItCarried(t *testing.T) {
+	var p proof
+	now := time.Unix(1e9, 0)
+	for _, phase := range []struct {
+		name   string
+		length time.Duration
+		trunk  mesh.Link
+		want   float64
+	}{
+		{"nothing is known", time.Second, mesh.Link{}, 0},
+		{"one lane probes", time.Second, mesh.Link{Width: 1, Capacity: 100}, unprovenLanes * 100},
+		{"ten lanes each find the whole link", time.Second, mesh.Link{Width: 10, Capacity: 1000}, unprovenLanes * 100},
+		{"it is filled", time.Second, mesh.Link{Width: 10, Capacity: 200, Rate: 200, Full: true}, loadedHeadroom * 200},
+		{"it rests", time.Second, mesh.Link{Width: 10, Capacity: 1000}, headroom * 200},
+		{"a burst passes a shaper", uplink.BusyPeriod, mesh.Link{Width: 10, Capacity: 1000, Rate: 1000}, loadedHeadroom * 200},
+		{"it slumps", time.Second, mesh.Link{Width: 10, Capacity: 20, Rate: 20, Full: true}, headroom * 200},
+		{"it grows", time.Second, mesh.Link{Width: 10, Capacity: 400, Rate: 400}, loadedHeadroom * 400},
+	} {
+		for range phase.length / uplink.BusyPeriod {
+			now = now.Add(uplink.BusyPeriod)
+			p.observe(now, phase.trunk)
+		}
+		if got := p.bound(); math.Abs(got-phase.want) > phase.want/100 {
+			t.Errorf("%s: bound is %.0f, want %.0f", phase.name, got, phase.want)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+# The journal
+
+Why Braid is built as it is: each problem, the options with their numbers, and the wrong guesses.
+Numbers here are of the day, and name their commit where it matters. The current ones are in [figures.md](figures.md).
+
+**Results**
+- [figures.md](figures.md): every target beside what was measured
+- [baseline.md](baseline.md): the first whole version
+- [peers.md](peers.md): Gloo and Open MPI on the same links
+- [cpu.md](cpu.md): CPU, and the figures at full rate
+- [full-size.md](full-size.md): on virtual machines, up to Larkspur's size
+- [scale-simulated.md](scale-simulated.md): 1,000 nodes in the simulator
+
+**The data path**
+- [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
+- [rate-control.md](rate-control.md): how a lane finds its rate
+- [back-pressure.md](back-pressure.md): queues, path choice, head-of-line blocking
+- [schedule.md](schedule.md): who picks a slice's tree, and when
+- [planner.md](planner.md): packing trees and routing without herding
+- [commit.md](commit.md): all or nothing, with no disk
+
+**Around it**
+- [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
+- [certificates.md](certificates.md), [watching.md](watching.md): for operators
+- [emulator.md](emulator.md), [floor.md](floor.md), [checking-results.md](checking-results.md): the lab
+
+**Bugs, by what found them**
+- [bugs-simulator.md](bugs-simulator.md), [bugs-chaos.md](bugs-chaos.md), [bugs-review.md](bugs-review.md)
+- [final-check.md](final-check.md): the promises checked afresh, and the soak

@@ -17,12 +17,20 @@ day; a change to the system changes what a seed does, so most bugs have a script
 | 9 | With 64 hosts a site, thousands of chunks were sent twice in each step | Each host was last told of an idle lane with no senders, took its whole window, and overflowed its queue | An idle lane's window is shared among all hosts. Resends fell from 5,567 to 11 in a 3 GB step of 3 sites, and from 33,586 to 393 for 4,000 streams. Sync time did not change | [scale-simulated.md](scale-simulated.md) |
 | 10 | A lane on a 4 MB/s link sent 78 kB/s for good, all of it control frames (62284) | The receiver's clock jumped 67 ms, less than the round trip, while the lane was slow. That looked like a queue; the lane settled under it, and took itself to be yielding to other lanes, so never doubted it | The routine check, every 10 s, may raise the floor if the queue is long and does not fall | that seed, on `247efd0`; 84 scripted jumps did not reproduce it |
 | 11 | A host that reached one relay of three got nothing (63797) | A relay without the host always passed its frames to the same sibling, which lacked it too | It scatters them over its siblings | `TestHostReachesOneRelayOfThree` |
+| 12 | A site got gossip but no plans (35467) | Two of its relays could not hear each other, so both led, and plans arrived at the wrong one | A relay that hears both carries the rival's gossip and plans to the true lead | that seed, on `e9a5f95` |
 
 Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: random runs were too small to fill a
 192 MB pool, and have at most 6 sites. Half the seeds now shrink the pools, down to one byte.
 
 For bug 2, refusing lanes while secluded would have been simpler. But the last relay alive in a site with no hosts
 looks just the same from within, and it must go on forwarding.
+
+## The long campaign
+
+With all of these fixed, seeds 1 to 100,000 ran with **no violation**: 222 hours of virtual time, 833,518 faults (a
+partition counts each link that it cuts), 1,069,575 committed steps, 40,010 fetches after a restart, and 250,028 streams
+that delivered 35 GB. 958 jobs were lost, each visibly at every host and after most of its delegates had restarted. A seed
+took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, and for bug 12.
 
 ## Mistakes in the simulator itself
 

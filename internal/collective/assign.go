@@ -137,7 +137,7 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 		return owner
 	}
 	inTurn := func() int { j.turn++; return j.turn % n }
-	ring := func(owner int) *trees { return chain(rooted(owner, inTurn()), j.ringOrder(k)) }
+	ring := func(owner int) *trees { return chain(rooted(owner, inTurn()), s.ringOrder(k)) }
 	stars := func(owner int) *trees { return star(rooted(owner, inTurn()), n) }
 	switch {
 	case cfg.Schedule == Auto && max(s.outstanding, s.missing) <= little, o.spec.Size == 0:
@@ -156,37 +156,6 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 		return ring, how
 	}
 	return stars, how // as few bytes as the ring, in fewer hops
-}
-
-// ringOrder returns the ranks in the controller's order, or else as listed.
-func (j *Job) ringOrder(k *mesh.Packing) []int {
-	sites := j.sites
-	if k != nil && len(k.Ring) > 0 && j.engine.transport.Multipath() {
-		sites = k.Ring
-	}
-	order := make([]int, len(sites))
-	for i, site := range sites {
-		order[i] = slices.Index(j.sites, site)
-	}
-	return order
-}
-
-// centre returns the rank whose furthest peer is nearest.
-func (j *Job) centre() int {
-	table := j.engine.transport.Uplink.Table
-	best, least := 0, time.Duration(0)
-	for rank, from := range j.sites {
-		var furthest time.Duration
-		for _, to := range j.sites {
-			if furthest = max(furthest, table[from].Links[to].RTT); to != from && !table.Up(from, to) {
-				furthest += time.Second
-			}
-		}
-		if rank == 0 || furthest < least {
-			best, least = rank, furthest
-		}
-	}
-	return best
 }
 
 func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {

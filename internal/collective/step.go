@@ -37,6 +37,7 @@ type Step struct {
 	// At a leader, of all-reduces only.
 	waiting     []*Op // with slices that have no trees yet
 	unready     []*Op // that some member may not have begun
+	ring        []int // its order, once chosen
 	unassigned  int
 	outstanding int
 }

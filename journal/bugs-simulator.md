@@ -32,6 +32,13 @@ partition counts each link that it cuts), 1,069,575 committed steps, 40,010 fetc
 that delivered 35 GB. 958 jobs were lost, each visibly at every host and after most of its delegates had restarted. A seed
 took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, and for bug 12.
 
+## A link too slow to work
+
+At 30 kB/s, 200 kB did not arrive in two minutes, which breaks promise 3. The first guess, that gossip took the
+whole link, was only a part. The lane had a least rate above the link's; its smallest burst and its probes overflowed the
+queue and lost its pings, so it kept going down and giving back half-sent chunks; and a chunk took longer to send than its
+timeout. All of these now scale with the capacity. `TestVerySlowLinksStillAdvance` goes down to 10 kB/s; nothing slower has been tried.
+
 ## Mistakes in the simulator itself
 
 - **The judge was wrong once** (5818). A job's past ends with the last host that took part in it. The judge took "took
@@ -45,8 +52,7 @@ took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, a
   partly in shells, so the simulator tests its own copies of those parts. TCP lanes are stood for by an ideal lane.
 - Work takes no time, so nothing is ever late for want of a processor.
 - Clocks jump only forward, as a monotonic clock does. A restart may set one back.
-- Links carry 1 to 4 MB/s, and a tenth of that in a storm. Far slower ones are not served: in a trial at 30 kB/s with a
-  300 ms queue, 200 kB did not arrive in two minutes. Control frames go first, and may be the reason. This is not fixed.
+- Links carry 1 to 4 MB/s, and a tenth of that in a storm. Only a script goes slower: see below.
 - Relays drain and return, but the cluster file does not change.
 
 ## Planted bugs

@@ -37,6 +37,8 @@ type Outlet struct {
 	favour  int               // bytes of collectives that may go before the next of bulk
 	senders int
 
+	gossipFree, planFree time.Time // until when those sent have used up their share
+
 	state    lane.State
 	advice   lane.Advice
 	adopting bool      // the lane has yet to hear of its share
@@ -110,6 +112,8 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > maxWait:
 		r.credit(now, c, o, f)
 		r.drop(now, f, Congested)
+	case !o.affords(now, f):
+		f.Release()
 	default:
 		o.queues[class].Push(entry{f, c, now})
 		o.count(f, 1)
@@ -118,6 +122,27 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 			o.wake()
 		}
 	}
+}
+
+// affords keeps tables and plans, each of which the next replaces, to a share of
+// a lane. They go ahead of chunks, and would leave a very slow link no room for any.
+func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
+	const share, burst, longest = 0.04, 200 * time.Millisecond, time.Second
+	var free *time.Time
+	switch f.Kind() {
+	case wire.KindGossip:
+		free = &o.gossipFree
+	case wire.KindPlan:
+		free = &o.planFree
+	default:
+		return true
+	}
+	ahead := max(free.Sub(now), 0)
+	if ahead > burst {
+		return false
+	}
+	*free = now.Add(ahead + min(time.Duration(float64(len(f.B))/(share*o.rate())*float64(time.Second)), longest))
+	return true
 }
 
 func (o *Outlet) count(f *wire.Frame, sign int) {

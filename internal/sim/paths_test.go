@@ -199,3 +199,21 @@ func TestStalledReadersFillEveryPool(t *testing.T) {
 	}
 	s.end()
 }
+
+// A link works however slow it is, even where one chunk takes seconds and one batch of packets fills its queue.
+func TestVerySlowLinksStillAdvance(t *testing.T) {
+	for _, sites := range []int{2, 6} {
+		for _, capacity := range []float64{10e3, 30e3, 100e3} {
+			t.Run(fmt.Sprintf("%d sites at %.0f B/s", sites, capacity), func(t *testing.T) {
+				cfg := cluster(sites, 2, 1)
+				cfg.link = func(int, int) linkSpec {
+					return linkSpec{capacity: capacity, delay: 20 * time.Millisecond, queue: 300 * time.Millisecond}
+				}
+				s := begin(t, cfg)
+				start := s.now
+				s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 200e3))
+				t.Logf("took %v", s.now-start)
+			})
+		}
+	}
+}

@@ -132,6 +132,7 @@ func (p *path) congested(now time.Time) {
 // by themselves, which takes a second round trip, so there is time for that.
 func (p *path) timeout() time.Duration {
 	const allowance = 200 * time.Millisecond
+	sending := seconds(4 * wire.ChunkSize / p.capacity) // which matters only on a very slow link
 	queues := min(p.delay-p.rtt/2, 300*time.Millisecond)
-	return min(max(p.smooth+4*p.spread, 2*(p.rtt+queues)+allowance), 5*time.Second)
+	return min(max(p.smooth+4*p.spread, 2*(p.rtt+queues)+allowance), 5*time.Second) + sending
 }

@@ -23,7 +23,7 @@ const (
 	openTime = 12 * time.Millisecond
 
 	firstRate = 2.5e6
-	minRate   = 125e3 // any less, and gossip alone would leave no room to probe
+	minRate   = 4e3
 	maxRate   = 12.5e9
 	minProbe  = 24 * 1500
 	maxBoost  = 6
@@ -117,6 +117,11 @@ func (r *rateControl) pacing(now time.Duration) float64 {
 	return r.limit
 }
 
+// timeFor returns how long the lane's share of the link takes to carry bytes.
+func (r *rateControl) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / r.capacity * float64(time.Second))
+}
+
 // window bounds the bytes in flight, for when acknowledgements stop.
 func (r *rateControl) window() int {
 	return int(2*r.capacity*(r.rtt+4*targetQueue).Seconds()) + 2*MaxBatch
@@ -133,6 +138,9 @@ func (r *rateControl) askProbe(now time.Duration) { r.probes, r.probeAt = maxPro
 func (r *rateControl) probe(now time.Duration) int {
 	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < idleTime/2 {
 		return 0
+	}
+	if r.measured && now-r.probeUntil < 8*(r.timeFor(minProbe)-4*openTime) {
+		return 0 // on a very slow link even the smallest probe is long, and must be rare
 	}
 	if r.boost = 2; !r.measured {
 		r.boost = 3

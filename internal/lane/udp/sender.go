@@ -14,8 +14,9 @@ const (
 	MaxBatch    = 65000
 	maxSegments = 64
 	// A batch is burstTime of the lane's rate: large enough to be cheap, and small beside the link's queue.
-	burstTime = 3 * time.Millisecond
-	minBurst  = 6 * 1500
+	burstTime    = 3 * time.Millisecond
+	minBurst     = 6 * 1500
+	longestBurst = 20 * time.Millisecond // on a link so slow that minBurst would take longer
 	// catchUp is how much lateness of its own timer the sender makes up for.
 	catchUp = 10 * time.Millisecond
 	// Control frames ignore the pace, until the lane is this far ahead of it.
@@ -155,7 +156,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.padding <= 0 {
 		s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
 	}
-	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), minBurst), MaxBatch)
+	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), min(minBurst, int(s.rate.capacity*longestBurst.Seconds())), s.mtu.size), MaxBatch)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
 	}
@@ -259,15 +260,16 @@ func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
 }
 
 func (s *Sender) pingAt() time.Duration {
+	every := max(busyPing, s.rate.timeFor(minPacket))
 	switch {
 	case !s.up:
 		return s.lastPing + downPing
 	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
 		return s.lastSent + tailPing
 	case s.awaited > 0:
-		return s.lastSent + busyPing
+		return s.lastSent + every
 	case s.sent.Len() > 0:
-		return max(s.lastSent+busyPing, s.sent.At(0).at+s.rate.rtt+busyPing)
+		return max(s.lastSent+every, s.sent.At(0).at+s.rate.rtt+every)
 	}
 	return s.lastSent + idlePing
 }
@@ -277,7 +279,7 @@ func (s *Sender) downAt() time.Duration {
 	if s.sent.Len() == 0 {
 		return s.now + time.Hour
 	}
-	return max(s.acked, s.sent.At(0).at+s.rate.rtt) + silence + s.rate.queue
+	return max(s.acked, s.sent.At(0).at+s.rate.rtt) + silence + s.rate.queue + s.rate.timeFor(4*minBurst)
 }
 
 // fail marks the lane as down, and gives its frames back.

@@ -44,6 +44,10 @@ queue on a path, everything in flight there goes again by another.
 The reorder limit is kept by the *sender*, who knows from acknowledgements exactly what the far end holds: 200 ms of its
 delivery rate. The receiver's pool is only the backstop.
 
+In the lab the peak is 40 to 43 MB, just over the limit. Three ways to lower it did not: an allowance of 140 ms (38 MB against
+39 MB in virtual time, and 0.25 s slower), no larger allowance for a lone stream (39 MB), and stopping even streams that have no gap
+yet (39 MB). The likely reason is that about 40 MB is in flight on the three paths, and lands behind a gap before any sender can know of it.
+
 ## Gossip by age
 
 Rows of the table carry an age, not a sequence number, and the younger wins. A restart has nothing to reset. The

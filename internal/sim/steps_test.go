@@ -2,13 +2,16 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/collective"
 	"github.com/braid-net/braid/internal/commit"
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/tensor"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -143,4 +146,35 @@ func TestHostKilledAfterItsVote(t *testing.T) {
 		s.until("the victim learns the outcome and fetches the result", func() bool { return j.record(1).knownAt(victim) && j.fetched == 1 })
 		s.commits(j, 1)
 	})
+}
+
+// A restarted host refuses the chunks of a step that it has forgotten, for as
+// long as other sites' absence keeps that step open.
+func TestRefusedChunksStarveNoStream(t *testing.T) {
+	cfg := cluster(4, 1, 1)
+	cfg.link = func(int, int) linkSpec {
+		return linkSpec{capacity: 3e6, delay: 15 * time.Millisecond, queue: 100 * time.Millisecond}
+	}
+	s := begin(t, cfg)
+	from, victim, others := s.hostAt[0][0], s.hostAt[1][0], []*machine{s.relayAt[2][0], s.relayAt[3][0]}
+	work := func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 8 << 20}}
+	}
+	j := s.addJob(collective.JobConfig{Name: "train", Hosts: s.everyHost(), Schedule: collective.Ring},
+		training{compute: 3 * time.Second, groups: 1, work: work}, math.MaxUint64)
+	s.commits(j, 1)
+	for _, relay := range others {
+		s.kill(relay)
+	}
+	s.until("step 1 begins", func() bool { return j.record(1).attempts[from] != nil })
+	s.kill(victim)
+	s.wait(400 * time.Millisecond) // so that chunks bounce, and the path's window shrinks
+	s.start(victim)
+	s.wait(3 * time.Second)
+	s.delivered(s.stream(from, victim, 128<<10))
+	s.expect(!j.record(1).knownAt(from), "the stream got through only when the step had ended")
+	for _, relay := range others {
+		s.start(relay)
+	}
+	s.end()
 }

@@ -84,7 +84,8 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			m.failures = 0
 			if s, ok := owner.(Shelver); ok && !f.landed && s.Shelve() {
 				t.land(f)
-			} else {
+			} else if !f.landed {
+				m.refusals++
 				t.retryLater(now, f)
 			}
 			continue

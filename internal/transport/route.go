@@ -12,6 +12,14 @@ import (
 // maxPaths is how many paths to one site are remembered before idle ones go.
 const maxPaths = 64
 
+const (
+	// Queues share their paths' windows, and the first served takes what room there
+	// is. One that has seen maxPassed chunks of others go is served first.
+	maxPassed = 8
+	// A message refused this often may be for ever, and goes behind all others.
+	maxRefusals = 10
+)
+
 // route is all that is bound for one site, and the ways there.
 type route struct {
 	to     mesh.Site
@@ -29,6 +37,7 @@ type route struct {
 type queue struct {
 	messages []*Message
 	bytes    int
+	passed   int
 }
 
 func (q *queue) Len() int      { return len(q.messages) }
@@ -36,6 +45,9 @@ func (q *queue) Swap(i, j int) { q.messages[i], q.messages[j] = q.messages[j], q
 
 func (q *queue) Less(i, j int) bool {
 	a, b := q.messages[i], q.messages[j]
+	if spurned := b.refusals >= maxRefusals; spurned != (a.refusals >= maxRefusals) {
+		return spurned
+	}
 	return a.Priority < b.Priority || a.Priority == b.Priority && a.order < b.order
 }
 
@@ -69,24 +81,41 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 
 // serve sends one message of each of a route's queues, and reports whether it moved any.
 func (t *Transport) serve(now time.Time, r *route) (moved bool) {
-	for class := range r.queues {
-		for mode := range r.queues[class] {
-			q := &r.queues[class][mode]
-			if q.Len() == 0 {
-				continue
-			}
-			if m := q.messages[0]; m.dead() || !m.peer.ready() {
-				heap.Pop(q)
-				t.enqueue(now, m)
-				moved = true
-			} else if p, relay := t.choose(now, t.route(now, r.to), q); relay != nil {
-				heap.Pop(q)
-				t.transmit(now, m, p, relay)
-				moved = true
+	for _, overdue := range [...]bool{true, false} {
+		for class := range r.queues {
+			for mode := range r.queues[class] {
+				if q := &r.queues[class][mode]; q.Len() > 0 && (q.passed >= maxPassed) == overdue {
+					moved = t.serveQueue(now, r, q) || moved
+				}
 			}
 		}
 	}
 	return moved
+}
+
+func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
+	m := q.messages[0]
+	if m.dead() || !m.peer.ready() {
+		heap.Pop(q)
+		t.enqueue(now, m)
+		return true
+	}
+	p, relay := t.choose(now, t.route(now, r.to), q)
+	if relay == nil {
+		return false
+	}
+	heap.Pop(q)
+	if m.Class != wire.Control {
+		for class := range r.queues {
+			for mode := range r.queues[class] {
+				other := &r.queues[class][mode]
+				other.passed += min(other.Len(), 1)
+			}
+		}
+	}
+	q.passed = 0
+	t.transmit(now, m, p, relay)
+	return true
 }
 
 // route returns the route to a site, with its paths up to date.

@@ -74,6 +74,7 @@ type Message struct {
 	done     bool
 	sent     bool
 	failures int
+	refusals int
 	size     int
 	order    uint64
 	numbers  []uint64 // of its flights

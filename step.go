@@ -57,10 +57,12 @@ const decisionTime = 3 * time.Second
 type Step struct {
 	job  *Job
 	core *collective.Step // guarded by the endpoint's lock
+	// doubtAt is when its one decisionTime ends, however many calls wait. The same lock guards it.
+	doubtAt time.Time
 }
 
 // Number returns the step's place in its job, counting those that aborted.
-// If most of the job's sites restart at once, numbers may jump ahead.
+// After a restart that left no majority with its memory, numbers may jump ahead.
 func (s *Step) Number() uint64 { return s.core.Number() }
 
 // AllReduce combines every member's src into every member's dst.
@@ -151,7 +153,8 @@ func (s *Step) Abort(reason string) {
 // [*InDoubtError], or [ErrJobLost] or [net.ErrClosed] for a job that has ended.
 //
 // When ctx ends, Commit asks for an abort and waits up to three seconds more
-// for the decision, before it reports the step as in doubt.
+// for the decision, before it reports the step as in doubt. They are the step's:
+// what an [Op.Wait] has spent of them is not spent again.
 func (s *Step) Commit(ctx context.Context) error {
 	s.job.endpoint.driver.Do(s.core.Seal)
 	return s.conclude(ctx)
@@ -161,8 +164,14 @@ func (s *Step) conclude(ctx context.Context) error {
 	err := s.Resolve(ctx)
 	if _, doubt := errors.AsType[*InDoubtError](err); doubt {
 		driver := s.job.endpoint.driver
-		driver.Do(s.core.Expire)
-		grace, cancel := context.WithTimeout(context.Background(), decisionTime)
+		now := driver.Lock()
+		s.core.Expire(now)
+		if s.doubtAt.IsZero() {
+			s.doubtAt = now.Add(decisionTime)
+		}
+		left := s.doubtAt.Sub(now)
+		driver.Unlock()
+		grace, cancel := context.WithTimeout(context.Background(), left)
 		defer cancel()
 		err = s.Resolve(grace)
 		driver.Do(func(time.Time) { s.core.Detach() })

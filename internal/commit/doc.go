@@ -16,6 +16,7 @@
 // one has stopped for good. If more than half of the delegates restart, aborts
 // that only they knew of are forgotten, so a job that goes on skips to numbers
 // that they cannot have used (Member.Skip). A commit is never forgotten so.
+// It also skips when a site aborts alone, for a majority that a restart has spoilt.
 //
 // # Map
 //

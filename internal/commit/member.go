@@ -39,6 +39,7 @@ type Member struct {
 	leaving bool
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
+	offered view // the first that a veteran has proposed since its last
 
 	// Neighbours. A delegate has locals and remotes, a plain host its head.
 	head       *peer
@@ -235,6 +236,7 @@ func (m *Member) Settled() bool {
 func (m *Member) lead() bool {
 	if !m.inView() {
 		m.judgeLoss()
+		m.abandonOffer()
 		return m.formView()
 	}
 	if f := m.stranded(); f.exists() {

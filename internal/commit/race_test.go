@@ -140,3 +140,60 @@ func TestPlantedCommitWithoutQuorumIsCaught(t *testing.T) {
 		t.Fatalf("the sweep missed the bug: %v\n%s", err, out)
 	}
 }
+
+// restartedAndCutOff restarts the second of three sites, and cuts off the first.
+func restartedAndCutOff(w *world) {
+	w.route = isolating(0)
+	w.start(w.at(1, 0))
+}
+
+func TestMajorityWithARestartedSiteAbortsAnUnvotedStep(t *testing.T) {
+	w := joined(t, 1, 2, 1)
+	w.commitOne()
+	restartedAndCutOff(w)
+	w.open(w.at(2, 0))
+	w.await("the abort", 2*patience, func(n *node) bool { return n == w.at(0, 0) || n == w.at(1, 0) || knows(1)(n) })
+	w.route = steady
+	w.commitOne()
+}
+
+func TestMajorityWithARestartedSiteWaitsOnAVotedStep(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	w.commitOne()
+	c := w.at(2, 0)
+	w.route = dropping(func(_, to *node) bool { return to == c })
+	w.each(w.vote)
+	w.await("a commit", time.Second, func(n *node) bool { return n == c || knows(1)(n) })
+	restartedAndCutOff(w)
+	if w.pass(2 * patience); knows(1)(c) {
+		t.Fatalf("c cannot know the outcome:\n%s", w)
+	}
+	w.route = steady
+	w.await("the commit", patience, func(n *node) bool { return n.Commits() == 2 })
+}
+
+func TestMajorityAbortsInAViewThatTheSurvivorNeverEntered(t *testing.T) {
+	w := joined(t, 2, 1, 1)
+	w.amnesia = true
+	w.commitOne()
+	a, b, c := w.at(0, 0), w.at(1, 0), w.at(2, 0)
+	// c proposes the next view, but never hears that the others have.
+	old := c.view.id
+	w.route = dropping(func(from, to *node) bool {
+		return to == c && c.proposal().id != 0 || from == c && c.proposal().id == 0
+	})
+	w.start(w.at(0, 1))
+	w.await("the next view", 2*patience, func(n *node) bool { return n == c || inView(n) && n.view.id != old })
+	if c.view.id != old {
+		t.Fatalf("the script went astray:\n%s", w)
+	}
+	step := a.Next()
+	w.abort(a, Requested)
+	w.await("the abort", patience, func(n *node) bool { return n == c || knows(step)(n) })
+	w.pass(time.Second)
+	w.start(a)
+	w.start(w.at(0, 1))
+	w.start(b)
+	w.route = steady
+	w.commitOne()
+}

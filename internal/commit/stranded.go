@@ -29,7 +29,7 @@ func (m *Member) stranded() Fault {
 	if site.voted {
 		return Fault{}
 	}
-	if gone := m.gone(m.view); m.headless(gone) {
+	if gone := m.gone(m.view); m.headless(gone) || gone != 0 && m.forgetfulMajority() {
 		return m.restartOf(gone)
 	}
 	// Two sites have no majority without each other. The last two conditions
@@ -43,6 +43,24 @@ func (m *Member) stranded() Fault {
 		}
 	}
 	return Fault{}
+}
+
+// forgetfulMajority reports whether most sites can talk, but have no quorum
+// because some of them have restarted, and the rest are given up. All who remain
+// must be known to be in the view: were this delegate to restart too, they would
+// otherwise use the step's number again.
+func (m *Member) forgetfulMajority() bool {
+	gone, talking := m.gone(m.view), 0
+	for i, p := range m.remotes {
+		if p == nil || !m.quiet(p) {
+			talking++
+		}
+		if p != nil && !gone.Has(mesh.Site(i)) &&
+			(p.state == nil || p.state.view.id != m.view.id || m.quiet(p) && !m.givenUp(p)) {
+			return false
+		}
+	}
+	return 2*talking > len(m.remotes) && !m.quorum(m.audible())
 }
 
 // strand ends the view for a fault that stranded gave. Only the delegate of one

@@ -104,11 +104,26 @@ func (m *Member) proposal() view {
 // formView installs the proposal if every delegate has made it.
 func (m *Member) formView() bool {
 	v := m.proposal()
+	if m.veteran && m.offered.id == 0 {
+		m.offered = v
+	}
 	if v.id == 0 || slices.ContainsFunc(m.remotes, func(p *peer) bool { return p != nil && p.state.proposal != v.id }) {
 		return false
 	}
 	m.enter(v, m.pooled(m.neighbours).ledger)
 	return m.inView()
+}
+
+// abandonOffer skips to the next era if most delegates have restarted since this
+// one proposed a view. They may have installed it unheard, and aborted its steps.
+func (m *Member) abandonOffer() {
+	if m.offered.id == 0 {
+		return
+	}
+	if gone := m.gone(m.offered); m.headless(gone) {
+		m.offered = view{}
+		m.adopt(m.ledger.abandoned(m.restartOf(gone)))
+	}
 }
 
 // invitedBy reports whether a neighbour speaks of a new view with a place for
@@ -130,7 +145,7 @@ func (m *Member) enter(v view, l ledger) {
 		m.ledger = l
 		m.history.extend(v.first, l)
 	}
-	m.veteran, m.view, m.roster = true, v, nil
+	m.veteran, m.view, m.offered, m.roster = true, v, view{}, nil
 	if m.delegate && v.seats[m.site].roster == m.rosterHash() {
 		m.roster = make([]uint64, len(m.locals))
 		for i, p := range m.locals {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
 )
@@ -91,6 +92,7 @@ type judge struct {
 	streams  map[uint64]*stream
 	counters map[record.Host]record.Counters
 	broken   map[Promise]int
+	spells   []spell
 	// unsettled holds the hosts that were killed since the cluster was last
 	// seen whole. Their peers' streams and steps may fail.
 	unsettled map[record.Host]bool
@@ -111,6 +113,7 @@ func Judge(dir string) (*Verdict, error) {
 	j := &judge{
 		in: in, watch: NewWatch(setup), jobs: map[string]*job{}, streams: map[uint64]*stream{},
 		counters: map[record.Host]record.Counters{}, broken: map[Promise]int{}, unsettled: map[record.Host]bool{},
+		spells: []spell{{world: world{setup: setup}}},
 	}
 	for _, spec := range setup.Jobs {
 		j.jobs[spec.Name] = newJob(j, spec)
@@ -126,6 +129,9 @@ func Judge(dir string) (*Verdict, error) {
 		}
 		j.observe(e)
 		j.watch.Observe(e)
+		if e.Kind == record.Faulted || e.Kind == record.Undone {
+			j.spells = append(j.spells, spell{e.At, world{setup, slices.Clone(j.watch.world.faults)}})
+		}
 	}
 	for _, spec := range setup.Jobs {
 		j.jobs[spec.Name].judgeAborts()
@@ -164,7 +170,7 @@ func (j *judge) observe(e record.Event) {
 		j.counted(e)
 	case record.Opened, record.Wrote, record.Read:
 		j.observeStream(e)
-	case record.Joined, record.Fetched, record.Entered, record.Finished:
+	case record.Joined, record.Fetched, record.Entered, record.Summed, record.Finished:
 		if job := j.jobs[e.Job]; job != nil {
 			job.observe(e)
 		}

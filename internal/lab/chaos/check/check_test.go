@@ -21,7 +21,8 @@ var (
 		Links: [][2]string{{"a", "b"}, {"b", "c"}},
 		Jobs:  []record.Job{{Name: "job", Hosts: hosts, Patience: time.Minute, Deadline: time.Second}},
 	}
-	sum = record.Call{Kind: record.AllReduce, Type: sample.BF16, Count: 100}
+	start = time.Unix(1e9, 0)
+	sum   = record.Call{Kind: record.AllReduce, Type: sample.BF16, Count: 100}
 )
 
 // script builds a record by hand.
@@ -104,6 +105,18 @@ func (s *script) abort(asked bool) {
 	s.finish(sum, "")
 }
 
+// expire aborts a step at its deadline, because of c. Only the given hosts had their sums.
+func (s *script) expire(summed ...record.Host) {
+	s.enter(sum)
+	for _, host := range summed {
+		s.add(record.Event{Kind: record.Summed, Host: host, Job: "job", Step: s.step})
+	}
+	s.finish(sum, "")
+	for i := len(s.events) - len(hosts); i < len(s.events); i++ {
+		s.events[i].At, s.events[i].Overdue = start.Add(2*time.Second), time.Second
+	}
+}
+
 func (s *script) stream(from, to record.Host) {
 	name := uint64(2 * len(s.events))
 	for reply, ends := range [][2]record.Host{{from, to}, {to, from}} {
@@ -143,7 +156,9 @@ func (s *script) restart() {
 func (s *script) judge() *Verdict {
 	var file []byte
 	for _, e := range slices.Concat([]record.Event{{Kind: record.Began, Setup: &line}}, s.events, []record.Event{{Kind: record.Ended}}) {
-		e.At = time.Unix(1e9, 0)
+		if e.At.IsZero() {
+			e.At = start
+		}
 		text, _ := json.Marshal(e)
 		file = append(append(file, text...), '\n')
 	}
@@ -215,7 +230,26 @@ func TestEachRuleCanFail(t *testing.T) {
 		}},
 		{"a lost job", OneOutcome, func(s *script) { s.add(record.Event{Kind: record.Failed, Job: "job"}) }},
 		{"a Commit that outstays its deadline", Progress, func(s *script) { s.last(record.Finished).Overdue = time.Minute }},
-		{"a process that was frozen meanwhile", "", func(s *script) { e := s.last(record.Finished); e.Overdue, e.Frozen = time.Minute, time.Minute }},
+		{"a process that was frozen meanwhile", "", func(s *script) { e := s.last(record.Finished); e.Overdue, e.FrozenOverdue = time.Minute, time.Minute }},
+		{"a freeze before the deadline", Progress, func(s *script) { e := s.last(record.Finished); e.Overdue, e.Frozen = time.Minute, time.Minute }},
+		{"a deadline blamed on the slow site", "", func(s *script) { s.expire(a, b) }},
+		{"a deadline blamed on a site that was done", OnlyDelay, func(s *script) { s.expire(a, c) }},
+		{"a deadline blamed on the site that was away", "", func(s *script) { s.fault("isolate", "site/c"); s.expire() }},
+		{"a deadline blamed on a site that only waited", OnlyDelay, func(s *script) {
+			s.fault("pause", "host/a/0")
+			s.last(record.Faulted).At = start.Add(-time.Minute)
+			s.expire()
+		}},
+		{"a jump with no restart", OneOutcome, func(s *script) { s.abort(true); s.step = 1e9; s.commit(sum, 0, 1, 2) }},
+		{"a jump after a restart", "", func(s *script) { s.restart(); s.abort(false); s.step = 1e9; s.commit(sum, 0, 1, 2) }},
+		{"a majority that hangs on a step with no votes", Progress, func(s *script) {
+			s.fault("kill", "host/c/0")
+			s.add(record.Event{Kind: record.Undone, Fault: s.last(record.Faulted).Fault})
+			s.enter(sum)
+			s.events = s.events[:len(s.events)-1] // c never entered it
+			s.fault("isolate", "site/a")
+			s.demand(b, c)
+		}},
 		{"no plan from a live controller", Progress, func(s *script) { s.last(record.Counted).Counters.Planned = false }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -37,8 +37,10 @@ type step struct {
 
 	// What might explain an abort.
 	suspects map[string]bool // sites that asked for it, or restarted
-	expired  bool            // a caller's deadline passed
+	due      time.Time       // the earliest deadline that passed
 	patient  bool            // a host may have been silent for the job's Patience
+	summed   map[record.Host]time.Time
+	frozen   map[record.Host]bool
 	reports  []record.Event
 }
 
@@ -52,7 +54,10 @@ func newJob(j *judge, spec record.Job) *job {
 func (j *job) observe(e record.Event) {
 	s := j.steps[e.Step]
 	if s == nil {
-		s = &step{number: e.Step, entered: map[record.Host]record.Event{}, suspects: map[string]bool{}}
+		s = &step{
+			number: e.Step, entered: map[record.Host]record.Event{}, suspects: map[string]bool{},
+			summed: map[record.Host]time.Time{}, frozen: map[record.Host]bool{},
+		}
 		j.steps[e.Step] = s
 	}
 	switch e.Kind {
@@ -62,6 +67,8 @@ func (j *job) observe(e record.Event) {
 		j.fetch(s, e)
 	case record.Entered:
 		j.enter(s, e)
+	case record.Summed:
+		s.summed[e.Host] = e.At
 	case record.Finished:
 		j.finish(s, e)
 	}
@@ -101,7 +108,7 @@ func (j *job) fetch(s *step, e record.Event) {
 }
 
 func (j *job) enter(s *step, e record.Event) {
-	if next, ok := j.next[e.Host]; ok && next != e.Step {
+	if next, ok := j.next[e.Host]; ok && next != e.Step && !j.mayJump(next, e.Step) {
 		j.violate(OneOutcome, "%s entered %s when step %d was next", e.Host, j.name(s), next)
 	}
 	if e.Commits != j.knows[e.Host] {
@@ -122,9 +129,20 @@ func (j *job) enter(s *step, e record.Event) {
 	}
 }
 
+// mayJump reports whether a host may pass over step numbers: only to the next
+// era, after an abort, and when some site's first host has restarted.
+func (j *job) mayJump(next, to uint64) bool {
+	const era = 1_000_000_000
+	return to == (next/era+1)*era && j.steps[next-1].outcome == record.Aborted &&
+		slices.ContainsFunc(j.spec.Members(0), func(h record.Host) bool { return j.unsettled[h] })
+}
+
 func (j *job) finish(s *step, e record.Event) {
-	s.expired = s.expired || e.Overdue > 0
-	if e.Overdue-e.Frozen > maxOverdue {
+	if due := e.At.Add(-e.Overdue); e.Overdue > 0 && (s.due.IsZero() || due.Before(s.due)) {
+		s.due = due
+	}
+	s.frozen[e.Host] = s.frozen[e.Host] || e.Frozen > 0
+	if e.Overdue-e.FrozenOverdue > maxOverdue {
 		j.violate(Progress, "Commit of %s returned at %s %v after its deadline", j.name(s), e.Host, e.Overdue)
 	}
 	if e.Outcome == record.InDoubt {
@@ -200,29 +218,4 @@ func (j *job) mismatched(s *step) bool {
 		}
 	}
 	return false
-}
-
-// judgeAborts demands a cause for every abort, and that it be the one named. It
-// runs last, since the host that caused one may be the last to say so.
-func (j *job) judgeAborts() {
-	for _, s := range j.aborts {
-		// A host that had not reported when the run ended may have passed its deadline.
-		unheard := j.spec.Deadline > 0 && len(s.reports) < len(j.spec.Hosts) && s.number >= j.commitsEnd()
-		// These name whoever was slow, silent or odd, and that may be any of the job's sites.
-		anyone := s.expired || unheard || s.patient || j.mismatched(s)
-		for _, e := range s.reports {
-			if !slices.Contains(j.spec.Sites(), e.Blamed) || !anyone && !s.suspects[e.Blamed] {
-				j.violate(OnlyDelay, "%s aborted at %s, and %s gave no cause: %s", j.name(s), e.Host, e.Blamed, e.Error)
-				break
-			}
-		}
-	}
-}
-
-// commitsEnd returns the number after that of the last step that committed.
-func (j *job) commitsEnd() uint64 {
-	if len(j.commits) == 0 {
-		return 0
-	}
-	return j.commits[len(j.commits)-1].number + 1
 }

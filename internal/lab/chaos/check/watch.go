@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
@@ -15,7 +16,8 @@ import (
 //     opens and is answered;
 //   - a job whose hosts can all talk commits a new step at each of them;
 //   - in a job with deadlines, a host that can talk to a majority of the sites
-//     learns how its open step ended;
+//     learns how its open step ended, unless that may hang on what one of them
+//     has forgotten;
 //   - a host that can talk to the controller has its plan.
 //
 // It is cheap, so a harness can hold its faults for just as long as it must.
@@ -26,6 +28,8 @@ type Watch struct {
 	owed       map[debt]bool
 
 	open    map[member]bool         // has a step with no outcome
+	latest  map[member]record.Event // the last step that it entered, in any life
+	kills   int                     // of hosts, since the cluster was last whole
 	joining map[member]bool         // was killed, and has not joined again
 	fresh   map[member]bool         // entered that step after the demand
 	dialled map[uint64]record.Event // since the demand
@@ -53,7 +57,8 @@ const (
 func NewWatch(setup *record.Setup) *Watch {
 	return &Watch{
 		setup: setup, world: world{setup: setup}, owed: map[debt]bool{},
-		open: map[member]bool{}, joining: map[member]bool{}, fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
+		open: map[member]bool{}, latest: map[member]record.Event{}, joining: map[member]bool{},
+		fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
 	}
 }
 
@@ -63,6 +68,9 @@ func (w *Watch) Observe(e record.Event) {
 	switch e.Kind {
 	case record.Faulted:
 		w.world.faults = append(w.world.faults, e.Fault)
+		if e.Fault.Do == "kill" && strings.HasPrefix(e.Fault.Targets[0], "host/") {
+			w.kills++
+		}
 		for _, job := range w.setup.Jobs {
 			for _, host := range job.Hosts {
 				if e.Fault.Do == "kill" && names(e.Fault, host.String()) {
@@ -74,6 +82,10 @@ func (w *Watch) Observe(e record.Event) {
 		w.world.faults = slices.DeleteFunc(w.world.faults, func(f *record.Fault) bool { return f.ID == e.Fault.ID })
 	case record.Demand:
 		w.demand(e.At)
+	case record.Release:
+		if len(w.world.faults) == 0 {
+			w.kills = 0
+		}
 	case record.Started:
 		for _, job := range w.setup.Jobs {
 			delete(w.open, member{job.Name, e.Host})
@@ -82,7 +94,7 @@ func (w *Watch) Observe(e record.Event) {
 	case record.Joined:
 		delete(w.joining, who)
 	case record.Entered:
-		w.open[who], w.fresh[who] = true, true
+		w.open[who], w.fresh[who], w.latest[who] = true, true, e
 	case record.Finished:
 		if e.Outcome != record.InDoubt {
 			delete(w.open, who)
@@ -125,7 +137,8 @@ func (w *Watch) demand(at time.Time) {
 			heard, all := w.world.sitesHeard(&job, host), len(job.Sites())
 			if len(heard) == all {
 				w.owed[debt{host, aCommit, job.Name}] = true
-			} else if 2*w.remembering(&job, heard) > all && job.Deadline > 0 && w.open[member{job.Name, host}] {
+			} else if 2*len(heard) > all && job.Deadline > 0 && w.open[member{job.Name, host}] &&
+				(2*w.remembering(&job, heard) > all || w.unvoted(&job, host)) {
 				w.owed[debt{host, anOutcome, job.Name}] = true
 			}
 		}
@@ -141,6 +154,19 @@ func (w *Watch) remembering(job *record.Job, sites []string) (n int) {
 		}
 	}
 	return n
+}
+
+// unvoted reports whether no site can have voted on a host's open step, because
+// its sum lacks the input of a host that was killed before entering it. Then the
+// outcome hangs on nothing forgotten. After a second kill, the step may belong to
+// a membership that the sites out of reach have never heard of.
+func (w *Watch) unvoted(job *record.Job, host record.Host) bool {
+	step := w.latest[member{job.Name, host}]
+	return w.kills == 1 && slices.ContainsFunc(step.Ops, func(op record.Op) bool {
+		return op.Kind == record.AllReduce && op.Count > 0 && slices.ContainsFunc(job.Members(op.Group), func(h record.Host) bool {
+			return w.joining[member{job.Name, h}] && w.latest[member{job.Name, h}].Step < step.Step
+		})
+	})
 }
 
 // Owed describes what the last demand has yet to see.

@@ -151,7 +151,7 @@ func (t *trainer) step(ctx context.Context) error {
 	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
 	a := t.prepare(step.Number(), random)
 	t.add(a.entered)
-	limited, frozenBefore := ctx, t.frost.beat()
+	limited, began := ctx, time.Now()
 	if t.deadline > 0 {
 		var cancel context.CancelFunc
 		limited, cancel = context.WithTimeout(ctx, t.deadline)
@@ -178,9 +178,9 @@ func (t *trainer) step(ctx context.Context) error {
 	err = step.Commit(limited)
 	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step}
 	if due, ok := limited.Deadline(); ok {
-		end.Overdue = max(time.Since(due), 0)
+		end.Overdue, end.FrozenOverdue = max(time.Since(due), 0), t.frost.since(due)
 	}
-	end.Frozen = t.frost.beat() - frozenBefore
+	end.Frozen = t.frost.since(began)
 	if end.Overdue > 0 {
 		t.deadline *= 2
 	} else if err == nil {
@@ -190,7 +190,7 @@ func (t *trainer) step(ctx context.Context) error {
 		end.Outcome = record.InDoubt
 		t.add(end)
 		err = step.Resolve(ctx)
-		end.Overdue, end.Frozen = 0, 0
+		end.Overdue, end.FrozenOverdue, end.Frozen = 0, 0, t.frost.since(began)
 	}
 	return t.finish(a, end, err)
 }

@@ -72,6 +72,8 @@ type Event struct {
 	Overdue time.Duration `json:"overdue,omitempty"`
 	// Frozen is how long, during the step, the whole process did not run at all.
 	Frozen time.Duration `json:"frozen,omitempty"`
+	// FrozenOverdue is the part of Frozen that came after the deadline.
+	FrozenOverdue time.Duration `json:"frozen_overdue,omitempty"`
 	// Disturbed says that the last committed result changed after its commit.
 	Disturbed bool `json:"disturbed,omitempty"`
 

@@ -65,3 +65,42 @@ Each demanded something that Braid does not promise. No seed, workload or time l
 
 The planted `no-quorum` first showed as a lost job and not as a split, because a host that hears of a
 commit it never voted for stops. A lost job is now filed under *one outcome*.
+
+## An independent review
+
+Someone who wrote neither Braid nor the checker judged those three changes, and `e6066f7`. All four
+had left something. The rules are now as in `fb8a939`.
+
+- **A: the old rule was wrong, and the new one too loose.** The site named must now have been cut off,
+  stopped or frozen, had a fault on its own relays or links, or been late to begin or finish. Being late
+  to finish does not count while another site is away for the whole step. On kept records the first
+  draft failed four aborts, all in jobs of two sites, where a host that had lost its own way out named
+  the other site. It cannot tell, so silence may name either end unless a third site can. Any site also
+  passes if the record implicates none.
+- **B: the old rule was wrong only if the last site had voted**
+  (`TestMajorityWithARestartedSiteWaitsOnAVotedStep`). In the run that failed it had not, so Braid was
+  at fault. An outcome is owed again where the record proves that nobody voted, and that rule fails the
+  original record of seed 10. Such a site now aborts alone (`b625afc`).
+- **C: the old rule was wrong, but was not the whole story.** A process that does not run cannot return.
+  But only a freeze *after* the deadline is now forgiven. And see bug 4.
+- **`e6066f7` made its test stricter, but numbers could still be used twice**, if a majority aborted
+  steps in a view that the survivor had only proposed. A new script showed the split, and such a
+  survivor now skips too. One gap remains, by argument: a sole survivor that is not a first host. The
+  simulator's judge still excuses a number whose witnesses are all dead.
+
+Aborting alone has a price, and two judges were changed to allow just that. Numbers may jump to the next
+10^9 after an abort while a first host has restarted. And an abort that ends in a jump may give another
+reason than the far side gave; 8 or more of 6,000 seeds did. Outcomes must match as before. The
+Promela model does not have this rule. 15,000 seeds of `TestRandomFaults` passed.
+
+Eight seeds were first run on `bf74bba`, to get records. Seed 10 failed, with two bugs:
+
+**4. Each `Wait` had three seconds of grace of its own** (`319067c`). A cut-off host that waited
+for four operations and then committed returned 15.0 s late, and was never frozen. The step now has one grace.
+
+**5. Refused chunks starved streams** (`acb3589`). Bounces off a dead host shrank a path's window.
+The host restarted and refused the open step's chunks, whose resends took all of the window, and a
+stream made no progress in 60 s. A queue that is passed over eight times now goes first.
+`TestRefusedChunksStarveNoStream` hung before, and passes.
+
+With the strict rules and these fixes, seeds 2, 3 and 10 to 13 passed, once each.

@@ -67,6 +67,7 @@ made the model too large: four sites with one led ballot passed 12 million state
   that only the dead knew of are forgotten, so step numbers jump to the next multiple of 10^9 (at first
   they were used again: see `bugs-chaos.md`). Commits are never forgotten.
   If every survivor has voted, the job is lost, and all are told.
+- Numbers also jump when a site aborts alone because a restart has spoilt the majority (`bugs-chaos.md`).
 - If every host restarts, the job begins again at step 0.
 - A lone abort may name a different site from the one that the other side names. So may a host that
   misses more than six distinct faults in a row.

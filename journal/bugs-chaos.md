@@ -91,7 +91,8 @@ had left something. The rules are now as in `fb8a939`.
 Aborting alone has a price, and two judges were changed to allow just that. Numbers may jump to the next
 10^9 after an abort while a first host has restarted. And an abort that ends in a jump may give another
 reason than the far side gave; 8 or more of 6,000 seeds did. Outcomes must match as before. The
-Promela model does not have this rule. 15,000 seeds of `TestRandomFaults` passed.
+Promela model does not have this rule. 15,000 seeds of `TestRandomFaults` passed. As first built, a site
+that had been cut off skipped the aborts that it had missed (`TestCutOffSiteSeesEveryAbortBeforeASkip`).
 
 Eight seeds were first run on `bf74bba`, to get records. Seed 10 failed, with two bugs:
 

@@ -117,6 +117,15 @@ func (h *history) add(r run) {
 	}
 }
 
+// runStart returns the first step of the run that holds a step.
+func (h history) runStart(step uint64) uint64 {
+	i := sort.Search(len(h), func(i int) bool { return h[i].from > step })
+	if i == 0 {
+		return 0
+	}
+	return h[i-1].from
+}
+
 // outcome looks up a step, which must have been decided.
 func (h history) outcome(step uint64) (Outcome, bool) {
 	i := sort.Search(len(h), func(i int) bool { return h[i].from > step })

@@ -122,11 +122,11 @@ func (m *Member) View() (id uint64, ok bool) {
 func (m *Member) Next() uint64 { return m.ledger.next }
 
 // Skip returns the first step from the given one on that a caller should begin.
-// It passes over the numbers that were given up when a majority restarted, but
-// never the first step after a commit, so that every host sees an abort.
+// It passes over the numbers that were given up for want of a quorum, but not
+// those before them, so that a host that lags sees the aborts that the others saw.
 func (m *Member) Skip(step uint64) uint64 {
-	if step > m.ledger.since {
-		return max(step, m.ledger.next/era*era)
+	for start := (step/era + 1) * era; start <= m.ledger.next && step > max(m.ledger.since, m.history.runStart(start-1)); start += era {
+		step = start
 	}
 	return step
 }

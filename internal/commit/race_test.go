@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 )
@@ -155,6 +156,30 @@ func TestMajorityWithARestartedSiteAbortsAnUnvotedStep(t *testing.T) {
 	w.await("the abort", 2*patience, func(n *node) bool { return n == w.at(0, 0) || n == w.at(1, 0) || knows(1)(n) })
 	w.route = steady
 	w.commitOne()
+}
+
+func TestCutOffSiteSeesEveryAbortBeforeASkip(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	w.commitOne()
+	a, c := w.at(0, 0), w.at(2, 0)
+	w.route = isolating(0)
+	for range 3 {
+		w.abort(c, Requested)
+		w.pass(3 * time.Second)
+	}
+	restartedAndCutOff(w)
+	w.await("the skip", 2*patience, func(n *node) bool { return n != c || n.Next() == era })
+	w.route = steady
+	w.commitOne()
+	var seen []uint64
+	for _, step := range []uint64{1, 2, 3, 4} {
+		if slices.ContainsFunc(w.verdicts[step], func(v verdict) bool { return v.node == a }) {
+			seen = append(seen, step)
+		}
+	}
+	if len(seen) != 4 || len(w.verdicts[5]) != 0 {
+		t.Fatalf("of steps 1 to 4, the site that was cut off saw %v", seen)
+	}
 }
 
 func TestMajorityWithARestartedSiteWaitsOnAVotedStep(t *testing.T) {

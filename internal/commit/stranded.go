@@ -50,6 +50,10 @@ func (m *Member) stranded() Fault {
 // must be known to be in the view: were this delegate to restart too, they would
 // otherwise use the step's number again.
 func (m *Member) forgetfulMajority() bool {
+	// A site that has just been reconnected may hear of the restart before it hears the rest.
+	if broken := m.round.brokenAt; broken.IsZero() || !m.reached(broken.Add(m.quietTime())) {
+		return false
+	}
 	gone, talking := m.gone(m.view), 0
 	for i, p := range m.remotes {
 		if p == nil || !m.quiet(p) {

@@ -25,6 +25,8 @@ Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: ra
 For bug 2, refusing lanes while secluded would have been simpler. But the last relay alive in a site with no hosts
 looks just the same from within, and it must go on forwarding.
 
+Seeds 200,001 to 220,000 ran on 5756d9c, after the later changes to lanes and scheduling, with no violation.
+
 ## The long campaign
 
 With all of these fixed, seeds 1 to 100,000 ran with **no violation**: 222 hours of virtual time, 833,518 faults (a

@@ -59,6 +59,10 @@ paused a fifth of the time (`-stall`), six steps, virtual:
 
 After 6 to 10 s of far worse starvation, the next step now takes 2.6 to 3.1 s.
 
+One sighting is not explained. On a machine with a load of 50 to 117, steps of `herd.json` took 40 and 70 s in place of 11, and
+came back over four steps. Starving a lab on purpose (60 busy loops on its 4 cores, for 12 s) did not repeat that: the starved
+step took 18.6 s and the next three 10.7 s. Nor did five such trials in virtual time.
+
 ## Stale capacities
 
 A probe is 12 ms at twice the old rate; the spacing of its arrivals gives the capacity in one round trip. Each

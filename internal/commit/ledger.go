@@ -59,6 +59,17 @@ func (l ledger) abandoned(f Fault) ledger {
 	return l
 }
 
+// pastSkip returns the start of the next era if l shows that a skip passed over
+// the step, and otherwise the step.
+func (l ledger) pastSkip(step uint64) uint64 {
+	start := (step/era + 1) * era
+	if l.next < start || l.since > step ||
+		slices.ContainsFunc(l.runs, func(r run) bool { return step <= r.from && r.from < start }) {
+		return step
+	}
+	return start
+}
+
 func (l ledger) merged(other ledger) ledger {
 	closedAt := max(l.closedAt, other.closedAt)
 	if other.next > l.next {

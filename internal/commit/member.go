@@ -283,7 +283,12 @@ func (m *Member) adopt(other ledger) {
 		// and must not carry over into the next view.
 		l = l.aborted(l.lastFault(m.cfg.Self.Site), true)
 	}
-	m.history.extend(was.next, l)
+	from := was.next
+	if !wasInView {
+		// Between views no step is open, and those who miss a skip may yet commit the next.
+		from = l.pastSkip(from)
+	}
+	m.history.extend(from, l)
 	m.ledger = l
 	if l.next > was.next || !m.inView() {
 		m.resetRound()

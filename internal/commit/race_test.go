@@ -3,8 +3,8 @@ package commit
 import (
 	"os"
 	"os/exec"
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )

@@ -122,7 +122,8 @@ func (m *Member) abandonOffer() {
 	}
 	if gone := m.gone(m.offered); m.headless(gone) {
 		m.offered = view{}
-		m.adopt(m.ledger.abandoned(m.restartOf(gone)))
+		// The last fault again: a new one would show hosts the abort of a step that may never have begun.
+		m.adopt(m.ledger.abandoned(m.ledger.lastFault(m.restartOf(gone).Site)))
 	}
 }
 

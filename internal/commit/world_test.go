@@ -376,7 +376,11 @@ func (w *world) judgeOutcome(step uint64, v verdict) {
 			w.t.Fatalf("step %d is split: %+v at %v, %+v at %v\n%s", step, old.Outcome, old.node.host, v.Outcome, v.node.host, w)
 		}
 		// A site that aborts with no quorum cannot know what reason the others gave.
-		alone := func(v verdict) bool { return v.Fault.Cause == Restarted && v.member.Next()/era > step/era }
+		// That excuses only the last reason before the skip.
+		alone := func(v verdict) bool {
+			skipTo := (step/era + 1) * era
+			return v.Fault.Cause == Restarted && v.member.Next() >= skipTo && v.member.history.runStart(skipTo-1) <= step
+		}
 		if old.Fault != v.Fault && !alone(old) && !alone(v) && !w.amnesia && len(w.hosts) > 2 && len(v.member.ledger.runs) < maxRuns {
 			w.t.Fatalf("step %d has two faults: %+v and %+v", step, old.Fault, v.Fault)
 		}

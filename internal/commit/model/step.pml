@@ -121,8 +121,8 @@ end:	do
 	PROPOSE(1) PROPOSE(2) PROPOSE(3) PROPOSE(4) PROPOSE(5) PROPOSE(6) PROPOSE(7) PROPOSE(8)
 	PROPOSE(9) PROPOSE(10) PROPOSE(11) PROPOSE(12) PROPOSE(13) PROPOSE(14) PROPOSE(15)
 
-	/* A site that holds back its vote aborts by itself. */
-	:: d_step { seated && unvoted && (N == 2 || 2 * size(gone) > N) -> stranded = stranded | ME; decide(Abort) }
+	/* A site that holds back its vote aborts by itself: here after any restart, in the code after some. */
+	:: d_step { seated && unvoted && (N == 2 || gone != 0) -> stranded = stranded | ME; decide(Abort) }
 	od
 }
 

@@ -241,7 +241,14 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.expire()
 		}},
 		{"a jump with no restart", OneOutcome, func(s *script) { s.abort(true); s.step = 1e9; s.commit(sum, 0, 1, 2) }},
-		{"a jump after a restart", "", func(s *script) { s.restart(); s.abort(false); s.step = 1e9; s.commit(sum, 0, 1, 2) }},
+		{"a jump that left a majority", OneOutcome, func(s *script) { s.restart(); s.abort(false); s.step = 1e9; s.commit(sum, 0, 1, 2) }},
+		{"a jump after a restart and a cut", "", func(s *script) {
+			s.restart()
+			s.fault("isolate", "site/a")
+			s.abort(false)
+			s.step = 1e9
+			s.commit(sum, 0, 1, 2)
+		}},
 		{"a majority that hangs on a step with no votes", Progress, func(s *script) {
 			s.fault("kill", "host/c/0")
 			s.add(record.Event{Kind: record.Undone, Fault: s.last(record.Faulted).Fault})

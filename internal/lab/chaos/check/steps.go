@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
@@ -108,7 +109,7 @@ func (j *job) fetch(s *step, e record.Event) {
 }
 
 func (j *job) enter(s *step, e record.Event) {
-	if next, ok := j.next[e.Host]; ok && next != e.Step && !j.mayJump(next, e.Step) {
+	if next, ok := j.next[e.Host]; ok && next != e.Step && !j.mayJump(next, e) {
 		j.violate(OneOutcome, "%s entered %s when step %d was next", e.Host, j.name(s), next)
 	}
 	if e.Commits != j.knows[e.Host] {
@@ -130,11 +131,25 @@ func (j *job) enter(s *step, e record.Event) {
 }
 
 // mayJump reports whether a host may pass over step numbers: only to the next
-// era, after an abort, and when some site's first host has restarted.
-func (j *job) mayJump(next, to uint64) bool {
+// era, after an abort, and when restarts of first hosts may have left no quorum.
+func (j *job) mayJump(next uint64, e record.Event) bool {
 	const era = 1_000_000_000
-	return to == (next/era+1)*era && j.steps[next-1].outcome == record.Aborted &&
-		slices.ContainsFunc(j.spec.Members(0), func(h record.Host) bool { return j.unsettled[h] })
+	last := j.steps[next-1]
+	if e.Step != (next/era+1)*era || last.outcome != record.Aborted {
+		return false
+	}
+	sites := len(j.spec.Sites())
+	killed := len(slices.DeleteFunc(j.spec.Members(0), func(h record.Host) bool { return !j.unsettled[h] }))
+	if killed == 0 || sites <= 2 {
+		return 2*killed > sites
+	}
+	// The survivors of fewer restarts are a majority, unless something else silenced one.
+	hindered := slices.ContainsFunc(j.spellsBetween(j.allHeard, e.At), func(w world) bool {
+		return slices.ContainsFunc(w.faults, func(f *record.Fault) bool {
+			return f.Do != "kill" || slices.ContainsFunc(f.Targets, func(t string) bool { return !strings.HasPrefix(t, "host/") })
+		})
+	})
+	return 2*killed >= sites || hindered || slices.ContainsFunc(j.spec.Hosts, func(h record.Host) bool { return last.frozen[h] })
 }
 
 func (j *job) finish(s *step, e record.Event) {

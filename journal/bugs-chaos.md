@@ -105,3 +105,29 @@ stream made no progress in 60 s. A queue that is passed over eight times now goe
 `TestRefusedChunksStarveNoStream` hung before, and passes.
 
 With the strict rules and these fixes, seeds 2, 3 and 10 to 13 passed, once each.
+
+## A second independent review
+
+Someone who wrote none of it judged `b625afc`, `fb8a939` and `a870671`.
+
+**Aborting alone is safe.** A commit needs every site's vote, and the site has withheld its own and
+leaves the view for good. Nor can it miss a commit, since none can pass a step that it has not voted on.
+The Promela model now lets an unvoted site abort after any restart, which is more than the code does.
+It holds for 2, 3 and 4 sites (99,676, 2,629,878 and 4,425,833 states), and still catches both planted
+bugs. It models one step, so views and the skip rest on argument, scripts and seeds.
+
+**6. The skip was not safe** as of `a870671`. A host between views that heard of a skip was shown an
+abort of its next number, which nobody had begun. If all who knew of the skip then restarted, the rest
+committed that number. Found by argument; it takes three or more restarts. Two scripts in `skip_test.go`
+showed the split, and pass now that such a host is shown no abort. They judge that host on the steps
+that `Begin` would give it; the shared judge would also count a number that `Skip` hides.
+
+**Both judges were looser than the promise**, and are narrower now:
+
+- A second reason for an abort was excused by any later skip. Now only the last reason before one is.
+- Chaos allowed a jump after any first host's restart. Now the restarts must be enough to spoil the
+  quorum, or come with another fault or a freeze. Four kept records with jumps pass as before. The rule
+  does not prove that the other fault silenced anyone.
+
+20,000 seeds of `TestRandomFaults` passed with the fix and the narrower judge. No new chaos run was
+made. The gap in `docs/promises.md`, of a sole survivor that is still rejoining, remains.

@@ -131,3 +131,20 @@ that `Begin` would give it; the shared judge would also count a number that `Ski
 
 20,000 seeds of `TestRandomFaults` passed with the fix and the narrower judge. No new chaos run was
 made. The gap in `docs/promises.md`, of a sole survivor that is still rejoining, remains.
+
+## A third independent review
+
+Someone who wrote none of it judged `60cca40`, and changed no protocol code.
+
+- **The fix is safe**, by argument. It hides only aborts, from a host with no step open: `pastSkip` does
+  nothing if the step or a later one committed. Undoing either half makes its script fail with a split.
+- **No test is looser.** `awaitSkip` serves only the two new scripts, and passes over just the numbers
+  that `Begin` does. Both judges accept a subset of what they did. The old chaos case, a jump after
+  one restart of three, is kept and must now be rejected; the case with a cut is an addition.
+- **The gap was wider than documented**: the survivor need not be alone. In a throwaway script with sites
+  of 3, 1 and 1 hosts, the large site's first host restarted and proposed a view. The other two installed
+  it unheard, aborted step 2 and restarted. Step 2 then committed, with three survivors. A first host
+  that has never been in a view keeps no offer, and so does not skip. `docs/promises.md` now says so.
+- **It cannot split live hosts or spoil a result**, by argument. A commit needs every host's vote, and a
+  host that saw the abort is past that number for life. Data is named by view as well as step, so the
+  first attempt's cannot enter the second.

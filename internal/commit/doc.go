@@ -17,6 +17,7 @@
 // that only they knew of are forgotten, so a job that goes on skips to numbers
 // that they cannot have used (Member.Skip). A commit is never forgotten so.
 // It also skips when a site aborts alone, for a majority that a restart has spoilt.
+// One case, in which no live host saw the abort, misses the skip: see docs/promises.md.
 //
 // # Map
 //

@@ -170,13 +170,18 @@ func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Li
 	}
 	active := lanes[:min(max(int(last.Width), 1), len(lanes))]
 	trunk := mesh.Link{Up: true, RTT: active[0].RTT}
+	full := 0
 	for _, l := range active {
-		trunk.Full = trunk.Full || l.Full
+		if l.Full {
+			full++
+		}
 		trunk.RTT = min(trunk.RTT, l.RTT)
 		trunk.Wait += l.Wait / time.Duration(len(active))
 		trunk.Loss += l.Loss / float64(len(active))
 		trunk.Capacity += l.Capacity
 	}
+	// A queue on the link delays every lane. A few of many are only on busy machines.
+	trunk.Full = 2*full >= len(active)
 	for _, l := range lanes {
 		trunk.Rate += l.Rate
 		trunk.Inbound |= l.Inbound

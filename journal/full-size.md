@@ -3,7 +3,8 @@
 The lab hides packet rates, connection counts and many relays sharing one link. So we deployed Braid as an
 operator would: `braid init`, one process on each virtual machine, and `braid bench` on every host.
 
-**Larkspur's full size, 625 machines and 3 GB, was not run.** We asked for the machines once, and could not get them.
+**Larkspur's full size, 625 machines and 3 GB, was not run.** We asked for the machines once, and could not get them. The largest
+run had 337: all 40 relays a site, but 16 hosts for 64, and half the bytes over links of half the capacity.
 
 ## The network
 
@@ -17,7 +18,7 @@ The MTU was 1,500. Three things set this network apart from a real one:
 
 ## Steps
 
-Relays had 4 cores and hosts 2. Every element of every step was checked, none was wrong, and no step was retried.
+Hosts had 2 cores and relays 4, but on 337 machines all but four relays of a site had 2, and `lane_mbps` was 200. Every element of every step was checked, none was wrong, and no step was retried.
 
 | Machines | Relays + hosts a site | MB | | Steps | Mean sync, s | x floor |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -29,6 +30,12 @@ Relays had 4 cores and hosts 2. Every element of every step was checked, none wa
 | 121 | 8 + 12 | 600 | 400 | 4 | 3.02 | 1.60 |
 | 121 | 7 or 8 + 12 | 600 | 200; a relay of each site added, drained and removed | 9 | **2.82** | 1.49 |
 | 121 | 8 + 12 | 600 | 200; 186 streams, and the faults below | 13 | 3.26 | |
+| 337 | 40 + 16 | 1,500 | three links slump to a quarter or so, for a floor of 2.09 s; two relays' machines lose their links | 8 | 4.04 | 1.93 |
+| 337 | 40 + 16 | 1,500 | 928 streams; relays killed and paused, a link cut | 11 | 3.47 | |
+| 337 | 40 + 16 | 1,500 | 928 streams, with the second fix below | 5 | **3.09** | 1.63 |
+| 337 | 40 + 16 | 1,500 | the same run, going on under the faults below | 8 | 3.74 | |
+| 337 | 40 + 16 | 300 | | 6 | 3.04 | 1.61 |
+| 121 of those | 4 + 16 | 300 | the same links: 40 relays are 14% slower than 4, and the limit is 15% | 6 | 2.68 | 1.42 |
 
 On 121 machines each relay and host had about the load that it would have at full size. During a step the median relay
 forwarded 0.83 Gbit/s and the busiest 1.2, on 37% and 48% of a core; their machines were 46% and 55% busy. That is close to what
@@ -37,6 +44,28 @@ the machines can carry: offered 1 Gbit/s of plain UDP each way, the median pair 
 **Faults, on 121 machines.** Every site's lead was killed 0.8 s into a step, which took 3.34 s. In the next (3.33 s) another relay of
 each site was paused for 10 s and the controller was killed. Then the fastest link was cut as well: 3.83, 4.29 and 4.28 s. With everything
 back, 2.91 s. All 2,418 streams arrived exactly.
+
+**Faults, on 337 machines.** A tenth of the relays, every lead among them, were killed together, 0.6 s before a step (3.32 s). In the next, 12
+more were paused for 10 s and the controller was killed (3.95 s, then 3.11 s). With the fastest link cut too and still no controller, steps took 4.98 and 5.04 s. With
+the controller back they took 3.3 s, and at the end 2.92 s. All 12,064 streams arrived exactly. In the run before, the same relays were killed over 30 s,
+the first of them in mid-step, and the worst step took 4.04 s.
+
+## Costs on 337 machines
+
+| | Median | Most | Limit |
+| --- | --- | --- | --- |
+| a relay in a step of 1.5 GB: Mbit/s forwarded; % of a core; % of its machine | 350; 20; 56 | 900; 42; 75 | |
+| a host in that step: % of a core; % of its machine | 21; 47 | 31; 75 | |
+| a relay in the half minute after a job, probes and some restarts included, % of a core | 1.0 | **3.7** | 2 |
+| a relay's memory after 11 steps, MB; its open files | 62; 120 | 102; 123 | |
+| a host's memory, 188 MB of it the benchmark's buffers; its open files | 250; 48 | 270; 48 | |
+| the controller: % of a core; MB | | 4; 26 | 100; 500 |
+| from the last process starting to the first step's start, s | 4.3 | 8.8 | |
+| the same, to that step's commit | 7.2 | **13.2** | 10 |
+
+The slow start was the very first, when no two machines had yet spoken and two had lost their links; the other four committed within 8.1 s. On 121 machines, where we
+counted, the controller published 4 plans a second at rest and 10 under load. A step's time was set by neither machines nor links alone: in most samples the links were
+between half full and full, and we have not accounted for the second above the floor.
 
 ## What broke: a trunk's capacity was the sum of its lanes'
 
@@ -54,6 +83,13 @@ Now a trunk of several lanes is believed only a little above what it has carried
 At first the bound was always 15% above. Fast links then stayed at 65 to 80% for three steps, because the plan fed them only what they
 were believed to carry. So near its best rate a trunk is believed 50% above. In the lab, whose links have one queue, the change makes no
 difference: 2.70 s against 2.73 s, over eight steps of `larkspur` at scale 10. Setting `caps` might have hidden the fault, but operators often do not know a link's capacity.
+
+## What broke next: one lane in twenty is always full
+
+A trunk counted as full if any of its lanes saw a queue. With twenty lanes on busy machines one always does, so the bound tightened around links that had never been
+filled. On 337 machines a link that was first measured at 6% of its capacity had reached only 60% eight steps later. Now half of the lanes must agree. The second and third
+steps, with streams and no faults, went from 3.22 and 3.28 s to 2.96 and 2.97 s. That is one run of each, and the second also had a shorter pause between steps.
+We did not run the slumps again, nor see another first measurement so bad, so **how fast a trunk now recovers from one is not known**.
 
 ## Wrong guesses
 

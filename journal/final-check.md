@@ -1,0 +1,76 @@
+# The final check
+
+An independent check, by someone who wrote none of Braid. The [list of promises](../e2e/audit/README.md), the
+clients and the judge were written from the documents and the API's comments. The code was read only after a rule
+had failed. The machine was shared, with a load average of 15 to 50 on 32 cores.
+
+## What it found
+
+No run had a wrong byte, a wrong sum, a changed input or a split outcome. The first full run (seed 9001) broke three
+rules, through two bugs. Both are fixed in `13b5234`, and the same seed then passed with no change to the audit.
+
+1. **An abort named an innocent site.** When one rank aborted or died, its agent closed the step without the other
+   ranks' operations. That was reported as a mismatch, which outranks a request and names the later of two sites. A host
+   that has given a step up no longer reports what it lacks. `TestAnAbortMidwayNamesTheSiteThatAskedForIt` failed before.
+2. **A failure at one site broke PyTorch at healthy ones.** The backend gave a site's Gloo group the same timeout as
+   Braid. A rank waiting in Gloo for its neighbour gave up just before the neighbour had its answer, so both got Gloo's
+   error and not `AbortedError` or `InDoubtError`. The Gloo group now outlasts Braid's waits.
+
+By reading: the retry loop in `docs/python.md` took a doubt in DDP's forward pass, once resolved as committed, for
+the training step's own, and would have gone on to the optimizer with no gradient. It is corrected.
+
+## Runs
+
+`make audit AUDIT="--seed N"` has 60 faults in 13 bouts. `braid lab chaos --seed N` is the older check, of Go clients.
+
+| commit | check | seeds | faults | committed steps | streams | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| before the fixes | audit | 9001 | 38 | 468 | 11,097 | 1 |
+| `13b5234` | audit | 9001 | 60 | 364 | 8,912 | 0 |
+| `92bd968` | audit | 9002 (TCP), 9003-9005 | 240 | 1,622 | 39,605 | 0 |
+| `5756d9c` | audit | 9006 (TCP), 9007, 9008 | 180 | 1,155 | 30,364 | 0 |
+| `a0054e5` | audit | 9008 | 60 | 437 | 9,756 | 0 |
+| `13b5234` | chaos | 7001-7008 | 261 | 4,869 | 53,156 | 0 |
+| `a25f5d2` | chaos | 7009-7016 | 257 | 3,758 | 58,892 | 0 |
+
+The longest wait for progress was 28 s of the 60 allowed (seed 9008), with only a chain of three links and no
+controller. Run again to look at it, it took 16 s; the cause was not established.
+
+All five planted bugs that the audit lists were caught (`--seed 1 --plant BUG`), and so were all 14 forgeries of each clean
+record. `no-quorum` is not among the five: only forgeries show that the audit's `one_outcome` can fail.
+
+## The soak
+
+`make soak`, on `92bd968` with `--seed 42`: 300 steps of larkspur at scale 1/50, 4 relays and 2 hosts a site, 1 s apart.
+Every tenth step had a relay killed, paused or isolated. All 300 were verified, and none aborted.
+
+| sync time, s | mean | p99 | worst |
+| --- | --- | --- | --- |
+| all steps (mean floor 1.94) | 2.86 | 3.77 | 3.98 |
+| the 30 with a fault | 2.95 | | 3.84 |
+
+| largest process | goroutines | descriptors | memory in each quarter of the run, MB |
+| --- | --- | --- | --- |
+| relay | 110 | 38 | 51, 59, 63, 63 |
+| host, with the lab's own buffers | 24 | 13 | 219, 227, 228, 232 |
+| controller | 32 | 12 | 19.9, 20.3, 20.5, 20.7 |
+
+Figures are medians of a quarter. Goroutines and descriptors were the same in all four. Resident memory still crept by
+2% in the last, so live heaps were profiled in a smaller lab with no faults, at steps 18, 39, 59 and 80. They did not grow:
+a host held 46, 43, 44 and 44 MB, a relay 9.6, 8.5, 8.5 and 9.1, and the controller 2.1. A leak of a few kB a step would not show.
+
+## Changes to fault tests, reviewed
+
+| Change | As strict as before? |
+| --- | --- |
+| Simulator, seed 5818 (`a94edeb`) | Yes on outcomes. It newly excuses only a live process that never voted, and it newly holds a late starter that did. It also stopped resetting `first` when a number is used again, so such a step's abort may borrow a cause from an earlier step: slightly looser, on blame only |
+| Chaos A, whom an abort names (`ecb3311`) | No: any site passed. `fb8a939` demands an implicated one again |
+| Chaos B, what makes a majority (`82d0e5a`) | No: it excused a real failure. `fb8a939` demands an outcome again where nobody can have voted; the rest is a documented limit |
+| Chaos C, a late `Commit` (`58996ff`, `fb8a939`) | Stricter about pauses. It newly forgives measured time without a processor after the deadline, which is sound |
+| Step numbers may jump, and reasons differ (`fb8a939`, `b625afc`) | No, but narrowly: only after a first host's restart, as `docs/promises.md` now says. Outcomes must match as before |
+
+## Promised in part
+
+`docs/promises.md` admits two exceptions to "a majority always decides" and "no step commits at one host and aborts at
+another". A site whose first host has just restarted does not count towards a majority. And if every first host restarts while the
+only survivor is rejoining, an aborted step's number may be used again.

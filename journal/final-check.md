@@ -32,6 +32,10 @@ the training step's own, and would have gone on to the optimizer with no gradien
 | `a0054e5` | audit | 9008 | 60 | 437 | 9,756 | 0 |
 | `13b5234` | chaos | 7001-7008 | 261 | 4,869 | 53,156 | 0 |
 | `a25f5d2` | chaos | 7009-7016 | 257 | 3,758 | 58,892 | 0 |
+| **`fae2828`** | audit | 9101, 9102 (TCP) | 120 | 720 | 21,656 | 0 |
+| **`fae2828`** | chaos | 7101-7104 | 123 | 1,715 | 21,907 | 0 |
+
+The last two rows are the repeat, on new seeds, after the last fixes. The soak below was not repeated.
 
 The longest wait for progress was 28 s of the 60 allowed (seed 9008), with only a chain of three links and no
 controller. Run again to look at it, it took 16 s; the cause was not established.
@@ -72,5 +76,5 @@ a host held 46, 43, 44 and 44 MB, a relay 9.6, 8.5, 8.5 and 9.1, and the control
 ## Promised in part
 
 `docs/promises.md` admits two exceptions to "a majority always decides" and "no step commits at one host and aborts at
-another". A site whose first host has just restarted does not count towards a majority. And if every first host restarts while the
-only survivor is rejoining, an aborted step's number may be used again.
+another". A site whose first host has just restarted does not count towards a majority. And in one case of
+several restarts, which it describes, an aborted step's number may be used again. The audit draws neither.

@@ -148,3 +148,16 @@ Someone who wrote none of it judged `60cca40`, and changed no protocol code.
 - **It cannot split live hosts or spoil a result**, by argument. A commit needs every host's vote, and a
   host that saw the abort is past that number for life. Data is named by view as well as step, so the
   first attempt's cannot enter the second.
+
+### The campaign after it: 2 of 20 runs failed
+
+`make chaos` ran once on `290b57d`: seeds 1-20, 606 faults, 11,117 committed steps and 147,809 streams.
+No run had a wrong byte, a split outcome or a hang. **Seeds 7 and 15 each had one abort that named a
+healthy site**, which breaks the strict rule A. It was not run again, and the rule was not eased.
+
+**6. One site's deafness is blamed on a site that it cannot hear (open).** Both steps began within
+0.7 s of a paused relay waking, and both named as silent a site that had finished its sums. In seed 7
+only a host at the relay's site had not; in seed 15 one there never did. The likely cause, inferred from
+the records: a site that is recovering hears most sites but not all for a second or two, and its charge
+is taken as it stands. The fix is to drop a charge of silence against a site that others still hear,
+which needs delegates to say whom they hear. Why that path stays silent so long is not known.

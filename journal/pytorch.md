@@ -43,7 +43,10 @@ machine busy with other work** (load 30 to 240 on 32 cores), and each column ran
 
 Two more runs of four steps were cut short. An ordinary step costs about what Go's does, but the limit of
 1.15 x on the mean is not shown by these runs. Go's steps stalled too, so load is the likely cause of the
-long ones; that is a guess until the benchmark is run on an idle machine.
+long ones.
+
+A later run bears that out (commit e7a0a9d, `versus_go.py --compute 4`, 12 steps, load 23 to 38). Go averaged 2.83 s,
+one tensor 2.86 s (**1.01 x**) and DDP's buckets 2.78 s (**0.98 x**), and no step took over 3.7 s. It is one run, with 4 s gaps.
 
 ## The example
 

@@ -29,6 +29,27 @@ machine, so four steps were run again at a load of 17 to 24, and took 17.2 s
 
 ![Mean sync time of Braid, Gloo and Open MPI](../bench/results/larkspur.svg)
 
+## Storm, and the ring
+
+Commit bc0995c, full length, but **one run**, with **three labs side by side** on an idle machine, started at 0, 4 and 19 s:
+storm, the ring, and storm without its faults. Every step was verified, and none was aborted.
+Command: `make bench BENCH="--runs 1 storm ring"`.
+
+| figure | measured | limit | |
+| --- | --- | --- | --- |
+| storm: mean, s | 4.04 | 5.24 | met |
+| step 1, a relay killed | 3.46 | 3.16 without faults + 1 | met |
+| step 2, paused | 3.34 | 3.31 + 1 | met |
+| step 3, two isolated | 3.43 | 3.03 + 1 | met |
+| step 4, a link cut | 3.26 | 2.83 + 2 | met |
+| step 8, killed while the controller is down | **4.04** | 2.62 + 1 | **missed** |
+| storm: overflow, % | 0.19 | 3 | met |
+| larkspur's ring: mean, s | 4.68 | 5.37 | met |
+| the ring's overflow, % | 0.18 | 3 | met |
+
+Storm's worst step was the last, 8.82 s, in which all of a site's relays are dead for 5 s. Step 0 has no fault, yet
+took 4.56 s in one lab and 3.87 s in the other, so single steps are noisy.
+
 ## Shorter gaps
 
 Commit e7a0a9d, one lab at a time on a 32-core machine **with other work** (load 11 to 52, the lab's included). Every step
@@ -105,3 +126,12 @@ Command: `make bench BENCH="--steps 3 --compute 2 generated"`. The limits are 1.
 
 Seeds 1001 to 1006: commit dbe7daa, idle machine. The rest: e7a0a9d, load 16 to 35. Overflow was at most 1.3%.
 Seed 1004's ring beat its own floor of 10.55 s; we did not find out why.
+
+## Misses
+
+- **Storm's step 8** cost 1.41 s over the run without faults; 1 s is allowed. The likely cause is the stale plan, since the
+  controller is down: step 9, with no new fault and no controller, took 4.27 s on a floor of 1.81 s. That was not tested apart.
+- **Head-of-line's reorder peak** passed 40 MB in two runs of three ([back-pressure.md](back-pressure.md)).
+- **The aim of 2.5 s** for the main job: it takes 2.81 s, of which the commit is about 0.15 s.
+- In [cpu.md](cpu.md): allocations per packet, 10 Gbit/s on one lane, an idle relay's CPU among 40, and one noisy plan time.
+- **Not measured as the format asks:** storm and the ring (one full run); skewed, the generated scenarios and PyTorch (short gaps).

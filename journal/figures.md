@@ -50,6 +50,10 @@ Command: `make bench BENCH="--runs 1 storm ring"`.
 Storm's worst step was the last, 8.82 s, in which all of a site's relays are dead for 5 s. Step 0 has no fault, yet
 took 4.56 s in one lab and 3.87 s in the other, so single steps are noisy.
 
+Step 8's miss is the controller's absence, not the relay's. The same step alone (`--start-at 180`, two steps, one run each) took 2.59 s
+with no fault and 2.59 s with the relay killed; with the controller dead since the step before, 3.65 s, and 3.66 s with the relay killed
+too. Groups keep their last plan, as they are meant to, and it is 25 s old. Planning without the controller was not tried.
+
 ## Shorter gaps
 
 Commit e7a0a9d, one lab at a time on a 32-core machine **with other work** (load 11 to 52, the lab's included). Every step
@@ -125,7 +129,7 @@ Command: `make bench BENCH="--steps 3 --compute 2 generated"`. The limits are 1.
 | 1010 | 6 | 3.36 | 2.41 | 4.80 | 5.30 | met |
 
 Seeds 1001 to 1006: commit dbe7daa, idle machine. The rest: e7a0a9d, load 16 to 35. Overflow was at most 1.3%.
-Seed 1004's ring beat its own floor of 10.55 s; we did not find out why.
+Seed 1004's ring beat its own floor of 10.55 s; that floor is for the listed order, and Braid picks its own, which is the likely reason.
 
 ## Misses
 

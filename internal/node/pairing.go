@@ -23,19 +23,6 @@ import (
 	"github.com/braid-net/braid/internal/wire"
 )
 
-const (
-	// The relay's own partner has headStart to answer before the others are
-	// tried too, each dialStagger after the last.
-	headStart   = time.Second
-	dialStagger = 150 * time.Millisecond
-	// A partner is given up when its lane has been down for giveUpTime.
-	// That outlasts the queues of a collapsed link, whose late answers are worth having.
-	giveUpTime = 6 * time.Second
-	// A stand-in is left when the relay's own partner answers, which is tried this often.
-	returnEvery = 2 * time.Second
-	checkEvery  = 500 * time.Millisecond
-)
-
 // pairing keeps a relay's lane to one site going, with whichever relay there answers.
 // It is the lane's source: the relay's outlet, behind the relay's lock.
 type pairing struct {
@@ -76,16 +63,16 @@ func (p *pairing) Report(_ time.Time, s lane.State) lane.Advice {
 
 func (p *pairing) run(ctx context.Context) {
 	var next *partner
-	for wait := dialStagger; ctx.Err() == nil; {
+	for wait := lane.DialStagger; ctx.Err() == nil; {
 		if next == nil {
 			next = p.find(ctx, p.candidates(), true)
 		}
 		if next == nil {
 			pause(ctx, wait)
-			wait = min(2*wait, headStart)
+			wait = min(2*wait, lane.HeadStart)
 			continue
 		}
-		wait, next = dialStagger, p.use(ctx, next)
+		wait, next = lane.DialStagger, p.use(ctx, next)
 	}
 }
 
@@ -157,9 +144,9 @@ func (p *pairing) find(ctx context.Context, candidates []config.Relay, secludedT
 			}
 		})
 		if i == 0 {
-			pause(failed, headStart)
+			pause(failed, lane.HeadStart)
 		} else {
-			pause(failed, dialStagger)
+			pause(failed, lane.DialStagger)
 		}
 		if ctx.Err() != nil {
 			break
@@ -181,7 +168,7 @@ func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
 	l, err := p.open(with)
 	if err != nil {
 		p.relay.log.Debug("cannot open a lane", "partner", with.conn.Peer.String(), "error", err)
-		pause(ctx, dialStagger)
+		pause(ctx, lane.DialStagger)
 		return nil
 	}
 	p.relay.driver.Do(func(time.Time) { p.outlet.OnReady(l.Wake) })
@@ -198,13 +185,13 @@ func (p *pairing) use(parent context.Context, with *partner) (better *partner) {
 	})
 	wg.Go(func() {
 		for ctx.Err() == nil {
-			pause(ctx, returnEvery)
+			pause(ctx, lane.ReturnEvery)
 			if better = p.improve(ctx, with); better != nil {
 				cancel()
 			}
 		}
 	})
-	for wasUp := time.Now(); ctx.Err() == nil && time.Since(wasUp) < giveUpTime; pause(ctx, checkEvery) {
+	for wasUp := time.Now(); ctx.Err() == nil && time.Since(wasUp) < lane.GiveUpTime; pause(ctx, lane.CheckEvery) {
 		if p.up.Load() {
 			wasUp = time.Now()
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lan"
+	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/lane/tcp"
 	"github.com/braid-net/braid/internal/lane/udp"
 	"github.com/braid-net/braid/internal/mesh"
@@ -198,7 +199,7 @@ func (r *Relay) servePartner(conn *secure.Conn, laneID uint32) error {
 		gone <- err
 	}()
 	news, told := binary.BigEndian.AppendUint32(nil, laneID), false
-	for tick := time.Tick(checkEvery); ; news = nil {
+	for tick := time.Tick(lane.CheckEvery); ; news = nil {
 		var secluded bool
 		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
 		if news != nil || secluded != told {

@@ -10,14 +10,7 @@ import (
 	"github.com/braid-net/braid/internal/wire"
 )
 
-// As in package node, whose way of finding a partner this file imitates.
-const (
-	headStart   = time.Second
-	dialStagger = 150 * time.Millisecond
-	giveUpTime  = 6 * time.Second
-	returnEvery = 2 * time.Second
-	checkEvery  = 500 * time.Millisecond
-)
+// This file imitates package node's way of finding a partner.
 
 // carrier is the sending end of a lane of either kind.
 type carrier interface {
@@ -54,7 +47,7 @@ func (p *pairing) search() {
 			return
 		}
 		p.after(p.wait, p.search)
-		p.wait = min(2*p.wait, headStart)
+		p.wait = min(2*p.wait, lane.HeadStart)
 	})
 }
 
@@ -80,9 +73,9 @@ func (p *pairing) find(candidates []*machine, secludedToo bool, done func(*proce
 				start(i + 1)
 			}
 		})
-		stagger := dialStagger
+		stagger := lane.DialStagger
 		if i == 0 {
-			stagger = headStart
+			stagger = lane.HeadStart
 		}
 		p.after(stagger, func() { start(i + 1) })
 	}
@@ -98,7 +91,7 @@ func (p *pairing) use(far *process) {
 	} else {
 		l = newPacketLane(p, far)
 	}
-	p.partner, p.lane, p.wait, p.wasUp = far, l, dialStagger, w.now
+	p.partner, p.lane, p.wait, p.wasUp = far, l, lane.DialStagger, w.now
 	p.OnReady(l.wake)
 	leave := func(better *process) {
 		if p.lane != l {
@@ -121,21 +114,21 @@ func (p *pairing) use(far *process) {
 
 	var check, improve func()
 	check = func() {
-		if w.now-p.wasUp >= giveUpTime {
+		if w.now-p.wasUp >= lane.GiveUpTime {
 			leave(nil)
 		}
 		if p.lane == l {
 			if p.State().Up {
 				p.wasUp = w.now
 			}
-			p.after(checkEvery, check)
+			p.after(lane.CheckEvery, check)
 		}
 	}
 	improved := func(better *process) {
 		if better != nil {
 			leave(better)
 		} else {
-			p.after(returnEvery, improve)
+			p.after(lane.ReturnEvery, improve)
 		}
 	}
 	improve = func() {
@@ -150,8 +143,8 @@ func (p *pairing) use(far *process) {
 			improved(nil)
 		}
 	}
-	p.after(checkEvery, check)
-	p.after(returnEvery, improve)
+	p.after(lane.CheckEvery, check)
+	p.after(lane.ReturnEvery, improve)
 }
 
 func (p *process) secluded() bool { return !p.dead && !p.paused && p.relay.core.Secluded(p.now()) }

@@ -50,8 +50,9 @@ timeout. All of these now scale with the capacity. `TestVerySlowLinksStillAdvanc
 
 ## What it does not cover
 
-- The shells are imitated, not run: TLS, the LAN's TCP, and `node`'s search for a partner. The fixes for bugs 2 and 7 are
-  partly in shells, so the simulator tests its own copies of those parts. TCP lanes are stood for by an ideal lane.
+- The shells are imitated, not run: TLS and the LAN's TCP. The search for a partner was too, until it became package
+  `partner`, which both now run. Bug 7's fix is partly in a shell, so the simulator tests its own copy of that part.
+  TCP lanes are stood for by an ideal lane.
 - Work takes no time, so nothing is ever late for want of a processor.
 - Clocks jump only forward, as a monotonic clock does. A restart may set one back.
 - Links carry 1 to 4 MB/s, and a tenth of that in a storm. Only a script goes slower: see below.

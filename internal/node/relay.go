@@ -3,7 +3,6 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,7 +14,6 @@ import (
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lan"
-	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/lane/tcp"
 	"github.com/braid-net/braid/internal/lane/udp"
 	"github.com/braid-net/braid/internal/mesh"
@@ -188,32 +186,7 @@ func (r *Relay) serve(conn *secure.Conn) error {
 	id, remove := r.packets.Add(laneKeys(conn), deliver)
 	defer remove()
 	defer r.followMishaps(from, id)()
-	return r.servePartner(conn, id)
-}
-
-// servePartner answers pairing.greet, until the partner goes.
-func (r *Relay) servePartner(conn *secure.Conn, laneID uint32) error {
-	gone := make(chan error, 1)
-	go func() {
-		_, err := conn.ReadByte()
-		gone <- err
-	}()
-	news, told := binary.BigEndian.AppendUint32(nil, laneID), false
-	for tick := time.Tick(lane.CheckEvery); ; news = nil {
-		var secluded bool
-		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
-		if news != nil || secluded != told {
-			if _, err := conn.Write(wire.AppendBool(news, secluded)); err != nil {
-				conn.Close()
-			}
-			told = secluded
-		}
-		select {
-		case err := <-gone:
-			return err
-		case <-tick:
-		}
-	}
+	return r.answerCall(conn, id)
 }
 
 var clientRoles = map[pki.Role]relay.Role{

@@ -7,7 +7,6 @@ import (
 
 	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/endpoint"
-	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/transport"
@@ -97,8 +96,7 @@ func (p *process) startRelay(relays []uint8) {
 		func(id uint8, f *wire.Frame) { core.FromSibling(p.now(), id, f) })
 	for to := range w.sites() {
 		if to != p.site {
-			p.relay.pairings[to] = &pairing{process: p, Outlet: core.Outlet(to), to: to, wait: lane.DialStagger}
-			p.relay.pairings[to].search()
+			p.relay.pairings[to] = newPairing(p, to)
 		}
 	}
 }

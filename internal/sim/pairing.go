@@ -1,16 +1,12 @@
 package sim
 
 import (
-	"slices"
-	"time"
-
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/partner"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/wire"
 )
-
-// This file imitates package node's way of finding a partner.
 
 // carrier is the sending end of a lane of either kind.
 type carrier interface {
@@ -20,131 +16,89 @@ type carrier interface {
 	stop()
 }
 
-// pairing keeps a relay's lane to one site going. It is the lane's source.
+// pairing runs the production partner.Search for one far site. It is the lane's source.
 type pairing struct {
 	*process
 	*relay.Outlet
 	to      mesh.Site
-	wait    time.Duration
+	search  *partner.Search[*machine]
 	partner *process // nil between lanes
-	lane    carrier
-	wasUp   time.Duration
 }
 
 var _ lane.Source = (*pairing)(nil)
 
-// candidates lists the far site's relays, this relay's own partner first.
-func (p *pairing) candidates() []*machine {
-	far := p.world.relayAt[p.to]
-	first := p.id * len(far) / p.world.relays[p.site]
-	return slices.Concat(far[first:], far[:first])
+func newPairing(p *process, to mesh.Site) *pairing {
+	pair := &pairing{process: p, Outlet: p.relay.core.Outlet(to), to: to}
+	pair.search = partner.NewSearch(pair, p.now())
+	p.drive(pair.search)
+	return pair
 }
 
-func (p *pairing) search() {
-	p.find(p.candidates(), true, func(far *process) {
-		if far != nil {
-			p.use(far)
+func (p *pairing) Candidates() []*machine {
+	return partner.OwnFirst(p.world.relayAt[p.to], p.id, p.world.relays[p.site])
+}
+
+func (p *pairing) Call(to *machine) partner.Call {
+	c := &laneCall{pairing: p}
+	p.dial(to, func(far *process) {
+		if c.far = far; far == nil || far.relay.draining {
+			p.search.Ended(p.now(), c)
 			return
 		}
-		p.after(p.wait, p.search)
-		p.wait = min(2*p.wait, lane.HeadStart)
+		secluded := far.secluded()
+		c.greeter.MustTell(secluded)
+		p.search.Heard(p.now(), c, secluded)
 	})
+	return c
 }
 
-// find gives done the first of the candidates to answer, or nil if none does.
-func (p *pairing) find(candidates []*machine, secludedToo bool, done func(*process)) {
-	started, failed, found := 0, 0, false
-	var start func(i int)
-	start = func(i int) {
-		if found || i != started || i == len(candidates) {
-			return
-		}
-		started++
-		p.dial(candidates[i], func(far *process) {
-			switch {
-			case found:
-			case far != nil && !far.relay.draining && (secludedToo || !far.secluded()):
-				found = true
-				done(far)
-			default:
-				if failed++; failed == len(candidates) {
-					done(nil)
-				}
-				start(i + 1)
-			}
-		})
-		stagger := lane.DialStagger
-		if i == 0 {
-			stagger = lane.HeadStart
-		}
-		p.after(stagger, func() { start(i + 1) })
-	}
-	start(0)
+// laneCall is both ends of the connection that pairs two relays.
+type laneCall struct {
+	*pairing
+	far     *process
+	greeter partner.Greeter
+	lane    carrier // nil unless open
 }
 
-// use runs a lane to a partner until it fails, or a better one answers.
-func (p *pairing) use(far *process) {
-	w := p.world
-	var l carrier
-	if w.coarse {
-		l = newCoarseLane(p, far)
+func (c *laneCall) OpenLane() bool {
+	if c.world.coarse {
+		c.lane = newCoarseLane(c.pairing, c.far)
 	} else {
-		l = newPacketLane(p, far)
+		c.lane = newPacketLane(c.pairing, c.far)
 	}
-	p.partner, p.lane, p.wait, p.wasUp = far, l, lane.DialStagger, w.now
-	p.OnReady(l.wake)
-	leave := func(better *process) {
-		if p.lane != l {
-			return
-		}
-		p.partner, p.lane = nil, nil
-		if l.stop(); better != nil {
-			p.use(better)
-		} else {
-			p.search()
-		}
-	}
+	c.partner = c.far
+	c.OnReady(c.lane.wake)
 	closed := func() {
-		if w.passes(far.machine, p.machine) {
-			p.after(w.links[far.site][p.site].delay, func() { leave(nil) })
+		if c.world.passes(c.far.machine, c.machine) {
+			c.fromFar(func() { c.search.Ended(c.now(), c) })
 		}
 	}
-	far.relay.onDrain = append(far.relay.onDrain, closed)
-	far.onKill = append(far.onKill, closed)
+	c.far.relay.onDrain = append(c.far.relay.onDrain, closed)
+	c.far.onKill = append(c.far.onKill, closed)
+	c.far.after(partner.CheckEvery, c.tellSeclusion)
+	return true
+}
 
-	var check, improve func()
-	check = func() {
-		if w.now-p.wasUp >= lane.GiveUpTime {
-			leave(nil)
-		}
-		if p.lane == l {
-			if p.State().Up {
-				p.wasUp = w.now
-			}
-			p.after(lane.CheckEvery, check)
-		}
+// tellSeclusion runs at the far end. News waits while it cannot pass, as it would in TCP.
+func (c *laneCall) tellSeclusion() {
+	if c.lane == nil || c.dead {
+		return
 	}
-	improved := func(better *process) {
-		if better != nil {
-			leave(better)
-		} else {
-			p.after(lane.ReturnEvery, improve)
-		}
+	if secluded := c.far.secluded(); c.world.passes(c.far.machine, c.machine) && c.greeter.MustTell(secluded) {
+		c.fromFar(func() { c.search.Heard(c.now(), c, secluded) })
 	}
-	improve = func() {
-		all := p.candidates()
-		switch i := slices.Index(all, far.machine); {
-		case p.lane != l:
-		case far.secluded() && w.passes(far.machine, p.machine):
-			p.find(slices.Concat(all[i+1:], all[:i]), true, improved)
-		case i != 0:
-			p.find(all[:1], false, improved)
-		default:
-			improved(nil)
-		}
+	c.far.after(partner.CheckEvery, c.tellSeclusion)
+}
+
+func (c *laneCall) fromFar(arrived func()) { c.after(c.world.links[c.to][c.site].delay, arrived) }
+
+func (c *laneCall) LaneUp() bool { return c.State().Up }
+
+func (c *laneCall) HangUp() {
+	if l := c.lane; l != nil {
+		c.partner, c.lane = nil, nil
+		l.stop()
 	}
-	p.after(lane.CheckEvery, check)
-	p.after(lane.ReturnEvery, improve)
 }
 
 func (p *process) secluded() bool { return !p.dead && !p.paused && p.relay.core.Secluded(p.now()) }

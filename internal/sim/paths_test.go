@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/partner"
 )
 
 func TestRelayDiesAndResendsRaceOriginals(t *testing.T) {
@@ -88,7 +88,7 @@ func TestLinkCutOneWay(t *testing.T) {
 
 func TestLastRelaysWereNotPartners(t *testing.T) {
 	s := begin(t, cluster(2, 3, 1))
-	s.wait(2 * lane.ReturnEvery) // for each relay to find its own partner
+	s.wait(2 * partner.ReturnEvery) // for each relay to find its own partner
 	f := s.stream(s.hostAt[0][0], s.hostAt[1][0], 4<<20)
 	s.wait(500 * time.Millisecond)
 	a, b := s.relayAt[0][0], s.relayAt[1][2]

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/partner"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -93,7 +93,7 @@ func TestHomeRelayCannotReachTheLead(t *testing.T) {
 
 func TestHostReachesOneRelayOfThree(t *testing.T) {
 	s := begin(t, cluster(2, 3, 2))
-	s.wait(2 * lane.ReturnEvery)
+	s.wait(2 * partner.ReturnEvery)
 	host := s.hostAt[1][1]
 	s.estrange(s.relayAt[1][0], host)
 	s.estrange(s.relayAt[1][1], host)

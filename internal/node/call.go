@@ -1,0 +1,151 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/lane/tcp"
+	"github.com/braid-net/braid/internal/lane/udp"
+	"github.com/braid-net/braid/internal/partner"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/secure"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// Both ends of the connection that pairs two relays. The one that is called
+// answers with the lane's ID and whether it is secluded, and after that sends
+// one byte whenever the latter changes.
+
+// call is a partner.Call on a real connection.
+type call struct {
+	*pairing
+	with     config.Relay
+	ctx      context.Context // ends with HangUp
+	cancel   context.CancelFunc
+	carrying sync.WaitGroup
+
+	// These are set before the search hears the greeting.
+	conn   *secure.Conn
+	laneID uint32 // for UDP packets
+}
+
+// run passes on what the far relay says, until it dies or drains.
+func (c *call) run() {
+	defer c.tell(news{call: c, ended: true})
+	secluded, err := c.greet()
+	if _, mismatch := errors.AsType[*secure.VersionError](err); mismatch {
+		c.relay.log.Error("cannot open a lane", "error", err)
+	}
+	if err != nil {
+		return
+	}
+	defer c.conn.Guard(c.ctx, c.relay.node.Credentials)()
+	for ; err == nil; secluded, err = c.conn.ReadByte() {
+		c.tell(news{call: c, secluded: secluded != 0})
+	}
+}
+
+func (c *call) tell(n news) {
+	select {
+	case c.news <- n:
+	case <-c.ctx.Done():
+	}
+}
+
+func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, error) {
+	want := pki.Identity{Role: pki.Relay, Site: c.relay.node.Cluster.Sites[c.to].Name, ID: c.with.ID}
+	return secure.Dial(ctx, c.relay.node.Credentials, c.with.Addr, want, purpose)
+}
+
+func (c *call) greet() (secluded byte, err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, secure.HandshakeTime)
+	defer cancel()
+	conn, err := c.dial(ctx, secure.Pair)
+	if err != nil {
+		return 0, err
+	}
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	var answer [5]byte
+	if _, err := io.ReadFull(conn, answer[:]); !keep() || err != nil {
+		conn.Close()
+		return 0, cmp.Or(err, ctx.Err())
+	}
+	c.conn, c.laneID = conn, binary.BigEndian.Uint32(answer[:])&udp.MaxLaneID
+	return answer[4], nil
+}
+
+// answerCall is the far end of a call, until the caller goes.
+func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
+	gone := make(chan error, 1)
+	go func() {
+		_, err := conn.ReadByte()
+		gone <- err
+	}()
+	var greeter partner.Greeter
+	prefix := binary.BigEndian.AppendUint32(nil, laneID)
+	for tick := time.Tick(partner.CheckEvery); ; prefix = nil {
+		var secluded bool
+		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
+		if greeter.MustTell(secluded) {
+			if _, err := conn.Write(wire.AppendBool(prefix, secluded)); err != nil {
+				conn.Close()
+			}
+		}
+		select {
+		case err := <-gone:
+			return err
+		case <-tick:
+		}
+	}
+}
+
+func (c *call) OpenLane() bool {
+	l, err := c.newLane()
+	if err != nil {
+		c.relay.log.Debug("cannot open a lane", "partner", c.conn.Peer.String(), "error", err)
+		return false
+	}
+	c.relay.log.Debug("paired", "partner", c.conn.Peer.String())
+	c.relay.driver.Do(func(time.Time) { c.outlet.OnReady(l.Wake) })
+	c.carrying.Go(func() { l.Run(c.ctx) })
+	return true
+}
+
+func (c *call) LaneUp() bool { return c.up.Load() }
+
+func (c *call) HangUp() {
+	c.cancel()
+	c.carrying.Wait()
+}
+
+func (c *call) newLane() (lane.Lane, error) {
+	overTCP := func(source lane.Source) lane.Lane {
+		return tcp.New(source, func(ctx context.Context) (*secure.Conn, error) { return c.dial(ctx, secure.Carry) })
+	}
+	if c.relay.cluster.Load().Lanes == config.LanesTCP {
+		return overTCP(c.pairing), nil
+	}
+	return lane.NewFallback(c.pairing, func(source lane.Source) (lane.Lane, error) {
+		addr := c.conn.Socket().RemoteAddr().(*net.TCPAddr)
+		return udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.laneID, laneKeys(c.conn), source)
+	}, overTCP)
+}
+
+// laneKeys derives a UDP lane's keys from the connection that paired its relays.
+func laneKeys(conn *secure.Conn) udp.Keys {
+	return func(acks bool, epoch uint32) []byte {
+		key, err := conn.Key("EXPORTER-braid-udp-lane", binary.BigEndian.AppendUint32(wire.AppendBool(nil, acks), epoch), udp.KeySize)
+		if err != nil {
+			panic("exporting a key from TLS 1.3: " + err.Error())
+		}
+		return key
+	}
+}

@@ -97,7 +97,8 @@ that had been cut off skipped the aborts that it had missed (`TestCutOffSiteSees
 Eight seeds were first run on `bf74bba`, to get records. Seed 10 failed, with two bugs:
 
 **4. Each `Wait` had three seconds of grace of its own** (`319067c`). A cut-off host that waited
-for four operations and then committed returned 15.0 s late, and was never frozen. The step now has one grace.
+for four operations and then committed returned 15.0 s late, and was never frozen. The step now has one grace
+(`TestAStepHasOneGraceHoweverManyCallsWait`).
 
 **5. Refused chunks starved streams** (`acb3589`). Bounces off a dead host shrank a path's window.
 The host restarted and refused the open step's chunks, whose resends took all of the window, and a

@@ -76,6 +76,15 @@ func TestSegmentMustNotShrink(t *testing.T) {
 	}
 }
 
+func TestPlaceCountsHostsAsTheLibraryDoes(t *testing.T) {
+	sites := []braid.Site{{Name: "a", Hosts: 2}, {Name: "only relays"}, {Name: "b", Hosts: 2}}
+	for _, hosts := range []map[string][]int{nil, {"a": {0, 1}, "only relays": {}, "b": {0, 1}}, {"a": {1, 0, 0}, "b": {0, 1, 1}}} {
+		if position, count, err := place(braid.Addr{Site: "a", Host: 1}, sites, hosts); position != 1 || count != 2 || err != nil {
+			t.Errorf("%v: got %d of %d, %v", hosts, position, count, err)
+		}
+	}
+}
+
 func TestPlace(t *testing.T) {
 	sites := []braid.Site{{Name: "a", Hosts: 4}, {Name: "b", Hosts: 4}, {Name: "c", Hosts: 2}}
 	self := braid.Addr{Site: "a", Host: 3}

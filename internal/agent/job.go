@@ -113,26 +113,24 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 }
 
 // place finds this host among the job's hosts at its site. Ranks pair up across
-// sites by that position, so all sites must have the same number of hosts.
+// sites by that position, so all sites that take part must have the same number of hosts.
 func place(self braid.Addr, sites []braid.Site, hosts map[string][]int) (position, count int, err error) {
+	listed := func(site string) []int { return slices.Compact(slices.Sorted(slices.Values(hosts[site]))) }
 	counts := map[string]int{}
-	if hosts == nil {
-		position = self.Host
-		for _, site := range sites {
-			counts[site.Name] = site.Hosts
+	for _, site := range sites {
+		if counts[site.Name] = site.Hosts; hosts != nil {
+			counts[site.Name] = len(listed(site.Name))
 		}
-	} else {
-		position = slices.Index(slices.Sorted(slices.Values(hosts[self.Site])), self.Host)
-		for site, ids := range hosts {
-			counts[site] = len(ids)
-		}
+	}
+	if position = self.Host; hosts != nil {
+		position = slices.Index(listed(self.Site), self.Host)
 	}
 	if position < 0 {
 		return 0, 0, fmt.Errorf("the job's hosts leave out this one, %s/%d", self.Site, self.Host)
 	}
 	count = counts[self.Site]
 	for _, site := range sites {
-		if n, ok := counts[site.Name]; ok && n != count {
+		if n := counts[site.Name]; n != 0 && n != count {
 			return 0, 0, fmt.Errorf("the job has %d hosts at %s and %d at %s: give it the same number at every site", count, self.Site, n, site.Name)
 		}
 	}

@@ -7,9 +7,10 @@
 // to commit only once every local rank has, every rank sees every outcome, and
 // a rank that dies aborts one step, at every site.
 //
-// Each connection is a rank (rank.go). The ranks of one job sit in its seats
-// (job.go), and the job's driver takes them through one step after another
-// (step.go).
+// Each connection is a rank (rank.go), whose tensors lie in segments (segment.go)
+// and go to the library in operations (operation.go). The ranks of one job sit in
+// its seats (seat.go), and the job (job.go) takes them through one step after
+// another (step.go).
 package agent
 
 import (

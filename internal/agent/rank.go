@@ -21,16 +21,16 @@ type rank struct {
 	conn  *net.UnixConn
 	ctx   context.Context // ends with the connection
 
-	replying   sync.WaitGroup
+	background sync.WaitGroup // replies, and pages being populated
 	unanswered atomic.Int32
 	left       atomic.Bool // it said goodbye
 
 	// Owned by the handling goroutine.
-	greeted  bool
-	segments []*segment
-	job      *job
-	index    int
-	group    *braid.Group
+	greeted   bool
+	segments  []*segment
+	job       *job
+	localRank int
+	group     *braid.Group
 }
 
 // An arrival is a request and the file that came with it.
@@ -62,9 +62,9 @@ func serveRank(a *agent, conn *net.UnixConn) {
 		next.file.Close() // harmless on nil
 	}
 	if r.job != nil {
-		r.job.vacate(r.index, !r.left.Load())
+		r.job.vacate(r.localRank, !r.left.Load())
 	}
-	r.replying.Wait()
+	r.background.Wait()
 	for _, s := range r.segments {
 		s.release()
 	}
@@ -113,7 +113,7 @@ func (r *rank) handle(req arrival) {
 		r.operate(req.request)
 		return
 	}
-	r.replying.Go(func() { r.send(req.ID, answer, err) })
+	r.background.Go(func() { r.send(req.ID, answer, err) })
 }
 
 func (r *rank) send(id uint64, answer reply, err error) {
@@ -157,7 +157,7 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	r.job, r.index = j, index
+	r.job, r.localRank = j, index
 	if !r.outlives(j.joined) {
 		return reply{}, r.ctx.Err()
 	}
@@ -172,21 +172,21 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 }
 
 func (r *rank) commit(req request) (reply, error) {
-	s := r.job.stepOf(r.index)
+	s := r.job.stepOf(r.localRank)
 	if req.Abort != "" {
-		s.abort(r.job.rankName(r.index) + ": " + req.Abort)
+		s.abort(r.job.rankName(r.localRank) + ": " + req.Abort)
 	}
 	if req.TimedOut {
 		s.enter()
 		s.expire()
 	} else {
-		s.vote(r.index)
+		s.vote(r.localRank)
 	}
 	decided, err := s.await(r.ctx, req.timeout())
 	if !decided {
 		return reply{}, err
 	}
-	r.job.advance(r.index)
+	r.job.advance(r.localRank)
 	return reply{Commits: s.commits}, err
 }
 
@@ -200,33 +200,6 @@ func (r *rank) fetch(req request) error {
 	return r.job.lib.Fetch(ctx, r.group, req.Index, dst)
 }
 
-// operate starts a collective operation, and answers when it ends.
-func (r *rank) operate(req request) {
-	s := r.job.stepOf(r.index)
-	op, err := r.start(s, req)
-	if err != nil {
-		// The other sites have started theirs, and would wait for this one.
-		s.abort(fmt.Sprintf("%s: %v", r.job.rankName(r.index), err))
-	}
-	r.replying.Go(func() {
-		if err == nil {
-			err = r.wait(s, op)
-		}
-		r.send(req.ID, reply{}, err)
-	})
-}
-
-func (r *rank) wait(s *step, o *operation) error {
-	if o == nil || !r.outlives(o.started) || o.op == nil || !r.outlives(o.op.Done()) {
-		return errStepFailed
-	}
-	if err := o.op.Wait(r.job.ctx); err != nil {
-		s.abort(err.Error()) // the library knows; this only stops the wait for votes
-		return errStepFailed
-	}
-	return nil
-}
-
 // outlives waits for an event, and reports false if the rank goes first.
 func (r *rank) outlives(event <-chan struct{}) bool {
 	select {
@@ -235,47 +208,6 @@ func (r *rank) outlives(event <-chan struct{}) bool {
 	case <-r.ctx.Done():
 		return false
 	}
-}
-
-func (r *rank) start(s *step, req request) (*operation, error) {
-	src, srcSegment, srcErr := r.resolve(req.Src)
-	dst, dstSegment, dstErr := r.resolve(req.Dst)
-	if err := errors.Join(srcErr, dstErr); err != nil {
-		return nil, err
-	}
-	ctx, g := r.job.ctx, r.group
-	var launch func(*braid.Step) *braid.Op
-	switch req.Type {
-	case "all_reduce", "reduce_scatter":
-		dtype, err := braid.ParseDType(req.DType)
-		if err != nil {
-			return nil, err
-		}
-		reduction, reduce := braid.Sum, (*braid.Step).AllReduce
-		if req.Average {
-			reduction = braid.Average
-		}
-		if req.Type == "reduce_scatter" {
-			reduce = (*braid.Step).ReduceScatter
-		}
-		launch = func(s *braid.Step) *braid.Op { return reduce(s, ctx, g, dst, src, dtype, reduction) }
-	case "broadcast":
-		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, req.Root) }
-	case "all_gather":
-		launch = func(s *braid.Step) *braid.Op { return s.AllGather(ctx, g, dst, src) }
-	case "barrier":
-		launch = func(s *braid.Step) *braid.Op { return s.Barrier(ctx, g) }
-	default:
-		return nil, fmt.Errorf("unknown request type %q", req.Type)
-	}
-	if dstSegment != nil {
-		// The library would otherwise fault these pages in one at a time, while
-		// holding the lock that all the endpoint's traffic needs.
-		if fresh := dstSegment.untouched(req.Dst); fresh != nil {
-			r.replying.Go(func() { populate(fresh) })
-		}
-	}
-	return s.start(launch, srcSegment, dstSegment), nil
 }
 
 // resolve finds a span's bytes. An empty span needs no segment.

@@ -16,7 +16,7 @@ type step struct {
 	job *job
 
 	wanted   chan struct{} // some rank has entered
-	complete chan struct{} // all ranks voted, or the step is doomed
+	gathered chan struct{} // all ranks voted, or the step is doomed
 	doubted  chan struct{} // doubt is set; closed only if a deadline passed with no outcome
 	decided  chan struct{} // outcome, commits and next are set
 
@@ -36,18 +36,10 @@ type step struct {
 	held       holdings
 }
 
-// An operation waits in its step until that has begun, which takes as long as
-// any host of the job is away.
-type operation struct {
-	launch  func(*braid.Step) *braid.Op
-	started chan struct{} // closed once op is set, or never will be
-	op      *braid.Op
-}
-
 func newStep(j *job) *step {
 	s := &step{
 		job:    j,
-		wanted: make(chan struct{}), complete: make(chan struct{}),
+		wanted: make(chan struct{}), gathered: make(chan struct{}),
 		doubted: make(chan struct{}), decided: make(chan struct{}),
 		voted: map[int]bool{}, held: holdings{},
 	}
@@ -117,15 +109,15 @@ func (s *step) begin(last error) error {
 	return nil
 }
 
-// gather waits until the step is complete. The agent keeps its host looking
-// alive, so it must itself lose patience with a rank that stays away.
+// gather waits until every rank has voted, or the step is doomed. The agent keeps
+// its host looking alive, so it must itself lose patience with a rank that stays away.
 func (s *step) gather() {
 	j := s.job
 	patience := time.NewTicker(j.spec.patience())
 	defer patience.Stop()
 	for {
 		select {
-		case <-s.complete:
+		case <-s.gathered:
 			return
 		case <-s.patient.Done():
 			s.timeOut()
@@ -162,7 +154,7 @@ func (s *step) decide(outcome error, next *step) holdings {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	s.outcome, s.commits, s.next = outcome, commits, next
-	closeOnce(s.complete)
+	closeOnce(s.gathered)
 	close(s.decided)
 	for _, o := range s.operations {
 		closeOnce(o.started)
@@ -172,15 +164,15 @@ func (s *step) decide(outcome error, next *step) holdings {
 	return held
 }
 
-// start adds an operation on the given segments. It returns nil if the step
+// add adds an operation on the given segments. It returns nil if the step
 // takes no more.
-func (s *step) start(launch func(*braid.Step) *braid.Op, segments ...*segment) *operation {
+func (s *step) add(launch func(*braid.Step) *braid.Op, segments ...*segment) *operation {
 	// The lock keeps the driver from committing under an operation that is
 	// starting. Starting one never blocks.
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	closeOnce(s.wanted)
-	if isClosed(s.complete) {
+	if isClosed(s.gathered) {
 		return nil
 	}
 	for _, segment := range segments {
@@ -209,7 +201,7 @@ func (s *step) vote(rank int) {
 	closeOnce(s.wanted)
 	s.voted[rank] = true
 	if len(s.voted) == len(s.job.seats) {
-		closeOnce(s.complete)
+		closeOnce(s.gathered)
 	}
 }
 
@@ -224,7 +216,7 @@ func (s *step) hasVoted(rank int) bool {
 func (s *step) abort(reason string) {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
-	if isClosed(s.complete) {
+	if isClosed(s.gathered) {
 		return
 	}
 	s.reason = reason
@@ -232,7 +224,7 @@ func (s *step) abort(reason string) {
 		s.lib.Abort(reason) // before the driver can wake and commit
 	}
 	closeOnce(s.wanted)
-	close(s.complete)
+	close(s.gathered)
 }
 
 // await returns the step's outcome, or its doubt if there is none by the timeout.
@@ -263,5 +255,14 @@ func (s *step) await(ctx context.Context, timeout time.Duration) (decided bool, 
 func closeOnce(c chan struct{}) {
 	if !isClosed(c) {
 		close(c)
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
 }

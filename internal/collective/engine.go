@@ -8,9 +8,10 @@
 // members agree whatever plans they have seen.
 //
 // A contribution is named by view, step, group, operation, slice and sender,
-// and has one slot. A slice is summed once, when its slots are full; so a
-// duplicate has nowhere to go. When a host holds all its results it votes, and
-// package commit decides the step (job.go, step.go).
+// and has one slot (outgoing.go sends it, and inbound.go finds its operation).
+// A slice is summed once, when its slots are full; so a duplicate has nowhere to
+// go. When a host holds all its results it votes, and package commit decides the
+// step (job.go, step.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package collective
@@ -81,7 +82,7 @@ func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
 	for _, j := range e.jobs {
 		if j.has(h) {
 			j.stopServing(func(s *serving) bool { return s.to == h })
-			j.member.PeerRestarted(now, h)
+			j.ledger.PeerRestarted(now, h)
 			j.settle(now)
 		}
 	}
@@ -98,7 +99,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 	}
 	j.now = now
 	defer j.settle(now)
-	if j.member.Receive(now, from, r.Rest()) != nil {
+	if j.ledger.Receive(now, from, r.Rest()) != nil {
 		return transport.Invalid
 	}
 	return transport.Used

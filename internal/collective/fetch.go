@@ -35,7 +35,7 @@ type Fetch struct {
 // Fetch asks a group's other members, in turn, for the result of one of its
 // operations in the last committed step. It borrows dst until it is done or cancelled.
 func (j *Job) Fetch(now time.Time, group, index uint32, dst []byte) *Fetch {
-	step, ok := j.member.LastCommit()
+	step, ok := j.ledger.LastCommit()
 	chunks := max((len(dst)+j.cfg.SliceSize-1)/j.cfg.SliceSize, 1)
 	f := &Fetch{job: j, name: opName{step: step, group: group, index: index}, dst: dst,
 		have: make([]bool, chunks), missing: chunks, peer: j.rank, lacking: mesh.SetOf(mesh.Site(j.rank))}
@@ -168,7 +168,7 @@ func (j *Job) committedResult(m message) ([]byte, bool) {
 	result := slices.Clone(o.dst)
 	var digest commit.Digest
 	for i, sl := range o.spec.cut(len(j.sites), j.cfg.SliceSize) {
-		add(&digest, hashSlice(i, result[sl.offset:][:sl.size]))
+		addHash(&digest, hashSlice(i, result[sl.offset:][:sl.size]))
 	}
 	return result, digest == o.digest
 }

@@ -45,8 +45,8 @@ type Job struct {
 	sites  []mesh.Site // by rank
 	set    mesh.SiteSet
 	rank   int
-	member *commit.Member
-	now    time.Time // for the member's sends
+	ledger *commit.Member // this host in the commit protocol
+	now    time.Time      // for the ledger's sends
 
 	joined  bool
 	next    uint64 // the step that Begin hands out
@@ -87,7 +87,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, self.Site)
 	e.joins++
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
-	j.member = commit.New(commit.Config{
+	j.ledger = commit.New(commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience,
 		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, cfg.Schedule, cfg.Reproducible, cfg.SliceSize)),
 		Incarnation: e.rand.Uint64(), Generation: e.joins,
@@ -140,20 +140,20 @@ type Ledger interface {
 }
 
 // Ledger returns the job's ledger.
-func (j *Job) Ledger() Ledger { return j.member }
+func (j *Job) Ledger() Ledger { return j.ledger }
 
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {
-	view, ok := j.member.View()
-	j.next = j.member.Skip(j.next)
-	if !j.joined || j.step != nil || j.next == j.member.Next() && !ok {
+	view, ok := j.ledger.View()
+	j.next = j.ledger.Skip(j.next)
+	if !j.joined || j.step != nil || j.next == j.ledger.Next() && !ok {
 		return nil
 	}
 	s := newStep(j, view, j.next, now)
 	j.step, j.now = s, now
 	j.next++
-	j.member.Open(now, s.number)
+	j.ledger.Open(now, s.number)
 	j.settle(now)
 	return s
 }
@@ -165,7 +165,7 @@ func (j *Job) Leave(now time.Time) {
 	if j.step != nil {
 		j.step.Abort(now, "the job was closed")
 	}
-	j.member.Leave(now)
+	j.ledger.Leave(now)
 	j.settle(now)
 }
 
@@ -191,8 +191,8 @@ func (j *Job) Close() {
 func (j *Job) tick(now time.Time) {
 	j.now = now
 	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
-	if !now.Before(j.member.Deadline()) {
-		j.member.Tick(now)
+	if !now.Before(j.ledger.Deadline()) {
+		j.ledger.Tick(now)
 	}
 	for _, f := range slices.Clone(j.fetches) {
 		f.tick(now)
@@ -205,15 +205,15 @@ func (j *Job) settle(now time.Time) {
 	j.now = now
 	if s := j.step; s != nil {
 		s.advance(now)
-		if outcome, decided := j.member.Outcome(s.number); decided {
+		if outcome, decided := j.ledger.Outcome(s.number); decided {
 			s.end(outcome)
-		} else if j.member.Err() != nil {
+		} else if j.ledger.Err() != nil {
 			s.Detach()
 		}
 	}
-	j.engine.transport.TickBy(j.member.Deadline())
-	view, ok := j.member.View()
-	latest := progress{view, j.member.Next(), ok, j.member.Err() != nil, j.member.Settled()}
+	j.engine.transport.TickBy(j.ledger.Deadline())
+	view, ok := j.ledger.View()
+	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.ledger.Settled()}
 	if latest == j.seen {
 		return
 	}
@@ -222,55 +222,4 @@ func (j *Job) settle(now time.Time) {
 	}
 	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
 	j.Notify()
-}
-
-func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdict {
-	j.now = now
-	m.from = slices.Index(j.sites, from.Site)
-	if m.from < 0 || m.from == j.rank || from != j.Member(m.group, m.from) || j.engine.transport.Self() != j.Member(m.group, j.rank) {
-		return transport.Invalid
-	}
-	if m.kind >= kindFetch {
-		return j.deliverFetch(now, from, m)
-	}
-	view, ok := j.member.View()
-	next, s := j.member.Next(), j.step
-	switch {
-	case m.step < next && j.joined:
-		return transport.Repeated
-	case !ok || m.view != view || m.step > next+1:
-		return transport.Refused
-	case s != nil && s.number == m.step && s.detached:
-		return transport.Repeated
-	case s != nil && s.number == m.step && s.op(m.opName) != nil:
-		return s.op(m.opName).deliver(now, m)
-	case s != nil && s.number == m.step && s.sealed:
-		s.lacks(now, m)
-		return transport.Used
-	case j.engine.early >= j.engine.earlyLimit:
-		return transport.Refused
-	}
-	j.early[m.opName] = append(j.early[m.opName], m)
-	j.engine.early += cap(m.frame.B)
-	return transport.Kept
-}
-
-// takeEarly returns the messages that came before their operation. The caller owns their frames.
-func (j *Job) takeEarly(name opName) []message {
-	held := j.early[name]
-	delete(j.early, name)
-	for _, m := range held {
-		j.engine.early -= cap(m.frame.B)
-	}
-	return held
-}
-
-func (j *Job) dropEarly(drop func(opName) bool) {
-	for name := range j.early {
-		if drop(name) {
-			for _, m := range j.takeEarly(name) {
-				m.frame.Release()
-			}
-		}
-	}
 }

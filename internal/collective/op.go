@@ -80,15 +80,15 @@ func (o *Op) broken(now time.Time, rank, slice int, what string) {
 		fmt.Sprintf("slice %d of operation %d of group %d: %s", slice, o.name.index, o.name.group, what))
 }
 
-func add(d *commit.Digest, h xxh3.Uint128) { d[0], d[1] = d[0]+h.Lo, d[1]+h.Hi }
+func addHash(d *commit.Digest, h xxh3.Uint128) { d[0], d[1] = d[0]+h.Lo, d[1]+h.Hi }
 
 func hashSlice(i int, result []byte) xxh3.Uint128 { return xxh3.Hash128Seed(result, uint64(i)) }
 
-// holds records that a slice's result is in dst.
-func (o *Op) holds(i int, result []byte) {
+// recordResult notes that a slice's result is in dst.
+func (o *Op) recordResult(i int, result []byte) {
 	s := o.step
 	if o.spec.spreads() { // otherwise each member's result is its own
-		add(&o.digest, hashSlice(i, result))
+		addHash(&o.digest, hashSlice(i, result))
 	}
 	s.missing -= len(result)
 	if s.job.rank == 0 && o.spec.Kind == AllReduce {
@@ -99,7 +99,7 @@ func (o *Op) holds(i int, result []byte) {
 	}
 	be := binary.BigEndian
 	summary := o.spec.append(be.AppendUint32(be.AppendUint32(nil, o.name.group), o.name.index))
-	add(&s.digest, xxh3.Hash128(be.AppendUint64(be.AppendUint64(summary, o.digest[0]), o.digest[1])))
+	addHash(&s.digest, xxh3.Hash128(be.AppendUint64(be.AppendUint64(summary, o.digest[0]), o.digest[1])))
 	o.complete = true
 	s.pending--
 	o.end()

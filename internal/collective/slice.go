@@ -76,7 +76,7 @@ func (o *Op) setTrees(now time.Time, i int, t *trees, how modes) {
 	}
 	if !o.spec.reduces() && t.root == j.rank {
 		copy(o.dst[sl.offset:][:sl.size], o.src[sl.offset%max(o.spec.Size, 1):])
-		o.finish(now, i)
+		o.spread(now, i)
 	}
 	o.advance(now, i)
 }
@@ -95,7 +95,7 @@ func (o *Op) advance(now time.Time, i int) {
 			o.broken(now, m.from, i, "a result came by another tree")
 		} else {
 			copy(o.dst[sl.offset:], m.body)
-			o.finish(now, i)
+			o.spread(now, i)
 		}
 		m.frame.Release()
 	}
@@ -160,9 +160,9 @@ func (o *Op) sumAtRoot(now time.Time, i int, terms [][]byte, ranks mesh.SiteSet)
 		divisor = len(j.sites)
 	}
 	if result := o.add(o.dst[offset:][:sl.size], terms, divisor); o.spec.spreads() {
-		o.finish(now, i)
+		o.spread(now, i)
 	} else {
-		o.holds(i, result)
+		o.recordResult(i, result)
 	}
 }
 
@@ -173,8 +173,8 @@ func (o *Op) add(dst []byte, terms [][]byte, divisor int) []byte {
 	return dst
 }
 
-// finish passes on a result that is now in dst.
-func (o *Op) finish(now time.Time, i int) {
+// spread passes a result that is now in dst down its tree.
+func (o *Op) spread(now time.Time, i int) {
 	j, sl := o.step.job, &o.slices[i]
 	sl.finished = true
 	result := o.dst[sl.offset:][:sl.size]
@@ -183,7 +183,7 @@ func (o *Op) finish(now time.Time, i int) {
 			o.step.send(now, rank, o.chunk(kindResult, i, result), sl.carriage(sl.modes.spread, spreadLater))
 		}
 	}
-	o.holds(i, result)
+	o.recordResult(i, result)
 }
 
 func (o *Op) chunk(kind uint8, i int, body []byte) message {

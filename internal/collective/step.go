@@ -10,7 +10,6 @@ import (
 	"github.com/braid-net/braid/internal/commit"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
-	"github.com/braid-net/braid/internal/wire"
 )
 
 // Step is one host's part in one step.
@@ -30,9 +29,9 @@ type Step struct {
 	decided       bool
 	outcome       commit.Outcome
 
-	messages *outgoing // a list of those not yet acknowledged
-	unsent   mesh.Work
-	missing  int // bytes of results
+	unacked *outgoing // a list
+	unsent  mesh.Work
+	missing int // bytes of results
 
 	// At a leader, of all-reduces only.
 	waiting     []*Op // with slices that have no trees yet
@@ -56,7 +55,7 @@ func (s *Step) Outcome() (o commit.Outcome, decided bool) { return s.outcome, s.
 // Sealed reports whether Seal has been called.
 func (s *Step) Sealed() bool { return s.sealed }
 
-func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || s.messages != nil) }
+func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || s.unacked != nil) }
 
 func (s *Step) op(name opName) *Op {
 	if ops := s.groups[name.group]; int(name.index) < len(ops) {
@@ -111,13 +110,13 @@ func (s *Step) Abort(now time.Time, reason string) {
 // Expire asks for the step to abort, blaming whoever it is waiting for.
 func (s *Step) Expire(now time.Time) {
 	s.job.now, s.abandoned = now, true
-	s.job.member.Expire(now, s.number)
+	s.job.ledger.Expire(now, s.number)
 	s.job.settle(now)
 }
 
 func (s *Step) fault(now time.Time, rank int, cause commit.Cause, detail string) {
 	s.job.now = now
-	s.job.member.Abort(now, s.number, commit.Fault{Site: s.job.sites[rank], Cause: cause, Detail: detail})
+	s.job.ledger.Abort(now, s.number, commit.Fault{Site: s.job.sites[rank], Cause: cause, Detail: detail})
 }
 
 // disagree aborts the step because another member's operation is not this one's.
@@ -142,7 +141,7 @@ func (s *Step) advance(now time.Time) {
 	s.assign(now)
 	if s.sealed && s.pending == 0 && !s.voted {
 		s.voted = true
-		s.job.member.Vote(now, s.number, s.digest)
+		s.job.ledger.Vote(now, s.number, s.digest)
 	}
 }
 
@@ -152,9 +151,9 @@ func (s *Step) Detach() {
 		return
 	}
 	s.detached, s.waiting = true, nil
-	for s.messages != nil {
-		s.job.engine.transport.Cancel(&s.messages.Message)
-		s.messages.release()
+	for s.unacked != nil {
+		s.job.engine.transport.Cancel(&s.unacked.Message)
+		s.unacked.release()
 	}
 	for _, o := range s.ops {
 		o.detach()
@@ -169,59 +168,4 @@ func (s *Step) end(outcome commit.Outcome) {
 		j.last = s
 	}
 	j.Notify()
-}
-
-// outgoing is a message of a step, until it is acknowledged.
-type outgoing struct {
-	transport.Message
-	step       *Step
-	buffer     *wire.Frame // that holds its body, if the body is a partial sum
-	head       [headSize]byte
-	prev, next *outgoing
-}
-
-// send sends m to a rank of its group. The caller may then set the result's buffer.
-func (s *Step) send(now time.Time, rank int, m message, how transport.Message) *outgoing {
-	out := &outgoing{Message: how, step: s, next: s.messages}
-	if s.messages != nil {
-		s.messages.prev = out
-	}
-	s.messages, m.job = out, s.job.id
-	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
-	out.Lasting = true // its view says which process it is for
-	out.Head, out.Body = m.appendHead(out.head[:0]), m.body
-	s.job.engine.transport.Send(now, &out.Message)
-	return out
-}
-
-// backlog returns the count of unsent bytes for a site and a mode.
-func (s *Step) backlog(site mesh.Site, mode transport.Mode) *uint64 {
-	if mode == transport.Planned && s.job.engine.transport.Multipath() {
-		return &s.unsent.To[site].Routed
-	}
-	return &s.unsent.To[site].Tree
-}
-
-// Sending implements transport.Owner.
-func (out *outgoing) Sending(time.Time) {
-	if s := out.step; out.Class != wire.Control {
-		*s.backlog(out.To.Site, out.Mode) -= uint64(len(out.Body))
-		out.Urgent = s.nearlyDone()
-	}
-}
-
-// Acked implements transport.Owner.
-func (out *outgoing) Acked(time.Time) { out.release() }
-
-func (out *outgoing) release() {
-	if out.prev != nil {
-		out.prev.next = out.next
-	} else {
-		out.step.messages = out.next
-	}
-	if out.next != nil {
-		out.next.prev = out.prev
-	}
-	out.buffer.Release()
-	out.buffer, out.prev, out.next = nil, nil, nil
 }

@@ -27,7 +27,7 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Re
 		if m.failures >= distrustAfter {
 			p = r.other(m.failures - distrustAfter)
 		}
-		relay, _ := t.Uplink.First(p.sites, m.Class, m.shunned)
+		relay, _ := t.Uplink.First(p.sites, m.Class, m.avoidRelay)
 		return p, relay
 	case m.Mode == Planned && len(r.planned) > 0:
 		return t.choosePlanned(now, r, q)
@@ -48,7 +48,7 @@ func (t *Transport) room(now time.Time, p *path, m *Message) *uplink.Relay {
 	if !p.open(now) {
 		return nil
 	}
-	if relay, ok := t.Uplink.First(p.sites, m.Class, m.shunned); ok {
+	if relay, ok := t.Uplink.First(p.sites, m.Class, m.avoidRelay); ok {
 		return relay
 	}
 	return nil
@@ -61,14 +61,14 @@ func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path
 	m := q.messages[0]
 	quickest, rate := r.planned[0], 0.0
 	for _, p := range r.planned {
-		if quickest == m.shun || p != m.shun && p.delay < quickest.delay {
+		if quickest == m.avoidPath || p != m.avoidPath && p.delay < quickest.delay {
 			quickest = p
 		}
 		rate += p.rate
 	}
 	latest := quickest.delay + seconds(t.waiting(r.to, q)/rate)
 	for _, p := range r.planned {
-		if p != quickest && (p.delay > latest || p.jammed() || p == m.shun) || best != nil && p.pass >= best.pass {
+		if p != quickest && (p.delay > latest || p.jammed() || p == m.avoidPath) || best != nil && p.pass >= best.pass {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

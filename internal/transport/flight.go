@@ -108,10 +108,10 @@ func (t *Transport) bounced(now time.Time, body []byte) {
 		return
 	}
 	f.path.congested(now)
-	if m := f.message; m.shun == nil {
+	if m := f.message; m.avoidPath == nil {
 		t.retry(now, f)
 	} else { // not for the first time, so most likely from a dead host: slow down
-		m.shun = f.path
+		m.avoidPath = f.path
 		m.peer.stalled = now.Sub(m.peer.heard) > stallTime
 		t.retryLater(now, f)
 	}
@@ -120,7 +120,7 @@ func (t *Transport) bounced(now time.Time, body []byte) {
 // retry gives up on a flight, and queues its message for another way.
 func (t *Transport) retry(now time.Time, f *flight) {
 	if t.land(f) {
-		f.message.shun = f.path
+		f.message.avoidPath = f.path
 		t.enqueue(now, f.message)
 	}
 }
@@ -178,7 +178,7 @@ func (t *Transport) tickFlights(now time.Time) {
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
 	if m.failures++; m.failures >= distrustAfter {
-		m.shunned = f.relay
+		m.avoidRelay = f.relay
 		m.peer.stalled = m.peer.heard.Before(f.sent) && now.Sub(m.peer.heard) > stallTime
 	}
 	t.retry(now, f)

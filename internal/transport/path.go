@@ -51,7 +51,7 @@ type path struct {
 	limited  time.Time // when the window last held a message back
 	cut      time.Time
 	smooth   time.Duration // round trip from sending to acknowledgement
-	spread   time.Duration
+	jitter   time.Duration
 }
 
 func (p *path) survey(table mesh.Table, hosts int) {
@@ -106,9 +106,9 @@ func (p *path) open(now time.Time) bool {
 // delivered learns from a chunk that took rtt in all, and queued for wait at third sites.
 func (p *path) delivered(now time.Time, size int, rtt, wait time.Duration) {
 	if p.smooth == 0 {
-		p.smooth, p.spread = rtt, rtt/4
+		p.smooth, p.jitter = rtt, rtt/4
 	}
-	p.spread += ((rtt - p.smooth).Abs() - p.spread) / 8
+	p.jitter += ((rtt - p.smooth).Abs() - p.jitter) / 8
 	p.smooth += (rtt - p.smooth) / 8
 
 	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
@@ -134,5 +134,5 @@ func (p *path) timeout() time.Duration {
 	const allowance = 200 * time.Millisecond
 	sending := seconds(4 * wire.ChunkSize / p.capacity) // which matters only on a very slow link
 	queues := min(p.delay-p.rtt/2, 300*time.Millisecond)
-	return min(max(p.smooth+4*p.spread, 2*(p.rtt+queues)+allowance), 5*time.Second) + sending
+	return min(max(p.smooth+4*p.jitter, 2*(p.rtt+queues)+allowance), 5*time.Second) + sending
 }

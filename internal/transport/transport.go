@@ -71,18 +71,18 @@ type Message struct {
 	// restarted. That news may be old: the sender can have meant the new process.
 	Lasting bool
 
-	done     bool
-	sent     bool
-	failures int
-	refusals int
-	size     int
-	order    uint64
-	numbers  []uint64 // of its flights
-	first    [1]uint64
-	shun     *path
-	shunned  *uplink.Relay
-	peer     *peer
-	epoch    uint32 // the peer's, when the message was sent
+	done       bool
+	sent       bool
+	failures   int
+	refusals   int
+	size       int
+	order      uint64
+	numbers    []uint64 // of its flights
+	first      [1]uint64
+	avoidPath  *path
+	avoidRelay *uplink.Relay
+	peer       *peer
+	epoch      uint32 // the peer's, when the message was sent
 }
 
 // Owner hears what becomes of a message. It may call Send and Cancel.

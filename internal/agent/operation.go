@@ -1,0 +1,84 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/braid-net/braid"
+)
+
+// An operation waits in its step until that has begun, which takes as long as
+// any host of the job is away.
+type operation struct {
+	launch  func(*braid.Step) *braid.Op
+	started chan struct{} // closed once op is set, or never will be
+	op      *braid.Op
+}
+
+// operate starts a collective operation, and answers when it ends.
+func (r *rank) operate(req request) {
+	s := r.job.stepOf(r.localRank)
+	op, err := r.start(s, req)
+	if err != nil {
+		// The other sites have started theirs, and would wait for this one.
+		s.abort(fmt.Sprintf("%s: %v", r.job.rankName(r.localRank), err))
+	}
+	r.background.Go(func() {
+		if err == nil {
+			err = r.wait(s, op)
+		}
+		r.send(req.ID, reply{}, err)
+	})
+}
+
+func (r *rank) wait(s *step, o *operation) error {
+	if o == nil || !r.outlives(o.started) || o.op == nil || !r.outlives(o.op.Done()) {
+		return errStepFailed
+	}
+	if err := o.op.Wait(r.job.ctx); err != nil {
+		s.abort(err.Error()) // the library knows; this only stops the wait for votes
+		return errStepFailed
+	}
+	return nil
+}
+
+func (r *rank) start(s *step, req request) (*operation, error) {
+	src, srcSegment, srcErr := r.resolve(req.Src)
+	dst, dstSegment, dstErr := r.resolve(req.Dst)
+	if err := errors.Join(srcErr, dstErr); err != nil {
+		return nil, err
+	}
+	ctx, g := r.job.ctx, r.group
+	var launch func(*braid.Step) *braid.Op
+	switch req.Type {
+	case "all_reduce", "reduce_scatter":
+		dtype, err := braid.ParseDType(req.DType)
+		if err != nil {
+			return nil, err
+		}
+		reduction, reduce := braid.Sum, (*braid.Step).AllReduce
+		if req.Average {
+			reduction = braid.Average
+		}
+		if req.Type == "reduce_scatter" {
+			reduce = (*braid.Step).ReduceScatter
+		}
+		launch = func(s *braid.Step) *braid.Op { return reduce(s, ctx, g, dst, src, dtype, reduction) }
+	case "broadcast":
+		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, req.Root) }
+	case "all_gather":
+		launch = func(s *braid.Step) *braid.Op { return s.AllGather(ctx, g, dst, src) }
+	case "barrier":
+		launch = func(s *braid.Step) *braid.Op { return s.Barrier(ctx, g) }
+	default:
+		return nil, fmt.Errorf("unknown request type %q", req.Type)
+	}
+	if dstSegment != nil {
+		// The library would otherwise fault these pages in one at a time, while
+		// holding the lock that all the endpoint's traffic needs.
+		if fresh := dstSegment.untouched(req.Dst); fresh != nil {
+			r.background.Go(func() { populate(fresh) })
+		}
+	}
+	return s.add(launch, srcSegment, dstSegment), nil
+}

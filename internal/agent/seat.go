@@ -1,0 +1,127 @@
+package agent
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+)
+
+// A seat is one local rank's place. It outlasts the process that sits in it.
+type seat struct {
+	taken    bool
+	clearing chan struct{} // not nil while its rank is gone but a step is still being settled for it
+	step     *step         // the first whose outcome the rank has not seen
+}
+
+// take seats a rank. It returns a channel instead if the caller should try
+// again once that is closed.
+func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	same := reflect.DeepEqual(spec, j.spec)
+	switch {
+	case j.ctx.Err() != nil, !same && j.abandonedLocked():
+		return j.closed, nil
+	case !same:
+		return nil, fmt.Errorf("another rank of this host joined job %q with other settings: %+v, not %+v", spec.Name, j.spec, spec)
+	case j.seats[rank].clearing != nil:
+		return j.seats[rank].clearing, nil
+	case j.seats[rank].taken:
+		return nil, fmt.Errorf("local rank %d of job %q is taken by another process", rank, spec.Name)
+	}
+	seat := &j.seats[rank]
+	seat.taken = true
+	// Steps that aborted while the seat was empty are not the newcomer's concern.
+	for isClosed(seat.step.decided) && seat.step.next != seat.step {
+		seat.step = seat.step.next
+	}
+	if j.vacancyLocked() < 0 && !isClosed(j.full) {
+		close(j.full)
+	}
+	return nil, nil
+}
+
+// vacancyLocked returns a seat that nobody has taken, or -1.
+func (j *job) vacancyLocked() int {
+	return slices.IndexFunc(j.seats, func(s seat) bool { return !s.taken })
+}
+
+// abandonedLocked reports whether the job has had ranks and none is alive.
+func (j *job) abandonedLocked() bool {
+	alive := slices.ContainsFunc(j.seats, func(s seat) bool { return s.taken && s.clearing == nil })
+	return !alive && slices.ContainsFunc(j.seats, func(s seat) bool { return s.taken })
+}
+
+// stepOf returns the step that a rank is in.
+func (j *job) stepOf(rank int) *step {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.seats[rank].step
+}
+
+// advance moves a rank past its step, which must be decided.
+func (j *job) advance(rank int) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.seats[rank].step = j.seats[rank].step.next
+}
+
+// vacate clears a rank away. One that died aborts a step, even between steps,
+// so that every site hears of it at once; one that said goodbye aborts only a
+// step that is waiting for it. The last rank to go closes the job.
+func (j *job) vacate(rank int, died bool) {
+	cleared := make(chan struct{})
+	defer close(cleared)
+	j.mu.Lock()
+	j.seats[rank].clearing = cleared
+	j.mu.Unlock()
+
+	if isClosed(j.joined) && j.joinErr == nil {
+		if j.stepOf(rank).hasVoted(rank) {
+			j.settle(rank)
+		}
+		how := "left"
+		if died {
+			how = "died"
+			j.log.Warn("a rank died", "local_rank", rank)
+		}
+		if s := j.stepOf(rank); died || isClosed(s.wanted) {
+			s.abort(fmt.Sprintf("%s %s", j.rankName(rank), how))
+			j.settle(rank)
+		}
+	}
+
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.seats[rank].taken, j.seats[rank].clearing = false, nil
+	if !slices.ContainsFunc(j.seats, func(s seat) bool { return s.taken }) {
+		j.cancel()
+	}
+}
+
+// settle waits for the outcome of a departed rank's step. If no rank is left to
+// care, it gives up after the job's patience, so that memory is not held for
+// as long as a partition lasts.
+func (j *job) settle(rank int) {
+	s := j.stepOf(rank)
+	patience := time.NewTicker(j.spec.patience())
+	defer patience.Stop()
+	for {
+		select {
+		case <-s.decided:
+			j.advance(rank)
+			return
+		case <-patience.C:
+			j.mu.Lock()
+			if j.abandonedLocked() {
+				j.cancel()
+			}
+			j.mu.Unlock()
+		}
+	}
+}
+
+func (j *job) rankName(rank int) string {
+	return fmt.Sprintf("local rank %d of %s/%d", rank, j.self.Site, j.self.Host)
+}

@@ -63,6 +63,13 @@ Figures are medians of a quarter. Goroutines and descriptors were the same in al
 2% in the last, so live heaps were profiled in a smaller lab with no faults, at steps 18, 39, 59 and 80. They did not grow:
 a host held 46, 43, 44 and 44 MB, a relay 9.6, 8.5, 8.5 and 9.1, and the controller 2.1. A leak of a few kB a step would not show.
 
+So a small, fast lab looked closer (`a849b56`): three sites of two relays and two hosts, 3,000 steps of 1.5 MB beside 40 streams,
+60 relay faults, and a heap sample every 4 kB. At steps 252, 809, 1,533 and 2,884 one host's live heap was 6,160, 6,144,
+6,092 and 6,097 kB, and another's 5,221, 5,212, 5,186 and 5,111. The largest host's resident memory was 30.0, 30.4, 30.7 and
+30.4 MB by quarter. Nothing in a host grows with committed steps, streams or relay faults; no step aborted. The soak's
+creep was not reproduced. That it is the high-water mark of pooled frames is a guess. The controller's resident memory rose
+from 20.7 to 21.4 MB, and it was not profiled.
+
 ## Changes to fault tests, reviewed
 
 | Change | As strict as before? |

@@ -100,3 +100,25 @@ func TestHostReachesOneRelayOfThree(t *testing.T) {
 	s.delivered(s.stream(s.hostAt[0][0], host, 1<<20))
 	s.end()
 }
+
+// The packets that waited for a sleeping relay once passed for a link of 9 kB/s,
+// which then had its traffic back.
+func TestWakingRelayStallsNothing(t *testing.T) {
+	for i := range 12 {
+		sleep := time.Duration(i+1) * 400 * time.Millisecond
+		s := begin(t, cluster(4, 2, 1))
+		j := s.train(256<<10, training{})
+		s.commits(j, 4)
+		s.wait(sleep / 20) // at another point of the step each time
+		sleeper := s.relayAt[0][i%2]
+		s.pause(sleeper)
+		s.wait(sleep)
+		s.resume(sleeper)
+		for range 8 {
+			began := s.now
+			s.commits(j, 1)
+			s.expect(s.now-began < time.Second, "after a sleep of %v, a step took %v", sleep, s.now-began)
+		}
+		s.end()
+	}
+}

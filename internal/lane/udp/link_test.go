@@ -38,6 +38,7 @@ type link struct {
 	policer float64       // bytes a second beyond which packets are dropped, with no queue
 	drift   float64       // of the receivers' clocks
 	jitter  time.Duration // of the senders' timers
+	stalled time.Duration // until when the receivers do not run
 
 	loss, duplicate, reorder, corrupt float64 // chances, each way
 
@@ -185,7 +186,7 @@ func (l *link) propagate(from time.Duration, packet []byte, receive func([]byte)
 		if l.chance(l.reorder) {
 			arrives += 10 * ms
 		}
-		l.at(arrives, func() {
+		l.at(max(arrives, l.stalled), func() {
 			receive(own)
 			l.spare = append(l.spare, own)
 		})

@@ -21,6 +21,8 @@ const (
 	// twice the old rate: the queue that this builds measures the link in one round trip.
 	idleTime = 250 * time.Millisecond
 	openTime = 12 * time.Millisecond
+	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
+	stallTime = 2 * sampleTime
 
 	firstRate = 2.5e6
 	minRate   = 4e3
@@ -61,6 +63,7 @@ type rateControl struct {
 	leastQueue  time.Duration // during it
 	arrivalRate float64
 	sampled     time.Duration
+	held        time.Duration // the queue that a stall seemed to be, until half of it has gone
 
 	boost      float64 // the gain until boostUntil
 	boostUntil time.Duration
@@ -145,7 +148,8 @@ func (r *rateControl) probe(now time.Duration) int {
 	if r.boost = 2; !r.measured {
 		r.boost = 3
 	} else if r.probes < maxProbes || r.capacity < r.peak/2 {
-		r.boost = min(max(r.peak/r.capacity, 2), maxBoost) // a link that has slumped most often comes right back
+		// A link that has slumped most often comes right back. The smallest probe costs the same at any speed.
+		r.boost = min(max(r.peak/r.capacity, 2), max(maxBoost, r.timeFor(minProbe).Seconds()/openTime.Seconds()))
 	}
 	r.measured = r.measured || r.probed > maxProbes // a guess is better than no figure at all
 	r.probed++
@@ -173,7 +177,7 @@ func (r *rateControl) observe(now time.Duration, m mark) {
 	queue := r.measureQueue(now, m)
 	r.endRound(now, m, queue)
 
-	if r.breaks(m) {
+	if r.stalls(m, queue) || r.breaks(m) {
 		r.sample(now)
 		r.start, r.last, r.opening, r.leastQueue, r.queue, r.calm = m, m, true, queue, min(r.queue, queue), 0
 		return
@@ -192,6 +196,22 @@ func (r *rateControl) breaks(m mark) bool {
 	sparse := float64(m.sentBytes-r.last.sentBytes) < r.capacity/5*gap.Seconds()
 	return sparse && (gap > 2*burstTime || m.starved != r.last.starved) ||
 		min(gap, m.arrived-r.last.arrived) > idleTime || m.probing != r.last.probing
+}
+
+// stalls reports whether a packet is the first to arrive after a standstill. That
+// may be a link that has collapsed, or a far machine that was not running, and
+// must not be measured until it is known which. If it was the machine, the
+// delay vanishes at once; if not, the next packet is as slow, and counts.
+func (r *rateControl) stalls(m mark, queue time.Duration) bool {
+	if queue < r.held/2 {
+		r.held = 0
+	}
+	waited := m.arrived - r.last.arrived - (m.sent - r.last.sent)
+	if r.held > 0 || waited < stallTime+4*r.timeFor(int(m.sentBytes-r.last.sentBytes)) {
+		return false
+	}
+	r.held = queue
+	return true
 }
 
 // sample learns from the packets between start and last.
@@ -224,9 +244,9 @@ func (r *rateControl) sample(now time.Duration) {
 		r.set(before + weight*(min(arriving, 1.3*max(sending, before))-before))
 		r.measured, r.full, r.calm = true, now, 0
 	case arriving > before && r.policed == 0 && to.probing:
-		r.set(min(arriving, sending))
+		r.set(max(min(arriving, sending), before))
 	case arriving > before && r.policed == 0:
-		r.set(before + max(weight, 0.5)*(min(arriving, sending)-before))
+		r.set(before + max(weight, 0.5)*max(min(arriving, sending)-before, 0))
 	case !starved && !to.probing && sending < 0.7*min(from.pacing, to.pacing): // this machine is the limit
 		r.set(before + weight/4*(arriving-before))
 		r.measured = true

@@ -153,6 +153,9 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.drained {
 		s.drained, s.unfed = false, s.now
 	}
+	if s.now >= s.rate.boostUntil && s.rate.boost > maxBoost {
+		s.padding = 0 // one packet at the slumped rate would outlast the whole probe
+	}
 	if s.padding <= 0 {
 		s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
 	}

@@ -1,0 +1,48 @@
+package udp
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAStalledReceiverIsNotTakenForACollapsedLink(t *testing.T) {
+	eachRTT(t, func(t *testing.T, rtt time.Duration) {
+		l := newLink(t, 40*mbit, rtt)
+		l.loss = 0.005
+		f := busyLane(l)
+		for _, stall := range []time.Duration{80 * ms, 200 * ms, 700 * ms, 1400 * ms, 5 * time.Second} {
+			l.stalled = l.now + stall
+			l.run(stall)
+			for range 100 {
+				if l.run(10 * ms); f.state.Capacity < l.best(l.rate)/2 {
+					t.Fatalf("after a stall of %v it reports %+v", stall, f.state)
+				}
+			}
+			wantFull(t, l, l.run(2*time.Second), l.rate, 0.85)
+		}
+	})
+}
+
+func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
+	eachRTT(t, func(t *testing.T, rtt time.Duration) {
+		l := newLink(t, 40*mbit, rtt)
+		f := busyLane(l)
+		l.rate, l.buffer = 0.2*mbit, time.Second
+		if l.run(15 * time.Second); f.state.Capacity > 2*l.rate {
+			t.Fatalf("on a link of %v bytes a second it reports %+v", l.rate, f.state)
+		}
+		f.backlog, f.returned = 0, nil // as a plan would, which leaves only probes to find out
+		for l.run(10 * time.Second); f.sender.held > 0; {
+			l.run(10 * time.Second)
+		}
+		l.rate = 40 * mbit
+		for range 4 {
+			f.advice.Probes++
+			f.wake()
+			l.run(350 * ms)
+		}
+		if f.state.Capacity < l.best(l.rate)/2 {
+			t.Errorf("after the link's return it reports %+v", f.state)
+		}
+	})
+}

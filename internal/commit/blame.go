@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
@@ -187,6 +188,47 @@ func (m *Member) fair(f Fault) Fault {
 		return Fault{m.cfg.Self.Site, Silent, "cut off from most sites"}
 	}
 	return f
+}
+
+// noteMissed records the delegates that this one cannot vouch for in this step. It
+// takes half the silence that a charge does, so a true charge finds it already noted.
+func (m *Member) noteMissed() {
+	for i, p := range m.remotes {
+		if p != nil && m.reached(p.heard.Add(m.quietTime()/2)) {
+			site := &m.round.sites[m.site]
+			site.missed = site.missed.With(mesh.Site(i))
+		}
+	}
+}
+
+// verdict returns the reason that a ballot gives for an abort. A site that a third
+// has heard all along is not silent: failing any other reason, its accuser is deaf.
+func (m *Member) verdict(b ballot) Fault {
+	var upheld, deaf Fault
+	for n := range m.round.sites {
+		i := (m.site + n) % len(m.round.sites) // a tie goes to this site's own
+		if f := m.round.sites[i].complaint; m.refuted(b, i, f) {
+			deaf = deaf.or(hostFault(m.cfg.Hosts[i][0], Silent, "cannot hear a site that others hear"))
+		} else {
+			upheld = upheld.or(f)
+		}
+	}
+	if upheld.exists() {
+		return upheld
+	}
+	return deaf
+}
+
+// refuted reports whether f charges a delegate with silence, and a witness says otherwise.
+// Only those who have promised the ballot count, since what they say is newer than the need for it.
+func (m *Member) refuted(b ballot, accuser int, f Fault) bool {
+	accused := slices.IndexFunc(m.cfg.Hosts, func(hosts []mesh.Host) bool { return f == absent.fault(hosts[0]) })
+	for i, witness := range m.round.sites {
+		if accused >= 0 && i != accuser && i != accused && witness.acceptor.promised == b && !witness.missed.Has(mesh.Site(accused)) {
+			return true
+		}
+	}
+	return false
 }
 
 // audible returns the positions of the view's delegates heard lately, and this one's.

@@ -78,6 +78,7 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	m.now = now
 	p := m.byHost[from]
 	if p != nil {
+		m.noteMissed() // while it still shows: a process that slept has had no Tick
 		m.hear(p, msg)
 	} else {
 		m.overhear(msg)
@@ -161,7 +162,7 @@ func (m *Member) gossipWide() {
 	if m.inView() {
 		s := &m.round.sites[m.site]
 		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
-		r.complaint, r.acceptor = s.complaint, s.acceptor
+		r.complaint, r.missed, r.acceptor = s.complaint, s.missed, s.acceptor
 	} else if m.siteReady() {
 		r.ready, r.roster, r.proposal = true, m.rosterHash(), m.proposal().id
 	}

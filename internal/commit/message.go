@@ -12,7 +12,7 @@ const (
 	// takes about 150, and 16 more for each site.
 	MaxMessage = 3000
 
-	wireVersion = 1
+	wireVersion = 2
 	maxCounter  = 1 << 62 // on steps and ballots, so that adding to them cannot wrap
 )
 
@@ -58,8 +58,9 @@ type report struct {
 	stage     stage
 	voted     bool
 	digest    Digest
-	expired   bool  // a plain host's deadline passed; its delegate finds whom to blame
-	complaint Fault // a wish to abort
+	expired   bool         // a plain host's deadline passed; its delegate finds whom to blame
+	complaint Fault        // a wish to abort
+	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
 	acceptor  acceptor
 }
 
@@ -95,7 +96,7 @@ func (r *report) append(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
 	b = appendIDs(b, r.digest[0], r.digest[1])
 	b = appendFault(appendNumbers(b, bit(r.expired)), r.complaint)
-	b = appendNumbers(b, uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
+	b = appendNumbers(b, uint64(r.missed), uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
 	return appendFault(b, r.acceptor.value)
 }
 
@@ -123,10 +124,10 @@ func decode(b []byte) (*message, error) {
 		l.runs[i] = run{d.number(maxCounter), d.fault()}
 	}
 	m.ready, m.roster, m.proposal = d.flag(), d.id(), d.id()
-	m.gone, m.spentAt = mesh.SiteSet(d.number(1<<mesh.MaxSites-1)), d.number(maxCounter)
+	m.gone, m.spentAt = d.positions(), d.number(maxCounter)
 	m.opened, m.stage, m.voted = d.flag(), stage(d.number(uint64(finished))), d.flag()
 	m.digest = Digest{d.id(), d.id()}
-	m.expired, m.complaint = d.flag(), d.fault()
+	m.expired, m.complaint, m.missed = d.flag(), d.fault(), d.positions()
 	m.acceptor = acceptor{ballot(d.number(maxCounter)), ballot(d.number(maxCounter)), d.fault()}
 
 	if d.bad || len(d.rest) > 0 || m.incarnation == 0 || m.view.first > l.next || !l.valid() || !m.acceptor.valid() {
@@ -144,7 +145,7 @@ func (m *message) fits(sites mesh.SiteSet) bool {
 		}
 	}
 	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len())
+		uint64(m.gone|m.missed)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len())
 }
 
 func bit(set bool) uint64 {
@@ -194,6 +195,8 @@ func (d *decoder) take(n int) []byte {
 
 func (d *decoder) id() uint64 { return binary.LittleEndian.Uint64(d.take(8)) }
 func (d *decoder) flag() bool { return d.number(1) == 1 }
+
+func (d *decoder) positions() mesh.SiteSet { return mesh.SiteSet(d.number(1<<mesh.MaxSites - 1)) }
 
 func (d *decoder) number(limit uint64) uint64 {
 	v, n := binary.Uvarint(d.rest)

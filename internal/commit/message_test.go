@@ -25,7 +25,7 @@ func largest() *message {
 		report{
 			lost, memory{true, view{4, big, slices.Repeat([]seat{{5, 6}}, mesh.MaxSites)}, l},
 			true, 7, 8, 1<<mesh.MaxSites - 1, big,
-			true, working, true, Digest{9, 10}, true, f, acceptor{big, big - 1, f},
+			true, working, true, Digest{9, 10}, true, f, 5, acceptor{big, big - 1, f},
 		},
 	}
 }

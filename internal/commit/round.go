@@ -46,6 +46,7 @@ type part struct {
 	// Of sites only.
 	stage    stage
 	suspect  Fault
+	missed   mesh.SiteSet
 	acceptor acceptor
 }
 
@@ -92,7 +93,7 @@ func (m *Member) record(p *peer, msg *message) {
 	default:
 		return
 	}
-	*slot = part{msg.opened, msg.voted, msg.expired, msg.digest, msg.complaint, msg.stage, msg.suspect, msg.acceptor}
+	*slot = part{msg.opened, msg.voted, msg.expired, msg.digest, msg.complaint, msg.stage, msg.suspect, msg.missed, msg.acceptor}
 	if msg.opened {
 		m.round.noteOpen(m.now)
 	}
@@ -115,6 +116,7 @@ func (m *Member) tally() {
 	}
 	site.opened = sum.opened
 	site.stage, _ = m.straggler()
+	m.noteMissed()
 	if sum.expired && !r.overdue.exists() {
 		r.overdue = m.fair(m.Suspect(m.now))
 	}
@@ -247,7 +249,7 @@ func (m *Member) propose() {
 		}
 	}
 	if latest.accepted == 0 && !r.unanimous() {
-		if latest.value = m.complaint(); !latest.value.exists() {
+		if latest.value = m.verdict(b); !latest.value.exists() {
 			return
 		}
 	}

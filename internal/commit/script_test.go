@@ -106,6 +106,29 @@ func TestExpireBlamesWhoeverIsFurthestBehind(t *testing.T) {
 	}
 }
 
+func TestASiteThatOthersHearIsNotBlamedForOnesDeafness(t *testing.T) {
+	for deaf := range 4 {
+		w := joined(t, 1, 1, 1, 1)
+		w.commitOne()
+		unheard := (deaf + 2) % 4
+		w.route = func(from, to *node) []time.Duration {
+			if from == w.at(unheard, 0) && to == w.at(deaf, 0) {
+				return nil
+			}
+			return steady(from, to)
+		}
+		step := w.at(deaf, 0).Next()
+		w.each(func(n *node) {
+			if n != w.at(deaf, 0) { // which lacks the other's data
+				w.vote(n)
+			}
+		})
+		w.pass(patience * 3 / 4)
+		w.run(w.at(deaf, 0), func() { w.at(deaf, 0).Expire(w.now, step) })
+		w.expect(step, patience, Silent, deaf)
+	}
+}
+
 func TestPatienceCountsFromOpening(t *testing.T) {
 	w := joined(t, 2, 2, 2)
 	w.route = isolating(0)

@@ -15,8 +15,8 @@ import (
 
 // The versions of the wire protocol that this build speaks.
 const (
-	OldestVersion = 1
-	Version       = 1
+	OldestVersion = 2
+	Version       = 2
 )
 
 const (

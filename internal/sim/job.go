@@ -144,7 +144,7 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 		if !j.forgotten(r) {
 			w.violate("%v: step %d is %+v (commit %d) at %v, but %+v (commit %d) at %v", j, step, o, commits, p, r.outcome, r.commits, r.witnesses[0])
 		}
-		r.witnesses, r.voters = nil, nil
+		r.witnesses, r.voters, r.first = nil, nil, w.now
 	}
 	r.outcome, r.commits, r.witnesses = o, commits, append(r.witnesses, p)
 	if o.Committed {

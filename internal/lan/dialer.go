@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/secure"
 	"github.com/braid-net/braid/internal/uplink"
@@ -108,14 +109,15 @@ func (d *Dialer) serve(ctx context.Context, relay uint8, conn *secure.Conn) erro
 	defer conn.Guard(ctx, d.node.Credentials)()
 	// TCP would take minutes to give up on a relay that has vanished.
 	var heard atomic.Bool
+	heard.Store(true) // the first beat may come at once
 	stop := make(chan struct{})
 	defer close(stop)
 	go func() {
-		for tick := time.Tick(2 * uplink.Heartbeat); ; {
+		for {
 			select {
 			case <-stop:
 				return
-			case <-tick:
+			case <-drive.Beat(2 * uplink.Heartbeat):
 				if !heard.Swap(false) {
 					conn.Close()
 				}

@@ -58,10 +58,11 @@ func (t Table) Shortest(from, to Site, up func(from, to Site) bool) []Site {
 
 // FirstLane returns where, in a site's list of relays, the lanes of its trunk
 // to another site begin. Trunks start evenly apart, as seen from either end,
-// so that their traffic spreads over all of both sites' relays.
+// so that their traffic spreads over all of both sites' relays. In a large site
+// none starts at the first relay, which has enough to do as the lead.
 func FirstLane(from, to Site, sites, relays int) int {
 	turn := (int(to) - int(from) - 1 + sites) % sites
-	return turn * relays / max(sites-1, 1) % max(relays, 1)
+	return (turn*relays/max(sites-1, 1) + relays/8) % max(relays, 1)
 }
 
 // NewWork returns no work.

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lane/udp"
 	"github.com/braid-net/braid/internal/mesh"
 )
@@ -14,11 +15,11 @@ func (r *Relay) followMishaps(from mesh.Site, lane uint32) (stop func()) {
 	go func() {
 		defer close(done)
 		var last udp.Tally
-		for tick := time.Tick(time.Second); ; {
+		for {
 			select {
 			case <-quit:
 				return
-			case <-tick:
+			case <-drive.Beat(time.Second):
 			}
 			tally := r.packets.Tally(lane)
 			if mishaps := tally.Since(last); mishaps != 0 {

@@ -37,8 +37,9 @@ type siteState struct {
 	planHeld bool          // it has yet to be passed on
 	lead     *uplink.Relay // nil if this relay leads
 	reported time.Time
-	busy     bool // some site has work
-	urgent   bool // report now
+	viewed   time.Time // when the lead's last view came
+	busy     bool      // some site has work
+	urgent   bool      // report now
 	scratch  []byte
 }
 
@@ -127,6 +128,7 @@ func (r *Relay) takeView(now time.Time, body []byte) error {
 	for i, row := range view.Table {
 		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
 	}
+	r.site.viewed = now
 	copy(r.lead.probes, view.Probes) // so that taking the lead asks for no probe
 	r.publishView(now, body, false)
 	return nil
@@ -215,17 +217,31 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 	return row
 }
 
+// reportDue returns when the next report is due, or the lead's next view.
+//
+// At rest a report goes just before a view is expected. So the lead wakes once
+// for all its siblings, and the view is its answer to each.
+func (s *siteState) reportDue() time.Time {
+	switch {
+	case s.busy:
+		return s.reported.Add(uplink.BusyPeriod)
+	case s.lead == nil:
+		return s.reported.Add(uplink.IdlePeriod)
+	}
+	latest := s.reported.Add(uplink.IdlePeriod + uplink.AnswerTime)
+	if cue := s.viewed.Add(uplink.IdlePeriod - uplink.AnswerTime/2); cue.After(s.reported) {
+		return minTime(cue, latest)
+	}
+	return latest
+}
+
 func (r *Relay) tickSite(now time.Time) {
 	s := &r.site
 	lead := r.siblings.Nth(0)
 	if lead != nil && lead.ID > r.cfg.ID {
 		lead = nil
 	}
-	period := uplink.IdlePeriod
-	if s.busy {
-		period = uplink.BusyPeriod
-	}
-	if lead == s.lead && !s.urgent && now.Sub(s.reported) < period {
+	if lead == s.lead && !s.urgent && now.Before(s.reportDue()) {
 		return
 	}
 	if lead == nil && now.Sub(s.started) < startGrace {

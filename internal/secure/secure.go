@@ -14,6 +14,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -160,11 +161,11 @@ func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) 
 	go func() {
 		defer close(closed)
 		defer c.Close()
-		for tick := time.Tick(5 * time.Second); creds.Check(c.state) == nil; {
+		for creds.Check(c.state) == nil {
 			select {
 			case <-ctx.Done():
 				return
-			case <-tick:
+			case <-drive.Beat(5 * time.Second):
 			}
 		}
 	}()

@@ -28,6 +28,8 @@ var (
 	scaleStep    = flag.Float64("gb", 3, "gigabytes in each site's gradient, or in all streams together")
 	scaleSteps   = flag.Int("steps", 2, "how many steps to take")
 	scaleStreams = flag.Int("streams", 0, "carry this many plain streams in place of steps")
+	scaleLane    = flag.Float64("lane", 500, "lane_mbps")
+	scalePackets = flag.Bool("packets", false, "use real lanes in busy runs too, which is much slower")
 )
 
 const ranksPerHost = 8
@@ -41,7 +43,7 @@ func beginScale(t *testing.T, coarse bool) *script {
 	debug.SetGCPercent(30)
 	runtime.LockOSThread() // for threadTime
 	cfg := cluster(*scaleSites, *scaleRelays, *scaleHosts)
-	cfg.coarse, cfg.steady, cfg.laneRate = coarse, true, 500e6/8
+	cfg.coarse, cfg.steady, cfg.laneRate = coarse && !*scalePackets, true, *scaleLane*1e6/8
 	cfg.link = func(from, to int) linkSpec {
 		r := rand.New(rand.NewPCG(mix(1, uint64(min(from, to)), uint64(max(from, to))), 0))
 		return linkSpec{capacity: (1 + 9*r.Float64()*r.Float64()) * 1e9 / 8, delay: seconds(0.015 + 0.075*r.Float64()),

@@ -31,7 +31,10 @@ type Client struct {
 
 // NewClient returns the uplink of a site's place'th client.
 func NewClient(site mesh.Site, sites int, relays []uint8, place int) *Client {
-	return &Client{Set: New(site, sites, relays), Table: mesh.NewTable(sites), place: place}
+	// The first host speaks to all the others in every commit. In a large site that is kept off the lead.
+	c := &Client{Set: New(site, sites, relays), Table: mesh.NewTable(sites), place: place + len(relays)/16}
+	c.taste = uint32(place + 1)
+	return c
 }
 
 // Receive validates a frame from a relay, and absorbs it if it is a status, a

@@ -57,10 +57,12 @@ func (s *Set) Share(to mesh.Site) float64 {
 // avoid, which may be nil, if it can.
 func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, room bool) {
 	var soonest float64
+	var allQueued, allWindows int
 	for r := range s.active(to, avoid) {
 		l, queued := r.status[to], r.queued(to, class)
+		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
 		fits := queued == 0 || queued < Window(l)
-		wait := l.Wait.Seconds()/2 + float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		wait := l.Wait.Seconds()/2 + s.dislike(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
 		if best == nil || fits && !room || fits == room && wait < soonest {
 			best, room, soonest = r, fits, wait
 		}
@@ -68,5 +70,14 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, r
 	if best == nil && avoid != nil {
 		return s.Pick(to, class, nil)
 	}
-	return best, room
+	// Any lane takes one chunk, so many hosts on many lanes would queue far more than QueueTime.
+	return best, room && allQueued < max(allWindows, 2*wire.ChunkSize)
+}
+
+// dislike returns a factor from 1 to 1.5, fixed for this node and relay. Every host
+// hears the same of each lane, and would otherwise choose the same one of many equals.
+func (s *Set) dislike(r *Relay) float64 {
+	x := s.taste * (uint32(r.ID) + 1) * 0x9e3779b9
+	x = (x ^ x>>15) * 0x85ebca6b
+	return 1 + float64(x)/(1<<33)
 }

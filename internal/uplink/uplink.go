@@ -86,6 +86,7 @@ type Set struct {
 	site    mesh.Site
 	relays  []*Relay // ascending, alive or not
 	widths  []int    // by far site
+	taste   uint32   // see dislike
 	changes uint64
 	checked time.Time
 	scratch wire.Status

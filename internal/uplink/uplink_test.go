@@ -83,3 +83,23 @@ func TestANodeThatWasPausedBlamesNoRelay(t *testing.T) {
 		t.Error("a relay counts as dead")
 	}
 }
+
+func TestHostsSpreadOverEqualLanes(t *testing.T) {
+	const hosts = 64
+	relays, chosen := []uint8{0, 1, 2, 3, 4, 5, 6, 7}, map[uint8]int{}
+	for place := range hosts {
+		r := &rig{NewClient(0, 2, relays, place).Set, time.Unix(1e9, 0)}
+		r.SetWidths(mesh.Row{Links: []mesh.Link{{}, {Width: uint8(len(relays))}}})
+		for _, id := range relays {
+			r.Attach(id, sink{})
+			r.hear(t, id, 0)
+		}
+		relay, _ := r.Pick(1, wire.Control, nil)
+		chosen[relay.ID]++
+	}
+	for _, id := range relays {
+		if n := chosen[id]; n == 0 || n > hosts/4 {
+			t.Errorf("%d of %d hosts chose relay %d of %d", n, hosts, id, len(relays))
+		}
+	}
+}

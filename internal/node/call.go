@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/lane/tcp"
 	"github.com/braid-net/braid/internal/lane/udp"
@@ -91,7 +92,7 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 	}()
 	var greeter partner.Greeter
 	prefix := binary.BigEndian.AppendUint32(nil, laneID)
-	for tick := time.Tick(partner.CheckEvery); ; prefix = nil {
+	for ; ; prefix = nil {
 		var secluded bool
 		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
 		if greeter.MustTell(secluded) {
@@ -102,7 +103,7 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 		select {
 		case err := <-gone:
 			return err
-		case <-tick:
+		case <-drive.Beat(partner.CheckEvery):
 		}
 	}
 }

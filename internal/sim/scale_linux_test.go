@@ -133,6 +133,9 @@ func (b *bulkJob) step(size, groups int) time.Duration {
 	}
 	b.until("the step commits", func() bool {
 		return !slices.ContainsFunc(steps, func(s *collective.Step) bool {
+			if s == nil { // its host is stalled
+				return true
+			}
 			o, decided := s.Outcome()
 			b.expect(!decided || o.Committed, "the step aborted: %v", o.Fault)
 			return !decided

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type link struct {
 	free    time.Duration // when its queue will be empty
 	shared  []*link       // the two sites' uplinks, where they are limits too
 	carried int           // bytes
+	// foresee, if set, gives the capacity that a packet will meet at the head of the queue.
+	foresee func(at time.Duration) float64
 }
 
 func (w *world) buildLinks() {
@@ -74,12 +77,16 @@ func (l *link) overflows(now time.Duration) bool {
 // occupy queues bytes, and returns how long until they arrive.
 func (l *link) occupy(now time.Duration, size int) time.Duration {
 	l.carried += size
-	l.free = max(l.free, now) + seconds(float64(size)/l.capacity)
-	transit := l.free - now + l.delay
-	for _, uplink := range l.shared {
-		transit += uplink.occupy(now, size)
+	start, capacity := max(l.free, now), l.capacity
+	if l.foresee != nil && start-now > time.Millisecond {
+		capacity = cmp.Or(l.foresee(start), capacity)
 	}
-	return transit
+	l.free = start + seconds(float64(size)/capacity)
+	queued := l.free - now
+	for _, uplink := range l.shared {
+		queued = max(queued, uplink.occupy(now, size)) // queues in a row drain at the pace of the slowest
+	}
+	return queued + l.delay
 }
 
 // disorder returns what a packet is held back by: usually nothing, and now and

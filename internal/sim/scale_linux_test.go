@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/tensor"
 	"github.com/braid-net/braid/internal/transport"
@@ -114,9 +115,11 @@ func (s *script) joinBulk() *bulkJob {
 }
 
 // step all-reduces size bytes a site, and returns how long until the last host knew it committed.
-func (b *bulkJob) step(size, groups int) time.Duration {
+// Every group's buffers are a prefix of the largest's.
+func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
+	sizes := scenario.Sizes(int64(size), groups, skew, int64(tensor.BF16.Size()))
 	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()),
-		spec: collective.Spec{Kind: collective.AllReduce, Type: tensor.BF16, Size: size / groups &^ 1}}
+		spec: collective.Spec{Kind: collective.AllReduce, Type: tensor.BF16, Size: int(slices.Max(sizes))}}
 	dst := make([][]byte, op.ranks)
 	for rank := range dst {
 		dst[rank] = make([]byte, op.spec.Size)
@@ -126,7 +129,9 @@ func (b *bulkJob) step(size, groups int) time.Duration {
 		p.run(func() {
 			steps[i] = b.cores[i].Begin(p.now())
 			for group := p.id; group < groups; group += b.config.hosts[p.site] {
-				steps[i].Submit(p.now(), uint32(group), op.spec, dst[p.site], op.input(int(p.site)), func() {})
+				spec := op.spec
+				spec.Size = int(sizes[group])
+				steps[i].Submit(p.now(), uint32(group), spec, dst[p.site][:spec.Size], op.input(int(p.site))[:spec.Size], func() {})
 			}
 			steps[i].Seal(p.now())
 		})
@@ -152,7 +157,7 @@ func TestScaleColdAndIdle(t *testing.T) {
 	s := beginScale(t, false)
 	start := s.now
 	b := s.joinBulk()
-	b.step(1<<20, *scaleHosts*ranksPerHost)
+	b.step(1<<20, *scaleHosts*ranksPerHost, 0)
 	t.Logf("a first step of 1 MiB committed %v after the last process started", s.now-start)
 	s.wait(45 * time.Second) // until the probes that it earned are spent
 	s.hooks.stopwatch, s.hooks.timed = threadTime, func(*process) bool { return true }
@@ -196,7 +201,7 @@ func (s *script) takeSteps() {
 		s.wait(4 * time.Second)
 		report, before := s.meter(), s.stats()
 		local, wide = 0, 0
-		took := b.step(size, *scaleHosts*ranksPerHost)
+		took := b.step(size, *scaleHosts*ranksPerHost, 0)
 		rate := s.controllers[0].process.controller.core.Plan().Packings[0].Rate
 		s.t.Logf("step %d: %.2f s; %.2f s at the planned rate; commit messages: %d within sites, %d between; %d resent",
 			step, took.Seconds(), float64(size)/rate, local, wide, s.stats().Resent-before.Resent)

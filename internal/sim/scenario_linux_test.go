@@ -17,7 +17,7 @@ var (
 )
 
 // TestScenario is a measurement, not a check. It takes a scenario's links and
-// job, with even shards and no faults, through the production lanes in virtual
+// job, with no streams and no faults, through the production lanes in virtual
 // time: a way to compare two policies that a busy machine cannot disturb.
 func TestScenario(t *testing.T) {
 	if *scenarioName == "" {
@@ -47,6 +47,16 @@ func TestScenario(t *testing.T) {
 		s.after(10*time.Millisecond, swing)
 	}
 	swing()
+	for from, links := range s.links {
+		for to, l := range links {
+			if i, ok := sc.LinkIndex(sc.Sites[from].Name, sc.Sites[to].Name); ok {
+				l.foresee = func(at time.Duration) float64 {
+					mbps, _ := sc.Links[i].Mbps.At(clock()+(at-s.now).Seconds(), sc.PeriodS)
+					return mbps * bytesPerMbit
+				}
+			}
+		}
+	}
 	if *scenarioStall > 0 {
 		for _, p := range slices.Concat(s.live(relayRole), s.live(hostRole)) {
 			s.stall(p.machine, *scenarioStall)
@@ -54,7 +64,7 @@ func TestScenario(t *testing.T) {
 	}
 	for step := range *scaleSteps {
 		least := floor.Seconds(full, floor.Trees, clock())
-		t.Logf("step %d: sync %.2f s, floor %.2f s", step, job.step(int(sc.Job.Bytes), sc.Job.Rings).Seconds(), least)
+		t.Logf("step %d: sync %.2f s, floor %.2f s", step, job.step(int(sc.Job.Bytes), sc.Job.Rings, sc.Job.Skew).Seconds(), least)
 		s.wait(scenario.Seconds(sc.Job.ComputeS))
 	}
 }

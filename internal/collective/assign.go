@@ -51,6 +51,18 @@ func (j *Job) packing() *mesh.Packing {
 	return k
 }
 
+// mix returns the packing to deal slices by: the controller's own, for as long as it lives.
+func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
+	up := j.engine.transport.Uplink
+	if up.Plan.Live(j.now) {
+		return k
+	}
+	if j.now.Sub(j.reweighed) >= reweighEvery {
+		j.ownMix, j.reweighed = reweigh(k, up.Table), j.now
+	}
+	return j.ownMix
+}
+
 // share returns this host's part of its site's work, in a step that it leads.
 func (s *Step) share(now time.Time) float64 {
 	j := s.job
@@ -145,7 +157,7 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 		return func(owner int) *trees { return star(rooted(owner, centre), n) }, how
 	case o.spec.Kind == AllReduce && k != nil && cfg.Schedule != Ring:
 		// A star adds the same terms in the same order wherever its root is.
-		j.chooser.use(k, j.sites, cfg.Reproducible)
+		j.chooser.use(j.mix(k), j.sites, cfg.Reproducible)
 		if how.spread = transport.Edge; !cfg.Reproducible {
 			how.reduce = transport.Edge
 		}

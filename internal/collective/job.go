@@ -55,6 +55,11 @@ type Job struct {
 	early   map[opName][]message
 	watched []mesh.Host
 	planned bool // a controller has been alive since the job began
+
+	// Without a controller.
+	ownMix    *mesh.Packing
+	reweighed time.Time
+
 	chooser chooser
 	turn    int // the root of the next slice of a ring
 	seen    progress

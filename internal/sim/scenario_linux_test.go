@@ -13,6 +13,7 @@ import (
 var (
 	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, at scale 1/10 with 4 relays and 4 hosts a site")
 	scenarioStart = flag.Float64("start", 0, "seconds into the scenario's traces at which to begin")
+	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
 )
 
@@ -65,6 +66,9 @@ func TestScenario(t *testing.T) {
 	for step := range *scaleSteps {
 		least := floor.Seconds(full, floor.Trees, clock())
 		t.Logf("step %d: sync %.2f s, floor %.2f s", step, job.step(int(sc.Job.Bytes), sc.Job.Rings, sc.Job.Skew).Seconds(), least)
+		if *scenarioAlone {
+			s.kill(s.controllers[0])
+		}
 		s.wait(scenario.Seconds(sc.Job.ComputeS))
 	}
 }

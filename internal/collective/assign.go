@@ -57,8 +57,8 @@ func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
 	if up.Plan.Live(j.now) {
 		return k
 	}
-	if j.now.Sub(j.reweighed) >= reweighEvery {
-		j.ownMix, j.reweighed = reweigh(k, up.Table), j.now
+	if j.now.Sub(j.improvised) >= improviseEvery {
+		j.ownMix, j.improvised = improvise(k, up.Table), j.now
 	}
 	return j.ownMix
 }

@@ -58,7 +58,7 @@ type Job struct {
 
 	// Without a controller.
 	ownMix    *mesh.Packing
-	reweighed time.Time
+	improvised time.Time
 
 	chooser chooser
 	turn    int // the root of the next slice of a ring

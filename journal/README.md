@@ -17,6 +17,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [back-pressure.md](back-pressure.md): queues, path choice, head-of-line blocking
 - [schedule.md](schedule.md): who picks a slice's tree, and when
 - [planner.md](planner.md): packing trees and routing without herding
+- [no-controller.md](no-controller.md): trees when the controller is dead
 - [commit.md](commit.md): all or nothing, with no disk
 
 **Around it**

@@ -156,9 +156,18 @@ Someone who wrote none of it judged `60cca40`, and changed no protocol code.
 No run had a wrong byte, a split outcome or a hang. **Seeds 7 and 15 each had one abort that named a
 healthy site**, which breaks the strict rule A. It was not run again, and the rule was not eased.
 
-**6. One site's deafness is blamed on a site that it cannot hear (open).** Both steps began within
-0.7 s of a paused relay waking, and both named as silent a site that had finished its sums. In seed 7
-only a host at the relay's site had not; in seed 15 one there never did. The likely cause, inferred from
-the records: a site that is recovering hears most sites but not all for a second or two, and its charge
-is taken as it stands. The fix is to drop a charge of silence against a site that others still hear,
-which needs delegates to say whom they hear. Why that path stays silent so long is not known.
+Both steps began within 0.7 s of a paused relay waking, and both named as silent a site that had finished its
+sums. There were two bugs, and the one that the checker saw was the smaller.
+
+**7. A relay that woke made its trunks collapse** (fixed in `bbfa162`). In seed 7 every stream from one site to
+the relay's stood still for 3 s. The packets that had waited in the sleeping relay's socket arrived 1.4 s late, and the
+sender measured that as a link of a few kB/s. [rate-control.md](rate-control.md#a-stall-is-not-a-collapse) has the rest.
+No promise sets a time, so 120,000 simulated seeds had passed with it.
+
+**8. One site's deafness was blamed on a site that it could not hear** (fixed in `9cb2123`). A charge of silence was
+taken as it stood. Now each delegate reports whom it has missed during the step, and a charge falls if a third has missed nothing.
+Our first design had delegates say whom they hear *now*. But then a site that really was silent, and woke just before
+the ballot, would have had its accuser blamed. Only the choice of reason changed, which Paxos is indifferent to.
+
+With both fixes, and no change to any rule, `make chaos` ran once on `20617ca`: **20 of 20 seeds passed**, with 606
+faults, 11,182 committed steps and 144,429 streams. [final-check.md](final-check.md) has the runs on later code.

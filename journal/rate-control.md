@@ -55,6 +55,32 @@ and did nothing for latecomers (81 to 96 ms on the two shorter links). Now lanes
 for 5 s all halve their rates at the same moment, every tenth second of the wall clock. It costs about
 0.6% of a long transfer, and nothing in steps shorter than 5 s.
 
+## A stall is not a collapse
+
+Two chaos runs went silent for seconds just after a paused relay woke. In the simulator we then timed the longest gap
+between commits in the seconds *after* a fault had ended, on four sites where a step takes 0.13 s:
+
+| After | Before: 90th percentile; worst of 120 seeds | Now: the same, of 48 |
+| --- | --- | --- |
+| a relay paused for 0.3 to 5 s | 4.35 s; 9.0 s | 0.14 s; 0.16 s |
+| that, with three links cut too | 4.41 s; over 10 s | 0.19 s; 0.23 s |
+| nine pauses in a row | 2.39 s; 9.95 s | 0.14 s; 0.14 s |
+
+What had waited in the sleeper's socket arrived seconds late, so one sample put the link at 9 kB/s. The lane was up, so it had its
+traffic back; the lanes standing by adopted the figure; and at that rate probes were half a minute apart. Even a stall of 200 ms cut
+the estimate to a third. It probably also explains steps of up to 70 s on overloaded machines.
+
+The receiver could report how long it had slept, but it cannot see a stall of its whole machine, or of a tunnel. So the sender decides:
+**one long gap is not measured; a second is, unless the delay has halved between them.** After a stall the delay vanishes at once, and on a collapsed
+link it only grows. A real collapse is seen one packet or batch later.
+
+A slumped lane's probe was also limited to six times its rate, though the smallest probe costs the same bytes at any speed. It now goes at
+up to 3 MB/s. Of a 40 Mbit/s link that had been at 0.2, a lane had found 1 to 6% after 1.4 s, and now finds over half.
+On `larkspur.json`, in virtual time, both changes together gave 2.74 s against 2.76 s.
+
+The same search over thirteen other faults found nothing like it. The slowest recoveries were 1.2 s after all of a site's relays restart,
+and several seconds after most links fall to a hundredth, when their queues hold 4 s.
+
 ## Still imperfect
 
 A lane that is yielding to slower ones can still mistake their queue for a longer route, and take

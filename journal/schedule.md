@@ -62,6 +62,32 @@ On `steady.json` a step is 0.58 s over its floor. Read off the links' traces: ab
 acknowledgements (8%); 0.05 s the leader's first word; 0.1 s filling the pipeline; 0.15 s the last chunks' flight;
 and 0.15 s the commit. Swings add about 0.15 s, mostly where a link falls near the end. No one of these is worth more than 6%.
 
+## On harder networks
+
+Twelve generated networks (seeds 2001 to 2012, four steps each) take 3.91 s on a floor of 2.35 s, so we hoped for more there. Reading the
+middle 60% of a step's bytes as its steady rate, the steady part is 3.09 s and the end 0.76 s, the commit included.
+
+| Change | generated | `larkspur.json`, 16 steps |
+| --- | --- | --- |
+| none | 3.91 | 2.76 |
+| the planner is told every true capacity | 3.77 | 2.69 |
+| it is told only the shared uplinks | 3.83 | 2.75 |
+| a window of 55% of what is left; 0.3 s longer | 3.97; 4.02 | 2.85; 2.79 |
+| results that go no further wait behind those that do | 3.90 | 2.74 |
+| that, with a window 0.15 s shorter | 3.90 | 2.78 |
+| that, shorter still, with parity on every chunk (3.5% more bytes) | 3.85 | 2.76 |
+| parity for the first 0.5 s; for longer at the end | 3.90; 3.93 | 2.80; 2.75 |
+| detours and resends at the first sign of a queue | 3.97 | 2.76 |
+| three times the cost of height; twice that of delay; a shorter horizon | 3.89; 3.91; 3.95 | 2.75; 2.76; 2.78 |
+| [trees made at the hosts](no-controller.md), from a fresher table | 3.81 to 3.87 | 2.70 to 2.77 |
+
+Perfect knowledge is worth 3%, and no setting more than that. We had guessed that shared uplinks, which must be inferred, were the main loss.
+What is left is delay: a swing takes a round trip to be felt and another to be answered, and a slice crosses four links.
+None of these was kept. Nor did we compress: the benchmark's small whole numbers would shrink far more than real gradients do.
+
+The first traces misled us. The simulator added up the times of a link's and an uplink's queues, which made a link behind an uplink
+look half as fast, and one step take 14 s. It also drained a queue at the old rate after a swing. Both are mended.
+
 ## Late sites
 
 Sites that have entered a step sum the first window among themselves while they wait. More would not help much:

@@ -14,7 +14,7 @@ const (
 	improviseHorizon = 0.8 // seconds
 	improviseParts   = 96
 	// A link that would finish steepness later than another costs e times as much.
-	steepness = 0.1 // seconds
+	steepness = 0.07 // seconds
 	// hopToll makes an edge dearer for each hop between it and the root.
 	hopToll = 1
 )
@@ -59,7 +59,8 @@ func newTolls(table mesh.Table, sites []mesh.Site, part float64) *tolls {
 	for _, row := range table {
 		for to, l := range row.Links {
 			capacity := max(l.Capacity, part/longest)
-			queued := min(float64(row.Work.To[to].Total())/capacity, longest) + l.RTT.Seconds()/2
+			// What a long link sends last arrives late, and later still if it needs a repair.
+			queued := min(float64(row.Work.To[to].Total())/capacity+l.RTT.Seconds(), longest)
 			growth := math.Exp(part / capacity / steepness)
 			t.toll, t.growth = append(t.toll, math.Exp(queued/steepness)*(growth-1)), append(t.growth, growth)
 		}
@@ -67,8 +68,12 @@ func newTolls(table mesh.Table, sites []mesh.Site, part float64) *tolls {
 	for _, from := range sites {
 		for _, to := range sites {
 			path := table.Shortest(from, to, table.Up)
+			if path == nil { // the table may be wrong, and nothing must look free
+				path = []mesh.Site{from, to}
+			}
+			pair := t.link(from, to)
 			for i := 1; i < len(path); i++ {
-				t.under[int(from)*n+int(to)] = append(t.under[int(from)*n+int(to)], int(path[i-1])*n+int(path[i]))
+				t.under[pair] = append(t.under[pair], t.link(path[i-1], path[i]))
 			}
 		}
 	}
@@ -103,15 +108,19 @@ func (t *tolls) grow(root mesh.Site, inward bool) (parents []mesh.Site, price fl
 	return parents, price
 }
 
+func (t *tolls) link(from, to mesh.Site) int { return int(from)*t.n + int(to) }
+
+// price is steep for an edge of several links: a site that only forwards could have added its own input.
 func (t *tolls) price(from, to mesh.Site) (sum float64) {
-	for _, l := range t.under[int(from)*t.n+int(to)] {
+	links := t.under[t.link(from, to)]
+	for _, l := range links {
 		sum += t.toll[l]
 	}
-	return sum
+	return sum * float64(len(links))
 }
 
 func (t *tolls) load(from, to mesh.Site) {
-	for _, l := range t.under[int(from)*t.n+int(to)] {
+	for _, l := range t.under[t.link(from, to)] {
 		t.toll[l] *= t.growth[l]
 	}
 }

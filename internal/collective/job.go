@@ -57,7 +57,7 @@ type Job struct {
 	planned bool // a controller has been alive since the job began
 
 	// Without a controller.
-	ownMix    *mesh.Packing
+	ownMix     *mesh.Packing // see improvise
 	improvised time.Time
 
 	chooser chooser

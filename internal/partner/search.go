@@ -98,10 +98,10 @@ func (s *Search[R]) Tick(now time.Time) {
 		s.checkAt = now.Add(CheckEvery)
 		switch p := s.partner; {
 		case p == nil:
+		case p.call.LaneUp(): // first, so that a relay that has slept keeps its partners
+			p.wasUp = now
 		case now.Sub(p.wasUp) >= giveUpTime:
 			s.startOver(now)
-		case p.call.LaneUp():
-			p.wasUp = now
 		}
 	}
 	switch {

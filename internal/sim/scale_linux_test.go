@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/collective"
-	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/controller"
+	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/tensor"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"

@@ -21,6 +21,7 @@ PLANTS = {
     "stale-chunk": "exact_results",
     "lost-chunk": "exact_streams",
     "unchecked-bit-flip": "exact_streams",
+    "no-quorum": "one_outcome",
     "wrong-tree": "aborts_have_a_cause",
 }
 
@@ -34,7 +35,10 @@ def run(out, options):
         cluster.start_all()
         episodes = Episodes(cluster, draw, record, reader)
         with contextlib.suppress(Hung):
-            if options.plant:  # these need no more to show themselves
+            if options.plant == "no-quorum":
+                episodes.demand()
+                episodes.episode_site_cut_off_before_it_votes()
+            elif options.plant:  # these need no more to show themselves
                 episodes.demand()
                 episodes.episode_relays_killed()
                 episodes.demand()

@@ -35,7 +35,8 @@ class Cluster:
     """Programs are named (role, site, host, number). Close it to stop them all, and the lab."""
 
     def __init__(self, out, draw, lanes, plant):
-        self.out, self.binary, self.programs, self.generation = out, out / "braid", {}, 0
+        self.out, self.binary, self.programs = out, out / "braid", {}
+        self.generation = {"go": 0, "backend": 0}  # a job that cannot go on is launched again under a new name
         self.env = {**os.environ, "BRAID_LAB": f"audit{os.getpid()}", "BRAID_PLANT": plant}
         self.env |= {"PYTHONPATH": str(HERE.parents[1] / "python"), "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "wan"}
         (out / "scenario.json").write_text(json.dumps(scenario(draw)))
@@ -47,7 +48,7 @@ class Cluster:
 
     @property
     def jobs(self):
-        return ["go", "sync", f"backend-{self.generation}"]
+        return [f"go-{self.generation['go']}", "sync", f"backend-{self.generation['backend']}"]
 
     def lab(self, *words):
         return subprocess.run([self.binary, "lab", *map(str, words)], env=self.env, stdout=subprocess.PIPE, text=True).stdout.strip()
@@ -59,7 +60,7 @@ class Cluster:
         return {
             "agent": [*with_config, "agent"],
             "forward": [*with_config, "forward", f"--allow=127.0.0.1:{tcp.SERVER_PORT}", *tunnels],
-            "go": [self.out / "goclient", record],
+            "go": [self.out / "goclient", record, self.jobs[0]],
             "tcp": [sys.executable, HERE / "tcp.py", record],
             "sync": [sys.executable, HERE / "rank.py", record, "sync", str(number)],
             "backend": [sys.executable, HERE / "rank.py", record, self.jobs[-1], str(2 * work.SITES.index(site) + host)],
@@ -95,10 +96,21 @@ class Cluster:
             self.programs[name][0].wait()
             self.start(name)
 
+    def hold_file(self, site):
+        """While this exists, the site's Go client withholds its vote."""
+        return self.out / "record" / f"hold-{site}"
+
     def crashed(self):
         """Return what has ended by itself. Ranks put their own ends in the record."""
         ended = [name for name, (wrapper, _) in self.programs.items() if name[0] not in ("sync", "backend") and wrapper.poll() is not None]
         return ended + ["lab"] * (self.up.poll() is not None)
+
+    def forwarded_bytes(self, site):
+        """Return all that a site's forwarder has sent, and how much of it went direct. It carries only streams."""
+        fetch = "import http.client as h, os; c = h.HTTPConnection(os.environ['BRAID_ADMIN']); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"
+        metrics = self.lab("exec", f"host/{site}/{HOST_OF['forward']}", "--", sys.executable, "-c", fetch)
+        paths = [(float(line.split()[-1]), 'via=""' in line) for line in metrics.splitlines() if line.startswith("braid_host_sent_bytes")]
+        return sum(count for count, _ in paths), sum(count for count, direct in paths if direct)
 
     def controller_seen_from(self, site):
         deadline = time.time() + work.HANG

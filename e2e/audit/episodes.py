@@ -87,9 +87,27 @@ class Episodes:
         self.wait(lambda events: not any(judge.Judge([*events, {"event": "stop", "t": time.time()}]).deaths_are_seen()))
         self.heal()
         self.record("retired", job=self.cluster.jobs[-1])
-        self.cluster.generation += 1
+        self.cluster.generation["backend"] += 1
         self.cluster.restart([name for name in self.cluster.programs if name[0] == "backend"])
         self.demand()
+
+    def withhold(self, sites):
+        """Keep the Go job's step open, with the votes of all but these sites cast."""
+        since = time.time()
+        for site in sites:
+            self.cluster.hold_file(site).touch()
+        self.wait(lambda events: any(e["event"] == "withheld" and e["t"] > since for e in events))
+        time.sleep(2)
+
+    def restart_go_hosts(self, sites, **fields):
+        names = [("go", site, HOST_OF["go"], 0) for site in sites]
+        for site in sites:
+            self.note(lambda: None, do="kill", victim="go", at=site, host=HOST_OF["go"], together=sites, **fields)
+        for name in names:
+            self.cluster.signal(name, signal.SIGKILL)
+        for site in sites:
+            self.cluster.hold_file(site).unlink(missing_ok=True)
+        self.cluster.restart(names)
 
     # Faults that leave a path. They stay until everything has made progress.
 
@@ -99,6 +117,30 @@ class Episodes:
 
     def episode_relays_paused_or_isolated(self):
         self.relays(4, "pause", "isolate")
+        self.demand()
+
+    def episode_only_relays_that_have_just_woken(self):
+        spared = {site: self.draw.randrange(RELAYS) for site in work.SITES}
+        self.fault("pause", *(f"relay/{site}/{n}" for site in work.SITES for n in range(RELAYS) if n != spared[site]))
+        time.sleep(self.draw.uniform(7, 12))  # long enough for their partners to give them up
+        self.demand()
+        self.heal()
+        self.fault("kill", *(f"relay/{site}/{n}" for site, n in spared.items()))
+        self.demand()
+
+    def episode_links_change_under_a_dead_controller(self):
+        self.fault("kill", "controller")
+        time.sleep(5)
+        self.demand()  # each pair has one stream at a time, so those that knew the controller have ended
+        before = {site: self.cluster.forwarded_bytes(site) for site in work.SITES}
+        time.sleep(10)  # every capacity changes
+        for site, (sent_before, direct_before) in before.items():
+            sent, direct = self.cluster.forwarded_bytes(site)
+            self.record("unplanned", site=site, sent=sent - sent_before, direct=direct - direct_before)
+        for a, b in self.draw.sample(LINKS, 2):  # two cuts cannot split four sites
+            self.fault("cut", f"link/{a}/{b}")
+            self.demand()
+            time.sleep(5)
         self.demand()
 
     def episode_only_a_chain_and_no_controller(self):
@@ -122,6 +164,13 @@ class Episodes:
     def episode_site_cut_off_until_in_doubt(self):
         self.fault("isolate", f"site/{self.site()}")
         time.sleep(work.PATIENCE + 5)
+
+    def episode_site_cut_off_before_it_votes(self):
+        site = self.site()
+        self.withhold([site])
+        self.fault("isolate", f"site/{site}")
+        time.sleep(work.PATIENCE + 5)
+        self.cluster.hold_file(site).unlink()
 
     def episode_sites_split_evenly(self):
         a, b, c, d = self.draw.sample(work.SITES, 4)
@@ -154,6 +203,24 @@ class Episodes:
         for _ in range(3):
             self.kill("forward", [])
             self.heal()
-            self.kill("go", ["go"])
+            self.kill("go", self.cluster.jobs[:1])
             self.heal()
             self.demand()
+
+    def episode_majority_forgets_before_the_survivor_votes(self):
+        survivor, *victims = self.draw.sample(work.SITES, 4)
+        self.withhold([survivor])
+        self.restart_go_hosts(victims, hurts=self.cluster.jobs[:1])
+        time.sleep(self.draw.uniform(1, 3))
+        self.cluster.hold_file(survivor).unlink()
+
+    def episode_majority_forgets_after_the_survivor_votes(self):
+        victims, job = self.draw.sample(work.SITES, 3), self.cluster.jobs[0]
+        self.withhold(victims)
+        self.restart_go_hosts(victims, hurts=[job], may_lose=True)
+        self.heal()
+        since = time.time()
+        self.wait(lambda events: len(judge.losers(events, job)) == len(work.SITES) or not judge.owed(events, since, [job]))
+        if judge.losers(self.reader.read(), job):
+            self.cluster.generation["go"] += 1
+            self.restart_go_hosts(work.SITES, hurts=[])

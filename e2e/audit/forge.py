@@ -38,12 +38,17 @@ FORGERIES = [
     ("exact_results", edit(SYNC_COMMIT, lambda e: {"results": [*e["results"][:2], {**e["results"][2], "sha": "0"}]})),
     ("exact_results", lambda events: [{**e, "nonce": 1} if like("begin", iteration=3, site="east")(e) else e for e in events]),
     ("one_outcome", edit(lambda e: SYNC_ABORT(e) and "step" in e, lambda e: {"outcome": "committed"})),
+    ("one_outcome", lambda events: [{**e, "step": 0} if like("withheld")(e) or like("end", job="go-0", iteration=0)(e) else e for e in events]),
+    ("majority_decides", lambda events: [{**e, "site": "nowhere"} if like("doubt")(e) else e for e in events]),
+    ("majority_decides", lambda events: [{**e, "blames": "nowhere"} if "blames" in e else e for e in events]),
+    ("lost_by_all_or_none", edit(like("raised", kind="AgentError", job="sync"), lambda e: {"kind": "JobLostError"})),
     ("inputs_intact", edit(SYNC_ABORT, lambda e: {"intact": False})),
     ("aborts_have_a_cause", lambda events: [{**e, "blames": "nowhere"} if "blames" in e else e for e in events]),
     ("right_exceptions", edit(like("raised", kind="AgentError", job="sync"), lambda e: {"kind": "JobLostError"})),
     ("deaths_are_seen", drop(like("raised", kind="AgentError"))),
     ("catching_up", edit(lambda e: e["event"] == "joined" and e["commits"], lambda e: {"commits": 0})),
     ("progress", drop(like("closed", carrier="forward", site="east"))),
+    ("new_streams_go_direct", edit(like("unplanned"), lambda e: {"direct": e["sent"] / 2})),
     ("controller_resumes", edit(like("status"), lambda e: {"controller": "absent"})),
 ]
 

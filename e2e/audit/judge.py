@@ -43,6 +43,11 @@ def owed(events, since, jobs):
     return debts
 
 
+def losers(events, job):
+    """Return the sites that were told that the job is lost."""
+    return {e["site"] for e in events if e["event"] == "raised" and e["job"] == job and e["kind"] == "JobLostError"}
+
+
 @functools.cache
 def true_sums(kind, iteration, nonces):
     """Return the hashes of a step's exact sums; and, at the sampled places, the floats' sum and its error bound."""
@@ -152,6 +157,31 @@ class Judge:
                 present = {(e["site"], e["seat"]) for e in begins[end["job"], end["iteration"]] if e["t"] < end["t"]}
                 if begin["spoil"] or present != {(e["site"], e["seat"]) for e in members[end["job"]]}:
                     yield "a step committed without every member's consent", end
+        for held in self.of["withheld"]:
+            released = min((e["t"] for e in self.of["released"] if e["process"] == held["process"] and e["t"] > held["t"]), default=self.stop)
+            for e in self.of["end"]:
+                if (e["job"], e.get("step"), e["outcome"]) == (held["job"], held["step"], "committed") and e["t"] < released:
+                    yield f"a step committed without {held['site']}'s vote", e
+
+    def majority_decides(self):
+        """While one site is cut off, the others end their steps, and blame it."""
+        spoiled = {(e["job"], e["iteration"]) for e in self.of["begin"] if e["spoil"]}
+        for f in self.faults:
+            kind, _, away = f["targets"][0].partition("/") if f["do"] == "isolate" else ("", "", "")
+            if kind != "site":
+                continue
+            for e in self.of["doubt"] + self.of["end"]:
+                if e["site"] == away or not f["t"] < e["t"] < f["until"]:
+                    continue
+                if e["event"] == "doubt":
+                    yield f"in doubt, with only {away} away", e
+                elif e.get("blames", away) != away and (e["job"], e["iteration"]) not in spoiled:
+                    yield f"the site to blame was {away}", e
+
+    def lost_by_all_or_none(self):
+        for job in {e["job"] for e in self.of["raised"]}:
+            if 0 < len(told := losers(self.events, job)) < len(work.SITES):
+                yield f"only {sorted(told)} were told that it is lost", {"job": job}
 
     def inputs_intact(self):
         for e in self.of["end"]:
@@ -187,7 +217,8 @@ class Judge:
             # A site's Gloo group does not survive the death of one of its ranks.
             gloo = kind_of(e["job"]) == "backend" and e["kind"] == "RuntimeError" and any(e["job"] in f["hurts"] for f in kills)
             retired = any(r["job"] == e["job"] and r["t"] <= e["t"] for r in self.of["retired"])
-            if not (own_agent and e["kind"] == "AgentError" or gloo or retired):
+            lost = e["kind"] == "JobLostError" and any(f.get("may_lose") and e["job"] in f["hurts"] for f in self.kills(work.SITES, e["t"] - work.HANG, e["t"]))
+            if not (own_agent and e["kind"] == "AgentError" or gloo or retired or lost):
                 yield "an exception that nothing explains", e
         for e in self.of["doubt"]:
             began = max(b["t"] for b in self.of["begin"] if b["process"] == e["process"] and b["t"] <= e["t"])
@@ -202,7 +233,7 @@ class Judge:
                 living = {(e["site"], e["seat"]): e for e in self.of["joined"] if e["job"] == job and e["t"] < f["t"]}
                 for e in living.values():
                     orphan = (f["victim"], f["at"], f["host"]) == ("agent", e["site"], e["host"])
-                    if (e["site"] != f["at"] or orphan) and e["process"] not in told:
+                    if (e["site"] not in f.get("together", [f["at"]]) or orphan) and e["process"] not in told:
                         yield f"was never told of fault {f['fault']}", e
 
     def catching_up(self):
@@ -223,6 +254,11 @@ class Judge:
         for e in self.of["crashed"]:
             yield "a node died by itself", e
 
+    def new_streams_go_direct(self):
+        for e in self.of["unplanned"]:
+            if not e["direct"] > 0.95 * e["sent"]:  # a chunk that is sent again may take another path
+                yield "with no controller and every link working, streams took detours", e
+
     def controller_resumes(self):
         for e in self.of["status"]:
             if e["controller"] != "live":
@@ -231,6 +267,7 @@ class Judge:
 
 RULES = [
     "exact_streams", "streams_end", "streams_fail_for_a_cause", "exact_results", "one_outcome", "inputs_intact",
+    "majority_decides", "lost_by_all_or_none", "new_streams_go_direct",
     "aborts_have_a_cause", "right_exceptions", "deaths_are_seen", "catching_up", "progress", "controller_resumes",
 ]  # fmt: skip
 

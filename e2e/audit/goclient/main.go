@@ -5,6 +5,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"maps"
@@ -40,8 +41,8 @@ func word(nonce uint32, i int) uint32 {
 }
 
 func main() {
-	if len(os.Args) != 2 {
-		log.Fatal("usage: goclient RECORD-DIRECTORY")
+	if len(os.Args) != 3 {
+		log.Fatal("usage: goclient RECORD-DIRECTORY JOB")
 	}
 	file, err := os.OpenFile(filepath.Join(os.Args[1], fmt.Sprint(os.Getpid(), ".jsonl")), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -55,9 +56,13 @@ func main() {
 	if err := startStreams(endpoint, newRecorder(file, fields{"carrier": "go", "site": here.Site})); err != nil {
 		log.Fatal(err)
 	}
-	record := newRecorder(file, fields{"job": "go", "site": here.Site, "host": here.Host, "seat": "0"})
+	record := newRecorder(file, fields{"job": os.Args[2], "site": here.Site, "host": here.Host, "seat": "0"})
 	record("start", nil)
-	err = takeSteps(endpoint, record)
+	err = takeSteps(endpoint, os.Args[2], filepath.Join(os.Args[1], "hold-"+here.Site), record)
+	if errors.Is(err, braid.ErrJobLost) {
+		record("raised", fields{"kind": "JobLostError", "why": err.Error()})
+		select {} // the streams go on, and the audit launches a new job
+	}
 	record("raised", fields{"kind": fmt.Sprintf("%T", err), "why": err.Error()})
 	log.Fatal(err)
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -20,14 +21,14 @@ const patience = 12 * time.Second
 // dtypes are those of a step's three all-reduces. The last is of floats.
 var dtypes = []braid.DType{braid.F32, braid.BF16, braid.F32}
 
-// takeSteps returns only with an error.
-func takeSteps(endpoint *braid.Endpoint, record recorder) error {
+// takeSteps returns only with an error. It withholds its vote while the file hold exists.
+func takeSteps(endpoint *braid.Endpoint, name, hold string, record recorder) error {
 	ctx := context.Background()
 	hosts := map[string][]int{}
 	for _, site := range endpoint.Sites() {
 		hosts[site.Name] = []int{endpoint.Addr().Host}
 	}
-	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "go", Hosts: hosts, Patience: patience, Schedule: braid.Trees})
+	job, err := endpoint.Join(ctx, braid.JobConfig{Name: name, Hosts: hosts, Patience: patience, Schedule: braid.Trees})
 	if err != nil {
 		return err
 	}
@@ -47,7 +48,7 @@ func takeSteps(endpoint *braid.Endpoint, record recorder) error {
 		record("fetched", fields{"iteration": iteration - 1, "results": summaries(results)})
 	}
 	for {
-		committed, err := attempt(job, group, iteration, record)
+		committed, err := attempt(job, group, iteration, hold, record)
 		if err != nil {
 			return err
 		}
@@ -57,7 +58,7 @@ func takeSteps(endpoint *braid.Endpoint, record recorder) error {
 	}
 }
 
-func attempt(job *braid.Job, group *braid.Group, iteration int, record recorder) (committed bool, err error) {
+func attempt(job *braid.Job, group *braid.Group, iteration int, hold string, record recorder) (committed bool, err error) {
 	nonce, spoil := rand.Uint32(), rand.Float64() < 0.01
 	record("begin", fields{"iteration": iteration, "nonce": nonce, "spoil": spoil})
 	step, err := job.Begin(context.Background())
@@ -72,6 +73,13 @@ func attempt(job *braid.Job, group *braid.Group, iteration int, record recorder)
 	}
 	if spoil {
 		step.Abort("on purpose")
+	}
+	if exists(hold) {
+		record("withheld", fields{"step": step.Number()})
+		for exists(hold) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		record("released", nil)
 	}
 	err = step.Commit(ctx)
 	if _, ok := errors.AsType[*braid.InDoubtError](err); ok {
@@ -88,6 +96,11 @@ func attempt(job *braid.Job, group *braid.Group, iteration int, record recorder)
 	}
 	record("end", end)
 	return err == nil, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func operands(iteration int, nonce uint32) [][]byte {

@@ -169,6 +169,14 @@ func TestPartnerIsGivenUpWhenItsLaneStaysDown(t *testing.T) {
 	s.expect("12s drop a, 12s call a")
 }
 
+func TestRelayThatHasSleptKeepsItsPartner(t *testing.T) {
+	s := paired(t, "a", "a", "b")
+	s.now = s.now.Add(2 * giveUpTime)
+	s.search.Tick(s.now)
+	s.wait(time.Minute)
+	s.expect("")
+}
+
 func TestLosingThePartnerEndsTheTryForABetterOne(t *testing.T) {
 	s := paired(t, "b", "a", "b")
 	s.wait(ReturnEvery)

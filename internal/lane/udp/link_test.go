@@ -201,6 +201,7 @@ type flow struct {
 	alarm    time.Duration // the latest timer set
 
 	backlog  int // frames that the source has yet to make
+	chatter  int // and control frames
 	size     func() int
 	flags    wire.Flags
 	alterAck func(ack []byte) []byte
@@ -294,6 +295,10 @@ var noise = func() []byte {
 func content(number, size int) []byte { return noise[number%wire.MaxFrame:][:size] }
 
 func (f *flow) Next(_ time.Time, controlOnly bool) *wire.Frame {
+	if f.chatter > 0 {
+		f.chatter--
+		return f.frame(wire.Control, 2500)
+	}
 	if controlOnly {
 		return nil
 	}
@@ -305,9 +310,14 @@ func (f *flow) Next(_ time.Time, controlOnly bool) *wire.Frame {
 	if f.backlog == 0 {
 		return nil
 	}
-	number, size := len(f.sizes), f.size()
-	f.backlog, f.sizes, f.arrived = f.backlog-1, append(f.sizes, size), append(f.arrived, 0)
-	frame := wire.New(wire.Header{Kind: wire.KindPacket, Class: wire.Bulk, Flags: f.flags}, 4+size)
+	f.backlog--
+	return f.frame(wire.Bulk, f.size())
+}
+
+func (f *flow) frame(class wire.Class, size int) *wire.Frame {
+	number := len(f.sizes)
+	f.sizes, f.arrived = append(f.sizes, size), append(f.arrived, 0)
+	frame := wire.New(wire.Header{Kind: wire.KindPacket, Class: class, Flags: f.flags}, 4+size)
 	frame.B = append(binary.BigEndian.AppendUint32(frame.B, uint32(number)), content(number, size)...)
 	return frame
 }

@@ -30,6 +30,7 @@ const (
 	minProbe  = 24 * 1500
 	maxBoost  = 6
 	maxProbes = 10 // in a row, while each finds that there is more
+	firstRest = 4 * time.Second
 )
 
 // mark is one packet's journey, as its acknowledgement tells it.
@@ -71,6 +72,7 @@ type rateControl struct {
 	probed     int // probes ever sent
 	probeAt    time.Duration
 	probeUntil time.Duration // the ping that follows it, before this, belongs to a probe
+	rested     time.Duration // what the last probe had to wait, after the one before
 
 	floor
 	late lateSpell
@@ -142,9 +144,13 @@ func (r *rateControl) probe(now time.Duration) int {
 	if r.probeAt == 0 || now-r.probeAt > idleTime || r.probes == 0 || now-r.full < idleTime/2 {
 		return 0
 	}
-	if r.measured && now-r.probeUntil < 8*(r.timeFor(minProbe)-4*openTime) {
-		return 0 // on a very slow link even the smallest probe is long, and must be rare
+	// On a very slow link even the smallest probe is long, and must be rare. But only
+	// a probe will show that the link is no longer slow, so they become rare by degrees.
+	rest := min(8*(r.timeFor(minProbe)-4*openTime), max(2*r.rested, firstRest))
+	if r.measured && now-r.probeUntil < rest {
+		return 0
 	}
+	r.rested = rest
 	if r.boost = 2; !r.measured {
 		r.boost = 3
 	} else if r.probes < maxProbes || r.capacity < r.peak/2 {

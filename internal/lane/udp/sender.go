@@ -120,6 +120,9 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 	s.deadline = s.pingAt()
 	if s.up {
 		s.deadline = min(s.deadline, s.downAt()+1)
+		if s.rate.timeFor(minProbe) > time.Second && s.beginProbe() {
+			s.pace = s.now // at such a rate control frames alone may keep the lane in debt for good
+		}
 		if s.pace-s.now < controlDebt {
 			for s.control.Len() < maxSegments && s.pull(now, true) {
 			}
@@ -141,6 +144,21 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 	return s.filler(buf, shardPing, headerSize+tagSize, sentPing), headerSize + tagSize
 }
 
+// beginProbe reports whether a probe was due, and has begun.
+func (s *Sender) beginProbe() bool {
+	if s.now >= s.rate.boostUntil && s.rate.boost > maxBoost {
+		s.padding = 0 // one packet at the slumped rate would outlast the whole probe
+	}
+	if s.now >= s.rate.probeUntil+firstRest {
+		s.padding = 0 // a probe that was crowded out must not bar the next
+	}
+	if s.padding > 0 {
+		return false
+	}
+	s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
+	return s.padding > 0
+}
+
 // paced returns repairs, new shards or a probe's padding, if the pace allows.
 func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.pace > s.now {
@@ -153,12 +171,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 	if s.drained {
 		s.drained, s.unfed = false, s.now
 	}
-	if s.now >= s.rate.boostUntil && s.rate.boost > maxBoost {
-		s.padding = 0 // one packet at the slumped rate would outlast the whole probe
-	}
-	if s.padding <= 0 {
-		s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
-	}
+	s.beginProbe()
 	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), min(minBurst, int(s.rate.capacity*longestBurst.Seconds())), s.mtu.size), MaxBatch)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size

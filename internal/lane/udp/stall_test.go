@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -45,4 +46,30 @@ func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
 			t.Errorf("after the link's return it reports %+v", f.state)
 		}
 	})
+}
+
+// Heavy loss, or a damaged row of the table, can leave a lane believing in the least of rates.
+func TestALaneAtTheLeastRateFindsItsLinkAgain(t *testing.T) {
+	for _, chatter := range []int{0, 1, 2, 4} {
+		t.Run(fmt.Sprint(chatter, " control frames at a time"), func(t *testing.T) {
+			eachRTT(t, func(t *testing.T, rtt time.Duration) {
+				l := newLink(t, 16*mbit, rtt)
+				f := busyLane(l)
+				f.backlog = 0
+				ask := func(times int) { // as a relay does of a trunk that has slumped
+					for range times {
+						f.advice.Probes++
+						f.chatter += chatter
+						f.wake()
+						l.run(350 * ms)
+					}
+				}
+				ask(6)
+				f.advice.Share, f.advice.Shares = 1e-37, 1
+				if ask(40); f.state.Capacity < l.best(l.rate)/4 {
+					t.Errorf("after 14 s it reports %+v", f.state)
+				}
+			})
+		})
+	}
 }

@@ -21,7 +21,7 @@ the training step's own, and would have gone on to the optimizer with no gradien
 
 ## Runs
 
-`make audit AUDIT="--seed N"` has 60 faults in 13 bouts. `braid lab chaos --seed N` is the older check, of Go clients.
+`make audit AUDIT="--seed N"` then had 60 faults in 13 bouts. `braid lab chaos --seed N` is the older check, of Go clients.
 
 | commit | check | seeds | faults | committed steps | streams | failed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -35,13 +35,13 @@ the training step's own, and would have gone on to the optimizer with no gradien
 | **`fae2828`** | audit | 9101, 9102 (TCP) | 120 | 720 | 21,656 | 0 |
 | **`fae2828`** | chaos | 7101-7104 | 123 | 1,715 | 21,907 | 0 |
 
-The last two rows are the repeat, on new seeds, after the last fixes. The soak below was not repeated.
+The last two rows are the repeat, on new seeds, after that round's last fixes; [later code](#the-second-check) is below. The soak below was not repeated.
 
 The longest wait for progress was 28 s of the 60 allowed (seed 9008), with only a chain of three links and no
 controller. Run again to look at it, it took 16 s; the cause was not established.
 
 All five planted bugs that the audit lists were caught (`--seed 1 --plant BUG`), and so were all 14 forgeries of each clean
-record. `no-quorum` is not among the five: only forgeries show that the audit's `one_outcome` can fail.
+record. `no-quorum` was not among the five.
 
 ## The soak
 
@@ -84,4 +84,44 @@ from 20.7 to 21.4 MB, and it was not profiled.
 
 `docs/promises.md` admits two exceptions to "a majority always decides" and "no step commits at one host and aborts at
 another". A site whose first host has just restarted does not count towards a majority. And in one case of
-several restarts, which it describes, an aborted step's number may be used again. The audit draws neither.
+several restarts, which it describes, an aborted step's number may be used again. The audit checks neither.
+
+## The second check
+
+Another independent check went through the documents again, and added five bouts to the audit, so its old seeds
+draw other runs now. No rule was eased.
+
+- Three of the Go job's four hosts restart, before the survivor votes and after. Before, the job went on every time; after, all four got `ErrJobLost` every time.
+- A site is cut off before it votes. The others must decide without doubt, and name it. This catches `no-quorum`, and the other five planted bugs are still caught.
+- Relays sleep for over 7 s, and on waking are their sites' only ones.
+- The controller stays dead for over 25 s, while capacities change and links are cut. New streams must go direct.
+
+| commit | check | seeds | faults | committed steps | streams | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7597ec5` | audit | 9201-9204 (9202 TCP) | 304 | 2,510 | 61,065 | 0 |
+| `5b39c0e` | chaos | 7201-7208 | 258 | 3,965 | 42,642 | 0 |
+| `5b39c0e` | simulator | 1-100,000 | 832,166 | 1,066,253 | 250,028 | **1** |
+| the same, always improvising | simulator | 200,001-210,000 | 83,317 | 105,671 | 24,757 | **1** |
+| **`bc3a9f6`** | audit | 9205-9208 (9206 TCP) | 304 | 2,689 | 63,718 | 0 |
+| **`bc3a9f6`** | chaos | 7209-7216 | 238 | 4,065 | 48,691 | 0 |
+| **`bc3a9f6`** | simulator | 1-60,000, 200,001-210,000 | 581,206 | 744,641 | 174,264 | 0 |
+
+**Both failures were a lane that stayed at 4 kB/s on a healthy link**, so that work hung for over 60 s. In seed 209880, which fails
+without improvising too, a faulty relay damaged a figure and the lane adopted it. In seed 47265 it had slowed down under 50% loss.
+Only a probe could raise the rate. But at that rate probes were 72 s apart, and control frames alone could keep one from starting or ending.
+Now the rest between probes begins at 4 s and doubles, and control frames cannot crowd one out (`bc3a9f6`).
+`TestALaneAtTheLeastRateFindsItsLinkAgain` fails with neither change, and with only the first.
+
+Left as it is: rows of the table carry no end-to-end check, so a faulty relay can still mislead a lane for a while. And a message's timeout
+allows for four whole chunks at the believed rate, which at 4 kB/s is over a minute even for a small one.
+
+| Change | As strict as before? | Safe? |
+| --- | --- | --- |
+| A reused step number's date (`20617ca`) | Stricter: it restores the reset that `a94edeb` dropped | Test only |
+| The simulator runs package `partner` (`a849b56`) | Stricter: it runs the real search, with the same constants and demands. Old seeds play out differently | Yes |
+| The simulator's links (`227a298`, `cbad779`) | Yes. Only timing runs wait for a stalled host, foresee a swing or share uplinks; `TestSeeds` does none of these | Test only |
+| Whom an abort blames (`9cb2123`) | Yes; one test more | Yes. It picks the reason only where Paxos leaves the value free, and has one whenever it had before |
+| Lane stalls (`bbfa162`) | Yes; three tests more | Yes, and caps still bind a probe. But its one-probe recovery could wait 72 s, as above |
+| Improvised trees (`d425fd6`, `5b39c0e`) | Yes. The change to `partner` had no test, and now has | Yes. Each site's parent is already in the tree whatever the prices, even NaN; loops are bounded; members check the trees they are sent. 30,318 forced improvisations gave no wrong sum or panic, and no hang of their own |
+
+Nothing else in the tests, `e2e`, the simulator or chaos was eased since `302c808`.

@@ -19,6 +19,8 @@ const (
 	loadedHeadroom = 1.5
 	// loadedSlack lets lanes with work outgrow the bound, which is how it rises.
 	loadedSlack = 2
+	// A trunk that carries outgrown times what once filled it was in a slump then, and is unproven again.
+	outgrown = 1.3
 )
 
 // proof bounds a trunk's capacity by what it has really carried.
@@ -31,7 +33,7 @@ const (
 type proof struct {
 	alone   float64 // the capacity last found by a trunk of one lane
 	carried float64 // the highest rate kept up for proofTime
-	filled  bool    // it has been full for most of a proofTime
+	filled  float64 // carried, when it was last full for most of a proofTime; 0 if never
 	loaded  bool    // it carries nearly its highest rate now
 
 	since, last time.Time // of the period being averaged
@@ -54,7 +56,9 @@ func (p *proof) observe(now time.Time, trunk mesh.Link) {
 	p.last, p.loaded = now, trunk.Rate > p.carried*0.8
 	if span := now.Sub(p.since); span >= proofTime {
 		p.carried = max(p.carried*math.Exp(-span.Seconds()/proofLife.Seconds()), p.bytes/span.Seconds())
-		p.filled = p.filled || p.full > span*3/4
+		if p.full > span*3/4 {
+			p.filled = p.carried
+		}
 		p.since, p.bytes, p.full = now, 0, 0
 	}
 }
@@ -62,8 +66,10 @@ func (p *proof) observe(now time.Time, trunk mesh.Link) {
 // bound returns the most that the lanes together are believed to carry, or 0 if nothing is known.
 func (p *proof) bound() float64 {
 	switch {
-	case !p.filled:
+	case p.filled == 0:
 		return max(unprovenLanes*p.alone, loadedSlack*p.carried)
+	case p.carried > outgrown*p.filled:
+		return unprovenLanes * p.carried
 	case p.loaded:
 		return max(p.alone, loadedHeadroom*p.carried)
 	}

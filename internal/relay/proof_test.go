@@ -25,7 +25,9 @@ func TestProofBoundsATrunkByWhatItCarried(t *testing.T) {
 		{"it rests", time.Second, mesh.Link{Width: 10, Capacity: 1000}, headroom * 200},
 		{"a burst passes a shaper", uplink.BusyPeriod, mesh.Link{Width: 10, Capacity: 1000, Rate: 1000}, loadedHeadroom * 200},
 		{"it slumps", time.Second, mesh.Link{Width: 10, Capacity: 20, Rate: 20, Full: true}, headroom * 200},
-		{"it grows", time.Second, mesh.Link{Width: 10, Capacity: 400, Rate: 400}, loadedHeadroom * 400},
+		{"it grows a little", time.Second, mesh.Link{Width: 10, Capacity: 250, Rate: 250}, loadedHeadroom * 250},
+		{"it outgrows what filled it", time.Second, mesh.Link{Width: 10, Capacity: 400, Rate: 400}, unprovenLanes * 400},
+		{"it is filled again", time.Second, mesh.Link{Width: 10, Capacity: 400, Rate: 400, Full: true}, loadedHeadroom * 400},
 	} {
 		for range phase.length / uplink.BusyPeriod {
 			now = now.Add(uplink.BusyPeriod)

@@ -2,11 +2,19 @@ package drive
 
 import "time"
 
-var firstBeat = time.Now()
+// A relay has hundreds of periodic chores, and at rest it costs far more to wake
+// for each than to do them all. So they are done on the beat: at a multiple of
+// their period on the wall clock. Only efficiency depends on clocks agreeing.
 
-// Beat is like time.After, but fires at the next multiple of period on a clock
-// that the whole process shares. A relay has hundreds of periodic chores, and
-// at rest it costs far more to wake for each than to do them all.
+// firstBeat is on the beat of any period that divides a minute, until the clock is set.
+var firstBeat = NextBeat(time.Now(), time.Minute).Add(-time.Minute)
+
+// NextBeat returns the first multiple of period after t.
+func NextBeat(t time.Time, period time.Duration) time.Time {
+	return t.Add(period - time.Duration(t.UnixNano())%period)
+}
+
+// Beat is like time.After, but fires on the beat. Setting the clock never shortens a period.
 func Beat(period time.Duration) <-chan time.Time {
 	return time.After(period - time.Since(firstBeat)%period)
 }

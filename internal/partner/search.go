@@ -8,6 +8,8 @@ package partner
 import (
 	"slices"
 	"time"
+
+	"github.com/braid-net/braid/internal/drive"
 )
 
 const (
@@ -95,7 +97,7 @@ func (s *Search[R]) callsLeft() bool {
 // Tick does what is due.
 func (s *Search[R]) Tick(now time.Time) {
 	if !now.Before(s.checkAt) {
-		s.checkAt = now.Add(CheckEvery)
+		s.checkAt = drive.NextBeat(now, CheckEvery)
 		switch p := s.partner; {
 		case p == nil:
 		case p.call.LaneUp(): // first, so that a relay that has slept keeps its partners

@@ -12,6 +12,8 @@ import (
 	"os"
 	"runtime"
 	"time"
+
+	"github.com/braid-net/braid/internal/drive"
 )
 
 const (
@@ -49,7 +51,7 @@ func Follow(ctx context.Context) {
 			runtime.GOMAXPROCS(g.procs)
 		}
 		if load < idleLoad && g.procs == 1 {
-			timer.Reset(idlePeriod)
+			timer.Reset(drive.NextBeat(now.Add(period), idlePeriod).Sub(now))
 		} else {
 			timer.Reset(period)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
 	"github.com/braid-net/braid/internal/wire"
@@ -187,7 +188,8 @@ func (r *Relay) tickClients(now time.Time) {
 	for _, o := range r.outlets {
 		o.senders = 0
 	}
-	lately := now.Add(-senderLife)
+	lately, nextBeat := now.Add(-senderLife), drive.NextBeat(now, uplink.Heartbeat)
+	r.tickBy(nextBeat)
 	for _, c := range r.clients {
 		if c.sending {
 			c.sending = false
@@ -199,7 +201,7 @@ func (r *Relay) tickClients(now time.Time) {
 			}
 		}
 		switch quiet := now.Sub(c.told); {
-		case quiet >= uplink.Heartbeat, c.owed && quiet >= uplink.AnswerTime:
+		case nextBeat.Sub(c.told) > uplink.Heartbeat+uplink.AnswerTime, c.owed && quiet >= uplink.AnswerTime:
 			r.tell(now, c)
 		case c.owed:
 			r.tickBy(c.told.Add(uplink.AnswerTime))

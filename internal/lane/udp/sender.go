@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/fifo"
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/wire"
@@ -287,7 +288,7 @@ func (s *Sender) pingAt() time.Duration {
 	case s.sent.Len() > 0:
 		return max(s.lastSent+every, s.sent.At(0).at+s.rate.rtt+every)
 	}
-	return s.lastSent + idlePing
+	return drive.NextBeat(s.epoch.Add(s.lastSent+busyPing), idlePing).Sub(s.epoch)
 }
 
 // downAt returns when the lane must have been acknowledged, to count as up.

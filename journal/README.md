@@ -8,7 +8,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [baseline.md](baseline.md): the first whole version
 - [peers.md](peers.md): Gloo and Open MPI on the same links
 - [cpu.md](cpu.md): CPU, and the figures at full rate
-- [full-size.md](full-size.md): on up to 337 virtual machines
+- [full-size.md](full-size.md): up to 625 processes on 337 virtual machines
 - [scale-simulated.md](scale-simulated.md): 1,000 nodes in the simulator
 
 **The data path**

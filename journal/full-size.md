@@ -3,8 +3,9 @@
 The lab hides packet rates, connection counts and many relays sharing one link. So we deployed Braid as an
 operator would: `braid init`, one process on each virtual machine, and `braid bench` on every host.
 
-**Larkspur's full size, 625 machines and 3 GB, was not run.** We asked for the machines once, and could not get them. The largest
-run had 337: all 40 relays a site, but 16 hosts for 64, and half the bytes over links of half the capacity.
+**625 machines were never run.** We asked for them twice, and could not get them. The nearest run had **all 625 processes on 337
+machines**: each of 40 relays a site alone on its machine, and 64 hosts four to a machine. It carried 3 GB a step correctly, through
+every fault, but in 7.0 to 7.4 s where the limit is 4.78: the hosts' machines were full. At two thirds of the rate it took 4.57 s, and at half 3.5 s.
 
 ## The network
 
@@ -16,7 +17,90 @@ The MTU was 1,500. Three things set this network apart from a real one:
 - A link's capacity is dealt to the machines that are sending, each with its own queue, and a short burst can pass it.
 - Speeds vary between runs, and processors by up to a factor of two. Each row below is one run.
 
-## Steps
+## All 625 processes
+
+Every machine had 3 cores, but the controller's 1, and `lane_mbps` was 200. At a rate of 1/2, the gradient, the streams and every link are halved, so the floor stays.
+On each host, with `-b` and the streams' bytes scaled, and `-n` and `--gap` as below:
+
+```sh
+braid bench --config node.yaml -b 3e9 --rings 512 -w 0 -n 12 --gap 22s --json \
+  --streams oregon:frankfurt:500:4e8:1.2 --streams seoul:dublin:428:3e8:1.2
+```
+
+A step's time is the latest `end_unix` less the latest `start_unix`. This is every run that was made: 68 steps, none wrong or retried, and no stream lost. Rate 1 ran
+`cbad779` with the change that became `09e32e6`; the others also had the one that became `c0eab1e`. Gaps were 1 or 2 s unless stated.
+
+| Rate | | Steps | Mean sync, s | Worst | x floor | Cold start, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | BBR inside sites, the machines' default; all other rows used CUBIC | 6 | **12.96** | 24.03 | 6.9 | **25.5** |
+| 1 | | 4 | **7.02** | 7.57 | 3.7 | **12.7** |
+| 1 | the faults below | 11 | **7.39** | 8.66 | 3.9 | |
+| 1 | `--hosts 16`, one to a machine | 4 | **5.04** | 5.30 | 2.7 | 9.9 |
+| 2/3 | three relays' machines had lost their links | 6 | 4.57 | 5.07 | 2.42 | **10.1** |
+| 1/2 | the faults below | 13 | 3.50 | 5.09 | 1.85 | 6.5 |
+| 1/2 | 22 s gaps; four links slump in turn to 6-29%, for a mean floor of 2.08 s | 12 | 3.52 | 4.34 | 1.69 | 6.6 |
+| 1/10 | `--hosts 16`, no streams; up to five relays' machines were losing their links | 6 | 2.89 | 3.22 | 1.53 | 6.2 |
+| 1/10 | the same with 4 relays a site, whose machines were 73% busy: 40 are 9% faster | 6 | 3.17 | 3.38 | 1.68 | 7.0 |
+
+**The machines were the limit.** At rate 1 a host's machine had to send 2.2 to 3.7 Gbit in a step, and receive about as much. Plain TCP between pairs of them (`iperf3 --bidir -P 8`)
+moved 1.02 Gbit/s in the median direction and 0.39 in the slowest, and a step waits for the slowest. In steps the busiest were 82 to 87% busy, of which Braid's four processes were
+about a quarter. Pairs of relays' machines, offered 1 Gbit/s of UDP each way, delivered 0.98 and 0.35. One machine in ten lost a tenth or more of its working time to other tenants, and the worst 48%.
+Machines are not the whole story: the same bytes took 5.0 s with a quarter of the processes and connections. Whether 64 machines a site would meet the limit is not known.
+
+**Faults.** 0.8 s into a step, 24 relays were killed, every lead among them; 12 were paused for 10 s, every next lead among them (at rate 1, one of them a step earlier); and the controller was killed. It came
+back after 25 s, and the relays after 35. The fastest link was cut for 25 or 30 s, from just before that step at rate 1 and just before the next at 1/2, so not in mid-step as we had meant. At rate 1 that step took 5.82 s. At 1/2 it took 5.09 s, against 3.05 before, and the next four 3.28 to 3.50.
+
+**Cold start** runs from the last process starting to the first measured step's commit. That step always began within 5.2 s, by when the benchmark had committed two small steps of its own and waited its 1 s
+lead. The misses are the time that the step itself then took on full machines. We found no timer of Braid's to blame, and changed none.
+
+| At rate 1/2, in a step | Median | Most |
+| --- | --- | --- |
+| a relay: Mbit/s forwarded; % of a core; % of its machine | 450; 37; 62 | 890; 53; 79 |
+| a host: % of a core; % of the machine that four share | 13; 58 | 19; 82 |
+| a relay's memory, MB, and its open files (137 MB once, at rate 1) | 57; 169 | 95; 170 |
+| the controller: % of a core; MB | | 5; 25 |
+
+Over two steps, the busiest relay of each site sent 1.2 to 1.6 times what its median one did, and the idlest 0.4 to 0.7 times.
+
+**Left unfixed: a host whose own network is full makes it worse.** Its credit comes from the lanes, and says nothing of the way to them. Under BBR, 160 connections overflowed a machine's
+queue, and one such machine sent for 20 s, more than twice its share of bytes. We suspect chunks timing out on their way to a relay, but did not count them.
+
+### An idle relay: still over 2% on some machines
+
+CPU of the relay's process over 30 s, with 64 hosts attached. The limit is 2% of a core.
+
+| | Median | Most | Over 2%, of 240 |
+| --- | --- | --- | --- |
+| `494fb92`, from 5 s after starting, with its probes | 1.70 | **3.3** | 37 |
+| from 5 s after a job | 1.60 | **3.3** | 32 |
+| from 38 s after it | 1.47 | **3.6** | 18 |
+| `c0eab1e`, from 5 s after a job | 1.32 | **2.8** | 13 |
+| the same, for 17 s between two steps of a job | 1.51 | **3.3** | 37 |
+
+Those over are leads, relays on slow machines (a plain loop took nearly four times as long on one as on our own), and between steps probably those that carry the hosts' keep-alives. A lead's profile showed 12% in
+writes and 29% in being woken, so we cut wake-ups and left every timeout alone:
+
+- Reports at rest go just before the lead's view, which answers them all. In a large site, the first host and the trunks' first lanes are kept off the lead. In the lab
+  (`braid lab --scale 100 --relays 40 --hosts 64 --compute 60`, on a busy machine) leads fell from 3.4-3.7% to 1.6-1.7%. The one lane of each narrow trunk stayed at 2.6%.
+- Timers, pings and heartbeats fall on one beat (`internal/drive/beat.go`).
+
+The rest is the design: 103 heartbeats every 2 s from each relay, and 39 views and reports twice a second at a lead. Making those rarer would slow the finding of failures at rest.
+
+### 64 hosts at one lane
+
+Each host could queue a chunk at every lane, and all liked the same lane best. Now each has its own slight preference, and one window for a whole trunk. Two steps of 3 GB, with real lanes, by
+`go test ./internal/sim -v -timeout 0 -run ScaleBusy -sites 6 -packets -lane 200`:
+
+| `lane_mbps` | Before: sync, s | Chunks sent again | After (`626ca05`) | Sent again |
+| --- | --- | --- | --- | --- |
+| 100 | 4.03, 4.42 | 4,538 | 4.05, 4.02 | 368 |
+| 200 | 4.07, 3.96 | 405 | 3.96, 3.94 | 166 |
+| 500 | 3.93, 3.88 | 29 | 3.88, 3.85 | 35 |
+
+With 8 hosts it was 4.03 and 3.81 s at 200, so the queue had cost about 0.1 s, less than we feared. The preference alone was worse (4.00, 4.51 s). With ideal lanes at 500 it cost 0.19 s, while the
+busiest relay fell from 13 to 5 times the mean.
+
+## Smaller runs, earlier
 
 Hosts had 2 cores and relays 4, but on 337 machines all but four relays of a site had 2, and `lane_mbps` was 200. Every element of every step was checked, none was wrong, and no step was retried.
 
@@ -50,7 +134,7 @@ more were paused for 10 s and the controller was killed (3.95 s, then 3.11 s). W
 the controller back they took 3.3 s, and at the end 2.92 s. All 12,064 streams arrived exactly. In the run before, the same relays were killed over 30 s,
 the first of them in mid-step, and the worst step took 4.04 s.
 
-## Costs on 337 machines
+### Costs, with 16 hosts a site
 
 | | Median | Most | Limit |
 | --- | --- | --- | --- |
@@ -89,10 +173,22 @@ difference: 2.70 s against 2.73 s, over eight steps of `larkspur` at scale 10. S
 A trunk counted as full if any of its lanes saw a queue. With twenty lanes on busy machines one always does, so the bound tightened around links that had never been
 filled. On 337 machines a link that was first measured at 6% of its capacity had reached only 60% eight steps later. Now half of the lanes must agree. The second and third
 steps, with streams and no faults, went from 3.22 and 3.28 s to 2.96 and 2.97 s. That is one run of each, and the second also had a shorter pause between steps.
-We did not run the slumps again, nor see another first measurement so bad, so **how fast a trunk now recovers from one is not known**.
+
+## And then: a trunk first measured in a slump took many steps to recover
+
+In the lab we gave one link of `steady.json` 6% of its capacity until 1 s into the first step, and ran `braid lab --scenario FILE --scale 20 --relays 16 --hosts 4 --lane-mbps 25 --steps 4 --compute 2`.
+What had filled the trunk in its slump went on bounding it. Now a trunk that carries 30% more than that counts as unproven again (`09e32e6`).
+
+| Believed after step, % of the truth | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| before | 6 | 11 | 14 | 25 |
+| after, two runs | 6, 6 | 23, 24 | 100, 104 | 99, 103 |
+
+With 625 processes, a link held at 6% through the start and the first step was full in the next step, 2 s after it came back. Its trunk was already 27 lanes wide, so that was an easier case.
 
 ## Wrong guesses
 
 - On 25 machines the fastest links ran at a third of their capacity, and we blamed having one lane for each. Two lanes gained only 0.15 s. We did not find the cause, and
   rate control changed before the next run.
-- We expected the machines' CPU to give way first. It was the table.
+- We expected the machines' CPU to give way first. It was the table, until the full rate.
+- We expected four hosts to cost a machine what one with four times the bytes does. They took 7.0 s against 5.0.

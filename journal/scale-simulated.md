@@ -17,6 +17,7 @@ go test ./internal/sim -v -run ScaleColdAndIdle -sites 12 -relays 40 -hosts 44
   nothing of rate control, or of how evenly a trunk's relays are loaded. **Cold and idle runs use the real UDP lanes.**
 - Work takes no virtual time, and there is no TLS or kernel. CPU is the real time that a node's state machines took, for
   each virtual second, on a busy machine. It is a lower bound on a process's.
+- The steps were measured before hosts spread their choice of lanes. [full-size.md](full-size.md) has later ones, with `-packets` for real lanes.
 - Each row is one run, and the first step of its job.
 
 ## Steps

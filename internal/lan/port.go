@@ -38,7 +38,7 @@ type Port struct {
 // NewPort returns a port that queues frames until Run writes them.
 func NewPort(conn *secure.Conn) *Port {
 	// Until its connection ends, a relay hands a host's frames to nobody else.
-	failAfter(conn.Socket(), 2*uplink.Heartbeat)
+	tune(conn.Socket(), 2*uplink.Heartbeat)
 	return &Port{conn: conn, wake: drive.NewSignal()}
 }
 

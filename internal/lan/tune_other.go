@@ -7,4 +7,4 @@ import (
 	"time"
 )
 
-func failAfter(net.Conn, time.Duration) {}
+func tune(net.Conn, time.Duration) {}

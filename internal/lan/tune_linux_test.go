@@ -81,3 +81,18 @@ func TestPortEndsWhenItsPeerVanishes(t *testing.T) {
 		t.Error("a port that has ended took a frame")
 	}
 }
+
+func TestPortDoesNotUseBBR(t *testing.T) {
+	conn, _ := attach(t)
+	onSocket(t, conn, func(fd int) {
+		if err := unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
+			t.Skip("this kernel will not use BBR: ", err)
+		}
+	})
+	NewPort(conn)
+	onSocket(t, conn, func(fd int) {
+		if got, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err != nil || got != "cubic" && got != "reno" {
+			t.Errorf("it uses %q: %v", got, err)
+		}
+	})
+}

@@ -69,7 +69,7 @@ func (p *proof) bound() float64 {
 	case p.filled == 0:
 		return max(unprovenLanes*p.alone, loadedSlack*p.carried)
 	case p.carried > outgrown*p.filled:
-		return unprovenLanes * p.carried
+		return max(p.alone, unprovenLanes*p.carried)
 	case p.loaded:
 		return max(p.alone, loadedHeadroom*p.carried)
 	}

@@ -38,3 +38,24 @@ func TestProofBoundsATrunkByWhatItCarried(t *testing.T) {
 		}
 	}
 }
+
+// A probe can fill a trunk that carries only gossip. The bound also limits
+// probes, so if it then fell to a few times that trickle it would stay there.
+func TestATrickleDoesNotBoundATrunkBelowWhatOneLaneFound(t *testing.T) {
+	const alone = 1e6
+	var p proof
+	now := time.Unix(1e9, 0)
+	for _, trunk := range []mesh.Link{
+		{Width: 1, Capacity: alone},
+		{Width: 2, Capacity: alone, Rate: 1000, Full: true},
+		{Width: 2, Capacity: alone, Rate: 3000},
+		{Width: 2, Capacity: alone},
+	} {
+		for range time.Second / uplink.BusyPeriod {
+			now = now.Add(uplink.BusyPeriod)
+			if p.observe(now, trunk); p.bound() < alone {
+				t.Fatalf("at %+v the bound is %v", trunk, p.bound())
+			}
+		}
+	}
+}

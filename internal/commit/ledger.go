@@ -7,9 +7,23 @@ import (
 	"github.com/braid-net/braid/internal/mesh"
 )
 
-// maxRuns bounds the faults a ledger carries. A host that misses more distinct
-// faults than this in a row is told the first one's in place of the middle ones.
+// maxRuns bounds the faults a ledger carries. Of more distinct faults than this
+// in a row, the middle ones are blurred into one.
 const maxRuns = 6
+
+// farBehind is the detail of a fault that has been forgotten. Only a host that
+// missed all those steps is ever told it, and that host's own site is named.
+const farBehind = "this host fell too far behind to be told why"
+
+// blurred returns a fault that is true of the steps of both f and g.
+func blurred(f, g Fault) Fault {
+	if f.Site == g.Site && f.Cause == g.Cause && !f.forgotten() {
+		return Fault{Site: f.Site, Cause: f.Cause}
+	}
+	return Fault{f.Site, Late, farBehind}
+}
+
+func (f Fault) forgotten() bool { return f.Cause == Late && f.Detail == farBehind }
 
 // era is more steps than any majority could abort while a host is not listening.
 const era = 1_000_000_000
@@ -39,7 +53,8 @@ func (l ledger) aborted(f Fault, final bool) ledger {
 	if n := len(l.runs); n == 0 || l.runs[n-1].fault != f {
 		l.runs = append(slices.Clone(l.runs), run{l.next, f})
 		if n == maxRuns {
-			l.runs = slices.Delete(l.runs, 1, 2)
+			l.runs[1].fault = blurred(l.runs[1].fault, l.runs[2].fault)
+			l.runs = slices.Delete(l.runs, 2, 3)
 		}
 	}
 	l.next++

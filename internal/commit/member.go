@@ -148,7 +148,10 @@ func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
 	if step >= m.ledger.next {
 		return Outcome{}, false
 	}
-	return m.history.outcome(step)
+	if o, decided = m.history.outcome(step); o.Fault.forgotten() {
+		o.Fault.Site = m.cfg.Self.Site
+	}
+	return o, decided
 }
 
 // Err returns ErrLost or ErrSettings once the member has stopped for good. It

@@ -164,6 +164,30 @@ func TestMinorityDoubtsThenLearnsEveryOutcome(t *testing.T) {
 	w.commitOne()
 }
 
+func TestAHostFarBehindIsToldNoOtherStepsFault(t *testing.T) {
+	w := joined(t, 2, 1, 1, 1, 1)
+	w.route = isolating(0)
+	const missed = 3 * maxRuns
+	asker := func(step uint64) *node { return w.at(1+int(step%4), 0) }
+	for step := range uint64(missed) {
+		w.each(w.vote)
+		n := asker(step)
+		w.run(n, func() { n.Abort(w.now, step, Fault{n.host.Site, Requested, ""}) })
+		w.await("the majority", patience, func(n *node) bool { return n.site == 0 || knows(step)(n) })
+	}
+	w.route = steady
+	w.await("everyone", time.Second, knows(missed-1))
+	for step := range uint64(missed) {
+		o, _ := w.at(0, 1).Outcome(step)
+		told := o.Fault == Fault{asker(step).host.Site, Requested, ""}
+		forgotten := o.Fault.Site == siteAt(0) && o.Fault.Cause == Late && 0 < step && step < missed-(maxRuns-2)
+		if !told && !forgotten {
+			t.Errorf("step %d: site %d: %v", step, o.Fault.Site, o.Fault)
+		}
+	}
+	w.commitOne()
+}
+
 // sweep runs a step once for each message in it, striking as that one is sent.
 func sweep(t *testing.T, shape []int, begin func(*world), strike func(*world), check func(*world)) {
 	for at := 0; ; at++ {

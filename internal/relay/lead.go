@@ -31,10 +31,11 @@ func newLeadState(sites int) leadState {
 		resized: make([]time.Time, sites), peak: make([]float64, sites)}
 }
 
-// toLead takes gossip or a plan that has reached the site.
+// toLead takes gossip or a plan that has reached the site. A sibling that cannot hear the
+// lead passes it here, so it may need passing again; each lead has a lower ID, so that ends.
 func (r *Relay) toLead(now time.Time, f *wire.Frame) {
 	switch lead := r.site.lead; {
-	case lead != nil && lead.Alive() && !f.Has(wire.Passed):
+	case lead != nil && lead.Alive():
 		r.pass(now, lead, f)
 	case f.Kind() == wire.KindPlan:
 		r.absorbed(now, f, r.takePlan(now, f.Body(), true))

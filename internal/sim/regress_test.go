@@ -91,6 +91,18 @@ func TestHomeRelayCannotReachTheLead(t *testing.T) {
 	}
 }
 
+// Only gossip can tell a site of a path through a third.
+func TestGossipArrivesAtARelayThatCannotReachTheLead(t *testing.T) {
+	s := begin(t, cluster(3, 3, 1))
+	s.cutLink(0, 2, true)
+	s.kill(s.relayAt[1][0])
+	s.kill(s.relayAt[1][1]) // so all that site 0 hears comes to its relay 2
+	s.estrange(s.relayAt[0][2], s.relayAt[0][0])
+	s.wait(10 * time.Second)
+	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[2][0], 1<<20))
+	s.end()
+}
+
 func TestHostReachesOneRelayOfThree(t *testing.T) {
 	s := begin(t, cluster(2, 3, 2))
 	s.wait(2 * partner.ReturnEvery)

@@ -79,6 +79,16 @@ func TestOnlyPartnerIsCutOffFromItsSite(t *testing.T) {
 	s.end()
 }
 
+// Acknowledgements are sent once, so they must not take a link that leads nowhere.
+func TestALinkLeadsOnlyToARelayThatIsCutOffFromItsSite(t *testing.T) {
+	s := begin(t, cluster(3, 2, 1))
+	s.narrow(s.relayAt[0][0], s.relayAt[2][0])
+	s.isolate(s.relayAt[0][0], true, false)
+	s.wait(20 * time.Second)
+	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[2][0], 4<<20))
+	s.end()
+}
+
 func TestHomeRelayCannotReachTheLead(t *testing.T) {
 	s := begin(t, cluster(2, 3, 3))
 	for _, m := range s.relayAt[1][1:] {

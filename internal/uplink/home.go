@@ -100,8 +100,17 @@ func (c *Client) LinkUp(from, to mesh.Site) bool {
 	return c.Table.Up(from, to)
 }
 
-// PathTo returns the shortest working path to a site, or nil.
-func (c *Client) PathTo(to mesh.Site) []mesh.Site { return c.Table.Shortest(c.site, to, c.LinkUp) }
+// PathTo returns the shortest working path to a site, or nil. It shuns a link that the
+// far site says is down, which may lead only to a relay that is cut off from that site.
+func (c *Client) PathTo(to mesh.Site) []mesh.Site {
+	undisputed := func(from, to mesh.Site) bool {
+		return c.LinkUp(from, to) && (c.Table[to].Age >= mesh.RowLife || c.Table[to].Links[from].Up)
+	}
+	if path := c.Table.Shortest(c.site, to, undisputed); path != nil {
+		return path
+	}
+	return c.Table.Shortest(c.site, to, c.LinkUp)
+}
 
 // First returns the relay that should take a frame along a route, and whether
 // there is credit for a chunk; nil if there is no way.

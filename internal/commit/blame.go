@@ -213,10 +213,30 @@ func (m *Member) verdict(b ballot) Fault {
 			upheld = upheld.or(f)
 		}
 	}
-	if upheld.exists() {
+	switch {
+	case upheld.Cause == Late:
+		return m.mostBlamed(upheld)
+	case upheld.exists():
 		return upheld
 	}
 	return deaf
+}
+
+// mostBlamed returns a charge of lateness against the site that most sites name, and f on
+// a tie. One site alone may be going by old news, having missed a vote that the rest heard.
+func (m *Member) mostBlamed(f Fault) Fault {
+	var accusers [mesh.MaxSites]int
+	for _, s := range m.round.sites {
+		if s.complaint.Cause == Late {
+			accusers[s.complaint.Site]++
+		}
+	}
+	for _, s := range m.round.sites {
+		if g := s.complaint; g.Cause == Late && accusers[g.Site] > accusers[f.Site] {
+			f = g
+		}
+	}
+	return f
 }
 
 // refuted reports whether f charges a delegate with silence, and a witness says otherwise.

@@ -164,6 +164,23 @@ func TestMinorityDoubtsThenLearnsEveryOutcome(t *testing.T) {
 	w.commitOne()
 }
 
+// The first site leads the ballot, and has missed a vote that the others heard.
+func TestALateSiteDoesNotBlameOneWhoseVoteItMissed(t *testing.T) {
+	w := joined(t, 1, 1, 1, 1, 1)
+	w.each(w.open)
+	w.pass(100 * time.Millisecond)
+	late, unheard := w.at(0, 0), w.at(2, 0)
+	w.route = dropping(func(from, to *node) bool { return from == unheard && to == late })
+	w.each(func(n *node) {
+		if n != late {
+			w.vote(n)
+		}
+	})
+	w.pass(100 * time.Millisecond)
+	w.each(func(n *node) { w.run(n, func() { n.Expire(w.now, 0) }) })
+	w.expect(0, time.Second, Late, 0)
+}
+
 func TestAHostFarBehindIsToldNoOtherStepsFault(t *testing.T) {
 	w := joined(t, 2, 1, 1, 1, 1)
 	w.route = isolating(0)

@@ -235,6 +235,10 @@ func (o *Outlet) delivering(now time.Time) float64 {
 // own link and not the site's uplink or a relay's processor.
 const probeStagger = 40 * time.Millisecond
 
+// leastCredible is less than any lane measures, so a lower capacity is a damaged figure.
+// A new lane that adopted it would have no better past, and never be seen to have slumped.
+const leastCredible = 1000
+
 // follow takes the lead's word on the trunk.
 func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 	r, width := o.relay, max(int(trunk.Width), 1)
@@ -246,7 +250,7 @@ func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 		o.active = o.active || n < width && s.ID == r.cfg.ID
 	}
 	// A lane that stands by knows nothing of the link, and must be ready to take over.
-	if trunk.Capacity > 0 && (!wasActive || resized || o.state.Capacity == 0) {
+	if trunk.Capacity >= leastCredible && (!wasActive || resized || o.state.Capacity == 0) {
 		o.advice.Share = trunk.Capacity / float64(width)
 		o.advice.Shares++
 		o.state.Capacity, o.adopting = o.advice.Share, true

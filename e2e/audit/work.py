@@ -69,6 +69,7 @@ class Reader:
 
     def __init__(self, directory):
         self.directory, self.offsets, self.events = pathlib.Path(directory), {}, []
+        self.starts = {}  # by file, which is by pid
 
     def read(self):
         for path in self.directory.glob("*.jsonl"):
@@ -77,6 +78,13 @@ class Reader:
                 whole = file.read().rpartition(b"\n")[0]
             if whole:
                 self.offsets[path] = self.offsets.get(path, 0) + len(whole) + 1
-                self.events += map(json.loads, whole.split(b"\n"))
+                self.events += (self.identified(path, json.loads(line)) for line in whole.split(b"\n"))
         self.events.sort(key=lambda event: event["t"])
         return self.events
+
+    def identified(self, path, event):
+        """The kernel may give out a pid twice in one run. A second start under it is another process."""
+        self.starts[path] = self.starts.get(path, 0) + (event["event"] == "start")
+        if self.starts[path] > 1:
+            event["process"] += (self.starts[path] - 1) << 32
+        return event

@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
 `internal/sim` was written when the core was an hour old and had no tests. No seed has produced a wrong byte, a
-wrong sum or a split outcome. Every bug was one of progress: a hang, a leak or waste. Seed numbers are those of the
+wrong sum or a split outcome. Every bug but one was of progress: a hang, a leak or waste. Seed numbers are those of the
 day; a change to the system changes what a seed does, so most bugs have a scripted test as well.
 
 | | Symptom | Cause | Fix | Test |
@@ -18,6 +18,11 @@ day; a change to the system changes what a seed does, so most bugs have a script
 | 10 | A lane on a 4 MB/s link sent 78 kB/s for good, all of it control frames (62284) | The receiver's clock jumped 67 ms, less than the round trip, while the lane was slow. That looked like a queue; the lane settled under it, and took itself to be yielding to other lanes, so never doubted it | The routine check, every 10 s, may raise the floor if the queue is long and does not fall | that seed, on `247efd0`; 84 scripted jumps did not reproduce it |
 | 11 | A host that reached one relay of three got nothing (63797) | A relay without the host always passed its frames to the same sibling, which lacked it too | It scatters them over its siblings | `TestHostReachesOneRelayOfThree` |
 | 12 | A site got gossip but no plans (35467) | Two of its relays could not hear each other, so both led, and plans arrived at the wrong one | A relay that hears both carries the rival's gossip and plans to the true lead | that seed, on `e9a5f95` |
+| 13 | Both lanes of a trunk stayed under 9 kB/s on a healthy link (5490) | A probe filled a trunk that carried only gossip. Since `09e32e6` it was then bounded by three times that trickle, and so were its probes | The bound is never below what one lane found (`ca478ce`) | `TestATrickleDoesNotBoundATrunkBelowWhatOneLaneFound` |
+| 14 | An abort named an innocent site (22814) | A host that had missed more than six different aborts was told the first one's reason for the middle ones | It is told that it fell too far behind, and its own site is named (`a26d0bf`) | `TestAHostFarBehindIsToldNoOtherStepsFault` |
+| 15 | A site never learnt of a path through a third (59412) | Gossip came to a relay that could not reach the lead. It passed it to a sibling, and nothing was passed twice | Gossip and plans go on until they reach a lead (`ee93629`) | `TestGossipArrivesAtARelayThatCannotReachTheLead` |
+| 16 | One host never heard another, and streams between them hung (83555) | Their link led only to a secluded relay. Acknowledgements are sent once, by the shortest path, and all took it | A link that the far site says is down is used only if there is no other way (`54dde59`) | `TestALinkLeadsOnlyToARelayThatIsCutOffFromItsSite` |
+| 17 | A lane stayed at 4 kB/s (26628) | Before it had measured anything it adopted a damaged figure. With no better past it did not count as slumped, so it was not probed | A capacity under 1 kB/s is not adopted (`49db0ec`). One damaged to a few kB/s still would be | `TestALaneAdoptsNoCapacityThatNoneCouldHaveMeasured` |
 
 Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: random runs were too small to fill a
 192 MB pool, and have at most 6 sites. Half the seeds now shrink the pools, down to one byte.
@@ -29,10 +34,13 @@ Seeds 200,001 to 220,000 ran on 5756d9c, after the later changes to lanes and sc
 
 ## The long campaign
 
-With all of these fixed, seeds 1 to 100,000 ran with **no violation**: 222 hours of virtual time, 833,518 faults (a
+With bugs 1 to 12 fixed, seeds 1 to 100,000 ran with **no violation**: 222 hours of virtual time, 833,518 faults (a
 partition counts each link that it cuts), 1,069,575 committed steps, 40,010 fetches after a restart, and 250,028 streams
 that delivered 35 GB. 958 jobs were lost, each visibly at every host and after most of its delegates had restarted. A seed
 took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, and for bug 12.
+
+**That did not show that none was left.** A change to timing draws every run afresh, and the [last check](final-check.md#the-last-check)
+found bugs 13 to 17, each within 30,000 seeds of its start. It has the seeds that ran on each commit.
 
 ## A link too slow to work
 

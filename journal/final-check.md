@@ -2,7 +2,7 @@
 
 An independent check, by someone who wrote none of Braid. The [list of promises](../e2e/audit/README.md), the
 clients and the judge were written from the documents and the API's comments. The code was read only after a rule
-had failed. The machine was shared, with a load average of 15 to 50 on 32 cores.
+had failed. The machine was shared, with a load average of 15 to 50 on 32 cores. **[The last check](#the-last-check) has the latest runs.**
 
 ## What it found
 
@@ -35,7 +35,7 @@ the training step's own, and would have gone on to the optimizer with no gradien
 | **`fae2828`** | audit | 9101, 9102 (TCP) | 120 | 720 | 21,656 | 0 |
 | **`fae2828`** | chaos | 7101-7104 | 123 | 1,715 | 21,907 | 0 |
 
-The last two rows are the repeat, on new seeds, after that round's last fixes; [later code](#the-second-check) is below. The soak below was not repeated.
+The last two rows are the repeat, on new seeds, after that round's last fixes.
 
 The longest wait for progress was 28 s of the 60 allowed (seed 9008), with only a chain of three links and no
 controller. Run again to look at it, it took 16 s; the cause was not established.
@@ -45,22 +45,8 @@ record. `no-quorum` was not among the five.
 
 ## The soak
 
-`make soak`, on `92bd968` with `--seed 42`: 300 steps of larkspur at scale 1/50, 4 relays and 2 hosts a site, 1 s apart.
-Every tenth step had a relay killed, paused or isolated. All 300 were verified, and none aborted.
-
-| sync time, s | mean | p99 | worst |
-| --- | --- | --- | --- |
-| all steps (mean floor 1.94) | 2.86 | 3.77 | 3.98 |
-| the 30 with a fault | 2.95 | | 3.84 |
-
-| largest process | goroutines | descriptors | memory in each quarter of the run, MB |
-| --- | --- | --- | --- |
-| relay | 110 | 38 | 51, 59, 63, 63 |
-| host, with the lab's own buffers | 24 | 13 | 219, 227, 228, 232 |
-| controller | 32 | 12 | 19.9, 20.3, 20.5, 20.7 |
-
-Figures are medians of a quarter. Goroutines and descriptors were the same in all four. Resident memory still crept by
-2% in the last, so live heaps were profiled in a smaller lab with no faults, at steps 18, 39, 59 and 80. They did not grow:
+The first, on `92bd968`, verified all 300 steps; [the latest](#the-latest-soak) is below. A host's resident memory crept by
+2% in its last quarter, so live heaps were profiled in a smaller lab with no faults, at steps 18, 39, 59 and 80. They did not grow:
 a host held 46, 43, 44 and 44 MB, a relay 9.6, 8.5, 8.5 and 9.1, and the controller 2.1. A leak of a few kB a step would not show.
 
 So a small, fast lab looked closer (`a849b56`): three sites of two relays and two hosts, 3,000 steps of 1.5 MB beside 40 streams,
@@ -125,3 +111,48 @@ allows for four whole chunks at the believed rate, which at 4 kB/s is over a min
 | Improvised trees (`d425fd6`, `5b39c0e`) | Yes. The change to `partner` had no test, and now has | Yes. Each site's parent is already in the tree whatever the prices, even NaN; loops are bounded; members check the trees they are sent. 30,318 forced improvisations gave no wrong sum or panic, and no hang of their own |
 
 Nothing else in the tests, `e2e`, the simulator or chaos was eased since `302c808`.
+
+## The last check
+
+A third independent check began on `f942cb1`, and **found six bugs**. None gave a wrong byte, a wrong sum or a split outcome.
+Five came from the simulator: [bugs 13 to 17](bugs-simulator.md), four hangs and an abort that named an innocent site. The sixth
+came from chaos seed 4: site a was late, but the abort named c, which had finished. A relay of a's was cut off just then, so we take it that a had
+missed c's vote; a script that does so gives the same blame. Now the site that most call late is named (`03cbb76`,
+`TestALateSiteDoesNotBlameOneWhoseVoteItMissed`). Each fix has a test that fails without it, and no judge or limit was changed.
+**Nobody else has reviewed the fixes**, and there was no time to run everything on the last, `49db0ec`.
+
+| commit | check | seeds | faults | committed steps | streams | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ee93629` | audit | 9301 | 76 | 683 | 15,700 | 0 |
+| `54dde59` | audit | 9302 (TCP) | 76 | 435 | 16,052 | see below |
+| `54dde59` | chaos | 1-9 | 269 | 5,049 | 70,537 | **1** |
+| `54dde59` | simulator | 1-20,000 | 167,223 | 214,419 | 49,628 | 0 |
+| `54dde59` | simulator | 20,001-40,000 | 163,438 | 213,653 | 49,748 | **1** |
+| `03cbb76` | chaos | 1-11 | 322 | 5,992 | 75,585 | 0 |
+| `03cbb76` | chaos | 7301-7303 | 87 | 1,819 | 25,235 | 0 |
+| `03cbb76` | simulator | 40,001-60,000 | 168,197 | 214,849 | 50,131 | 0 |
+
+Seeds that are not listed did not finish. Left out are runs that were stopped for a fix, among them those that found bugs 13 to 16.
+From fresh clones on two cores, `make test` passed on `ee93629`, and `make demo`, not as root, on `54dde59` (18.50 s against 2.96).
+All of this ran at once, with a load average of 50 to 100 on 32 cores.
+
+**The audit's judge was wrong once.** On seed 9302 it broke `one_outcome` and `catching_up`, because the kernel gave one pid to two
+ranks and it took them for one process. Now a second start under a pid is another process, and the same record keeps every rule.
+That change has not been reviewed either.
+
+| Change | As strict as before? | Safe? |
+| --- | --- | --- |
+| Probes at the least rate (`bc3a9f6`) | Yes; one test more | Yes, but it helps only a lane that is asked to probe, and is not capped: bugs 13 and 17 |
+| The audit's additions (`7597ec5`, `c7c31ef`) | Yes. It newly excuses `ErrJobLost` only in the bout that allows it, and hosts killed together from hearing of each other | Test only |
+| Chores on the beat (`494fb92`, `a9cdca4`, `c0eab1e`) | No test changed | Yes, by reading. The wall clock sets only a phase, and waits are monotonic, so setting it moves a chore by less than a period. Heartbeats are at most 2.02 s apart |
+| Spreading over lanes (`626ca05`) | Yes; one test more | Yes. A host with nothing queued can always send. Stalled lanes may now use up its credit for a whole trunk, until they drain or go down |
+| Outgrowing a slump (`09e32e6`) | Yes: one expected bound changed with the rule, and two cases were added | **No**: bug 13 |
+| Leaving BBR (`f942cb1`) | Yes; one test more | Yes. Errors are ignored, and it touches only connections inside a site |
+
+Promised, and checked by nothing: the limit of 512 handshakes, the agent's refusal of another user (only the socket's mode is tested),
+and its 65,536 outstanding requests. No test sets a real wall clock. Left as it is: a message's timeout still grows without a useful
+bound as the believed rate falls, which is what turned bug 17's slow lane into a hang.
+
+### The latest soak
+
+It had not finished.

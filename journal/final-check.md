@@ -128,9 +128,13 @@ missed c's vote; a script that does so gives the same blame. Now the site that m
 | `54dde59` | chaos | 1-9 | 269 | 5,049 | 70,537 | **1** |
 | `54dde59` | simulator | 1-20,000 | 167,223 | 214,419 | 49,628 | 0 |
 | `54dde59` | simulator | 20,001-40,000 | 163,438 | 213,653 | 49,748 | **1** |
-| `03cbb76` | chaos | 1-11 | 322 | 5,992 | 75,585 | 0 |
-| `03cbb76` | chaos | 7301-7303 | 87 | 1,819 | 25,235 | 0 |
+| `03cbb76` | audit | 9303 | 72 | 837 | 17,705 | 0 |
+| `03cbb76` | chaos | 1-20 | 606 | 10,790 | 142,889 | 0 |
+| `03cbb76` | chaos | 7301-7306 | 197 | 2,980 | 35,314 | 0 |
 | `03cbb76` | simulator | 40,001-60,000 | 168,197 | 214,849 | 50,131 | 0 |
+| `49db0ec` | simulator | 20,001-40,000 | 163,450 | 213,646 | 49,748 | 0 |
+| `49db0ec` | simulator | 60,001-80,000 | 166,316 | 214,051 | 50,373 | 0 |
+| `49db0ec` | simulator | 80,001-100,000 | 168,569 | 214,426 | 50,148 | 0 |
 
 Seeds that are not listed did not finish. Left out are runs that were stopped for a fix, among them those that found bugs 13 to 16.
 From fresh clones on two cores, `make test` passed on `ee93629`, and `make demo`, not as root, on `54dde59` (18.50 s against 2.96).
@@ -155,4 +159,12 @@ bound as the believed rate falls, which is what turned bug 17's slow lane into a
 
 ### The latest soak
 
-It had not finished.
+On `ee93629`, with `--seed 4301`, beside all the runs above: 300 steps of larkspur at scale 1/50, 4 relays and 2 hosts a site, and a relay
+killed, paused or isolated in every tenth. 300 were verified, with 0 aborts. Sync time was 2.84 s on average, 3.65 at p99 and 3.80 at worst;
+with a fault, 2.95 and 3.40 at worst.
+
+| largest process, by quarter | memory, MB | goroutines | descriptors |
+| --- | --- | --- | --- |
+| controller | 19.6, 20.2, 20.3, 20.5 | 32, 32, 32, 32 | 12, 12, 12, 12 |
+| host | 217.3, 226.3, 229.8, 231.1 | 24, 24, 24, 24 | 13, 13, 13, 13 |
+| relay | 52.9, 59.8, 62.0, 64.9 | 105, 105, 105, 105 | 38, 38, 38, 38 |

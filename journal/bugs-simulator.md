@@ -40,7 +40,8 @@ that delivered 35 GB. 958 jobs were lost, each visibly at every host and after m
 took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, and for bug 12.
 
 **That did not show that none was left.** A change to timing draws every run afresh, and the [last check](final-check.md#the-last-check)
-found bugs 13 to 17, each within 30,000 seeds of its start. It has the seeds that ran on each commit.
+found bugs 13 to 17, each within 30,000 seeds of its start. Seeds 1 to 100,000 then each ran with no violation, but not on one commit:
+60,000 of them on the last fix, `49db0ec`, and 20,000 each on `54dde59` and `03cbb76`. Together they had 833,755 faults, 1,071,391 committed steps and 250,028 streams.
 
 ## A link too slow to work
 

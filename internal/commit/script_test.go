@@ -164,6 +164,21 @@ func TestMinorityDoubtsThenLearnsEveryOutcome(t *testing.T) {
 	w.commitOne()
 }
 
+// A wish to abort makes one of two sites give the other up long before its Patience is over.
+func TestASiteThatAbortsAloneOnRequestNamesItself(t *testing.T) {
+	for host := range 2 {
+		w := joined(t, 2, 2)
+		w.route = isolating(0)
+		w.each(w.open)
+		n := w.at(1, host)
+		w.run(n, func() { n.Abort(w.now, 0, Fault{n.host.Site, Requested, ""}) })
+		w.await("its site", patience, func(n *node) bool { return n.site == 0 || knows(0)(n) })
+		w.route = steady
+		w.expect(0, time.Second, Requested, 1)
+		w.commitOne()
+	}
+}
+
 // The first site leads the ballot, and has missed a vote that the others heard.
 func TestALateSiteDoesNotBlameOneWhoseVoteItMissed(t *testing.T) {
 	w := joined(t, 1, 1, 1, 1, 1)

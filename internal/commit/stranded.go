@@ -39,7 +39,8 @@ func (m *Member) stranded() Fault {
 		p := m.remotes[1-m.site]
 		if m.gone(m.view) == 0 && m.givenUp(p) &&
 			site.acceptor.accepted == 0 && p.state != nil && p.state.view.id == m.view.id {
-			return absent.fault(p.host)
+			// A wish to abort cuts Patience short, and is then the cause.
+			return absent.fault(p.host).or(r.own.complaint).or(site.complaint)
 		}
 	}
 	return Fault{}

@@ -224,6 +224,7 @@ func (m *Member) verdict(b ballot) Fault {
 
 // mostBlamed returns a charge of lateness against the site that most sites name, and f on
 // a tie. One site alone may be going by old news, having missed a vote that the rest heard.
+// But it is sure of itself: if it has not voted, a charge against it wins a tie.
 func (m *Member) mostBlamed(f Fault) Fault {
 	var accusers [mesh.MaxSites]int
 	for _, s := range m.round.sites {
@@ -232,7 +233,9 @@ func (m *Member) mostBlamed(f Fault) Fault {
 		}
 	}
 	for _, s := range m.round.sites {
-		if g := s.complaint; g.Cause == Late && accusers[g.Site] > accusers[f.Site] {
+		g := s.complaint
+		lead, admitted := accusers[g.Site]-accusers[f.Site], g.Site == m.cfg.Self.Site && !m.round.sites[m.site].voted
+		if g.Cause == Late && (lead > 0 || lead == 0 && admitted && g.Site != f.Site) {
 			f = g
 		}
 	}

@@ -196,6 +196,23 @@ func TestALateSiteDoesNotBlameOneWhoseVoteItMissed(t *testing.T) {
 	w.expect(0, time.Second, Late, 0)
 }
 
+// The same, but the late site hears only one other, so each has one accuser.
+func TestOfThreeSitesALateOneDoesNotBlameOneWhoseVoteItMissed(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	w.each(w.open)
+	w.pass(100 * time.Millisecond)
+	late, unheard := w.at(0, 0), w.at(1, 0)
+	w.route = dropping(func(from, to *node) bool { return from == unheard && to == late })
+	w.each(func(n *node) {
+		if n != late {
+			w.vote(n)
+		}
+	})
+	w.pass(100 * time.Millisecond)
+	w.each(func(n *node) { w.run(n, func() { n.Expire(w.now, 0) }) })
+	w.expect(0, time.Second, Late, 0)
+}
+
 func TestAHostFarBehindIsToldNoOtherStepsFault(t *testing.T) {
 	w := joined(t, 2, 1, 1, 1, 1)
 	w.route = isolating(0)

@@ -23,6 +23,7 @@ day; a change to the system changes what a seed does, so most bugs have a script
 | 15 | A site never learnt of a path through a third (59412) | Gossip came to a relay that could not reach the lead. It passed it to a sibling, and nothing was passed twice | Gossip and plans go on until they reach a lead (`ee93629`) | `TestGossipArrivesAtARelayThatCannotReachTheLead` |
 | 16 | One host never heard another, and streams between them hung (83555) | Their link led only to a secluded relay. Acknowledgements are sent once, by the shortest path, and all took it | A link that the far site says is down is used only if there is no other way (`54dde59`) | `TestALinkLeadsOnlyToARelayThatIsCutOffFromItsSite` |
 | 17 | A lane stayed at 4 kB/s (26628) | Before it had measured anything it adopted a damaged figure. With no better past it did not count as slumped, so it was not probed | A capacity under 1 kB/s is not adopted (`49db0ec`). One damaged to a few kB/s still would be | `TestALaneAdoptsNoCapacityThatNoneCouldHaveMeasured` |
+| 18 | A lane was up, but its queue did not move for over a minute (4710) | A damaged figure capped it at 4 bytes a second for a moment. What it sent then put its pace minutes ahead | A bound below a lane's least rate is no cap (`d2fcc09`) | `TestADamagedCapacityDoesNotCapALane` |
 
 Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: random runs were too small to fill a
 192 MB pool, and have at most 6 sites. Half the seeds now shrink the pools, down to one byte.
@@ -39,9 +40,8 @@ partition counts each link that it cuts), 1,069,575 committed steps, 40,010 fetc
 that delivered 35 GB. 958 jobs were lost, each visibly at every host and after most of its delegates had restarted. A seed
 took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, and for bug 12.
 
-**That did not show that none was left.** A change to timing draws every run afresh, and the [last check](final-check.md#the-last-check)
-found bugs 13 to 17, each within 30,000 seeds of its start. Seeds 1 to 100,000 then each ran with no violation, but not on one commit:
-60,000 of them on the last fix, `49db0ec`, and 20,000 each on `54dde59` and `03cbb76`. Together they had 833,755 faults, 1,071,391 committed steps and 250,028 streams.
+**That did not show that none was left.** A change to timing draws every run afresh, and the [last two checks](final-check.md#the-third-check)
+found bugs 13 to 18. With those fixed, seeds 1 to 100,000 ran on one commit, `974e40b`, with **no violation**: 833,766 faults, 1,071,398 committed steps and 250,028 streams.
 
 ## A link too slow to work
 

@@ -112,37 +112,17 @@ allows for four whole chunks at the believed rate, which at 4 kB/s is over a min
 
 Nothing else in the tests, `e2e`, the simulator or chaos was eased since `302c808`.
 
-## The last check
+## The third check
 
 A third independent check began on `f942cb1`, and **found six bugs**. None gave a wrong byte, a wrong sum or a split outcome.
 Five came from the simulator: [bugs 13 to 17](bugs-simulator.md), four hangs and an abort that named an innocent site. The sixth
 came from chaos seed 4: site a was late, but the abort named c, which had finished. A relay of a's was cut off just then, so we take it that a had
 missed c's vote; a script that does so gives the same blame. Now the site that most call late is named (`03cbb76`,
 `TestALateSiteDoesNotBlameOneWhoseVoteItMissed`). Each fix has a test that fails without it, and no judge or limit was changed.
-**Nobody else has reviewed the fixes**, and there was no time to run everything on the last, `49db0ec`.
-
-| commit | check | seeds | faults | committed steps | streams | failed |
-| --- | --- | --- | --- | --- | --- | --- |
-| `ee93629` | audit | 9301 | 76 | 683 | 15,700 | 0 |
-| `54dde59` | audit | 9302 (TCP) | 76 | 435 | 16,052 | see below |
-| `54dde59` | chaos | 1-9 | 269 | 5,049 | 70,537 | **1** |
-| `54dde59` | simulator | 1-20,000 | 167,223 | 214,419 | 49,628 | 0 |
-| `54dde59` | simulator | 20,001-40,000 | 163,438 | 213,653 | 49,748 | **1** |
-| `03cbb76` | audit | 9303 | 72 | 837 | 17,705 | 0 |
-| `03cbb76` | chaos | 1-20 | 606 | 10,790 | 142,889 | 0 |
-| `03cbb76` | chaos | 7301-7306 | 197 | 2,980 | 35,314 | 0 |
-| `03cbb76` | simulator | 40,001-60,000 | 168,197 | 214,849 | 50,131 | 0 |
-| `49db0ec` | simulator | 20,001-40,000 | 163,450 | 213,646 | 49,748 | 0 |
-| `49db0ec` | simulator | 60,001-80,000 | 166,316 | 214,051 | 50,373 | 0 |
-| `49db0ec` | simulator | 80,001-100,000 | 168,569 | 214,426 | 50,148 | 0 |
-
-Seeds that are not listed did not finish. Left out are runs that were stopped for a fix, among them those that found bugs 13 to 16.
 From fresh clones on two cores, `make test` passed on `ee93629`, and `make demo`, not as root, on `54dde59` (18.50 s against 2.96).
-All of this ran at once, with a load average of 50 to 100 on 32 cores.
 
 **The audit's judge was wrong once.** On seed 9302 it broke `one_outcome` and `catching_up`, because the kernel gave one pid to two
 ranks and it took them for one process. Now a second start under a pid is another process, and the same record keeps every rule.
-That change has not been reviewed either.
 
 | Change | As strict as before? | Safe? |
 | --- | --- | --- |
@@ -157,14 +137,57 @@ Promised, and checked by nothing: the limit of 512 handshakes, the agent's refus
 and its 65,536 outstanding requests. No test sets a real wall clock. Left as it is: a message's timeout still grows without a useful
 bound as the believed rate falls, which is what turned bug 17's slow lane into a hang.
 
+## The last check
+
+A fourth independent check began on `ef827af`, and **found three more bugs**. None gave a wrong byte, a wrong sum or a split outcome.
+Each fix has a test that fails without it, and no judge or limit was changed. **Nobody else has reviewed these three fixes.**
+
+1. **A lane was up, but silent for minutes** (simulator seed 4710; [bug 18](bugs-simulator.md), `d2fcc09`).
+2. **Of two sites, one that asked for an abort named the other** (chaos seed 8), which had been cut off for 1.5 s of a 30 s `Patience`.
+   A site that aborts alone now gives its own reason first (`974e40b`, `TestASiteThatAbortsAloneOnRequestNamesItself`).
+3. **Of three sites, a late one named one that had finished** (chaos seed 16). `03cbb76` had left a tie of one accuser each to the site that leads the ballot;
+   a script in which that site misses a vote gives the same blame. Now a charge against the leader wins a tie if it has not voted
+   (`c0a26dd`, `TestOfThreeSitesALateOneDoesNotBlameOneWhoseVoteItMissed`). A leader that has heard nobody's charge can still go by old news.
+
+| commit | check | seeds | faults | committed steps | streams | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ef827af` | audit | 9302 (TCP) | 76 | 442 | 15,937 | 0 |
+| `ef827af` | chaos | 1-20 | 606 | 10,873 | 144,038 | **1** |
+| `974e40b` | audit | 9401, 9402 | 152 | 1,466 | 30,718 | 0 |
+| `974e40b` | chaos | 1-20 | 606 | 11,148 | 145,396 | **1** |
+| `974e40b` | chaos | 7401-7403 | 97 | 1,413 | 6,411 | 0 |
+| `974e40b` | simulator | 1-100,000 | 833,766 | 1,071,398 | 250,028 | 0 |
+
+The simulator's runs on `ef827af` (which failed) and `d2fcc09`, and `.ci/run` on `974e40b`, were stopped for a fix. All of `.ci/run` passed on `ef827af`;
+on `c0a26dd`, the last fix, only `make lint` and `go test ./...` were run of it, and passed. The load average was 40 to 70 on 32 cores.
+A seed does not fix how chaos's processes interleave, so the scripts are the evidence for bugs 2 and 3, more than a clean run is.
+
+### The third check's changes, reviewed
+
+No test was eased between `f942cb1` and `ef827af`: tests were only added, but for the audit's reader. None of the fixes can lose data, split an outcome or panic, by reading.
+
+| Change | Finding |
+| --- | --- |
+| The audit's reader (`ce5e6ac`) | The test was wrong, and is as strict now. In the kept record one pid starts twice, 279 s apart, in different jobs and sites, with a kill of the first job between. The old reader breaks two rules on it; the new keeps all 15, and catches all 19 forgeries. A client says `start` once, so no real process is split in two |
+| `ca478ce` | Only raises a bound |
+| `a26d0bf` | Changes reasons only. `docs/promises.md` overstates it: the six are counted from the last commit, so a host that saw the first two of seven aborts and missed five is not told the third's reason |
+| `ee93629` | Cannot loop: each pass goes to a lower ID |
+| `54dde59` | Falls back on the old path, so none is lost |
+| `03cbb76` | Picks a reason only where Paxos leaves it free, and the decoder bounds its index. Incomplete: bug 3 |
+| `49db0ec` | Safe, but the same damaged figure could still cap a lane: bug 1 |
+
+[The audit's list](../e2e/audit/README.md) has every promise of the README. It omits these details of `docs/promises.md`, which other tests cover: a faulty relay
+cannot alter data; `dst` is not written after its commit; step numbers jump; a host far behind is told no other step's reason; a stuck step starves no stream; a route
+may grow longer; an old controller does no harm.
+
 ### The latest soak
 
-On `ee93629`, with `--seed 4301`, beside all the runs above: 300 steps of larkspur at scale 1/50, 4 relays and 2 hosts a site, and a relay
-killed, paused or isolated in every tenth. 300 were verified, with 0 aborts. Sync time was 2.84 s on average, 3.65 at p99 and 3.80 at worst;
-with a fault, 2.95 and 3.40 at worst.
+On `ef827af`, with `--seed 4401`, beside all the runs above: 300 steps of larkspur at scale 1/50, 4 relays and 2 hosts a site, and a relay
+killed, paused or isolated in every tenth. 300 were verified, with 0 aborts. Sync time was 2.84 s on average, 3.70 at p99 and 3.85 at worst;
+with a fault, 2.90 and 3.33 at worst. The soak judged every row flat, though a host's memory crept again, by 2% in the last quarter.
 
 | largest process, by quarter | memory, MB | goroutines | descriptors |
 | --- | --- | --- | --- |
-| controller | 19.6, 20.2, 20.3, 20.5 | 32, 32, 32, 32 | 12, 12, 12, 12 |
-| host | 217.3, 226.3, 229.8, 231.1 | 24, 24, 24, 24 | 13, 13, 13, 13 |
-| relay | 52.9, 59.8, 62.0, 64.9 | 105, 105, 105, 105 | 38, 38, 38, 38 |
+| controller | 19.8, 20.4, 20.5, 20.6 | 32, 32, 32, 32 | 12, 12, 12, 12 |
+| host | 206.9, 223.8, 229.1, 234.7 | 24, 24, 24, 24 | 13, 13, 13, 13 |
+| relay | 55.1, 58.7, 65.4, 61.9 | 105, 105, 105, 105 | 38, 38, 38, 38 |

@@ -41,7 +41,7 @@ that delivered 35 GB. 958 jobs were lost, each visibly at every host and after m
 took 40 ms of CPU. The two attempts before it were stopped for bugs 10 and 11, and for bug 12.
 
 **That did not show that none was left.** A change to timing draws every run afresh, and the [last two checks](final-check.md#the-third-check)
-found bugs 13 to 18. With those fixed, seeds 1 to 100,000 ran on one commit, `974e40b`, with **no violation**: 833,766 faults, 1,071,398 committed steps and 250,028 streams.
+found bugs 13 to 18. With those fixed, seeds 1 to 100,000 ran on the last fix, `c0a26dd`, with **no violation**: 833,800 faults, 1,071,418 committed steps and 250,028 streams.
 
 ## A link too slow to work
 

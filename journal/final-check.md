@@ -157,6 +157,9 @@ Each fix has a test that fails without it, and no judge or limit was changed. **
 | `974e40b` | chaos | 1-20 | 606 | 11,148 | 145,396 | **1** |
 | `974e40b` | chaos | 7401-7403 | 97 | 1,413 | 6,411 | 0 |
 | `974e40b` | simulator | 1-100,000 | 833,766 | 1,071,398 | 250,028 | 0 |
+| **`c0a26dd`** | audit | 9403 | 76 | 740 | 14,852 | 0 |
+| **`c0a26dd`** | chaos | 1-20 | 606 | 11,262 | 145,507 | 0 |
+| **`c0a26dd`** | simulator | 1-100,000 | 833,800 | 1,071,418 | 250,028 | 0 |
 
 The simulator's runs on `ef827af` (which failed) and `d2fcc09`, and `.ci/run` on `974e40b`, were stopped for a fix. All of `.ci/run` passed on `ef827af`;
 on `c0a26dd`, the last fix, only `make lint` and `go test ./...` were run of it, and passed. The load average was 40 to 70 on 32 cores.

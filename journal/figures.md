@@ -7,52 +7,51 @@ figures at full rate, the small step, memory, plan time and 40 relays; [planner.
 ## The main job
 
 `braid lab --scenario larkspur --scale 10 --relays 4 --hosts 4 --seed N`, for N from 1 to 3 (or `make bench BENCH=larkspur`):
-12 steps, 22 s gaps. Tag `baseline` and commit e7a0a9d were timed alternately on an idle 32-core machine, and all 72 steps
-were verified. Fixes that landed after e7a0a9d are not in these figures.
+12 steps, 22 s gaps. Tag `baseline` and commit ef827af were timed alternately on an idle 32-core machine, and all 72 steps
+were verified. Three small fixes came later: two to the reason that an abort gives, and one to a cap that a damaged figure could set.
 
-| figure | `baseline` | e7a0a9d | limit | |
+| figure | `baseline` | ef827af | limit | |
 | --- | --- | --- | --- | --- |
-| mean sync, s | 13.36, 14.99, 15.12 | **2.83, 2.80, 2.79** | 3.35, 3.35, 3.34 | met; the aim of 2.5 is **missed** |
-| worst step, s | 18.12, 20.34, 23.45 | 3.54, 3.21, 3.14 | 4.80, 4.80, 4.79 | met |
-| floor, s | 1.96, 1.94, 1.96 | 1.90, 1.90, 1.90 | | |
-| `wan_bytes` over the least possible | 1.09, 1.08, 1.09 | 1.13, 1.13, 1.13 | 1.25 | met |
-| overflow, % | 3.14, 3.33, 1.60 | 0.14, 0.15, 0.15 | 3 | met |
-| largest relay, MB | 157, 179, 184 | 96, 106, 98 | | |
-| largest host less the lab's 225 MB of copies, MB | 94, 87, 94 | 66, 68, 69 | 406 | met |
+| mean sync, s | 14.62, 14.49, 13.59 | **2.78, 2.80, 2.82** | 3.35 | met; the aim of 2.5 is **missed** |
+| worst step, s | 20.52, 22.08, 19.19 | 3.30, 3.12, 3.36 | 4.80 | met |
+| floor, s | 2.01, 1.93, 1.95 | 1.90, 1.90, 1.90 | | |
+| `wan_bytes` over the least possible | 1.09, 1.09, 1.09 | 1.13, 1.13, 1.14 | 1.25 | met |
+| overflow, % | 2.66, 3.72, 3.71 | 0.15, 0.20, 0.22 | 3 | met |
+| largest relay, MB | 175, 153, 183 | 123, 94, 108 | | |
+| largest host less the lab's 225 MB of copies, MB | 87, 101, 88 | 70, 68, 67 | 406 | met |
 
-The mean is 2.81 s against 14.49 s: **5.2 times faster than `baseline`**. That is `baseline`'s default, trees over TCP
+The same comparison gave 2.83, 2.80 and 2.79 s on e7a0a9d, and 2.81, 2.89 and 2.80 s on f942cb1.
+
+The mean is 2.80 s against 14.23 s: **5.1 times faster than `baseline`**. That is `baseline`'s default, trees over TCP
 lanes; its ring was faster in a short run with 2 s gaps (8.48 s, [baseline.md](baseline.md)).
 
 It is **5.5 times faster than the best peer**, Gloo's all-to-all, at 15.4 s ([peers.md](peers.md)). That run was on a busy
 machine, so four steps were run again at a load of 17 to 24, and took 17.2 s
-(`go run ./bench/peers -peers gloo-alltoall:8 -steps 4 -compute 2`). Against Gloo's best short run, 12.5 s, the ratio is 4.4.
+(`go run ./bench/peers -peers gloo-alltoall:8 -steps 4 -compute 2`). Against Gloo's best short run, 12.5 s, the ratio is 4.5.
 
 ![Mean sync time of Braid, Gloo and Open MPI](../bench/results/larkspur.svg)
 
-## Storm, and the ring
+## Storm, the ring and skewed shards
 
-Commit bc0995c, full length, but **one run**, with **three labs side by side** on an idle machine, started at 0, 4 and 19 s:
-storm, the ring, and storm without its faults. Every step was verified, and none was aborted.
-Command: `make bench BENCH="--runs 1 storm ring"`.
+Commits 302c808 and 5b39c0e, timed alternately on an idle 32-core machine at full length, seeds 1 to 3, but with **four labs side by side**, started
+7 s apart: storm, storm without its faults, the ring and skewed. All 288 steps were verified. `make bench BENCH="storm ring skewed"` runs them one at a time.
 
-| figure | measured | limit | |
-| --- | --- | --- | --- |
-| storm: mean, s | 4.04 | 5.24 | met |
-| step 1, a relay killed | 3.46 | 3.16 without faults + 1 | met |
-| step 2, paused | 3.34 | 3.31 + 1 | met |
-| step 3, two isolated | 3.43 | 3.03 + 1 | met |
-| step 4, a link cut | 3.26 | 2.83 + 2 | met |
-| step 8, killed while the controller is down | **4.04** | 2.62 + 1 | **missed** |
-| storm: overflow, % | 0.19 | 3 | met |
-| larkspur's ring: mean, s | 4.68 | 5.37 | met |
-| the ring's overflow, % | 0.18 | 3 | met |
+| figure | 302c808 | 5b39c0e | limit | |
+| --- | --- | --- | --- | --- |
+| storm: mean, s | 4.23, 4.06, 4.06 | **3.88, 3.97, 3.90** | 5.26 or more | met |
+| the same without faults | 3.25, 3.26, 3.19 | 3.23, 3.28, 3.33 | | |
+| step 1, a relay killed: s over no faults | 0.08, 0.04, 0.09 | 0.13, 0.19, -0.01 | 1 | met |
+| step 2, paused | 0.31, 0.07, 0.19 | 0.25, 0.09, 0.13 | 1 | met |
+| step 3, two isolated | 0.59, 0.57, 0.41 | 0.52, 0.58, 0.29 | 1 | met |
+| step 4, a link cut | 0.78, 0.81, 0.74 | 0.77, 0.97, 0.69 | 2 | met |
+| step 8, killed while the controller is down | 1.74, 1.07, 1.37 | **-0.01, 0.29, 0.02** | 1 | met, by [improvising](no-controller.md) |
+| step 11, all of a site's relays dead for 5 s: s | 9.09, 9.14, 8.87 | 9.19, 9.62, 10.21 | | |
+| larkspur's ring: mean, s | 4.63, 4.60, 4.51 | 4.71, 4.69, 4.55 | 5.36 or more | met |
+| skewed: mean, s | 3.56, 3.51, 3.50 | 3.41, 3.47, 3.41 | 4.57 or more | met |
+| overflow, the most of any, % | 0.26 | 0.21 | 3 | met |
 
-Storm's worst step was the last, 8.82 s, in which all of a site's relays are dead for 5 s. Step 0 has no fault, yet
-took 4.56 s in one lab and 3.87 s in the other, so single steps are noisy.
-
-Step 8's miss is the controller's absence, not the relay's. The same step alone (`--start-at 180`, two steps, one run each) took 2.59 s
-with no fault and 2.59 s with the relay killed; with the controller dead since the step before, 3.65 s, and 3.66 s with the relay killed
-too. Groups keep their last plan, as they are meant to, and it is 25 s old. Planning without the controller was not tried.
+The last step without faults was slower on the newer commit (3.63, 4.07 and 4.67 s, against 3.02 to 3.18), and so was storm's. Run alone at that point of the
+traces, the step without faults took 2.78 to 2.86 s on newer code and 2.83 to 2.86 on the older. So the likely cause is that the two labs' last steps now overlap.
 
 ## Shorter gaps
 
@@ -133,9 +132,9 @@ Seed 1004's ring beat its own floor of 10.55 s; that floor is for the listed ord
 
 ## Misses
 
-- **Storm's step 8** cost 1.41 s over the run without faults; 1 s is allowed. The likely cause is the stale plan, since the
-  controller is down: step 9, with no new fault and no controller, took 4.27 s on a floor of 1.81 s. That was not tested apart.
 - **Head-of-line's reorder peak** passed 40 MB in two runs of three ([back-pressure.md](back-pressure.md)).
-- **The aim of 2.5 s** for the main job: it takes 2.81 s, of which the commit is about 0.15 s.
+- **The aim of 2.5 s** for the main job: it takes 2.80 s, of which the commit is about 0.15 s.
 - In [cpu.md](cpu.md): allocations per packet, 10 Gbit/s on one lane, an idle relay's CPU among 40, and one noisy plan time.
-- **Not measured as the format asks:** storm and the ring (one full run); skewed, the generated scenarios and PyTorch (short gaps).
+- In [full-size.md](full-size.md): 625 machines, sync time at 3 GB, an idle relay's CPU, and cold starts at high rates.
+- **Not measured as the format asks:** storm, the ring and skewed (side by side); the generated scenarios and PyTorch (short gaps).
+- **Taken on earlier code:** every table names its commit, and only the main job's is within three fixes of the last.

@@ -60,7 +60,7 @@ from 20.7 to 21.4 MB, and it was not profiled.
 
 | Change | As strict as before? |
 | --- | --- |
-| Simulator, seed 5818 (`a94edeb`) | Yes on outcomes. It newly excuses only a live process that never voted, and it newly holds a late starter that did. It also stopped resetting `first` when a number is used again, so such a step's abort may borrow a cause from an earlier step: slightly looser, on blame only |
+| Simulator, seed 5818 (`a94edeb`) | Yes on outcomes. It newly excuses only a live process that never voted, and it newly holds a late starter that did. It also stopped resetting `first` when a number is used again, so such a step's abort may borrow a cause from an earlier step: slightly looser, on blame only. `20617ca` undid that |
 | Chaos A, whom an abort names (`ecb3311`) | No: any site passed. `fb8a939` demands an implicated one again |
 | Chaos B, what makes a majority (`82d0e5a`) | No: it excused a real failure. `fb8a939` demands an outcome again where nobody can have voted; the rest is a documented limit |
 | Chaos C, a late `Commit` (`58996ff`, `fb8a939`) | Stricter about pauses. It newly forgives measured time without a processor after the deadline, which is sound |
@@ -140,7 +140,7 @@ bound as the believed rate falls, which is what turned bug 17's slow lane into a
 ## The last check
 
 A fourth independent check began on `ef827af`, and **found three more bugs**. None gave a wrong byte, a wrong sum or a split outcome.
-Each fix has a test that fails without it, and no judge or limit was changed. **Nobody else has reviewed these three fixes.**
+Each fix has a test that fails without it, and no judge or limit was changed. A second person has since read the three fixes: two change only an abort's reason, and one lifts a cap.
 
 1. **A lane was up, but silent for minutes** (simulator seed 4710; [bug 18](bugs-simulator.md), `d2fcc09`).
 2. **Of two sites, one that asked for an abort named the other** (chaos seed 8), which had been cut off for 1.5 s of a 30 s `Patience`.
@@ -173,7 +173,7 @@ No test was eased between `f942cb1` and `ef827af`: tests were only added, but fo
 | --- | --- |
 | The audit's reader (`ce5e6ac`) | The test was wrong, and is as strict now. In the kept record one pid starts twice, 279 s apart, in different jobs and sites, with a kill of the first job between. The old reader breaks two rules on it; the new keeps all 15, and catches all 19 forgeries. A client says `start` once, so no real process is split in two |
 | `ca478ce` | Only raises a bound |
-| `a26d0bf` | Changes reasons only. `docs/promises.md` overstates it: the six are counted from the last commit, so a host that saw the first two of seven aborts and missed five is not told the third's reason |
+| `a26d0bf` | Changes reasons only. `docs/promises.md` overstated it, and is corrected: the six are counted from the last commit, so a host that saw the first two of seven aborts and missed five is not told the third's reason |
 | `ee93629` | Cannot loop: each pass goes to a lower ID |
 | `54dde59` | Falls back on the old path, so none is lost |
 | `03cbb76` | Picks a reason only where Paxos leaves it free, and the decoder bounds its index. Incomplete: bug 3 |

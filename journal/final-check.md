@@ -161,8 +161,8 @@ Each fix has a test that fails without it, and no judge or limit was changed. A 
 | **`c0a26dd`** | chaos | 1-20 | 606 | 11,262 | 145,507 | 0 |
 | **`c0a26dd`** | simulator | 1-100,000 | 833,800 | 1,071,418 | 250,028 | 0 |
 
-The simulator's runs on `ef827af` (which failed) and `d2fcc09`, and `.ci/run` on `974e40b`, were stopped for a fix. All of `.ci/run` passed on `ef827af`;
-on `c0a26dd`, the last fix, only `make lint` and `go test ./...` were run of it, and passed. The load average was 40 to 70 on 32 cores.
+The simulator's runs on `ef827af` (which failed) and `d2fcc09`, and `.ci/run` on `974e40b`, were stopped for a fix. All of `.ci/run` passed on `ef827af`,
+and afterwards, from a fresh clone on an idle machine, on `fe65127`, which has the last fix. The load average was 40 to 70 on 32 cores.
 A seed does not fix how chaos's processes interleave, so the scripts are the evidence for bugs 2 and 3, more than a clean run is.
 
 ### The third check's changes, reviewed

@@ -179,29 +179,21 @@ func TestASiteThatAbortsAloneOnRequestNamesItself(t *testing.T) {
 	}
 }
 
-// The first site leads the ballot, and has missed a vote that the others heard.
 func TestALateSiteDoesNotBlameOneWhoseVoteItMissed(t *testing.T) {
-	w := joined(t, 1, 1, 1, 1, 1)
-	w.each(w.open)
-	w.pass(100 * time.Millisecond)
-	late, unheard := w.at(0, 0), w.at(2, 0)
-	w.route = dropping(func(from, to *node) bool { return from == unheard && to == late })
-	w.each(func(n *node) {
-		if n != late {
-			w.vote(n)
-		}
-	})
-	w.pass(100 * time.Millisecond)
-	w.each(func(n *node) { w.run(n, func() { n.Expire(w.now, 0) }) })
-	w.expect(0, time.Second, Late, 0)
+	expectLateLeaderBlamed(joined(t, 1, 1, 1, 1, 1), 2)
 }
 
-// The same, but the late site hears only one other, so each has one accuser.
+// The late site hears only one other, so each has one accuser.
 func TestOfThreeSitesALateOneDoesNotBlameOneWhoseVoteItMissed(t *testing.T) {
-	w := joined(t, 1, 1, 1)
+	expectLateLeaderBlamed(joined(t, 1, 1, 1), 1)
+}
+
+// expectLateLeaderBlamed has the first site lead the ballot, having neither voted
+// nor heard the vote from one position, which the others did hear.
+func expectLateLeaderBlamed(w *world, missed int) {
 	w.each(w.open)
 	w.pass(100 * time.Millisecond)
-	late, unheard := w.at(0, 0), w.at(1, 0)
+	late, unheard := w.at(0, 0), w.at(missed, 0)
 	w.route = dropping(func(from, to *node) bool { return from == unheard && to == late })
 	w.each(func(n *node) {
 		if n != late {

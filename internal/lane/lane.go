@@ -11,6 +11,9 @@ import (
 	"github.com/braid-net/braid/internal/wire"
 )
 
+// MinRate is the least rate that a lane chooses by itself, in bytes a second.
+const MinRate = 4e3
+
 // Lane is the sending end of a lane of either kind.
 type Lane interface {
 	// Run carries frames until ctx ends. It then reports the lane as down, and

@@ -210,15 +210,13 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	return o.advice
 }
 
-// leastCap is the least rate that a lane ever chooses. A bound below it comes of a damaged
-// figure, and what the lane sent under it would take minutes to pay for, though it were lifted.
-const leastCap = 4000
-
 // believable returns the most that the lane should take its share to be, or 0 for no limit.
+// A bound below lane.MinRate comes of a damaged figure, and what the lane sent under it
+// would take minutes to pay for, though it were lifted.
 func (o *Outlet) believable() float64 {
 	share := o.proof.bound() / float64(o.width)
 	switch {
-	case o.width == 1, share < leastCap:
+	case o.width == 1, share < lane.MinRate:
 		return 0
 	case o.relay.site.busy || o.queued > 0:
 		return loadedSlack * share

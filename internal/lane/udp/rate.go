@@ -25,7 +25,7 @@ const (
 	stallTime = 2 * sampleTime
 
 	firstRate = 2.5e6
-	minRate   = 4e3
+	minRate   = lane.MinRate
 	maxRate   = 12.5e9
 	minProbe  = 24 * 1500
 	maxBoost  = 6

@@ -24,7 +24,8 @@ while the controller is dead and the host has slices to deal. Members need not a
 ## Should it replace the planner's trees?
 
 It was a surprise that something so crude matches the optimum. With a live controller, and remade every 40 ms, six settings gave 2.70 to 2.77 s against
-the controller's 2.74, and 3.81 to 3.87 s against 3.90 on twelve generated networks. Its table is one hop and one period fresher, and its mix is
+the controller's 2.74, and 3.81 to 3.87 s against 3.90 on twelve generated networks. Three earlier ones, before an edge of several links
+cost extra, gave 2.72 to 2.82 s and 3.87 to 4.04 s. Its table is one hop and one period fresher, and its mix is
 spread rather than a corner.
 
 We kept the controller. The gain is about 2%, for the best of settings chosen on those same networks. It would be paid on every host of the first site, it

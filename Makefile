@@ -1,5 +1,5 @@
-# Debian's Python, which is the one that sees Debian's PyTorch.
-PYTHON ?= /usr/bin/python3
+# The Python that has the pinned packages: see the target venv.
+PYTHON ?= $(CURDIR)/.venv/bin/python
 # How long each fuzz target runs.
 FUZZTIME ?= 10s
 # Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
@@ -10,7 +10,7 @@ AUDIT ?=
 SEEDS ?= 100000
 FIRST ?= 1
 
-.PHONY: help build demo example test unit sim e2e chaos audit soak python lint check fuzz bench bench-torch peers chart test-deps bench-deps
+.PHONY: help build demo example test unit sim e2e chaos audit soak python lint check fuzz bench bench-torch peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
@@ -58,8 +58,7 @@ check: lint test ## Run what CI runs
 fuzz: ## Run every fuzz target for FUZZTIME
 	scripts/fuzz.sh $(FUZZTIME)
 
-bench: build ## Measure against the targets, run the peers, and draw the chart (hours; see BENCH)
-	@scripts/install.sh python3
+bench: build venv ## Measure against the targets, run the peers, and draw the chart (hours; see BENCH)
 	$(if $(BENCH),,$(MAKE) peers)
 	$(PYTHON) bench/run.py $(BENCH)
 
@@ -69,13 +68,19 @@ bench-torch: build bench-deps ## Time the main job from PyTorch against the same
 peers: bench-deps ## Time Gloo and Open MPI on the same emulated links
 	go run ./bench/peers -report bench/results/peers.json
 
-chart: ## Redraw the README's chart from the saved results
+chart: venv ## Redraw the README's chart from the saved results
 	$(PYTHON) bench/chart.py
 
-test-deps:
-	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium \
-		python3 python3-numpy python3-pytest python3-scipy python3-sklearn python3-torch \
-		curl python3-pip python3-setuptools python3-wheel
+venv: ## Install the pinned Python packages, PyTorch among them, into .venv
+	@scripts/install.sh python3 python3-venv util-linux
+	@scripts/venv.sh
 
-bench-deps:
-	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev python3 python3-numpy python3-torch
+pins: venv ## Write python/requirements.txt, after a change to requirements.in
+	.venv/bin/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
+		python/requirements.in --output-file python/requirements.txt
+
+test-deps: venv
+	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium curl
+
+bench-deps: venv
+	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev

@@ -85,13 +85,19 @@ func (j *job) launch(node *wan.Node, cmd *exec.Cmd) error {
 	return nil
 }
 
+// venvPython is the interpreter that has PyTorch, from the repository's root.
+const venvPython = ".venv/bin/python"
+
 func (j *job) startGloo(ctx context.Context) error {
+	python, err := filepath.Abs(venvPython) // the workers run in another folder
+	if err != nil {
+		return err
+	}
 	// Gloo's ring sends from each rank to the one before it.
 	ranks := slices.Clone(j.ring)
 	slices.Reverse(ranks)
 	for rank, node := range ranks {
-		// Debian installs python3-torch for this interpreter, whichever is on the path.
-		cmd := j.command(ctx, "/usr/bin/python3", "workers/gloo.py", j.control, j.form,
+		cmd := j.command(ctx, python, "workers/gloo.py", j.control, j.form,
 			fmt.Sprint(j.floats), fmt.Sprint(j.connections), fmt.Sprint(rank), fmt.Sprint(len(ranks)))
 		cmd.Env = append(os.Environ(), "GLOO_SOCKET_IFNAME=wan", "OMP_NUM_THREADS=1")
 		if err := j.launch(node, cmd); err != nil {

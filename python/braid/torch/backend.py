@@ -129,6 +129,10 @@ class BraidProcessGroup(dist.ProcessGroup):
             raise ValueError(f"reduce_scatter needs {self.size()} inputs of {output.numel()} elements")
         return self._reduce_then(tensor, opts, output, lambda total: total.reshape(self.size(), -1)[self.rank()])
 
+    # What later versions of PyTorch call those two.
+    all_gather_single = _allgather_base
+    reduce_scatter_single = _reduce_scatter_base
+
     def reduce(self, tensors: list[Tensor], opts: Any) -> Work:
         tensor = _only(tensors)
         original = tensor.detach().clone()
@@ -149,7 +153,7 @@ class BraidProcessGroup(dist.ProcessGroup):
             'for other calls, pass group=new_group(backend="gloo")'
         )
 
-    send = recv = recv_anysource = gather = scatter = alltoall = alltoall_base = _unsupported
+    send = recv = recv_anysource = gather = scatter = alltoall = alltoall_base = all_to_all_single = _unsupported
     allreduce_coalesced = allgather_coalesced = _unsupported
 
     def _gather(self, tensor: Tensor, outputs: list[Tensor], use: Callable[[list[Tensor]], None]) -> Work:
@@ -195,7 +199,4 @@ def resolve(timeout: float | None = None, group: Any = None) -> bool:
     return _sync(group).resolve(timeout)
 
 
-try:
-    dist.Backend.register_backend("braid", BraidProcessGroup, devices=["cpu", "cuda"])
-except TypeError:  # PyTorch before 2.1 takes no devices
-    dist.Backend.register_backend("braid", BraidProcessGroup)
+dist.Backend.register_backend("braid", BraidProcessGroup, devices=["cpu", "cuda"])

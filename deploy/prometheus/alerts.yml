@@ -55,10 +55,10 @@ groups:
         annotations:
           summary: "steps take more than twice their floor; the live page says what holds them back"
       - alert: BraidChunksRejected
-        expr: increase(braid_host_rejected_total[10m]) > 0
+        expr: increase(braid_host_rejected_total[10m]) > 0 or increase(braid_relay_dropped_total{reason="damaged"}[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} rejected damaged chunks: suspect a relay's memory"
+          summary: "{{ $labels.node }} rejected damaged frames: suspect a relay's memory"
       - alert: BraidCertificateExpiring
         expr: braid_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

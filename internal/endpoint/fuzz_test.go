@@ -152,6 +152,7 @@ func FuzzFromRelay(f *testing.F) {
 			for _, raw := range [][]byte{first, second} {
 				frame := wire.Alloc(min(len(raw), wire.MaxFrame))
 				copy(frame.B, raw)
+				wire.Reseal(frame)
 				o.sites[0].FromRelay(o.now, 0, frame)
 			}
 			o.sites[0].Tick(o.now)

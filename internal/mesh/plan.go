@@ -8,6 +8,9 @@ type Plan struct {
 	Version    uint64
 	Routes     []Route   // only for pairs with work now or lately
 	Packings   []Packing // one for each set of sites that a job spans
+
+	// Sealed is the encoding that the plan arrived in; nil at its author.
+	Sealed []byte
 }
 
 // Route splits one site pair's streams and routed collective edges over paths.

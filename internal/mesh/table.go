@@ -13,6 +13,9 @@ type Row struct {
 	Relays []uint8       // the relays that are alive, ascending
 	Hosts  HostSet       // the hosts that are reporting; only for operators
 	Work   Work          // what its endpoints have yet to send
+
+	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
+	Sealed []byte
 }
 
 // NeverHeard is the age of a row that no one has written.

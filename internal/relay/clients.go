@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -125,11 +126,14 @@ func (r *Relay) permits(c *Client, f *wire.Frame) bool {
 
 // absorbed disposes of a frame that was meant for the relay itself.
 func (r *Relay) absorbed(now time.Time, f *wire.Frame, err error) {
-	if err != nil {
+	switch {
+	case errors.Is(err, wire.ErrCheck):
+		r.drop(now, f, Damaged)
+	case err != nil:
 		r.drop(now, f, Malformed)
-		return
+	default:
+		f.Release()
 	}
-	f.Release()
 }
 
 func (r *Relay) owe(now time.Time, c *Client) {

@@ -98,6 +98,7 @@ func (r *Relay) leadSite(now time.Time) {
 	if r.Secluded(now) {
 		s.written[r.cfg.Site] = now.Add(-secludedAge)
 	}
+	r.forgetDamagedRows()
 	table := r.Table(now)
 	if next := r.lead.prober.run(now, table, r.cfg.Site, r.lead.peak, r.lead.probes); !next.IsZero() {
 		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))
@@ -111,9 +112,21 @@ func (r *Relay) leadSite(now time.Time) {
 	for to, l := range table[r.cfg.Site].Links {
 		if l.Up {
 			h := wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}
-			if f := wire.With(h, s.scratch[len(r.lead.probes):]); f != nil {
+			if f := wire.With(h, wire.TableOfView(s.scratch)); f != nil {
 				r.forward(now, f)
 			}
+		}
+	}
+}
+
+// forgetDamagedRows drops the rows that have gone bad in this relay's memory. One
+// whose site is dead is never replaced, and would get every table from here rejected.
+func (r *Relay) forgetDamagedRows() {
+	s := &r.site
+	for i, row := range s.rows {
+		if row.Sealed != nil && !wire.Intact(row.Sealed) {
+			s.rows[i], s.written[i] = mesh.NewRow(r.cfg.Sites), time.Time{}
+			r.stats.Dropped[Damaged]++
 		}
 	}
 }

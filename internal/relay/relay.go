@@ -39,9 +39,10 @@ type Config struct {
 // Drop is a reason for not forwarding a frame.
 type Drop int
 
-// The reasons. For all but the first two, a chunk's source is told.
+// The reasons. For all but the first three, a chunk's source is told.
 const (
 	Malformed Drop = iota
+	Damaged        // a table, plan or report failed its end-to-end check
 	Forbidden      // its sender may not send such a frame
 	NoHost
 	HostFull
@@ -51,7 +52,7 @@ const (
 )
 
 func (d Drop) String() string {
-	return [...]string{"malformed", "forbidden", "no_host", "host_full", "no_lane", "congested"}[d]
+	return [...]string{"malformed", "damaged", "forbidden", "no_host", "host_full", "no_lane", "congested"}[d]
 }
 
 // Stats are a relay's counters.

@@ -82,8 +82,8 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 	case err != nil:
 	case f.Kind() == wire.KindView && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
 		err = r.takeView(now, f.Body())
-	case f.Kind() == wire.KindView && len(f.Body()) > r.cfg.Sites:
-		r.mediate(now, id, wire.KindGossip, f.Body()[r.cfg.Sites:])
+	case f.Kind() == wire.KindView:
+		r.mediate(now, id, wire.KindGossip, wire.TableOfView(f.Body()))
 	case f.Kind() == wire.KindPlan:
 		r.mediate(now, id, wire.KindPlan, f.Body())
 		err = r.takePlan(now, f.Body(), false)

@@ -12,8 +12,9 @@ import (
 // Reader decodes fields in order. After the first bad field every read gives
 // zero, so a decoder checks Err once, at its end.
 type Reader struct {
-	rest []byte
-	bad  bool
+	rest    []byte
+	bad     bool
+	damaged bool // what was bad was a seal
 }
 
 // NewReader returns a reader that borrows b.
@@ -90,9 +91,12 @@ func (r *Reader) Rest() []byte {
 // Require marks the input as bad unless ok.
 func (r *Reader) Require(ok bool) { r.bad = r.bad || !ok }
 
-// Err returns ErrMalformed if any field was bad. Bytes left over are allowed,
-// so that a later version can add fields.
+// Err returns ErrCheck if a seal was bad, and ErrMalformed if a field was.
+// Bytes left over are allowed, so that a later version can add fields.
 func (r *Reader) Err() error {
+	if r.damaged {
+		return ErrCheck
+	}
 	if r.bad {
 		return ErrMalformed
 	}

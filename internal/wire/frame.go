@@ -15,8 +15,8 @@ import (
 
 // The versions of the wire protocol that this build speaks.
 const (
-	OldestVersion = 2
-	Version       = 2
+	OldestVersion = 3
+	Version       = 3
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/braid-net/braid/internal/plant"
 )
 
-// ErrCheck is returned for a packet that was altered or misdelivered.
-var ErrCheck = errors.New("packet fails its end-to-end check")
+// ErrCheck is returned for a packet or a sealed block that was altered, and for a packet that was misdelivered.
+var ErrCheck = errors.New("frame fails its end-to-end check")
 
 // Packet is the part of a frame that only endpoints read:
 //

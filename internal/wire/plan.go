@@ -1,15 +1,24 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
 )
 
-// AppendPlan appends p, which was published age ago.
+// AppendPlan appends p, which was published age ago. A plan that was decoded
+// is passed on as its author sealed it.
 func AppendPlan(b []byte, p *mesh.Plan, age time.Duration) []byte {
-	b = AppendDuration(b, age)
+	b = appendSealed(b, age, AppendDuration)
+	if p.Sealed != nil {
+		return append(b, p.Sealed...)
+	}
+	return appendSealed(b, p, appendPlanFields)
+}
+
+func appendPlanFields(b []byte, p *mesh.Plan) []byte {
 	b = binary.BigEndian.AppendUint64(b, p.Controller)
 	b = binary.BigEndian.AppendUint64(b, p.Version)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(p.Routes)))
@@ -35,11 +44,20 @@ func AppendPlan(b []byte, p *mesh.Plan, age time.Duration) []byte {
 // and every ring and tree spans its packing's sites.
 func DecodePlan(body []byte, sites int) (*mesh.Plan, time.Duration, error) {
 	r := NewReader(body)
-	age := r.Duration()
+	age, _ := readSealed(&r, (*Reader).Duration)
+	p, block := readSealed(&r, func(r *Reader) *mesh.Plan { return readPlanFields(r, sites) })
+	if err := r.Err(); err != nil {
+		return nil, 0, err
+	}
+	p.Sealed = bytes.Clone(block)
+	return p, age, nil
+}
+
+func readPlanFields(r *Reader, sites int) *mesh.Plan {
 	p := &mesh.Plan{Controller: r.U64(), Version: r.U64()}
-	p.Routes = list(&r, int(r.U16()), func() mesh.Route { return readRoute(&r, sites) })
-	p.Packings = list(&r, int(r.U8()), func() mesh.Packing { return readPacking(&r, sites) })
-	return p, age, r.Err()
+	p.Routes = list(r, int(r.U16()), func() mesh.Route { return readRoute(r, sites) })
+	p.Packings = list(r, int(r.U8()), func() mesh.Packing { return readPacking(r, sites) })
+	return p
 }
 
 func readRoute(r *Reader, sites int) mesh.Route {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -17,12 +18,19 @@ type View struct {
 }
 
 // AppendView appends v.
-func AppendView(b []byte, v View) []byte { return AppendTable(append(b, v.Probes...), v.Table) }
+func AppendView(b []byte, v View) []byte {
+	b = appendSealed(b, v.Probes, func(b, probes []byte) []byte { return append(b, probes...) })
+	return AppendTable(b, v.Table)
+}
+
+// TableOfView returns the part of an encoded view that is its table, unchecked.
+func TableOfView(view []byte) []byte { return view[len(firstBlock(view)):] }
 
 // DecodeView decodes the view of a cluster with the given number of sites.
 func DecodeView(body []byte, sites int) (View, error) {
 	r := NewReader(body)
-	v := View{Probes: list(&r, sites, r.U8), Table: readTable(&r, sites)}
+	probes, _ := readSealed(&r, func(r *Reader) []uint8 { return list(r, sites, r.U8) })
+	v := View{Probes: probes, Table: readTable(&r, sites)}
 	return v, r.Err()
 }
 
@@ -45,9 +53,17 @@ func readTable(r *Reader, sites int) mesh.Table {
 	return list(r, sites, func() mesh.Row { return readRow(r, sites) })
 }
 
-// AppendRow appends row, which has a link and a backlog for every site.
+// AppendRow appends row, which has a link and a backlog for every site. A row
+// that was decoded is passed on as its author sealed it, with only its age changed.
 func AppendRow(b []byte, row mesh.Row) []byte {
-	b = binary.BigEndian.AppendUint32(b, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond))
+	b = appendSealed(b, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond), binary.BigEndian.AppendUint32)
+	if row.Sealed != nil {
+		return append(b, row.Sealed...)
+	}
+	return appendSealed(b, row, appendRowFields)
+}
+
+func appendRowFields(b []byte, row mesh.Row) []byte {
 	for _, l := range row.Links {
 		b = append(AppendBool(AppendBool(b, l.Up), l.Full), l.Width, byte(l.Inbound))
 		b = AppendDuration(AppendDuration(b, l.RTT), l.Wait)
@@ -55,7 +71,7 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 	}
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Hosts))), row.Hosts...)
-	return AppendWork(b, row.Work)
+	return appendWorkFields(b, row.Work)
 }
 
 // DecodeRow decodes one row.
@@ -66,7 +82,14 @@ func DecodeRow(body []byte, sites int) (mesh.Row, error) {
 }
 
 func readRow(r *Reader, sites int) mesh.Row {
-	row := mesh.Row{Age: time.Duration(r.U32()) * time.Microsecond}
+	age, _ := readSealed(r, (*Reader).U32)
+	row, block := readSealed(r, func(r *Reader) mesh.Row { return readRowFields(r, sites) })
+	row.Age, row.Sealed = time.Duration(age)*time.Microsecond, bytes.Clone(block)
+	return row
+}
+
+func readRowFields(r *Reader, sites int) mesh.Row {
+	var row mesh.Row
 	row.Links = list(r, sites, func() mesh.Link {
 		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Mishaps(r.U8()), RTT: r.Duration(), Wait: r.Duration(),
 			Loss: min(r.Amount(), 1), Capacity: r.Amount(), Rate: r.Amount()}
@@ -77,12 +100,14 @@ func readRow(r *Reader, sites int) mesh.Row {
 	hosts := int(r.U16())
 	r.Require(hosts <= mesh.MaxHosts/8)
 	row.Hosts = list(r, hosts, r.U8)
-	row.Work = readWork(r, sites)
+	row.Work = readWorkFields(r, sites)
 	return row
 }
 
 // AppendWork appends w, which has a backlog for every site.
-func AppendWork(b []byte, w mesh.Work) []byte {
+func AppendWork(b []byte, w mesh.Work) []byte { return appendSealed(b, w, appendWorkFields) }
+
+func appendWorkFields(b []byte, w mesh.Work) []byte {
 	for _, to := range w.To {
 		b = AppendAmount(AppendAmount(AppendAmount(b, to.Stream), to.Routed), to.Tree)
 	}
@@ -97,11 +122,11 @@ func AppendWork(b []byte, w mesh.Work) []byte {
 // DecodeWork decodes an endpoint's report.
 func DecodeWork(body []byte, sites int) (mesh.Work, error) {
 	r := NewReader(body)
-	w := readWork(&r, sites)
+	w, _ := readSealed(&r, func(r *Reader) mesh.Work { return readWorkFields(r, sites) })
 	return w, r.Err()
 }
 
-func readWork(r *Reader, sites int) mesh.Work {
+func readWorkFields(r *Reader, sites int) mesh.Work {
 	size := func() uint64 { return uint64(r.Amount()) }
 	w := mesh.Work{To: list(r, sites, func() mesh.Backlog {
 		return mesh.Backlog{Stream: size(), Routed: size(), Tree: size()}

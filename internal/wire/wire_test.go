@@ -31,7 +31,14 @@ func samplePlan() *mesh.Plan {
 
 // fuzzCodec checks that sample survives encoding, that no truncation of it
 // decodes, and that whatever does decode is a value that survives encoding.
-func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func(body []byte, sites int) (T, error)) {
+func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decodeSealed func(body []byte, sites int) (T, error)) {
+	decode := func(body []byte, sites int) (T, error) {
+		value, err := decodeSealed(body, sites)
+		if err == nil {
+			forgetEncoding(&value)
+		}
+		return value, err
+	}
 	whole := encode(sample)
 	if got, err := decode(whole, testSites); err != nil || !reflect.DeepEqual(got, sample) {
 		f.Fatalf("%+v came back as %+v, %v", sample, got, err)
@@ -44,6 +51,10 @@ func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func
 	f.Add(whole, uint8(testSites-1))
 	f.Fuzz(func(t *testing.T, body []byte, n uint8) {
 		sites := int(n)%mesh.MaxSites + 1
+		if _, isStatus := any(sample).(Status); !isStatus {
+			body = bytes.Clone(body)
+			reseal(body)
+		}
 		value, err := decode(body, sites)
 		if err != nil {
 			return
@@ -53,6 +64,22 @@ func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func
 			t.Fatalf("%+v came back as %+v, %v", value, again, err)
 		}
 	})
+}
+
+// forgetEncoding makes a decoded value be encoded from its fields.
+func forgetEncoding(value any) {
+	switch v := value.(type) {
+	case *mesh.Row:
+		v.Sealed = nil
+	case **mesh.Plan:
+		(*v).Sealed = nil
+	case *View:
+		forgetEncoding(&v.Table)
+	case *mesh.Table:
+		for i := range *v {
+			forgetEncoding(&(*v)[i])
+		}
+	}
 }
 
 func appending[T any](to func([]byte, T) []byte) func(T) []byte {
@@ -70,11 +97,7 @@ func FuzzView(f *testing.F) {
 }
 
 func FuzzPlan(f *testing.F) {
-	fuzzCodec(f, samplePlan(), func(p *mesh.Plan) []byte { return AppendPlan(nil, p, 0) },
-		func(body []byte, sites int) (*mesh.Plan, error) {
-			p, _, err := DecodePlan(body, sites)
-			return p, err
-		})
+	fuzzCodec(f, samplePlan(), func(p *mesh.Plan) []byte { return AppendPlan(nil, p, 0) }, decodePlanAlone)
 }
 
 func FuzzStatus(f *testing.F) {
@@ -192,4 +215,28 @@ func TestReleasingTwiceIsLoud(t *testing.T) {
 	f := Alloc(1)
 	f.Release()
 	f.Release()
+}
+
+func TestNoFlippedBitGivesAWrongViewPlanOrReport(t *testing.T) {
+	wantNoFlipDecodes(t, AppendView(nil, View{Probes: []uint8{1, 2, 3}, Table: sampleTable()}), DecodeView)
+	wantNoFlipDecodes(t, AppendPlan(nil, samplePlan(), time.Second), decodePlanAlone)
+	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), DecodeRow)
+	wantNoFlipDecodes(t, AppendWork(nil, sampleRow().Work), DecodeWork)
+}
+
+func wantNoFlipDecodes[T any](t *testing.T, whole []byte, decode func(body []byte, sites int) (T, error)) {
+	t.Helper()
+	for bit := range 8 * len(whole) {
+		damaged := bytes.Clone(whole)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if value, err := decode(damaged, testSites); err == nil {
+			t.Errorf("a %T decodes with bit %d flipped", value, bit)
+			return
+		}
+	}
+}
+
+func decodePlanAlone(body []byte, sites int) (*mesh.Plan, error) {
+	p, _, err := DecodePlan(body, sites)
+	return p, err
 }

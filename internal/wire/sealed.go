@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+// Work, reports, tables, views and plans are each a series of sealed blocks:
+//
+//	size (2) | that many bytes of fields | CRC-32C of both (4)
+//
+// Lanes and TLS protect one hop, but not a relay's memory. So a block is sealed
+// by its author, and relays pass it on as it came. Were they to encode it again,
+// they would put a good seal on whatever they had damaged. An age changes at
+// each relay, so it has a block to itself.
+const (
+	sizeBytes = 2
+	sealBytes = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// appendSealed appends a block of what appendFields appends.
+func appendSealed[T any](b []byte, value T, appendFields func([]byte, T) []byte) []byte {
+	start := len(b)
+	b = appendFields(append(b, 0, 0), value)
+	binary.BigEndian.PutUint16(b[start:], uint16(len(b)-start-sizeBytes))
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+}
+
+// readSealed reads a block's fields, and returns them with the whole block, which aliases the input.
+func readSealed[T any](r *Reader, readFields func(*Reader) T) (value T, block []byte) {
+	block = firstBlock(r.rest)
+	if r.bad {
+		return value, nil
+	}
+	if !Intact(block) {
+		r.bad, r.damaged = true, true
+		return value, nil
+	}
+	r.take(len(block))
+	fields := NewReader(block[sizeBytes : len(block)-sealBytes])
+	value = readFields(&fields)
+	r.Require(!fields.bad)
+	return value, block
+}
+
+// firstBlock returns the block that b starts with, unchecked; nil if b is too short.
+func firstBlock(b []byte) []byte {
+	if len(b) < sizeBytes {
+		return nil
+	}
+	size := sizeBytes + int(binary.BigEndian.Uint16(b)) + sealBytes
+	if len(b) < size {
+		return nil
+	}
+	return b[:size]
+}
+
+// Intact reports whether a sealed block is as its author wrote it.
+func Intact(block []byte) bool {
+	end := len(block) - sealBytes
+	return end >= sizeBytes && crc32.Checksum(block[:end], castagnoli) == binary.BigEndian.Uint32(block[end:])
+}
+
+// Reseal makes the blocks of a frame pass their checks, as a malicious sender
+// could. Without it a fuzzer would never get past them to the fields.
+func Reseal(f *Frame) {
+	if f.Validate(mesh.MaxSites) != nil {
+		return
+	}
+	switch f.Kind() {
+	case KindGossip, KindPlan, KindWork, KindReport, KindView:
+		reseal(f.Body())
+	}
+}
+
+func reseal(body []byte) {
+	for block := firstBlock(body); block != nil; block = firstBlock(body) {
+		end := len(block) - sealBytes
+		binary.BigEndian.PutUint32(block[end:], crc32.Checksum(block[:end], castagnoli))
+		body = body[len(block):]
+	}
+}

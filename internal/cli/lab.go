@@ -105,7 +105,7 @@ func newLabUpCommand() *cobra.Command {
 		Long: `Keep a lab's cluster running, with no work, until interrupted.
 
 It prints "lab NAME is ready" once braid lab exec can run programs in it. The
-scenario's job, streams and faults are ignored.`,
+scenario's tenants run; its job, streams and faults are ignored.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			enterLab()

@@ -91,13 +91,16 @@ func newLabFaultCommand() *cobra.Command {
 		Short: "Inject a fault into a running lab, and print its number",
 		Long: `Inject a fault into a running lab, and print its number for braid lab undo.
 
-  kill, pause    relay/SITE/N, relay/SITE/*, host/SITE/N or controller
-  isolate        the same, or site/SITE
-  cut            link/FROM/TO
-  loss, corrupt, duplicate, reorder   link/FROM/TO, with --pct
-  delay          link/FROM/TO, with --ms
+  kill, pause, isolate   relay/SITE/N, relay/SITE/*, host/SITE/N, controller or site/SITE
+  starve                 the same, with --pct of every 100 ms stopped
+  cut                    link/FROM/TO
+  corrupt, duplicate, reorder   link/FROM/TO, with --pct
+  mtu                    link/FROM/TO, with --size
+  loss                   a link, a relay or a host, with --pct
+  delay                  a link, a relay or a host, with --ms
+  slow                   a relay or a host, with --mbps
 
-Kill and pause act on the process that the lab started, not on programs run by
+Kill, pause and starve act on the process that the lab started, not on programs run by
 braid lab exec. A killed node restarts with an empty disk when the fault ends.`,
 		Example: `  braid lab fault kill relay/oregon/0 --for 10s
   braid lab fault loss link/oregon/tokyo link/tokyo/oregon --pct 20`,
@@ -105,7 +108,9 @@ braid lab exec. A killed node restarts with an empty disk when the fault ends.`,
 	}
 	var lasting time.Duration
 	cmd.Flags().DurationVar(&lasting, "for", 0, "undo it after this long (default: never)")
-	cmd.Flags().Float64Var(&fault.Pct, "pct", 0, "percent of packets affected")
+	cmd.Flags().Float64Var(&fault.Pct, "pct", 0, "percent of packets affected, or of time stopped")
+	cmd.Flags().Float64Var(&fault.Mbps, "mbps", 0, "what a slow machine's network carries each way; not scaled")
+	cmd.Flags().IntVar(&fault.Size, "size", 0, "`bytes` in the largest IP packet that passes")
 	cmd.Flags().Float64Var(&fault.Ms, "ms", 0, "milliseconds of delay to add")
 	return onRunningLab(cmd, func(lab *cluster.Client, args []string) error {
 		fault.Do, fault.Targets, fault.ForS = args[0], args[1:], lasting.Seconds()

@@ -138,6 +138,9 @@ func (d *display) summary(r *Report) {
 		d.line("links carried %s, and their queues dropped %.2f%% as much; %d chunks resent; churn %.3f a second",
 			byteSize(r.WANBytes), 100*float64(r.OverflowBytes)/float64(r.WANBytes), r.Resent, r.WeightChurnPerS)
 	}
+	for _, t := range r.Tenants {
+		d.line("tenant from %s to %s, %d x %s: %s of the link in steps, %s between", t.From, t.To, t.Flows, t.TCP, percent(t.InSteps), percent(t.Between))
+	}
 	d.line("peak memory: relay %s, host %s, reordering %s; CPU: relays %.1f s, hosts %.1f s, controller %.1f s, emulator %.1f s",
 		byteSize(uint64(r.PeakRelayRSSBytes)), byteSize(uint64(r.PeakHostRSSBytes)), byteSize(uint64(r.PeakReorderBytes)),
 		r.CPUSeconds["relay"], r.CPUSeconds["host"], r.CPUSeconds["controller"], r.CPUSeconds["emulator"])
@@ -180,6 +183,13 @@ func linkTable(links []Link) string {
 	}
 	table.Flush()
 	return text.String()
+}
+
+func percent(share *float64) string {
+	if share == nil {
+		return "no measure"
+	}
+	return fmt.Sprintf("%.0f%%", 100**share)
 }
 
 func byteSize(bytes uint64) string {

@@ -57,6 +57,9 @@ func Idle(ctx context.Context, options IdleOptions) (err error) {
 				poll = time.After(20 * time.Millisecond)
 				continue
 			}
+			if !sleepUntil(ctx, c.Network().CrowdedAt()) {
+				return nil
+			}
 			c.Network().StartClock(time.Now())
 			display.line("try: braid lab exec --lab %s %s -- COMMAND", c.Name(), sc.Sites[0].Name)
 			display.line("lab %s is ready", c.Name())

@@ -69,6 +69,7 @@ func (now reading) busiest(before reading, unit time.Duration) map[string]float6
 func (r *runner) total() {
 	report, network, all := r.report, r.cluster.Network(), r.meter()
 	report.WANBytes, report.OverflowBytes, report.CPUSeconds = all.carried, all.overflow, all.cpuSeconds
+	report.Tenants = r.shares.Shares()
 	report.WeightChurnPerS, report.ChurnSeconds = r.churn.perSecond(), r.churn.seconds
 	for _, link := range network.Links() {
 		report.Links = append(report.Links, Link{link.From, link.To, link.CarriedBytes, link.OverflowBytes, link.LostBytes})

@@ -131,6 +131,12 @@ func (o *Options) load() (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
+	if sc.Job.MinSites > 0 || sc.Job.StateBytes > 0 {
+		return nil, errors.New("job.min_sites, job.state_bytes: the lab cannot run elastic jobs yet; remove them")
+	}
+	if sc.Job.BackwardS > 0 {
+		return nil, errors.New("job.backward_s: the lab cannot run a backward pass yet; remove it")
+	}
 	sc.Job.Rings, sc.Job.Steps = cmp.Or(o.Rings, sc.Job.Rings), cmp.Or(o.Steps, sc.Job.Steps)
 	if o.ComputeS != nil {
 		sc.Job.ComputeS = *o.ComputeS

@@ -10,6 +10,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
 )
 
@@ -53,6 +54,7 @@ type Report struct {
 	ChurnSeconds      int     `json:"churn_seconds"` // how many seconds that is the mean of
 	workload.Counters
 	CPUSeconds map[string]float64 `json:"cpu_s"` // by role, and "emulator"
+	Tenants    []wan.TenantShare  `json:"tenants,omitempty"`
 	Links      []Link             `json:"links"`
 	Lateness   Lateness           `json:"lateness"`
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
 	"github.com/braid-net/braid/internal/watch"
 )
@@ -45,6 +46,7 @@ type runner struct {
 	tracer   *tracer
 	report   *Report
 	churn    churn
+	shares   *wan.ShareMeter
 	observer watch.Observer
 	random   *rand.Rand
 	fail     context.CancelCauseFunc
@@ -121,6 +123,7 @@ func (r *runner) start(ctx context.Context) error {
 		return err
 	}
 	r.crew = startCrew(r.scenario.Sites, listener, r.fail)
+	r.shares = r.cluster.Network().NewShareMeter()
 	r.tracer.follow(r.cluster.Network())
 	r.report = newReport(r.scenario, r.options, r.cluster.Network().Unshaped())
 	r.display = newDisplay(r.options.Output)
@@ -161,7 +164,7 @@ func (r *runner) steps(ctx context.Context) error {
 			return err
 		}
 		if n == 0 {
-			due = time.Now().Add(settle)
+			due = latest(time.Now().Add(settle), r.cluster.Network().CrowdedAt())
 			r.zero = due.Add(-scenario.Seconds(r.options.StartAtS))
 			r.cluster.Network().StartClock(r.zero)
 			r.tracer.startClock(r.zero)
@@ -240,6 +243,14 @@ func (r *runner) enter(ctx context.Context, n int, record *record) {
 	record.deadline = record.start.Add(r.options.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, record.deadline.Add(lastWord))
 	defer cancel()
+	// Hosts are told ahead of time, and a site may be late, so the step has not begun yet.
+	var beginning sync.WaitGroup
+	beginning.Go(func() {
+		sleepUntil(ctx, record.start)
+		r.shares.BeginStep()
+	})
+	defer r.shares.EndStep()
+	defer beginning.Wait()
 	record.finished = map[workload.Host]*workload.Finished{}
 	for host, reply := range r.crew.ask(ctx, func(host workload.Host) *workload.Command {
 		return &workload.Command{Enter: &workload.Enter{At: record.entered[host.Site], Start: record.start, Deadline: record.deadline}}

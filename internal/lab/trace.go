@@ -18,6 +18,7 @@ const traceEvery = 50 * time.Millisecond
 var traceColumns = []string{
 	"time_s", "kind", "step", "from", "to",
 	"capacity_mbps", "carried_mbps", "carried_bytes", "queue_bytes", "overflow_bytes", "note",
+	"tenant_mbps", "tenant_bytes", "tenant_overflow_bytes",
 }
 
 // tracer writes the links' true state, and the steps' events, as CSV. An event
@@ -64,9 +65,12 @@ func (t *tracer) follow(network *wan.Network) {
 			now, links := time.Now(), network.Links()
 			for i, link := range links {
 				carried := link.CarriedBytes - before[i].CarriedBytes
+				tenants := link.TenantBytes - before[i].TenantBytes
+				mbps := func(bytes uint64) string { return fmt.Sprintf("%.2f", float64(bytes)*8e-6/now.Sub(then).Seconds()) }
 				t.write(now, "link", "", link.From, link.To,
-					fmt.Sprintf("%.2f", link.Mbps), fmt.Sprintf("%.2f", float64(carried)*8e-6/now.Sub(then).Seconds()),
-					fmt.Sprint(carried), fmt.Sprint(link.QueueBytes), fmt.Sprint(link.OverflowBytes-before[i].OverflowBytes), "")
+					fmt.Sprintf("%.2f", link.Mbps), mbps(carried),
+					fmt.Sprint(carried), fmt.Sprint(link.QueueBytes), fmt.Sprint(link.OverflowBytes-before[i].OverflowBytes), "",
+					mbps(tenants), fmt.Sprint(tenants), fmt.Sprint(link.TenantOverflowBytes-before[i].TenantOverflowBytes))
 			}
 			then, before = now, links
 		}
@@ -91,7 +95,7 @@ func (t *tracer) stepEnded(n int, r *record) {
 // event records something that happened, unless its time is zero.
 func (t *tracer) event(at time.Time, kind string, step int, site, note string) {
 	if t != nil && !at.IsZero() {
-		t.write(at, kind, strconv.Itoa(step), site, "", "", "", "", "", "", note)
+		t.write(at, kind, strconv.Itoa(step), site, "", "", "", "", "", "", note, "", "", "")
 	}
 }
 

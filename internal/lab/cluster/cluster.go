@@ -8,6 +8,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -63,12 +64,15 @@ type Cluster struct {
 	ports   map[string]bool // taken on loopback
 	crashes chan error
 	control *http.Server
+	open    context.Context // ends when Close begins
+	closing context.CancelFunc
 }
 
 // Start builds the network, issues certificates and starts every process. It
 // does not wait for the nodes to find each other.
 func Start(options Options) (_ *Cluster, err error) {
 	c := &Cluster{options: options, ports: map[string]bool{}, crashes: make(chan error, 1)}
+	c.open, c.closing = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
 			c.Close()
@@ -157,6 +161,7 @@ func (c *Cluster) Crashes() <-chan error { return c.crashes }
 
 // Close stops every process and removes the network and the lab's folder.
 func (c *Cluster) Close() error {
+	c.closing()
 	var err error
 	if c.control != nil {
 		err = c.control.Close()

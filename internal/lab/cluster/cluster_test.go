@@ -3,8 +3,10 @@ package cluster
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -75,6 +77,38 @@ func TestKillsOverlapAndTheDiskIsEmptied(t *testing.T) {
 		t.Errorf("a fault was reported as a crash: %v", crash)
 	default:
 	}
+}
+
+func TestASiteIsAllItsNodes(t *testing.T) {
+	c := startSleepers(t, "")
+	first := c.Nodes()[0].Site
+	undo := must(c.Apply(scenario.Fault{Do: scenario.Kill, Targets: []string{"site/" + first}}))
+	for _, node := range c.Nodes() {
+		if (node.PID() == 0) != (node.Site == first) {
+			t.Errorf("%s has process %d", node.Name(), node.PID())
+		}
+	}
+	if undo() != nil || slices.ContainsFunc(c.Nodes(), func(n *Node) bool { return n.PID() == 0 }) {
+		t.Error("the site did not come back")
+	}
+}
+
+func TestAStarvedNodeIsStoppedForItsShareOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &Node{cluster: &Cluster{open: t.Context()}}
+		undo := node.Starve(70)
+		stoppedMs := 0
+		for range 1000 {
+			synctest.Wait()
+			node.mu.Lock()
+			stoppedMs += node.paused
+			node.mu.Unlock()
+			time.Sleep(time.Millisecond)
+		}
+		if undo() != nil || stoppedMs != 700 || node.paused != 0 {
+			t.Errorf("stopped for %d ms of a second, and left with %d pauses", stoppedMs, node.paused)
+		}
+	})
 }
 
 func TestCrashIsReported(t *testing.T) {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -49,30 +50,39 @@ func (c *Cluster) applyAt(fault scenario.Fault, name string) (undos []Undo, err 
 			undos = append(undos, func() error { undo(); return nil })
 		}
 	}
-	switch target.Kind {
-	case scenario.KindLink:
+	if target.Kind == scenario.KindLink {
 		onNetwork(c.network.Impair(target.Site, target.To, fault))
-	case scenario.KindSite:
+		return undos, err
+	}
+	if target.Kind == scenario.KindSite && fault.Do == scenario.Isolate {
 		onNetwork(c.network.IsolateSite(target.Site))
-	default:
-		for _, node := range c.Targets(target) {
-			switch fault.Do {
-			case scenario.Kill:
-				undos = append(undos, node.Kill())
-			case scenario.Pause:
-				undos = append(undos, node.Pause())
-			case scenario.Isolate:
-				onNetwork(node.Net.Isolate())
-			}
+		return undos, err
+	}
+	for _, node := range c.Targets(target) {
+		switch fault.Do {
+		case scenario.Kill:
+			undos = append(undos, node.Kill())
+		case scenario.Pause:
+			undos = append(undos, node.Pause())
+		case scenario.Starve:
+			undos = append(undos, node.Starve(fault.Pct))
+		case scenario.Isolate:
+			onNetwork(node.Net.Isolate())
+		default:
+			onNetwork(node.Net.Impair(fault))
 		}
 	}
 	return undos, err
 }
 
-// Targets returns the nodes that a relay, host or controller target names.
+// Targets returns the nodes that a target other than a link names. The first
+// site's include the controller.
 func (c *Cluster) Targets(target scenario.Target) []*Node {
 	if target.Kind == scenario.KindController {
 		return c.nodes[len(c.nodes)-1:]
+	}
+	if target.Kind == scenario.KindSite {
+		return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return n.Site != target.Site })
 	}
 	nodes := c.NodesOf(target.Site, pki.Role(target.Kind))
 	if target.All || len(nodes) == 0 {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,6 +20,9 @@ import (
 // stopGrace is how long a process may take to leave cleanly, and write any
 // profile that it was asked for.
 const stopGrace = 5 * time.Second
+
+// starvePeriod is the time of which a starved node loses a share, as the scenario format defines.
+const starvePeriod = 100 * time.Millisecond
 
 // Node is one machine of the lab. It outlives the processes that run on it.
 type Node struct {
@@ -215,6 +219,37 @@ func (n *Node) Pause() Undo {
 		}
 		return nil
 	})
+}
+
+// Starve pauses the node for pct percent of every 100 ms, until it is undone or the lab closes.
+func (n *Node) Starve(pct float64) Undo {
+	ctx, cancel := context.WithCancel(n.cluster.open)
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		ticker := time.NewTicker(starvePeriod)
+		defer ticker.Stop()
+		for ctx.Err() == nil {
+			resume := n.Pause()
+			waitFor(ctx, time.After(time.Duration(pct/100*float64(starvePeriod))))
+			if pct >= 100 { // not even a moment between two periods
+				<-ctx.Done()
+			}
+			_ = resume() // never fails
+			waitFor(ctx, ticker.C)
+		}
+	})
+	return func() error {
+		cancel()
+		starving.Wait()
+		return nil
+	}
+}
+
+func waitFor(ctx context.Context, tick <-chan time.Time) {
+	select {
+	case <-tick:
+	case <-ctx.Done():
+	}
 }
 
 func (n *Node) stop() {

@@ -118,7 +118,8 @@ type link struct {
 	limits   []int // those that it counts against, its own first
 }
 
-// meanGraph gives each link its mean goodput over a window: capacity less random loss.
+// meanGraph gives each link its mean goodput over a window: capacity less random
+// loss, or half that beside tenants.
 func meanGraph(sc *scenario.Scenario, startS, spanS float64) *graph {
 	const bytesPerMbit = 125e3
 	g := &graph{sites: len(sc.Sites)}
@@ -136,7 +137,12 @@ func meanGraph(sc *scenario.Scenario, startS, spanS float64) *graph {
 	for _, l := range sc.Links {
 		from, _ := sc.SiteIndex(l.From)
 		to, _ := sc.SiteIndex(l.To)
-		if own := addLimit(l.Mbps.Mean(startS, spanS, sc.PeriodS) * (1 - l.LossPct/100)); own != nil {
+		mbps := l.Mbps.Mean(startS, spanS, sc.PeriodS) * (1 - l.LossPct/100)
+		if sc.HasTenant(l) {
+			mbps /= 2
+		}
+		own := addLimit(mbps)
+		if own != nil {
 			g.links = append(g.links, link{from, to, append(append(own, up[from]...), down[to]...)})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 const (
 	Kill      = "kill"
 	Pause     = "pause"
+	Starve    = "starve"
 	Isolate   = "isolate"
 	Cut       = "cut"
 	Loss      = "loss"
@@ -17,6 +18,8 @@ const (
 	Duplicate = "duplicate"
 	Reorder   = "reorder"
 	Delay     = "delay"
+	MTU       = "mtu"
+	Slow      = "slow"
 )
 
 // Fault begins AfterS into step Step and is undone ForS later; with no ForS, never.
@@ -27,6 +30,8 @@ type Fault struct {
 	Targets []string `json:"targets"`
 	Pct     float64  `json:"pct,omitempty"`
 	Ms      float64  `json:"ms,omitempty"`
+	Mbps    float64  `json:"mbps,omitempty"`
+	Size    int      `json:"size,omitempty"`
 	ForS    float64  `json:"for_s,omitempty"`
 }
 
@@ -38,6 +43,22 @@ const (
 	KindSite       = "site"
 	KindLink       = "link"
 )
+
+// targetKinds says what each fault applies to.
+var targetKinds = map[string][]string{
+	Kill:      {KindRelay, KindHost, KindController, KindSite},
+	Pause:     {KindRelay, KindHost, KindController, KindSite},
+	Starve:    {KindRelay, KindHost, KindController, KindSite},
+	Isolate:   {KindRelay, KindHost, KindController, KindSite},
+	Cut:       {KindLink},
+	Corrupt:   {KindLink},
+	Duplicate: {KindLink},
+	Reorder:   {KindLink},
+	MTU:       {KindLink},
+	Loss:      {KindLink, KindRelay, KindHost},
+	Delay:     {KindLink, KindRelay, KindHost},
+	Slow:      {KindRelay, KindHost},
+}
 
 // Target is one of a fault's targets, taken apart.
 type Target struct {

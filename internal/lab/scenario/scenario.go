@@ -22,6 +22,7 @@ type Scenario struct {
 	ControllerDelayMs float64  `json:"controller_delay_ms,omitempty"`
 	Sites             []Site   `json:"sites"`
 	Links             []Link   `json:"links"`
+	Tenants           []Tenant `json:"tenants,omitempty"`
 	Job               Job      `json:"job"`
 	Streams           []Stream `json:"streams,omitempty"`
 	Faults            []Fault  `json:"faults,omitempty"`
@@ -44,7 +45,25 @@ type Link struct {
 	LossPct float64 `json:"loss_pct"`
 	// QueueMs is the drop-tail queue at the link's highest capacity; 0 means DefaultQueueMs.
 	QueueMs float64 `json:"queue_ms,omitempty"`
-	Mbps    Trace   `json:"mbps"`
+	// JitterMs is the most extra delay, which is drawn anew every 20 ms.
+	JitterMs float64 `json:"jitter_ms,omitempty"`
+	// LossBurstMs makes LossPct come as outages of this mean length.
+	LossBurstMs float64 `json:"loss_burst_ms,omitempty"`
+	Mbps        Trace   `json:"mbps"`
+}
+
+// The values of Tenant.TCP.
+const (
+	BBR   = "bbr"
+	Cubic = "cubic"
+)
+
+// Tenant is Flows kernel TCP connections that send flat out over a link.
+type Tenant struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	TCP   string `json:"tcp"`
+	Flows int    `json:"flows"`
 }
 
 // Job is the all-reduce of every step. With no Bytes, steps carry only streams.
@@ -56,6 +75,11 @@ type Job struct {
 	Steps     int     `json:"steps"`
 	ComputeS  float64 `json:"compute_s"`
 	StraggleS float64 `json:"straggle_s,omitempty"`
+	// BackwardS is the time over which a site's shards become ready, after ComputeS.
+	BackwardS float64 `json:"backward_s,omitempty"`
+	// MinSites makes the job elastic. A site that comes back first fetches StateBytes.
+	MinSites   int   `json:"min_sites,omitempty"`
+	StateBytes int64 `json:"state_bytes,omitempty"`
 }
 
 // Stream is Count plain byte streams that carry Bytes in all during every step.
@@ -79,12 +103,19 @@ func (s *Scenario) LinkIndex(from, to string) (int, bool) {
 	return i, i >= 0
 }
 
+// HasTenant reports whether any tenant sends over the link.
+func (s *Scenario) HasTenant(l Link) bool {
+	return slices.ContainsFunc(s.Tenants, func(t Tenant) bool { return t.From == l.From && t.To == l.To })
+}
+
 // Scale returns a deep copy at scale 1/k: bytes and capacities are divided by
 // k, which must be positive. Times, loss and counts stay.
 func (s *Scenario) Scale(k float64) *Scenario {
 	shrink := func(bytes int64) int64 { return int64(math.Ceil(float64(bytes) / k)) }
 	c := *s
 	c.Job.Bytes = shrink(c.Job.Bytes)
+	c.Job.StateBytes = shrink(c.Job.StateBytes)
+	c.Tenants = slices.Clone(s.Tenants)
 	c.Sites = slices.Clone(s.Sites)
 	for i := range c.Sites {
 		c.Sites[i].WANMbps /= k
@@ -104,6 +135,7 @@ func (s *Scenario) Scale(k float64) *Scenario {
 	c.Faults = slices.Clone(s.Faults)
 	for i := range c.Faults {
 		c.Faults[i].Targets = slices.Clone(c.Faults[i].Targets)
+		c.Faults[i].Mbps /= k
 	}
 	return &c
 }

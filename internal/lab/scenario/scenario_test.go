@@ -41,6 +41,12 @@ func TestErrorsNameFileFieldAndFix(t *testing.T) {
 		{`"kill"`, `"maim"`, "faults[0].do"},
 		{`"kill"`, `"loss"`, "faults[0].pct"},
 		{`"kill"`, `"cut"`, "faults[0].targets[0]"},
+		{`"kill"`, `"slow"`, "faults[0].mbps"},
+		{`"kill"`, `"starve"`, "faults[0].pct"},
+		{`"kill"`, `"mtu", "size": 1300`, "faults[0].targets[0]"},
+		{`"kill"`, `"kill", "size": 1300`, "faults[0].size"},
+		{`"rtt_ms"`, `"jitter_ms": -1, "rtt_ms"`, "links[0].jitter_ms"},
+		{`"streams"`, `"tenants": [{"from": "a", "to": "b", "tcp": "bbr", "flows": 1}], "streams"`, "tenants[0]: TCP needs"},
 		{`relay/a/3`, `relay/a`, "faults[0].targets[0]"},
 	} {
 		_, err := Parse("x.json", []byte(strings.Replace(example, c.old, c.new, 1)))
@@ -55,7 +61,11 @@ func TestScaleCopies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	full.Faults = append(full.Faults, Fault{Do: Slow, Mbps: 100}, Fault{Do: MTU, Size: 1300})
 	s := full.Scale(10)
+	if s.Faults[1].Mbps != 10 || s.Faults[2].Size != 1300 || full.Faults[1].Mbps != 100 {
+		t.Errorf("faults scaled to %+v", s.Faults)
+	}
 	if s.Job.Bytes != 300 || s.Streams[0].Bytes != 50 || s.Sites[0].WANMbps != 90 || s.Links[0].Mbps[1] != (Point{17.5, 120}) {
 		t.Errorf("scaled to %+v", s)
 	}

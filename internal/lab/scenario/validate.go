@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +18,10 @@ const (
 	maxMs      = 60e3
 	maxSeconds = 1e7
 	maxSkew    = 10
+	maxFlows   = 256
+	maxPacket  = 65535
+	// leastBurstMs keeps an idle link's outages few enough to draw.
+	leastBurstMs = 0.1
 )
 
 var siteName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?$`)
@@ -33,6 +38,9 @@ func (s *Scenario) Validate() error {
 	}
 	for i, link := range s.Links {
 		c.checkLink(fmt.Sprintf("links[%d]", i), i, link)
+	}
+	for i, tenant := range s.Tenants {
+		c.checkTenant(fmt.Sprintf("tenants[%d]", i), tenant)
 	}
 	c.checkJob(s.Job)
 	for i, stream := range s.Streams {
@@ -93,6 +101,10 @@ func (c *checker) checkLink(at string, i int, link Link) {
 	c.between(at+".rtt_ms", link.RTTMs, 0, maxMs)
 	c.between(at+".loss_pct", link.LossPct, 0, 100)
 	c.between(at+".queue_ms", link.QueueMs, 0, maxMs)
+	c.between(at+".jitter_ms", link.JitterMs, 0, maxMs)
+	if link.LossBurstMs != 0 {
+		c.between(at+".loss_burst_ms", link.LossBurstMs, leastBurstMs, maxMs)
+	}
 	c.require(len(link.Mbps) > 0, at+".mbps", "missing; write [[0, CAPACITY]] for a steady link")
 	for j, p := range link.Mbps {
 		field := fmt.Sprintf("%s.mbps[%d]", at, j)
@@ -108,6 +120,15 @@ func (c *checker) checkLink(at string, i int, link Link) {
 	}
 }
 
+func (c *checker) checkTenant(at string, tenant Tenant) {
+	c.sitePair(at, tenant.From, tenant.To)
+	_, out := c.LinkIndex(tenant.From, tenant.To)
+	_, back := c.LinkIndex(tenant.To, tenant.From)
+	c.require(out && back, at, "TCP needs a link each way between %s and %s; list both under links", tenant.From, tenant.To)
+	c.require(tenant.TCP == BBR || tenant.TCP == Cubic, at+".tcp", "%q is not a kind of TCP; use bbr or cubic", tenant.TCP)
+	c.between(at+".flows", float64(tenant.Flows), 1, maxFlows)
+}
+
 func (c *checker) checkJob(job Job) {
 	c.between("job.bytes", float64(job.Bytes), 0, maxBytes)
 	c.require(slices.Contains([]string{"f32", "bf16", "f16"}, job.DType) || job.DType == "" && job.Bytes == 0,
@@ -117,6 +138,9 @@ func (c *checker) checkJob(job Job) {
 	c.between("job.steps", float64(job.Steps), 1, maxCount)
 	c.between("job.compute_s", job.ComputeS, 0, maxSeconds)
 	c.between("job.straggle_s", job.StraggleS, 0, maxSeconds)
+	c.between("job.backward_s", job.BackwardS, 0, maxSeconds)
+	c.between("job.min_sites", float64(job.MinSites), 0, float64(len(c.Sites)))
+	c.between("job.state_bytes", float64(job.StateBytes), 0, maxBytes)
 }
 
 func (c *checker) checkStream(at string, stream Stream) {
@@ -130,24 +154,20 @@ func (c *checker) checkFault(at string, f Fault) {
 	c.between(at+".step", float64(f.Step), 0, maxCount)
 	c.between(at+".after_s", f.AfterS, 0, maxSeconds)
 	c.between(at+".for_s", f.ForS, 0, maxSeconds)
-	kinds := []string{KindLink}
-	var takesPct bool
-	switch f.Do {
-	case Kill, Pause:
-		kinds = []string{KindRelay, KindHost, KindController}
-	case Isolate:
-		kinds = []string{KindRelay, KindHost, KindController, KindSite}
-	case Loss, Corrupt, Duplicate, Reorder:
-		takesPct = true
-		c.require(f.Pct > 0 && f.Pct <= 100, at+".pct", "%s needs a share of packets; give one above 0, up to 100", f.Do)
-	case Delay:
-		c.require(f.Ms > 0 && f.Ms <= maxMs, at+".ms", "delay needs a time; give one above 0, up to %g", maxMs)
-	case Cut:
-	default:
-		c.require(false, at+".do", "%q is not a fault; use kill, pause, isolate, cut, loss, corrupt, duplicate, reorder or delay", f.Do)
+	kinds, known := targetKinds[f.Do]
+	c.require(known, at+".do", "%q is not a fault; use one of: %s", f.Do, strings.Join(slices.Sorted(maps.Keys(targetKinds)), ", "))
+	// amount checks a field that the listed faults need, and that the others must lack.
+	amount := func(field, what string, value, most float64, takers ...string) {
+		if slices.Contains(takers, f.Do) {
+			c.require(value > 0 && value <= most, at+"."+field, "%s needs %s; give one above 0, up to %g", f.Do, what, most)
+		} else {
+			c.require(value == 0, at+"."+field, "means nothing to %s; remove it", f.Do)
+		}
 	}
-	c.require(takesPct || f.Pct == 0, at+".pct", "means nothing to %s; remove it", f.Do)
-	c.require(f.Do == Delay || f.Ms == 0, at+".ms", "means nothing to %s; remove it", f.Do)
+	amount("pct", "a percentage", f.Pct, 100, Loss, Corrupt, Duplicate, Reorder, Starve)
+	amount("ms", "a time", f.Ms, maxMs, Delay)
+	amount("mbps", "a speed", f.Mbps, maxMbps, Slow)
+	amount("size", "a size in bytes", float64(f.Size), maxPacket, MTU)
 	c.require(len(f.Targets) > 0, at+".targets", "missing; list at least one target")
 	for i, text := range f.Targets {
 		field := fmt.Sprintf("%s.targets[%d]", at, i)

@@ -146,3 +146,19 @@ func (ns *namespace) connectLAN(connected bool) error {
 		ns.machine.hub.netlink.NeighSet(neighbour(ns.hubPort, lanGateway, mac)),
 	)
 }
+
+// detour sends packets for a neighbour through the shaper, or by the LAN again.
+func (ns *namespace) detour(to netip.Addr, shaped bool) error {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if ns.detours[to] == shaped {
+		return nil
+	}
+	route := &netlink.Route{LinkIndex: ns.wan.Attrs().Index, Dst: prefix(to, 32), Scope: netlink.SCOPE_LINK}
+	if shaped {
+		ns.detours[to] = true
+		return ns.netlink.RouteAdd(route)
+	}
+	delete(ns.detours, to)
+	return ns.netlink.RouteDel(route)
+}

@@ -9,11 +9,19 @@ type flight struct {
 	packet     packet
 	first, end int
 	block      *block
-	to         *Node
-	// via is the link that it came by, if it has still to pass the receiving
-	// site's downlink.
-	via *link
+	from, to   *Node
+	stage      stage // where it is at the time due
 }
+
+// stage is the next thing on a flight's way.
+type stage int
+
+const (
+	atSiteEdge stage = iota // it has left an ill sender
+	atDownlink              // the receiving site's
+	atMachine               // the receiver's own network
+	arrived
+)
 
 func (f *flight) before(g *flight) bool {
 	return f.due < g.due || f.due == g.due && f.order < g.order

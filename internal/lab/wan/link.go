@@ -2,6 +2,8 @@ package wan
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,36 +14,59 @@ import (
 
 // link is one direction of a site pair.
 type link struct {
-	spec  scenario.Link
-	queue *queue // guarded by the sending site's sendMu
+	spec scenario.Link
 
-	conditions              atomic.Pointer[conditions]
-	carried, overflow, lost atomic.Uint64
-	drainedAt               atomic.Int64 // when the queue will be empty, on the network's clock
+	// These are guarded by the sending site's sendMu.
+	queue  *queue
+	jitter jitter
+	bursts bursts
+
+	conditions   atomic.Pointer[conditions]
+	own, tenants counts
+	drainedAt    atomic.Int64 // when the queue will be empty, on the network's clock
 
 	faults []*scenario.Fault // guarded by Network.mu
+}
+
+// counts are one party's bytes on a link.
+type counts struct{ carried, overflow, lost atomic.Uint64 }
+
+func (l *link) countsOf(sender *Node) *counts {
+	if sender.tenant {
+		return &l.tenants
+	}
+	return &l.own
 }
 
 // conditions are a link's own delay and loss, combined with its current faults.
 type conditions struct {
 	cut                               bool
+	mtu                               int // larger segments vanish
 	delay                             time.Duration
 	loss, corrupt, duplicate, reorder float64 // chances for each segment
 }
 
-func newLink(spec scenario.Link, periodS float64) *link {
+func newLink(spec scenario.Link, periodS float64, seeds *rand.Rand) *link {
+	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
 	l := &link{spec: spec, queue: newQueue(spec.Mbps, periodS, spec.QueueMs)}
+	l.jitter = jitter{most: scenario.Milliseconds(spec.JitterMs), random: newRandom()}
+	l.bursts = newBursts(spec, newRandom())
 	l.publishLocked()
 	return l
 }
 
 func (l *link) publishLocked() {
-	c := &conditions{delay: scenario.Milliseconds(l.spec.RTTMs / 2), loss: l.spec.LossPct / 100}
+	c := &conditions{delay: scenario.Milliseconds(l.spec.RTTMs / 2), mtu: math.MaxInt}
+	if l.spec.LossBurstMs == 0 {
+		c.loss = l.spec.LossPct / 100
+	}
 	for _, f := range l.faults {
 		raise := func(chance *float64) { *chance += (1 - *chance) * f.Pct / 100 }
 		switch f.Do {
 		case scenario.Cut:
 			c.cut = true
+		case scenario.MTU:
+			c.mtu = min(c.mtu, f.Size)
 		case scenario.Delay:
 			c.delay += scenario.Milliseconds(f.Ms)
 		case scenario.Loss:
@@ -58,14 +83,14 @@ func (l *link) publishLocked() {
 }
 
 // Impair applies a link fault to one direction until undo is called. It reads
-// only f's Do, Pct and Ms. Faults stack.
+// only f's Do, Pct, Ms and Size. Faults stack.
 func (n *Network) Impair(from, to string, f scenario.Fault) (undo func(), err error) {
 	i, ok := n.scenario.LinkIndex(from, to)
 	if !ok {
 		return nil, fmt.Errorf("%s: there is no link from %s to %s", f.Do, from, to)
 	}
 	switch f.Do {
-	case scenario.Cut, scenario.Delay, scenario.Loss, scenario.Corrupt, scenario.Duplicate, scenario.Reorder:
+	case scenario.Cut, scenario.MTU, scenario.Delay, scenario.Loss, scenario.Corrupt, scenario.Duplicate, scenario.Reorder:
 	default:
 		return nil, fmt.Errorf("%q is not a link fault", f.Do)
 	}
@@ -83,7 +108,7 @@ func (n *Network) Impair(from, to string, f scenario.Fault) (undo func(), err er
 }
 
 // LinkStats is a link's present capacity and its counts so far. Bytes include
-// IP headers.
+// IP headers, and leave out the tenants' unless they say otherwise.
 type LinkStats struct {
 	From, To string
 	// Mbps is 0 while the link is cut.
@@ -92,9 +117,12 @@ type LinkStats struct {
 	CarriedBytes uint64
 	// OverflowBytes met a full queue, on the link or on either site's uplink.
 	OverflowBytes uint64
-	// LostBytes met random loss, a cut or an outage.
+	// LostBytes met random loss, a cut, an outage or too small an MTU.
 	LostBytes uint64
-	// QueueBytes are waiting for the link now.
+	// TenantBytes and TenantOverflowBytes are what it carried and dropped for
+	// tenants, with the acknowledgements of those that send the other way.
+	TenantBytes, TenantOverflowBytes uint64
+	// QueueBytes are waiting for the link now, whoever sent them.
 	QueueBytes uint64
 }
 
@@ -106,7 +134,8 @@ func (n *Network) Links() []LinkStats {
 	for i, l := range n.links {
 		stats[i] = LinkStats{
 			From: l.spec.From, To: l.spec.To,
-			CarriedBytes: l.carried.Load(), OverflowBytes: l.overflow.Load(), LostBytes: l.lost.Load(),
+			CarriedBytes: l.own.carried.Load(), OverflowBytes: l.own.overflow.Load(), LostBytes: l.own.lost.Load(),
+			TenantBytes: l.tenants.carried.Load(), TenantOverflowBytes: l.tenants.overflow.Load(),
 		}
 		if waitS := (time.Duration(l.drainedAt.Load()) - now).Seconds(); waitS > 0 {
 			stats[i].QueueBytes = uint64(waitS * l.spec.Mbps.Mean(at.Seconds(), waitS, n.scenario.PeriodS) * bytesPerMbit)

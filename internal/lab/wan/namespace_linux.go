@@ -3,9 +3,11 @@ package wan
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"sync"
+	"syscall"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -16,18 +18,19 @@ type namespace struct {
 	machine *machine
 	queues  []int // of the TUN, one for each of the site's pumps; closed only once the pumps have stopped
 	wan     netlink.Link
-	lan     netlink.Link // nil in a delayed node
+	lan     netlink.Link // nil in a node that is not on the LAN
 	hubPort netlink.Link // the other end of lan
 
 	// mu keeps close from pulling these from under other calls. It follows Network.mu.
 	mu      sync.Mutex
 	file    *os.File
-	netlink *netlink.Handle // nil once closed
+	netlink *netlink.Handle     // nil once closed
+	detours map[netip.Addr]bool // neighbours that it reaches through the shaper
 }
 
 // newNamespace creates a namespace and runs prepare inside it.
 func (m *machine) newNamespace(prepare func(*namespace) error) (*namespace, error) {
-	ns := &namespace{machine: m}
+	ns := &namespace{machine: m, detours: map[netip.Addr]bool{}}
 	err := onSpareThread(func() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("cannot create network namespaces (run as root, or allow unprivileged user namespaces): %w", err)
@@ -123,4 +126,16 @@ func tuneTCP() {
 	} {
 		_ = setSysctl(name, value)
 	}
+}
+
+// setCongestionControl chooses a TCP socket's, by the kernel's name for it.
+func setCongestionControl(socket syscall.RawConn, name string) error {
+	var refused error
+	err := socket.Control(func(fd uintptr) {
+		refused = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	})
+	if refused != nil {
+		return fmt.Errorf("the kernel offers no TCP %s (try modprobe tcp_%[1]s): %w", name, refused)
+	}
+	return err
 }

@@ -15,6 +15,7 @@ package wan
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,11 @@ type Network struct {
 	machine  *machine  // nil when unshaped
 	unshaped string
 
+	tenants     []*tenant
+	tenantFlows sync.WaitGroup
+	stopTenants func() // nil when unshaped
+	crowdedAt   time.Time
+
 	epoch     time.Time
 	traceZero atomic.Int64                     // since epoch
 	nodes     atomic.Pointer[map[uint32]*Node] // by address; copied on write
@@ -65,19 +71,20 @@ type site struct {
 	sendMu sync.Mutex
 	uplink *queue // nil without wan_mbps
 
-	// downlinkMu is a leaf lock, shared by the shapers of all sending sites.
-	downlinkMu sync.Mutex
-	downlink   *queue
+	downlink *sharedQueue // nil without wan_mbps
 
 	members    []*Node // guarded by Network.mu
 	isolations int     // guarded by Network.mu
 }
 
+// weatherStream keeps the links' draws apart from the shapers', whose streams count from 0.
+const weatherStream = 1 << 32
+
 // notStarted puts the traces' time 0 so far ahead that their first capacities hold.
 const notStarted = 1000 * time.Hour
 
-// New starts the links of an already scaled scenario, with no nodes yet. If the
-// system offers no namespaces it does not fail: see Unshaped.
+// New starts the links of an already scaled scenario, and its tenants, with no
+// nodes yet. If the system offers no namespaces it does not fail: see Unshaped.
 //
 // Until Close, this process outranks the commands started in nodes, with real-time
 // scheduling if it may. It should do little else, and start commands in no other way.
@@ -98,6 +105,11 @@ func New(sc *scenario.Scenario, opt Options) (*Network, error) {
 	var err error
 	if n.machine, err = newMachine(n); err != nil {
 		n.unshaped = err.Error()
+		return n, nil
+	}
+	if err := n.startTenants(); err != nil {
+		n.Close()
+		return nil, err
 	}
 	return n, nil
 }
@@ -110,8 +122,8 @@ func newNetwork(sc *scenario.Scenario, opt Options) *Network {
 	for i, spec := range sc.Sites {
 		s := &site{index: i, out: make([]*link, len(sc.Sites))}
 		if spec.WANMbps > 0 {
-			steady := scenario.Trace{{Mbps: spec.WANMbps}}
-			s.uplink, s.downlink = newQueue(steady, 0, 0), newQueue(steady, 0, 0)
+			s.uplink = newQueue(scenario.Trace{{Mbps: spec.WANMbps}}, 0, 0)
+			s.downlink = newSharedQueue(spec.WANMbps)
 		}
 		for range max(1, opt.ThreadsPerSite) {
 			shaper := newShaper(n, s)
@@ -119,10 +131,11 @@ func newNetwork(sc *scenario.Scenario, opt Options) *Network {
 		}
 		n.sites = append(n.sites, s)
 	}
+	seeds := rand.New(rand.NewPCG(opt.Seed, weatherStream))
 	for _, spec := range sc.Links {
 		from, _ := sc.SiteIndex(spec.From)
 		to, _ := sc.SiteIndex(spec.To)
-		l := newLink(spec, sc.PeriodS)
+		l := newLink(spec, sc.PeriodS, seeds)
 		n.sites[from].out[to] = l
 		n.links = append(n.links, l)
 	}
@@ -130,7 +143,8 @@ func newNetwork(sc *scenario.Scenario, opt Options) *Network {
 }
 
 // Unshaped returns why nodes share plain loopback, or "" if links are emulated.
-// On loopback all nodes have one address, faults do nothing and counters stay 0.
+// On loopback all nodes have one address, there are no tenants, faults do
+// nothing and counters stay 0.
 func (n *Network) Unshaped() string { return n.unshaped }
 
 // StartClock sets time 0 of the capacity traces. Until then, their first
@@ -139,6 +153,10 @@ func (n *Network) StartClock(zero time.Time) { n.traceZero.Store(int64(zero.Sub(
 
 // Close stops the links and kills any command still running in a node.
 func (n *Network) Close() error {
+	if n.stopTenants != nil {
+		n.stopTenants()
+		n.tenantFlows.Wait()
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !n.closed && n.machine != nil {

@@ -218,3 +218,56 @@ func TestUnshapedNodesShareLoopback(t *testing.T) {
 		t.Errorf("unshaped: %q", n.Unshaped())
 	}
 }
+
+func TestTenantsSendUntilClose(t *testing.T) {
+	sc := pair(200, 10, 0)
+	sc.Tenants = []scenario.Tenant{{From: "a", To: "b", TCP: scenario.Cubic, Flows: 2}}
+	n := startNetwork(t, sc)
+	_, err := n.IsolateSite("a") // which is not the tenant's fault
+	check(t, err)
+	for deadline := time.Now().Add(patience); n.tenants[0].received.Load() < 1<<20; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the tenant received less than a megabyte")
+		}
+	}
+	if l := n.Links(); l[0].TenantBytes < 1<<20 || l[1].TenantBytes == 0 || l[0].CarriedBytes+l[1].CarriedBytes != 0 {
+		t.Errorf("counted %+v", l)
+	}
+}
+
+func TestATenantWhoseTCPTheKernelLacksIsAnError(t *testing.T) {
+	n := startNetwork(t, pair(200, 10, 0))
+	err := n.startTenant(t.Context(), scenario.Tenant{From: "a", To: "b", TCP: "none", Flows: 1})
+	if err == nil || !strings.Contains(err.Error(), "tcp_none") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAMachinesFaultsReachItsLAN(t *testing.T) {
+	n := startNetwork(t, pair(1000, 2, 0))
+	victim := addNode(t, n, "a")
+	inside, outside := listenUDP(t, victim), listenUDP(t, addNode(t, n, "a"))
+	// A busy machine can only make these times longer.
+	for _, c := range []struct {
+		fault    scenario.Fault
+		from, to *net.UDPConn
+	}{
+		{scenario.Fault{Do: scenario.Delay, Ms: 30}, inside, outside},
+		{scenario.Fault{Do: scenario.Slow, Mbps: 0.25}, inside, outside},
+		{scenario.Fault{Do: scenario.Slow, Mbps: 0.25}, outside, inside},
+	} {
+		undo, err := victim.Impair(c.fault)
+		check(t, err)
+		start := time.Now()
+		send(t, c.from, c.to, strings.Repeat("x", 1000))
+		receive(t, c.to)
+		if took := time.Since(start); took < 30*time.Millisecond {
+			t.Errorf("%+v: a packet took %v", c.fault, took)
+		}
+		undo()
+	}
+	send(t, inside, outside, "healed")
+	if receive(t, outside) != "healed" || len(victim.ns.detours) != 0 {
+		t.Error("the node did not return to the LAN")
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 // Site i owns 10.(i+1).0.0/16. The lower half is its LAN; the upper half holds
-// delayed nodes, which even their neighbours reach through the shaper.
+// delayed nodes and tenants, which even their neighbours reach through the shaper.
 const (
 	lanPrefixBits = 17
 	lanAddresses  = 1 << (32 - lanPrefixBits)
@@ -30,10 +30,13 @@ type Node struct {
 	site    *site
 	addr    netip.Addr
 	delay   time.Duration // added to all that it sends and receives
+	tenant  bool          // a tenant's machine, which is not on the LAN
 	ns      *namespace    // nil when unshaped
 
 	isolated   atomic.Bool
-	isolations int // guarded by Network.mu
+	isolations int                     // guarded by Network.mu
+	illness    atomic.Pointer[illness] // nil while it has no faults
+	faults     []*scenario.Fault       // guarded by Network.mu
 }
 
 // AddNode adds a node to a site.
@@ -42,22 +45,24 @@ func (n *Network) AddNode(siteName string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("add node: %w", err)
 	}
-	return n.add(s, 0)
+	return n.add(&Node{site: s})
 }
 
 // AddController adds a node to the first site, behind the scenario's
 // controller_delay_ms.
 func (n *Network) AddController() (*Node, error) {
-	return n.add(n.sites[0], scenario.Milliseconds(n.scenario.ControllerDelayMs))
+	return n.add(&Node{site: n.sites[0], delay: scenario.Milliseconds(n.scenario.ControllerDelayMs)})
 }
 
-func (n *Network) add(s *site, delay time.Duration) (*Node, error) {
+// add gives an address and devices to a node that has only its site and its kind.
+func (n *Network) add(nd *Node) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.closed {
 		return nil, fmt.Errorf("add node: %w", net.ErrClosed)
 	}
-	nd := &Node{network: n, site: s, delay: delay, addr: netip.AddrFrom4([4]byte{127, 0, 0, 1})}
+	s := nd.site
+	nd.network, nd.addr = n, netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	if n.unshaped != "" {
 		return nd, nil
 	}
@@ -65,7 +70,7 @@ func (n *Network) add(s *site, delay time.Duration) (*Node, error) {
 	if host >= lanAddresses {
 		return nil, errors.New("add node: the site has no addresses left")
 	}
-	if delay > 0 {
+	if !nd.onLAN() {
 		host += lanAddresses
 	}
 	nd.addr = netip.AddrFrom4([4]byte{10, byte(s.index + 1), byte(host >> 8), byte(host)})
@@ -79,8 +84,10 @@ func (n *Network) add(s *site, delay time.Duration) (*Node, error) {
 	nodes := maps.Clone(*n.nodes.Load())
 	nodes[binary.BigEndian.Uint32(nd.addr.AsSlice())] = nd
 	n.nodes.Store(&nodes)
-	return nd, nd.applyIsolationLocked()
+	return nd, errors.Join(nd.applyIsolationLocked(), nd.rerouteLocked())
 }
+
+func (nd *Node) onLAN() bool { return nd.delay == 0 && !nd.tenant }
 
 // Addr returns the node's one address, used within its site and from others.
 func (nd *Node) Addr() netip.Addr { return nd.addr }
@@ -105,9 +112,13 @@ func (nd *Node) Do(f func() error) error {
 }
 
 // DialContext connects from inside the node to a numeric address.
-func (nd *Node) DialContext(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+func (nd *Node) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	return nd.dial(ctx, new(net.Dialer), network, addr)
+}
+
+func (nd *Node) dial(ctx context.Context, dialer *net.Dialer, network, addr string) (conn net.Conn, err error) {
 	err = nd.Do(func() error {
-		conn, err = new(net.Dialer).DialContext(ctx, network, addr)
+		conn, err = dialer.DialContext(ctx, network, addr)
 		return err
 	})
 	return conn, err
@@ -157,7 +168,7 @@ func (n *Network) isolate(count *int, s *site) (func(), error) {
 }
 
 func (nd *Node) applyIsolationLocked() error {
-	isolated := nd.isolations+nd.site.isolations > 0
+	isolated := nd.isolations+nd.site.isolations > 0 && !nd.tenant
 	if nd.isolated.Swap(isolated) == isolated || nd.ns == nil || nd.network.closed {
 		return nil
 	}

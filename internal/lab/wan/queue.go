@@ -2,6 +2,7 @@ package wan
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -74,3 +75,19 @@ func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict
 
 // drainedAt returns when the link will have sent all that is queued.
 func (q *queue) drainedAt() time.Duration { return q.zero + time.Duration(q.finishS*1e9) }
+
+// sharedQueue is a queue of steady capacity that several shapers feed.
+type sharedQueue struct {
+	mu    sync.Mutex // a leaf
+	queue *queue
+}
+
+func newSharedQueue(mbps float64) *sharedQueue {
+	return &sharedQueue{queue: newQueue(scenario.Trace{{Mbps: mbps}}, 0, 0)}
+}
+
+func (q *sharedQueue) admit(at time.Duration, bytes int) (time.Duration, verdict) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.queue.admit(at, 0, bytes)
+}

@@ -2,8 +2,9 @@ package wan
 
 // A segment's way, all within the sending site's shaper:
 //
-//	accept:  sender's uplink -> link's queue -> loss and faults -> delay
-//	deliver: receiver's downlink -> the receiving node
+//	leave:  the sender's own network, if it is ill
+//	cross:  its site's uplink -> link's queue -> loss and faults -> jitter and delay
+//	narrow: the receiving site's downlink, then the receiver's own network if it is slow
 //
 // Neighbouring segments that share a fate stay together as one flight, so that
 // offloaded bursts reach the receiver as bursts.
@@ -65,32 +66,47 @@ func (s *shaper) accept(now time.Duration, frame []byte) {
 		return
 	}
 	launched := s.launched
-	whole := flight{due: now + from.delay + to.delay, packet: p, end: p.segments, block: s.arena.current, to: to}
-	if to.site == s.site {
-		s.launch(whole)
-	} else if l := s.site.out[to.site.index]; l != nil && !(s.network.options.BlockUDP && p.protocol() == protocolUDP) {
-		s.cross(l, now, whole)
+	whole := flight{due: now, packet: p, end: p.segments, block: s.arena.current, from: from, to: to}
+	ill := from.illness.Load()
+	if ill != nil {
+		s.leave(whole, ill)
+	} else {
+		s.route(whole)
 	}
 	if s.launched != launched {
 		s.arena.keep(len(frame))
 	}
 }
 
-// cross sends a packet over a link, segment by segment.
-func (s *shaper) cross(l *link, now time.Duration, whole flight) {
+// route sends on a flight that has left its sender.
+func (s *shaper) route(f flight) {
+	f.stage = atMachine
+	l := s.site.out[f.to.site.index]
+	blocked := s.network.options.BlockUDP && f.packet.protocol() == protocolUDP
+	switch {
+	case f.to.site == s.site:
+		f.due += f.from.delay + f.to.delay
+		s.launch(f)
+	case l != nil && !blocked:
+		s.cross(l, f)
+	}
+}
+
+// cross sends a flight over a link, segment by segment.
+func (s *shaper) cross(l *link, f flight) {
 	s.site.sendMu.Lock()
 	defer s.site.sendMu.Unlock()
 	c, zero := l.conditions.Load(), time.Duration(s.network.traceZero.Load())
-	delay := c.delay + whole.due - now
-	if whole.to.site.downlink != nil {
-		whole.via = l
+	delay := c.delay + f.from.delay + f.to.delay
+	if f.to.site.downlink != nil {
+		f.stage = atDownlink
 	}
-	run := s.gather(whole)
+	run := s.gather(f)
 	var carried, overflow, lost int
-	for i := range whole.packet.segments {
-		size := whole.packet.wireLen(i)
-		sent, fate := now, accepted
-		if c.cut {
+	for i := f.first; i < f.end; i++ {
+		size := f.packet.wireLen(i)
+		sent, fate := f.due, accepted
+		if c.cut || size > c.mtu {
 			fate = outage
 		}
 		if fate == accepted && s.site.uplink != nil {
@@ -106,18 +122,20 @@ func (s *shaper) cross(l *link, now time.Duration, whole flight) {
 			lost += size
 		case accepted:
 			carried += size
-			if s.happens(c.loss) {
+			inBurst := l.bursts.advance(sent)
+			if inBurst || s.happens(c.loss) {
 				lost += size
 			} else {
-				s.impair(c, &run, i, sent+delay)
+				s.impair(c, &run, i, l.jitter.release(sent)+delay)
 			}
 		}
 	}
 	run.flush()
 	l.drainedAt.Store(int64(l.queue.drainedAt()))
-	l.carried.Add(uint64(carried))
-	l.overflow.Add(uint64(overflow))
-	l.lost.Add(uint64(lost))
+	counts := l.countsOf(f.from)
+	counts.carried.Add(uint64(carried))
+	counts.overflow.Add(uint64(overflow))
+	counts.lost.Add(uint64(lost))
 }
 
 // impair adds a surviving segment to its run, unless a fault has other plans.
@@ -137,22 +155,21 @@ func (s *shaper) impair(c *conditions, run *gatherer, segment int, due time.Dura
 
 func (s *shaper) happens(chance float64) bool { return chance > 0 && s.random.Float64() < chance }
 
-// descend passes an arriving flight through the receiving site's downlink.
-func (s *shaper) descend(f flight) {
-	l, site := f.via, f.to.site
-	f.via = nil
+// narrow passes a flight through a queue to its next stage, and returns the bytes that did not fit.
+func (s *shaper) narrow(f flight, q *sharedQueue, next stage) (overflow uint64) {
+	f.stage = next
 	run := s.gather(f)
-	site.downlinkMu.Lock()
-	defer site.downlinkMu.Unlock()
 	for i := f.first; i < f.end; i++ {
 		size := f.packet.wireLen(i)
-		if due, fate := site.downlink.admit(f.due, 0, size); fate == accepted {
+		due, fate := q.admit(f.due, size)
+		if fate == accepted {
 			run.add(i, due)
 		} else {
-			l.overflow.Add(uint64(size))
+			overflow += uint64(size)
 		}
 	}
 	run.flush()
+	return overflow
 }
 
 // nextDue returns when the next flight arrives, if there is one.
@@ -170,9 +187,15 @@ func (s *shaper) deliver(now time.Duration, write func(to *Node, head, payload [
 		return false
 	}
 	f := s.flights.pop()
+	ill := f.to.illness.Load()
 	switch {
-	case f.via != nil:
-		s.descend(f)
+	case f.stage == atSiteEdge:
+		s.route(f)
+	case f.stage == atDownlink:
+		overflow := s.narrow(f, f.to.site.downlink, atMachine)
+		s.site.out[f.to.site.index].countsOf(f.from).overflow.Add(overflow)
+	case f.stage == atMachine && ill != nil && ill.in != nil:
+		s.narrow(f, ill.in, arrived)
 	case !f.to.isolated.Load():
 		s.lateness.record(now - f.due)
 		write(f.to, f.packet.head(&s.scratch, f.first, f.end), f.packet.payload(f.first, f.end))

@@ -37,7 +37,8 @@ func (t DType) String() string { return tensor.DType(t).String() }
 // Reduction says how inputs are combined.
 type Reduction uint8
 
-// Average is the sum divided by the number of sites.
+// Average is the sum divided by the number of sites, and is finite if the inputs
+// are. A Sum of finite inputs is infinite only if its total is out of range.
 const (
 	Sum Reduction = iota
 	Average

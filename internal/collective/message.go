@@ -14,10 +14,12 @@ const (
 	kindPartial            // up a tree: the sum of the ranks named
 	kindResult             // down a tree
 	kindFetch              // a restarted host asks for a committed result
-	kindFetched            // one chunk of it
+	kindFetched            // one chunk of it: its offset, then its bytes
 	kindMissing            // the peer does not have it
 
-	headSize = 57
+	headSize = 58
+	// maxShift fits the sum of all of mesh.MaxSites inputs into the range of one.
+	maxShift = 5
 	maxSize  = 1 << 46
 )
 
@@ -37,6 +39,7 @@ type message struct {
 	slice uint32
 	trees uint32       // a hash of the slice's trees, as the sender has them
 	ranks mesh.SiteSet // whose inputs are in a partial sum
+	shift uint8        // of a partial sum: see tensor.Term
 	body  []byte
 
 	from  int         // rank; not on the wire
@@ -47,7 +50,8 @@ func (m *message) appendHead(b []byte) []byte {
 	be := binary.BigEndian
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
-	return be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
+	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
+	return append(b, m.shift)
 }
 
 func (s Spec) append(b []byte) []byte {
@@ -58,7 +62,7 @@ func decodeMessage(payload []byte) (message, error) {
 	r := wire.NewReader(payload)
 	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
 		spec:  Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
-		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), body: r.Rest()}
-	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), shift: r.U8(), body: r.Rest()}
+	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize && m.shift <= maxShift)
 	return m, r.Err()
 }

@@ -106,7 +106,7 @@ func (o *Op) advance(now time.Time, i int) {
 func (o *Op) sum(now time.Time, i int) {
 	s, j, sl := o.step, o.step.job, &o.slices[i]
 	t, own := sl.trees, o.src[sl.offset:][:sl.size]
-	var room [mesh.MaxSites + 1][]byte
+	var room [mesh.MaxSites + 1]tensor.Term
 	terms, ranks := room[:0], mesh.SetOf(mesh.Site(j.rank))
 	for rank := range j.sites {
 		child := rank != j.rank && int(t.reduce[rank]) == j.rank
@@ -116,12 +116,12 @@ func (o *Op) sum(now time.Time, i int) {
 		}
 		switch {
 		case rank == j.rank:
-			terms = append(terms, own)
+			terms = append(terms, tensor.Term{Data: own})
 		case m != nil && (!child || m.trees != t.hash || m.ranks&ranks != 0):
 			o.broken(now, rank, i, "a partial sum came by another tree")
 			return
 		case m != nil:
-			terms, ranks = append(terms, m.body), ranks|m.ranks
+			terms, ranks = append(terms, tensor.Term{Data: m.body, Shift: m.shift}), ranks|m.ranks
 		case child:
 			return
 		}
@@ -134,9 +134,10 @@ func (o *Op) sum(now time.Time, i int) {
 		o.sumAtRoot(now, i, terms, ranks)
 	} else {
 		up, buffer := o.chunk(kindPartial, i, own), (*wire.Frame)(nil)
-		if up.ranks = ranks; len(terms) > 1 {
+		up.ranks = ranks
+		if len(terms) > 1 && sl.size > 0 {
 			buffer = wire.Alloc(sl.size)
-			up.body = o.add(buffer.B, terms, 1)
+			up.body, up.shift = buffer.B, tensor.Partial(buffer.B, terms, o.spec.Type)
 		}
 		s.send(now, int(t.reduce[j.rank]), up, sl.carriage(sl.modes.reduce, 0)).buffer = buffer
 	}
@@ -146,7 +147,7 @@ func (o *Op) sum(now time.Time, i int) {
 	sl.partials = nil
 }
 
-func (o *Op) sumAtRoot(now time.Time, i int, terms [][]byte, ranks mesh.SiteSet) {
+func (o *Op) sumAtRoot(now time.Time, i int, terms []tensor.Term, ranks mesh.SiteSet) {
 	j, sl := o.step.job, &o.slices[i]
 	if ranks != everyRank(len(j.sites)) {
 		o.broken(now, j.rank, i, "the sum lacks an input")
@@ -159,18 +160,15 @@ func (o *Op) sumAtRoot(now time.Time, i int, terms [][]byte, ranks mesh.SiteSet)
 	if o.spec.Average {
 		divisor = len(j.sites)
 	}
-	if result := o.add(o.dst[offset:][:sl.size], terms, divisor); o.spec.spreads() {
+	result := o.dst[offset:][:sl.size]
+	if len(result) > 0 { // a barrier has no type
+		tensor.Sum(result, terms, o.spec.Type, divisor)
+	}
+	if o.spec.spreads() {
 		o.spread(now, i)
 	} else {
 		o.recordResult(i, result)
 	}
-}
-
-func (o *Op) add(dst []byte, terms [][]byte, divisor int) []byte {
-	if len(dst) > 0 {
-		tensor.Sum(dst, terms, o.spec.Type, divisor)
-	}
-	return dst
 }
 
 // spread passes a result that is now in dst down its tree.

@@ -134,7 +134,11 @@ func (o *overlay) connect(l *stream.Listener) (near, far *stream.Stream) {
 
 // begin joins every site to one job, and opens its first step.
 func (o *overlay) begin(sliceSize int) ([]*collective.Job, []*collective.Step) {
-	cfg := collective.JobConfig{Name: "job", SliceSize: sliceSize}
+	return o.beginJob(collective.JobConfig{SliceSize: sliceSize})
+}
+
+func (o *overlay) beginJob(cfg collective.JobConfig) ([]*collective.Job, []*collective.Step) {
+	cfg.Name = "job"
 	for i := range mesh.Site(len(o.sites)) {
 		cfg.Hosts = append(cfg.Hosts, []mesh.Host{{Site: i}})
 	}

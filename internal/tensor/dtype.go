@@ -1,5 +1,6 @@
 // Package tensor adds arrays of floating-point values held as little-endian
-// bytes. Whatever the element type, it adds in float32 and rounds once.
+// bytes. Whatever the element type, it adds in float32 and rounds once. A
+// partial sum keeps its type's width, and is scaled down if it would overflow.
 package tensor
 
 import "fmt"

@@ -6,6 +6,7 @@ import "math"
 const (
 	signBit     = 1 << 31
 	infinity    = 0xff << 23
+	quietNaN    = infinity | 1<<22
 	f16Rebias   = (127 - 15) << 23 // the difference between the two exponent biases
 	f16Smallest = (127 - 14) << 23 // the least normal binary16
 	f16Overflow = (127 + 16) << 23 // 65536, the first value with no binary16 exponent

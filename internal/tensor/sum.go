@@ -12,51 +12,113 @@ const blockLen = 512
 // block holds the running sums of one stretch of the arrays.
 type block [blockLen]float32
 
-// Sum adds srcs, element by element and in the order given, in float32. It
+// Term is an array to be added. Its values are those in Data times 2^Shift, so
+// it can hold a partial sum that is beyond its type's range.
+type Term struct {
+	Data  []byte
+	Shift uint8
+}
+
+// Sum adds terms, element by element and in the order given, in float32. It
 // divides by divisor if that is above 1, and rounds once, to nearest even, into
-// dst. With no sources the sum is zero.
+// dst. An element that overflows on the way is added again in float64, so from
+// finite terms a result is infinite only if it is itself out of range. With no
+// terms the sum is zero.
 //
-// The slices need no alignment, and dst may be one of srcs. Sum panics unless
-// they all have the same length, a whole number of elements. It borrows its
-// arguments and does not allocate.
-func Sum(dst []byte, srcs [][]byte, t DType, divisor int) {
+// The slices need no alignment, and dst must not overlap a term. Sum panics
+// unless they all have the same length, a whole number of elements. It borrows
+// its arguments and does not allocate.
+func Sum(dst []byte, terms []Term, t DType, divisor int) {
+	sum(dst, terms, t, max(divisor, 1))
+}
+
+// Partial is Sum for a result that is to be a term of another sum, and returns
+// that term's shift: the least, from the terms' own upward, at which nothing
+// overflows. It is no more than log2 of the count of inputs summed, rounded up.
+//
+// A shift costs the smallest values their last bits, as they become subnormal.
+// That is why it is not simply fixed: float16 gradients are often that small.
+func Partial(dst []byte, terms []Term, t DType) (shift uint8) {
+	for _, term := range terms {
+		shift = max(shift, term.Shift)
+	}
+	for {
+		overflowed := sum(dst, terms, t, 1<<shift)
+		if !overflowed {
+			return shift
+		}
+		shift++
+	}
+}
+
+// sum reports whether it had to round some finite result to infinity.
+func sum(dst []byte, terms []Term, t DType, divisor int) (overflowed bool) {
 	if !t.Valid() || len(dst)%t.Size() != 0 {
 		panic("tensor: destination is not a whole number of elements")
 	}
-	for _, src := range srcs {
-		if len(src) != len(dst) {
+	for _, term := range terms {
+		if len(term.Data) != len(dst) {
 			panic("tensor: source and destination differ in length")
 		}
 	}
-	if len(srcs) == 0 {
+	if len(terms) == 0 {
 		clear(dst)
-		return
+		return false
 	}
-	if len(srcs) == 1 && divisor <= 1 {
-		copy(dst, srcs[0])
-		return
+	if len(terms) == 1 && divisor == 1<<terms[0].Shift {
+		copy(dst, terms[0].Data)
+		return false
 	}
-	// The kernels take whole blocks, which frees them of bounds checks, so
-	// the last stretch goes through a padded copy.
 	var sums block
 	stride := blockLen * t.Size()
-	whole := len(dst) - len(dst)%stride
-	for at := 0; at < whole; at += stride {
-		sums.reset()
-		for _, src := range srcs {
-			sums.add(src[at:], t)
+	for at := 0; at < len(dst); at += stride {
+		out := dst[at:min(at+stride, len(dst))]
+		if len(out) == stride {
+			sums.sumWhole(out, terms, at, t, divisor)
+		} else {
+			sums.sumPadded(out, terms, at, t, divisor)
 		}
-		sums.store(dst[at:], t, divisor)
+		if !allFinite(out, t) {
+			overflowed = sumAgainWide(out, terms, at, t, divisor) || overflowed
+		}
 	}
-	if whole < len(dst) {
-		var padded [4 * blockLen]byte
-		sums.reset()
-		for _, src := range srcs {
-			copy(padded[:], src[whole:])
-			sums.add(padded[:], t)
-		}
-		sums.store(padded[:], t, divisor)
-		copy(dst[whole:], padded[:])
+	return overflowed
+}
+
+// sumWhole sums the block that begins at byte at of each term.
+func (b *block) sumWhole(out []byte, terms []Term, at int, t DType, divisor int) {
+	b.reset()
+	for _, term := range terms {
+		b.addShifted(term.Data[at:], t, term.Shift)
+	}
+	b.store(out, t, divisor)
+}
+
+// sumPadded is sumWhole for the last stretch. It goes through a padded copy,
+// because the kernels take whole blocks, which frees them of bounds checks.
+func (b *block) sumPadded(out []byte, terms []Term, at int, t DType, divisor int) {
+	var padded [4 * blockLen]byte
+	b.reset()
+	for _, term := range terms {
+		copy(padded[:], term.Data[at:])
+		b.addShifted(padded[:], t, term.Shift)
+	}
+	b.store(padded[:], t, divisor)
+	copy(out, padded[:])
+}
+
+// addShifted adds the first blockLen elements of src, times 2^shift.
+func (b *block) addShifted(src []byte, t DType, shift uint8) {
+	if shift == 0 {
+		b.add(src, t)
+		return
+	}
+	var values block
+	values.reset()
+	values.add(src, t)
+	scale := float32(int(1) << shift)
+	for i, v := range &values {
+		b[i] += float32(v * scale) // the conversion forbids fusing, which only some processors do
 	}
 }
 

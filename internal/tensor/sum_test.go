@@ -45,16 +45,28 @@ func slowRound(x float64, t DType) float64 {
 	return x
 }
 
+func unshifted(srcs ...[]byte) (terms []Term) {
+	for _, src := range srcs {
+		terms = append(terms, Term{Data: src})
+	}
+	return terms
+}
+
 func checkSum(t *testing.T, srcs [][]byte, dtype DType, divisor int) {
 	t.Helper()
 	dst := make([]byte, len(srcs[0])+1)[1:]
-	Sum(dst, srcs, dtype, divisor)
+	Sum(dst, unshifted(srcs...), dtype, divisor)
 	for at := 0; at < len(dst); at += dtype.Size() {
-		sum := float32(slowGet(srcs[0][at:], dtype))
+		wide := slowGet(srcs[0][at:], dtype)
+		sum := float32(wide)
 		for _, src := range srcs[1:] {
 			sum += float32(slowGet(src[at:], dtype))
+			wide += slowGet(src[at:], dtype)
 		}
 		want := slowRound(float64(sum/float32(max(divisor, 1))), dtype)
+		if math.IsInf(want, 0) || math.IsNaN(want) {
+			want = slowRound(slowRound(wide/float64(max(divisor, 1)), F32), dtype)
+		}
 		got := slowGet(dst[at:], dtype)
 		if math.Float64bits(got) != math.Float64bits(want) && !(math.IsNaN(got) && math.IsNaN(want)) {
 			t.Fatalf("%v, %d sources, divisor %d, byte %d: got %g, want %g", dtype, len(srcs), divisor, at, got, want)
@@ -95,10 +107,10 @@ func TestEveryHalfValue(t *testing.T) {
 	}
 }
 
-func TestSumInPlaceWithoutAllocating(t *testing.T) {
+func TestSumDoesNotAllocate(t *testing.T) {
 	one := bytes.Repeat([]byte{0, 0, 0x80, 0x3f}, blockLen+5)
-	dst := make([]byte, len(one))
-	if n := testing.AllocsPerRun(3, func() { Sum(dst, [][]byte{one, dst}, F32, 1) }); n != 0 {
+	dst, terms := make([]byte, len(one)), unshifted(one, one, one, one)
+	if n := testing.AllocsPerRun(3, func() { Sum(dst, terms, F32, 1) }); n != 0 {
 		t.Errorf("%v allocations", n)
 	}
 	if want := bytes.Repeat([]byte{0, 0, 0x80, 0x40}, blockLen+5); !bytes.Equal(dst, want) {
@@ -122,9 +134,9 @@ func BenchmarkSum(b *testing.B) {
 	for dtype := F32; dtype.Valid(); dtype++ {
 		for _, k := range []int{2, 6} {
 			b.Run(fmt.Sprintf("%v/%d", dtype, k), func(b *testing.B) {
-				dst, srcs := make([]byte, 64<<10), make([][]byte, k)
+				dst, srcs := make([]byte, 64<<10), make([]Term, k)
 				for i := range srcs {
-					srcs[i] = bytes.Repeat([]byte{0x3c}, len(dst))
+					srcs[i].Data = bytes.Repeat([]byte{0x3c}, len(dst))
 				}
 				b.SetBytes(int64(k * len(dst)))
 				for b.Loop() {

@@ -1,0 +1,78 @@
+package tensor
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// exponents has, for each type, the exponent bits of all the elements in eight bytes.
+var exponents = [...]uint64{F32: 0x7f800000_7f800000, BF16: 0x7f80_7f80_7f80_7f80, F16: 0x7c00_7c00_7c00_7c00}
+
+// allFinite reports whether p holds no infinity and no NaN. Those have an exponent
+// of all ones, so adding one to it carries into the place of the sign.
+func allFinite(p []byte, t DType) bool {
+	mask := exponents[t]
+	ones, signs := mask&^(mask<<1), mask<<1&^mask
+	le := binary.LittleEndian
+	var carries uint64
+	for ; len(p) >= 32; p = p[32:] {
+		carries |= (le.Uint64(p)&mask + ones) | (le.Uint64(p[8:])&mask + ones) |
+			(le.Uint64(p[16:])&mask + ones) | (le.Uint64(p[24:])&mask + ones)
+	}
+	for ; len(p) > 0; p = p[t.Size():] {
+		if !finite(get(p, t)) {
+			return false
+		}
+	}
+	return carries&signs == 0
+}
+
+func finite(f float32) bool { return math.Float32bits(f)&infinity != infinity }
+
+// sumAgainWide replaces each element of out that is not finite by its sum in
+// float64, which no sum of float32s can overflow. Out's terms begin at byte at.
+// It reports whether it had to round some finite result to infinity.
+func sumAgainWide(out []byte, terms []Term, at int, t DType, divisor int) (overflowed bool) {
+	for i, size := 0, t.Size(); i < len(out); i += size {
+		if finite(get(out[i:], t)) {
+			continue
+		}
+		var total float64
+		for _, term := range terms {
+			total += float64(get(term.Data[at+i:], t)) * float64(int(1)<<term.Shift)
+		}
+		if math.IsNaN(total) {
+			// Processors differ on the sign of ∞-∞, and a reproducible sum must not depend on where it is made.
+			put(out[i:], t, math.Float32frombits(quietNaN))
+			continue
+		}
+		put(out[i:], t, float32(total/float64(divisor)))
+		if !math.IsInf(total, 0) && !finite(get(out[i:], t)) {
+			overflowed = true
+		}
+	}
+	return overflowed
+}
+
+// get reads one element.
+func get(p []byte, t DType) float32 {
+	switch t {
+	case BF16:
+		return fromBF16(binary.LittleEndian.Uint16(p))
+	case F16:
+		return fromF16(binary.LittleEndian.Uint16(p))
+	}
+	return getF32(p)
+}
+
+// put rounds and writes one element.
+func put(p []byte, t DType, f float32) {
+	switch t {
+	case BF16:
+		binary.LittleEndian.PutUint16(p, toBF16(f))
+	case F16:
+		binary.LittleEndian.PutUint16(p, toF16(f))
+	default:
+		putF32(p, f)
+	}
+}

@@ -201,7 +201,8 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 // Peers serve it from the dst that they gave that operation, if it still holds
 // exactly what was committed. To keep it so while the next step runs, switch
 // between two dst buffers at each commit. A reduce-scatter's result has no other
-// copy. Where there is none, the error is [ErrNoResult].
+// copy. Where there is none, the error is [ErrNoResult]. After any error, dst
+// may hold part of the result.
 func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error {
 	if g == nil || g.job != j {
 		return fmt.Errorf("fetch: the group is not one of job %q", j.name)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/commit"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
@@ -22,10 +21,10 @@ type Fetch struct {
 	job     *Job
 	name    opName
 	dst     []byte
-	have    []bool // by chunk
-	missing int
-	peer    int          // the rank being asked
-	lacking mesh.SiteSet // the ranks that do not have it
+	have    map[uint64]bool // by the offset of a chunk; every peer cuts a result alike
+	missing int             // bytes
+	peer    int             // the rank being asked
+	lacking mesh.SiteSet    // the ranks that do not have it
 	heard   time.Time
 	request *transport.Message
 	done    bool
@@ -36,9 +35,8 @@ type Fetch struct {
 // operations in the last committed step. It borrows dst until it is done or cancelled.
 func (j *Job) Fetch(now time.Time, group, index uint32, dst []byte) *Fetch {
 	step, ok := j.ledger.LastCommit()
-	chunks := max((len(dst)+j.cfg.SliceSize-1)/j.cfg.SliceSize, 1)
 	f := &Fetch{job: j, name: opName{step: step, group: group, index: index}, dst: dst,
-		have: make([]bool, chunks), missing: chunks, peer: j.rank, lacking: mesh.SetOf(mesh.Site(j.rank))}
+		have: make(map[uint64]bool), missing: len(dst), peer: j.rank, lacking: mesh.SetOf(mesh.Site(j.rank))}
 	j.fetches = append(j.fetches, f)
 	if !ok {
 		f.lacking = everyRank(len(j.sites))
@@ -91,18 +89,27 @@ func (f *Fetch) tick(now time.Time) {
 }
 
 func (f *Fetch) deliver(now time.Time, m message) {
-	offset := int(m.slice) * f.job.cfg.SliceSize
-	switch {
-	case m.kind == kindMissing:
-		if f.lacking = f.lacking.With(mesh.Site(m.from)); m.from == f.peer {
+	if m.kind == kindMissing {
+		f.lacking = f.lacking.With(mesh.Site(m.from))
+		if m.from == f.peer {
 			f.askNext(now)
 		}
-	case int(m.slice) < len(f.have) && !f.have[m.slice] && len(m.body) == min(f.job.cfg.SliceSize, len(f.dst)-offset):
-		copy(f.dst[offset:], m.body)
-		f.have[m.slice], f.heard = true, now
-		if f.missing--; f.missing == 0 {
-			f.end(nil)
-		}
+		return
+	}
+	r := wire.NewReader(m.body)
+	offset, data := r.U64(), r.Rest()
+	fits := len(data) <= len(f.dst) && offset <= uint64(len(f.dst)-len(data))
+	if r.Err() != nil || !fits {
+		return
+	}
+	f.heard = now // a new peer begins with what the last one had sent, and is not silent for that
+	if f.have[offset] {
+		return
+	}
+	f.have[offset] = true
+	f.missing -= copy(f.dst[offset:], data)
+	if f.missing == 0 {
+		f.end(nil)
 	}
 }
 
@@ -116,79 +123,4 @@ func (j *Job) deliverFetch(now time.Time, from mesh.Host, m message) transport.V
 		}
 	}
 	return transport.Used
-}
-
-// serving is a result on its way to a peer.
-type serving struct {
-	job      *Job
-	to       mesh.Host
-	name     opName
-	messages []*transport.Message
-	unacked  int
-}
-
-func (j *Job) serve(now time.Time, to mesh.Host, m message) transport.Verdict {
-	if m.view != 0 { // or one result could be asked for under endless names
-		return transport.Invalid
-	}
-	if slices.ContainsFunc(j.serving, func(s *serving) bool { return s.to == to && s.name == m.opName }) {
-		return transport.Refused // it may be asking afresh, so answer when this copy has gone
-	}
-	t := j.engine.transport
-	result, ok := j.committedResult(m)
-	if !ok {
-		m.kind = kindMissing
-		t.Post(now, to, transport.TypeCollective, m.appendHead(nil), nil)
-		return transport.Used
-	}
-	s := &serving{job: j, to: to, name: m.opName}
-	j.serving = append(j.serving, s)
-	m.kind = kindFetched
-	for at := 0; at < len(result) || at == 0; at += j.cfg.SliceSize {
-		m.slice = uint32(at / j.cfg.SliceSize)
-		chunk := &transport.Message{To: to, Type: transport.TypeCollective, Class: wire.Collective,
-			Head: m.appendHead(nil), Body: result[at:min(at+j.cfg.SliceSize, len(result))], Owner: s}
-		s.messages = append(s.messages, chunk)
-		s.unacked++
-		t.Send(now, chunk)
-	}
-	return transport.Used
-}
-
-// committedResult returns a copy of the result that m asks for, if the caller's
-// buffer still holds exactly what was committed.
-func (j *Job) committedResult(m message) ([]byte, bool) {
-	if j.last == nil || j.last.number != m.step {
-		return nil, false
-	}
-	o := j.last.op(m.opName)
-	if o == nil || !o.spec.spreads() || len(o.dst) != m.spec.Size {
-		return nil, false
-	}
-	result := slices.Clone(o.dst)
-	var digest commit.Digest
-	for i, sl := range o.spec.cut(len(j.sites), j.cfg.SliceSize) {
-		addHash(&digest, hashSlice(i, result[sl.offset:][:sl.size]))
-	}
-	return result, digest == o.digest
-}
-
-func (s *serving) Sending(time.Time) {}
-
-func (s *serving) Acked(time.Time) {
-	if s.unacked--; s.unacked == 0 {
-		s.job.stopServing(func(other *serving) bool { return other == s })
-	}
-}
-
-func (j *Job) stopServing(stop func(*serving) bool) {
-	j.serving = slices.DeleteFunc(j.serving, func(s *serving) bool {
-		if !stop(s) {
-			return false
-		}
-		for _, m := range s.messages {
-			j.engine.transport.Cancel(m)
-		}
-		return true
-	})
 }

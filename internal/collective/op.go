@@ -21,8 +21,9 @@ type Op struct {
 	dst, src []byte
 	done     func()
 	slices   []slice
-	missing  int // slices whose result this member needs and lacks
-	assigned int // at the leader: the slices before this have their trees
+	missing  int     // slices whose result this member needs and lacks
+	assigned int     // at the leader: the slices before this have their trees
+	pieces   []piece // by slice, if the result is every member's; kept to serve a fetch
 	digest   commit.Digest
 	complete bool
 
@@ -42,6 +43,9 @@ func (o *Op) start(now time.Time) {
 			o.missing++
 			s.missing += sl.size
 		}
+	}
+	if o.spec.spreads() {
+		o.pieces = make([]piece, len(o.slices))
 	}
 	s.pending++
 	if j.rank == 0 {
@@ -88,7 +92,8 @@ func hashSlice(i int, result []byte) xxh3.Uint128 { return xxh3.Hash128Seed(resu
 func (o *Op) recordResult(i int, result []byte) {
 	s := o.step
 	if o.spec.spreads() { // otherwise each member's result is its own
-		addHash(&o.digest, hashSlice(i, result))
+		o.pieces[i] = piece{o.slices[i].offset, len(result), hashSlice(i, result)}
+		addHash(&o.digest, o.pieces[i].hash)
 	}
 	s.missing -= len(result)
 	if s.job.rank == 0 && o.spec.Kind == AllReduce {

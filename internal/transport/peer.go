@@ -42,7 +42,7 @@ type peer struct {
 	notices     int // control messages that are neither acknowledged nor cancelled
 	watchers    int
 	attended    bool
-	parked      []*Message // until it is confirmed and not stalled
+	parked      queue // until it is confirmed and not stalled
 	acks        []byte
 }
 
@@ -129,10 +129,8 @@ func (t *Transport) adopt(now time.Time, p *peer, incarnation uint64) {
 // heard records a packet that names both ends' present incarnations.
 func (t *Transport) heard(now time.Time, p *peer) {
 	p.heard, p.confirmed, p.stalled, p.unanswered = now, true, false, 0
-	parked := p.parked
-	p.parked = nil
-	for _, m := range parked {
-		t.enqueue(now, m)
+	for p.parked.Len() > 0 {
+		t.enqueue(now, p.parked.messages[0])
 	}
 }
 
@@ -181,14 +179,13 @@ func (t *Transport) tickPeers(now time.Time) {
 	}
 	t.acking = t.acking[:0]
 	t.attended = slices.DeleteFunc(t.attended, func(p *peer) bool {
-		for len(p.parked) > 0 && p.parked[0].dead() {
-			t.Cancel(p.parked[0])
-			p.parked = p.parked[1:]
+		for p.parked.Len() > 0 && p.parked.messages[0].dead() {
+			t.Cancel(p.parked.messages[0]) // it was for a process that has been replaced
 		}
-		p.attended = p.watchers > 0 || len(p.parked) > 0
+		p.attended = p.watchers > 0 || p.parked.Len() > 0
 		switch {
 		case !p.attended:
-		case !p.ready() && (len(p.parked) > 0 || p.unanswered < eagerHellos):
+		case !p.ready() && (p.parked.Len() > 0 || p.unanswered < eagerHellos):
 			t.greet(now, p)
 			t.TickBy(now.Add(helloEvery))
 		case now.Sub(p.heard) > keepAlive && now.Sub(p.greeted) > keepAlive/3:

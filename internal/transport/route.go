@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -33,37 +32,6 @@ type route struct {
 	detours  []*path // working paths through one other site
 }
 
-// queue is a heap of messages.
-type queue struct {
-	messages []*Message
-	bytes    int
-	passed   int
-}
-
-func (q *queue) Len() int      { return len(q.messages) }
-func (q *queue) Swap(i, j int) { q.messages[i], q.messages[j] = q.messages[j], q.messages[i] }
-
-func (q *queue) Less(i, j int) bool {
-	a, b := q.messages[i], q.messages[j]
-	if spurned := b.refusals >= maxRefusals; spurned != (a.refusals >= maxRefusals) {
-		return spurned
-	}
-	return a.Priority < b.Priority || a.Priority == b.Priority && a.order < b.order
-}
-
-func (q *queue) Push(m any) {
-	q.messages = append(q.messages, m.(*Message))
-	q.bytes += m.(*Message).size
-}
-
-func (q *queue) Pop() any {
-	last := len(q.messages) - 1
-	m := q.messages[last]
-	q.messages[last], q.messages = nil, q.messages[:last]
-	q.bytes -= m.size
-	return m
-}
-
 func (m *Message) dead() bool { return m.done || !m.Lasting && m.epoch != m.peer.epoch }
 
 func (t *Transport) enqueue(now time.Time, m *Message) {
@@ -71,10 +39,10 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 	case m.dead():
 		t.Cancel(m)
 	case !m.peer.ready():
-		m.peer.parked = append(m.peer.parked, m)
+		m.peer.parked.add(m)
 		t.attend(now, m.peer)
 	default:
-		heap.Push(&t.routes[m.To.Site].queues[m.Class][m.Mode], m)
+		t.routes[m.To.Site].queues[m.Class][m.Mode].add(m)
 		t.dirty = true
 	}
 }
@@ -96,7 +64,6 @@ func (t *Transport) serve(now time.Time, r *route) (moved bool) {
 func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 	m := q.messages[0]
 	if m.dead() || !m.peer.ready() {
-		heap.Pop(q)
 		t.enqueue(now, m)
 		return true
 	}
@@ -104,7 +71,7 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 	if relay == nil {
 		return false
 	}
-	heap.Pop(q)
+	m.leaveQueue()
 	if m.Class != wire.Control {
 		for class := range r.queues {
 			for mode := range r.queues[class] {

@@ -4,7 +4,7 @@
 // by the name that each message carries; nothing from a process that has since
 // been replaced is ever delivered.
 //
-// A message waits in its destination site's queue (route.go) until a path has
+// A message waits in its destination site's queue (route.go, queue.go) until a path has
 // room (choose.go, path.go), and is then in flight until acknowledged
 // (flight.go). Before that, the two endpoints have learnt each other's
 // incarnation (peer.go).
@@ -81,6 +81,8 @@ type Message struct {
 	first      [1]uint64
 	avoidPath  *path
 	avoidRelay *uplink.Relay
+	queue      *queue // that it waits in, if any
+	place      int    // in that
 	peer       *peer
 	epoch      uint32 // the peer's, when the message was sent
 }
@@ -228,6 +230,7 @@ func (t *Transport) Cancel(m *Message) {
 	if !m.done && m.peer != nil && m.Class == wire.Control {
 		m.peer.notices--
 	}
+	m.leaveQueue()
 	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil
 	for _, n := range m.numbers {
 		if f := t.flights[n]; f != nil {

@@ -322,6 +322,20 @@ func (w *world) String() (s string) {
 	return s
 }
 
+// beginsAnew reports whether a node's view has none of the job's past: it starts
+// at step 0, or just after a skip and with every commit forgotten.
+func (w *world) beginsAnew(n *node) bool {
+	if n.view.first == 0 {
+		return true
+	}
+	for _, verdicts := range w.verdicts {
+		if verdicts[0].Committed {
+			return n.view.first%era == 0 && n.Commits() == 0
+		}
+	}
+	return false
+}
+
 // judge checks the outcomes that a node has newly learned against everyone's.
 func (w *world) judge(n *node) {
 	if n.Err() == ErrLost && !w.amnesia {
@@ -330,10 +344,13 @@ func (w *world) judge(n *node) {
 	if !n.veteran {
 		return
 	}
-	if !w.views[n.view.id] && n.view.first == 0 {
+	if !w.views[n.view.id] && w.beginsAnew(n) {
 		w.each(func(o *node) {
 			if o != n && o.Member != nil && o.veteran {
 				w.t.Fatalf("the job began anew while %v remembers it:\n%s", o.host, w)
+			}
+			if len(w.verdicts) > 0 && o.process == 1 && o.generation == 1 {
+				w.t.Fatalf("the job began anew, though %v has never restarted:\n%s", o.host, w)
 			}
 		})
 		clear(w.verdicts)

@@ -17,7 +17,7 @@
 // that only they knew of are forgotten, so a job that goes on skips to numbers
 // that they cannot have used (Member.Skip). A commit is never forgotten so.
 // It also skips when a site aborts alone, for a majority that a restart has spoilt.
-// One case, in which no live host saw the abort, misses the skip: see docs/promises.md.
+// A number is used again only by a job that begins anew, once every host has restarted.
 //
 // # Map
 //
@@ -31,7 +31,8 @@
 //
 // Steps run in a view (view.go), which names the incarnation of every host.
 // Only those incarnations count as voters and acceptors. A restart ends the
-// view with a final abort, which frees its members to form the next.
+// view with a final abort, which frees its members to form the next. Each host
+// notes a view before it can be installed, in case it never hears more (offer.go).
 //
 // Each step is one decree of Paxos among the delegates (round.go). The fast
 // ballot has no leader and can only carry commit: a delegate accepts it once it

@@ -124,6 +124,7 @@ func (m *Member) hear(p *peer, msg *message) {
 		} else if m.veteran && msg.veteran {
 			m.adopt(msg.ledger)
 		}
+		m.hearOffers(msg.offers)
 		if msg.failure == lost {
 			m.failure = lost
 		} else if m.delegate {
@@ -159,6 +160,7 @@ func (m *Member) gossip() {
 
 func (m *Member) gossipWide() {
 	r := report{failure: m.failure, memory: m.pooled(m.locals), spentAt: m.spentAt()}
+	r.floor = m.openOffers().floor
 	if m.inView() {
 		s := &m.round.sites[m.site]
 		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
@@ -182,7 +184,7 @@ func (m *Member) gossipWide() {
 // gossipLocal tells the hosts only of views and outcomes, so that one host's vote
 // does not cost a message to each of the others.
 func (m *Member) gossipLocal() {
-	r := report{failure: m.failure, memory: m.pooled(m.neighbours), ready: m.free()}
+	r := report{failure: m.failure, memory: m.pooled(m.neighbours), ready: m.free(), offers: m.openOffers()}
 	if r.inView() {
 		if gone := m.gone(r.view); m.headless(gone) {
 			r.gone = gone
@@ -203,7 +205,7 @@ func (m *Member) gossipLocal() {
 func (m *Member) gossipUp() {
 	own := &m.round.own
 	r := report{
-		failure: m.failure, memory: m.memory, ready: m.free(),
+		failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(),
 		opened: own.opened, voted: own.voted, digest: own.digest, expired: own.expired, complaint: own.complaint,
 	}
 	pending := !m.inView() || own.voted || own.expired || own.complaint.exists()
@@ -221,10 +223,11 @@ func (m *Member) gossipUp() {
 	}
 }
 
-// behind reports whether the peer has yet to show that it knows r's view and ledger.
+// behind reports whether the peer has yet to show that it knows r's view, ledger and offer.
 func (p *peer) behind(r *report) bool {
 	s := p.state
-	return s == nil || r.inView() && s.view.id != r.view.id || s.veteran && s.ledger.next < r.ledger.next
+	return s == nil || (r.inView() && s.view.id != r.view.id) || (s.veteran && s.ledger.next < r.ledger.next) ||
+		(r.offered.id != 0 && !s.covers(r.offered))
 }
 
 // revise encodes r into last, and reports whether that changed it.

@@ -28,6 +28,8 @@ func (f Fault) forgotten() bool { return f.Cause == Late && f.Detail == farBehin
 // era is more steps than any majority could abort while a host is not listening.
 const era = 1_000_000_000
 
+func nextEra(step uint64) uint64 { return (step/era + 1) * era }
+
 // ledger sums up the decided steps. Ledgers share their runs, which are
 // therefore never modified.
 type ledger struct {
@@ -67,8 +69,10 @@ func (l ledger) aborted(f Fault, final bool) ledger {
 // abandoned returns the ledger after a final abort that no quorum took part in.
 // One may have aborted any number of later steps, and then forgotten them, so
 // the job goes on from the next era, whose numbers nobody can have used.
-func (l ledger) abandoned(f Fault) ledger {
-	next := (l.next/era + 1) * era
+func (l ledger) abandoned(f Fault) ledger { return l.skippedTo(nextEra(l.next), f) }
+
+// skippedTo returns the ledger with every step before next aborted, and its view ended.
+func (l ledger) skippedTo(next uint64, f Fault) ledger {
 	l = l.aborted(f, true)
 	l.next, l.closedAt = next, next
 	return l
@@ -77,7 +81,7 @@ func (l ledger) abandoned(f Fault) ledger {
 // pastSkip returns the start of the next era if l shows that a skip passed over
 // the step, and otherwise the step.
 func (l ledger) pastSkip(step uint64) uint64 {
-	start := (step/era + 1) * era
+	start := nextEra(step)
 	if l.next < start || l.since > step ||
 		slices.ContainsFunc(l.runs, func(r run) bool { return step <= r.from && r.from < start }) {
 		return step

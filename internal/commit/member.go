@@ -39,7 +39,7 @@ type Member struct {
 	leaving bool
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
-	offered view // the first that a veteran has proposed since its last
+	offers
 
 	// Neighbours. A delegate has locals and remotes, a plain host its head.
 	head       *peer
@@ -125,7 +125,7 @@ func (m *Member) Next() uint64 { return m.ledger.next }
 // It passes over the numbers that were given up for want of a quorum, but not
 // those before them, so that a host that lags sees the aborts that the others saw.
 func (m *Member) Skip(step uint64) uint64 {
-	for start := (step/era + 1) * era; start <= m.ledger.next && step > max(m.ledger.since, m.history.runStart(start-1)); start += era {
+	for start := nextEra(step); start <= m.ledger.next && step > max(m.ledger.since, m.history.runStart(start-1)); start += era {
 		step = start
 	}
 	return step
@@ -239,7 +239,7 @@ func (m *Member) Settled() bool {
 func (m *Member) lead() bool {
 	if !m.inView() {
 		m.judgeLoss()
-		m.abandonOffer()
+		m.judgeOffers()
 		return m.formView()
 	}
 	if f := m.stranded(); f.exists() {

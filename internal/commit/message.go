@@ -10,9 +10,9 @@ import (
 const (
 	// MaxMessage bounds the bytes in a message. With no abort to report, one
 	// takes about 150, and 16 more for each site.
-	MaxMessage = 3000
+	MaxMessage = 3600
 
-	wireVersion = 2
+	wireVersion = 3
 	maxCounter  = 1 << 62 // on steps and ballots, so that adding to them cannot wrap
 )
 
@@ -48,6 +48,7 @@ type report struct {
 	ready    bool   // free, with nothing left to learn
 	roster   uint64 // the hash of the site's incarnations
 	proposal uint64 // the view it would install
+	offers
 
 	// Views that lost their acceptors.
 	gone    mesh.SiteSet // whose delegates restarted, by position in the job
@@ -82,17 +83,14 @@ func (e *envelope) append(b []byte) []byte {
 
 func (r *report) append(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.failure), bit(r.veteran))
-	b = appendIDs(b, r.view.id)
-	b = appendNumbers(b, r.view.first, uint64(len(r.view.seats)))
-	for _, s := range r.view.seats {
-		b = appendIDs(b, s.delegate, s.roster)
-	}
+	b = appendView(b, r.view)
 	l := &r.ledger
 	b = appendNumbers(b, l.next, l.commits, l.since, l.closedAt, uint64(len(l.runs)))
 	for _, run := range l.runs {
 		b = appendFault(appendNumbers(b, run.from), run.fault)
 	}
 	b = appendIDs(appendNumbers(b, bit(r.ready)), r.roster, r.proposal)
+	b = appendNumbers(appendView(b, r.offered), r.floor)
 	b = appendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
 	b = appendIDs(b, r.digest[0], r.digest[1])
 	b = appendFault(appendNumbers(b, bit(r.expired)), r.complaint)
@@ -111,11 +109,7 @@ func decode(b []byte) (*message, error) {
 	m.answer, m.admitted, m.suspect = d.flag(), d.flag(), d.fault()
 
 	m.failure, m.veteran = failure(d.number(uint64(misconfigured))), d.flag()
-	m.view.id, m.view.first = d.id(), d.number(maxCounter)
-	m.view.seats = make([]seat, d.number(mesh.MaxSites))
-	for i := range m.view.seats {
-		m.view.seats[i] = seat{d.id(), d.id()}
-	}
+	m.view = d.view()
 	l := &m.ledger
 	l.next, l.commits = d.number(maxCounter), d.number(maxCounter)
 	l.since, l.closedAt = d.number(maxCounter), d.number(maxCounter)
@@ -124,6 +118,7 @@ func decode(b []byte) (*message, error) {
 		l.runs[i] = run{d.number(maxCounter), d.fault()}
 	}
 	m.ready, m.roster, m.proposal = d.flag(), d.id(), d.id()
+	m.offered, m.floor = d.view(), d.number(maxCounter)
 	m.gone, m.spentAt = d.positions(), d.number(maxCounter)
 	m.opened, m.stage, m.voted = d.flag(), stage(d.number(uint64(finished))), d.flag()
 	m.digest = Digest{d.id(), d.id()}
@@ -145,7 +140,8 @@ func (m *message) fits(sites mesh.SiteSet) bool {
 		}
 	}
 	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone|m.missed)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len())
+		uint64(m.gone|m.missed)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len()) &&
+		(m.offered.id == 0 || len(m.offered.seats) == sites.Len())
 }
 
 func bit(set bool) uint64 {
@@ -165,6 +161,14 @@ func appendIDs(b []byte, ids ...uint64) []byte {
 func appendNumbers(b []byte, numbers ...uint64) []byte {
 	for _, n := range numbers {
 		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func appendView(b []byte, v view) []byte {
+	b = appendNumbers(appendIDs(b, v.id), v.first, uint64(len(v.seats)))
+	for _, s := range v.seats {
+		b = appendIDs(b, s.delegate, s.roster)
 	}
 	return b
 }
@@ -205,6 +209,15 @@ func (d *decoder) number(limit uint64) uint64 {
 		return 0
 	}
 	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *decoder) view() view {
+	v := view{id: d.id(), first: d.number(maxCounter)}
+	v.seats = make([]seat, d.number(mesh.MaxSites))
+	for i := range v.seats {
+		v.seats[i] = seat{d.id(), d.id()}
+	}
 	return v
 }
 

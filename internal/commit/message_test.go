@@ -20,11 +20,12 @@ func largest() *message {
 	for i := range 2 * maxRuns {
 		l = l.aborted(Fault{mesh.Site(i), f.Cause, f.Detail}, true)
 	}
+	v := view{4, big, slices.Repeat([]seat{{5, 6}}, mesh.MaxSites)}
 	return &message{
 		envelope{1, 2, 3, 1<<64 - 1, big, true, true, f},
 		report{
-			lost, memory{true, view{4, big, slices.Repeat([]seat{{5, 6}}, mesh.MaxSites)}, l},
-			true, 7, 8, 1<<mesh.MaxSites - 1, big,
+			lost, memory{true, v, l},
+			true, 7, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
 			true, working, true, Digest{9, 10}, true, f, 5, acceptor{big, big - 1, f},
 		},
 	}

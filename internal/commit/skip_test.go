@@ -68,3 +68,68 @@ func TestAbandonedOfferShowsNoAbort(t *testing.T) {
 	w.route = steady
 	w.commitOne()
 }
+
+// abortUnheard has every site but the first enter a new view and abort its first
+// step, while the given hosts of the first site hear nothing of that view.
+func (w *world) abortUnheard(unaware ...*node) {
+	w.t.Helper()
+	old := w.at(1, 0).view.id
+	entered := func(n *node) bool { return n.inView() && n.view.id != old }
+	w.route = dropping(func(from, to *node) bool {
+		if !slices.Contains(unaware, to) {
+			return false
+		}
+		if entered(from) || from.site == 0 {
+			return entered(from)
+		}
+		// A delegate hears that the others are ready, but not what they then propose.
+		heard := to.remotes[from.site].state
+		return from.proposal().id != 0 && heard != nil && heard.ready && heard.incarnation == from.cfg.Incarnation
+	})
+	w.await("the view", 2*patience, func(n *node) bool { return n.site == 0 || entered(n) })
+	step := w.at(1, 0).Next()
+	w.abort(w.at(1, 0), Requested)
+	w.await("the abort", patience, func(n *node) bool { return n.site == 0 || knows(step)(n) })
+	if slices.ContainsFunc(unaware, entered) {
+		w.t.Fatalf("the script went astray:\n%s", w)
+	}
+}
+
+// Each survivor agreed to a view, and never heard that the others had aborted a step in it.
+func TestNoSurvivorLetsAnAbortedNumberBeUsedAgain(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		hasPast   bool
+		survivors []int // hosts of the first site
+	}{
+		{"a restarted delegate and its hosts", true, []int{0, 1, 2}},
+		{"plain hosts alone", true, []int{1, 2}},
+		{"a delegate of a new job", false, []int{0}},
+		{"a plain host of a new job", false, []int{2}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 1, 3, 1, 1)
+			w.amnesia = true
+			w.each(w.start)
+			if c.hasPast {
+				w.commitOne()
+				w.start(w.at(0, 0))
+			}
+			var survivors []*node
+			for _, host := range c.survivors {
+				survivors = append(survivors, w.at(0, host))
+			}
+			// The second round shows that a skip is itself remembered before its numbers are used.
+			for range 2 {
+				w.abortUnheard(survivors...)
+				w.each(func(n *node) {
+					if !slices.Contains(survivors, n) {
+						w.start(n)
+					}
+				})
+			}
+			w.route = steady
+			w.commitOne()
+		})
+	}
+}

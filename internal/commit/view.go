@@ -79,12 +79,12 @@ func (m *Member) rosterHash() uint64 {
 	return h
 }
 
-// proposal returns the view that this delegate would install, if any.
-func (m *Member) proposal() view {
+// candidate returns the view that the sites' reports add up to, if all are ready.
+func (m *Member) candidate() view {
 	if !m.free() {
 		return view{}
 	}
-	v := view{first: m.pooled(m.neighbours).ledger.next}
+	v := view{first: max(m.pooled(m.neighbours).ledger.next, m.floor)}
 	if !allReady(m.neighbours, v.first) {
 		return view{}
 	}
@@ -101,30 +101,25 @@ func (m *Member) proposal() view {
 	return v
 }
 
+// proposal returns the view that this delegate would install: the candidate, once
+// all its hosts have noted the offer (offer.go).
+func (m *Member) proposal() view {
+	v := m.candidate()
+	if v.id == 0 || slices.ContainsFunc(m.locals, func(p *peer) bool { return !p.state.covers(v) }) {
+		return view{}
+	}
+	return v
+}
+
 // formView installs the proposal if every delegate has made it.
 func (m *Member) formView() bool {
+	m.noteOffer(m.candidate())
 	v := m.proposal()
-	if m.veteran && m.offered.id == 0 {
-		m.offered = v
-	}
 	if v.id == 0 || slices.ContainsFunc(m.remotes, func(p *peer) bool { return p != nil && p.state.proposal != v.id }) {
 		return false
 	}
-	m.enter(v, m.pooled(m.neighbours).ledger)
+	m.enter(v, m.skippedToFloor(m.pooled(m.neighbours).ledger))
 	return m.inView()
-}
-
-// abandonOffer skips to the next era if most delegates have restarted since this
-// one proposed a view. They may have installed it unheard, and aborted its steps.
-func (m *Member) abandonOffer() {
-	if m.offered.id == 0 {
-		return
-	}
-	if gone := m.gone(m.offered); m.headless(gone) {
-		m.offered = view{}
-		// The last fault again: a new one would show hosts the abort of a step that may never have begun.
-		m.adopt(m.ledger.abandoned(m.ledger.lastFault(m.restartOf(gone).Site)))
-	}
 }
 
 // invitedBy reports whether a neighbour speaks of a new view with a place for
@@ -146,7 +141,7 @@ func (m *Member) enter(v view, l ledger) {
 		m.ledger = l
 		m.history.extend(v.first, l)
 	}
-	m.veteran, m.view, m.offered, m.roster = true, v, view{}, nil
+	m.veteran, m.view, m.offers, m.roster = true, v, offers{}, nil
 	if m.delegate && v.seats[m.site].roster == m.rosterHash() {
 		m.roster = make([]uint64, len(m.locals))
 		for i, p := range m.locals {

@@ -15,8 +15,9 @@ const (
 	// ackRepeats is how many acknowledgements in a row may be lost at no cost.
 	ackRepeats = 6
 
-	// Frames that never complete are dropped after partialLife, and there are at
-	// most maxPartial. The endpoints repair what the lane could not.
+	// A frame that gets no shard for partialLife is dropped, and there are at most
+	// maxPartial. The endpoints repair what the lane could not. Counting from a frame's
+	// first shard would lose, on a slow link, shards that have been acknowledged.
 	maxPartial  = 1024
 	partialLife = 10 * time.Second
 )
@@ -50,7 +51,7 @@ type Receiver struct {
 type partial struct {
 	block
 	id    uint64
-	begun time.Time
+	grown time.Time // when its last shard came
 }
 
 // NewReceiver returns the receiver of a lane. deliver keeps the frames, and must not call back.
@@ -117,6 +118,7 @@ func (r *Receiver) place(now time.Time, id uint64, length, index, data int, shar
 		return ErrRejected
 	}
 	copy(p.shard(index), shard)
+	p.grown = now
 	if p.have |= 1 << index; !p.complete() {
 		return nil
 	}
@@ -133,7 +135,7 @@ func (r *Receiver) begin(now time.Time, id uint64, length, data int) *partial {
 	if now.Sub(r.swept) > partialLife/10 {
 		r.swept = now
 		for _, p := range r.partials {
-			if now.Sub(p.begun) > partialLife {
+			if now.Sub(p.grown) > partialLife {
 				r.end(p)
 			}
 		}

@@ -64,7 +64,7 @@ func (s *script) wait(d time.Duration) {
 // until stops within a millisecond of the condition coming true.
 func (s *script) until(what string, done func() bool) {
 	s.t.Helper()
-	for end := s.now + 2*patience; !done(); s.wait(time.Millisecond) {
+	for end := s.now + patience; !done(); s.wait(time.Millisecond) {
 		s.expect(s.now < end, "it never came about that %s", what)
 	}
 }

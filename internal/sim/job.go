@@ -129,11 +129,11 @@ func (j *job) headless() bool {
 }
 
 // forgotten reports whether the job may use a step's number again. A job's past
-// ends with the last host that took part in it; and with a majority of delegates,
-// so do the aborts that only the dead saw.
+// ends only when every host has restarted, and none is left that took part in the step.
 func (j *job) forgotten(r *record) bool {
 	alive := func(p *process) bool { return !p.dead }
-	return j.headless() && !slices.ContainsFunc(r.witnesses, alive) && !slices.ContainsFunc(r.voters, alive)
+	inFirstLife := func(m *machine) bool { return m.lives == 1 && m.running() }
+	return !slices.ContainsFunc(j.members, inFirstLife) && !slices.ContainsFunc(r.witnesses, alive) && !slices.ContainsFunc(r.voters, alive)
 }
 
 // witness judges an outcome that a host has been told. commits is its count of them.

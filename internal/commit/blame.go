@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
@@ -71,11 +70,9 @@ func (m *Member) suspectInView() Fault {
 		if p == nil {
 			continue
 		}
-		s, f := m.round.sites[i].stage, m.round.sites[i].suspect
+		s, f := m.round.sites[i].stage, m.ownWord(i)
 		if m.quiet(p) {
 			s, f = absent, absent.fault(p.host)
-		} else if !f.exists() {
-			f = s.fault(p.host)
 		}
 		if suspicion[s] > suspicion[worst] {
 			worst, suspect = s, f
@@ -85,6 +82,15 @@ func (m *Member) suspectInView() Fault {
 		return m.localSuspect()
 	}
 	return suspect
+}
+
+// ownWord returns what another site last said of its slowest host.
+func (m *Member) ownWord(position int) Fault {
+	site := &m.round.sites[position]
+	if site.suspect.exists() {
+		return site.suspect
+	}
+	return site.stage.fault(m.cfg.Hosts[position][0])
 }
 
 func (m *Member) suspectWhileFree() Fault {
@@ -190,68 +196,17 @@ func (m *Member) fair(f Fault) Fault {
 	return f
 }
 
-// noteMissed records the delegates that this one cannot vouch for in this step. It
-// takes half the silence that a charge does, so a true charge finds it already noted.
+// missTime is half the silence that a charge takes, so that a true charge finds it already noted.
+func (m *Member) missTime() time.Duration { return m.quietTime() / 2 }
+
+// noteMissed records the delegates that this one cannot vouch for in this step.
 func (m *Member) noteMissed() {
 	for i, p := range m.remotes {
-		if p != nil && m.reached(p.heard.Add(m.quietTime()/2)) {
+		if p != nil && m.reached(p.heard.Add(m.missTime())) {
 			site := &m.round.sites[m.site]
 			site.missed = site.missed.With(mesh.Site(i))
 		}
 	}
-}
-
-// verdict returns the reason that a ballot gives for an abort. A site that a third
-// has heard all along is not silent: failing any other reason, its accuser is deaf.
-func (m *Member) verdict(b ballot) Fault {
-	var upheld, deaf Fault
-	for n := range m.round.sites {
-		i := (m.site + n) % len(m.round.sites) // a tie goes to this site's own
-		if f := m.round.sites[i].complaint; m.refuted(b, i, f) {
-			deaf = deaf.or(hostFault(m.cfg.Hosts[i][0], Silent, "cannot hear a site that others hear"))
-		} else {
-			upheld = upheld.or(f)
-		}
-	}
-	switch {
-	case upheld.Cause == Late:
-		return m.mostBlamed(upheld)
-	case upheld.exists():
-		return upheld
-	}
-	return deaf
-}
-
-// mostBlamed returns a charge of lateness against the site that most sites name, and f on
-// a tie. One site alone may be going by old news, having missed a vote that the rest heard.
-// But it is sure of itself: if it has not voted, a charge against it wins a tie.
-func (m *Member) mostBlamed(f Fault) Fault {
-	var accusers [mesh.MaxSites]int
-	for _, s := range m.round.sites {
-		if s.complaint.Cause == Late {
-			accusers[s.complaint.Site]++
-		}
-	}
-	for _, s := range m.round.sites {
-		g := s.complaint
-		lead, admitted := accusers[g.Site]-accusers[f.Site], g.Site == m.cfg.Self.Site && !m.round.sites[m.site].voted
-		if g.Cause == Late && (lead > 0 || lead == 0 && admitted && g.Site != f.Site) {
-			f = g
-		}
-	}
-	return f
-}
-
-// refuted reports whether f charges a delegate with silence, and a witness says otherwise.
-// Only those who have promised the ballot count, since what they say is newer than the need for it.
-func (m *Member) refuted(b ballot, accuser int, f Fault) bool {
-	accused := slices.IndexFunc(m.cfg.Hosts, func(hosts []mesh.Host) bool { return f == absent.fault(hosts[0]) })
-	for i, witness := range m.round.sites {
-		if accused >= 0 && i != accuser && i != accused && witness.acceptor.promised == b && !witness.missed.Has(mesh.Site(accused)) {
-			return true
-		}
-	}
-	return false
 }
 
 // audible returns the positions of the view's delegates heard lately, and this one's.

@@ -37,7 +37,7 @@
 // Each step is one decree of Paxos among the delegates (round.go). The fast
 // ballot has no leader and can only carry commit: a delegate accepts it once it
 // sees every site's vote, so a commit takes two wide-area delays. An abort goes
-// through a led ballot, so that all hosts name the same site (blame.go).
+// through a led ballot, so that all hosts name the same site (blame.go, verdict.go).
 //
 // Where Paxos cannot run, a member that knows commit to be impossible, because
 // it has not voted, ends the view by itself (stranded.go).

@@ -165,6 +165,9 @@ func (m *Member) gossipWide() {
 		s := &m.round.sites[m.site]
 		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
 		r.complaint, r.missed, r.acceptor = s.complaint, s.missed, s.acceptor
+		if s.acceptor.promised > fast {
+			r.voters = s.voters // any sooner, each vote would cost a message between every two sites
+		}
 	} else if m.siteReady() {
 		r.ready, r.roster, r.proposal = true, m.rosterHash(), m.proposal().id
 	}

@@ -62,6 +62,7 @@ type report struct {
 	expired   bool         // a plain host's deadline passed; its delegate finds whom to blame
 	complaint Fault        // a wish to abort
 	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
+	voters    mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
 	acceptor  acceptor
 }
 
@@ -94,7 +95,7 @@ func (r *report) append(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
 	b = appendIDs(b, r.digest[0], r.digest[1])
 	b = appendFault(appendNumbers(b, bit(r.expired)), r.complaint)
-	b = appendNumbers(b, uint64(r.missed), uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
+	b = appendNumbers(b, uint64(r.missed), uint64(r.voters), uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
 	return appendFault(b, r.acceptor.value)
 }
 
@@ -122,7 +123,7 @@ func decode(b []byte) (*message, error) {
 	m.gone, m.spentAt = d.positions(), d.number(maxCounter)
 	m.opened, m.stage, m.voted = d.flag(), stage(d.number(uint64(finished))), d.flag()
 	m.digest = Digest{d.id(), d.id()}
-	m.expired, m.complaint, m.missed = d.flag(), d.fault(), d.positions()
+	m.expired, m.complaint, m.missed, m.voters = d.flag(), d.fault(), d.positions(), d.positions()
 	m.acceptor = acceptor{ballot(d.number(maxCounter)), ballot(d.number(maxCounter)), d.fault()}
 
 	if d.bad || len(d.rest) > 0 || m.incarnation == 0 || m.view.first > l.next || !l.valid() || !m.acceptor.valid() {
@@ -140,7 +141,7 @@ func (m *message) fits(sites mesh.SiteSet) bool {
 		}
 	}
 	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone|m.missed)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len()) &&
+		uint64(m.gone|m.missed|m.voters)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len()) &&
 		(m.offered.id == 0 || len(m.offered.seats) == sites.Len())
 }
 

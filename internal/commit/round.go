@@ -47,6 +47,7 @@ type part struct {
 	stage    stage
 	suspect  Fault
 	missed   mesh.SiteSet
+	voters   mesh.SiteSet
 	acceptor acceptor
 }
 
@@ -62,6 +63,7 @@ type round struct {
 	overdue  Fault     // who was to blame when a host of this site expired
 	brokenAt time.Time // when a restart was noticed
 	stirred  time.Time // when a ballot became needed, or the last one began
+	ledAt    time.Time // when this delegate began its own
 }
 
 func (m *Member) resetRound() {
@@ -93,7 +95,7 @@ func (m *Member) record(p *peer, msg *message) {
 	default:
 		return
 	}
-	*slot = part{msg.opened, msg.voted, msg.expired, msg.digest, msg.complaint, msg.stage, msg.suspect, msg.missed, msg.acceptor}
+	*slot = part{msg.opened, msg.voted, msg.expired, msg.digest, msg.complaint, msg.stage, msg.suspect, msg.missed, msg.voters, msg.acceptor}
 	if msg.opened {
 		m.round.noteOpen(m.now)
 	}
@@ -113,6 +115,11 @@ func (m *Member) tally() {
 	}
 	if sum.voted && !site.voted {
 		site.voted, site.digest = true, sum.digest
+	}
+	for i, s := range r.sites {
+		if s.voted {
+			site.voters = site.voters.With(mesh.Site(i))
+		}
 	}
 	site.opened = sum.opened
 	site.stage, _ = m.straggler()
@@ -228,12 +235,12 @@ func (m *Member) prepare() {
 	}
 	stretch := min(max(own.promised.attempt(), 1), 8)
 	if m.reached(r.stirred.Add(stagger * time.Duration(int64(turn)*stretch))) {
-		own.promised = own.promised.after(m.site)
+		own.promised, r.ledAt = own.promised.after(m.site), m.now
 	}
 }
 
 // propose gives this delegate's ballot its value, once a quorum has promised. If
-// the reason to abort has passed by then, the ballot waits for the votes.
+// there is no reason to abort by then, the ballot waits for one, or for the votes.
 func (m *Member) propose() {
 	r := &m.round
 	own := &r.sites[m.site].acceptor

@@ -205,6 +205,63 @@ func expectLateLeaderBlamed(w *world, missed int) {
 	w.expect(0, time.Second, Late, 0)
 }
 
+// The leader has finished, and has heard neither the charge nor the vote that would put it right.
+func TestALeaderDoesNotBlameAFinishedSiteOnOldNews(t *testing.T) {
+	w := joined(t, 1, 1, 1, 1, 1)
+	w.each(w.open)
+	w.pass(100 * time.Millisecond)
+	leader, unheard, late := w.at(0, 0), w.at(1, 0), w.at(3, 0)
+	w.route = dropping(func(from, to *node) bool { return from == unheard && to == leader })
+	w.voteExcept(late)
+	w.pass(time.Second)
+	w.run(leader, func() { leader.Expire(w.now, 0) })
+	w.expect(0, time.Second, Late, 3)
+}
+
+// The two sites that lack its vote would be a majority against it.
+func TestAFinishedSiteIsNotOutvotedByOldNews(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	w.each(w.open)
+	w.pass(100 * time.Millisecond)
+	finished, late := w.at(0, 0), w.at(2, 0)
+	w.route = dropping(func(from, _ *node) bool { return from == finished })
+	w.voteExcept(late)
+	w.pass(time.Second)
+	w.each(func(n *node) {
+		if n != finished {
+			w.run(n, func() { n.Expire(w.now, 0) })
+		}
+	})
+	w.route = steady
+	w.expect(0, time.Second, Late, 2)
+}
+
+// Nobody can tell whether it has finished, so it must not be called late.
+func TestASiteCutOffJustBeforeItsVoteIsCalledSilent(t *testing.T) {
+	for cut := range 3 {
+		w := joined(t, 1, 1, 1)
+		w.each(w.open)
+		w.pass(100 * time.Millisecond)
+		w.route = isolating(cut)
+		w.each(w.vote)
+		waiter := w.at((cut+1)%3, 0)
+		w.run(waiter, func() { waiter.Expire(w.now, 0) })
+		w.await("the majority", 2*time.Second, func(n *node) bool { return n.site == cut || knows(0)(n) })
+		w.route = steady
+		w.expect(0, time.Second, Silent, cut)
+	}
+}
+
+// Every vote has reached some site, but no site has them all.
+func TestAStepEndsThoughNoSiteIsLate(t *testing.T) {
+	w := joined(t, 1, 1, 1, 1)
+	w.route = dropping(func(from, to *node) bool { return from.site == (to.site+1)%4 })
+	w.each(w.vote)
+	w.pass(100 * time.Millisecond)
+	w.each(func(n *node) { w.run(n, func() { n.Expire(w.now, 0) }) })
+	w.expect(0, 2*time.Second, Silent, 0)
+}
+
 func TestAHostFarBehindIsToldNoOtherStepsFault(t *testing.T) {
 	w := joined(t, 2, 1, 1, 1, 1)
 	w.route = isolating(0)

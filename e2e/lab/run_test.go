@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -28,7 +29,7 @@ func TestEveryWayOfSummingVerifies(t *testing.T) {
 			t.Parallel()
 			sc := triangle()
 			sc.Job.DType = c.dtype
-			verify(t, append(flagsFor(t, sc), c.flags...)...)
+			verify(t, slices.Concat(flagsFor(t, sc), c.flags, []string{"--values", "mixed"})...)
 		})
 	}
 }
@@ -38,6 +39,31 @@ func TestEmbeddedScenariosVerify(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			verify(t, "--scenario", name, "--scale", "500", "--relays", "2", "--hosts", "1", "--steps", "2", "--compute", "0")
 		})
+	}
+}
+
+func TestAStepIsEnteredAfterItsBackwardPass(t *testing.T) {
+	t.Parallel()
+	sc := triangle()
+	sc.Job.BackwardS, sc.Job.Steps = 2, 2
+	report := verify(t, append(flagsFor(t, sc), "--dtype", "bf16")...)
+	if report.DType != "bf16" || report.Steps[0].StartS < 2 || report.Steps[0].SyncS <= 0 || report.Steps[1].StartS < 4 {
+		t.Errorf("%s, with steps %+v", report.DType, report.Steps)
+	}
+}
+
+func TestTenantsHaveShares(t *testing.T) {
+	t.Parallel()
+	sc := triangle()
+	sc.Job.Steps, sc.Job.ComputeS = 2, 4
+	sc.Links[0].JitterMs, sc.Links[0].LossBurstMs = 10, 10
+	sc.Tenants = []scenario.Tenant{{From: "a", To: "b", TCP: scenario.Cubic, Flows: 2}}
+	report := verify(t, flagsFor(t, sc)...)
+	if report.Unshaped != "" {
+		t.Skip("there are no tenants: ", report.Unshaped)
+	}
+	if len(report.Tenants) != 1 || report.Tenants[0].InSteps == nil || *report.Tenants[0].InSteps <= 0 {
+		t.Errorf("the report has %+v", report.Tenants)
 	}
 }
 

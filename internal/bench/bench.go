@@ -22,10 +22,14 @@ import (
 	"fmt"
 	"hash/fnv"
 	"log/slog"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/gradient"
 )
 
 const (
@@ -52,6 +56,7 @@ type runner struct {
 	control         []*braid.Group // the fewest groups that reach every host
 	streams         *streams
 	src, dst        []byte
+	gradients       *gradient.Step // the present iteration's
 }
 
 // Run measures from this host, and reports to out as it goes.
@@ -159,12 +164,14 @@ func (r *runner) iterate(ctx context.Context) error {
 // A shard is one ring's part of the gradient.
 type shard struct {
 	group    *braid.Group
-	pattern  pattern
+	ring     int
 	src, dst []byte
 }
 
 // prepare fills this host's shards with data new to the iteration.
 func (r *runner) prepare(iteration int, size int64) ([]shard, error) {
+	format, _ := gradient.ParseFormat(r.DType) // checked already
+	r.gradients = gradient.NewStep(format, gradient.Values(r.Values), r.sites, 0, iteration)
 	width := int64(r.dtype().Size())
 	lengths := divide(size/width, r.Rings, r.Skew)
 	var need int64
@@ -183,8 +190,8 @@ func (r *runner) prepare(iteration int, size int64) ([]shard, error) {
 			return nil, err
 		}
 		length := lengths[n] * width
-		s := shard{group, newPattern(r.dtype(), r.sites, iteration, n), src[:length:length], dst[:length:length]}
-		s.pattern.fill(s.src, r.job.Rank())
+		s := shard{group, n, src[:length:length], dst[:length:length]}
+		r.gradients.Fill(s.src, n, r.job.Rank())
 		shards = append(shards, s)
 		src, dst = src[length:], dst[length:]
 	}
@@ -258,10 +265,24 @@ func (r *runner) measure(ctx context.Context, it *Iteration, shards []shard) err
 	if it.Bytes == 0 {
 		it.elapsed = max(0, received.end.Sub(it.Start))
 	}
-	for _, s := range shards {
-		it.Wrong += s.pattern.countWrong(s.dst)
-	}
+	it.Wrong += r.countWrong(shards)
 	return nil
+}
+
+// countWrong uses every core, since it makes every site's input again.
+func (r *runner) countWrong(shards []shard) int64 {
+	var wrong atomic.Int64
+	var checking sync.WaitGroup
+	parts := runtime.GOMAXPROCS(0)
+	for part := range parts {
+		checking.Go(func() {
+			for _, s := range shards {
+				wrong.Add(r.gradients.CountWrong(s.dst, s.ring, part, parts))
+			}
+		})
+	}
+	checking.Wait()
+	return wrong.Load()
 }
 
 // commit runs a step until it commits, and counts the attempts.

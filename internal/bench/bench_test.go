@@ -2,59 +2,23 @@ package bench
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/gradient"
 )
 
 // python/tests/test_bench.py runs the command on a lab's hosts.
 
-// value decodes a positive normal number the slow way.
-func value(t braid.DType, element []byte) float64 {
-	switch bits := binary.LittleEndian.Uint16(element); t {
-	case braid.F16:
-		return math.Ldexp(1+float64(bits&1023)/1024, int(bits>>10)-15)
-	case braid.BF16:
-		return float64(math.Float32frombits(uint32(bits) << 16))
-	}
-	return float64(math.Float32frombits(binary.LittleEndian.Uint32(element)))
-}
-
-func TestPatternAcceptsOnlyTheTrueSum(t *testing.T) {
-	const count = 1000
-	for _, dtype := range []braid.DType{braid.F32, braid.BF16, braid.F16} {
-		for _, sites := range []int{1, 6, maxSites} {
-			p := newPattern(dtype, sites, 3, 5)
-			sumOf := func(contributors ...int) []byte {
-				sums, buf := make([]float64, count), make([]byte, count*p.width)
-				for _, site := range contributors {
-					p.fill(buf, site)
-					for i := range sums {
-						sums[i] += value(dtype, buf[i*p.width:])
-					}
-				}
-				buf = nil
-				for _, sum := range sums {
-					buf = append(buf, binary.LittleEndian.AppendUint32(nil, p.bits[int(sum)])[:p.width]...)
-				}
-				return buf
-			}
-			var all []int
-			for site := range sites {
-				all = append(all, site)
-			}
-			got := []int64{p.countWrong(sumOf(all...)), p.countWrong(sumOf(all[1:]...)), p.countWrong(sumOf(append(all, 0)...))}
-			if !slices.Equal(got, []int64{0, count, count}) {
-				t.Errorf("dtype %v, %d sites: wrong in the true sum, one short and one doubled: %v", dtype, sites, got)
-			}
-			if stale := newPattern(dtype, sites, 4, 5).countWrong(sumOf(all...)); stale < count/2 {
-				t.Errorf("dtype %v, %d sites: only %d of the last iteration's sums look wrong", dtype, sites, stale)
-			}
-		}
+func TestEveryWrongElementIsCountedOnce(t *testing.T) {
+	const elements = 5000
+	format, _ := gradient.ParseFormat("f32")
+	r := &runner{gradients: gradient.NewStep(format, gradient.Floats, 1, 0, 0)}
+	shards := []shard{{ring: 0, dst: make([]byte, 4*elements)}, {ring: 3, dst: make([]byte, 4*elements)}}
+	r.gradients.Fill(shards[1].dst, 3, 0) // with one site, the input is the sum
+	if got := r.countWrong(shards); got != elements {
+		t.Errorf("%d wrong, want the %d of the untouched shard", got, elements)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/gradient"
 )
 
 // Limits that catch a slip of the finger before it exhausts a host.
@@ -27,6 +28,7 @@ type Options struct {
 	Rings               int // shards of the gradient; 0 means one for each host
 	Skew                float64
 	DType, Schedule     string
+	Values              string
 	Streams             []StreamSet
 	Sites               []string // none means all
 	Hosts               int      // the first this many at each site; 0 means all
@@ -78,6 +80,9 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 	if _, err := braid.ParseDType(o.DType); err != nil {
 		return nil, fmt.Errorf("--dtype: %w", err)
 	}
+	if _, err := gradient.ParseValues(o.Values); err != nil {
+		return nil, fmt.Errorf("--values: %w", err)
+	}
 	if _, err := braid.ParseSchedule(o.Schedule); err != nil {
 		return nil, fmt.Errorf("--schedule: %w", err)
 	}
@@ -111,9 +116,6 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 	}
 	if !slices.Contains(hosts[self.Site], self.Host) {
 		return nil, fmt.Errorf("--sites and --hosts leave out this host, %s/%d", self.Site, self.Host)
-	}
-	if len(hosts) > maxSites {
-		return nil, fmt.Errorf("sums can be checked for at most %d sites: choose some with --sites", maxSites)
 	}
 	return hosts, nil
 }

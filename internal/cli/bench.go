@@ -72,6 +72,7 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.IntVarP(&opts.Iterations, "iters", "n", 5, "timed iterations of each size")
 	flags.IntVarP(&opts.Warmups, "warmup_iters", "w", 1, "untimed iterations before them")
 	flags.StringVarP(&opts.DType, "dtype", "d", "f32", "f32, bf16 or f16")
+	flags.StringVar(&opts.Values, "values", "floats", valuesUsage)
 	flags.IntVar(&opts.Rings, "rings", 0, "shards of the gradient, dealt to a site's hosts in turn (default: one for each host)")
 	flags.Float64Var(&opts.Skew, "skew", 0, "shard i, from 1, has a size in proportion to i^-skew")
 	flags.StringVar(&opts.Schedule, "schedule", "auto", "auto, ring or trees")
@@ -84,6 +85,7 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.StringVar(&opts.Name, "name", "bench", "the job's name, to tell this run from an earlier one")
 	flags.BoolVar(&asJSON, "json", false, "write one JSON object a line: each iteration's times, and each size's row")
 	completeFlag(cmd, "dtype", "f32", "bf16", "f16")
+	completeFlag(cmd, "values", "floats", "integers", "mixed")
 	completeFlag(cmd, "schedule", "auto", "ring", "trees")
 	return cmd
 }

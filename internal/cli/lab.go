@@ -13,6 +13,8 @@ import (
 	"github.com/braid-net/braid/internal/lab/wan"
 )
 
+const valuesUsage = "floats like real gradients, integers that sum exactly, or mixed"
+
 func newLabCommand() *cobra.Command {
 	var (
 		options    lab.Options
@@ -49,12 +51,16 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.IntVar(&options.Steps, "steps", 0, "steps to run (default: the scenario's)")
 	flags.Float64Var(&computeS, "compute", 0, "`seconds` of silence between steps (default: the scenario's)")
 	flags.StringVar(&options.Schedule, "schedule", "auto", "how to all-reduce: auto, ring or trees")
+	flags.StringVar(&options.DType, "dtype", "", "f32, bf16 or f16 (default: the scenario's)")
+	flags.StringVar((*string)(&options.Values), "values", "", valuesUsage+" (default: floats, or mixed if the scenario has faults)")
 	flags.BoolVar(&options.Reproducible, "reproducible", false, "ask for the same bits whatever the network does")
 	flags.Float64Var(&options.StartAtS, "start-at", 0, "`seconds` into the capacity traces at which step 0 starts")
 	flags.DurationVar(&options.Timeout, "timeout", lab.DefaultTimeout, "limit on starting up, and on one step with its retries")
 	flags.StringVar(&reportFile, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.TraceFile, "trace", "", "write every link's true state, each 50 ms, to this CSV `file`")
 	completeFlag(cmd, "schedule", "auto", "ring", "trees")
+	completeFlag(cmd, "dtype", "f32", "bf16", "f16")
+	completeFlag(cmd, "values", "floats", "integers", "mixed")
 	cmd.AddCommand(
 		newLabUpCommand(),
 		newLabExecCommand(),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab/cluster"
+	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	Rings, Steps int
 	ComputeS     *float64
 	Schedule     string // "auto", "ring" or "trees"
+	DType        string
+	Values       gradient.Values // default: floats, or mixed if the scenario has faults
 	Reproducible bool
 	StartAtS     float64       // where on the traces' clock step 0 starts
 	Timeout      time.Duration // the limit on starting up, and on one step with its retries
@@ -134,14 +137,19 @@ func (o *Options) load() (*scenario.Scenario, error) {
 	if sc.Job.MinSites > 0 || sc.Job.StateBytes > 0 {
 		return nil, errors.New("job.min_sites, job.state_bytes: the lab cannot run elastic jobs yet; remove them")
 	}
-	if sc.Job.BackwardS > 0 {
-		return nil, errors.New("job.backward_s: the lab cannot run a backward pass yet; remove it")
-	}
+	sc.Job.DType = cmp.Or(o.DType, sc.Job.DType)
 	sc.Job.Rings, sc.Job.Steps = cmp.Or(o.Rings, sc.Job.Rings), cmp.Or(o.Steps, sc.Job.Steps)
 	if o.ComputeS != nil {
 		sc.Job.ComputeS = *o.ComputeS
 	}
 	sc.Faults = slices.DeleteFunc(sc.Faults, func(f scenario.Fault) bool { return f.Step >= sc.Job.Steps })
+	if len(sc.Faults) > 0 {
+		o.Values = cmp.Or(o.Values, gradient.Mixed)
+	}
+	o.Values, err = gradient.ParseValues(string(cmp.Or(o.Values, gradient.Floats)))
+	if err != nil {
+		return nil, fmt.Errorf("--values: %w", err)
+	}
 	return sc, sc.Validate()
 }
 

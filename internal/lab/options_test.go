@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
 )
@@ -39,9 +40,24 @@ func TestEveryEmbeddedScenarioBecomesAWorkload(t *testing.T) {
 	}
 }
 
+func TestOnlyRunsWithFaultsUseIntegersUnasked(t *testing.T) {
+	for _, c := range []struct {
+		scenario    string
+		asked, want gradient.Values
+	}{{"larkspur", "", gradient.Floats}, {"storm", "", gradient.Mixed}, {"storm", gradient.Floats, gradient.Floats}} {
+		options := Options{Setup: Setup{Scenario: c.scenario}, Values: c.asked}
+		_, err := options.load()
+		if err != nil || options.Values != c.want {
+			t.Errorf("%+v: got %q, %v", c, options.Values, err)
+		}
+	}
+}
+
 func TestBadOptionsAreNamed(t *testing.T) {
 	for want, options := range map[string]Options{
 		"--schedule": {Schedule: "star"},
+		"--values":   {Values: "zeros"},
+		"dtype":      {DType: "f64"},
 		"--paths":    {Setup: Setup{Paths: "all"}},
 		"--lanes":    {Setup: Setup{Lanes: "quic"}},
 		"--scale":    {Setup: Setup{Scale: -1}},

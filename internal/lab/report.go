@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/braid-net/braid/internal/lab/floor"
+	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
@@ -17,24 +18,27 @@ import (
 // Report is what a run measured; docs/lab.md explains each field. Bytes are as
 // measured, not scaled back up.
 type Report struct {
-	Scenario      string       `json:"scenario"`
-	Scale         float64      `json:"scale"`
-	Sites         int          `json:"sites"`
-	Relays        int          `json:"relays"` // in each site; the most, if sites differ
-	Hosts         int          `json:"hosts"`
-	Rings         int          `json:"rings"`
-	GradientBytes int64        `json:"gradient_bytes"`
-	PlannedSteps  int          `json:"planned_steps"`
-	ComputeS      float64      `json:"compute_s"`
-	Schedule      string       `json:"schedule"`
-	Paths         string       `json:"paths"`
-	Lanes         string       `json:"lanes"`
-	Reproducible  bool         `json:"reproducible"`
-	Seed          uint64       `json:"seed"`
-	Cores         int          `json:"cores"`
-	Floor         floor.Family `json:"floor"`
-	Unshaped      string       `json:"unshaped,omitempty"` // why the links were not emulated
-	Error         string       `json:"error,omitempty"`
+	Scenario      string          `json:"scenario"`
+	Scale         float64         `json:"scale"`
+	Sites         int             `json:"sites"`
+	Relays        int             `json:"relays"` // in each site; the most, if sites differ
+	Hosts         int             `json:"hosts"`
+	Rings         int             `json:"rings"`
+	GradientBytes int64           `json:"gradient_bytes"`
+	DType         string          `json:"dtype"`
+	Values        gradient.Values `json:"values"`
+	PlannedSteps  int             `json:"planned_steps"`
+	ComputeS      float64         `json:"compute_s"`
+	BackwardS     float64         `json:"backward_s,omitempty"`
+	Schedule      string          `json:"schedule"`
+	Paths         string          `json:"paths"`
+	Lanes         string          `json:"lanes"`
+	Reproducible  bool            `json:"reproducible"`
+	Seed          uint64          `json:"seed"`
+	Cores         int             `json:"cores"`
+	Floor         floor.Family    `json:"floor"`
+	Unshaped      string          `json:"unshaped,omitempty"` // why the links were not emulated
+	Error         string          `json:"error,omitempty"`
 
 	StartupS      float64 `json:"startup_s"`
 	Steps         []Step  `json:"steps"`
@@ -124,6 +128,7 @@ func newReport(sc *scenario.Scenario, o *Options, unshaped string) *Report {
 	r := &Report{
 		Scenario: sc.Name, Scale: o.Scale, Sites: len(sc.Sites),
 		Rings: sc.Job.Rings, GradientBytes: sc.Job.Bytes, PlannedSteps: sc.Job.Steps, ComputeS: sc.Job.ComputeS,
+		DType: sc.Job.DType, Values: o.Values, BackwardS: sc.Job.BackwardS,
 		Schedule: o.Schedule, Paths: o.Paths, Lanes: o.Lanes, Reproducible: o.Reproducible,
 		Seed: o.Network.Seed, Cores: runtime.NumCPU(), Floor: floorOf(sc, o), Unshaped: unshaped, Steps: []Step{},
 	}

@@ -183,7 +183,7 @@ func (r *runner) steps(ctx context.Context) error {
 func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, error) {
 	record := &record{scenario: r.scenario, entered: map[string]time.Time{}}
 	for _, site := range r.scenario.Sites {
-		at := due.Add(scenario.Seconds(r.random.Float64() * r.scenario.Job.StraggleS))
+		at := due.Add(scenario.Seconds(r.scenario.Job.BackwardS + r.random.Float64()*r.scenario.Job.StraggleS))
 		record.entered[site.Name], record.start = at, latest(record.start, at)
 	}
 	r.scheduleFaults(ctx, n, record.start)
@@ -246,7 +246,7 @@ func (r *runner) enter(ctx context.Context, n int, record *record) {
 	// Hosts are told ahead of time, and a site may be late, so the step has not begun yet.
 	var beginning sync.WaitGroup
 	beginning.Go(func() {
-		sleepUntil(ctx, record.start)
+		sleepUntil(ctx, record.start.Add(-scenario.Seconds(r.scenario.Job.BackwardS)))
 		r.shares.BeginStep()
 	})
 	defer r.shares.EndStep()

@@ -10,7 +10,10 @@ import (
 
 // workloadOf is the part of a scenario that hosts may know.
 func workloadOf(sc *scenario.Scenario, o *Options) (*workload.Workload, error) {
-	work := &workload.Workload{Seed: o.Network.Seed, DType: sc.Job.DType, Schedule: o.Schedule, Reproducible: o.Reproducible}
+	work := &workload.Workload{
+		Seed: o.Network.Seed, DType: sc.Job.DType, Values: o.Values, Backward: scenario.Seconds(sc.Job.BackwardS),
+		Schedule: o.Schedule, Reproducible: o.Reproducible,
+	}
 	if sc.Job.Bytes > 0 {
 		format, err := gradient.ParseFormat(sc.Job.DType)
 		if err != nil {

@@ -53,10 +53,7 @@ func sumOf(s *Step, shard, elements int, ranks ...int) []byte {
 		}
 	}
 	for i, x := range sum {
-		var word uint32
-		if math.Abs(x) >= 0x1p-14 {
-			word = f.encode(x)
-		}
+		word := f.encodeSum(x)
 		for b := range f.size {
 			buffer[i*f.size+b] = byte(word >> (8 * b))
 		}
@@ -64,13 +61,63 @@ func sumOf(s *Step, shard, elements int, ranks ...int) []byte {
 	return buffer
 }
 
+// encodeSum is encode for any sum of the format's numbers, once it is rounded: zero and subnormals too.
+func (f Format) encodeSum(x float64) uint32 {
+	least := f.decode(1)
+	if math.Abs(x) >= math.Ldexp(least, f.precision-1) {
+		return f.encode(x)
+	}
+	word := uint32(math.Abs(x) / least)
+	if x < 0 {
+		word |= 1 << (8*f.size - 1)
+	}
+	return word
+}
+
+func firstRanks(n int) (ranks []int) {
+	for rank := range n {
+		ranks = append(ranks, rank)
+	}
+	return ranks
+}
+
+// The bound is loosest for bf16 and many sites. Even there, it must catch each
+// chunk on its own, down to one far smaller than a packet.
+func TestTheRoundingBoundHidesNoLostOrDoubledChunk(t *testing.T) {
+	const chunk, chunks = 64, 200
+	for _, name := range []string{"f32", "bf16", "f16"} {
+		for _, sites := range []int{2, 3, 6, 16} {
+			s, all := NewStep(mustFormat(t, name), Floats, sites, 1, 0), firstRanks(sites)
+			right := sumOf(s, 0, chunk*chunks, all...)
+			if err := s.Check(right, 0, 0, 1); err != nil {
+				t.Fatalf("%s, %d sites: %v", name, sites, err)
+			}
+			for bug, wrong := range map[string][]byte{
+				"lost":      sumOf(s, 0, chunk*chunks, all[1:]...),
+				"doubled":   sumOf(s, 0, chunk*chunks, append(all, 0)...),
+				"misplaced": slices.Concat(right[chunk*s.format.size:], right[:chunk*s.format.size]),
+			} {
+				t.Logf("%s, %d sites, %s: %.3f of the elements show it", name, sites, bug, float64(s.CountWrong(wrong, 0, 0, 1))/(chunk*chunks))
+				for at := 0; at < len(right); at += chunk * s.format.size {
+					// Only the block with the planted chunk is checked, to save time.
+					result := slices.Clone(right)
+					copy(result[at:], wrong[at:][:chunk*s.format.size])
+					if s.Check(result, 0, at/s.format.size/blockLen, chunk*chunks/blockLen) == nil {
+						t.Errorf("%s, %d sites: a %s chunk at byte %d passed", name, sites, bug, at)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestCheckPassesOnlyTheRightSum(t *testing.T) {
-	const shard, elements = 7, 3*checkBlock + 3
+	const shard, elements = 7, 3*blockLen + 3
 	all := []int{4, 2, 0, 1, 5, 3}
 	for _, name := range []string{"f32", "bf16", "f16"} {
 		for _, step := range []int{0, floatEvery - 1} {
 			t.Run(fmt.Sprint(name, "/", step), func(t *testing.T) {
-				s := NewStep(mustFormat(t, name), len(all), 1, step)
+				s := NewStep(mustFormat(t, name), Mixed, len(all), 1, step)
 				if err := s.Check(sumOf(s, shard, elements, all...), shard, 0, 1); err != nil {
 					t.Fatal(err)
 				}
@@ -78,7 +125,7 @@ func TestCheckPassesOnlyTheRightSum(t *testing.T) {
 					"a double add":   sumOf(s, shard, elements, append(slices.Clone(all), 2)...),
 					"a lost input":   sumOf(s, shard, elements, all[1:]...),
 					"another shard":  sumOf(s, shard+1, elements, all...),
-					"another step":   sumOf(NewStep(s.format, len(all), 1, step+floatEvery), shard, elements, all...),
+					"another step":   sumOf(NewStep(s.format, Mixed, len(all), 1, step+floatEvery), shard, elements, all...),
 					"untouched data": make([]byte, elements*s.format.size),
 					"NaN":            slices.Repeat([]byte{0xff}, elements*s.format.size),
 				} {
@@ -92,8 +139,8 @@ func TestCheckPassesOnlyTheRightSum(t *testing.T) {
 }
 
 func TestEachElementIsInExactlyOnePart(t *testing.T) {
-	const elements, parts = 2*checkBlock + 1, 5
-	s := NewStep(mustFormat(t, "f32"), 2, 1, 0)
+	const elements, parts = 2*blockLen + 1, 5
+	s := NewStep(mustFormat(t, "f32"), Integers, 2, 1, 0)
 	result := sumOf(s, 0, elements, 0, 1)
 	for i := range elements {
 		result[4*i] ^= 1
@@ -129,7 +176,7 @@ func TestStreamCatchesAnyChangedByte(t *testing.T) {
 }
 
 func BenchmarkFill(b *testing.B) {
-	s, data := NewStep(mustFormat(b, "f32"), 6, 1, 0), make([]byte, 16<<20)
+	s, data := NewStep(mustFormat(b, "f32"), Floats, 6, 1, 0), make([]byte, 16<<20)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
 		s.Fill(data, 0, 0)
@@ -137,7 +184,7 @@ func BenchmarkFill(b *testing.B) {
 }
 
 func BenchmarkCheckOfSixRanks(b *testing.B) {
-	s := NewStep(mustFormat(b, "f32"), 6, 1, 0)
+	s := NewStep(mustFormat(b, "f32"), Floats, 6, 1, 0)
 	result := sumOf(s, 0, 4<<20, 0, 1, 2, 3, 4, 5)
 	b.SetBytes(int64(len(result)))
 	for b.Loop() {

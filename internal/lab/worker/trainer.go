@@ -24,6 +24,7 @@ type trainer struct {
 	seed   uint64
 	dtype  braid.DType
 	format gradient.Format
+	values gradient.Values
 	shards []shard
 
 	step      int
@@ -35,6 +36,7 @@ type trainer struct {
 type shard struct {
 	ring  int
 	group *braid.Group
+	lead  time.Duration // how long before its site enters a step it is ready
 	src   []byte
 	dst   [2][]byte // by step, in turn, so that peers can still fetch the last result
 }
@@ -51,7 +53,7 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 		return nil, fmt.Errorf("join the job: %w", err)
 	}
 	log.Info("joined the job", "commits", job.Commits())
-	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format}
+	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values}
 	hosts := endpoint.Sites()[job.Rank()].Hosts // the job spans every site
 	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
 		group, err := job.Group(ring)
@@ -60,21 +62,22 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 			return nil, fmt.Errorf("open ring %d: %w", ring, err)
 		}
 		size := work.Shards[ring]
-		t.shards = append(t.shards, shard{ring, group, make([]byte, size), [2][]byte{touched(size), touched(size)}})
+		lead := time.Duration(float64(work.Backward) * (1 - float64(ring+1)/float64(len(work.Shards))))
+		t.shards = append(t.shards, shard{ring, group, lead, make([]byte, size), [2][]byte{touched(size), touched(size)}})
 	}
 	return t, nil
 }
 
 func (t *trainer) prepare(step int) {
 	t.step, t.committed = step, false
-	t.gradients = gradient.NewStep(t.format, len(t.job.Sites()), t.seed, step)
+	t.gradients = gradient.NewStep(t.format, t.values, len(t.job.Sites()), t.seed, step)
 	for _, s := range t.shards {
 		t.gradients.Fill(s.src, s.ring, t.job.Rank())
 	}
 }
 
-// run tries the prepared step until it commits or ctx ends.
-func (t *trainer) run(ctx context.Context, finished *workload.Finished) error {
+// run tries the prepared step until it commits or ctx ends. The site enters the step at the time given.
+func (t *trainer) run(ctx context.Context, entry time.Time, finished *workload.Finished) error {
 	defer func() { finished.JobEnd = time.Now() }()
 	finished.Outcome = workload.InDoubt
 	for !t.committed && ctx.Err() == nil {
@@ -86,7 +89,7 @@ func (t *trainer) run(ctx context.Context, finished *workload.Finished) error {
 		case t.open == nil:
 			t.open, err = t.job.Begin(ctx)
 		default:
-			err = t.attempt(ctx, finished)
+			err = t.attempt(ctx, entry, finished)
 		}
 		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("step %d: %w", t.step, err)
@@ -98,12 +101,13 @@ func (t *trainer) run(ctx context.Context, finished *workload.Finished) error {
 	return nil
 }
 
-// attempt puts every shard into the open step, and records how that ends.
-func (t *trainer) attempt(ctx context.Context, finished *workload.Finished) error {
+// attempt puts every shard into the open step as it becomes ready, and records how that ends.
+func (t *trainer) attempt(ctx context.Context, entry time.Time, finished *workload.Finished) error {
 	step := t.open
 	t.open = nil
 	ops := make([]*braid.Op, len(t.shards))
 	for i, s := range t.shards {
+		sleepUntil(ctx, entry.Add(-s.lead))
 		ops[i] = step.AllReduce(ctx, s.group, s.dst[t.step%2], s.src, t.dtype, braid.Sum)
 	}
 	summed := make(chan time.Time, 1)

@@ -70,6 +70,7 @@ type worker struct {
 	endpoint *braid.Endpoint
 	log      *slog.Logger
 	trainer  *trainer // nil without a job
+	backward time.Duration
 	streamer atomic.Pointer[streamer]
 	sampler  *sampler          // from Enter to Check
 	reported workload.Counters // as of the last Check
@@ -112,6 +113,7 @@ func (w *worker) join(ctx context.Context, work *workload.Workload) error {
 		return err
 	}
 	w.streamer.Store(s)
+	w.backward = work.Backward
 	if err := w.endpoint.Ready(ctx); err != nil {
 		return fmt.Errorf("wait for paths: %w", err)
 	}
@@ -133,17 +135,21 @@ func (w *worker) enter(ctx context.Context, enter workload.Enter) (*workload.Fin
 	ctx, cancel := context.WithDeadline(ctx, enter.Deadline)
 	defer cancel()
 	w.sampler = startSampler(w.endpoint, enter.Start)
-	sleep(ctx, time.Until(enter.At))
 
 	s, finished := w.streamer.Load(), new(workload.Finished)
 	var starting sync.WaitGroup
 	defer starting.Wait()
-	starting.Go(s.start)
+	starting.Go(func() {
+		sleepUntil(ctx, enter.At)
+		s.start()
+	})
 	if w.trainer != nil {
-		if err := w.trainer.run(ctx, finished); err != nil {
+		sleepUntil(ctx, enter.At.Add(-w.backward))
+		if err := w.trainer.run(ctx, enter.At, finished); err != nil {
 			return nil, err
 		}
 	}
+	starting.Wait()
 	finished.Read, finished.Unread = s.wait(ctx)
 	return finished, nil
 }
@@ -187,6 +193,13 @@ func sleep(ctx context.Context, d time.Duration) bool {
 		return true
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// sleepUntil returns at a time, at once if that has passed, or when ctx ends.
+func sleepUntil(ctx context.Context, t time.Time) {
+	if time.Now().Before(t) {
+		sleep(ctx, time.Until(t))
 	}
 }
 

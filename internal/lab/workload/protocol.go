@@ -27,7 +27,7 @@ type Command struct {
 
 // Enter starts the prepared step. The reply comes when the host has finished it.
 type Enter struct {
-	At       time.Time // when this host enters
+	At       time.Time // when this host enters; a backward pass comes before
 	Start    time.Time // when the last site does; the origin of samples
 	Deadline time.Time // when to stop retrying
 }

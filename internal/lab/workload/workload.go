@@ -2,7 +2,12 @@
 // commands that pace it. Nothing here describes a link.
 package workload
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/gradient"
+)
 
 // Host names a training host.
 type Host struct {
@@ -17,6 +22,8 @@ type Workload struct {
 	Seed         uint64
 	Shards       []int // bytes in each ring's shard; none without a job
 	DType        string
+	Values       gradient.Values
+	Backward     time.Duration // over which the shards become ready, the last as the host enters
 	Schedule     string
 	Reproducible bool
 	Streams      []Stream // a stream's position is its name

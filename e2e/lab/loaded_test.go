@@ -42,7 +42,7 @@ func startLoaded(t *testing.T, flags ...string) *loaded {
 	free.Close()
 	l := &loaded{t: t, page: "http://" + free.Addr().String(), report: filepath.Join(t.TempDir(), "report.json")}
 	l.running = start(t, "ready in", slices.Concat(flagsFor(t, triangle()),
-		[]string{"--steps", "100000", "--page", free.Addr().String(), "--report", l.report}, flags)...)
+		[]string{"--steps", "100000", "--values", "mixed", "--page", free.Addr().String(), "--report", l.report}, flags)...)
 	if l.first = l.describe(t); l.first.Unshaped != "" {
 		t.Skip("nodes have no machines of their own: ", l.first.Unshaped)
 	}

@@ -3,6 +3,7 @@ package endpoint_test
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"runtime"
 	"testing"
 	"time"
@@ -161,4 +162,72 @@ func TestGroupsDoNotWaitForEachOther(t *testing.T) {
 	submit(1, large)
 	submit(2, large)
 	o.commit(steps)
+}
+
+func TestAClosedStreamWaitsForItsReader(t *testing.T) {
+	for name, cutOff := range map[string]bool{"that is slow": false, "that is cut off": true} {
+		o := newOverlay(t, 2)
+		near, far := o.connect(o.listen(1))
+		o.writeAndClose(near, megabyte)
+		o.passTime(6*time.Minute, cutOff)
+		if read, err := o.readAll(far); read != len(megabyte) || err != io.EOF {
+			t.Errorf("a reader %s got %d bytes of %d, and then %v", name, read, len(megabyte), err)
+		}
+	}
+}
+
+func TestAStreamWaitsThoughItsListenerHasNotHeardThatItIsOpen(t *testing.T) {
+	o := newOverlay(t, 2)
+	l := o.listen(1)
+	near := o.sites[0].Streams.Dial(o.now, mesh.Host{Site: 1}, port)
+	o.until(time.Second, "dialling", near.Established)
+	o.writeAndClose(near, []byte("all of it"))
+	o.passTime(6*time.Minute, true)
+	var far *stream.Stream
+	o.until(time.Minute, "accepting", func() bool {
+		far = l.Accept()
+		return far != nil
+	})
+	if read, err := o.readAll(far); read != len("all of it") || err != io.EOF {
+		t.Errorf("the reader got %d bytes, and then %v", read, err)
+	}
+}
+
+func TestAClosedStreamIsDroppedWhenItsHostLeavesTheCluster(t *testing.T) {
+	o := newOverlay(t, 2)
+	near, _ := o.connect(o.listen(1))
+	o.writeAndClose(near, megabyte)
+	o.sites[0].SetHosts([]int{1, 0})
+	o.until(time.Minute, "dropping it", func() bool { return o.sites[0].Streams.Buffered() == 0 })
+}
+
+func (o *overlay) writeAndClose(s *stream.Stream, data []byte) {
+	o.until(time.Second, "writing", func() bool {
+		n, _ := s.Write(o.now, data)
+		data = data[n:]
+		return len(data) == 0
+	})
+	s.Close(o.now)
+}
+
+func (o *overlay) readAll(s *stream.Stream) (read int, err error) {
+	buffer := make([]byte, 1<<20)
+	o.until(time.Minute, "reading", func() bool {
+		var n int
+		n, err = s.Read(o.now, buffer)
+		read += n
+		return err != nil
+	})
+	return read, err
+}
+
+// passTime steps for a while; if cutOff, with every packet made invalid.
+func (o *overlay) passTime(d time.Duration, cutOff bool) {
+	if cutOff {
+		o.tamper = func(p *wire.Packet) { p.From = 0 }
+	}
+	for end := o.now.Add(d); o.now.Before(end); {
+		o.step()
+	}
+	o.tamper = nil
 }

@@ -46,8 +46,10 @@ const (
 const (
 	maxStreams = 1 << 16
 	maxBacklog = 8192 // accepted and not yet handed over, for each listener
-	// linger is how long a closed or half-open stream waits for a peer that says nothing.
-	linger = 5 * time.Minute
+	// halfOpenLife is how long a half-open stream keeps its place in a crowded backlog.
+	halfOpenLife = 5 * time.Minute
+	// sweepEvery is seldom, because a sweep visits every stream.
+	sweepEvery = 30 * time.Second
 )
 
 // Mux is all the streams of one endpoint.
@@ -144,7 +146,7 @@ func (m *Mux) Dial(now time.Time, to mesh.Host, port uint16) *Stream {
 
 func (m *Mux) add(now time.Time, peer mesh.Host, port uint16) *Stream {
 	m.lastID++
-	s := &Stream{mux: m, id: m.lastID, peer: peer, port: port, Notify: func() {}, active: now}
+	s := &Stream{mux: m, id: m.lastID, peer: peer, port: port, Notify: func() {}, created: now}
 	s.out.limit, s.in.limit = baseWindow, baseWindow
 	m.streams[s.id] = s
 	m.transport.Watch(now, peer)
@@ -187,7 +189,6 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 		}
 		return transport.Repeated
 	}
-	s.active = now
 	return s.deliver(now, kind, number, r.Rest(), f)
 }
 
@@ -233,14 +234,14 @@ func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
 	}
 }
 
-// Tick gives up on streams that nobody holds and whose peer is silent.
+// Tick gives up on streams that nobody will ever finish.
 func (m *Mux) Tick(now time.Time) {
-	if now.Sub(m.swept) < linger/10 {
+	if now.Sub(m.swept) < sweepEvery {
 		return
 	}
 	m.swept = now
 	for _, s := range m.all() {
-		if (s.closed || s.listener != nil) && now.Sub(s.active) > linger {
+		if s.abandoned(now) {
 			s.Abort(now)
 		}
 	}

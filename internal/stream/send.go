@@ -252,7 +252,6 @@ func (s *Stream) resume(now time.Time) {
 func (c *chunk) Acked(now time.Time) {
 	s := c.stream
 	o, pool := &s.out, &s.mux.send
-	s.active = now
 	pool.acked.add(now, c.size)
 	o.acked.add(now, c.size)
 	c.release()

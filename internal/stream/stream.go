@@ -25,7 +25,7 @@ type Stream struct {
 	closed      bool // by its user
 	gone        bool // from the mux
 	err         error
-	active      time.Time
+	created     time.Time
 
 	out sender
 	in  receiver
@@ -44,6 +44,18 @@ func (s *Stream) Established() bool { return s.established }
 func (s *Stream) Err() error { return s.err }
 
 func (s *Stream) dialling() bool { return !s.established && s.listener == nil }
+
+// abandoned reports whether to give up on a stream that no user holds. Time alone
+// is no reason: its reader may be slow, paused or cut off, and still want the data.
+// But diallers that died halfway must not fill a listener's backlog for good.
+func (s *Stream) abandoned(now time.Time) bool {
+	if s.listener != nil {
+		crowded := s.listener.pending > maxBacklog/2
+		return (crowded || s.listener.closed) && now.Sub(s.created) > halfOpenLife
+	}
+	leftCluster := int(s.peer.ID) >= s.mux.transport.Hosts()[s.peer.Site]
+	return s.closed && leftCluster
+}
 
 func (s *Stream) control(now time.Time, kind byte, number uint64) *transport.Message {
 	return s.mux.control(now, s.peer, kind, s.peerID, number)
@@ -112,7 +124,7 @@ func (s *Stream) Close(now time.Time) {
 		s.Abort(now)
 		return
 	}
-	s.closed, s.active = true, now
+	s.closed = true
 	if !s.gone && (!s.in.ended || s.in.read < s.in.end) {
 		s.control(now, kindStop, 0)
 	}

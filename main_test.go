@@ -37,6 +37,7 @@ const (
 	restartingHost = iota + 1
 	closingHost
 	stalledHost
+	forwardingHost
 	absentHost
 	hostsPerSite
 )

@@ -38,6 +38,7 @@ const (
 type Forwarder struct {
 	endpoint *braid.Endpoint
 	allowed  []config.Destination
+	tunnels  []net.Addr
 	log      *slog.Logger
 
 	ctx     context.Context
@@ -62,11 +63,15 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 			f.Close()
 			return nil, fmt.Errorf("open the tunnel to %s: %w", tunnel.To, err)
 		}
+		f.tunnels = append(f.tunnels, ln.Addr())
 		log.Info("tunnel open", "listen", ln.Addr(), "via", tunnel.Via, "to", tunnel.To)
 		f.serve(ln, func(conn net.Conn) error { return f.carry(conn.(*net.TCPConn), tunnel) })
 	}
 	return f, nil
 }
+
+// Tunnels returns the address that each tunnel listens on.
+func (f *Forwarder) Tunnels() []net.Addr { return f.tunnels }
 
 // Close resets the connections being carried, and waits for them to end.
 func (f *Forwarder) Close() {
@@ -118,7 +123,7 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 		return fmt.Errorf("reach %s through %s: %w", tunnel.To, tunnel.Via, err)
 	}
 	abort()
-	return splice(f.ctx, tcp, stream)
+	return join(f.ctx, tcp, stream)
 }
 
 // deliver is the far end.
@@ -145,7 +150,7 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		return err
 	}
 	abort()
-	return splice(f.ctx, tcp, stream)
+	return join(f.ctx, tcp, stream)
 }
 
 func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {

@@ -29,8 +29,8 @@ func TestAllows(t *testing.T) {
 }
 
 func FuzzText(f *testing.F) {
-	f.Add([]byte("\x01\x09store:443GET /"))
-	f.Add([]byte("\x01\xffshort"))
+	f.Add([]byte("\x02\x09store:443GET /"))
+	f.Add([]byte("\x02\xffshort"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)
 		text, err := readText(r)
@@ -41,6 +41,22 @@ func FuzzText(f *testing.F) {
 		writeText(&again, text)
 		if consumed := data[:len(data)-r.Len()]; !bytes.Equal(again.Bytes(), consumed) {
 			t.Errorf("read %q from %q", text, consumed)
+		}
+	})
+}
+
+// FuzzRecords also shows that a stream that is cut anywhere does not end cleanly.
+func FuzzRecords(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x02hi\x00\x00\x00\x00"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := bytes.NewReader(data)
+		if receiveRecords(new(bytes.Buffer), r) != nil {
+			return
+		}
+		for size := range len(data) - r.Len() {
+			if receiveRecords(new(bytes.Buffer), bytes.NewReader(data[:size])) == nil {
+				t.Errorf("the first %d bytes of %q end cleanly", size, data)
+			}
 		}
 	})
 }

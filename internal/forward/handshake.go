@@ -10,7 +10,7 @@ import (
 // that many bytes. The near side's is the destination. The far side's is its
 // reason to refuse, or empty once it has connected.
 const (
-	version = 1
+	version = 2
 	maxText = 255
 )
 

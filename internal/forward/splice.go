@@ -2,57 +2,143 @@ package forward
 
 import (
 	"context"
-	"io"
+	"errors"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/braid-net/braid"
 )
 
-// copyBuffer lets one read fill several chunks.
-const copyBuffer = 256 << 10
+const (
+	// stallLimit is how long the last data of a broken connection may wait for a
+	// reader. Without one, a program that writes and never reads would keep the
+	// reset from ever reaching it. It outlasts the loss of a relay.
+	stallLimit = 3 * time.Second
+	// lookEvery is how often anything that is blocked looks at the rest of the connection.
+	lookEvery = 500 * time.Millisecond
+)
 
-// resetOnClose makes closing the connection send a reset. It is set from the
-// start because the kernel closes a dead process's sockets, and would otherwise
-// tell the program that a truncated transfer had ended well.
-func resetOnClose(tcp *net.TCPConn) { tcp.SetLinger(0) }
+var (
+	errPeerGone = errors.New("the other program's connection is gone")
+	errStalled  = errors.New("the last data of a broken connection was not read")
+)
 
-type halfCloser interface {
-	io.Writer
-	CloseWrite() error
+// A splice joins a program's connection to a stream. The program gets all that the
+// other one's connection delivered, and then the same ending: a clean end, or a reset.
+//
+// So a failure in one direction does not stop the other. A server that answers
+// and closes before an upload ends breaks the upload, and its answer still arrives.
+type splice struct {
+	socket *socket
+	stream *braid.Conn
+
+	programEnded atomic.Bool   // it has cleanly ended what it writes
+	received     chan struct{} // closed once nothing more will be written to the program
+
+	ctx  context.Context // ends when the connection breaks, with the first reason
+	fail context.CancelCauseFunc
 }
 
-// splice copies both ways until both have ended cleanly, or either fails or ctx
-// ends, which resets both connections. It closes both.
-func splice(ctx context.Context, tcp *net.TCPConn, stream *braid.Conn) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	reset := func() {
+// join copies both ways until both have ended, or ctx does. It closes both connections.
+func join(ctx context.Context, tcp *net.TCPConn, stream *braid.Conn) error {
+	s := &splice{socket: &socket{TCPConn: tcp}, stream: stream, received: make(chan struct{})}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	defer s.fail(nil)
+	spare := context.AfterFunc(ctx, func() {
 		tcp.Close()
 		stream.Abort()
-	}
-	spare := context.AfterFunc(ctx, reset)
+	})
+	defer spare()
 
-	var copying sync.WaitGroup
-	pump := func(dst halfCloser, src io.Reader) {
-		// The wrappers hide the fast paths that would ignore the buffer.
-		_, err := io.CopyBuffer(struct{ io.Writer }{dst}, struct{ io.Reader }{src}, make([]byte, copyBuffer))
-		if err == nil {
-			err = dst.CloseWrite()
-		}
-		if err != nil {
-			fail(err)
-		}
+	var sending sync.WaitGroup
+	sending.Go(s.send)
+	err := s.receive()
+	if s.socket.unwritable.Load() {
+		sending.Wait() // closing the socket would discard what the program wrote before it left
 	}
-	copying.Go(func() { pump(stream, tcp) })
-	pump(tcp, stream)
-	copying.Wait()
-
-	if !spare() {
-		reset()
-		return context.Cause(ctx)
+	if err == nil && s.programEnded.Load() {
+		tcp.SetLinger(-1) // a clean end, even if this process dies now
 	}
-	tcp.SetLinger(-1) // let the kernel finish sending
+	s.flush()
 	tcp.Close()
-	return stream.Close()
+	sending.Wait()
+	return err
+}
+
+// send carries what the program writes, and closes the stream once the program can take no more.
+func (s *splice) send() {
+	defer s.stream.Close()
+	stream := patientWriter{s.stream, s.ctx}
+	err := sendRecords(stream, s.socket)
+	if err == nil {
+		s.programEnded.Store(true)
+		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good
+	} else {
+		s.fail(err)
+	}
+	// After a half-close no read is waiting to be told of a reset, so look for one.
+	for wait := time.Millisecond; !s.socket.dead(); wait = min(2*wait, lookEvery) {
+		select {
+		case <-s.received:
+			return
+		case <-time.After(wait):
+		}
+	}
+}
+
+// receive carries what the other program writes, and returns when the stream has no more to say.
+func (s *splice) receive() error {
+	err := receiveRecords(patientWriter{s.socket, s.ctx}, s.stream)
+	if err != nil {
+		s.fail(err)
+		close(s.received)
+		return context.Cause(s.ctx)
+	}
+	_ = s.socket.CloseWrite() // if this program is gone, send finds out how it went
+	close(s.received)
+	_, _ = s.stream.Read(make([]byte, 1)) // until either end closes it
+	return context.Cause(s.ctx)
+}
+
+// flush waits until the program's machine has all that was written to it. A reset
+// discards the rest, and so, after a minute or two, does the kernel once a socket is closed.
+func (s *splice) flush() {
+	moved, before := time.Now(), s.socket.unsent()
+	for wait := time.Millisecond; before > 0; wait = min(2*wait, lookEvery) {
+		time.Sleep(wait)
+		left := s.socket.unsent()
+		if left < before {
+			moved, before = time.Now(), left
+		}
+		if s.ctx.Err() != nil && time.Since(moved) > stallLimit {
+			return
+		}
+	}
+}
+
+// patientWriter waits for its reader for ever, unless the connection has broken.
+type patientWriter struct {
+	conn   net.Conn
+	broken context.Context
+}
+
+func (w patientWriter) Write(p []byte) (int, error) {
+	written := 0
+	for stalled := time.Duration(0); stalled < stallLimit; {
+		w.conn.SetWriteDeadline(time.Now().Add(lookEvery))
+		n, err := w.conn.Write(p[written:])
+		written += n
+		switch {
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return written, err
+		case n == 0 && w.broken.Err() != nil:
+			stalled += lookEvery
+		default:
+			stalled = 0
+		}
+	}
+	return written, errStalled
 }

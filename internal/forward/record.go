@@ -1,0 +1,63 @@
+package forward
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+// After the handshake each direction is a series of records: a length (4) and
+// that many bytes. An empty one says that the program ended cleanly. A stream
+// that ends in any other way stands for a reset, so no mistake can pass for a clean end.
+const (
+	lengthSize = 4
+	// copyBuffer lets one read fill several chunks.
+	copyBuffer = 256 << 10
+)
+
+// sendRecords sends all that src gives, and returns nil if src ended cleanly.
+func sendRecords(stream io.Writer, src io.Reader) error {
+	buffer := make([]byte, copyBuffer)
+	for {
+		n, readErr := src.Read(buffer[lengthSize:])
+		if n > 0 {
+			binary.BigEndian.PutUint32(buffer, uint32(n))
+			if _, err := stream.Write(buffer[:lengthSize+n]); err != nil {
+				return err
+			}
+		}
+		if readErr == io.EOF {
+			return nil
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+func sendCleanEnd(stream io.Writer) error {
+	_, err := stream.Write(make([]byte, lengthSize))
+	return err
+}
+
+// receiveRecords passes data to dst, and returns nil only at a clean end.
+func receiveRecords(dst io.Writer, stream io.Reader) error {
+	buffer := make([]byte, copyBuffer)
+	for {
+		_, err := io.ReadFull(stream, buffer[:lengthSize])
+		if errors.Is(err, io.EOF) {
+			return errPeerGone
+		}
+		if err != nil {
+			return err
+		}
+		size := int64(binary.BigEndian.Uint32(buffer))
+		if size == 0 {
+			return nil
+		}
+		// A record that is cut short is noticed at the next length.
+		if _, err := io.CopyBuffer(dst, io.LimitReader(stream, size), buffer); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package forward
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// resetOnClose makes closing the connection send a reset. It is set from the
+// start because the kernel closes a dead process's sockets, and would otherwise
+// tell the program that a truncated transfer had ended well.
+func resetOnClose(tcp *net.TCPConn) { tcp.SetLinger(0) }
+
+// socket is a program's connection, whose Read gives io.EOF only for a clean end.
+//
+// The kernel reports a reset once, to whichever call comes first. If that is a
+// write, a read then gives EOF, as if the program had finished. So Read believes
+// an EOF only when it knows how the write in progress went.
+type socket struct {
+	*net.TCPConn
+
+	writing sync.Mutex // held for each Write, which must have a deadline
+	cut     error      // a failure that a write was told of in the reader's place
+
+	unwritable atomic.Bool
+	unreadable atomic.Bool
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.TCPConn.Read(p)
+	if err == io.EOF {
+		s.writing.Lock()
+		if s.cut != nil {
+			err = s.cut
+		}
+		s.writing.Unlock()
+	}
+	if err != nil && err != io.EOF {
+		s.unreadable.Store(true)
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	n, err := s.TCPConn.Write(p)
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, err
+	}
+	s.unwritable.Store(true)
+	// EPIPE means that the reset came after a clean end, or that Read has been told of it.
+	if !errors.Is(err, syscall.EPIPE) {
+		s.cut = err
+	}
+	return n, err
+}
+
+// dead reports whether the connection is known to be over, in both directions.
+func (s *socket) dead() bool {
+	_, over := kernelState(s.TCPConn)
+	return over || s.unreadable.Load()
+}
+
+// unsent returns how many written bytes may yet reach the program's machine.
+func (s *socket) unsent() int {
+	unacknowledged, over := kernelState(s.TCPConn)
+	if over {
+		return 0
+	}
+	return unacknowledged
+}

@@ -19,6 +19,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [planner.md](planner.md): packing trees and routing without herding
 - [no-controller.md](no-controller.md): trees when the controller is dead
 - [commit.md](commit.md): all or nothing, with no disk
+- [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
 
 **Around it**
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients

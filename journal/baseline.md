@@ -1,9 +1,9 @@
 # The baseline
 
-Tag `baseline`, commit 2a3f80e: the first whole version, with TCP lanes only. Later versions are measured against it.
+Commit 2a3f80e is the first whole version, with TCP lanes only. Later versions are measured against it.
 
 `braid lab --scenario larkspur --scale 10 --schedule ring --lanes tcp --compute 2`, with 4 relays and 4 hosts a site and
-512 rings, on a machine that was doing other work, a few commits before the tag. Every step was verified.
+512 rings, on a machine that was doing other work, a few commits before that one. Every step was verified.
 
 | | steps | mean sync | floor | overflow |
 | --- | --- | --- | --- | --- |

@@ -7,10 +7,10 @@ figures at full rate, the small step, memory, plan time and 40 relays; [planner.
 ## The main job
 
 `braid lab --scenario larkspur --scale 10 --relays 4 --hosts 4 --seed N`, for N from 1 to 3 (or `make bench BENCH=larkspur`):
-12 steps, 22 s gaps. Tag `baseline` and commit ef827af were timed alternately on an idle 32-core machine, and all 72 steps
+12 steps, 22 s gaps. The baseline (2a3f80e) and ef827af were timed alternately on an idle 32-core machine, and all 72 steps
 were verified. Three small fixes came later: two to the reason that an abort gives, and one to a cap that a damaged figure could set.
 
-| figure | `baseline` | ef827af | limit | |
+| figure | 2a3f80e | ef827af | limit | |
 | --- | --- | --- | --- | --- |
 | mean sync, s | 14.62, 14.49, 13.59 | **2.78, 2.80, 2.82** | 3.35 | met; the aim of 2.5 is **missed** |
 | worst step, s | 20.52, 22.08, 19.19 | 3.30, 3.12, 3.36 | 4.80 | met |
@@ -22,7 +22,7 @@ were verified. Three small fixes came later: two to the reason that an abort giv
 
 The same comparison gave 2.83, 2.80 and 2.79 s on e7a0a9d, and 2.81, 2.89 and 2.80 s on f942cb1.
 
-The mean is 2.80 s against 14.23 s: **5.1 times faster than `baseline`**. That is `baseline`'s default, trees over TCP
+The mean is 2.80 s against 14.23 s: **5.1 times faster than the baseline**. That is 2a3f80e's default, trees over TCP
 lanes; its ring was faster in a short run with 2 s gaps (8.48 s, [baseline.md](baseline.md)).
 
 It is **5.5 times faster than the best peer**, Gloo's all-to-all, at 15.4 s ([peers.md](peers.md)). That run was on a busy

@@ -98,7 +98,7 @@ Only a probe could raise the rate. But at that rate probes were 72 s apart, and 
 Now the rest between probes begins at 4 s and doubles, and control frames cannot crowd one out (`bc3a9f6`).
 `TestALaneAtTheLeastRateFindsItsLinkAgain` fails with neither change, and with only the first.
 
-Left as it is: rows of the table carry no end-to-end check, so a faulty relay can still mislead a lane for a while. And a message's timeout
+Left at the time: rows of the table carried no end-to-end check ([now they do](endings.md#rows-and-plans)). And a message's timeout
 allows for four whole chunks at the believed rate, which at 4 kB/s is over a minute even for a small one.
 
 | Change | As strict as before? | Safe? |

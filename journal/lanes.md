@@ -6,10 +6,10 @@ from four values of S. They repeat exactly, and came within 0.1 s of the lab. Di
 
 ## TCP or UDP
 
-The first version (`baseline`) had only TCP lanes: nine TLS connections each, on BBR. They are still there,
+The first version (2a3f80e) had only TCP lanes: nine TLS connections each, on BBR. They are still there,
 as `lanes: tcp` and as the fallback. The same code otherwise, `larkspur.json` at 1/10, three steps 2 s apart, on a shared machine:
 
-| | TCP (`baseline`), ring | UDP (7eefcd1), trees |
+| | TCP (2a3f80e), ring | UDP (7eefcd1), trees |
 | --- | --- | --- |
 | mean sync time | 8.48 s | 2.86 s |
 | bytes lost to queue overflow | 13.2% | 0.08% |

@@ -31,7 +31,7 @@ the mean from 1.54 to 1.51 times the floor. The window is now twice the delay pl
 
 ## The order on a link
 
-Most hops to go first (`baseline`, removed in 10457e5) gave 2.80 s. Sums before results, with a shorter window, gave 2.72 s.
+Most hops to go first (2a3f80e, removed in 10457e5) gave 2.80 s. Sums before results, with a shorter window, gave 2.72 s.
 
 ## Dealing slices to trees
 

@@ -207,6 +207,9 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	if g == nil || g.job != j {
 		return fmt.Errorf("fetch: the group is not one of job %q", j.name)
 	}
+	if index < 0 || index > math.MaxInt32 {
+		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, ErrNoResult)
+	}
 	var fetch *collective.Fetch
 	var failure error
 	err := j.await(ctx, func(now time.Time) (done bool) {

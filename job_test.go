@@ -98,6 +98,9 @@ func TestARestartedHostFetchesTheLastResult(t *testing.T) {
 			t.Errorf("fetching what was never computed: %v", err)
 		}
 	}
+	if wraps := uint64(1) << 32; int(wraps) != 0 && back.Fetch(ctx, back.group, int(wraps), got) == nil {
+		t.Error("an index beyond 32 bits fetched another operation's result")
+	}
 	if back.Fetch(ctx, nil, 0, got) == nil {
 		t.Error("fetching from no group succeeded")
 	}

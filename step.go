@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"time"
-	"unsafe"
 
 	"github.com/braid-net/braid/internal/collective"
 	"github.com/braid-net/braid/internal/tensor"
@@ -53,13 +52,15 @@ const decisionTime = 3 * time.Second
 // Operations start at once and never block. Members of a group must start the
 // same ones in the same order; if they do not, the step aborts and says how they
 // differ. An operation reads src and writes dst until [Step.Commit] returns, so
-// until then neither may be modified; they must not overlap. If an operation's
-// context ends before it does, the step aborts.
+// until then neither may be modified; a dst must not overlap any other buffer
+// of the step, except that a result may be a src once its operation is done. If it
+// does, or an operation's context ends before the operation, the step aborts.
 type Step struct {
 	job  *Job
 	core *collective.Step // guarded by the endpoint's lock
 	// doubtAt is when its one decisionTime ends, however many calls wait. The same lock guards it.
 	doubtAt time.Time
+	loans   loans // guarded likewise
 }
 
 // Number returns the step's place in its job, counting those that aborted.
@@ -117,10 +118,8 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		o.err = fmt.Errorf("%v: the group is not one of job %q", spec.Kind, j.name)
 	case r > Average:
 		o.err = fmt.Errorf("%v: reduction %d is unknown; use Sum or Average", spec.Kind, r)
-	case overlap(dst, src):
-		o.err = fmt.Errorf("%v: dst overlaps src, so an abort could not leave src intact", spec.Kind)
 	default:
-		o.err = spec.Check(j.Rank(), len(j.sites), len(dst), len(src))
+		o.err = s.checkBuffers(spec, dst, src)
 	}
 	if o.err != nil {
 		s.core.Abort(now, o.err.Error())
@@ -132,15 +131,22 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		unwatch()
 		close(o.done)
 	})
+	s.loans.add(o.core, dst, src)
 	return o
 }
 
-func overlap(a, b []byte) bool {
-	if len(a) == 0 || len(b) == 0 {
-		return false
+// checkBuffers needs the endpoint locked.
+func (s *Step) checkBuffers(spec collective.Spec, dst, src []byte) error {
+	// A step that has stopped borrows nothing, and its unfinished operations are
+	// not the caller's mistake. Its error is the one to report.
+	earlier := &s.loans
+	if s.core.Detached() {
+		earlier = new(loans)
 	}
-	startA, startB := uintptr(unsafe.Pointer(&a[0])), uintptr(unsafe.Pointer(&b[0]))
-	return startA < startB+uintptr(len(b)) && startB < startA+uintptr(len(a))
+	if err := earlier.check(dst, src); err != nil {
+		return fmt.Errorf("%v: %w", spec.Kind, err)
+	}
+	return spec.Check(s.job.Rank(), len(s.job.sites), len(dst), len(src))
 }
 
 // Abort asks for the step to abort, naming this site. Once this host has called

@@ -240,6 +240,49 @@ func TestMembersThatDisagreeAreAllToldHow(t *testing.T) {
 	}
 }
 
+// Each of these used to commit, with a wrong result or with an input destroyed.
+func TestOperationsOfAStepMayNotWriteEachOthersBuffers(t *testing.T) {
+	t.Parallel()
+	members, ctx := joinAll(t, shared.endpoints, jobConfig(t, 2, 0)), t.Context()
+	const size, firstDst, firstSrc, free, alsoFree = 8, 0, 16, 32, 48
+	for name, second := range map[string]struct{ dst, src int }{
+		"dst on dst":                  {firstDst + 4, free},
+		"dst on src":                  {firstSrc - 4, free},
+		"src on a dst with no result": {alsoFree, firstDst + 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			started := make(chan struct{})
+			wantAborted(t, step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
+				b, at := make([]byte, 64), second
+				if rank == 0 {
+					<-started // so that the other rank's first operation cannot finish
+					at.dst, at.src = alsoFree, free
+				} else {
+					defer close(started)
+				}
+				s.AllReduce(ctx, g, b[firstDst:][:size], b[firstSrc:][:size], braid.F32, braid.Sum)
+				s.AllReduce(ctx, g, b[at.dst:][:size], b[at.src:][:size], braid.F32, braid.Sum)
+			}), "because of west", "overlaps")
+		})
+	}
+}
+
+func TestOperationsOfAStepMayShareAnInputOrReadAResult(t *testing.T) {
+	t.Parallel()
+	members, ctx := joinAll(t, shared.endpoints, jobConfig(t, 2, 0)), t.Context()
+	const count = 100
+	wantCommitted(t, step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
+		src, sum, again, mean := gradient(braid.F32, rank, count), garbage(4*count), garbage(4*count), garbage(4*count)
+		first := s.AllReduce(ctx, g, sum, src, braid.F32, braid.Sum)
+		s.AllReduce(ctx, g, again, src, braid.F32, braid.Sum)
+		err := first.Wait(ctx)
+		err = errors.Join(err, s.AllReduce(ctx, g, mean, sum, braid.F32, braid.Average).Wait(ctx))
+		if err != nil || !bytes.Equal(mean, reduced(braid.F32, braid.Sum, 2, count)) {
+			t.Errorf("rank %d has a wrong result, or %v", rank, err)
+		}
+	}))
+}
+
 func TestAWrongCallAbortsTheStepAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	members, ctx, b := joinAll(t, shared.endpoints, jobConfig(t, 2, 0)), t.Context(), make([]byte, 64)

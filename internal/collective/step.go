@@ -55,6 +55,9 @@ func (s *Step) Outcome() (o commit.Outcome, decided bool) { return s.outcome, s.
 // Sealed reports whether Seal has been called.
 func (s *Step) Sealed() bool { return s.sealed }
 
+// Detached reports whether the step has stopped work and given its buffers back.
+func (s *Step) Detached() bool { return s.detached }
+
 func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || s.unacked != nil) }
 
 func (s *Step) op(name opName) *Op {

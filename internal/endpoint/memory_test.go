@@ -129,3 +129,24 @@ func TestAResultThatGoesDuringAFetchIsNotServed(t *testing.T) {
 		t.Errorf("got %v; want the committed bytes or %v", err, collective.ErrNoResult)
 	}
 }
+
+// After the next commit the caller may free the buffer, and the agent unmaps it.
+func TestAResultIsNotReadAfterTheNextCommit(t *testing.T) {
+	const size = 96 << 20
+	o := newOverlay(t, 2)
+	jobs, steps := o.begin(0)
+	o.broadcast(steps, size)
+	serving := false
+	o.tamper = func(p *wire.Packet) {
+		if p.Type == uint8(transport.TypeCollective) && len(p.Payload) > 1000 {
+			serving, p.From = true, 0 // lost, so that the fetch outlasts the next step
+		}
+	}
+	fetch := jobs[0].Fetch(o.now, 0, 0, make([]byte, size))
+	o.until(time.Second, "serving", func() bool { return serving })
+	o.commit([]*collective.Step{jobs[0].Begin(o.now), jobs[1].Begin(o.now)})
+	o.tamper = nil
+	if err := o.await(fetch); !errors.Is(err, collective.ErrNoResult) {
+		t.Errorf("got %v, want %v", err, collective.ErrNoResult)
+	}
+}

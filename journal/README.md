@@ -18,6 +18,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [schedule.md](schedule.md): who picks a slice's tree, and when
 - [planner.md](planner.md): packing trees and routing without herding
 - [no-controller.md](no-controller.md): trees when the controller is dead
+- [averages.md](averages.md): partial sums that cannot overflow
 - [commit.md](commit.md): all or nothing, with no disk
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
 
@@ -28,4 +29,5 @@ Numbers here are of the day, and name their commit where it matters. The current
 
 **Bugs, by what found them**
 - [bugs-simulator.md](bugs-simulator.md), [bugs-chaos.md](bugs-chaos.md), [bugs-review.md](bugs-review.md)
+- [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
 - [final-check.md](final-check.md): the promises checked afresh, and the soak

@@ -8,11 +8,14 @@ Exits 1 if a limit is missed or a step is not verified.
 
 import argparse
 import json
+import math
 import re
 import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from fnmatch import fnmatch
+from itertools import cycle
 from pathlib import Path
 
 import chart
@@ -22,27 +25,35 @@ import targets
 ROOT = Path(__file__).resolve().parent.parent
 # Left out of saved reports, which would otherwise be too long to keep in the repository.
 BULKY_STEP_FIELDS = ("outcomes", "cpu_s")
+GROUPS = list(dict.fromkeys(target.group for target in targets.targets([0])))
+
+
+def is_named(target, word):
+    return target.group == word or (word not in GROUPS and fnmatch(target.variants[0], word))
 
 
 def parse_arguments():
-    groups = list(dict.fromkeys(target.group for target in targets.targets([0])))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("groups", nargs="*", metavar="GROUP", help=f"what to measure (default: all): {', '.join(groups)}")
-    add("--runs", type=int, default=3, help="runs of each variant; generated scenarios run once (default: 3)")
+    add("groups", nargs="*", metavar="GROUP", help=f"what to measure (default: all): {', '.join(GROUPS)}; "
+        "or variants by name, such as one-link-bbr4-q50 or 'one-link-*-q200'")
+    add("--runs", type=int, default=3, help="runs of each variant; generated scenarios and peers run once (default: 3)")
     add("--steps", type=int, help="steps in a run (default: the scenario's)")
     add("--compute", type=float, help="seconds between steps (default: the scenario's)")
-    add("--scale", type=float, default=10, help="default: 10")
+    add("--scale", type=float, help="default: 10, or 20 with tenants and on one link")
     add("--relays", type=int, default=4, help="in each site (default: 4)")
     add("--hosts", type=int, default=4, help="in each site (default: 4)")
-    add("--seeds", type=int, nargs="+", default=range(1001, 1011), help="of the generated scenarios (default: 1001 to 1010)")
+    add("--seeds", type=int, nargs="+", default=range(1001, 1011), help="of the generated scenarios (default: 1001 to 1010); mixed ones add 1000")
     add("--jobs", type=int, default=1, help="labs to run side by side; they disturb each other's times (default: 1)")
-    add("--braid", type=Path, default=ROOT / "bin/braid", help="the binary to measure")
+    add("--light-jobs", type=int, default=1, help="the same for the one-link variants, which need about 3 cores each")
+    add("--reuse-peers", action="store_true", help="run a peer only if --out has no report of it")
+    add("--braid", type=lambda path: Path(path).resolve(), default=ROOT / "bin/braid", help="the binary to measure")
     add("--out", type=Path, default=chart.RESULTS, help="where reports go; elsewhere, the chart is left alone")
     add("--saved", action="store_true", help="run nothing, and judge the saved reports")
     args = parser.parse_args()
-    if unknown := set(args.groups) - set(groups):
-        parser.error(f"unknown: {', '.join(sorted(unknown))}; choose from {', '.join(groups)}")
+    unknown = [word for word in args.groups if not any(is_named(target, word) for target in targets.targets(args.seeds))]
+    if unknown:
+        parser.error(f"unknown: {', '.join(sorted(unknown))}; choose from {', '.join(GROUPS)}")
     return args
 
 
@@ -55,25 +66,56 @@ def run_planner():
     return {"worst_ms": worst}
 
 
+def write_scenario(args, variant, file):
+    if variant.seed is None:
+        file.write_text(json.dumps(variant.scenario))
+    else:
+        command = [args.braid, "lab", "generate", f"--seed={variant.seed}", f"--calm={variant.calm}"]
+        file.write_bytes(subprocess.check_output(command))
+
+
+def as_flags(options):
+    return [f"--{key}={value}" for key, value in options.items() if value is not None]
+
+
+def run_and_tell(label, command):
+    """Prints the command's last line, or all that it said if it failed."""
+    done = subprocess.run(command, cwd=ROOT, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
+    print(f"{label}: {done.stdout if done.returncode else done.stdout.splitlines()[-1]}", flush=True)
+
+
+def has_codecs(braid):
+    """A binary without any always sends raw."""
+    return "--codec" in subprocess.check_output([braid, "lab", "--help"], text=True)
+
+
+def run_peer(args, name, variant):
+    """Returns a peer's report, with its times named as the lab's are, or None if it failed."""
+    with tempfile.TemporaryDirectory() as scratch:
+        scenario, report = Path(scratch, "scenario.json"), Path(scratch, "report.json")
+        write_scenario(args, variant, scenario)
+        options = {"scenario": scenario, "report": report, "peers": variant.peer, "scale": args.scale or variant.scale,
+                   "steps": args.steps, "compute": args.compute}
+        run_and_tell(name, ["go", "run", "./bench/peers", *as_flags(options)])
+        if not report.exists():
+            return None
+        result = json.loads(report.read_text())["peers"][0]
+    return result | {"mean_s": result["mean_sync_s"], "lateness": {"behind": result["emulator_behind"]}}
+
+
 def run_lab(args, name, variant, run):
     """Returns the report of one run, or None if the lab could not start."""
     with tempfile.TemporaryDirectory() as scratch:
         scenario, report = Path(scratch, "scenario.json"), Path(scratch, "report.json")
         trace = Path(scratch, "trace.csv") if variant.traced and run == 0 else None
-        if variant.seed is None:
-            scenario.write_text(json.dumps(variant.scenario))
-        else:
-            scenario.write_bytes(subprocess.check_output([args.braid, "lab", "generate", "--seed", str(variant.seed)]))
+        write_scenario(args, variant, scenario)
         options = {
-            "scenario": scenario, "report": report, "seed": run + 1, "scale": 1 if variant.full_rate else args.scale,
+            "scenario": scenario, "report": report, "seed": run + 1, "scale": 1 if variant.full_rate else args.scale or variant.scale,
             "relays": args.relays, "hosts": args.hosts,
             "steps": None if variant.full_rate else args.steps, "compute": None if variant.full_rate else args.compute,
-            "trace": trace,
+            "trace": trace, "values": "floats", "codec": "raw" if variant.raw and has_codecs(args.braid) else None,
         }
-        flags = [f"--{key}={value}" for key, value in options.items() if value is not None]
-        lab = subprocess.run([*variant.wrapper, args.braid, "lab", *flags, *variant.flags], text=True,
-                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
-        print(f"{name}, run {run + 1}: {lab.stdout if lab.returncode else lab.stdout.splitlines()[-1]}", flush=True)
+        run_and_tell(f"{name}, run {run + 1}", [*variant.wrapper, args.braid, "lab", *as_flags(options), *variant.flags])
         if not report.exists():
             return None
         result = json.loads(report.read_text())
@@ -86,26 +128,35 @@ def run_lab(args, name, variant, run):
     return result
 
 
-def measure(args, names):
+def measure(args, variants, jobs):
     """Runs the variants in rounds, so that a drift in the machine hits them alike, and saves each run at once."""
-    variants = targets.variants(args.seeds)
     version = subprocess.check_output([args.braid, "version"], text=True).strip()
-    plan = [(name, run) for run in range(args.runs) for name in names if run == 0 or name == "planner" or variants[name].seed is None]
+    plan = [(name, run) for run in range(args.runs) for name, v in variants.items() if run == 0 or (v.seed is None and not v.peer)]
 
     def run_one(job):
         name, run = job
-        return run_planner() if name == "planner" else run_lab(args, name, variants[name], run)
+        if name == "planner":
+            return run_planner()
+        return run_peer(args, name, variants[name]) if variants[name].peer else run_lab(args, name, variants[name], run)
 
-    runs = {name: [] for name in names}
+    runs = {name: [] for name in variants}
     args.out.mkdir(parents=True, exist_ok=True)
-    pool = ThreadPoolExecutor(args.jobs)
+    pool = ThreadPoolExecutor(jobs)
     try:
         for (name, _), report in zip(plan, pool.map(run_one, plan)):
             runs[name].append(report)
-            saved = {"variant": name, "version": version, "side_by_side": args.jobs, "runs": runs[name]}
+            saved = {"variant": name, "version": version, "side_by_side": jobs, "runs": runs[name]}
             (args.out / f"{name}.json").write_text(json.dumps(saved, indent=1) + "\n")
     finally:
         pool.shutdown(cancel_futures=True)
+
+
+def measure_all(args, chosen, variants):
+    needed = {name: variants[name] for target in chosen for name in target.variants}
+    if args.reuse_peers:
+        needed = {name: v for name, v in needed.items() if not (v.peer and any(chart.load_runs(args.out, name)))}
+    measure(args, {name: v for name, v in needed.items() if v.light}, max(args.jobs, args.light_jobs))
+    measure(args, {name: v for name, v in needed.items() if not v.light}, args.jobs)
 
 
 def verified(report):
@@ -113,19 +164,24 @@ def verified(report):
 
 
 def number(value):
+    if value == math.inf:
+        return "none"
     return f"{value / 1e6:.1f}M" if value >= 1e5 else f"{value:.3f}" if value < 0.1 else f"{value:.2f}"
 
 
-def judge(target, folder):
+def judge(target, folder, variants):
     """Returns a row of the table: the figure and the limit of each run, and the verdict."""
-    rounds = list(zip(*(chart.load_runs(folder, name) for name in target.variants)))
+    runs = {name: chart.load_runs(folder, name) for name in target.variants}
+    # A peer's one run stands beside each of the lab's.
+    rounds = list(zip(*(cycle(saved) if variants[name].peer else saved for name, saved in runs.items())))
     reports = [report for together in rounds for report in together]
     if not all(map(verified, reports)):
         return "", "", "NOT VERIFIED"
     figures = [figure for together in rounds if (figure := target.judge(*together))]
     if not figures:
         return "", "", "not run"
-    verdict = "ok" if all(measured <= limit for measured, limit in figures) else "MISSED"
+    met = all(measured >= limit if target.at_least else measured <= limit for measured, limit in figures)
+    verdict = "ok" if met else "MISSED"
     if target.group != "one-relay" and any("unshaped" in report for report in reports):
         verdict = "UNSHAPED"
     elif any(report.get("lateness", {}).get("behind") for report in reports):
@@ -135,12 +191,13 @@ def judge(target, folder):
 
 def main():
     args = parse_arguments()
-    chosen = [t for t in targets.targets(args.seeds) if not args.groups or t.group in args.groups]
+    chosen = [t for t in targets.targets(args.seeds) if not args.groups or any(is_named(t, word) for word in args.groups)]
+    variants = targets.variants(args.seeds) | {"planner": targets.Variant()}
     if not args.saved:
-        measure(args, list(dict.fromkeys(name for target in chosen for name in target.variants)))
+        measure_all(args, chosen, variants)
 
-    rows = [("figure", "at most", "measured", "limit", "")]
-    rows += [(target.what, target.limit_text, *judge(target, args.out)) for target in chosen]
+    rows = [("figure", "must be", "measured", "limit", "")]
+    rows += [(target.what, f"{'>=' if target.at_least else '<='} {target.limit_text}", *judge(target, args.out, variants)) for target in chosen]
     widths = [max(map(len, column)) for column in zip(*rows)]
     print()
     for row in rows:

@@ -6,6 +6,7 @@ more variants from the same round of runs.
 
 import copy
 import json
+import math
 from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import mean, median
@@ -18,6 +19,18 @@ ONE_RELAY = ["--relays", "1", "--hosts", "4", "--unshaped", "--paths", "direct"]
 # Loopback's own MTU would let lanes use jumbo packets.
 LOOPBACK_1500 = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "sh"]
 SPARE_LINKS = (("east", "dst"), ("west", "dst"))
+# The scale at which the scenario format lets scenarios with tenants run.
+TENANT_SCALE = 20
+# The tenants of one-link.json's variants, as (tcp, flows), and the queues that each is tried with.
+TENANTS = (("bbr", 1), ("bbr", 4), ("bbr", 8), ("cubic", 1), ("cubic", 4))
+QUEUES_MS = (20, 50, 200)
+# What tenants must keep of their link during steps. A peer that leaves them less is no yardstick.
+TENANT_SHARE = 0.3
+GLOO = "gloo-ring:8"
+# Uncompressed, larkspur.json's mean of three runs while lanes still gave way to every other tenant.
+LARKSPUR_RAW_S = 2.80
+# Mixed scenarios take seeds this far from the calm ones, so that they are other networks.
+MIXED_SEEDS_FROM = 1000
 
 
 @dataclass
@@ -28,6 +41,11 @@ class Variant:
     full_rate: bool = False  # runs as written, at scale 1
     wrapper: list = field(default_factory=list)  # the command that runs the lab
     traced: tuple = ()  # links, as (from, to), whose rates are kept for a plot
+    calm: bool = True  # a generated scenario has no tenants, jitter or bursts
+    scale: float = 10
+    raw: bool = False  # without compression
+    light: bool = False  # needs so few cores that several can run side by side
+    peer: Optional[str] = None  # in place of the lab: have bench/peers run this, once
 
 
 @dataclass
@@ -38,6 +56,7 @@ class Target:
     variants: list
     # Takes the variants' reports. Returns (measured, limit), or None if the runs were too short to say.
     judge: Callable
+    at_least: bool = False  # the limit is the least allowed, not the most
 
 
 def embedded(name):
@@ -100,6 +119,42 @@ def lone_small():
     return scenario
 
 
+def with_links(scenario, **changes):
+    return scenario | {"links": [link | changes for link in scenario["links"]]}
+
+
+def one_link_scenarios():
+    """Returns one-link.json's variants by name."""
+    base = embedded("one-link")
+    alone = base | {"tenants": []}
+    found = {"one-link-alone": alone, "one-link-jitter": with_links(alone, jitter_ms=30)}
+    for tcp, flows in TENANTS:
+        crowded = base | {"tenants": [base["tenants"][0] | {"tcp": tcp, "flows": flows}]}
+        if tcp == "cubic":  # which random loss would keep from filling the link
+            crowded = with_links(crowded, loss_pct=0)
+        for queue_ms in QUEUES_MS:
+            found[f"one-link-{tcp}{flows}-q{queue_ms}"] = with_links(crowded, queue_ms=queue_ms)
+    return {name: scenario | {"name": name} for name, scenario in found.items()}
+
+
+def real_network_variants(seeds):
+    """Networks with other tenants, wandering delay and bursts of loss."""
+    found = {name: Variant(embedded(name), raw=True) for name in ("rough", "gusty")}
+    found["larkspur-raw"] = Variant(embedded("larkspur"), raw=True)
+    found["rough-40"] = Variant(with_links(embedded("rough"), jitter_ms=40, loss_burst_ms=40), raw=True)
+    found["crowded"] = Variant(embedded("crowded"), raw=True, scale=TENANT_SCALE)
+    for name, scenario in one_link_scenarios().items():
+        found[name] = Variant(scenario, raw=True, scale=TENANT_SCALE, light=True)
+        found[f"{name}-gloo"] = Variant(scenario, peer=GLOO, scale=TENANT_SCALE, light=True)
+        found[f"{name}-nobody"] = Variant(scenario, peer="nobody", scale=TENANT_SCALE, light=True)
+    for count in (2, 4):
+        alone = found["one-link-alone"].scenario
+        found[f"clusters-{count}"] = Variant(alone, ["--clusters", str(count)], raw=True, scale=TENANT_SCALE)
+    for seed in seeds:
+        found[f"mixed-{MIXED_SEEDS_FROM + seed}"] = Variant(seed=MIXED_SEEDS_FROM + seed, calm=False, raw=True, scale=TENANT_SCALE)
+    return found
+
+
 def variants(seeds):
     hol, storm = embedded("head-of-line"), embedded("storm")
     found = {name: Variant(embedded(name)) for name in ("larkspur", "skewed", "storm", "herd", "herd-swing", "head-of-line")}
@@ -125,7 +180,7 @@ def variants(seeds):
     for seed in seeds:
         found[f"generated-{seed}"] = Variant(seed=seed)
         found[f"generated-{seed}-ring"] = Variant(seed=seed, flags=RING)
-    return found
+    return found | real_network_variants(seeds)
 
 
 def near_floor(group, variant, times, plus, figure="mean_s"):
@@ -201,6 +256,56 @@ def plan_time(sites, limit):
     return Target("planner", f"planner: worst ms for {sites} sites", f"{limit}", ["planner"], lambda r: (r["worst_ms"][str(sites)], limit))
 
 
+def no_slower_than_gloo(report, gloo):
+    if all(tenant["share_in_steps"] >= TENANT_SHARE for tenant in gloo.get("tenants", [])):
+        return report["mean_s"], gloo["mean_s"]
+    return report["mean_s"], math.inf
+
+
+def tenant_in_steps(report):
+    return report["tenants"][0]["share_in_steps"], TENANT_SHARE
+
+
+def tenant_between_steps(report, nobody):
+    got, alone = (r["tenants"][0]["share_between"] for r in (report, nobody))
+    return None if None in (got, alone) else (got, 0.9 * alone)
+
+
+def one_link_targets(name, scenario):
+    found = [
+        near_floor("one-link", name, 1.5, 0.5),
+        Target("one-link", f"{name}: mean_s", "Gloo, if tenants keep 30%", [name, f"{name}-gloo"], no_slower_than_gloo),
+    ]
+    if scenario["tenants"]:
+        found += [
+            Target("one-link", f"{name}: tenant's share in steps", f"{TENANT_SHARE}", [name], tenant_in_steps, at_least=True),
+            Target("one-link", f"{name}: tenant's share between", "0.9 x alone", [name, f"{name}-nobody"],
+                   tenant_between_steps, at_least=True),
+        ]
+    return found
+
+
+def fair_share(count):
+    variant = f"clusters-{count}"
+    return Target("clusters", f"{variant}: least share", "0.8 x equal", [variant],
+                  lambda r: (min(cluster["share"] for cluster in r["clusters"]), 0.8 / count), at_least=True)
+
+
+def real_network_targets(seeds):
+    found = [target for name, scenario in one_link_scenarios().items() for target in one_link_targets(name, scenario)]
+    found += [
+        near_floor("crowded", "crowded", 1.6, 0.7),
+        near_floor("rough", "rough", 1.4, 0.5),
+        near_floor("rough", "rough-40", 1.6, 0.7),
+        near_floor("gusty", "gusty", 1.5, 0.4),
+        at_most("larkspur-raw", "larkspur-raw", "mean_s", 1.03 * LARKSPUR_RAW_S),
+        overflow("larkspur-raw", "larkspur-raw", 1),
+    ]
+    for count in (2, 4):
+        found += [fair_share(count), overflow("clusters", f"clusters-{count}", 5)]
+    return found + [near_floor("mixed", f"mixed-{MIXED_SEEDS_FROM + seed}", 1.7, 0.7) for seed in seeds]
+
+
 def targets(seeds):
     found = [
         near_floor("larkspur", "larkspur", 1.5, 0.5),
@@ -245,4 +350,4 @@ def targets(seeds):
     for seed in seeds:
         variant = f"generated-{seed}"
         found += [near_floor("generated", variant, 1.7, 0.7), against("generated", variant, f"{variant}-ring", 1.05)]
-    return found
+    return found + real_network_targets(seeds)

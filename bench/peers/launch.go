@@ -32,15 +32,27 @@ type peer struct {
 	connections   int
 }
 
-func (p peer) String() string { return fmt.Sprintf("%s-%s:%d", p.library, p.form, p.connections) }
+// nobody is the peer that sends nothing, and leaves the links to the tenants.
+var nobody peer
+
+func (p peer) String() string {
+	if p == nobody {
+		return "nobody"
+	}
+	return fmt.Sprintf("%s-%s:%d", p.library, p.form, p.connections)
+}
 
 var peerSyntax = regexp.MustCompile(`^(gloo|mpi)-(ring|alltoall):([1-9][0-9]{0,2})$`)
 
 func parsePeers(list string) (peers []peer, err error) {
 	for text := range strings.SplitSeq(list, ",") {
+		if text == nobody.String() {
+			peers = append(peers, nobody)
+			continue
+		}
 		parts := peerSyntax.FindStringSubmatch(text)
 		if parts == nil {
-			return nil, fmt.Errorf("%q is not a peer; write gloo-ring, gloo-alltoall, mpi-ring or mpi-alltoall, then :CONNECTIONS", text)
+			return nil, fmt.Errorf("%q is not a peer; write gloo-ring, gloo-alltoall, mpi-ring or mpi-alltoall, then :CONNECTIONS; or nobody", text)
 		}
 		connections, _ := strconv.Atoi(parts[3])
 		peers = append(peers, peer{parts[1], parts[2], connections})

@@ -20,6 +20,9 @@ import (
 // patience is how long a worker may stay silent, in setting up or in one step.
 const patience = 10 * time.Minute
 
+// idleStep is how long nobody's steps take.
+const idleStep = 3 * time.Second
+
 // result is one peer's run. Its fields mean what they do in the lab's report.
 type result struct {
 	Name        string   `json:"name"`
@@ -29,10 +32,11 @@ type result struct {
 	WorstSyncS  float64  `json:"worst_sync_s"`
 	Steps       []step   `json:"steps"`
 
-	WANBytes       uint64  `json:"wan_bytes"`
-	OverflowBytes  uint64  `json:"overflow_bytes"`
-	LatenessP99Ms  float64 `json:"lateness_p99_ms"`
-	EmulatorBehind bool    `json:"emulator_behind"`
+	Tenants        []wan.TenantShare `json:"tenants,omitempty"`
+	WANBytes       uint64            `json:"wan_bytes"`
+	OverflowBytes  uint64            `json:"overflow_bytes"`
+	LatenessP99Ms  float64           `json:"lateness_p99_ms"`
+	EmulatorBehind bool              `json:"emulator_behind"`
 }
 
 type step struct {
@@ -61,6 +65,11 @@ func measure(ctx context.Context, sc *scenario.Scenario, p peer) (r result, err 
 	if reason := network.Unshaped(); reason != "" {
 		return r, errors.New(reason)
 	}
+	shares := network.NewShareMeter()
+	if p == nobody {
+		err = standBy(ctx, sc.Job, network, shares)
+		return result{Name: "nobody", Tenants: shares.Shares()}, err
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	j := &job{peer: p, dir: dir, control: filepath.Join(dir, "control"), floats: sc.Job.Bytes / 4, fail: fail}
 	defer j.running.Wait()
@@ -72,7 +81,7 @@ func measure(ctx context.Context, sc *scenario.Scenario, p peer) (r result, err 
 		}
 		j.ring, r.Order = append(j.ring, node), append(r.Order, sc.Sites[site].Name)
 	}
-	if r.Steps, err = j.run(ctx, sc.Job, network); err != nil {
+	if r.Steps, err = j.run(ctx, sc.Job, network, shares); err != nil {
 		return r, errors.Join(context.Cause(ctx), err)
 	}
 
@@ -84,6 +93,7 @@ func measure(ctx context.Context, sc *scenario.Scenario, p peer) (r result, err 
 		r.WANBytes += l.CarriedBytes
 		r.OverflowBytes += l.OverflowBytes
 	}
+	r.Tenants = shares.Shares()
 	late := network.Lateness()
 	r.LatenessP99Ms, r.EmulatorBehind = late.P99.Seconds()*1e3, late.Behind()
 	return r, nil
@@ -97,7 +107,7 @@ func measure(ctx context.Context, sc *scenario.Scenario, p peer) (r result, err 
 //	worker: done     it holds the sum
 //	driver: check    all are done, so checking slows nobody
 //	worker: right    or wrong
-func (j *job) run(ctx context.Context, work scenario.Job, network *wan.Network) ([]step, error) {
+func (j *job) run(ctx context.Context, work scenario.Job, network *wan.Network, shares *wan.ShareMeter) ([]step, error) {
 	listener, err := net.Listen("unix", j.control)
 	if err != nil {
 		return nil, err
@@ -117,25 +127,26 @@ func (j *job) run(ctx context.Context, work scenario.Job, network *wan.Network) 
 	}
 
 	var steps []step
-	var zero, next time.Time
+	var zero time.Time
+	next := network.CrowdedAt()
 	for i := range work.Steps {
 		if err := workers.expect("ready"); err != nil {
 			return nil, err
 		}
-		select {
-		case <-time.After(time.Until(next)):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := sleepUntil(ctx, next); err != nil {
+			return nil, err
 		}
 		start := time.Now()
 		if i == 0 {
 			zero = start
 			network.StartClock(zero)
 		}
+		shares.BeginStep()
 		if err := workers.ask("go", "done"); err != nil {
 			return nil, err
 		}
 		took := time.Since(start)
+		shares.EndStep()
 		next = time.Now().Add(scenario.Seconds(work.ComputeS))
 		if err := workers.ask("check", "right"); err != nil {
 			return nil, fmt.Errorf("step %d: %w", i, err)
@@ -152,6 +163,34 @@ func (j *job) run(ctx context.Context, work scenario.Job, network *wan.Network) 
 	case <-time.After(10 * time.Second):
 	}
 	return steps, nil
+}
+
+// standBy takes steps in which nothing is sent, to measure what the tenants get alone.
+func standBy(ctx context.Context, work scenario.Job, network *wan.Network, shares *wan.ShareMeter) error {
+	next := network.CrowdedAt()
+	network.StartClock(next)
+	for range work.Steps {
+		if err := sleepUntil(ctx, next); err != nil {
+			return err
+		}
+		shares.BeginStep()
+		// A step of some length gives the tenants about as long to settle as beside a peer.
+		if err := sleepUntil(ctx, next.Add(idleStep)); err != nil {
+			return err
+		}
+		shares.EndStep()
+		next = time.Now().Add(scenario.Seconds(work.ComputeS))
+	}
+	return nil
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-time.After(time.Until(t)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 type worker struct {

@@ -52,6 +52,19 @@ func TestAStepIsEnteredAfterItsBackwardPass(t *testing.T) {
 	}
 }
 
+func TestClustersShareTheLinks(t *testing.T) {
+	t.Parallel()
+	report := verify(t, append(flagsFor(t, triangle()), "--clusters", "2")...)
+	if len(report.Clusters) != 2 {
+		t.Fatalf("the report has %+v", report.Clusters)
+	}
+	for _, c := range report.Clusters {
+		if c.VerifiedSteps != report.PlannedSteps || (c.Share <= 0 && report.Unshaped == "") {
+			t.Errorf("a cluster has %+v", c)
+		}
+	}
+}
+
 func TestTenantsHaveShares(t *testing.T) {
 	t.Parallel()
 	sc := triangle()

@@ -48,6 +48,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	addLabSetupFlags(cmd, &options.Setup)
 	flags := cmd.Flags()
 	flags.IntVar(&options.Rings, "rings", 0, "shards of the gradient (default: the scenario's)")
+	flags.IntVar(&options.Clusters, "clusters", 1, "independent clusters that run the scenario at once, on the same links")
 	flags.IntVar(&options.Steps, "steps", 0, "steps to run (default: the scenario's)")
 	flags.Float64Var(&computeS, "compute", 0, "`seconds` of silence between steps (default: the scenario's)")
 	flags.StringVar(&options.Schedule, "schedule", "auto", "how to all-reduce: auto, ring or trees")

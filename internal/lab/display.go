@@ -159,6 +159,14 @@ func (d *display) summary(r *Report) {
 		what, r.MeanS, r.WorstS, r.MeanFloorS, r.VerifiedSteps, r.PlannedSteps, caveat)
 }
 
+func (d *display) clusters(r *Report) {
+	var shares, times []string
+	for _, c := range r.Clusters {
+		shares, times = append(shares, percent(&c.Share)), append(times, fmt.Sprintf("%.2f", c.MeanS))
+	}
+	d.line("the %d clusters had %s of the links, and took %s s", len(r.Clusters), strings.Join(shares, ", "), strings.Join(times, ", "))
+}
+
 // linkTable shows the megabytes that each site sent to each other.
 func linkTable(links []Link) string {
 	var sites []string

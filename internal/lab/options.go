@@ -44,7 +44,12 @@ type Options struct {
 	Reproducible bool
 	StartAtS     float64       // where on the traces' clock step 0 starts
 	Timeout      time.Duration // the limit on starting up, and on one step with its retries
+	Clusters     int           // independent ones, which run the scenario at once on the same links
 	TraceFile    string
+
+	// Each of several clusters is run with these set.
+	contest      *contest
+	clusterIndex int
 }
 
 // DefaultTimeout outlasts the slowest step of any embedded scenario on direct
@@ -129,6 +134,9 @@ func (o *Options) load() (*scenario.Scenario, error) {
 	}
 	if !(o.StartAtS >= 0) || o.Timeout < 0 {
 		return nil, errors.New("--start-at and --timeout must not be negative")
+	}
+	if o.Clusters < 0 || o.Clusters > wan.MaxClusters {
+		return nil, fmt.Errorf("--clusters must be from 1 to %d", wan.MaxClusters)
 	}
 	sc, err := o.Setup.load()
 	if err != nil {

@@ -57,7 +57,8 @@ type Report struct {
 	WeightChurnPerS   float64 `json:"weight_churn_per_s"`
 	ChurnSeconds      int     `json:"churn_seconds"` // how many seconds that is the mean of
 	workload.Counters
-	CPUSeconds map[string]float64 `json:"cpu_s"` // by role, and "emulator"
+	CPUSeconds map[string]float64 `json:"cpu_s"`              // by role, and "emulator"
+	Clusters   []ClusterShare     `json:"clusters,omitempty"` // with --clusters
 	Tenants    []wan.TenantShare  `json:"tenants,omitempty"`
 	Links      []Link             `json:"links"`
 	Lateness   Lateness           `json:"lateness"`

@@ -58,6 +58,13 @@ type runner struct {
 // returns a report whenever the cluster started, error or not. The program must
 // have called wan.Enter.
 func Run(ctx context.Context, options Options) (*Report, error) {
+	if options.Clusters > 1 {
+		return runContest(ctx, options)
+	}
+	return runCluster(ctx, options)
+}
+
+func runCluster(ctx context.Context, options Options) (*Report, error) {
 	began := time.Now()
 	sc, err := options.load()
 	if err != nil {
@@ -107,6 +114,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 
 func (r *runner) start(ctx context.Context) error {
 	options := r.options.clusterOptions(r.scenario)
+	if r.options.contest != nil {
+		options.Shared, options.Index = r.options.contest.network, r.options.clusterIndex
+	}
 	var listener net.Listener
 	options.BeforeStart = func(c *cluster.Cluster) (err error) {
 		listener, err = net.Listen("unix", filepath.Join(c.Dir(), workerSocket))
@@ -165,12 +175,15 @@ func (r *runner) steps(ctx context.Context) error {
 		}
 		if n == 0 {
 			due = latest(time.Now().Add(settle), r.cluster.Network().CrowdedAt())
+		}
+		// A gap too short for checking and generating data is stretched.
+		due = r.options.contest.agree(ctx, latest(due, time.Now().Add(notice)))
+		if n == 0 {
 			r.zero = due.Add(-scenario.Seconds(r.options.StartAtS))
 			r.cluster.Network().StartClock(r.zero)
 			r.tracer.startClock(r.zero)
 		}
-		// A gap too short for checking and generating data is stretched.
-		end, err := r.step(ctx, n, latest(due, time.Now().Add(notice)))
+		end, err := r.step(ctx, n, due)
 		if err != nil {
 			return err
 		}
@@ -248,8 +261,10 @@ func (r *runner) enter(ctx context.Context, n int, record *record) {
 	beginning.Go(func() {
 		sleepUntil(ctx, record.start.Add(-scenario.Seconds(r.scenario.Job.BackwardS)))
 		r.shares.BeginStep()
+		r.options.contest.beginStep(n)
 	})
 	defer r.shares.EndStep()
+	defer r.options.contest.endStep(n)
 	defer beginning.Wait()
 	record.finished = map[workload.Host]*workload.Finished{}
 	for host, reply := range r.crew.ask(ctx, func(host workload.Host) *workload.Command {
@@ -282,7 +297,7 @@ func (r *runner) check(ctx context.Context, n int, record *record) {
 
 func (r *runner) scheduleFaults(ctx context.Context, n int, start time.Time) {
 	for _, fault := range r.scenario.Faults {
-		if fault.Step != n {
+		if fault.Step != n || r.options.clusterIndex > 0 {
 			continue
 		}
 		r.faults.Go(func() {

@@ -28,6 +28,10 @@ type Options struct {
 	// streams and faults are ignored.
 	Scenario *scenario.Scenario
 	Network  wan.Options
+	// Shared is a network to run on beside other clusters, in place of a new
+	// one. The caller closes it. Index tells this cluster's bytes from theirs.
+	Shared *wan.Network
+	Index  int
 	// Name tells this lab from others on the machine. Default: the process ID.
 	Name string
 	// Binary is the braid that relays and the controller run, such as one from
@@ -94,7 +98,11 @@ func Start(options Options) (_ *Cluster, err error) {
 	if err := os.MkdirAll(c.options.LogDir, 0o755); err != nil {
 		return nil, fmt.Errorf("make the folder for logs: %w", err)
 	}
-	if c.network, err = wan.New(options.Scenario, options.Network); err != nil {
+	c.network = options.Shared
+	if c.network == nil {
+		c.network, err = wan.New(options.Scenario, options.Network)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("build the network: %w", err)
 	}
 	if err := c.provision(); err != nil {
@@ -176,7 +184,7 @@ func (c *Cluster) Close() error {
 		}
 		stopping.Wait()
 	}
-	if c.network != nil {
+	if c.network != c.options.Shared {
 		err = errors.Join(err, c.network.Close())
 	}
 	if c.home != nil {

@@ -87,6 +87,7 @@ func (c *Cluster) addNode(id pki.Identity) (*Node, error) {
 		node.Net, err = c.network.AddNode(id.Site)
 	}
 	if err == nil {
+		node.Net.SetCluster(c.options.Index)
 		node.Admin, err = c.address(node, adminPort)
 	}
 	if err != nil {

@@ -28,21 +28,30 @@ var cities = []city{
 	{"seoul", 37.6, 127.0}, {"taipei", 25.0, 121.6}, {"sydney", -33.9, 151.2}, {"auckland", -36.8, 174.8},
 }
 
-// Generate invents a scenario, always the same one for a seed: 3 to 12 unequal
+// GenerateCalm invents a scenario, always the same one for a seed: 3 to 12 unequal
 // sites, and often missing links, shared uplinks, sub-second swings or skewed
 // shards. Links come in both directions, never reach zero, and join all sites.
-func Generate(seed uint64) *Scenario {
+func GenerateCalm(seed uint64) *Scenario {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 0x6272616964))}
 	g.Name, g.PeriodS = fmt.Sprintf("generated-%d", seed), generatedPeriodS
 	g.addSites()
 	g.addLinks()
 	g.fitMachine()
-	uplinks := g.addUplinks()
+	g.addUplinks()
 	g.addJob()
-	n := len(g.Sites)
-	g.About = fmt.Sprintf("Generated from seed %d: %d sites, %d of %d pairs linked, %d behind shared uplinks.",
-		seed, n, len(g.Links)/2, n*(n-1)/2, uplinks)
+	g.About = g.describe(seed)
 	return &g.Scenario
+}
+
+func (g *generator) describe(seed uint64) string {
+	n, uplinks := len(g.Sites), 0
+	for _, site := range g.Sites {
+		if site.WANMbps > 0 {
+			uplinks++
+		}
+	}
+	return fmt.Sprintf("Generated from seed %d: %d sites, %d of %d pairs linked, %d behind shared uplinks.",
+		seed, n, len(g.Links)/2, n*(n-1)/2, uplinks)
 }
 
 type generator struct {
@@ -141,18 +150,16 @@ func (g *generator) fitMachine() {
 	}
 }
 
-// addUplinks caps some sites below the sum of their links, and returns how many.
-func (g *generator) addUplinks() (count int) {
+// addUplinks caps some sites below the sum of their links.
+func (g *generator) addUplinks() {
 	if g.chance(0.5) {
-		return 0
+		return
 	}
 	for i, site := range g.Sites {
 		if g.chance(0.4) {
 			g.Sites[i].WANMbps = roundTo(g.outboundMbps(site.Name)*g.between(0.5, 0.9), -1)
-			count++
 		}
 	}
-	return count
 }
 
 func (g *generator) outboundMbps(site string) (sum float64) {

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -35,7 +36,14 @@ func TestGeneratedScenariosAreValidConnectedAndVaried(t *testing.T) {
 				t.Errorf("seed %d: no link back from %s to %s", seed, l.To, l.From)
 			}
 			note("the longest round trip", l.RTTMs == maxGeneratedRTT)
+			note("jitter", l.JitterMs > 0)
+			note("bursts", l.LossBurstMs > 0)
 			note("sub-second swings", len(l.Mbps) > generatedPeriodS)
+		}
+		note("BBR tenants", slices.ContainsFunc(s.Tenants, func(t Tenant) bool { return t.TCP == BBR }))
+		note("CUBIC tenants", slices.ContainsFunc(s.Tenants, func(t Tenant) bool { return t.TCP == Cubic }))
+		if len(s.Tenants) == 0 {
+			t.Errorf("seed %d has no tenants", seed)
 		}
 		n := len(s.Sites)
 		note("3 sites", n == 3)

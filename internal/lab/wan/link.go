@@ -22,6 +22,7 @@ type link struct {
 	bursts bursts
 
 	conditions   atomic.Pointer[conditions]
+	byCluster    [MaxClusters]atomic.Uint64 // the parts of own.carried
 	own, tenants counts
 	drainedAt    atomic.Int64 // when the queue will be empty, on the network's clock
 

@@ -33,6 +33,7 @@ type Node struct {
 	tenant  bool          // a tenant's machine, which is not on the LAN
 	ns      *namespace    // nil when unshaped
 
+	cluster    atomic.Int32
 	isolated   atomic.Bool
 	isolations int                     // guarded by Network.mu
 	illness    atomic.Pointer[illness] // nil while it has no faults
@@ -88,6 +89,10 @@ func (n *Network) add(nd *Node) (*Node, error) {
 }
 
 func (nd *Node) onLAN() bool { return nd.delay == 0 && !nd.tenant }
+
+// SetCluster says which of the clusters that share the network the node's
+// bytes count for: from 0, which is the default, to under MaxClusters.
+func (nd *Node) SetCluster(index int) { nd.cluster.Store(int32(index)) }
 
 // Addr returns the node's one address, used within its site and from others.
 func (nd *Node) Addr() netip.Addr { return nd.addr }

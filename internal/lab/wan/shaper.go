@@ -134,6 +134,9 @@ func (s *shaper) cross(l *link, f flight) {
 	l.drainedAt.Store(int64(l.queue.drainedAt()))
 	counts := l.countsOf(f.from)
 	counts.carried.Add(uint64(carried))
+	if !f.from.tenant {
+		l.byCluster[f.from.cluster.Load()].Add(uint64(carried))
+	}
 	counts.overflow.Add(uint64(overflow))
 	counts.lost.Add(uint64(lost))
 }

@@ -83,15 +83,22 @@ func (m *ShareMeter) read() *reading {
 func (m *ShareMeter) closeLocked(tallies []tally) {
 	n, from, until := m.network, m.opened, m.read()
 	m.opened = nil
-	if from == nil || until.at == from.at {
+	if from == nil {
 		return
 	}
-	startS := (from.at - time.Duration(n.traceZero.Load())).Seconds()
-	spanS := (until.at - from.at).Seconds()
 	for i, t := range n.tenants {
 		tallies[i].received += float64(until.received[i] - from.received[i])
-		tallies[i].capacity += t.link.spec.Mbps.Mean(startS, spanS, n.scenario.PeriodS) * spanS * bytesPerMbit
+		tallies[i].capacity += n.capacityOf(t.link, from.at, until.at)
 	}
+}
+
+// capacityOf returns the bytes that a link could carry between two times.
+func (n *Network) capacityOf(l *link, from, until time.Duration) float64 {
+	if until <= from {
+		return 0
+	}
+	startS, spanS := (from - time.Duration(n.traceZero.Load())).Seconds(), (until - from).Seconds()
+	return l.spec.Mbps.Mean(startS, spanS, n.scenario.PeriodS) * spanS * bytesPerMbit
 }
 
 // Shares returns each tenant's, in the scenario's order.
@@ -110,4 +117,32 @@ func (t tally) share() *float64 {
 		return nil
 	}
 	return new(t.received / t.capacity)
+}
+
+// MaxClusters is how many clusters' bytes a network can tell apart.
+const MaxClusters = 8
+
+// Carriage is what all links had carried for each cluster at a moment.
+type Carriage struct {
+	Bytes [MaxClusters]uint64
+	at    time.Duration
+}
+
+// Carriage returns what the links have carried so far.
+func (n *Network) Carriage() Carriage {
+	c := Carriage{at: n.now()}
+	for _, l := range n.links {
+		for i := range c.Bytes {
+			c.Bytes[i] += l.byCluster[i].Load()
+		}
+	}
+	return c
+}
+
+// Capacity returns the bytes that all links could have carried between two moments.
+func (n *Network) Capacity(from, until Carriage) (bytes float64) {
+	for _, l := range n.links {
+		bytes += n.capacityOf(l, from.at, until.at)
+	}
+	return bytes
 }

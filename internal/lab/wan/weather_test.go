@@ -134,9 +134,13 @@ func TestTenantsShareTheQueueButNotTheCounts(t *testing.T) {
 	r.from, _ = r.add(&Node{site: r.sites[0], tenant: true})
 	r.send(0, 40)
 	r.from = own
+	own.SetCluster(1)
 	r.send(0, 40)
 	l := r.Links()[0]
 	if l.TenantBytes != 40*linkMTU || l.TenantOverflowBytes != 0 || l.CarriedBytes > 10*linkMTU || l.CarriedBytes+l.OverflowBytes != 40*linkMTU {
 		t.Errorf("counted %+v", l)
+	}
+	if got := r.Carriage().Bytes; got != [MaxClusters]uint64{1: l.CarriedBytes} {
+		t.Errorf("the clusters have %v", got)
 	}
 }

@@ -2,8 +2,11 @@ package braid
 
 import (
 	"strings"
+	"time"
 
 	"github.com/braid-net/braid/internal/admin"
+	"github.com/braid-net/braid/internal/diagnosis"
+	"github.com/braid-net/braid/internal/mesh"
 )
 
 func (e *Endpoint) health() admin.Health {
@@ -15,6 +18,9 @@ func (e *Endpoint) health() admin.Health {
 	if !s.Planned && e.node.Cluster.Controller != nil {
 		h.Warnings = append(h.Warnings, admin.NoController)
 	}
+	e.driver.Do(func(now time.Time) {
+		h.Problems = diagnosis.Explain(e.core.Uplink.Diagnoses(now, mesh.HostSubject(e.core.Self())), e.node.Cluster.SiteName)
+	})
 	return h
 }
 

@@ -48,6 +48,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} hears no controller, so its traffic is not optimised"
+      # Nodes confirm a diagnosis before they report it, so these two need not wait.
+      # The codes left out have patient rules of their own, above.
+      - alert: BraidError
+        expr: max by (code, subject) (braid_diagnosis{severity="error", code!~"site_unreachable|link_down|relay_down|controller_absent|host_silent"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.subject }}: {{ $labels.code }}; braid status says more"
+      - alert: BraidWarning
+        expr: max by (code, subject) (braid_diagnosis{severity="warning"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: {{ $labels.code }}; braid status says more"
       - alert: BraidStepsSlow
         expr: braid_last_step_sync_seconds > 2 * (braid_last_step_floor_seconds > 0) + 1 and increase(braid_steps_total[5m]) > 0
         for: 10m

@@ -31,3 +31,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: steps take more than twice their floor; the live page says what holds them back}
+  - name: a diagnosis is one alert that names its subject, however many nodes report it
+    interval: 5s
+    input_series:
+      - {series: 'braid_diagnosis{node="0",code="cluster_file_differs",subject="relay a/1",severity="error"}', values: 1x3}
+      - {series: 'braid_diagnosis{node="1",code="cluster_file_differs",subject="relay a/1",severity="error"}', values: 1x3}
+      - {series: 'braid_diagnosis{node="1",code="relay_down",subject="relay a/2",severity="error"}', values: 1x3}
+    alert_rule_test:
+      - eval_time: 5s
+        alertname: BraidError
+        exp_alerts:
+          - exp_labels: {severity: critical, code: cluster_file_differs, subject: relay a/1}
+            exp_annotations: {summary: "relay a/1: cluster_file_differs; braid status says more"}

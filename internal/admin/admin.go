@@ -5,12 +5,15 @@ package admin
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/diagnosis"
+	"github.com/braid-net/braid/internal/drive"
 )
 
 // ProfileVariable is the environment variable that, set to 1, adds /debug/pprof/.
@@ -23,6 +26,7 @@ const NoController = "no controller is heard: traffic keeps its last routes or g
 type Health struct {
 	Unready  string   // why the node cannot do its job
 	Warnings []string // what is wrong, but does not stop it
+	Problems []diagnosis.Problem
 }
 
 // Source is what a role shows. Its functions are called from many goroutines.
@@ -32,16 +36,22 @@ type Source struct {
 	Page    http.Handler // serves every other path; may be nil
 }
 
-// Serve serves on the node's admin address, if it has one, until stop is called.
-func Serve(node *config.Node, source Source) (stop func(), err error) {
+// Serve logs the node's problems, and serves on its admin address if it has one, until stop is called.
+func Serve(node *config.Node, log *slog.Logger, source Source) (stop func(), err error) {
 	if node.Admin == "" {
-		return func() {}, nil
+		return logProblems(log, source), nil
 	}
 	listener, err := net.Listen("tcp", node.Admin)
 	if err != nil {
 		return nil, fmt.Errorf("%v: admin: %w", node.Identity, err)
 	}
-	return ServeOn(listener, handler(node, source)), nil
+	stopServing, stopLogging := ServeOn(listener, handler(node, source)), logProblems(log, source)
+	return func() { stopServing(); stopLogging() }, nil
+}
+
+func logProblems(log *slog.Logger, source Source) (stop func()) {
+	var problems diagnosis.Log
+	return drive.Every(time.Second, func() { problems.Update(log, source.Health().Problems) })
 }
 
 // ServeOn serves h until stop is called, which closes the listener.
@@ -72,6 +82,9 @@ func handler(node *config.Node, source Source) http.Handler {
 		}
 		for _, warning := range health.Warnings {
 			fmt.Fprintln(w, "warning:", warning)
+		}
+		for _, p := range health.Problems {
+			fmt.Fprintf(w, "%s: %v\n", p.Severity, p)
 		}
 	})
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {

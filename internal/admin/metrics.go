@@ -22,7 +22,7 @@ func newMetrics(labels ...string) *Metrics {
 	return &Metrics{labels: labels, families: map[string][]byte{}}
 }
 
-// Gauge adds a sample of braid_NAME. Labels are pairs of a name and an ASCII value.
+// Gauge adds a sample of braid_NAME. Labels are pairs of a name and a printable value.
 func (m *Metrics) Gauge(name, help string, value float64, labels ...string) {
 	m.add("braid_"+name, "gauge", help, value, labels)
 }
@@ -68,6 +68,9 @@ func (m *Metrics) process(node *config.Node, health Health) {
 	m.Gauge("node_info", "The node's role, and the newest wire protocol that it speaks.", 1,
 		"role", string(node.Role), "protocol", strconv.Itoa(wire.Version))
 	m.Flag("ready", "Whether /readyz succeeds.", health.Unready == "")
+	for _, p := range health.Problems {
+		m.Gauge("diagnosis", "A problem that stands now; see docs/runbook.md.", 1, "code", string(p.Code), "subject", p.Subject, "severity", string(p.Severity))
+	}
 	m.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(node.Credentials.Expiry().Unix()))
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/sched/goroutines:goroutines"}, {Name: "/gc/heap/allocs:objects"}}

@@ -18,7 +18,7 @@ func newRelayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stop, err := admin.Serve(n, relay.Admin())
+			stop, err := admin.Serve(n, slog.Default(), relay.Admin())
 			if err != nil {
 				return err
 			}
@@ -36,7 +36,7 @@ func newControllerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			stop, err := admin.Serve(n, controller.Admin())
+			stop, err := admin.Serve(n, slog.Default(), controller.Admin())
 			if err != nil {
 				return err
 			}

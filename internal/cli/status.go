@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/secure"
 	"github.com/braid-net/braid/internal/watch"
@@ -104,10 +105,10 @@ func newStatusCommand() *cobra.Command {
 			}
 			var texts []string
 			for _, p := range snap.Problems {
-				if p.Kind == watch.LinkMishap {
-					fmt.Fprintln(q.ErrOrStderr(), "warning:", p.Text)
+				if p.Severity == diagnosis.Warning {
+					fmt.Fprintln(q.ErrOrStderr(), "warning:", p)
 				} else {
-					texts = append(texts, p.Text)
+					texts = append(texts, p.String())
 				}
 			}
 			if len(texts) > 0 {

@@ -138,6 +138,9 @@ func (c *Cluster) SiteID(name string) (mesh.Site, bool) {
 	return mesh.Site(i), true
 }
 
+// SiteName returns the name of a site.
+func (c *Cluster) SiteName(id mesh.Site) string { return c.Sites[id].Name }
+
 // SiteNames lists the sites in order.
 func (c *Cluster) SiteNames() []string {
 	names := make([]string, len(c.Sites))

@@ -5,15 +5,18 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/watch"
 )
 
 // Verdict is how a check came out.
@@ -52,7 +55,31 @@ func Examine(ctx context.Context, nodeFile string) []Finding {
 	if node.Role == pki.Relay {
 		findings = append(findings, socketBuffers("/proc/sys", node.Cluster.Lanes)...)
 	}
-	return append(findings, reach(ctx, node)...)
+	return slices.Concat(findings, reach(ctx, node), cluster(ctx, node))
+}
+
+// lookTime is how long the site's relays have to send a table: two of their idle periods, and a handshake.
+const lookTime = 2 * time.Second
+
+// cluster passes on what the running cluster says is wrong with it. That is only
+// a warning here, since this node may be able to work all the same.
+func cluster(ctx context.Context, node *config.Node) []Finding {
+	watcher := watch.Attach(node, new(net.Dialer), slog.New(slog.DiscardHandler))
+	defer watcher.Close()
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	sight := watcher.Await(ctx)
+	if sight.Blind() {
+		return nil // reach has said why
+	}
+	var findings []Finding
+	for _, p := range sight.Snapshot().Problems {
+		findings = append(findings, Finding{string(p.Code), Warn, p.Text, p.Fix})
+	}
+	if len(findings) == 0 {
+		return []Finding{{Check: "cluster", Verdict: OK, Detail: "no node reports a problem"}}
+	}
+	return findings
 }
 
 func isPrivate(host string) bool {

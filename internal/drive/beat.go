@@ -18,3 +18,20 @@ func NextBeat(t time.Time, period time.Duration) time.Time {
 func Beat(period time.Duration) <-chan time.Time {
 	return time.After(period - time.Since(firstBeat)%period)
 }
+
+// Every calls f on the beat, on a goroutine of its own, until stop is called, which waits for it.
+func Every(period time.Duration, f func()) (stop func()) {
+	quit, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			select {
+			case <-quit:
+				return
+			case <-Beat(period):
+				f()
+			}
+		}
+	}()
+	return func() { close(quit); <-done }
+}

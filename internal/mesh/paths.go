@@ -87,6 +87,7 @@ func (w *Work) Add(other Work) {
 	for _, j := range other.Jobs {
 		w.AddJob(j)
 	}
+	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
 }
 
 // AddJob adds one job's work to w.

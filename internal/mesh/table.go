@@ -41,6 +41,9 @@ type Link struct {
 type Work struct {
 	To   []Backlog // by destination site
 	Jobs []JobWork // by ascending site set
+
+	// Diagnoses go with the work because both are gathered from every node into the site's row.
+	Diagnoses []Diagnosis
 }
 
 // Backlog is the work bound for one site.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/controller"
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/watch"
@@ -19,6 +20,7 @@ func (r *Relay) health() (h admin.Health) {
 		h.Unready = "draining"
 	}
 	r.Inspect(func(now time.Time, core *relay.Relay) {
+		h.Problems = diagnosis.Explain(core.Diagnoses(now), c.SiteName)
 		if c.Controller != nil && !core.Plan().Live(now) {
 			h.Warnings = append(h.Warnings, admin.NoController)
 		}
@@ -75,6 +77,7 @@ func (c *Controller) health() (h admin.Health) {
 	if s := c.look(); !s.Plan.Live(s.Now) {
 		h.Unready = "no relay of this site sends it the table"
 	}
+	h.Problems = c.observer.Open()
 	return h
 }
 

@@ -60,9 +60,7 @@ func (c *Controller) Run(ctx context.Context) {
 	})
 	var observing sync.WaitGroup
 	defer observing.Wait()
-	if c.node.Admin != "" {
-		observing.Go(func() { c.observer.Run(ctx, c.look) })
-	}
+	observing.Go(func() { c.observer.Run(ctx, c.look) })
 	c.log.Info("controller is running", "site", c.node.Site)
 	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
 		c.cluster.Store(cluster)

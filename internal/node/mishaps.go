@@ -11,22 +11,12 @@ import (
 // followMishaps tells the relay, each second until stop is called, what the
 // link from a site is doing to one lane's packets.
 func (r *Relay) followMishaps(from mesh.Site, lane uint32) (stop func()) {
-	quit, done := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(done)
-		var last udp.Tally
-		for {
-			select {
-			case <-quit:
-				return
-			case <-drive.Beat(time.Second):
-			}
-			tally := r.packets.Tally(lane)
-			if mishaps := tally.Since(last); mishaps != 0 {
-				r.driver.Do(func(now time.Time) { r.core.Noticed(now, from, mishaps) })
-			}
-			last = tally
+	var last udp.Tally
+	return drive.Every(time.Second, func() {
+		tally := r.packets.Tally(lane)
+		if mishaps := tally.Since(last); mishaps != 0 {
+			r.driver.Do(func(now time.Time) { r.core.Noticed(now, from, mishaps) })
 		}
-	}()
-	return func() { close(quit); <-done }
+		last = tally
+	})
 }

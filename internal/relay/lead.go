@@ -160,6 +160,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Hosts)
+			row.Work.Diagnoses = mesh.MergeDiagnoses(row.Work.Diagnoses, report.Work.Diagnoses)
 		}
 	}
 	const peakLife = time.Minute

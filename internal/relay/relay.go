@@ -65,6 +65,9 @@ type Stats struct {
 
 // Relay is one relay.
 type Relay struct {
+	// Findings go out with every report.
+	Findings mesh.Findings
+
 	cfg      Config
 	outlets  []*Outlet
 	clients  []*Client // in order of arrival

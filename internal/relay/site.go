@@ -55,6 +55,11 @@ func (r *Relay) Table(now time.Time) mesh.Table {
 	return r.site.rows
 }
 
+// Diagnoses returns what the relay has found wrong, and what its site says of it.
+func (r *Relay) Diagnoses(now time.Time) []mesh.Diagnosis {
+	return r.Findings.Concerning(now, mesh.RelaySubject(r.cfg.Site, r.cfg.ID), r.Table(now)[r.cfg.Site])
+}
+
 // Plan returns the last plan that the relay saw.
 func (r *Relay) Plan() mesh.HeldPlan { return r.site.plan }
 
@@ -206,12 +211,14 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 			row.Links[to].Inbound = o.mishaps
 		}
 	}
+	row.Work.Diagnoses = r.Findings.Standing(now)
 	for _, c := range r.clients {
 		if now.Sub(c.workAt) < workLife {
 			row.Work.Add(c.work)
 		}
 		if c.role == Host && now.Sub(c.workAt) < hostLife {
 			row.Hosts.Add(c.id)
+			row.Work.Diagnoses = mesh.MergeDiagnoses(row.Work.Diagnoses, c.work.Diagnoses)
 		}
 	}
 	return row

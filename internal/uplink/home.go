@@ -20,6 +20,8 @@ type Client struct {
 	*Set
 	Table mesh.Table // ages are as of TableAt
 	Plan  mesh.HeldPlan
+	// Findings go out with every report.
+	Findings mesh.Findings
 
 	TableAt  time.Time
 	place    int // spreads the site's clients over its relays
@@ -88,7 +90,16 @@ func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 		return
 	}
 	c.home, c.reported, c.busy = home, now, busy
-	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, work())))
+	w := work()
+	w.Diagnoses = c.Findings.Standing(now)
+	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, w)))
+}
+
+// Diagnoses returns what the client has found wrong, and what its site says of it.
+func (c *Client) Diagnoses(now time.Time, self mesh.Subject) []mesh.Diagnosis {
+	row := c.Table[c.site]
+	row.Age += min(now.Sub(c.TableAt), mesh.NeverHeard)
+	return c.Findings.Concerning(now, self, row)
 }
 
 // LinkUp reports whether a link works: the site's own as its relays say, and

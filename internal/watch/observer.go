@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
 )
@@ -27,7 +28,7 @@ const (
 
 // Incident is a problem, and when it was seen.
 type Incident struct {
-	Problem
+	diagnosis.Problem
 	Began time.Time `json:"began"`
 	Ended time.Time `json:"ended,omitzero"`
 }
@@ -37,7 +38,7 @@ type Observer struct {
 	mu        sync.Mutex // a leaf
 	sight     Sight
 	warmUntil time.Time
-	suspected map[Problem]time.Time
+	suspected map[diagnosis.Key]time.Time
 	incidents []Incident
 	hosts     [mesh.MaxSites]mesh.HostSet // that have ever been heard
 	traffic   []float64
@@ -92,15 +93,17 @@ func (o *Observer) followProblems(s Sight) {
 	if len(problems) == 0 {
 		o.warmUntil = s.Now
 	}
-	suspected := make(map[Problem]time.Time, len(problems))
+	suspected := make(map[diagnosis.Key]time.Time, len(problems))
 	for _, p := range problems {
-		since, known := o.suspected[p]
+		since, known := o.suspected[p.Key()]
 		if !known {
 			since = s.Now
 		}
-		suspected[p] = since
-		open := slices.ContainsFunc(o.incidents, func(i Incident) bool { return i.Problem == p && i.Ended.IsZero() })
-		if !open && s.Now.Sub(since) >= confirmTime && !s.Now.Before(o.warmUntil) {
+		suspected[p.Key()] = since
+		open := slices.IndexFunc(o.incidents, func(i Incident) bool { return i.Key() == p.Key() && i.Ended.IsZero() })
+		if open >= 0 {
+			o.incidents[open].Problem = p
+		} else if s.Now.Sub(since) >= confirmTime && !s.Now.Before(o.warmUntil) {
 			o.incidents = append(o.incidents, Incident{Problem: p, Began: since})
 		}
 	}
@@ -108,7 +111,7 @@ func (o *Observer) followProblems(s Sight) {
 	excess := len(o.incidents) - maxIncidents
 	kept := o.incidents[:0]
 	for _, incident := range o.incidents {
-		if _, still := suspected[incident.Problem]; !still && incident.Ended.IsZero() {
+		if _, still := suspected[incident.Key()]; !still && incident.Ended.IsZero() {
 			incident.Ended = s.Now
 		}
 		if excess > 0 && !incident.Ended.IsZero() {
@@ -121,7 +124,7 @@ func (o *Observer) followProblems(s Sight) {
 }
 
 // silentHosts finds the hosts that were heard once, and are not now.
-func (o *Observer) silentHosts(s Sight) (problems []Problem) {
+func (o *Observer) silentHosts(s Sight) (problems []diagnosis.Problem) {
 	const mostNamed = 3
 	for id, site := range s.Cluster.Sites {
 		if !s.reachable(mesh.Site(id)) {
@@ -129,16 +132,28 @@ func (o *Observer) silentHosts(s Sight) (problems []Problem) {
 		}
 		heard := s.Table[id].Hosts
 		o.hosts[id].AddAll(heard)
-		var silent []Problem
+		var silent []diagnosis.Problem
 		for host := range uint16(site.Hosts) {
 			if o.hosts[id].Has(host) && !heard.Has(host) {
-				silent = append(silent, Problem{HostSilent, site.Name, fmt.Sprintf("host %s/%d is silent", site.Name, host)})
+				silent = append(silent, diagnosis.New(diagnosis.HostSilent, site.Name, fmt.Sprintf("host %s/%d", site.Name, host), "is silent"))
 			}
 		}
 		if len(silent) > mostNamed {
-			silent = []Problem{{HostSilent, site.Name, fmt.Sprintf("more than %d hosts of %s are silent", mostNamed, site.Name)}}
+			silent = []diagnosis.Problem{diagnosis.New(diagnosis.HostSilent, site.Name, fmt.Sprintf("more than %d hosts of %s", mostNamed, site.Name), "are silent")}
 		}
 		problems = append(problems, silent...)
+	}
+	return problems
+}
+
+// Open returns the problems that have been confirmed, and have not ended.
+func (o *Observer) Open() (problems []diagnosis.Problem) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, incident := range o.incidents {
+		if incident.Ended.IsZero() {
+			problems = append(problems, incident.Problem)
+		}
 	}
 	return problems
 }

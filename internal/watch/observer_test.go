@@ -67,7 +67,7 @@ func TestEachFaultIsOneIncident(t *testing.T) {
 		"b is unreachable: it is cut off, or all its relays are down": func(s *Sight) {
 			s.Table[0].Links[1].Up, s.Table[2].Links[1].Up, s.Table[1].Relays = false, false, nil
 		},
-		"no relay of a answers, so nothing can be seen from there": func(s *Sight) { s.Table, s.Plan = mesh.NewTable(3), mesh.HeldPlan{} },
+		"a has no relay that answers, so nothing can be seen from there": func(s *Sight) { s.Table, s.Plan = mesh.NewTable(3), mesh.HeldPlan{} },
 	} {
 		sc := newScene()
 		sc.play(confirmTime/2, fault) // too brief to count

@@ -9,9 +9,11 @@ package watch
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
 )
@@ -86,62 +88,51 @@ func (s Sight) controller() string {
 	return "absent"
 }
 
-// Kind is a kind of problem.
-type Kind string
-
-// The kinds.
-const (
-	Blind            Kind = "blind"
-	SiteUnreachable  Kind = "site_unreachable"
-	RelayDown        Kind = "relay_down"
-	LinkDown         Kind = "link_down"
-	LinkMishap       Kind = "link_mishap" // repaired by the lanes, so not unhealthy
-	ControllerAbsent Kind = "controller_absent"
-	HostSilent       Kind = "host_silent" // only an Observer knows that it was ever there
-)
-
-// Problem is something that is wrong now.
-type Problem struct {
-	Kind Kind   `json:"kind"`
-	Site string `json:"site,omitempty"`
-	Text string `json:"text"`
-}
-
 // problems names causes and not their effects: an unreachable site's links and
 // relays are not listed too.
-func (s Sight) problems() []Problem {
+func (s Sight) problems() []diagnosis.Problem {
 	if s.Blind() {
-		return []Problem{{Blind, s.name(s.From), fmt.Sprintf("no relay of %s answers, so nothing can be seen from there", s.name(s.From))}}
+		here := s.name(s.From)
+		return []diagnosis.Problem{diagnosis.New(diagnosis.Blind, here, here, "has no relay that answers, so nothing can be seen from there")}
 	}
-	problems := []Problem{}
-	add := func(kind Kind, site mesh.Site, format string, args ...any) {
-		problems = append(problems, Problem{kind, s.name(site), fmt.Sprintf(format, args...)})
+	problems := []diagnosis.Problem{}
+	add := func(code mesh.Code, site mesh.Site, subject, detail string) {
+		problems = append(problems, diagnosis.New(code, s.name(site), subject, detail))
 	}
 	var reached []mesh.Site
 	for site := range mesh.Site(len(s.Table)) {
 		if !s.reachable(site) {
-			add(SiteUnreachable, site, "%s is unreachable: it is cut off, or all its relays are down", s.name(site))
+			add(diagnosis.SiteUnreachable, site, s.name(site), "is unreachable: it is cut off, or all its relays are down")
 			continue
 		}
+		problems = diagnosis.Merge(problems, diagnosis.Explain(s.Table[site].Work.Diagnoses, s.name))
 		for _, id := range s.relaysDown(site) {
-			add(RelayDown, site, "relay %s/%d is down", s.name(site), id)
+			add(diagnosis.RelayDown, site, diagnosis.Subject(mesh.RelaySubject(site, uint8(id)), s.name(site)), "is down")
 		}
 		for _, other := range reached {
 			if (s.known(site, other) || s.known(other, site)) && !s.up(site, other) {
-				add(LinkDown, other, "link %s ↔ %s is down", s.name(other), s.name(site))
+				add(diagnosis.LinkDown, other, fmt.Sprintf("link %s ↔ %s", s.name(other), s.name(site)), "is down")
 			}
 		}
 		for from, l := range s.Table[site].Links {
-			for bit, verb := range []string{"corrupts", "duplicates", "reorders"} {
-				if l.Inbound&(mesh.Damaged<<bit) != 0 {
-					add(LinkMishap, site, "link %s → %s %s packets", s.name(mesh.Site(from)), s.name(site), verb)
-				}
+			if l.Inbound != 0 {
+				add(diagnosis.LinkMishap, site, fmt.Sprintf("link %s → %s", s.name(mesh.Site(from)), s.name(site)), describe(l.Inbound))
 			}
 		}
 		reached = append(reached, site)
 	}
 	if s.controller() == "absent" {
-		problems = append(problems, Problem{Kind: ControllerAbsent, Text: "the controller is absent"})
+		problems = append(problems, diagnosis.New(diagnosis.ControllerAbsent, "", "the controller", "is absent"))
 	}
 	return problems
+}
+
+func describe(mishaps mesh.Mishaps) string {
+	var verbs []string
+	for bit, verb := range []string{"corrupts", "duplicates", "reorders"} {
+		if mishaps&(mesh.Damaged<<bit) != 0 {
+			verbs = append(verbs, verb)
+		}
+	}
+	return strings.Join(verbs, " and ") + " packets"
 }

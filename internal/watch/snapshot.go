@@ -6,22 +6,23 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 )
 
 // Snapshot is the cluster at one moment, as the page and --json show it. Sites
 // are named, and rates are in Mbit/s, as in the cluster file.
 type Snapshot struct {
-	Cluster    string    `json:"cluster"`
-	SeenFrom   string    `json:"seen_from"` // the site whose relays said all this
-	Time       time.Time `json:"time"`
-	Controller string    `json:"controller"` // "live", "absent", "none" if the file has none, or "unknown"
-	Problems   []Problem `json:"problems"`
-	Sites      []Site    `json:"sites"`
-	Links      []Link    `json:"links"`
-	Routes     []Route   `json:"routes"`
-	Trees      []Tree    `json:"trees"` // for jobs that span the most sites; largest share first
-	Ring       []string  `json:"ring"`
+	Cluster    string              `json:"cluster"`
+	SeenFrom   string              `json:"seen_from"` // the site whose relays said all this
+	Time       time.Time           `json:"time"`
+	Controller string              `json:"controller"` // "live", "absent", "none" if the file has none, or "unknown"
+	Problems   []diagnosis.Problem `json:"problems"`
+	Sites      []Site              `json:"sites"`
+	Links      []Link              `json:"links"`
+	Routes     []Route             `json:"routes"`
+	Trees      []Tree              `json:"trees"` // for jobs that span the most sites; largest share first
+	Ring       []string            `json:"ring"`
 
 	// Only an Observer has these. They are oldest first.
 	Steps     []Step     `json:"steps,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 )
 
@@ -186,7 +187,7 @@ func (o *Observer) withIncidents(step Step) Step {
 			step.During = append(step.During, i.Text)
 		}
 		// No link is to blame while a step waits for a site that cannot answer.
-		if i.Kind == SiteUnreachable || i.Kind == HostSilent && i.Began.After(step.Began) {
+		if i.Code == diagnosis.SiteUnreachable || (i.Code == diagnosis.HostSilent && i.Began.After(step.Began)) {
 			step.HeldBy = i.Site
 		}
 	}

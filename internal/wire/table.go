@@ -116,7 +116,7 @@ func appendWorkFields(b []byte, w mesh.Work) []byte {
 	for _, j := range jobs {
 		b = AppendAmount(AppendAmount(binary.BigEndian.AppendUint32(b, uint32(j.Sites)), j.Unassigned), j.Outstanding)
 	}
-	return b
+	return appendDiagnoses(b, w.Diagnoses, len(w.To))
 }
 
 // DecodeWork decodes an endpoint's report.
@@ -136,6 +136,7 @@ func readWorkFields(r *Reader, sites int) mesh.Work {
 	w.Jobs = list(r, jobs, func() mesh.JobWork {
 		return mesh.JobWork{Sites: readSiteSet(r, sites), Unassigned: size(), Outstanding: size()}
 	})
+	w.Diagnoses = readDiagnoses(r, sites)
 	return w
 }
 

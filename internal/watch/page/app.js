@@ -7,7 +7,7 @@ const shownSteps = 12, shownTrees = 16;
 const isSlow = step => step.floor_s > 0 && step.sync_s > 1.5 * step.floor_s + 0.5;
 const use = link => Math.min(link.rate_mbps / link.capacity_mbps, 1) || 0;
 const isFull = link => link.full && use(link) > 0.5;
-const severity = incident => incident.kind === "link_mishap" ? "warn" : "bad";
+const severity = incident => incident.severity === "warning" ? "warn" : "bad";
 const some = texts => texts.length > 3 ? [...texts.slice(0, 3), `and ${texts.length - 3} more`] : texts;
 const nothing = text => h("tr", h("td.faint", text));
 
@@ -89,7 +89,8 @@ function incidents(state) {
     h("path", {d: `M${[`${x(samples.length * trafficPeriodMs)},${height - 1}`, ...points].join("L")}V${height - 1}H0`}),
     h("text.faint", {y: 10}, `traffic in the last two minutes, at most ${rate(peak)}`));
   fill("incidents", !state.incidents.length && nothing("None so far."), state.incidents.toReversed().map(incident =>
-    h("tr", h("td.tight.faint", clock(incident.began)), h(`td.${incident.ended ? "" : severity(incident)}`, incident.text),
+    h("tr", h("td.tight.faint", clock(incident.began)), h(`td.${incident.ended ? "" : severity(incident)}`, incident.text,
+      !incident.ended && h("div.faint", `fix: ${incident.fix}`)),
       h("td.tight.faint", `${number((end(incident) - new Date(incident.began)) / 1000)} s${incident.ended ? "" : " so far"}`))));
 }
 

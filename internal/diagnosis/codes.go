@@ -1,0 +1,32 @@
+package diagnosis
+
+import "github.com/braid-net/braid/internal/mesh"
+
+// The codes. docs/runbook.md has a row for each, and a test keeps it so.
+const (
+	// These are read off the table, by package watch.
+	Blind            mesh.Code = "blind"
+	SiteUnreachable  mesh.Code = "site_unreachable"
+	RelayDown        mesh.Code = "relay_down"
+	LinkDown         mesh.Code = "link_down"
+	LinkMishap       mesh.Code = "link_mishap"
+	ControllerAbsent mesh.Code = "controller_absent"
+	HostSilent       mesh.Code = "host_silent"
+
+	// These are raised by nodes.
+)
+
+type advice struct {
+	severity Severity
+	fix      string
+}
+
+var catalogue = map[mesh.Code]advice{
+	Blind:            {Error, "run braid doctor here, and start this site's relays"},
+	SiteUnreachable:  {Error, "run braid doctor on one of that site's relays"},
+	RelayDown:        {Error, "read its log and restart it"},
+	LinkDown:         {Error, "traffic goes round it; run braid doctor on a relay at each end"},
+	LinkMishap:       {Warning, "the lanes repair this; tell the link's provider"},
+	ControllerAbsent: {Error, "start braid controller again; it needs only its folder"},
+	HostSilent:       {Error, "restart the host's agent or trainer"},
+}

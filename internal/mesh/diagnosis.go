@@ -1,0 +1,121 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+// Diagnosis is something that a node has found wrong. It travels to every site
+// with the work of the node that found it. Package diagnosis lists the codes,
+// and puts diagnoses into words.
+type Diagnosis struct {
+	Code    Code
+	Subject Subject
+	// Detail follows the subject in a sentence: "loses 5% of its packets".
+	// In it, SitesMark stands for the names of Sites.
+	Detail string
+	Sites  SiteSet
+}
+
+// SitesMark lets a state machine, which knows sites only by number, name them.
+const SitesMark = "{sites}"
+
+// Code is a kind of trouble, as metrics and alerts name it.
+type Code string
+
+// Subject is the machine or site that is at fault.
+type Subject struct {
+	Role Role
+	Site Site
+	ID   uint16
+}
+
+// Role says what a Subject is.
+type Role uint8
+
+// The roles.
+const (
+	WholeSite Role = iota
+	RelayRole
+	HostRole
+	ControllerRole
+	Roles
+)
+
+// RelaySubject names a relay.
+func RelaySubject(site Site, id uint8) Subject { return Subject{RelayRole, site, uint16(id)} }
+
+// HostSubject names a host.
+func HostSubject(h Host) Subject { return Subject{HostRole, h.Site, h.ID} }
+
+// Same reports whether two diagnoses are of one trouble, whatever their details.
+func (d Diagnosis) Same(other Diagnosis) bool {
+	return d.Code == other.Code && d.Subject == other.Subject
+}
+
+// maxDiagnoses bounds a list. When more than this is wrong at one site, the first will do.
+const maxDiagnoses = 16
+
+// MergeDiagnoses adds to list those of more that it lacks.
+func MergeDiagnoses(list, more []Diagnosis) []Diagnosis {
+	for _, d := range more {
+		if len(list) < maxDiagnoses && !slices.ContainsFunc(list, d.Same) {
+			list = append(list, d)
+		}
+	}
+	return list
+}
+
+// FindingLife is how long a diagnosis stands unless it is raised again. So no
+// code has to withdraw one, and none outlives the node or connection that it is about.
+const FindingLife = 3 * time.Second
+
+// Findings is the diagnoses that one node has made. The zero value holds none.
+type Findings struct{ held []finding }
+
+type finding struct {
+	Diagnosis
+	until time.Time
+}
+
+// Raise makes d stand for FindingLife, in place of any that is the Same.
+func (f *Findings) Raise(now time.Time, d Diagnosis) { f.RaiseUntil(now, now.Add(FindingLife), d) }
+
+// RaiseUntil is Raise for a trouble that can be checked only rarely.
+func (f *Findings) RaiseUntil(now, until time.Time, d Diagnosis) {
+	f.held = slices.DeleteFunc(f.held, func(old finding) bool { return !now.Before(old.until) })
+	i := slices.IndexFunc(f.held, func(old finding) bool { return d.Same(old.Diagnosis) })
+	switch {
+	case i >= 0:
+		f.held[i] = finding{d, until}
+	case len(f.held) < maxDiagnoses:
+		f.held = append(f.held, finding{d, until})
+	}
+}
+
+// Withdraw ends at once the diagnosis that is the Same as d, if one stands.
+func (f *Findings) Withdraw(d Diagnosis) {
+	f.held = slices.DeleteFunc(f.held, func(old finding) bool { return d.Same(old.Diagnosis) })
+}
+
+// Standing returns the diagnoses that stand, oldest first.
+func (f *Findings) Standing(now time.Time) []Diagnosis {
+	var standing []Diagnosis
+	for _, held := range f.held {
+		if now.Before(held.until) {
+			standing = append(standing, held.Diagnosis)
+		}
+	}
+	return standing
+}
+
+// Concerning returns the node's own diagnoses, and those that its site's row makes of it.
+func (f *Findings) Concerning(now time.Time, self Subject, row Row) []Diagnosis {
+	list := f.Standing(now)
+	for _, d := range row.Work.Diagnoses {
+		if d.Subject == self && row.Age < RowLife {
+			list = MergeDiagnoses(list, []Diagnosis{d})
+		}
+	}
+	return list
+}

@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"strings"
+
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+// diagnosisBytes is what the diagnoses of all sites together may add to a table, which must fit a frame.
+const diagnosisBytes = 10 << 10
+
+// appendDiagnoses appends as many as fit one site's share of diagnosisBytes.
+func appendDiagnoses(b []byte, list []mesh.Diagnosis, sites int) []byte {
+	count := len(b)
+	b = append(b, 0)
+	for _, d := range list {
+		longer := append(appendText(b, string(d.Code)), byte(d.Subject.Role), byte(d.Subject.Site))
+		longer = binary.BigEndian.AppendUint16(longer, d.Subject.ID)
+		longer = binary.BigEndian.AppendUint32(appendText(longer, d.Detail), uint32(d.Sites))
+		if len(longer)-count > diagnosisBytes/max(sites, 1) {
+			break
+		}
+		b = longer
+		b[count]++
+	}
+	return b
+}
+
+func readDiagnoses(r *Reader, sites int) []mesh.Diagnosis {
+	before := r.Len()
+	diagnoses := list(r, int(r.U8()), func() mesh.Diagnosis {
+		d := mesh.Diagnosis{Code: mesh.Code(readText(r)), Subject: mesh.Subject{Role: mesh.Role(r.U8()), Site: r.Site(sites), ID: r.U16()},
+			Detail: readText(r), Sites: mesh.SiteSet(r.U32())}
+		r.Require(d.Subject.Role < mesh.Roles && uint64(d.Sites)>>sites == 0)
+		return d
+	})
+	r.Require(before-r.Len() <= diagnosisBytes/max(sites, 1))
+	return diagnoses
+}
+
+func appendText(b []byte, text string) []byte {
+	text = text[:min(len(text), math.MaxUint8)]
+	return append(append(b, byte(len(text))), text...)
+}
+
+// readText keeps to printable ASCII, since the text ends up on terminals and in metrics.
+func readText(r *Reader) string {
+	var text strings.Builder
+	for _, c := range list(r, int(r.U8()), r.U8) {
+		if c < ' ' || c > '~' {
+			c = '?'
+		}
+		text.WriteByte(c)
+	}
+	return text.String()
+}

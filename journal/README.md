@@ -24,6 +24,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 
 **Around it**
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
+- [undo.md](undo.md): one undo for every collective, signals, and what makes a step in PyTorch
 - [certificates.md](certificates.md), [watching.md](watching.md): for operators
 - [emulator.md](emulator.md), [floor.md](floor.md), [checking-results.md](checking-results.md): the lab
 

@@ -1,5 +1,7 @@
 # Driving Braid from PyTorch
 
+This is the first design, on PyTorch 1.13. [undo.md](undo.md) replaced its rule for ending a step and its lack of threads.
+
 ## When does a step end, in a script that never says?
 
 `init_process_group("braid")` has to be the only change to a script, yet DDP's buckets must overlap and

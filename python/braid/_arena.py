@@ -6,11 +6,13 @@ import fcntl
 import mmap
 import os
 from dataclasses import dataclass
+from typing import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._connection import Connection
+from ._threads import uninterrupted
 
 _SMALLEST_SEGMENT = 64 << 20  # pages cost nothing until they are touched
 _ALIGNMENT = 64
@@ -58,11 +60,12 @@ class Segments:
 class Arena:
     """A bump allocator. A step that repeats gets the same, already resident, pages."""
 
-    def __init__(self, segments: Segments) -> None:
-        self._source = segments
+    def __init__(self, new_segment: Callable[[int], Span]) -> None:
+        self._new_segment = new_segment
         self._segments: list[Span] = []
         self._used: list[int] = []
 
+    @uninterrupted
     def take(self, size: int) -> Span:
         if size == 0:
             return EMPTY
@@ -72,7 +75,7 @@ class Arena:
                 self._used[i] = start + size + -size % _ALIGNMENT
                 return segment.part(start, start + size)
         so_far = sum(segment.bytes.size for segment in self._segments)
-        self._segments.append(self._source.new(max(size, so_far, _SMALLEST_SEGMENT)))
+        self._segments.append(self._new_segment(max(size, so_far, _SMALLEST_SEGMENT)))
         self._used.append(0)
         return self.take(size)
 

@@ -1,6 +1,6 @@
 """The agent's socket. docs/agent-protocol.md describes what crosses it.
 
-There is no background thread: replies are read by whoever waits for one.
+A thread reads the replies, so that a signal in the main thread cannot lose one.
 """
 
 from __future__ import annotations
@@ -8,19 +8,20 @@ from __future__ import annotations
 import itertools
 import json
 import os
-import select
 import socket
-import time
+import threading
 import weakref
+from contextlib import suppress
 from typing import Any, Callable
 
+from ._threads import Changes
 from .errors import AgentError, from_reply
 
 VERSION = 1
 DEFAULT_SOCKET = "/run/braid/agent.sock"
 _MAX_PACKET = 64 << 10
 _HELLO_TIMEOUT = 30.0
-_LONGEST_POLL = 3600.0  # poll() takes milliseconds in a C int
+_GOODBYE_TIMEOUT = 1.0  # a live agent hangs up at once
 
 
 class Request:
@@ -34,7 +35,7 @@ class Request:
 
 
 class Connection:
-    """One rank's connection. Not safe for concurrent use."""
+    """One rank's connection. Threads may share it."""
 
     def __init__(self, path: str | None) -> None:
         self.path = path or os.environ.get("BRAID_AGENT") or DEFAULT_SOCKET
@@ -50,8 +51,10 @@ class Connection:
                 f"cannot reach the Braid agent at {self.path} ({e.strerror or e}): start "
                 "`braid agent` as this user, and set BRAID_AGENT to the path of its socket"
             ) from None
-        self._readable = select.poll()
-        self._readable.register(self._socket, select.POLLIN)
+        self._changes = Changes()
+        self._closed = False  # by this end
+        self._ended = False  # no more replies will come
+        threading.Thread(target=self._read, name="braid-replies", daemon=True).start()
         _open.add(self)
         hello = self.call("hello", _HELLO_TIMEOUT, version=VERSION)
         self.site: str = hello["site"]
@@ -61,6 +64,7 @@ class Connection:
         """Send a request without waiting for its reply."""
         number = next(self._ids)
         packet = json.dumps({"id": number, "type": kind, **fields}).encode()
+        request = self._unanswered[number] = Request()
         try:
             if fd is None:
                 self._socket.send(packet, socket.MSG_NOSIGNAL)
@@ -68,21 +72,17 @@ class Connection:
                 socket.send_fds(self._socket, [packet], [fd], socket.MSG_NOSIGNAL)
         except OSError as e:
             raise self._lost() from e
-        request = self._unanswered[number] = Request()
         return request
 
     def wait(self, until: Callable[[], bool], timeout: float) -> bool:
-        """Read replies until the condition holds, or return False after the timeout."""
-        deadline = time.monotonic() + timeout
-        while not until():
-            if self._socket.fileno() < 0:
-                raise self._lost()
-            left = max(deadline - time.monotonic(), 0)
-            if self._readable.poll(min(left, _LONGEST_POLL) * 1000):
-                self._read()
-            elif left == 0:
-                return False
-        return True
+        """Wait for replies that make the condition hold, or return False after the timeout."""
+        self._changes.wait(lambda: until() or self._ended, timeout)
+        ended = self._ended  # read first: the last reply may arrive just before the end
+        if until():
+            return True
+        if ended:
+            raise self._lost()
+        return False
 
     def call(self, kind: str, timeout: float, /, fd: int | None = None, **fields: Any) -> dict[str, Any]:
         """Send a request and return its reply, or raise its error."""
@@ -98,30 +98,35 @@ class Connection:
     def close(self, goodbye: bool = True) -> None:
         """Hang up. Without a goodbye the agent takes the rank for dead."""
         if goodbye:
-            try:
+            with suppress(AgentError):
                 self.send("leave")
                 # Closing on unread replies would reset the connection, goodbye and all.
-                self._socket.settimeout(1)
-                while self._socket.recv(_MAX_PACKET):
-                    pass
-            except (AgentError, OSError):
-                pass
+                self._changes.wait(lambda: self._ended, _GOODBYE_TIMEOUT)
+        self._closed = True
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # wakes the reader
+        self._changes.wait(lambda: self._ended)
+        self._socket.close()
+
+    def disown(self) -> None:
+        """In a forked child, let go of the socket without disturbing the parent's use of it."""
+        self._closed = self._ended = True
         self._socket.close()
 
     def _read(self) -> None:
         try:
-            packet = self._socket.recv(_MAX_PACKET)
-        except OSError as e:
-            raise self._lost() from e
-        if not packet:
-            raise self._lost()
-        reply = json.loads(packet)
-        self._unanswered.pop(reply["id"]).reply = reply
+            with suppress(OSError):
+                for packet in iter(lambda: self._socket.recv(_MAX_PACKET), b""):
+                    reply = json.loads(packet)
+                    self._unanswered.pop(reply["id"]).reply = reply
+                    self._changes.announce()
+        finally:
+            self._ended = True
+            self._changes.announce()
 
     def _lost(self) -> AgentError:
-        if self._socket.fileno() < 0:
+        if self._closed:
             return AgentError(f"the connection to the Braid agent at {self.path} is closed")
-        self._socket.close()
         return AgentError(f"the Braid agent at {self.path} has gone away")
 
 
@@ -131,7 +136,7 @@ _open: weakref.WeakSet[Connection] = weakref.WeakSet()
 def _disown() -> None:
     # A data loader's worker that kept the socket would hide its rank's death.
     for connection in list(_open):
-        connection.close(goodbye=False)
+        connection.disown()
 
 
 os.register_at_fork(after_in_child=_disown)

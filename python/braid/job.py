@@ -4,14 +4,17 @@ from __future__ import annotations
 
 import atexit
 import sys
+from contextlib import suppress
 from typing import Literal, Mapping, Sequence
 
 import numpy as np
 
 from ._arena import Arena, Segments
 from ._connection import Connection
-from .errors import BraidError
-from .step import GRACE, Array, Reduction, Step, bytes_of, pieces
+from ._threads import uninterrupted
+from ._undo import Undo
+from .errors import AbortedError, BraidError
+from .step import GRACE, Array, Reduction, Step, bytes_of, pieces, shaped_like
 
 Schedule = Literal["auto", "ring", "trees"]
 
@@ -92,16 +95,19 @@ class Job:
         self.timeout = timeout
         self._connection = connection
         self._step: Step | None = None
-        segments = Segments(connection)
-        # The last committed results stay untouched, for a restarted peer to fetch.
-        self._inputs, self._results, self._committed = Arena(segments), Arena(segments), Arena(segments)
+        self._renew_memory()
         atexit.register(self._exit)
 
-    def step(self) -> Step:
-        """Begin the next step. A retry is simply the next step."""
+    @uninterrupted
+    def step(self, *, borrow: bool = False) -> Step:
+        """Begin the next step. A retry is simply the next step.
+
+        With ``borrow``, an operation that is given no ``out`` saves a copy by returning a view of
+        shared memory, which must not be written to, and lasts only until the next step begins.
+        """
         if self._step is not None:
-            raise self._step._error or BraidError("a step is already open: commit or abort it first")
-        self._step = Step(self)
+            raise self._step._error or BraidError("a step is still open: commit or abort it, or call settle()")
+        self._step = Step(self, borrow)
         return self._step
 
     def all_reduce(self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False) -> Array:
@@ -138,6 +144,17 @@ class Job:
             raise BraidError("no step is in doubt")
         return self._step._resolve(self.timeout if timeout is None else timeout)
 
+    def settle(self) -> int:
+        """After any exception, such as a signal's, end the step that it left open. Returns ``commits``.
+
+        The step aborts unless this rank had already asked to commit. If ``commits`` has not grown
+        since before the step, its outputs have been put back. May raise InDoubtError: call it again.
+        """
+        if self._step is not None:
+            with suppress(AbortedError):
+                self._step._settle()
+        return self.commits
+
     def fetch(self, *outs: Array) -> None:
         """After a restart, copy the last committed step's results from a peer.
 
@@ -148,21 +165,21 @@ class Job:
             raise BraidError("fetch needs the time between two steps")
         index = 0
         for out in outs:
-            dst = self._inputs.take(bytes_of(out).size)
+            dst = self._fetched.take(bytes_of(out).size)
             try:
                 for start, stop in pieces(out):
                     part, timeout_ms = dst.part(start, stop).wire(), int(self.timeout * 1000)
                     self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
                     index += 1
-                np.copyto(out, dst.bytes.view(out.dtype).reshape(out.shape))
+                np.copyto(out, shaped_like(dst.bytes, out))
             finally:
-                self._inputs.reset()
+                self._fetched.reset()
 
     def close(self) -> None:
         """Leave the job and free its shared memory. An open step aborts."""
         atexit.unregister(self._exit)
         self._connection.close()
-        self._inputs = self._results = self._committed = Arena(Segments(self._connection))
+        self._renew_memory()
 
     def __enter__(self) -> Job:
         return self
@@ -171,6 +188,16 @@ class Job:
         if error is not None:
             self._connection.close(goodbye=False)
         self.close()
+
+    def _renew_memory(self) -> None:
+        new_segment = Segments(self._connection).new
+        self._inputs = Arena(new_segment)
+        self._results = Arena(new_segment)
+        # The last committed results stay untouched, for a restarted peer to fetch.
+        self._committed = Arena(new_segment)
+        # The agent goes on writing a fetch that was interrupted, so no step may share its memory.
+        self._fetched = Arena(new_segment)
+        self._undo = Undo(shaped_like)
 
     def _exit(self) -> None:
         # A rank that ends on an exception has died, and the other sites should hear so at once.

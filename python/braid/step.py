@@ -2,14 +2,18 @@
 
 from __future__ import annotations
 
+import functools
+import math
+import threading
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Callable, Literal
+from typing import TYPE_CHECKING, Any, Callable, Concatenate, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._arena import EMPTY, Span
 from ._connection import Request
+from ._threads import P, T, uninterrupted
 from .errors import AbortedError, AgentError, BraidError, InDoubtError, from_reply
 
 if TYPE_CHECKING:
@@ -17,6 +21,7 @@ if TYPE_CHECKING:
 
 Array = NDArray[Any]
 Reduction = Literal["sum", "avg"]
+Piece = tuple[Request, int, int]  # and the range of the result's bytes that it fills
 
 # A large all-reduce travels as several, so that the first is on its way while
 # the rest are copied in, and each is copied out as it ends.
@@ -41,6 +46,11 @@ def bytes_of(array: Array) -> NDArray[np.uint8]:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
 
 
+def shaped_like(data: NDArray[np.uint8], array: Array) -> Array:
+    """A view of the bytes, with the array's type and shape."""
+    return data.view(array.dtype).reshape(array.shape)
+
+
 def _wire_dtype(array: Array, bf16: bool) -> str:
     if bf16 or array.dtype.name == "bfloat16":
         if array.itemsize != 2:
@@ -58,36 +68,51 @@ def _reduction(array: Array, op: Reduction, bf16: bool) -> dict[str, Any]:
     return {"dtype": _wire_dtype(array, bf16), "average": op == "avg"}
 
 
-def _result_array(out: Array | None, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Array:
-    if out is None:
-        return np.empty(shape, dtype)
+def _check_out(out: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
     if out.shape != shape or out.dtype != dtype or not out.flags.writeable:
         raise ValueError(f"out must be a writable {dtype} array of shape {shape}, not {out.dtype} of {out.shape}")
-    return out
+
+
+def _atomic(method: Callable[Concatenate[Step, P], T]) -> Callable[Concatenate[Step, P], T]:
+    """Let neither a signal nor another thread come between the parts of a step's method.
+
+    An operation's last piece, if sent after the request to commit, would be taken for the next step's.
+    """
+
+    @uninterrupted
+    @functools.wraps(method)
+    def call(step: Step, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        with step._lock:
+            return method(step, *args, **kwargs)
+
+    return call
 
 
 class Handle:
     """An operation under way."""
 
-    def __init__(self, step: Step, out: Array, dst: Span) -> None:
+    def __init__(self, step: Step, dst: Span, result: Array, sent: list[Piece]) -> None:
         self._step = step
-        self._out = out
         self._dst = dst
-        self._pieces: list[tuple[Request, int, int]] = []  # not yet copied out
+        self._result = result
+        self._pieces = sent  # not yet copied out
 
     def done(self) -> bool:
-        """Whether wait() would find the operation ended, well or badly."""
+        """Whether the result is in place, so that wait() would not block. Raises as wait() does."""
         requests = [request for request, _, _ in self._pieces]
-        return self._step._await(lambda: all(r.reply for r in requests), 0) or self._step._failed()
+        ended = self._step._await(lambda: all(r.reply for r in requests), 0) or self._step._failed()
+        if ended:
+            self.wait()
+        return ended
 
     def wait(self) -> Array:
         """Return the result, which is provisional until the step commits, or raise the step's error."""
         if not self._collect():
             self._step._give_up(timed_out=not any(request.failed for request, _, _ in self._pieces))
-        return self._out
+        return self._result
 
     def _collect(self) -> bool:
-        step, out = self._step, self._out
+        step = self._step
         if step._error and not isinstance(step._error, InDoubtError):
             return False
         while self._pieces:
@@ -95,12 +120,18 @@ class Handle:
             step._await(lambda: request.reply is not None, step._job.timeout)
             if request.reply is None or request.failed:
                 return False
-            self._pieces.pop(0)
-            if out.flags.c_contiguous:
-                bytes_of(out)[start:stop] = self._dst.bytes[start:stop]
-            elif not self._pieces:
-                out[...] = self._dst.bytes.view(out.dtype).reshape(out.shape)
+            self._copy_out(start, stop)
+            self._pieces.pop(0)  # only now, so that a copy which a signal cuts short is made again
         return True
+
+    def _copy_out(self, start: int, stop: int) -> None:
+        result, data = self._result, self._dst.bytes
+        if np.may_share_memory(result, data):
+            return  # it is borrowed
+        if result.flags.c_contiguous:
+            bytes_of(result)[start:stop] = data[start:stop]
+        elif stop == data.size:
+            result[...] = shaped_like(data, result)
 
 
 class Step:
@@ -108,17 +139,18 @@ class Step:
 
     Every rank of the job takes part in every step, even with no operation.
     Operations start at once, and are matched across sites by their order. Each
-    copies its input before it returns. An input that is also ``out`` is put
-    back if the step aborts.
+    copies its input before it returns. If the step aborts, every ``out`` is put
+    back as it was.
 
     As a context manager, a step commits on the way out, or aborts if the block raised.
     """
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, borrow: bool) -> None:
         self._job = job
+        self._borrow = borrow
+        self._lock = threading.RLock()
         self._connection = job._connection
         self._handles: list[Handle] = []
-        self._undo: list[tuple[Array, Span]] = []
         self._verdict: Request | None = None
         self._error: BraidError | None = None
         self._voted = False
@@ -129,43 +161,35 @@ class Step:
         self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False
     ) -> Handle:
         """Sum or average across sites. With ``bf16``, any 16-bit elements are taken as bfloat16."""
-        data = bytes_of(array)
-        fields = _reduction(array, op, bf16)
-        handle, src = self._prepare(array, _result_array(out, array.shape, array.dtype))
-        for start, stop in pieces(array):
-            src.bytes[start:stop] = data[start:stop]
-            self._start(handle, "all_reduce", src.part(start, stop), start, stop, **fields)
-        return handle
+        return self._operate("all_reduce", array, array.shape, out, **_reduction(array, op, bf16))
 
     def reduce_scatter(self, array: Array, op: Reduction = "sum", *, bf16: bool = False) -> Handle:
         """Reduce the flattened array; site i of k gets elements [i*n//k, (i+1)*n//k)."""
-        data = bytes_of(array)
         fields = _reduction(array, op, bf16)
         i, k, n = self._job.rank, len(self._job.sites), array.size
-        out = np.empty((i + 1) * n // k - i * n // k, array.dtype)
-        return self._whole("reduce_scatter", array, data, out, **fields)
+        return self._operate("reduce_scatter", array, ((i + 1) * n // k - i * n // k,), None, **fields)
 
     def broadcast(self, array: Array, root: int = 0, *, out: Array | None = None) -> Handle:
         """Copy the array of site number ``root``. Elsewhere only its shape and dtype count."""
         if not 0 <= root < len(self._job.sites):
             raise ValueError(f"root must number one of the sites {self._job.sites}, not {root}")
-        data = bytes_of(array)
-        return self._whole("broadcast", array, data, _result_array(out, array.shape, array.dtype), root=root)
+        return self._operate("broadcast", array, array.shape, out, root=root)
 
     def all_gather(self, array: Array, *, out: Array | None = None) -> Handle:
         """Stack every site's array, in the order of Job.sites."""
-        data = bytes_of(array)
-        shape = (len(self._job.sites), *array.shape)
-        return self._whole("all_gather", array, data, _result_array(out, shape, array.dtype))
+        return self._operate("all_gather", array, (len(self._job.sites), *array.shape), out)
 
     def barrier(self) -> Handle:
         """End once this rank's peer at every site has reached it."""
-        return self._whole("barrier", EMPTY.bytes, EMPTY.bytes, EMPTY.bytes)
+        return self._operate("barrier", EMPTY.bytes, (0,), None)
 
     def seal(self) -> None:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
-        self._voted = self._voted or self._verdict is None
         self._ask(self._job.timeout)
+
+    def request_abort(self, reason: str) -> None:
+        """Ask for an abort without waiting for it, unless the step is sealed. commit() gives the outcome."""
+        self._ask(min(self._job.timeout, _ABORT_TIMEOUT), abort=reason[:200] or "no reason given")
 
     def commit(self) -> None:
         """Return once the step has committed everywhere, or raise AbortedError or InDoubtError."""
@@ -177,8 +201,7 @@ class Step:
 
     def abort(self, reason: str) -> None:
         """Abort the step at every site. Raises only if it may have committed all the same."""
-        if self._verdict is None:
-            self._ask(min(self._job.timeout, _ABORT_TIMEOUT), abort=reason[:200] or "no reason given")
+        self.request_abort(reason)
         try:
             self.commit()
         except AbortedError:
@@ -199,28 +222,43 @@ class Step:
             except BraidError:
                 pass  # the block's own exception says more; the job remembers a doubt
 
-    def _prepare(self, array: Array, out: Array) -> tuple[Handle, Span]:
+    @_atomic
+    def _operate(self, kind: str, array: Array, shape: tuple[int, ...], out: Array | None, **fields: Any) -> Handle:
+        """Start an operation whose result has the given shape."""
+        data = bytes_of(array)
+        if out is not None:
+            _check_out(out, shape, array.dtype)
         if self._error:
             raise self._error
         if self._verdict is not None:
             raise BraidError("the step takes no more operations: begin another")
         src = self._job._inputs.take(array.nbytes)
-        handle = Handle(self, out, self._job._results.take(out.nbytes))
-        self._handles.append(handle)
-        if np.may_share_memory(array, out):
-            self._undo.append((array, src))
-        return handle, src
+        dst = self._job._results.take(math.prod(shape) * array.itemsize)
+        sent = self._send(kind, array, data, src, dst, fields)
+        if out is not None:
+            result = self._job._undo.claim(out)  # after sending, so that the copy overlaps the journey
+        elif self._borrow:
+            result = dst.bytes.view(array.dtype).reshape(shape)
+        else:
+            result = np.empty(shape, array.dtype)
+        self._handles.append(Handle(self, dst, result, sent))
+        return self._handles[-1]
 
-    def _whole(self, kind: str, array: Array, data: NDArray[np.uint8], out: Array, **fields: Any) -> Handle:
-        handle, src = self._prepare(array, out)
-        src.bytes[:] = data
-        sends = fields.get("root", self._job.rank) == self._job.rank
-        self._start(handle, kind, src if sends else EMPTY, 0, out.nbytes, **fields)
-        return handle
-
-    def _start(self, handle: Handle, kind: str, src: Span, start: int, stop: int, **fields: Any) -> None:
-        dst = handle._dst.part(start, stop)
-        handle._pieces.append((self._connection.send(kind, src=src.wire(), dst=dst.wire(), **fields), start, stop))
+    def _send(
+        self, kind: str, array: Array, data: NDArray[np.uint8], src: Span, dst: Span, fields: dict[str, Any]
+    ) -> list[Piece]:
+        if kind != "all_reduce":
+            sends = fields.get("root", self._job.rank) == self._job.rank
+            if sends:
+                src.bytes[:] = data
+            request = self._connection.send(kind, src=(src if sends else EMPTY).wire(), dst=dst.wire(), **fields)
+            return [(request, 0, dst.bytes.size)]
+        sent = []
+        for start, stop in pieces(array):
+            src.bytes[start:stop] = data[start:stop]
+            spans = {"src": src.part(start, stop).wire(), "dst": dst.part(start, stop).wire()}
+            sent.append((self._connection.send(kind, **spans, **fields), start, stop))
+        return sent
 
     def _failed(self) -> bool:
         return self._verdict is not None and self._verdict.failed
@@ -229,8 +267,10 @@ class Step:
         self._connection.wait(lambda: condition() or self._failed(), timeout)
         return condition()
 
+    @_atomic
     def _ask(self, timeout: float, **fields: Any) -> None:
         if self._verdict is None:
+            self._voted = self._voted or not fields
             self._patience = timeout + GRACE
             self._verdict = self._connection.send("commit", timeout_ms=int(timeout * 1000), **fields)
 
@@ -245,9 +285,19 @@ class Step:
         if self._error:
             raise self._error
 
-    def _resolve(self, timeout: float) -> bool:
+    def _settle(self) -> None:
+        if isinstance(self._error, InDoubtError):
+            self._ask_again(self._job.timeout)
+        self.request_abort("interrupted")
+        self.commit()
+
+    @_atomic
+    def _ask_again(self, timeout: float) -> None:
         self._verdict = self._error = None
         self._ask(timeout, abort="" if self._voted else "timed out")
+
+    def _resolve(self, timeout: float) -> bool:
+        self._ask_again(timeout)
         self._conclude(collect=False)
         if self._error and not isinstance(self._error, AbortedError):
             raise self._error
@@ -263,16 +313,20 @@ class Step:
         if verdict.reply is None:
             self._connection.close(goodbye=False)
             raise AgentError(f"the Braid agent at {self._connection.path} has stopped answering")
-        if verdict.failed:
-            self._error = from_reply(verdict.reply["error"])
-            if isinstance(self._error, InDoubtError):
-                return
-            for array, src in reversed(self._undo):
-                array[...] = src.bytes.view(array.dtype).reshape(array.shape)
-        elif all(handle._collect() for handle in self._handles):
-            self._committed = True
-        else:
+        if not verdict.failed and not all(handle._collect() for handle in self._handles):
             self._connection.close(goodbye=False)
             raise AgentError("the Braid agent committed a step without finishing its operations")
-        self._handles, self._undo = [], []
-        self._job._step_ended(verdict.reply["commits"] if self._committed else None)
+        self._end(verdict.reply)
+
+    @_atomic
+    def _end(self, verdict: dict[str, Any]) -> None:
+        if "error" in verdict:
+            self._error = from_reply(verdict["error"])
+            if isinstance(self._error, InDoubtError):
+                return
+            self._job._undo.restore()
+        else:
+            self._committed = True
+            self._job._undo.forget()
+        self._handles = []
+        self._job._step_ended(verdict["commits"] if self._committed else None)

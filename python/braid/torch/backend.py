@@ -5,18 +5,23 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import uuid
 from datetime import timedelta
-from typing import Any, Callable, NoReturn
+from typing import Any, Callable, NoReturn, Sequence
 
 import torch
 import torch.distributed as dist
 
 from ..errors import BraidError
 from ..job import join, locate
+from . import _collectives
+from ._collectives import REDUCIBLE, Collective
+from ._mean import mean
+from ._site import Site
 from ._work import Work
-from .sync import REDUCIBLE, Sync
+from .sync import Sync
 
 Tensor = torch.Tensor
 
@@ -36,6 +41,27 @@ def _only(items: list[Any]) -> Any:
     if len(items) != 1:
         raise ValueError(f"the braid backend takes one tensor for each rank, not {len(items)}")
     return items[0]
+
+
+def _fold(op: Any, dtype: torch.dtype) -> Callable[[Tensor], Tensor]:
+    """The function that reduces the ranks' tensors, stacked."""
+    if op == dist.ReduceOp.AVG and dtype.is_floating_point:
+        return mean
+    bitwise = any(op == known for known in (dist.ReduceOp.BAND, dist.ReduceOp.BOR, dist.ReduceOp.BXOR))
+    for known, combine in _FOLDS:
+        if op == known and not (bitwise and dtype.is_floating_point):
+            return functools.partial(functools.reduce, combine)
+    raise TypeError(f"the braid backend cannot reduce {dtype} with {op}")
+
+
+def _check_parts(call: str, parts: Sequence[Tensor], count: int, like: Tensor) -> None:
+    if len(parts) != count or any(part.numel() != like.numel() or part.dtype != like.dtype for part in parts):
+        raise ValueError(f"{call} needs {count} tensors, each with {like.numel()} elements of {like.dtype}")
+
+
+def _check_whole(call: str, whole: Tensor, count: int, like: Tensor) -> None:
+    if whole.numel() != count * like.numel() or whole.dtype != like.dtype:
+        raise ValueError(f"{call} needs a tensor with {count} x {like.numel()} elements of {like.dtype}")
 
 
 class BraidProcessGroup(dist.ProcessGroup):
@@ -65,84 +91,55 @@ class BraidProcessGroup(dist.ProcessGroup):
         )
         by_site = [[r for h in sorted(layout[name]) for r in layout[name][h]] for name in job.sites]
         self._places = {r: (s, i) for s, ranks in enumerate(by_site) for i, r in enumerate(ranks)}
-        site_group = None
-        if (neighbours := len(by_site[job.rank])) > 1:
-            site_store = dist.PrefixStore(f"braid/site/{site}", store)
-            # A rank waits here while its neighbour waits on Braid: for an operation, then for the outcome,
-            # then a short grace. If Gloo gave up first, it would break a healthy site and hide the outcome.
-            outlasting = 2 * timeout + timedelta(seconds=10)
-            site_group = dist.ProcessGroupGloo(site_store, self._places[rank][1], neighbours, outlasting)
-        self.sync = Sync(job, site_group)
+        neighbours = len(by_site[job.rank])
+
+        def new_group(name: str, outlasting: timedelta) -> Any:
+            if neighbours == 1:
+                return None
+            site_store = dist.PrefixStore(f"braid/site/{site}/{name}", store)
+            return dist.ProcessGroupGloo(site_store, self._places[rank][1], neighbours, outlasting)
+
+        self.sync = Sync(job, Site(new_group, job.timeout))
 
     def getBackendName(self) -> str:  # noqa: N802 (PyTorch's name)
         return "braid"
 
     def shutdown(self) -> None:
-        self.sync.job.close()
+        self.sync.close()
 
     def allreduce(self, tensors: Any, opts: Any = None) -> Work:
         tensor = tensors if isinstance(tensors, Tensor) else _only(tensors)
-        op = getattr(opts, "reduceOp", dist.ReduceOp.SUM if opts is None else opts)
-        average = op == dist.ReduceOp.AVG
-        if tensor.dtype in REDUCIBLE and (average or op == dist.ReduceOp.SUM):
-            return self.sync.all_reduce(tensor, "avg" if average else "sum")
-        folds = [f for known, f in _FOLDS if (dist.ReduceOp.SUM if average else op) == known]
-        if not folds or average and not tensor.is_floating_point():
-            raise TypeError(f"the braid backend cannot reduce {tensor.dtype} with {op}")
-        original = tensor.detach().clone()
+        return self.sync.start(self._reduced([tensor], opts))
 
-        def reduce(parts: list[Tensor]) -> None:
-            total = parts[0]
-            for part in parts[1:]:
-                total = folds[0](total, part)
-            tensor.detach().copy_(total / len(parts) if average else total)
-
-        def undo() -> None:
-            tensor.detach().copy_(original)
-
-        work = self._gather(tensor, [tensor], reduce)
-        work.undo = undo
-        return work
+    def reduce(self, tensors: list[Tensor], opts: Any) -> Work:
+        outputs = [_only(tensors)] if opts.rootRank == self.rank() else []
+        reduced = self._reduced([_only(tensors)], opts)
+        return self.sync.start(reduced.then(f"to {opts.rootRank}", outputs, lambda total: [total] * len(outputs)))
 
     def broadcast(self, tensors: list[Tensor], opts: Any = None) -> Work:
         return self.sync.broadcast(_only(tensors), *self._places[opts.rootRank if opts else 0])
 
     def allgather(self, output_lists: list[list[Tensor]], tensors: list[Tensor], opts: Any = None) -> Work:
-        outputs, tensor = _only(output_lists), _only(tensors)
-        if len(outputs) != self.size() or any(out.numel() != tensor.numel() for out in outputs):
-            raise ValueError(f"all_gather needs {self.size()} outputs of {tensor.numel()} elements")
-
-        def fill(parts: list[Tensor]) -> None:
-            for out, part in zip(outputs, parts):
-                out.detach().copy_(part.reshape(out.shape))
-
-        return self._gather(tensor, outputs, fill)
+        outputs, tensor = list(_only(output_lists)), _only(tensors)
+        _check_parts("all_gather", outputs, self.size(), tensor)
+        return self.sync.start(self._gathered([tensor]).then("to a list", outputs, list))
 
     def _allgather_base(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        return self.allgather([list(output.view(self.size(), -1))], [tensor])
+        _check_whole("all_gather", output, self.size(), tensor)
+        return self.sync.start(self._gathered([tensor]).then("to a tensor", [output], lambda parts: [parts]))
 
     def reduce_scatter(self, outputs: list[Tensor], input_lists: list[list[Tensor]], opts: Any = None) -> Work:
-        return self._reduce_scatter_base(_only(outputs), torch.stack(_only(input_lists)), opts)
+        output, inputs = _only(outputs), list(_only(input_lists))
+        _check_parts("reduce_scatter", inputs, self.size(), output)
+        return self.sync.start(self._scattered(output, inputs, opts))
 
     def _reduce_scatter_base(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        if tensor.numel() != output.numel() * self.size():
-            raise ValueError(f"reduce_scatter needs {self.size()} inputs of {output.numel()} elements")
-        return self._reduce_then(tensor, opts, output, lambda total: total.reshape(self.size(), -1)[self.rank()])
+        _check_whole("reduce_scatter", tensor, self.size(), output)
+        return self.sync.start(self._scattered(output, [tensor], opts))
 
     # What later versions of PyTorch call those two.
     all_gather_single = _allgather_base
     reduce_scatter_single = _reduce_scatter_base
-
-    def reduce(self, tensors: list[Tensor], opts: Any) -> Work:
-        tensor = _only(tensors)
-        original = tensor.detach().clone()
-        work = self._reduce_then(tensor, opts, tensor, lambda total: total if opts.rootRank == self.rank() else original)
-
-        def undo() -> None:
-            tensor.detach().copy_(original)
-
-        work.undo = undo
-        return work
 
     def barrier(self, opts: Any = None) -> Work:
         return self.sync.barrier()
@@ -156,20 +153,23 @@ class BraidProcessGroup(dist.ProcessGroup):
     send = recv = recv_anysource = gather = scatter = alltoall = alltoall_base = all_to_all_single = _unsupported
     allreduce_coalesced = allgather_coalesced = _unsupported
 
-    def _gather(self, tensor: Tensor, outputs: list[Tensor], use: Callable[[list[Tensor]], None]) -> Work:
-        return self.sync.all_gather(tensor, outputs, lambda all_: use([all_[self._places[r]] for r in range(self.size())]))
+    def _gathered(self, inputs: list[Tensor]) -> Collective:
+        """Yields the ranks' inputs, a row for each rank."""
+        sites, ranks = zip(*(self._places[r] for r in range(self.size())))
+        gathered = _collectives.all_gather(inputs, len(self.sync.job.sites))
+        return gathered.then("by rank", [], lambda all_: [torch.stack([all_[r, s] for s, r in zip(sites, ranks)])])
 
-    def _reduce_then(self, tensor: Tensor, opts: Any, output: Tensor, pick: Callable[[Tensor], Tensor]) -> Work:
-        total = tensor.detach().clone()
-        work = self.allreduce([total], opts)
-        reduce = work.deliver
+    def _reduced(self, inputs: list[Tensor], opts: Any) -> Collective:
+        op = getattr(opts, "reduceOp", dist.ReduceOp.SUM if opts is None else opts)
+        dtype, average = inputs[0].dtype, op == dist.ReduceOp.AVG
+        if dtype in REDUCIBLE and (average or op == dist.ReduceOp.SUM):
+            return _collectives.all_reduce(inputs, "avg" if average else "sum")
+        fold = _fold(op, dtype)
+        return self._gathered(inputs).then(str(getattr(op, "op", op)), inputs, lambda parts: [fold(parts)])
 
-        def deliver() -> None:
-            reduce()
-            output.detach().copy_(pick(total).reshape(output.shape))
-
-        work.outputs, work.deliver = [output], deliver
-        return work
+    def _scattered(self, output: Tensor, inputs: list[Tensor], opts: Any) -> Collective:
+        mine = slice(self.rank() * output.numel(), (self.rank() + 1) * output.numel())
+        return self._reduced(inputs, opts).then("scattered", [output], lambda total: [total[mine]])
 
 
 def _sync(group: Any) -> Sync:
@@ -197,6 +197,11 @@ def abort(reason: str, group: Any = None) -> None:
 def resolve(timeout: float | None = None, group: Any = None) -> bool:
     """After InDoubtError, wait for the true outcome: True for committed, False for aborted."""
     return _sync(group).resolve(timeout)
+
+
+def settle(group: Any = None) -> int:
+    """After any exception, end all that is under way. Returns how many steps have committed. See Sync.settle."""
+    return _sync(group).settle()
 
 
 dist.Backend.register_backend("braid", BraidProcessGroup, devices=["cpu", "cuda"])

@@ -1,252 +1,267 @@
-"""Tensor collectives in two levels: the site's own backend inside it, Braid between sites."""
+"""Which collectives make a step, and how its outcome reaches the caller."""
 
 from __future__ import annotations
 
+import atexit
 from collections import deque
-from typing import Any, Callable
+from contextlib import suppress
+from typing import Any, Callable, NoReturn
 
 import torch
+from torch.autograd import Variable
 
+from .._threads import uninterrupted
 from ..errors import AbortedError, BraidError, InDoubtError
 from ..job import Job
-from ..step import Array, Handle, Reduction, Step
-from ._site import Site, raw
-from ._work import Work, after_backward
+from ..step import Reduction
+from . import _collectives
+from ._collectives import Collective
+from ._pipeline import Attempt, Operation, Pipeline
+from ._site import Site
+from ._work import Future, Work
 
-REDUCIBLE = (torch.float32, torch.float16, torch.bfloat16)
-
-
-def _staged(tensor: torch.Tensor) -> torch.Tensor:
-    """The tensor in contiguous host memory: its own, if that is where it lies."""
-    return _dense(tensor).cpu().contiguous()
+_NO_PASS = -1
 
 
-def _dense(tensor: torch.Tensor) -> torch.Tensor:
-    if tensor.layout != torch.strided:
-        raise TypeError(f"Braid needs a dense tensor, not {tensor.layout}: call to_dense()")
-    return tensor.detach()
+def _backward_pass() -> int:
+    """The number of the backward pass that this thread is in."""
+    return torch._C._current_graph_task_id()
 
 
-def _store(tensor: torch.Tensor, result: torch.Tensor) -> None:
-    if result.device != tensor.device or result.data_ptr() != tensor.data_ptr():
-        tensor.detach().copy_(result.view(tensor.shape))
+def _after_backward(callback: Callable[[], None]) -> None:
+    Variable._execution_engine.queue_callback(callback)
 
 
-def _floats(tensor: torch.Tensor) -> Array:
-    return (tensor.view(torch.int16) if tensor.dtype == torch.bfloat16 else tensor).numpy()
+def _stream(collective: Collective) -> Any:
+    devices = [tensor.device for tensor in (*collective.inputs, *collective.outputs) if tensor.is_cuda]
+    return torch.cuda.current_stream(devices[0]) if devices else None
 
 
 class Sync:
-    """Collectives on tensors, across all the ranks of a job.
+    """Collectives on tensors, across all the ranks of a job. Use it from one thread at a time.
 
     With ``site_group``, the process group of this site's ranks, an all-reduce is
-    a reduce-scatter on that group, an all-reduce of each shard over Braid, and
-    an all-gather on the group. Peers across sites must have the same rank in
+    a reduce-scatter among those ranks, an all-reduce of each shard over Braid, and
+    an all-gather among them. Peers across sites must have the same rank in
     their site groups. Without one, a rank reduces with its peers alone.
 
-    Operations join the open step, which commits when one of them is waited
-    for, or as the backward pass that started them ends. After begin(), only
-    commit() does that, and results are provisional until then. An abort puts
-    back the inputs of all-reduces and broadcasts.
-
-    All calls on the site's group are made by the caller's thread, in program
-    order, and are made even in a step that has failed, so that the site's ranks
-    stay in line with each other.
+    The calls alone say what a step is, never the waiting. It is all from begin()
+    to commit(); or else all that one backward pass starts; or else one collective.
+    In the first two, results are provisional until the step's end. An abort puts
+    back every tensor that the step wrote to.
     """
 
     def __init__(self, job: Job, site_group: Any = None) -> None:
         self.job = job
-        self._site = Site(site_group) if site_group is not None and site_group.size() > 1 else None
-        self._step: Step | None = None
-        self._explicit = False
-        self._failure: Exception | None = None  # of the last step, until another opens
-        self._works: list[Work] = []  # of the open step
-        # C++ code such as DDP waits for works that are already finished. It does not
-        # keep their Python half alive, and without that its wait() would never return.
-        self._retired: deque[list[Work]] = deque(maxlen=2)
-        self._report_due = False  # backward() is about to raise, so nothing in it should
+        site = site_group if isinstance(site_group, Site) else Site.like(site_group, job.timeout)
+        self._pipeline = Pipeline(job, site)
+        self._round = 0
+        self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
+        self._last: Attempt | None = None
+        self._open: Attempt | None = None  # it takes more collectives
+        self._explicit = False  # the open attempt ends at commit(), not with a backward pass
+        self._doubted: Attempt | None = None
+        self._watched_pass = _NO_PASS  # _end_backward is queued for it
+        self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
+        self._quiet_pass = _NO_PASS  # it will raise as its last act, so nothing in it should
+        atexit.register(self._pipeline.stop)  # a thread left inside PyTorch would crash the exit
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
         """Start to sum or average the tensor in place."""
-        if tensor.dtype not in REDUCIBLE:
-            raise TypeError(f"Braid reduces float32, float16 and bfloat16, not {tensor.dtype}")
-        site = self._site if tensor.numel() else None
-        flat = _dense(tensor).contiguous().view(-1)
-        shard = _staged(site.reduce_scatter(flat, op == "avg") if site else flat)
-
-        def deliver() -> None:
-            _store(tensor, site.all_gather(shard).view(-1)[: tensor.numel()] if site else shard)
-
-        array, bf16 = _floats(shard), tensor.dtype == torch.bfloat16
-        work = self._start([tensor], deliver, lambda step: step.all_reduce(array, op, out=array, bf16=bf16))
-        if site:
-            original = flat.clone()
-            work.undo = lambda: _store(tensor, original)
-        else:
-            work.undo = deliver  # the step has put the shard back
-        return work
+        return self.start(_collectives.all_reduce([tensor], op))
 
     def broadcast(self, tensor: torch.Tensor, site: int = 0, site_rank: int = 0) -> Work:
         """Start to copy the tensor of rank ``site_rank`` at site number ``site`` to every rank."""
-        original, data = _staged(tensor).clone(), _staged(tensor).clone()
-        local = self._site
-
-        def deliver() -> None:
-            _store(tensor, local.broadcast(data, site_rank) if local else data)
-
-        def launch(step: Step) -> Handle | None:
-            if local and local.rank != site_rank:
-                return None
-            array = raw(data).numpy()
-            return step.broadcast(array, site, out=array)
-
-        work = self._start([tensor], deliver, launch)
-        work.undo = lambda: _store(tensor, original)
-        return work
-
-    def all_gather(
-        self, tensor: torch.Tensor, outputs: list[torch.Tensor], use: Callable[[torch.Tensor], None]
-    ) -> Work:
-        """Start to gather every rank's tensor.
-
-        ``use`` is given them, indexed by site and then by rank in the site, and fills ``outputs``.
-        """
-        data = _staged(tensor)
-        sites = len(self.job.sites)
-        peers = data.new_zeros((sites, *data.shape))
-
-        def deliver() -> None:
-            use(self._site.all_gather(peers).transpose(0, 1) if self._site else peers.unsqueeze(1))
-
-        array, out = raw(data).numpy(), raw(peers).numpy()
-        return self._start(outputs, deliver, lambda step: step.all_gather(array, out=out.reshape(sites, array.size)))
+        return self.start(_collectives.broadcast(tensor, site, site_rank))
 
     def barrier(self) -> Work:
         """Start to wait for every rank."""
-        if self._site:
-            self._site.anyone(False)
-        return self._start([], lambda: None, lambda step: step.barrier())
+        return self.start(_collectives.barrier())
 
+    def start(self, collective: Collective) -> Work:
+        """Start any collective. Leave its tensors alone until it is complete."""
+        in_backward = self._watch_backward()
+        return self._start(collective, _stream(collective), in_backward)
+
+    @uninterrupted
     def begin(self) -> None:
-        """Keep the step open until commit() or abort(), or until it fails."""
-        self._open()
+        """Put all that follows into one step, until commit() or abort(), or until it fails."""
+        if self._open is None:
+            self._open_attempt()
         self._explicit = True
 
     def commit(self) -> None:
         """Commit the open step, across all its operations and all ranks, or raise its failure.
 
-        If no step is open, repeats the last one's outcome.
+        If no step is open, waits for the last one and repeats its outcome.
         """
-        if self._failure:
-            raise self._failure
-        if self._step is not None:
-            self._explicit = False
-            self._drain()
+        last = self._last
+        if last is None:
+            return
+        self._end_open()
+        self._wait_for_end(last)
+        if last.error is not None:
+            self._report(last)
 
     def abort(self, reason: str) -> None:
         """In place of commit(): abort the open step at every rank, whose commit() raises."""
-        if self._step is None:
+        attempt = self._open
+        if attempt is None:
             return
-        try:
-            self._step.abort(reason)
-        except BraidError:
-            pass  # commit() raises it again, once the site's ranks are in line
+        self._end_open(abort=reason)
         try:
             self.commit()
         except AbortedError:
-            return
-        raise BraidError("too late to abort: the step has committed")
+            if attempt.skipped:
+                raise  # an earlier step has failed, and the caller has yet to hear of it
 
     def resolve(self, timeout: float | None = None) -> bool:
-        """After InDoubtError, wait for the true outcome: True for committed, False for aborted."""
-        committed = self.job.resolve(timeout)
-        self._failure = None if committed else AbortedError("the step that was in doubt has aborted")
-        self._close(undo=not committed)
-        return committed
+        """After InDoubtError, wait for the true outcome: True if all that was started has committed."""
+        doubted = self._doubted
+        if doubted is None:
+            raise BraidError("no step is in doubt")
+        self._ask_again(doubted, timeout)
+        self._wait_for_end(doubted)
+        self._note_resolved(doubted)
+        if doubted.error is not None and not isinstance(doubted.error, AbortedError):
+            raise doubted.error
+        return self._last.error is None
 
-    def _open(self) -> Step:
-        if self._step is None:
-            self._step, self._failure = self.job.step(), None
-        return self._step
+    def settle(self) -> int:
+        """End all that is under way, and return how many steps have committed.
 
-    def _start(
-        self, outputs: list[torch.Tensor], deliver: Callable[[], None], launch: Callable[[Step], Handle | None]
-    ) -> Work:
-        work = Work(self, outputs, deliver)
-        self._report_due = False  # in case the last pass died of something else first
-        try:
-            work.handle = launch(self._open())
-        except BraidError as error:
-            work.error = error  # raising amid a backward pass would wedge DDP
-        self._works.append(work)
-        return work
+        Call it after any exception, such as a signal's. An open step aborts. Those that were already
+        ended run their course; the first to fail is put back, and none after it is taken.
+        May raise InDoubtError: call it again.
+        """
+        self._end_open(abort="interrupted")
+        if self._doubted is None:
+            with suppress(AbortedError, InDoubtError):
+                self.commit()
+        if self._doubted is not None:
+            self.resolve()
+        return self.job.commits
 
-    def _drain(self) -> None:
-        """Finish every operation started so far, and the step too unless it is explicit."""
-        error = self._deliver()
-        try:
-            if error is None and self._site and self._site.anyone(False):
-                self._explicit = False  # a neighbour saw the step fail, so the commit will
-            elif error is not None and self._site:
-                self._site.anyone(True)
-            if error is None and not self._explicit and self._step is not None:
-                self._step.commit()
-                self._close(undo=False)
-        except BraidError as failure:
-            error = failure
-        if error is None:
+    def close(self) -> None:
+        """Leave the job, and end the threads."""
+        atexit.unregister(self._pipeline.stop)
+        if self._open is None and self._last is not None:
+            self._wait_for_end(self._last)  # the other ranks may need collectives that nobody here waited for
+        self.job.close()
+        self._pipeline.stop()
+
+    @uninterrupted
+    def _start(self, collective: Collective, stream: Any, in_backward: bool) -> Work:
+        if self._open is not None and not self._explicit and not in_backward:
+            raise BraidError("a backward pass that raised has left its step open: call settle()")
+        alone = self._open is None and not in_backward
+        operation = Operation(self._open or self._open_attempt(), collective, stream)
+        self._pipeline.start(operation)
+        if alone:
+            self._end_open()
+        return Work(self, operation, alone)
+
+    def _open_attempt(self) -> Attempt:
+        if self._doubted is not None:
+            raise self._doubted.error or BraidError("resolve() was interrupted: call settle()")
+        while self._unreported and self._unreported[0].ended and self._unreported[0].error is None:
+            self._unreported.popleft()
+        self._open = self._last = Attempt(self._round)
+        self._unreported.append(self._open)
+        self._pipeline.open(self._open)
+        return self._open
+
+    @uninterrupted
+    def _end_open(self, abort: str | None = None) -> None:
+        if self._open is not None:
+            self._pipeline.end(self._open, abort)
+        self._open, self._explicit, self._watched_pass = None, False, _NO_PASS
+        self._futures.clear()
+
+    def _wait_for_end(self, attempt: Attempt) -> None:
+        self._pipeline.changes.wait(lambda: attempt.ended)
+
+    def _wait(self, work: Work) -> None:
+        self._pipeline.changes.wait(work.is_decided)
+        quiet = self._quiet_pass != _NO_PASS and self._quiet_pass == _backward_pass()
+        if not work.is_success() and not quiet:
+            self._report(work.operation.attempt)
+
+    def _report(self, failed: Attempt) -> NoReturn:
+        """Raise an attempt's failure, once all that was started since has ended too."""
+        if failed.round == self._round:
+            self._end_open()
+            self._wait_for_end(self._last)
+            self._next_round()
+        raise failed.error
+
+    @uninterrupted
+    def _next_round(self) -> None:
+        first = next(attempt for attempt in self._unreported if attempt.error is not None)
+        if isinstance(first.error, InDoubtError):
+            self._doubted = first
+        self._unreported.clear()
+        self._round += 1
+
+    @uninterrupted
+    def _ask_again(self, doubted: Attempt, timeout: float | None) -> None:
+        if doubted.ended and isinstance(doubted.error, InDoubtError):
+            self._pipeline.resolve(doubted, timeout)
+
+    @uninterrupted
+    def _note_resolved(self, doubted: Attempt) -> None:
+        if isinstance(doubted.error, InDoubtError):
             return
-        self._failure = error
-        for work in self._works:
-            work.error = error
-        if isinstance(error, InDoubtError):
-            self._step, self._explicit = None, False  # resolve() needs the works
-        else:
-            self._close(undo=isinstance(error, AbortedError))
-        raise error
+        self._doubted = None
+        if self._last is not doubted:
+            self._last.error = AbortedError("the step was not taken, as an earlier one was in doubt")
 
-    def _deliver(self) -> Exception | None:
-        error: Exception | None = None
-        # A future's callback may start more operations, and those lengthen the list.
-        for work in self._works:
-            if work.finished:
-                continue
-            work.finished = True
-            try:
-                if work.handle is not None:
-                    work.handle.wait()
-            except BraidError as failure:
-                work.error = failure
-            error = error or work.error
-            work.deliver()
-            if work.future is not None:
-                # Even on failure: DDP must finish its pass before backward() raises.
-                work.future.set_result(work.outputs)
-        return error
+    def _watch_backward(self) -> bool:
+        """Arrange to be called as the backward pass ends, or return False if there is none."""
+        current = _backward_pass()
+        if current not in (_NO_PASS, self._watched_pass):
+            _after_backward(self._end_backward)
+            self._watched_pass = current
+        return current != _NO_PASS
 
-    def _close(self, undo: bool) -> None:
-        works, self._works, self._step, self._explicit = self._works, [], None, False
-        self._retired.append(works)
-        for work in reversed(works):
-            if undo and work.undo:
-                work.undo()
-            work.undo, work.handle, work.deliver = None, None, lambda: None
-
-    def _defer_to_backward(self) -> bool:
-        """Arrange to drain as the backward pass ends, if one is running."""
-        return after_backward(self._end_backward)
+    def _defer_to_backward(self, work: Work, future: Future) -> bool:
+        """Complete the future as the backward pass ends, or return False if it is not the pass's to complete."""
+        if work.operation.attempt is not self._open or not self._watch_backward():
+            return False
+        self._futures.append((work, future))
+        return True
 
     def _end_backward(self) -> None:
-        # This runs before DDP's own callback, which waits for the futures.
-        if all(work.finished for work in self._works):
+        # This runs before DDP's own callback, which waits for the futures. Raising before that has
+        # run would wedge DDP, so the futures complete even on failure, and the error comes last.
+        attempt = self._open
+        if attempt is None:
+            return
+        self._quiet_pass = _backward_pass()
+        while self._futures:  # a future's callback may start more collectives
+            work, future = self._futures.popleft()
+            work.wait()
+            future.set_result(work.outputs)
+        self._watched_pass = _NO_PASS
+        if self._explicit and not attempt.failing:
+            _after_backward(self._raise_if_failing)
             return
         try:
-            self._drain()
-        except BraidError as failure:
-            error, self._report_due = failure, True
+            self.commit()
+        except Exception as failure:
+            _after_backward(_raiser(failure))
+        else:
+            self._quiet_pass = _NO_PASS
 
-            def report() -> None:
-                self._report_due = False
-                raise error
+    def _raise_if_failing(self) -> None:
+        """DDP may have waited in silence for a collective that failed, and then its gradients are wrong."""
+        self._quiet_pass = _NO_PASS
+        if self._open is not None and self._open.failing:
+            self.commit()
 
-            after_backward(report)  # and this after it
+
+def _raiser(error: Exception) -> Callable[[], None]:
+    def raise_it() -> None:
+        raise error
+
+    return raise_it

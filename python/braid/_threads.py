@@ -1,0 +1,115 @@
+"""Threads, and waiting for them in ways that a signal cannot break.
+
+A signal's handler runs in the main thread between any two instructions, and may raise. Code that
+has sent a request but not yet noted it cannot recover from that. So the main thread only waits,
+and whatever changes the state of a job runs on another thread, where no handler ever runs.
+threading's Condition and Event are avoided: an exception at the wrong moment leaves them locked.
+"""
+
+from __future__ import annotations
+
+import functools
+import math
+import os
+import threading
+import time
+from contextlib import suppress
+from queue import Empty, SimpleQueue
+from typing import Any, Callable, ParamSpec, TypeVar
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class Changes:
+    """Wakes threads that wait for a condition. Whoever may have made one true calls announce()."""
+
+    def __init__(self) -> None:
+        self._waiters: set[SimpleQueue[None]] = set()
+
+    def announce(self) -> None:
+        for waiter in self._waiters.copy():
+            waiter.put(None)
+
+    def wait(self, until: Callable[[], bool], timeout: float = math.inf) -> bool:
+        """Return True once the condition holds, or False after the timeout."""
+        deadline = time.monotonic() + timeout
+        waiter: SimpleQueue[None] = SimpleQueue()
+        try:
+            self._waiters.add(waiter)
+            while not until():
+                left = deadline - time.monotonic()
+                if left <= 0:
+                    return False
+                with suppress(Empty):
+                    waiter.get(timeout=min(left, threading.TIMEOUT_MAX))
+            return True
+        finally:
+            self._waiters.discard(waiter)
+
+
+class Worker:
+    """A thread that runs tasks in the order in which they were given."""
+
+    def __init__(self, name: str) -> None:
+        self._tasks: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
+        self._thread = threading.Thread(target=self._run, name=name, daemon=True)
+        self._thread.start()
+
+    def submit(self, task: Callable[..., None], *args: Any) -> None:
+        """Queue a task, which must not raise."""
+        self._tasks.put(functools.partial(task, *args))
+
+    def call(self, task: Callable[[], T]) -> T:
+        """Run a task, and return what it returns or raise what it raises."""
+        outcome: SimpleQueue[tuple[Any, BaseException | None]] = SimpleQueue()
+
+        def run() -> None:
+            try:
+                outcome.put((task(), None))
+            except BaseException as error:
+                outcome.put((None, error))
+
+        self.submit(run)
+        value, error = outcome.get()
+        if error is not None:
+            raise error
+        return value
+
+    def stop(self, timeout: float) -> None:
+        """End the thread after the tasks given so far, and wait that long for it."""
+        self._tasks.put(None)
+        self._thread.join(timeout)
+
+    def _run(self) -> None:
+        for task in iter(self._tasks.get, None):
+            task()
+            del task  # or an idle thread would keep its last task's tensors alive
+
+
+@functools.cache
+def _stand_in() -> Worker:
+    return Worker("braid-main")
+
+
+os.register_at_fork(after_in_child=_stand_in.cache_clear)  # a child has none of its parent's threads
+
+
+def uninterrupted(function: Callable[P, T]) -> Callable[P, T]:
+    """Make a function run whole or not at all, whatever a signal's handler raises.
+
+    That exception waits for the function to end, so the function must not wait for another site.
+    """
+
+    @functools.wraps(function)
+    def call(*args: P.args, **kwargs: P.kwargs) -> T:
+        if threading.current_thread() is not threading.main_thread():
+            return function(*args, **kwargs)
+        worker = _stand_in()
+        try:
+            return worker.call(lambda: function(*args, **kwargs))
+        except BaseException:
+            worker.call(lambda: None)  # returns once the function has
+            raise
+
+    return call

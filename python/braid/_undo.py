@@ -1,0 +1,45 @@
+"""The one way in which a step writes to its caller's memory, and takes the writing back."""
+
+from __future__ import annotations
+
+from typing import Any, Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._arena import Arena, Span
+
+# Gives raw bytes the type and shape of an array or tensor.
+Shaper = Callable[[NDArray[np.uint8], Any], Any]
+
+
+class Undo:
+    """What a step's outputs held before the step wrote to them.
+
+    It knows nothing of operations or of their inputs. An input can be lost only by being written
+    to, so putting back every output, the latest first, is right however they all overlap.
+    """
+
+    def __init__(self, shaped_like: Shaper) -> None:
+        self._shaped_like = shaped_like
+        self._spare = Arena(lambda size: Span(0, 0, np.empty(size, np.uint8)))
+        self._saved: list[tuple[Any, Any]] = []
+
+    def claim(self, output: Any) -> Any:
+        """Save an array or tensor, and return it as one that the step may write to."""
+        if output.nbytes:
+            copy = self._shaped_like(self._spare.take(output.nbytes).bytes, output)
+            copy[...] = output
+            self._saved.append((output, copy))
+        return output
+
+    def restore(self) -> None:
+        """The step has aborted: put back all that was claimed."""
+        for output, copy in reversed(self._saved):
+            output[...] = copy
+        self.forget()
+
+    def forget(self) -> None:
+        """The step has committed."""
+        self._saved.clear()
+        self._spare.reset()

@@ -1,0 +1,258 @@
+"""The two threads that take a rank's steps, so that none of it depends on when the caller waits.
+
+    caller     says which collectives make a step, and ends it            (sync.py)
+    sender     opens the step; reduces each input in the site; launches it; claims its outputs
+    receiver   gathers each result in the site; writes its outputs; commits or undoes the step
+
+Each handles collectives in the order of the calls. Before either moves data within the site, the
+site's ranks tell each other what they are about to do. At the first difference, that thread stops
+at every rank for the rest of the step. So ranks that leave a failed step at different points,
+as after a signal, still begin the next one in line.
+"""
+
+from __future__ import annotations
+
+import zlib
+from contextlib import AbstractContextManager, nullcontext, suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from .._threads import Changes, Worker
+from .._undo import Undo
+from ..errors import AbortedError, BraidError, InDoubtError
+from ..job import Job
+from ..step import Array, Handle, Step
+from ._collectives import Collective
+from ._site import Site
+
+# What a rank tells its neighbours, besides a signature's checksum, which is never negative.
+_END, _FAILED = -1, -2
+
+_STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
+
+
+@dataclass(eq=False)
+class Attempt:
+    """One step, as the pipeline sees it.
+
+    A caller may start more steps before it learns that one has failed. Were they taken, they would
+    meet the retries of a rank that learned sooner, and add up unrelated tensors. So those that
+    have the failed one's ``round`` are skipped, and the caller starts a new round once it knows.
+    """
+
+    round: int
+    step: Step | None = None
+    skipped: bool = False
+    failing: bool = False  # it cannot commit; the caller should end it
+    ended: bool = False  # the outcome is known, or is in doubt
+    error: Exception | None = None
+    sending: bool = True  # the site's senders are still in line
+    receiving: bool = True  # and its receivers
+    writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
+
+
+@dataclass(eq=False)
+class Operation:
+    """One collective of an attempt."""
+
+    attempt: Attempt
+    collective: Collective
+    stream: Any  # the caller's CUDA stream, if it has one
+    delivered: bool = False  # the outputs hold its provisional result
+
+
+def _tensor(data: Array, dtype: torch.dtype) -> torch.Tensor:
+    """A flat view of a contiguous array's bytes."""
+    return torch.from_numpy(data.reshape(-1)).view(dtype) if data.size else torch.empty(0, dtype=dtype)
+
+
+def _shaped_like(data: NDArray[np.uint8], tensor: torch.Tensor) -> torch.Tensor:
+    return _tensor(data, tensor.dtype).view(tensor.shape)
+
+
+def _extent(tensor: torch.Tensor) -> range:
+    """The addresses from a tensor's first byte to its last."""
+    last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride()))
+    length = (last + 1) * tensor.element_size() if tensor.numel() else 0
+    return range(tensor.data_ptr(), tensor.data_ptr() + length)
+
+
+def _feeds(earlier: Collective, later: Collective) -> bool:
+    """Whether the later one may read what the earlier one writes."""
+    written, read = map(_extent, earlier.outputs), [_extent(tensor) for tensor in later.inputs]
+    return any(max(a.start, b.start) < min(a.stop, b.stop) for a in written for b in read)
+
+
+def _on(stream: Any) -> AbstractContextManager[Any]:
+    return nullcontext() if stream is None else torch.cuda.stream(stream)
+
+
+class Pipeline:
+    """Takes attempts one after another. Its methods return at once, and ``changes`` tells of progress."""
+
+    def __init__(self, job: Job, site: Site) -> None:
+        self.changes = Changes()
+        self._job = job
+        self._site = site
+        self._undo = Undo(_shaped_like)
+        self._previous: Attempt | None = None  # the sender's
+        self._sender = Worker("braid-sender")
+        self._receiver = Worker("braid-receiver")
+        for worker in (self._sender, self._receiver):
+            # Only in this mode may a thread write to every tensor, those made for inference included.
+            worker.submit(torch.inference_mode().__enter__)
+
+    def open(self, attempt: Attempt) -> None:
+        self._sender.submit(self._guard, attempt, self._open, attempt)
+
+    def start(self, operation: Operation) -> None:
+        self._sender.submit(self._guard, operation.attempt, self._send, operation)
+
+    def end(self, attempt: Attempt, abort: str | None = None) -> None:
+        """Commit the attempt if it can be, or abort it for the given reason."""
+        self._sender.submit(self._guard, attempt, self._send_end, attempt, abort)
+        self._sender.submit(self._receiver.submit, self._conclude, attempt)
+
+    def resolve(self, attempt: Attempt, timeout: float | None) -> None:
+        """Ask again for the outcome of an attempt that ended in doubt."""
+        attempt.ended = False
+        self._receiver.submit(self._resolve, attempt, timeout)
+
+    def stop(self) -> None:
+        self._sender.stop(_STOP_TIMEOUT)
+        self._receiver.stop(_STOP_TIMEOUT)
+
+    def _guard(self, attempt: Attempt, task: Any, *args: Any) -> None:
+        """Run a task. If it raises, as when a neighbour has died, the attempt aborts with that error."""
+        try:
+            task(*args)
+        except Exception as error:
+            attempt.error = attempt.error or error
+            attempt.failing = True
+            self._request_abort(attempt, repr(error))
+        self.changes.announce()
+
+    def _request_abort(self, attempt: Attempt, reason: str) -> None:
+        if attempt.step is not None:
+            with suppress(BraidError):  # commit() will raise it again
+                attempt.step.request_abort(reason)
+
+    # The sender.
+
+    def _open(self, attempt: Attempt) -> None:
+        previous, self._previous = self._previous, attempt
+        if previous is not None:
+            self.changes.wait(lambda: previous.ended)
+            if previous.error is not None and previous.round == attempt.round:
+                attempt.skipped, attempt.sending, attempt.failing = True, False, True
+                attempt.error = previous.error
+                return
+        attempt.step = self._job.step(borrow=True)
+
+    def _send(self, operation: Operation) -> None:
+        attempt, collective = operation.attempt, operation.collective
+        self._wait_for_inputs(operation)
+        if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
+            return
+        site, handle, outputs, dtype = self._site.sending, None, None, None
+        try:
+            with _on(operation.stream):
+                part = collective.prepare(site).cpu()
+                # This fails only if the step has, and commit() will say why.
+                with suppress(BraidError):
+                    handle, dtype = collective.launch(attempt.step, site, part), part.dtype
+                    outputs = [self._undo.claim(output.data) for output in collective.outputs]
+        finally:
+            # The neighbours' receivers expect this rank's, whatever happened here.
+            attempt.writers.append(operation)
+            self._receiver.submit(self._guard, attempt, self._receive, operation, handle, dtype, outputs)
+
+    def _wait_for_inputs(self, operation: Operation) -> None:
+        """Let earlier collectives write what this one reads, as if the caller had waited for them."""
+        attempt = operation.attempt
+        attempt.writers = [writer for writer in attempt.writers if not writer.delivered]
+        feeding = [writer for writer in attempt.writers if _feeds(writer.collective, operation.collective)]
+        self.changes.wait(lambda: attempt.failing or all(writer.delivered for writer in feeding))
+
+    def _send_end(self, attempt: Attempt, abort: str | None) -> None:
+        if abort is not None:
+            attempt.failing = True
+            self._request_abort(attempt, abort)
+        self._agree(attempt, _END)
+
+    def _agree(self, attempt: Attempt, intent: int) -> bool:
+        """Tell the neighbours what this rank does next, and return whether all do the same."""
+        if not attempt.sending:
+            return False
+        attempt.sending = False
+        intents = self._site.sending.exchange(_FAILED if attempt.failing else intent)
+        if _FAILED in intents:
+            attempt.failing = True
+        elif len(intents) > 1:
+            attempt.failing = True
+            self._request_abort(attempt, "the ranks of this site made different calls")
+        else:
+            attempt.sending = True
+        return attempt.sending
+
+    # The receiver.
+
+    def _receive(
+        self, operation: Operation, handle: Handle | None, dtype: torch.dtype, outputs: list[torch.Tensor] | None
+    ) -> None:
+        """Write a collective's result to its claimed outputs, which are None if it was never launched."""
+        attempt, site = operation.attempt, self._site.receiving
+        if not attempt.receiving:
+            return
+        arrived = None
+        if outputs is not None:
+            with suppress(BraidError):  # commit() will raise it again
+                arrived = _tensor(handle.wait(), dtype) if handle else torch.empty(0, dtype=dtype)
+        attempt.receiving = False
+        if _FAILED in site.exchange(_FAILED if arrived is None else 0):
+            attempt.failing = True
+            return
+        attempt.receiving = True
+        with _on(operation.stream):
+            for output, value in zip(outputs, operation.collective.finish(site, arrived), strict=True):
+                output.copy_(value.reshape(output.shape))
+        operation.delivered = True
+
+    def _conclude(self, attempt: Attempt) -> None:
+        # A rank whose neighbour failed asks to commit all the same. The neighbour never does, so the
+        # step aborts, and the blame goes to the cause rather than to the first who heard of it.
+        if attempt.step is not None:
+            try:
+                attempt.step.commit()
+                if attempt.failing:
+                    raise BraidError("a step committed though this rank did not finish it")
+            except Exception as error:
+                attempt.error = attempt.error or error
+        self._finish(attempt)
+
+    def _resolve(self, attempt: Attempt, timeout: float | None) -> None:
+        doubt = attempt.error
+        try:
+            committed = self._job.resolve(timeout)
+            attempt.error = None if committed else AbortedError("the step in doubt has aborted", doubt.step, doubt.site)
+        except Exception as error:
+            attempt.error = error
+        self._finish(attempt)
+
+    def _finish(self, attempt: Attempt) -> None:
+        # The caller has ended the attempt, and keeps off its tensors until it hears the outcome. Any sooner,
+        # and its own "x /= n" on a provisional result could land on top of what was put back.
+        try:
+            if attempt.error is None:
+                self._undo.forget()
+            elif not attempt.skipped and not isinstance(attempt.error, InDoubtError):
+                self._undo.restore()
+        except Exception as error:
+            attempt.error = error  # no longer an AbortedError, which would promise that all was put back
+        attempt.writers = []
+        attempt.ended = True
+        self.changes.announce()

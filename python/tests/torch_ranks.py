@@ -110,7 +110,8 @@ def check_training(model, sync):
         loss = model(mine())
         if spoil and LAST:
             sync.begin()
-            sync._step.abort("no")
+            sync._pipeline.changes.wait(lambda: sync._open.step is not None)
+            sync._open.step.request_abort("no")
         loss.backward()
 
     for spoil in (False, False, True, False):  # DDP lays its buckets out anew for the second

@@ -21,5 +21,5 @@ if ! [ -x .venv/bin/python ] || ! [ -x .venv/bin/uv ]; then
 	python3 -m venv --clear .venv
 	.venv/bin/python -m pip install --quiet "$(grep '^uv==' "$pins")"
 fi
-.venv/bin/uv pip sync --quiet --python .venv/bin/python "$pins"
+.venv/bin/uv pip sync --quiet --compile-bytecode --python .venv/bin/python "$pins"
 cp "$pins" "$installed"

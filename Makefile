@@ -9,8 +9,10 @@ AUDIT ?=
 # The simulator's long campaign.
 SEEDS ?= 100000
 FIRST ?= 1
+# The long campaign of drawn PyTorch programs, which also starts at FIRST.
+PROGRAMS ?= 10000
 
-.PHONY: help build demo example test unit sim e2e chaos audit soak python lint check fuzz bench bench-torch peers chart venv pins test-deps bench-deps
+.PHONY: help build demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
@@ -46,6 +48,10 @@ soak: build test-deps ## Run 300 steps with relay faults, and look for leaks (tw
 
 python: build test-deps ## Test the Python package
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q
+
+programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo, under aborts and signals
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_programs.py \
+		--programs $(PROGRAMS) --first $(FIRST) --at-once 3
 
 lint: ## Run gofmt, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,12 @@ from braid.lab import Lab
 PYTHON = Path(__file__).parent.parent
 SITES = ["east", "west", "north"]
 PATIENT = 120  # seconds: only a hang takes this long
+
+
+def pytest_addoption(parser):
+    parser.addoption("--programs", type=int, default=150, help="how many programs test_programs.py draws")
+    parser.addoption("--first", type=int, default=1, help="the first one's seed")
+    parser.addoption("--at-once", type=int, default=1, help="how many worlds of each layout share them")
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -76,11 +83,28 @@ def each(function, items):
     return results
 
 
-def eventually(condition):
-    deadline = time.monotonic() + PATIENT
+def eventually(condition, patience=PATIENT):
+    deadline = time.monotonic() + patience
     while not condition():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)
+
+
+def run_ranks(lab, arguments, hosts, ranks_per_host=1, patience=PATIENT):
+    """Run a script of this folder as a PyTorch world, adding RANK, WORLD and PER_SITE to its arguments."""
+    seats = [(site, host) for site in SITES for host in range(hosts) for _ in range(ranks_per_host)]
+    command = [sys.executable, Path(__file__).with_name(arguments[0]), *arguments[1:]]
+    env = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    ranks = [
+        subprocess.Popen(map(str, [*command, r, len(seats), hosts * ranks_per_host]), env=env | lab.env(*seat))
+        for r, seat in enumerate(seats)
+    ]
+    try:
+        eventually(lambda: any(rank.poll() for rank in ranks) or all(rank.poll() == 0 for rank in ranks), patience)
+        assert [rank.returncode for rank in ranks] == [0] * len(ranks)
+    finally:
+        for rank in ranks:
+            rank.kill()
 
 
 class Team:

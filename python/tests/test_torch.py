@@ -1,28 +1,16 @@
-import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
-from conftest import PATIENT, PYTHON, SITES
+from conftest import PATIENT, PYTHON, run_ranks
+
+CASES = ["collectives", "failure_raises", "undo_and_polling", "ddp_on_the_backend", "ddp_with_the_hook"]
 
 
 @pytest.mark.parametrize("per_site", [1, 2])
-@pytest.mark.parametrize("case", ["collectives", "failure_raises", "ddp_on_the_backend", "ddp_with_the_hook"])
+@pytest.mark.parametrize("case", CASES)
 def test_ranks(lab, tmp_path, case, per_site):
-    world = len(SITES) * per_site
-    script = [sys.executable, Path(__file__).with_name("torch_ranks.py"), case, tmp_path / "store"]
-    env = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
-    ranks = [
-        subprocess.Popen([*script, str(r), str(world), str(per_site)], env={**env, **lab.env(SITES[r // per_site], r % per_site)})
-        for r in range(world)
-    ]
-    try:
-        for rank in ranks:
-            assert rank.wait(PATIENT) == 0
-    finally:
-        for rank in ranks:
-            rank.kill()
+    run_ranks(lab, ["torch_ranks.py", case, tmp_path / "store"], per_site)
 
 
 def test_the_example_trains_while_relays_die():

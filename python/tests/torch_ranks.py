@@ -1,6 +1,8 @@
 """What each rank of test_torch.py runs: torch_ranks.py CASE STORE RANK WORLD PER_SITE."""
 
+import contextlib
 import sys
+import time
 from datetime import timedelta
 
 import pytest
@@ -91,6 +93,70 @@ def failure_raises():
     assert (tensor == RANK + 1).all()
     dist.all_reduce(tensor)
     assert (tensor == TOTAL).all()
+
+
+def abort_and_retry(calls, tensors):
+    before = [tensor.clone() for tensor in tensors]
+    with contextlib.suppress(braid.AbortedError):
+        braid.torch.begin()
+        calls()
+        braid.torch.abort("no") if LAST else braid.torch.commit()
+        assert LAST, "the step committed"
+    assert all(map(torch.equal, tensors, before))
+    calls()
+
+
+def in_place_gather_is_retried():
+    rows = torch.zeros(WORLD)
+    rows[RANK] = RANK + 1
+    abort_and_retry(lambda: dist.all_gather_into_tensor(rows, rows[RANK : RANK + 1]), [rows])
+    assert rows.tolist() == list(range(1, WORLD + 1))
+
+
+def in_place_scatter_is_retried():
+    rows = torch.ones(WORLD)
+    abort_and_retry(lambda: dist.reduce_scatter_tensor(rows[RANK : RANK + 1], rows), [rows])
+    assert rows[RANK] == WORLD
+
+
+def a_tensor_used_twice_is_retried():
+    tensor = torch.ones(1)
+    abort_and_retry(lambda: (dist.all_reduce(tensor), dist.broadcast(tensor, 0)), [tensor])
+    assert tensor == WORLD
+
+
+def completed_means_in_place():
+    tensor = mine(1)
+    work = dist.all_reduce(tensor, async_op=True)
+    while not work.is_completed():
+        time.sleep(0.01)
+    assert tensor == TOTAL
+
+
+def ranks_wait_at_different_points():
+    tensors, works = [mine(3), mine(3)], []
+    for tensor in tensors:
+        works.append(dist.all_reduce(tensor, async_op=True))
+        if LAST:
+            works[-1].wait()
+    assert all(work.wait() for work in works) and all((tensor == TOTAL).all() for tensor in tensors)
+
+
+def averages_stay_finite():
+    for dtype in (torch.float16, torch.bfloat16, torch.float32, torch.float64):
+        tensor = torch.full((9,), torch.finfo(dtype).max, dtype=dtype)
+        dist.all_reduce(tensor, dist.ReduceOp.AVG)
+        assert (tensor >= torch.finfo(dtype).max * 0.99).all() and tensor.isfinite().all(), tensor
+
+
+def undo_and_polling():
+    init("braid")
+    in_place_gather_is_retried()
+    in_place_scatter_is_retried()
+    a_tensor_used_twice_is_retried()
+    completed_means_in_place()
+    ranks_wait_at_different_points()
+    averages_stay_finite()
 
 
 class Scales(torch.nn.Module):

@@ -1,0 +1,129 @@
+"""What each rank of test_programs.py runs: drawn programs, with aborts and signals, retried as docs/python.md says.
+
+    program_ranks.py FIRST_SEED COUNT STORE RANK WORLD PER_SITE
+"""
+
+import collections
+import contextlib
+import random
+import sys
+import time
+import warnings
+from datetime import timedelta
+
+import torch.distributed as dist
+from programs import Program
+from signals import Signalled, signal_after, signal_at_line
+
+import braid
+import braid.torch
+
+FIRST, COUNT = map(int, sys.argv[1:3])
+STORE, RANK, WORLD = sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
+
+seen = collections.Counter()
+
+
+class GaveUp(Exception):
+    """This rank has aborted a step."""
+
+
+def draw_fault(steps, draw):
+    """A signal to run under, and the step and call before which to abort."""
+    kind = draw.choice(["abort", "timer", "line"])
+    if kind == "timer":
+        return signal_after(draw.uniform(1e-4, 0.05) * len(steps)), None
+    if kind == "line":
+        return signal_at_line(draw.randint(1, 300 * len(steps))), None
+    step = draw.choice(steps)
+    return contextlib.nullcontext(), (id(step), draw.randint(0, len(step.calls)) if step.explicit else 0)
+
+
+def complete(work, how):
+    if how == "polled":
+        while not work.is_completed():
+            time.sleep(0.002)
+    elif how == "future":
+        work.get_future().wait()
+    else:
+        work.wait()
+
+
+def abort_if(due):
+    if due:
+        braid.torch.begin()
+        braid.torch.abort("drawn")
+        raise GaveUp
+
+
+def make_call(call, memory, pending):
+    work = call.start(memory, async_op=call.wait != "blocking")
+    if call.wait == "later":
+        pending.append(work)
+        return
+    if work is not None:
+        complete(work, call.wait)
+    call.result.check(memory, f"after {call}", call.outputs)
+    if call.then_flip:
+        call.flip(memory)
+
+
+def run(steps, memory, draw, abort_at):
+    """Take the steps. Each rank waits for what it has left pending at moments, and in an order, of its own."""
+    pending = []
+
+    def wait_for_some(chance):
+        draw.shuffle(pending)
+        while pending and draw.random() < chance:
+            complete(pending.pop(), draw.choice(["blocking", "polled", "future"]))
+
+    for step in steps:
+        if step.explicit:
+            braid.torch.begin()
+        for i, call in enumerate(step.calls):
+            abort_if(abort_at == (id(step), i))
+            make_call(call, memory, pending)
+            wait_for_some(0.2)
+        if step.explicit:
+            abort_if(abort_at == (id(step), len(step.calls)))
+            braid.torch.commit()
+    wait_for_some(1)
+
+
+def run_until_committed(program, draw):
+    memory = program.memory()
+    faults = sum(draw.random() < 0.6 / WORLD for _ in range(3))  # about two in all, for each program
+    first, done = braid.torch.settle(), 0
+    while done < len(program.steps):
+        steps = program.steps[done:]
+        interruption, abort_at = draw_fault(steps, draw) if faults > 0 else (contextlib.nullcontext(), None)
+        faults -= 1
+        try:
+            with interruption:
+                run(steps, memory, draw, abort_at)
+            done = len(program.steps)
+        except (braid.AbortedError, GaveUp, Signalled) as error:
+            seen[type(error).__name__] += 1
+            done = braid.torch.settle() - first
+            assert faults > -50, f"it keeps failing: {error}"
+        program.state_after(done).check(memory, f"with {done} steps committed")
+    assert braid.torch.settle() - first == len(program.steps)
+
+
+def main():
+    warnings.simplefilter("ignore", FutureWarning)  # PyTorch is renaming two of the calls
+    timeout = timedelta(minutes=2)
+    dist.init_process_group("braid", f"file://{STORE}", timeout, WORLD, RANK)
+    gloo = dist.new_group(backend="gloo", timeout=timeout)
+    for seed in range(FIRST, FIRST + COUNT):
+        program = Program(seed, gloo)
+        try:
+            run_until_committed(program, random.Random(f"{seed} {RANK}"))
+        except BaseException:
+            print(f"seed {seed}, rank {RANK} of {WORLD}, {program.dtype}:", *program.steps, sep="\n  ", file=sys.stderr)
+            raise
+    dist.barrier(gloo)
+    print(f"rank {RANK} of {WORLD}: {COUNT} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}")
+
+
+main()

@@ -28,15 +28,17 @@ Jitter and outages are drawn in time, for each link, when a segment leaves the q
 would have made them longer on an idle link than on a busy one. When the jitter falls, packets wait for those before them,
 so they arrive in a bunch, as behind a real queue.
 
-A separate emulator and client had measured the same code on these networks. Ours agrees, in runs of two steps at scale 1/20:
+A separate emulator and client had measured the same code on these networks. Ours shows the same collapses, in single runs of two steps at scale 1/20
+on a busy machine. Gloo does better on ours, and jitter costs Braid more; we have not found why.
 
 | mean sync, s | separate emulator | ours |
 | --- | --- | --- |
 | one link, alone | 2.4 | 2.4 |
 | beside one BBR flow | 18 | 19.2 |
 | beside four CUBIC flows | 16 | 20.3 |
+| 30 ms of jitter (ours: both ways) | 6.6 | 9.9 |
 | `crowded.json` | 20 | 19.4 |
-| Gloo on 8 connections, alone; beside four CUBIC flows | 3.5; 4.2 | 3.0; 3.1 |
+| Gloo on 8 connections, in the first four cases | 3.5; 7.3; 4.2; 3.9 | 3.0; 5.4; 3.1; 2.9 |
 
 ## Sick machines
 

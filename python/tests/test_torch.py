@@ -2,7 +2,11 @@ import subprocess
 import sys
 
 import pytest
-from conftest import PATIENT, PYTHON, run_ranks
+import torch
+from conftest import PATIENT, PYTHON, each, run_ranks, together
+
+import braid
+import braid.torch
 
 CASES = ["collectives", "failure_raises", "undo_and_polling", "ddp_on_the_backend", "ddp_with_the_hook"]
 
@@ -11,6 +15,31 @@ CASES = ["collectives", "failure_raises", "undo_and_polling", "ddp_on_the_backen
 @pytest.mark.parametrize("case", CASES)
 def test_ranks(lab, tmp_path, case, per_site):
     run_ranks(lab, ["torch_ranks.py", case, tmp_path / "store"], per_site)
+
+
+def test_steps_behind_one_in_doubt_are_not_taken(lab, team):
+    syncs = [braid.torch.Sync(job) for job in team.join(patience=3)]
+    tensors = {sync: [torch.ones(5), torch.full((5,), 2.0)] for sync in syncs}
+
+    def take_steps(sync):
+        for work in reversed([sync.all_reduce(tensor) for tensor in tensors[sync]]):
+            work.wait()
+
+    each(lambda sync: sync.barrier().wait(), syncs)
+    isolated = lab.fault("isolate", "site/north")
+    syncs[2].job.timeout = 2
+    *majority, doubt = together(take_steps, syncs)
+    assert all(isinstance(error, braid.AbortedError) for error in majority), majority
+    assert isinstance(doubt, braid.InDoubtError), doubt
+    with pytest.raises(braid.InDoubtError):
+        syncs[2].barrier()
+
+    syncs[2].job.timeout = PATIENT
+    lab.undo(isolated)
+    assert each(braid.torch.Sync.settle, syncs) == [1, 1, 1]
+    each(take_steps, syncs)
+    assert all((first == 3).all() and (second == 6).all() for first, second in tensors.values())
+    each(braid.torch.Sync.close, syncs)
 
 
 def test_the_example_trains_while_relays_die():

@@ -39,6 +39,11 @@ def collectives():
         dist.all_reduce(tensor, op)
         assert tensor.tolist() == [want] * 3
 
+    with torch.inference_mode():
+        tensor = mine(3)
+        dist.all_reduce(tensor)
+    assert (tensor == TOTAL).all()
+
     matrix = mine(3, 3)
     dist.all_reduce(matrix[:, 1])
     assert matrix.tolist() == [[RANK + 1, TOTAL, RANK + 1]] * 3
@@ -207,6 +212,7 @@ def ddp_on_the_backend():
     model.register_buffer("count", torch.tensor(RANK))
     check_training(DistributedDataParallel(model, find_unused_parameters=True), dist.group.WORLD.sync)
     assert model.count == 0 and model.unused.grad is None
+    check_training(DistributedDataParallel(Scales(), bucket_cap_mb=1, static_graph=True), dist.group.WORLD.sync)
 
 
 def ddp_with_the_hook():

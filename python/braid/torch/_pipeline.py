@@ -15,7 +15,7 @@ from __future__ import annotations
 import zlib
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Callable
 
 import numpy as np
 import torch
@@ -100,11 +100,9 @@ class Pipeline:
         self._site = site
         self._undo = Undo(_shaped_like)
         self._previous: Attempt | None = None  # the sender's
+        self._broken: Exception | None = None  # what left the site's ranks out of line
         self._sender = Worker("braid-sender")
         self._receiver = Worker("braid-receiver")
-        for worker in (self._sender, self._receiver):
-            # Only in this mode may a thread write to every tensor, those made for inference included.
-            worker.submit(torch.inference_mode().__enter__)
 
     def open(self, attempt: Attempt) -> None:
         self._sender.submit(self._guard, attempt, self._open, attempt)
@@ -126,13 +124,17 @@ class Pipeline:
         self._sender.stop(_STOP_TIMEOUT)
         self._receiver.stop(_STOP_TIMEOUT)
 
-    def _guard(self, attempt: Attempt, task: Any, *args: Any) -> None:
+    @torch.inference_mode()  # in which a thread may write to any tensor, those made for inference included
+    def _guard(self, attempt: Attempt, task: Callable[..., None], *args: Any) -> None:
         """Run a task. If it raises, as when a neighbour has died, the attempt aborts with that error."""
         try:
             task(*args)
         except Exception as error:
             attempt.error = attempt.error or error
             attempt.failing = True
+            if self._site.sending.size > 1 and not isinstance(error, BraidError):
+                # The neighbours may be amid an exchange, and would take this rank's next message for its data.
+                self._broken = error
             self._request_abort(attempt, repr(error))
         self.changes.announce()
 
@@ -151,6 +153,8 @@ class Pipeline:
                 attempt.skipped, attempt.sending, attempt.failing = True, False, True
                 attempt.error = previous.error
                 return
+        if self._broken is not None:
+            raise self._broken
         attempt.step = self._job.step(borrow=True)
 
     def _send(self, operation: Operation) -> None:
@@ -186,7 +190,7 @@ class Pipeline:
 
     def _agree(self, attempt: Attempt, intent: int) -> bool:
         """Tell the neighbours what this rank does next, and return whether all do the same."""
-        if not attempt.sending:
+        if not attempt.sending or self._broken:
             return False
         attempt.sending = False
         intents = self._site.sending.exchange(_FAILED if attempt.failing else intent)
@@ -206,7 +210,7 @@ class Pipeline:
     ) -> None:
         """Write a collective's result to its claimed outputs, which are None if it was never launched."""
         attempt, site = operation.attempt, self._site.receiving
-        if not attempt.receiving:
+        if not attempt.receiving or self._broken:
             return
         arrived = None
         if outputs is not None:
@@ -243,6 +247,7 @@ class Pipeline:
             attempt.error = error
         self._finish(attempt)
 
+    @torch.inference_mode()
     def _finish(self, attempt: Attempt) -> None:
         # The caller has ended the attempt, and keeps off its tensors until it hears the outcome. Any sooner,
         # and its own "x /= n" on a provisional result could land on top of what was put back.

@@ -226,8 +226,11 @@ class Sync:
 
     def _defer_to_backward(self, work: Work, future: Future) -> bool:
         """Complete the future as the backward pass ends, or return False if it is not the pass's to complete."""
-        if work.operation.attempt is not self._open or not self._watch_backward():
+        # With no node running, the pass is in its last callbacks, and this one may wait for the future
+        # before ours gets its turn. DDP does so in the first pass over a static graph.
+        if work.operation.attempt is not self._open or torch._C._current_autograd_node() is None:
             return False
+        self._watch_backward()
         self._futures.append((work, future))
         return True
 

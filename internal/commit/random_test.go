@@ -109,7 +109,7 @@ func (s *storm) train(n *node) {
 	case mishap < 3:
 		do(s.span(time.Second), func() { m.Abort(s.now, current.step, Fault{n.host.Site, Requested, "no"}) })
 	case mishap < 6:
-		do(s.span(patience), func() { m.Expire(s.now, current.step) })
+		do(s.span(patience), func() { s.expire(n) })
 	}
 	do(begin+s.span(500*time.Millisecond), func() { s.cast(n, skew) })
 	m.Suspect(s.now)

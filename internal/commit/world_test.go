@@ -38,6 +38,7 @@ type world struct {
 	views    map[uint64]bool
 	votes    map[attempt]map[*node]Digest
 	verdicts map[uint64][]verdict
+	punctual map[attempt]mesh.SiteSet // the sites that had voted when the first deadline passed
 }
 
 type attempt struct{ view, step uint64 }
@@ -89,6 +90,7 @@ func newWorld(t testing.TB, seed uint64, shape ...int) *world {
 	w := &world{
 		t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), route: steady, react: func(*node) {},
 		views: map[uint64]bool{}, votes: map[attempt]map[*node]Digest{}, verdicts: map[uint64][]verdict{},
+		punctual: map[attempt]mesh.SiteSet{},
 	}
 	for i, count := range shape {
 		var hosts []mesh.Host
@@ -233,6 +235,21 @@ func (w *world) observe(n *node) {
 }
 
 func (w *world) open(n *node) { w.run(n, func() { n.Open(w.now, n.Next()) }) }
+
+// expire has a node's deadline pass, and notes which sites may not be called late for it.
+func (w *world) expire(n *node) {
+	key := attempt{n.view.id, n.Next()}
+	if _, again := w.punctual[key]; !again {
+		var sites mesh.SiteSet
+		w.each(func(o *node) {
+			if o.Member != nil && o.delegate && (attempt{o.view.id, o.Next()}) == key && o.round.sites[o.site].voted {
+				sites = sites.With(o.host.Site)
+			}
+		})
+		w.punctual[key] = sites
+	}
+	n.Expire(w.now, key.step)
+}
 
 // vote casts a digest that makes the sites' sums equal, however many hosts each has.
 func (w *world) vote(n *node) { w.run(n, func() { w.cast(n, 0) }) }
@@ -401,6 +418,10 @@ func (w *world) judgeOutcome(step uint64, v verdict) {
 		if old.Fault != v.Fault && !alone(old) && !alone(v) && !w.amnesia && len(w.hosts) > 2 && len(v.member.ledger.runs) < maxRuns {
 			w.t.Fatalf("step %d has two faults: %+v and %+v", step, old.Fault, v.Fault)
 		}
+	}
+	// Only the first to know is judged: one that lags may be told just that it fell behind.
+	if len(w.verdicts[step]) == 0 && v.Fault.Cause == Late && w.punctual[attempt{v.view, step}].Has(v.Fault.Site) {
+		w.t.Fatalf("step %d calls site %d late, though it had voted: %v\n%s", step, v.Fault.Site, v.Fault, w)
 	}
 	w.verdicts[step] = append(w.verdicts[step], v)
 	if !v.Committed {

@@ -236,6 +236,21 @@ func TestAFinishedSiteIsNotOutvotedByOldNews(t *testing.T) {
 	w.expect(0, time.Second, Late, 2)
 }
 
+// The near sites make a majority first, and are unfinished only for want of its data.
+func TestAFarSiteIsHeardOutBeforeANearOneIsBlamed(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	leader, far := w.at(0, 0), w.at(2, 0)
+	w.route = func(from, to *node) []time.Duration {
+		if from == far || to == far {
+			return []time.Duration{4 * wan}
+		}
+		return steady(from, to)
+	}
+	w.open(w.at(1, 0))
+	w.run(leader, func() { leader.Expire(w.now, 0) })
+	w.expect(0, time.Second, Late, 2)
+}
+
 // Nobody can tell whether it has finished, so it must not be called late.
 func TestASiteCutOffJustBeforeItsVoteIsCalledSilent(t *testing.T) {
 	for cut := range 3 {

@@ -3,6 +3,7 @@ package commit
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // only carries messages within a site, and along these one-way links between positions.
@@ -132,4 +133,23 @@ func TestNoSurvivorLetsAnAbortedNumberBeUsedAgain(t *testing.T) {
 			w.commitOne()
 		})
 	}
+}
+
+// Were the view installed without it, the survivor would have no reason to skip.
+func TestNoViewIsInstalledUntilEveryHostHasNotedIt(t *testing.T) {
+	w := joined(t, 2, 1, 1)
+	w.amnesia = true
+	w.commitOne()
+	survivor, other := w.at(0, 1), w.at(1, 0)
+	old := other.view.id
+	w.route = dropping(func(from, to *node) bool { return to == survivor && (from.offered.id != 0 || from.view.id != old) })
+	w.start(w.at(2, 0))
+	w.pass(time.Second)
+	w.abort(other, Requested)
+	w.pass(time.Second)
+	for site := range w.hosts {
+		w.start(w.at(site, 0))
+	}
+	w.route = steady
+	w.commitOne()
 }

@@ -91,3 +91,26 @@ func TestFramesThatNeverCompleteCostBoundedMemory(t *testing.T) {
 		t.Errorf("it holds %d frames", len(r.partials))
 	}
 }
+
+// The sender never repeats a shard that was acknowledged, so the receiver must not forget it.
+func TestAFrameThatArrivesSlowlyIsNotDropped(t *testing.T) {
+	const shards, slowFrame = 4, 1
+	delivered := 0
+	r, out := NewReceiver(1, testKeys, func(*wire.Frame) { delivered++ }, origin), box{id: 1, keys: testKeys}
+	number := uint64(0)
+	receive := func(now time.Time, frame uint32, index byte) {
+		number++
+		header := append(binary.BigEndian.AppendUint32(out.appendPrefix(nil, number), frame), 4*shards, 0, index, shards)
+		if err := r.Receive(now, out.seal(header, headerSize, number, noise[:1024])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range byte(shards) {
+		now := origin.Add(time.Duration(i) * partialLife / 2)
+		receive(now, slowFrame+1+uint32(i), 0) // a new frame makes it look for stale ones
+		receive(now, slowFrame, i)
+	}
+	if delivered != 1 {
+		t.Errorf("%d frames were delivered", delivered)
+	}
+}

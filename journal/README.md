@@ -21,6 +21,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [averages.md](averages.md): partial sums that cannot overflow
 - [commit.md](commit.md): all or nothing, with no disk
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
+- [step-numbers.md](step-numbers.md): why no aborted step's number is used again
+- [lateness.md](lateness.md): whom a missed deadline names
 
 **Around it**
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
@@ -31,4 +33,5 @@ Numbers here are of the day, and name their commit where it matters. The current
 **Bugs, by what found them**
 - [bugs-simulator.md](bugs-simulator.md), [bugs-chaos.md](bugs-chaos.md), [bugs-review.md](bugs-review.md)
 - [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
+- [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 - [final-check.md](final-check.md): the promises checked afresh, and the soak

@@ -49,6 +49,7 @@ At 30 kB/s, 200 kB did not arrive in two minutes, which breaks promise 3. The fi
 whole link, was only a part. The lane had a least rate above the link's; its smallest burst and its probes overflowed the
 queue and lost its pings, so it kept going down and giving back half-sent chunks; and a chunk took longer to send than its
 timeout. All of these now scale with the capacity. `TestVerySlowLinksStillAdvance` goes down to 10 kB/s; nothing slower has been tried.
+A fourth cause hid behind a doubled time limit: see [eased-tests.md](eased-tests.md).
 
 ## Mistakes in the simulator itself
 

@@ -43,3 +43,14 @@ the Makefile and CI, and what they added inside existing functions there. A test
 
 Three commits changed what the simulator imitates, to follow the system: the time to give up a partner (`e303af0`), the LAN's timeout
 (`e2451f8`) and the timing of arrivals (`8dab21f`). None changed a judge or a limit.
+
+## The campaigns
+
+Each ran once on `9452b77`, which has these fixes and those for [step numbers](step-numbers.md) and [lateness](lateness.md). The load average was up to 64 on 32 cores.
+
+| check | seeds | faults | committed steps | failed |
+| --- | --- | --- | --- | --- |
+| `make sim` | 1-100,000 | 830,234 | 1,069,460 | 0 |
+| `make chaos`, four at a time | 1-20 | 606 | 10,419 | 0 |
+
+`TestRandomFaults` then passed 100,000 seeds on `bc4ced7`, with its new rule on lateness.

@@ -49,7 +49,10 @@ type JobConfig struct {
 	// Name tells the job from others that run on the same hosts.
 	Name string
 	// Hosts lists, by site, the hosts that take part. Nil means all the cluster's.
-	Hosts    map[string][]int
+	Hosts map[string][]int
+	// Weights makes an [Average] count each site so many times, from 1 to 65,535: say,
+	// by its number of ranks or samples. A site that is not listed counts once.
+	Weights  map[string]int
 	Schedule Schedule
 	// Reproducible makes the same inputs give the same bits whatever the
 	// network does, by adding them in one place in the order of the sites. It
@@ -102,7 +105,11 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts,
+	weights, err := e.weigh(hosts, cfg.Weights)
+	if err != nil {
+		return nil, err
+	}
+	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible, Patience: cfg.Patience})
 	if err != nil {
 		return nil, err
@@ -136,6 +143,22 @@ func (e *Endpoint) roster(listed map[string][]int) ([][]mesh.Host, error) {
 		return nil, fmt.Errorf("its hosts do not include this one, %v", e.Addr())
 	}
 	return slices.DeleteFunc(bySite, func(hosts []mesh.Host) bool { return len(hosts) == 0 }), nil
+}
+
+// weigh returns the weight of each site of a roster. It needs the endpoint locked.
+func (e *Endpoint) weigh(roster [][]mesh.Host, listed map[string]int) ([]int, error) {
+	weights := slices.Repeat([]int{1}, len(roster))
+	for _, site := range slices.Sorted(maps.Keys(listed)) {
+		rank := slices.IndexFunc(roster, func(hosts []mesh.Host) bool { return e.names[hosts[0].Site] == site })
+		if rank < 0 {
+			return nil, fmt.Errorf("it has a weight for %q, which is not one of its sites", site)
+		}
+		if listed[site] < 1 || listed[site] > collective.MaxWeight {
+			return nil, fmt.Errorf("the weight of %s is %d; give one from 1 to %d", site, listed[site], collective.MaxWeight)
+		}
+		weights[rank] = listed[site]
+	}
+	return weights, nil
 }
 
 // await waits until try returns true, or the job is closed or has failed.

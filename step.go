@@ -36,8 +36,8 @@ func (t DType) String() string { return tensor.DType(t).String() }
 // Reduction says how inputs are combined.
 type Reduction uint8
 
-// Average is the sum divided by the number of sites, and is finite if the inputs
-// are. A Sum of finite inputs is infinite only if its total is out of range.
+// Average is the mean of the sites' inputs, weighted by [JobConfig.Weights], and is
+// finite if the inputs are. A Sum ignores the weights. One of finite inputs is infinite only if its total is out of range.
 const (
 	Sum Reduction = iota
 	Average

@@ -89,7 +89,8 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	case <-j.ctx.Done():
 		return j.ctx.Err()
 	}
-	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Reproducible: j.spec.Reproducible, Patience: j.spec.patience()}
+	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Weights: j.spec.Weights,
+		Reproducible: j.spec.Reproducible, Patience: j.spec.patience()}
 	var err error
 	if j.spec.Schedule != "" {
 		if cfg.Schedule, err = braid.ParseSchedule(j.spec.Schedule); err != nil {

@@ -52,6 +52,7 @@ type jobSpec struct {
 	Name         string           `json:"name"`
 	LocalSize    int              `json:"local_size"`
 	Hosts        map[string][]int `json:"hosts"`
+	Weights      map[string]int   `json:"weights"`
 	Schedule     string           `json:"schedule"`
 	Reproducible bool             `json:"reproducible"`
 	PatienceMS   int64            `json:"patience_ms"`

@@ -27,6 +27,7 @@ const (
 type JobConfig struct {
 	Name         string
 	Hosts        [][]mesh.Host // by site, ascending; this host among them
+	Weights      []int         // of each site in an average, from 1 to MaxWeight; nil for equal ones
 	Schedule     Schedule
 	Reproducible bool
 	Patience     time.Duration
@@ -39,14 +40,15 @@ type Job struct {
 	// fetch ends or the job has failed. It must not call back.
 	Notify func()
 
-	engine *Engine
-	cfg    JobConfig
-	id     uint64
-	sites  []mesh.Site // by rank
-	set    mesh.SiteSet
-	rank   int
-	ledger *commit.Member // this host in the commit protocol
-	now    time.Time      // for the ledger's sends
+	engine  *Engine
+	cfg     JobConfig
+	id      uint64
+	sites   []mesh.Site // by rank
+	set     mesh.SiteSet
+	rank    int
+	weights weights
+	ledger  *commit.Member // this host in the commit protocol
+	now     time.Time      // for the ledger's sends
 
 	joined  bool
 	next    uint64 // the step that Begin hands out
@@ -90,11 +92,12 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		j.sites = append(j.sites, hosts[0].Site)
 	}
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, self.Site)
+	j.weights = newWeights(cfg.Weights, len(j.sites))
 	e.joins++
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	j.ledger = commit.New(commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience,
-		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, cfg.Schedule, cfg.Reproducible, cfg.SliceSize)),
+		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, j.weights, cfg.Schedule, cfg.Reproducible, cfg.SliceSize)),
 		Incarnation: e.rand.Uint64(), Generation: e.joins,
 		Send: func(to mesh.Host, msg []byte) { e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg) },
 	}, now)

@@ -18,8 +18,8 @@ const (
 	kindMissing            // the peer does not have it
 
 	headSize = 58
-	// maxShift fits the sum of all of mesh.MaxSites inputs into the range of one.
-	maxShift = 5
+	// maxShift fits the sum of all of mesh.MaxSites inputs, each of MaxWeight, into the range of one.
+	maxShift = 5 + 16
 	maxSize  = 1 << 46
 )
 

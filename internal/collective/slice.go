@@ -116,7 +116,7 @@ func (o *Op) sum(now time.Time, i int) {
 		}
 		switch {
 		case rank == j.rank:
-			terms = append(terms, tensor.Term{Data: own})
+			terms = append(terms, tensor.Term{Data: own, Weight: o.ownWeight()})
 		case m != nil && (!child || m.trees != t.hash || m.ranks&ranks != 0):
 			o.broken(now, rank, i, "a partial sum came by another tree")
 			return
@@ -135,7 +135,7 @@ func (o *Op) sum(now time.Time, i int) {
 	} else {
 		up, buffer := o.chunk(kindPartial, i, own), (*wire.Frame)(nil)
 		up.ranks = ranks
-		if len(terms) > 1 && sl.size > 0 {
+		if unchanged := len(terms) == 1 && o.ownWeight() == 1; !unchanged && sl.size > 0 {
 			buffer = wire.Alloc(sl.size)
 			up.body, up.shift = buffer.B, tensor.Partial(buffer.B, terms, o.spec.Type)
 		}
@@ -158,7 +158,7 @@ func (o *Op) sumAtRoot(now time.Time, i int, terms []tensor.Term, ranks mesh.Sit
 		offset -= o.spec.part(j.rank, len(j.sites))
 	}
 	if o.spec.Average {
-		divisor = len(j.sites)
+		divisor = j.weights.total
 	}
 	result := o.dst[offset:][:sl.size]
 	if len(result) > 0 { // a barrier has no type

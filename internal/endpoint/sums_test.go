@@ -66,3 +66,21 @@ func TestOnlyAResultThatIsOutOfRangeOverflows(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAverageCountsEachSiteByItsWeight(t *testing.T) {
+	const bf16One, bf16Two, bf16Four, bf16Seven = 0x3f80, 0x4000, 0x4080, 0x40e0
+	for _, schedule := range []collective.Schedule{collective.Auto, collective.Ring} {
+		cfg := collective.JobConfig{Schedule: schedule, Weights: []int{8, 2, 2}}
+		spec := collective.Spec{Kind: collective.AllReduce, Type: tensor.BF16}
+		wantReduced(t, cfg, spec, [3]uint32{bf16One, bf16Two, bf16Four}, bf16Seven)
+		spec.Average = true
+		wantReduced(t, cfg, spec, [3]uint32{bf16One, bf16Four, bf16Four}, bf16Two)
+
+		cfg.Weights = []int{collective.MaxWeight, 7, 1000}
+		for dtype, marks := range landmarks {
+			if spec.Type = dtype; dtype != tensor.F32 && schedule == collective.Auto { // where no rounding comes between
+				wantReduced(t, cfg, spec, [3]uint32{marks.largest, marks.largest, marks.largest}, marks.largest)
+			}
+		}
+	}
+}

@@ -17,7 +17,12 @@ type block [blockLen]float32
 type Term struct {
 	Data  []byte
 	Shift uint8
+	// Weight counts the term so many times. Zero counts it once, as one does.
+	Weight uint16
 }
+
+// factor is what the values in Data are multiplied by.
+func (t Term) factor() int { return max(int(t.Weight), 1) << t.Shift }
 
 // Sum adds terms, element by element and in the order given, in float32. It
 // divides by divisor if that is above 1, and rounds once, to nearest even, into
@@ -34,7 +39,7 @@ func Sum(dst []byte, terms []Term, t DType, divisor int) {
 
 // Partial is Sum for a result that is to be a term of another sum, and returns
 // that term's shift: the least, from the terms' own upward, at which nothing
-// overflows. It is no more than log2 of the count of inputs summed, rounded up.
+// overflows. It is no more than log2 of the weight of the inputs summed, rounded up.
 //
 // A shift costs the smallest values their last bits, as they become subnormal.
 // That is why it is not simply fixed: float16 gradients are often that small.
@@ -65,7 +70,7 @@ func sum(dst []byte, terms []Term, t DType, divisor int) (overflowed bool) {
 		clear(dst)
 		return false
 	}
-	if len(terms) == 1 && divisor == 1<<terms[0].Shift {
+	if len(terms) == 1 && divisor == terms[0].factor() {
 		copy(dst, terms[0].Data)
 		return false
 	}
@@ -89,7 +94,7 @@ func sum(dst []byte, terms []Term, t DType, divisor int) (overflowed bool) {
 func (b *block) sumWhole(out []byte, terms []Term, at int, t DType, divisor int) {
 	b.reset()
 	for _, term := range terms {
-		b.addShifted(term.Data[at:], t, term.Shift)
+		b.addScaled(term.Data[at:], t, term.factor())
 	}
 	b.store(out, t, divisor)
 }
@@ -101,22 +106,22 @@ func (b *block) sumPadded(out []byte, terms []Term, at int, t DType, divisor int
 	b.reset()
 	for _, term := range terms {
 		copy(padded[:], term.Data[at:])
-		b.addShifted(padded[:], t, term.Shift)
+		b.addScaled(padded[:], t, term.factor())
 	}
 	b.store(padded[:], t, divisor)
 	copy(out, padded[:])
 }
 
-// addShifted adds the first blockLen elements of src, times 2^shift.
-func (b *block) addShifted(src []byte, t DType, shift uint8) {
-	if shift == 0 {
+// addScaled adds the first blockLen elements of src, times a factor.
+func (b *block) addScaled(src []byte, t DType, factor int) {
+	if factor == 1 {
 		b.add(src, t)
 		return
 	}
 	var values block
 	values.reset()
 	values.add(src, t)
-	scale := float32(int(1) << shift)
+	scale := float32(factor)
 	for i, v := range &values {
 		b[i] += float32(v * scale) // the conversion forbids fusing, which only some processors do
 	}

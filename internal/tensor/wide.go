@@ -39,7 +39,7 @@ func sumAgainWide(out []byte, terms []Term, at int, t DType, divisor int) (overf
 		}
 		var total float64
 		for _, term := range terms {
-			total += float64(get(term.Data[at+i:], t)) * float64(int(1)<<term.Shift)
+			total += float64(get(term.Data[at+i:], t)) * float64(term.factor())
 		}
 		if math.IsNaN(total) {
 			// Processors differ on the sign of ∞-∞, and a reproducible sum must not depend on where it is made.

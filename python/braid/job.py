@@ -32,6 +32,7 @@ def join(
     local_rank: int = 0,
     local_size: int = 1,
     hosts: Mapping[str, Sequence[int]] | None = None,
+    weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     reproducible: bool = False,
     patience: float = 30.0,
@@ -48,6 +49,7 @@ def join(
         local_rank: This process's number among the ``local_size`` ranks of its host.
         local_size: Ranks on each host.
         hosts: The hosts that take part, equally many at each site. Default: all.
+        weights: How many times each site counts in an average, from 1 to 65,535. Default: once.
         schedule: How sums travel between sites.
         reproducible: Add in a fixed order, so that a rerun gives the same bits.
         patience: Seconds after which a vanished host or rank aborts an open step.
@@ -58,6 +60,7 @@ def join(
         "name": name,
         "local_size": local_size,
         "hosts": hosts and {site: sorted(ids) for site, ids in hosts.items()},
+        "weights": weights and dict(weights),
         "schedule": schedule,
         "reproducible": reproducible,
         "patience_ms": int(patience * 1000),

@@ -2,7 +2,6 @@ package braid
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -45,12 +44,12 @@ func hostOf(site mesh.Site, id int) mesh.Host { return mesh.Host{Site: site, ID:
 
 // resolve needs the endpoint locked.
 func (e *Endpoint) resolve(a Addr) (mesh.Host, error) {
-	site := slices.Index(e.names, a.Site)
-	if site < 0 {
-		return mesh.Host{}, fmt.Errorf("no site is named %q; the cluster has %s", a.Site, strings.Join(e.names, ", "))
+	site, ok := e.cluster.SiteID(a.Site)
+	if !ok {
+		return mesh.Host{}, fmt.Errorf("no site is named %q; the cluster has %s", a.Site, strings.Join(e.cluster.SiteNames(), ", "))
 	}
 	if hosts := e.core.Hosts()[site]; a.Host < 0 || a.Host >= hosts {
 		return mesh.Host{}, fmt.Errorf("%s has no host %d; it has %d, numbered from 0", a.Site, a.Host, hosts)
 	}
-	return hostOf(mesh.Site(site), a.Host), nil
+	return hostOf(site, a.Host), nil
 }

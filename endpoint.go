@@ -34,6 +34,7 @@ import (
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/endpoint"
 	"github.com/braid-net/braid/internal/lan"
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/uplink"
@@ -46,7 +47,8 @@ const closeTime = 5 * time.Second
 // Endpoint is one host's presence on the overlay.
 type Endpoint struct {
 	node    *config.Node
-	names   []string // of the sites
+	names   mesh.Numbering  // guarded by driver; it keeps removed sites
+	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
 	core    *endpoint.Endpoint // guarded by driver
 	jobs    map[*Job]bool      // guarded by driver
@@ -81,9 +83,10 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	var seed [32]byte
 	crand.Read(seed[:])
 	c, site := node.Cluster, node.SiteID()
-	e := &Endpoint{node: node, names: c.SiteNames(), jobs: make(map[*Job]bool)}
+	e := &Endpoint{node: node, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
-		Multipath: c.Paths != config.PathsDirect, Rand: rand.New(rand.NewChaCha8(seed))}, e.names, time.Now())
+		Multipath: c.Paths != config.PathsDirect, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
+	e.core.Uplink.Revision = c.Revision
 	e.driver = drive.New(e.core, e.core.Flush)
 	stopAdmin, err := admin.Serve(node, o.log, admin.Source{Health: e.health, Metrics: e.metrics})
 	if err != nil {
@@ -103,6 +106,9 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 			e.driver.Do(func(time.Time) {
 				e.core.Uplink.SetRelays(c.RelayIDs(site))
 				e.core.SetHosts(c.HostCounts())
+				e.names.Learn(c.Numbering())
+				e.core.Collectives.Learn(e.names)
+				e.core.Uplink.Revision, e.cluster = c.Revision, c
 			})
 			relays.Follow(c)
 		})
@@ -121,12 +127,12 @@ type Site struct {
 	Hosts int // numbered from 0
 }
 
-// Sites lists the cluster's sites, in the order of its file.
+// Sites lists the cluster's sites, in the order of their IDs. It follows changes to the cluster file.
 func (e *Endpoint) Sites() []Site {
 	var sites []Site
 	e.driver.Do(func(time.Time) {
-		for i, hosts := range e.core.Hosts() {
-			sites = append(sites, Site{e.names[i], hosts})
+		for _, site := range e.cluster.Sites {
+			sites = append(sites, Site{site.Name, site.Hosts})
 		}
 	})
 	return sites

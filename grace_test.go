@@ -26,9 +26,9 @@ type patchCable struct {
 func newPatchCable(t *testing.T) *patchCable {
 	c := &patchCable{ends: make(map[mesh.Host]*Endpoint)}
 	for i, host := range []mesh.Host{{Site: 0}, {Site: 0, ID: 1}, {Site: 1}} {
-		e := &Endpoint{names: []string{"near", "far"}, jobs: make(map[*Job]bool), closed: t.Context()}
+		e := &Endpoint{names: mesh.Numbering{"near", "far"}, jobs: make(map[*Job]bool), closed: t.Context()}
 		e.core = endpoint.New(transport.Config{Self: host, Hosts: []int{2, 1}, Relays: []uint8{0},
-			Rand: rand.New(rand.NewPCG(1, uint64(i)))}, e.names, time.Now())
+			Rand: rand.New(rand.NewPCG(1, uint64(i)))}, e.names[:], time.Now())
 		e.core.Uplink.Attach(0, c)
 		e.core.FromRelay(time.Now(), 0, wire.Status{{Up: true, Rate: 1e9}, {Up: true, Rate: 1e9}}.Frame())
 		e.driver = drive.New(e.core, e.core.Flush)

@@ -48,7 +48,8 @@ func (s Schedule) String() string {
 type JobConfig struct {
 	// Name tells the job from others that run on the same hosts.
 	Name string
-	// Hosts lists, by site, the hosts that take part. Nil means all the cluster's.
+	// Hosts lists, by site, the hosts that take part. Nil means all that the
+	// cluster has at the time of Join, so list them if it may change while the job runs.
 	Hosts map[string][]int
 	// Weights makes an [Average] count each site so many times, from 1 to 65,535: say,
 	// by its number of ranks or samples. A site that is not listed counts once.
@@ -179,7 +180,7 @@ func (j *Job) await(ctx context.Context, try func(now time.Time) bool) error {
 	return failure
 }
 
-// Sites lists the job's sites in the cluster's order. A site's position is its rank in every group.
+// Sites lists the job's sites in the order of their IDs. A site's position is its rank in every group.
 func (j *Job) Sites() []string { return slices.Clone(j.sites) }
 
 // Rank returns this site's position in [Job.Sites].

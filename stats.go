@@ -46,7 +46,7 @@ func (e *Endpoint) Stats() Stats {
 	for _, use := range e.core.Paths() {
 		p := PathStats{To: e.names[use.Sites[len(use.Sites)-1]], Bytes: use.Bytes}
 		for i := 1; i < len(use.Sites)-1; i++ {
-			p.Via = append(p.Via, e.names[use.Sites[i]])
+			p.Via = append(p.Via, e.cluster.SiteName(use.Sites[i]))
 		}
 		s.Paths = append(s.Paths, p)
 	}

@@ -2,7 +2,7 @@
 #   braid init examples/cluster.yaml --out braid-cluster
 name: example
 
-# A site is known by its position, so all nodes must have the same order.
+# braid init gives each site an id for good, so they can be added, removed and reordered.
 sites:
   - name: virginia
     hosts: 4 # training hosts, numbered from 0

@@ -36,7 +36,7 @@ const maxEarly = 96 << 20
 // Engine is all the jobs of one endpoint.
 type Engine struct {
 	transport  *transport.Transport
-	names      []string // of the sites, for errors
+	names      mesh.Numbering // for errors
 	rand       *rand.Rand
 	jobs       []*Job
 	joins      uint64
@@ -46,11 +46,15 @@ type Engine struct {
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, names: siteNames, rand: rand, earlyLimit: maxEarly}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly}
+	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
 	return e
 }
+
+// Learn takes the names of sites that have been added.
+func (e *Engine) Learn(names mesh.Numbering) { e.names.Learn(names) }
 
 func (e *Engine) job(id uint64) *Job {
 	if i := slices.IndexFunc(e.jobs, func(j *Job) bool { return j.id == id }); i >= 0 {

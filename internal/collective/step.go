@@ -43,7 +43,7 @@ type Step struct {
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
 	return &Step{job: j, view: view, number: number, begun: now, groups: make(map[uint32][]*Op),
-		unsent: mesh.NewWork(len(j.engine.names))}
+		unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
 }
 
 // Number returns the step's place in the job, counting those that aborted.

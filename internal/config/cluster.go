@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/pki"
 )
 
@@ -30,16 +29,18 @@ const DefaultLaneMbps = 500
 // defaults filled in and is never modified afterwards.
 type Cluster struct {
 	Name       string      `yaml:"name"`
-	Sites      []Site      `yaml:"sites"` // a site's position is its mesh.Site
+	Sites      []Site      `yaml:"sites"`
 	Controller *Controller `yaml:"controller,omitempty"`
 	Lanes      string      `yaml:"lanes,omitempty"`
 	Paths      string      `yaml:"paths,omitempty"`
 	LaneMbps   float64     `yaml:"lane_mbps,omitempty"` // what one lane carries before a trunk widens
 	Caps       []Cap       `yaml:"caps,omitempty"`
+	Revision   uint32      `yaml:"revision,omitempty"` // Init counts the changes that it has published
 }
 
 // Site is one data centre. Its hosts are numbered from 0.
 type Site struct {
+	ID     *int    `yaml:"id,omitempty"` // its mesh.Site, for good; Init fills it in
 	Name   string  `yaml:"name"`
 	Relays []Relay `yaml:"relays"`
 	Hosts  int     `yaml:"hosts"`
@@ -129,27 +130,6 @@ func (c *Cluster) fillDefaults() {
 	}
 }
 
-// SiteID returns the position of the named site.
-func (c *Cluster) SiteID(name string) (mesh.Site, bool) {
-	i := slices.IndexFunc(c.Sites, func(s Site) bool { return s.Name == name })
-	if i < 0 {
-		return 0, false
-	}
-	return mesh.Site(i), true
-}
-
-// SiteName returns the name of a site.
-func (c *Cluster) SiteName(id mesh.Site) string { return c.Sites[id].Name }
-
-// SiteNames lists the sites in order.
-func (c *Cluster) SiteNames() []string {
-	names := make([]string, len(c.Sites))
-	for i, site := range c.Sites {
-		names[i] = site.Name
-	}
-	return names
-}
-
 // Relay returns the site's relay with the given ID.
 func (s Site) Relay(id int) (Relay, bool) {
 	i := slices.IndexFunc(s.Relays, func(r Relay) bool { return r.ID == id })
@@ -179,16 +159,17 @@ func (c *Cluster) Nodes() []pki.Identity {
 // Has reports whether the cluster has a place for id. Operators are not
 // listed, so any at a known site has one.
 func (c *Cluster) Has(id pki.Identity) bool {
-	site, ok := c.SiteID(id.Site)
-	if !ok {
+	i := slices.Index(c.SiteNames(), id.Site)
+	if i < 0 {
 		return false
 	}
+	site := c.Sites[i]
 	switch id.Role {
 	case pki.Relay:
-		_, ok := c.Sites[site].Relay(id.ID)
+		_, ok := site.Relay(id.ID)
 		return ok
 	case pki.Host:
-		return id.ID >= 0 && id.ID < c.Sites[site].Hosts
+		return id.ID >= 0 && id.ID < site.Hosts
 	case pki.Controller:
 		return c.Controller != nil && c.Controller.Site == id.Site
 	}

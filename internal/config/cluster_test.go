@@ -1,10 +1,13 @@
 package config
 
 import (
+	"cmp"
 	"os"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/braid-net/braid/internal/pki"
 )
 
 const twoSites = `name: test
@@ -133,4 +136,35 @@ func FuzzNode(f *testing.F) {
 			t.Errorf("%+v could name a folder outside the directory", settings)
 		}
 	})
+}
+
+func TestSitesKeepTheirIDsThroughEveryEdition(t *testing.T) {
+	dir := t.TempDir()
+	for _, edition := range []struct {
+		listed, want string // want has a dash for each gap
+		revision     uint32
+	}{
+		{"abc", "abc", 1},
+		{"cab", "abc", 1},
+		{"ca", "a-c", 2},
+		{"dca", "a-cd", 3},
+		{"a", "a", 4},
+		{"eba", "ab--e", 5},
+	} {
+		c := &Cluster{Name: "test"}
+		for _, name := range edition.listed {
+			c.Sites = append(c.Sites, Site{Name: string(name), Relays: []Relay{{Addr: string(name) + ":1"}}})
+		}
+		check(t, Init(c, dir))
+		published := must(LoadNode(NodeFile(dir, pki.Identity{Role: pki.Relay, Site: "a"}))).Cluster
+		got, numbering := "", published.Numbering()
+		for _, name := range numbering[:published.Width()] {
+			got += cmp.Or(name, "-")
+		}
+		if got != edition.want || published.Revision != edition.revision {
+			t.Errorf("%s was published as %s, revision %d; want %+v", edition.listed, got, published.Revision, edition)
+		}
+	}
+	renumbered := &Cluster{Name: "test", Sites: []Site{{ID: new(9), Name: "a", Relays: []Relay{{Addr: "a:1"}}}}}
+	wantError(t, Init(renumbered, dir), "always been site 0")
 }

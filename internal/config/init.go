@@ -16,7 +16,9 @@ import (
 // refreshes every copy of the cluster file. It never overwrites a key or a
 // node file, never removes a node, and does not modify c.
 func Init(c *Cluster, dir string) error {
-	clusterYAML, err := encodeYAML("Written by braid init. Edit the original and run that again.", withRelayIDs(c))
+	const heading = "Written by braid init. Edit the original and run that again."
+	folder := filepath.Join(dir, authorityFolder)
+	clusterYAML, err := encodeYAML(heading, withRelayIDs(c))
 	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
@@ -26,10 +28,20 @@ func Init(c *Cluster, dir string) error {
 	if err := checkControllerStays(c, dir); err != nil {
 		return err
 	}
+	siteIDs, err := nextEdition(c, folder)
+	if err != nil {
+		return err
+	}
+	if clusterYAML, err = encodeYAML(heading, c); err != nil {
+		return fmt.Errorf("encode cluster file: %w", err)
+	}
 	if err := createAuthority(c.Name, dir); err != nil {
 		return fmt.Errorf("create authority: %w", err)
 	}
-	if err := replaceFile(filepath.Join(dir, authorityFolder, clusterName), clusterYAML); err != nil {
+	if err := writeSiteIDs(filepath.Join(folder, siteIDsName), siteIDs); err != nil {
+		return err
+	}
+	if err := replaceFile(filepath.Join(folder, clusterName), clusterYAML); err != nil {
 		return err
 	}
 	s, err := OpenStore(dir)

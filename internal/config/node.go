@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/braid-net/braid/internal/pki"
 )
@@ -40,12 +41,25 @@ type Node struct {
 	pki.Identity
 	Listen      string   // a relay's TCP and UDP address
 	Admin       string   // HTTP for health and metrics; empty for none
-	Cluster     *Cluster // as it was at load; Watch hands out later versions
+	Cluster     *Cluster // as it was at load; see Latest
 	Credentials *pki.Credentials
 	Socket      string  // where a host's agent listens for ranks
 	Forward     Forward // the TCP connections that a host carries
 
-	folder string
+	folder   string
+	latest   atomic.Pointer[Cluster]
+	unusable atomic.Pointer[string] // why the cluster file on disk is not in force
+}
+
+// Latest returns the version of the cluster file that is in force, which Watch keeps up to date.
+func (n *Node) Latest() *Cluster { return cmp.Or(n.latest.Load(), n.Cluster) }
+
+// Unusable says why the cluster file on disk is not in force, or returns "".
+func (n *Node) Unusable() string {
+	if why := n.unusable.Load(); why != nil {
+		return *why
+	}
+	return ""
 }
 
 // NodeFile returns the path of a node's file within Init's directory.
@@ -71,7 +85,7 @@ func LoadNode(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	n := &Node{Identity: settings.identity(), Listen: settings.Listen, Admin: settings.Admin, folder: filepath.Dir(path)}
-	if n.Cluster, err = LoadCluster(n.path(clusterName)); err != nil {
+	if n.Cluster, err = loadPublished(n.path(clusterName)); err != nil {
 		return nil, err
 	}
 	if !n.Cluster.Has(n.Identity) {
@@ -112,7 +126,7 @@ func (n *Node) inheritAddresses() {
 	switch n.Role {
 	case pki.Relay:
 		site, _ := n.Cluster.SiteID(n.Site)
-		relay, _ := n.Cluster.Sites[site].Relay(n.ID)
+		relay, _ := n.Cluster.Site(site).Relay(n.ID)
 		n.Listen, n.Admin = cmp.Or(n.Listen, relay.Listen), cmp.Or(n.Admin, relay.Admin)
 	case pki.Controller:
 		n.Admin = cmp.Or(n.Admin, n.Cluster.Controller.Admin)

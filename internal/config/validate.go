@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,9 +26,12 @@ func (c *Cluster) validate() error {
 		if err := site.validate(advertised); err != nil {
 			return fmt.Errorf("sites[%d].%w", i, err)
 		}
-		if first, _ := c.SiteID(site.Name); int(first) != i {
+		if first := slices.Index(c.SiteNames(), site.Name); first != i {
 			return fmt.Errorf("sites[%d].name: %q is also the name of sites[%d]; rename one", i, site.Name, first)
 		}
+	}
+	if err := c.validateSiteIDs(); err != nil {
+		return err
 	}
 	if c.Controller != nil {
 		if err := c.checkSite(c.Controller.Site); err != nil {

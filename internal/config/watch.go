@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
-	"slices"
 	"time"
 )
 
@@ -23,11 +22,11 @@ const (
 
 // Watch follows the node's folder until ctx ends. It reloads the certificate
 // and revocations in place, and warns before expiry. It calls changed, which
-// may be nil, with each new version of the cluster file; all have the sites of
-// n.Cluster, in the same order. A bad file is logged once and ignored.
+// may be nil, with each new version of the cluster file. In all of them a site
+// keeps its ID, and the node has a place. A bad file is logged once and ignored.
 func (n *Node) Watch(ctx context.Context, log *slog.Logger, changed func(*Cluster)) {
 	w := &watcher{
-		node: n, log: log, changed: changed, cluster: n.Cluster,
+		node: n, log: log, changed: changed,
 		digests: make(map[string][sha256.Size]byte), failures: make(map[string]string),
 	}
 	ticker := time.NewTicker(pollInterval)
@@ -47,7 +46,6 @@ type watcher struct {
 	log     *slog.Logger
 	changed func(*Cluster)
 
-	cluster     *Cluster                     // the last version handed out
 	digests     map[string][sha256.Size]byte // of each file as last seen
 	failures    map[string]string            // the last error logged for each file that is still bad
 	nextWarning time.Time
@@ -57,6 +55,7 @@ func (w *watcher) poll(now time.Time) {
 	w.follow(w.node.loadRevocations, revocationsName)
 	w.follow(w.node.loadCertificate, certificateName, keyName)
 	w.follow(w.loadCluster, clusterName)
+	w.node.unusable.Store(new(w.failures[clusterName]))
 	w.warn(now)
 }
 
@@ -94,16 +93,19 @@ func (w *watcher) digest(names []string) [sha256.Size]byte {
 
 func (w *watcher) loadCluster() error {
 	path := w.node.path(clusterName)
-	next, err := LoadCluster(path)
+	next, err := loadPublished(path)
 	if err != nil {
 		return err
 	}
-	// Sites are known on the wire by their positions.
-	if !slices.Equal(next.SiteNames(), w.cluster.SiteNames()) {
-		return fmt.Errorf("%s: sites: the list of sites cannot change while a node runs; restart every node with the new file", path)
+	last := w.node.Latest()
+	if conflict := new(last.Numbering()).Conflict(new(next.Numbering())); conflict != "" {
+		return fmt.Errorf("%s: sites: %s as before; use the copy that braid init writes", path, conflict)
 	}
-	if !reflect.DeepEqual(next, w.cluster) {
-		w.cluster = next
+	if !next.Has(w.node.Identity) {
+		return fmt.Errorf("%s: it no longer lists %v; stop this node", path, w.node.Identity)
+	}
+	if !reflect.DeepEqual(next, last) {
+		w.node.latest.Store(next)
 		if w.changed != nil {
 			w.changed(next)
 		}

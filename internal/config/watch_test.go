@@ -106,7 +106,12 @@ func TestWatchFollowsTheClusterFile(t *testing.T) {
 		slices.Reverse(reordered.Sites)
 		check(t, Init(reordered, w.dir))
 		poll(3)
-		w.wantLogged(t, "restart every node", 1)
+		for i := range reordered.Sites {
+			reordered.Sites[i].ID = &i
+		}
+		check(t, replaceFile(w.node.path(clusterName), must(encodeYAML("", withRelayIDs(reordered)))))
+		poll(3)
+		w.wantLogged(t, "site id 0 is", 1)
 
 		shrunk := testCluster()
 		shrunk.Sites[1].Relays = shrunk.Sites[1].Relays[:1]

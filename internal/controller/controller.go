@@ -41,19 +41,28 @@ type Controller struct {
 
 // New returns a controller that knows nothing.
 func New(cfg Config, now time.Time) *Controller {
-	var jobSites mesh.SiteSet
-	for site, hosts := range cfg.Hosts {
-		if hosts > 0 {
-			jobSites = jobSites.With(mesh.Site(site))
-		}
-	}
 	return &Controller{
 		Uplink: uplink.NewClient(cfg.Site, len(cfg.Hosts), cfg.Relays, 0),
 		cfg:    cfg,
-		planner: planner.New(planner.Config{Sites: len(cfg.Hosts), JobSites: jobSites,
+		planner: planner.New(planner.Config{Sites: len(cfg.Hosts), JobSites: sitesWith(cfg.Hosts),
 			Controller: uint64(now.UnixNano()), Greedy: cfg.Greedy}),
 		deadline: now,
 	}
+}
+
+func sitesWith(hosts []int) (sites mesh.SiteSet) {
+	for site, count := range hosts {
+		if count > 0 {
+			sites = sites.With(mesh.Site(site))
+		}
+	}
+	return sites
+}
+
+// SetHosts changes how many hosts each site has, and may add sites.
+func (c *Controller) SetHosts(hosts []int) {
+	c.cfg.Hosts = hosts
+	c.Uplink.Widen(len(hosts))
 }
 
 // Plan returns the last plan published.
@@ -84,9 +93,10 @@ func (c *Controller) Tick(now time.Time) {
 	if now.Sub(up.TableAt) > mesh.PlanLife {
 		return
 	}
+	c.planner.SetSites(len(up.Table), sitesWith(c.cfg.Hosts))
 	c.plan = mesh.HeldPlan{Plan: c.planner.Plan(now, up.Table), Published: now}
 	body := encode(*c.plan.Plan)
-	for to := range mesh.Site(len(c.cfg.Hosts)) {
+	for to := range mesh.Site(len(up.Table)) {
 		route := up.PathTo(to)
 		if route == nil {
 			continue

@@ -60,7 +60,7 @@ func (e *Endpoint) Work() mesh.Work {
 func (e *Endpoint) Reaches() bool {
 	table := e.Uplink.Table
 	for to := range mesh.Site(len(table)) {
-		if e.Hosts()[to] > 0 && (e.Uplink.PathTo(to) == nil || table[to].Age >= mesh.RowLife) {
+		if int(to) < len(e.Hosts()) && e.Hosts()[to] > 0 && (e.Uplink.PathTo(to) == nil || table[to].Age >= mesh.RowLife) {
 			return false
 		}
 		for _, l := range table[to].Links {

@@ -68,7 +68,7 @@ func (o *overlay) step() {
 		frames, s.outbox = append(frames, s.outbox...), nil
 	}
 	for _, f := range frames {
-		if f.Validate(len(o.sites)) != nil {
+		if f.Validate() != nil {
 			o.t.Fatalf("an endpoint sent a malformed frame: %x", f.B)
 		}
 		if f.Kind() == wire.KindPacket {

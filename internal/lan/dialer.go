@@ -53,14 +53,14 @@ func Dial(ctx context.Context, node *config.Node, log *slog.Logger, h Handler) *
 func (d *Dialer) Follow(c *config.Cluster) {
 	site, _ := c.SiteID(d.node.Site)
 	unwanted := maps.Clone(d.running)
-	for _, r := range c.Sites[site].Relays {
+	for _, r := range c.Site(site).Relays {
 		delete(unwanted, r)
 	}
 	for r, stop := range unwanted {
 		stop()
 		delete(d.running, r)
 	}
-	for _, r := range c.Sites[site].Relays {
+	for _, r := range c.Site(site).Relays {
 		id := pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}
 		if d.running[r] != nil || id == d.node.Identity && d.handler.Watch == nil {
 			continue

@@ -53,13 +53,13 @@ func (d Diagnosis) Same(other Diagnosis) bool {
 	return d.Code == other.Code && d.Subject == other.Subject
 }
 
-// maxDiagnoses bounds a list. When more than this is wrong at one site, the first will do.
-const maxDiagnoses = 16
+// MaxDiagnoses bounds a list. When more than this is wrong at one site, the first will do.
+const MaxDiagnoses = 16
 
 // MergeDiagnoses adds to list those of more that it lacks.
 func MergeDiagnoses(list, more []Diagnosis) []Diagnosis {
 	for _, d := range more {
-		if len(list) < maxDiagnoses && !slices.ContainsFunc(list, d.Same) {
+		if len(list) < MaxDiagnoses && !slices.ContainsFunc(list, d.Same) {
 			list = append(list, d)
 		}
 	}
@@ -88,7 +88,7 @@ func (f *Findings) RaiseUntil(now, until time.Time, d Diagnosis) {
 	switch {
 	case i >= 0:
 		f.held[i] = finding{d, until}
-	case len(f.held) < maxDiagnoses:
+	case len(f.held) < MaxDiagnoses:
 		f.held = append(f.held, finding{d, until})
 	}
 }

@@ -17,7 +17,7 @@ const (
 	MaxHosts  = 4096 // in one site
 )
 
-// Site is a site's position in the cluster file.
+// Site is a site's ID in the cluster file. It never changes, and there may be gaps.
 type Site uint8
 
 // Host names an endpoint.

@@ -23,7 +23,9 @@ func NewTable(sites int) Table {
 func NewRow(sites int) Row { return Row{Links: make([]Link, sites), Work: NewWork(sites)} }
 
 // Up reports whether the link is known to work.
-func (t Table) Up(from, to Site) bool { return t[from].Age < RowLife && t[from].Links[to].Up }
+func (t Table) Up(from, to Site) bool {
+	return int(max(from, to)) < len(t) && t[from].Age < RowLife && t[from].Links[to].Up
+}
 
 // Shortest returns the path of fewest hops, and then least delay, with both its
 // ends; or nil if there is none. It uses only the links that up allows.
@@ -79,6 +81,8 @@ func (w Work) Busy() bool {
 
 // Add adds other to w.
 func (w *Work) Add(other Work) {
+	w.To = Pad(w.To, len(other.To))
+	w.Revision = max(w.Revision, other.Revision)
 	for i, b := range other.To {
 		w.To[i].Stream += b.Stream
 		w.To[i].Routed += b.Routed

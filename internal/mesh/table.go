@@ -44,6 +44,7 @@ type Work struct {
 
 	// Diagnoses go with the work because both are gathered from every node into the site's row.
 	Diagnoses []Diagnosis
+	Revision  uint32 // likewise: the newest cluster file that any of them has
 }
 
 // Backlog is the work bound for one site.

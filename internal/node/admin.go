@@ -7,7 +7,6 @@ import (
 	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/watch"
 )
@@ -24,8 +23,8 @@ func (r *Relay) health() (h admin.Health) {
 		if c.Controller != nil && !core.Plan().Live(now) {
 			h.Warnings = append(h.Warnings, admin.NoController)
 		}
-		for to, site := range r.node.Cluster.Sites {
-			if mesh.Site(to) != r.site && !core.Outlet(mesh.Site(to)).State().Up {
+		for to, site := range c.AllSites() {
+			if to != r.site && !core.Outlet(to).State().Up {
 				h.Warnings = append(h.Warnings, fmt.Sprintf("no lane to %s", site.Name))
 			}
 		}
@@ -44,11 +43,11 @@ func (r *Relay) metrics(m *admin.Metrics) {
 		for why, n := range stats.Dropped {
 			m.Counter("relay_dropped", "Frames not forwarded.", float64(n), "reason", relay.Drop(why).String())
 		}
-		for to, site := range r.node.Cluster.Sites {
-			if mesh.Site(to) == r.site {
+		for to, site := range r.cluster.Load().AllSites() {
+			if to == r.site {
 				continue
 			}
-			lane := core.Outlet(mesh.Site(to)).State()
+			lane := core.Outlet(to).State()
 			m.Counter("lane_sent_bytes", "Bytes handed to the lane.", float64(stats.Sent[to]), "to", site.Name)
 			m.Flag("lane_up", "Whether the relay's lane to a site works.", lane.Up, "to", site.Name)
 			m.Gauge("lane_rtt_seconds", "The lane's round trip with no queue.", lane.RTT.Seconds(), "to", site.Name)
@@ -67,7 +66,7 @@ func (c *Controller) Admin() admin.Source {
 
 func (c *Controller) look() (s watch.Sight) {
 	c.Inspect(func(now time.Time, core *controller.Controller) {
-		s = watch.SightOf(now, c.cluster.Load(), c.node.SiteID(), core.Uplink)
+		s = watch.SightOf(now, c.node.Latest(), c.node.SiteID(), core.Uplink)
 		s.Plan = core.Plan()
 	})
 	return s

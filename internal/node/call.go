@@ -62,7 +62,7 @@ func (c *call) tell(n news) {
 }
 
 func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, error) {
-	want := pki.Identity{Role: pki.Relay, Site: c.relay.node.Cluster.Sites[c.to].Name, ID: c.with.ID}
+	want := pki.Identity{Role: pki.Relay, Site: c.name, ID: c.with.ID}
 	return secure.Dial(ctx, c.relay.node.Credentials, c.with.Addr, want, purpose)
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
@@ -25,7 +24,6 @@ type Controller struct {
 	driver *drive.Driver
 	core   *controller.Controller // guarded by driver
 
-	cluster  atomic.Pointer[config.Cluster]
 	observer watch.Observer
 }
 
@@ -37,8 +35,8 @@ func NewController(node *config.Node, log *slog.Logger, greedy bool) (*Controlle
 	}
 	core := controller.New(controller.Config{Site: node.SiteID(), Hosts: node.Cluster.HostCounts(),
 		Relays: node.Cluster.RelayIDs(node.SiteID()), Greedy: greedy}, time.Now())
+	core.Uplink.Revision = node.Cluster.Revision
 	c := &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}
-	c.cluster.Store(node.Cluster)
 	return c, nil
 }
 
@@ -63,8 +61,11 @@ func (c *Controller) Run(ctx context.Context) {
 	observing.Go(func() { c.observer.Run(ctx, c.look) })
 	c.log.Info("controller is running", "site", c.node.Site)
 	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
-		c.cluster.Store(cluster)
-		c.driver.Do(func(time.Time) { c.core.Uplink.SetRelays(cluster.RelayIDs(c.node.SiteID())) })
+		c.driver.Do(func(time.Time) {
+			c.core.Uplink.SetRelays(cluster.RelayIDs(c.node.SiteID()))
+			c.core.SetHosts(cluster.HostCounts())
+			c.core.Uplink.Revision = cluster.Revision
+		})
 		relays.Follow(cluster)
 	})
 	relays.Wait()

@@ -19,6 +19,7 @@ import (
 type pairing struct {
 	relay  *Relay
 	to     mesh.Site
+	name   string // of that site
 	outlet *relay.Outlet
 	up     atomic.Bool
 	news   chan news
@@ -30,8 +31,40 @@ type news struct {
 	ended, secluded bool
 }
 
-func newPairing(r *Relay, to mesh.Site) *pairing {
-	return &pairing{relay: r, to: to, outlet: r.core.Outlet(to), news: make(chan news)}
+func newPairing(r *Relay, to mesh.Site, name string) *pairing {
+	p := &pairing{relay: r, to: to, name: name, news: make(chan news)}
+	r.driver.Do(func(time.Time) { p.outlet = r.core.Outlet(to) })
+	return p
+}
+
+// pairings keeps a pairing running for each other site of the cluster file.
+type pairings struct {
+	relay *Relay
+	sites mesh.Numbering
+	stop  [mesh.MaxSites]func() // ends one, and waits for it
+}
+
+// follow changes to the sites of a new cluster file. Calls must not overlap.
+func (ps *pairings) follow(ctx context.Context, c *config.Cluster) {
+	for to, name := range c.Numbering() {
+		if name == ps.sites[to] || mesh.Site(to) == ps.relay.site {
+			continue
+		}
+		if ps.sites[to] != "" {
+			ps.stop[to]()
+		}
+		ps.sites[to] = name
+		if name == "" {
+			continue
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		done := make(chan struct{})
+		ps.stop[to] = func() { cancel(); <-done }
+		ps.relay.wg.Go(func() {
+			defer close(done)
+			newPairing(ps.relay, mesh.Site(to), name).run(ctx)
+		})
+	}
 }
 
 func (p *pairing) run(ctx context.Context) {
@@ -55,7 +88,7 @@ func (p *pairing) run(ctx context.Context) {
 
 func (p *pairing) Candidates() []config.Relay {
 	c := p.relay.cluster.Load()
-	own, far := c.RelayIDs(p.relay.site), slices.Clone(c.Sites[p.to].Relays)
+	own, far := c.RelayIDs(p.relay.site), slices.Clone(c.Site(p.to).Relays)
 	slices.SortFunc(far, func(a, b config.Relay) int { return a.ID - b.ID })
 	slices.Sort(own)
 	return partner.OwnFirst(far, max(slices.Index(own, uint8(p.relay.node.ID)), 0), len(own))

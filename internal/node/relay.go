@@ -63,8 +63,9 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	}
 	c := node.Cluster
 	r.cluster.Store(c)
-	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: len(c.Sites), Relays: c.RelayIDs(r.site),
+	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: c.Width(), Relays: c.RelayIDs(r.site),
 		LaneRate: config.BytesPerSecond(c.LaneMbps), Caps: c.CapsFrom(r.site)}, time.Now())
+	r.core.Revision = c.Revision
 	r.driver = drive.New(r.core, nil)
 	r.draining, r.drain = context.WithCancel(context.Background())
 	return r, nil
@@ -90,20 +91,22 @@ func (r *Relay) Run(stop context.Context) {
 			r.driver.Unlock()
 		},
 	})
+	partners := &pairings{relay: r}
+	partners.follow(ctx, r.node.Cluster)
 	r.wg.Go(func() {
 		r.node.Watch(ctx, r.log, func(c *config.Cluster) {
-			r.cluster.Store(c)
-			r.driver.Do(func(time.Time) { r.core.Reconfigure(c.RelayIDs(r.site), c.CapsFrom(r.site)) })
+			r.driver.Do(func(time.Time) {
+				r.core.Widen(c.Width())
+				r.core.Reconfigure(c.RelayIDs(r.site), c.CapsFrom(r.site))
+				r.core.Revision = c.Revision
+			})
+			r.cluster.Store(c) // only now is there room for those that it lets in
 			siblings.Follow(c)
+			partners.follow(ctx, c)
 		})
 	})
 	r.wg.Go(func() { r.accept(ctx) })
 	r.wg.Go(func() { r.packets.Run(ctx) })
-	for to := range mesh.Site(len(r.node.Cluster.Sites)) {
-		if to != r.site {
-			r.wg.Go(func() { newPairing(r, to).run(ctx) })
-		}
-	}
 	r.log.Info("relay is listening", "node", r.node.Identity.String(), "address", r.listener.Addr().String())
 
 	<-stop.Done()
@@ -140,9 +143,20 @@ func (r *Relay) accept(ctx context.Context) {
 				return
 			}
 			defer conn.Guard(ctx, r.node.Credentials)()
+			defer r.expelIfRemoved(conn)()
 			r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
 		})
 	}
+}
+
+// expelIfRemoved closes a connection once its peer has left the cluster file.
+func (r *Relay) expelIfRemoved(conn *secure.Conn) (stop func()) {
+	const period = 5 * time.Second // as for a revocation
+	return drive.Every(period, func() {
+		if !r.cluster.Load().Has(conn.Peer) {
+			conn.Close()
+		}
+	})
 }
 
 // turnedAway counts a failed handshake. Only a version mismatch is worth an
@@ -174,7 +188,10 @@ func (r *Relay) serve(conn *secure.Conn) error {
 	if conn.Purpose == secure.Attach || conn.Purpose == secure.Watch {
 		return r.serveClient(conn)
 	}
-	from, _ := r.node.Cluster.SiteID(conn.Peer.Site)
+	from, listed := r.cluster.Load().SiteID(conn.Peer.Site)
+	if !listed {
+		return errors.New("its site has just been removed")
+	}
 	deliver := func(f *wire.Frame) {
 		r.core.FromLane(r.driver.Lock(), from, f)
 		r.driver.Unlock()

@@ -52,6 +52,18 @@ func New(config Config) *Planner {
 	return &Planner{config: config, estimator: newEstimator(config.Sites), demand: newDemandTracker(config.Sites)}
 }
 
+// SetSites changes what Config said of the sites. A new number of them renumbers
+// the links, so the planner then starts afresh from the next table.
+func (p *Planner) SetSites(sites int, jobSites mesh.SiteSet) {
+	p.config.JobSites = jobSites & allSites(sites)
+	if sites != p.config.Sites {
+		p.config.Sites = sites
+		fresh := New(p.config)
+		fresh.version = p.version
+		*p = *fresh
+	}
+}
+
 // Plan returns the next plan, with a higher version than the last. It borrows
 // the table. Successive plans share memory and must not be modified.
 func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {

@@ -82,7 +82,7 @@ func (r *Relay) Hosts() int { return len(r.hosts) }
 
 // FromClient takes a frame that a client sent.
 func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
-	if f.Validate(r.cfg.Sites) != nil {
+	if f.Validate() != nil {
 		r.drop(now, f, Malformed)
 		return
 	}
@@ -99,6 +99,8 @@ func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
 		r.absorbed(now, f, r.takeReport(now, c, f.Body()))
 	case f.Arrived():
 		r.deliver(now, f)
+	case int(f.Site(f.Hop()+1)) >= len(r.outlets):
+		r.drop(now, f, NoLane)
 	default:
 		r.outlets[f.Site(f.Hop()+1)].push(now, f, c)
 	}

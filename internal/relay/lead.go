@@ -49,6 +49,7 @@ func (r *Relay) takeReport(now time.Time, c *Client, body []byte) error {
 	if err != nil {
 		return err
 	}
+	r.Widen(row.Width())
 	if c.reportAt.IsZero() {
 		r.sendPlan(now, c)
 	}
@@ -69,6 +70,10 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 	if err != nil {
 		return err
 	}
+	if int(from) >= len(table) {
+		return wire.ErrMalformed
+	}
+	r.Widen(len(table))
 	s := &r.site
 	transit := table[from].Links[r.cfg.Site].RTT/2 + time.Millisecond
 	for i, row := range table {
@@ -160,6 +165,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Hosts)
+			row.Work.Revision = max(row.Work.Revision, report.Work.Revision)
 			row.Work.Diagnoses = mesh.MergeDiagnoses(row.Work.Diagnoses, report.Work.Diagnoses)
 		}
 	}

@@ -201,7 +201,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 		}
 	}
 	o.advice.Cap = 0
-	if caps := o.relay.cfg.Caps; caps != nil {
+	if caps := o.relay.cfg.Caps; int(o.to) < len(caps) {
 		o.advice.Cap = caps[o.to] / float64(o.width)
 	}
 	if share := o.believable(); share > 0 && (o.advice.Cap == 0 || share < o.advice.Cap) {

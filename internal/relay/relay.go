@@ -26,7 +26,7 @@ const (
 	idleTick = 250 * time.Millisecond
 )
 
-// Config is what a relay is told. Of it, Reconfigure can change Relays and Caps.
+// Config is what a relay is told. Of it, Reconfigure can change Relays and Caps, and Widen Sites.
 type Config struct {
 	Site     mesh.Site
 	ID       uint8
@@ -67,6 +67,7 @@ type Stats struct {
 type Relay struct {
 	// Findings go out with every report.
 	Findings mesh.Findings
+	Revision uint32 // of the cluster file; likewise
 
 	cfg      Config
 	outlets  []*Outlet
@@ -96,9 +97,13 @@ func New(cfg Config, now time.Time) *Relay {
 		lead:     newLeadState(cfg.Sites),
 	}
 	for to := range mesh.Site(cfg.Sites) {
-		r.outlets = append(r.outlets, &Outlet{relay: r, to: to, wake: func() {}, width: 1})
+		r.outlets = append(r.outlets, r.newOutlet(to))
 	}
 	return r
+}
+
+func (r *Relay) newOutlet(to mesh.Site) *Outlet {
+	return &Outlet{relay: r, to: to, wake: func() {}, width: 1}
 }
 
 // Reconfigure changes the site's relays and the links' caps.
@@ -121,7 +126,7 @@ func (r *Relay) Drain(now time.Time) {
 
 // FromLane takes a frame that a relay of another site sent.
 func (r *Relay) FromLane(now time.Time, from mesh.Site, f *wire.Frame) {
-	if f.Validate(r.cfg.Sites) != nil {
+	if f.Validate() != nil {
 		r.drop(now, f, Malformed)
 		return
 	}
@@ -140,6 +145,10 @@ func (r *Relay) FromLane(now time.Time, from mesh.Site, f *wire.Frame) {
 func (r *Relay) forward(now time.Time, f *wire.Frame) {
 	if f.Arrived() {
 		r.deliver(now, f)
+		return
+	}
+	if int(f.Site(f.Hop()+1)) >= len(r.outlets) { // a site that is new to this relay
+		r.drop(now, f, NoLane)
 		return
 	}
 	own := r.outlets[f.Site(f.Hop()+1)]

@@ -22,7 +22,7 @@ type port struct {
 }
 
 func (p *port) Send(f *wire.Frame) bool {
-	if f.Validate(sites) != nil {
+	if f.Validate() != nil {
 		p.t.Fatalf("the relay sent a malformed frame: %x", f.B)
 	}
 	if !p.full {

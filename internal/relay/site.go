@@ -79,9 +79,10 @@ func (r *Relay) AttachSibling(now time.Time, id uint8, port uplink.Port) {
 // FromSibling takes a frame that came back on a connection to a sibling.
 func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 	r.site.heard = now
-	err := f.Validate(r.cfg.Sites)
+	err := f.Validate()
 	if err == nil {
 		err = r.siblings.Heard(now, id, f)
+		r.Widen(r.siblings.Sites())
 	}
 	switch {
 	case err != nil:
@@ -110,6 +111,7 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 	if err != nil {
 		return err
 	}
+	r.Widen(len(work.To))
 	if now.Sub(c.workAt) > homeLife {
 		r.sendPlan(now, c)
 		r.site.urgent = true
@@ -130,6 +132,7 @@ func (r *Relay) takeView(now time.Time, body []byte) error {
 	if err != nil {
 		return err
 	}
+	r.Widen(len(view.Table))
 	for i, row := range view.Table {
 		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
 	}
@@ -167,7 +170,7 @@ func relies(now time.Time, c *Client, siblingsToo bool) bool {
 }
 
 func (r *Relay) takePlan(now time.Time, body []byte, toSiblings bool) error {
-	plan, age, err := wire.DecodePlan(body, r.cfg.Sites)
+	plan, age, err := wire.DecodePlan(body)
 	old := r.site.plan
 	if err != nil || !r.site.plan.Offer(now, plan, age) {
 		return err
@@ -211,7 +214,7 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 			row.Links[to].Inbound = o.mishaps
 		}
 	}
-	row.Work.Diagnoses = r.Findings.Standing(now)
+	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	for _, c := range r.clients {
 		if now.Sub(c.workAt) < workLife {
 			row.Work.Add(c.work)

@@ -73,7 +73,7 @@ type opening struct {
 // New returns a mux, and makes it t's handler for streams.
 func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
-		listeners: make(map[uint16]*Listener), send: sendPool{unsent: make([]int, len(t.Hosts()))}}
+		listeners: make(map[uint16]*Listener)}
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
 	t.Handle(transport.TypeStream, m)
 	t.Unqueued = m.Unsent

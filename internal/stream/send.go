@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -37,9 +38,9 @@ const (
 type sendPool struct {
 	limit    int
 	memory   int
-	buffered int   // bytes not yet given to the transport
-	unsent   []int // the same by site, with what blocked writers still hold
-	ahead    int   // bytes acknowledged beyond a gap
+	buffered int                // bytes not yet given to the transport
+	unsent   [mesh.MaxSites]int // the same by site, with what blocked writers still hold
+	ahead    int                // bytes acknowledged beyond a gap
 	acked    meter
 	clock    int64 // of fair queueing: the tag of the last chunk sent
 }

@@ -175,9 +175,7 @@ func New(cfg Config, now time.Time) *Transport {
 		flights:     make(map[uint64]*flight),
 		deadline:    now,
 	}
-	for to := range mesh.Site(len(cfg.Hosts)) {
-		t.routes = append(t.routes, &route{to: to, stale: true})
-	}
+	t.SetHosts(cfg.Hosts)
 	return t
 }
 
@@ -190,8 +188,14 @@ func (t *Transport) Self() mesh.Host { return t.cfg.Self }
 // Hosts returns how many hosts each site has.
 func (t *Transport) Hosts() []int { return t.cfg.Hosts }
 
-// SetHosts changes how many hosts each site has.
-func (t *Transport) SetHosts(hosts []int) { t.cfg.Hosts = hosts }
+// SetHosts changes how many hosts each site has, and may add sites.
+func (t *Transport) SetHosts(hosts []int) {
+	t.cfg.Hosts = mesh.Pad(hosts, len(t.routes))
+	t.Uplink.Widen(len(hosts))
+	for to := len(t.routes); to < len(hosts); to++ {
+		t.routes = append(t.routes, &route{to: mesh.Site(to), stale: true})
+	}
+}
 
 // Multipath reports whether the endpoint may take detours for speed.
 func (t *Transport) Multipath() bool { return t.cfg.Multipath }
@@ -284,8 +288,11 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	from := f.Source()
 	pkt, err := wire.Open(f)
-	if err != nil || f.Dest() != t.cfg.Self || int(from.ID) >= t.cfg.Hosts[from.Site] || pkt.From == 0 {
+	if err != nil || f.Dest() != t.cfg.Self || pkt.From == 0 {
 		return Invalid
+	}
+	if int(from.Site) >= len(t.cfg.Hosts) || int(from.ID) >= t.cfg.Hosts[from.Site] {
+		return Used // it has been removed, or its cluster file arrived before this host's
 	}
 	p, typ := t.peer(from), Type(pkt.Type)
 	if typ == typeHello {

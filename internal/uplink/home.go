@@ -22,6 +22,7 @@ type Client struct {
 	Plan  mesh.HeldPlan
 	// Findings go out with every report.
 	Findings mesh.Findings
+	Revision uint32 // of the cluster file; likewise
 
 	TableAt  time.Time
 	place    int // spreads the site's clients over its relays
@@ -39,10 +40,16 @@ func NewClient(site mesh.Site, sites int, relays []uint8, place int) *Client {
 	return c
 }
 
+// Widen makes room for at least so many sites.
+func (c *Client) Widen(sites int) {
+	c.Set.Widen(sites)
+	c.Table = c.Table.Padded(sites)
+}
+
 // Receive validates a frame from a relay, and absorbs it if it is a status, a
 // view or a plan. It borrows the frame.
 func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
-	if err := f.Validate(len(c.Table)); err != nil {
+	if err := f.Validate(); err != nil {
 		return err
 	}
 	switch f.Kind() {
@@ -55,7 +62,7 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		c.SetWidths(view.Table[c.site])
 		c.checkHome(now)
 	case wire.KindPlan:
-		plan, age, err := wire.DecodePlan(f.Body(), len(c.Table))
+		plan, age, err := wire.DecodePlan(f.Body())
 		if err != nil {
 			return err
 		}
@@ -91,7 +98,7 @@ func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 	}
 	c.home, c.reported, c.busy = home, now, busy
 	w := work()
-	w.Diagnoses = c.Findings.Standing(now)
+	w.Diagnoses, w.Revision = c.Findings.Standing(now), c.Revision
 	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, w)))
 }
 

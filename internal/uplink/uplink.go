@@ -55,7 +55,9 @@ func (r *Relay) Alive() bool { return r.alive }
 // Lane returns what the relay last said of its lane to a site.
 func (r *Relay) Lane(to mesh.Site) wire.LaneStatus { return r.status[to] }
 
-func (r *Relay) carries(to mesh.Site) bool { return r.alive && r.status[to].Up }
+func (r *Relay) carries(to mesh.Site) bool {
+	return r.alive && int(to) < len(r.status) && r.status[to].Up
+}
 
 func (r *Relay) queued(to mesh.Site, class wire.Class) int {
 	return max(int(int32(r.sent[to][class]-r.status[to].Released[class])), 0)
@@ -116,8 +118,24 @@ func (s *Set) SetRelays(ids []uint8) {
 	s.changes++
 }
 
+// Widen makes room for at least so many sites.
+func (s *Set) Widen(sites int) {
+	if sites <= len(s.widths) {
+		return
+	}
+	s.widths, s.scratch = mesh.Pad(s.widths, sites), mesh.Pad(s.scratch, sites)
+	for _, r := range s.relays {
+		r.status, r.sent = mesh.Pad(r.status, sites), mesh.Pad(r.sent, sites)
+	}
+	s.changes++
+}
+
+// Sites returns how many sites there is room for.
+func (s *Set) Sites() int { return len(s.widths) }
+
 // SetWidths takes the trunks' widths from the site's own row.
 func (s *Set) SetWidths(row mesh.Row) {
+	s.Widen(len(row.Links))
 	for to, l := range row.Links {
 		s.widths[to] = int(l.Width)
 	}
@@ -174,6 +192,7 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 
 // SetStatus copies a relay's status.
 func (s *Set) SetStatus(r *Relay, status wire.Status) {
+	s.Widen(len(status))
 	for to, l := range status {
 		if l.Up != r.status[to].Up {
 			s.changes++

@@ -126,8 +126,8 @@ func (o *Observer) followProblems(s Sight) {
 // silentHosts finds the hosts that were heard once, and are not now.
 func (o *Observer) silentHosts(s Sight) (problems []diagnosis.Problem) {
 	const mostNamed = 3
-	for id, site := range s.Cluster.Sites {
-		if !s.reachable(mesh.Site(id)) {
+	for id, site := range s.Cluster.AllSites() {
+		if !s.reachable(id) {
 			continue
 		}
 		heard := s.Table[id].Hosts

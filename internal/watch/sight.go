@@ -29,7 +29,7 @@ type Sight struct {
 
 // SightOf returns what an uplink at a site knows.
 func SightOf(now time.Time, cluster *config.Cluster, from mesh.Site, up *uplink.Client) Sight {
-	table := slices.Clone(up.Table)
+	table := slices.Clone(up.Table).Padded(cluster.Width())
 	for i := range table {
 		table[i].Age += min(now.Sub(up.TableAt), mesh.NeverHeard)
 	}
@@ -39,7 +39,7 @@ func SightOf(now time.Time, cluster *config.Cluster, from mesh.Site, up *uplink.
 // Blind reports whether the site's own relays have sent no table lately.
 func (s Sight) Blind() bool { return s.Table[s.From].Age >= mesh.RowLife }
 
-func (s Sight) name(site mesh.Site) string { return s.Cluster.Sites[site].Name }
+func (s Sight) name(site mesh.Site) string { return s.Cluster.SiteName(site) }
 
 // Names returns the sites' names.
 func (s Sight) Names(sites []mesh.Site) []string {
@@ -67,7 +67,7 @@ func (s Sight) reachable(site mesh.Site) bool { return !s.Blind() && s.Shortest(
 func (s Sight) relaysDown(site mesh.Site) []int {
 	down := []int{}
 	if s.reachable(site) {
-		for _, r := range s.Cluster.Sites[site].Relays {
+		for _, r := range s.Cluster.Site(site).Relays {
 			if !slices.Contains(s.Table[site].Relays, uint8(r.ID)) {
 				down = append(down, r.ID)
 			}
@@ -100,7 +100,7 @@ func (s Sight) problems() []diagnosis.Problem {
 		problems = append(problems, diagnosis.New(code, s.name(site), subject, detail))
 	}
 	var reached []mesh.Site
-	for site := range mesh.Site(len(s.Table)) {
+	for site := range s.Cluster.AllSites() {
 		if !s.reachable(site) {
 			add(diagnosis.SiteUnreachable, site, s.name(site), "is unreachable: it is cut off, or all its relays are down")
 			continue

@@ -86,9 +86,9 @@ func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Mi
 func (s Sight) Snapshot() Snapshot {
 	snap := Snapshot{Cluster: s.Cluster.Name, SeenFrom: s.name(s.From), Time: s.Now, Controller: s.controller(),
 		Problems: s.problems(), Links: []Link{}, Routes: []Route{}, Trees: []Tree{}, Ring: []string{}}
-	for from := range mesh.Site(len(s.Table)) {
+	for from := range s.Cluster.AllSites() {
 		snap.Sites = append(snap.Sites, s.site(from))
-		for to := range mesh.Site(len(s.Table)) {
+		for to := range s.Cluster.AllSites() {
 			if l := s.Table[from].Links[to]; s.known(from, to) {
 				link := Link{From: s.name(from), To: s.name(to), Up: s.up(from, to), CapacityMbps: mbps(l.Capacity), RTTMs: milliseconds(l.RTT)}
 				if link.Up {
@@ -109,7 +109,7 @@ func (s Sight) Snapshot() Snapshot {
 }
 
 func (s Sight) site(id mesh.Site) Site {
-	listed := s.Cluster.Sites[id]
+	listed := s.Cluster.Site(id)
 	site := Site{Name: listed.Name, Reachable: s.reachable(id), Hosts: listed.Hosts, RelaysDown: s.relaysDown(id)}
 	for _, r := range listed.Relays {
 		site.Relays = append(site.Relays, r.ID)
@@ -158,6 +158,9 @@ func (s Sight) Route(from, to mesh.Site) Route {
 func (s Sight) path(sites []mesh.Site, share float64) (path Path, works bool) {
 	path, works = Path{Sites: s.Names(sites), Share: share}, true
 	for i, to := range sites[1:] {
+		if int(to) >= len(s.Table) { // the plan has come before the table that has this site
+			return path, false
+		}
 		l := s.Table[sites[i]].Links[to]
 		if path.RTTMs += milliseconds(l.RTT); i == 0 || mbps(l.Capacity) < path.CapacityMbps {
 			path.CapacityMbps = mbps(l.Capacity)

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
@@ -22,7 +21,7 @@ import (
 // credentials while that node runs. Goroutines may share it.
 type Watcher struct {
 	site    mesh.Site
-	cluster atomic.Pointer[config.Cluster]
+	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
 	core    *watcherCore // guarded by driver
 	stop    func()
@@ -56,9 +55,8 @@ func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
 
 // Attach starts connecting to the relays of the node's site, through dialer.
 func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher {
-	w := &Watcher{site: node.SiteID()}
-	w.cluster.Store(node.Cluster)
-	w.core = &watcherCore{Client: uplink.NewClient(w.site, len(node.Cluster.Sites), node.Cluster.RelayIDs(w.site), 0),
+	w := &Watcher{site: node.SiteID(), cluster: node.Cluster}
+	w.core = &watcherCore{Client: uplink.NewClient(w.site, node.Cluster.Width(), node.Cluster.RelayIDs(w.site), 0),
 		echoes: map[uint64]chan<- time.Time{}}
 	w.driver = drive.New(w.core, nil)
 	ctx, stop := context.WithCancel(context.Background())
@@ -70,8 +68,10 @@ func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher 
 	})
 	w.running.Go(func() {
 		node.Watch(ctx, log, func(c *config.Cluster) {
-			w.cluster.Store(c)
-			w.driver.Do(func(time.Time) { w.core.SetRelays(c.RelayIDs(w.site)) })
+			w.driver.Do(func(time.Time) {
+				w.cluster = c
+				w.core.SetRelays(c.RelayIDs(w.site))
+			})
 			relays.Follow(c)
 		})
 		relays.Wait()
@@ -88,7 +88,7 @@ func (w *Watcher) Close() {
 
 // Look returns what the watcher knows now.
 func (w *Watcher) Look() (s Sight) {
-	w.driver.Do(func(now time.Time) { s = SightOf(now, w.cluster.Load(), w.site, w.core.Client) })
+	w.driver.Do(func(now time.Time) { s = SightOf(now, w.cluster, w.site, w.core.Client) })
 	return s
 }
 

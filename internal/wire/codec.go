@@ -69,6 +69,13 @@ func (r *Reader) Site(sites int) mesh.Site {
 	return mesh.Site(s)
 }
 
+// width reads the length of a list that is indexed by site.
+func (r *Reader) width() int {
+	width := int(r.U8())
+	r.Require(width <= mesh.MaxSites)
+	return min(width, mesh.MaxSites)
+}
+
 // Sites reads what AppendSites wrote.
 func (r *Reader) Sites(sites int) []mesh.Site {
 	return list(r, int(r.U8()), func() mesh.Site { return r.Site(sites) })

@@ -8,18 +8,15 @@ import (
 	"github.com/braid-net/braid/internal/mesh"
 )
 
-// diagnosisBytes is what the diagnoses of all sites together may add to a table, which must fit a frame.
-const diagnosisBytes = 10 << 10
-
-// appendDiagnoses appends as many as fit one site's share of diagnosisBytes.
-func appendDiagnoses(b []byte, list []mesh.Diagnosis, sites int) []byte {
+// appendDiagnoses appends as many as fit before b is limit bytes long.
+func appendDiagnoses(b []byte, list []mesh.Diagnosis, limit int) []byte {
 	count := len(b)
 	b = append(b, 0)
 	for _, d := range list {
 		longer := append(appendText(b, string(d.Code)), byte(d.Subject.Role), byte(d.Subject.Site))
 		longer = binary.BigEndian.AppendUint16(longer, d.Subject.ID)
 		longer = binary.BigEndian.AppendUint32(appendText(longer, d.Detail), uint32(d.Sites))
-		if len(longer)-count > diagnosisBytes/max(sites, 1) {
+		if len(longer) > limit || b[count] == mesh.MaxDiagnoses {
 			break
 		}
 		b = longer
@@ -28,16 +25,15 @@ func appendDiagnoses(b []byte, list []mesh.Diagnosis, sites int) []byte {
 	return b
 }
 
-func readDiagnoses(r *Reader, sites int) []mesh.Diagnosis {
-	before := r.Len()
-	diagnoses := list(r, int(r.U8()), func() mesh.Diagnosis {
-		d := mesh.Diagnosis{Code: mesh.Code(readText(r)), Subject: mesh.Subject{Role: mesh.Role(r.U8()), Site: r.Site(sites), ID: r.U16()},
+func readDiagnoses(r *Reader) []mesh.Diagnosis {
+	count := int(r.U8())
+	r.Require(count <= mesh.MaxDiagnoses)
+	return list(r, count, func() mesh.Diagnosis {
+		d := mesh.Diagnosis{Code: mesh.Code(readText(r)), Subject: mesh.Subject{Role: mesh.Role(r.U8()), Site: r.Site(mesh.MaxSites), ID: r.U16()},
 			Detail: readText(r), Sites: mesh.SiteSet(r.U32())}
-		r.Require(d.Subject.Role < mesh.Roles && uint64(d.Sites)>>sites == 0)
+		r.Require(d.Subject.Role < mesh.Roles)
 		return d
 	})
-	r.Require(before-r.Len() <= diagnosisBytes/max(sites, 1))
-	return diagnoses
 }
 
 func appendText(b []byte, text string) []byte {

@@ -10,7 +10,7 @@ func FuzzEcho(f *testing.F) {
 	f.Add(Echo([]mesh.Site{0, 2, 1}, 7).B)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		echo := &Frame{B: b}
-		if echo.Validate(3) != nil || echo.Kind() != KindEcho {
+		if echo.Validate() != nil || echo.Kind() != KindEcho {
 			return
 		}
 		number, _, err := DecodeEcho(echo.Body())
@@ -19,7 +19,7 @@ func FuzzEcho(f *testing.F) {
 		}
 		back := echo.AnswerEcho()
 		got, answer, err := DecodeEcho(back.Body())
-		if err != nil || !answer || got != number || back.Validate(3) != nil || back.Dest().Site != echo.Site(0) {
+		if err != nil || !answer || got != number || back.Validate() != nil || back.Dest().Site != echo.Site(0) {
 			t.Errorf("%x was answered with %x", b, back.B)
 		}
 	})

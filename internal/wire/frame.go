@@ -157,9 +157,9 @@ func With(h Header, body []byte) *Frame {
 	return f
 }
 
-// Validate checks the header against a cluster of the given number of sites.
+// Validate checks the header alone: the route may name a site that is new to the reader.
 // A valid route visits no site twice, so no frame can circle.
-func (f *Frame) Validate(sites int) error {
+func (f *Frame) Validate() error {
 	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
 		f.Kind() < KindPacket || f.Kind() > KindView || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
@@ -170,7 +170,7 @@ func (f *Frame) Validate(sites int) error {
 	var seen mesh.SiteSet
 	for i := range f.Sites() {
 		s := f.Site(i)
-		if int(s) >= sites || seen.Has(s) {
+		if s >= mesh.MaxSites || seen.Has(s) {
 			return ErrMalformed
 		}
 		seen = seen.With(s)

@@ -41,11 +41,12 @@ func appendPlanFields(b []byte, p *mesh.Plan) []byte {
 }
 
 // DecodePlan decodes a plan and its age. Every path in it is free of loops,
-// and every ring and tree spans its packing's sites.
-func DecodePlan(body []byte, sites int) (*mesh.Plan, time.Duration, error) {
+// and every ring and tree spans its packing's sites. It may name sites
+// that the reader has yet to hear of.
+func DecodePlan(body []byte) (*mesh.Plan, time.Duration, error) {
 	r := NewReader(body)
 	age, _ := readSealed(&r, (*Reader).Duration)
-	p, block := readSealed(&r, func(r *Reader) *mesh.Plan { return readPlanFields(r, sites) })
+	p, block := readSealed(&r, readPlanFields)
 	if err := r.Err(); err != nil {
 		return nil, 0, err
 	}
@@ -53,29 +54,29 @@ func DecodePlan(body []byte, sites int) (*mesh.Plan, time.Duration, error) {
 	return p, age, nil
 }
 
-func readPlanFields(r *Reader, sites int) *mesh.Plan {
+func readPlanFields(r *Reader) *mesh.Plan {
 	p := &mesh.Plan{Controller: r.U64(), Version: r.U64()}
-	p.Routes = list(r, int(r.U16()), func() mesh.Route { return readRoute(r, sites) })
-	p.Packings = list(r, int(r.U8()), func() mesh.Packing { return readPacking(r, sites) })
+	p.Routes = list(r, int(r.U16()), func() mesh.Route { return readRoute(r) })
+	p.Packings = list(r, int(r.U8()), func() mesh.Packing { return readPacking(r) })
 	return p
 }
 
-func readRoute(r *Reader, sites int) mesh.Route {
-	route := mesh.Route{From: r.Site(sites), To: r.Site(sites)}
+func readRoute(r *Reader) mesh.Route {
+	route := mesh.Route{From: r.Site(mesh.MaxSites), To: r.Site(mesh.MaxSites)}
 	route.Paths = list(r, int(r.U8()), func() mesh.Path {
-		path := mesh.Path{Via: r.Sites(sites), Rate: r.Amount()}
+		path := mesh.Path{Via: r.Sites(mesh.MaxSites), Rate: r.Amount()}
 		r.Require(mesh.SetOf(path.Via...).With(route.From).With(route.To).Len() == len(path.Via)+2)
 		return path
 	})
 	return route
 }
 
-func readPacking(r *Reader, sites int) mesh.Packing {
-	k := mesh.Packing{Sites: readSiteSet(r, sites), Ring: r.Sites(sites),
+func readPacking(r *Reader) mesh.Packing {
+	k := mesh.Packing{Sites: readSiteSet(r), Ring: r.Sites(mesh.MaxSites),
 		Rate: r.Amount(), Latency: r.Duration()}
 	r.Require(len(k.Ring) == 0 || len(k.Ring) == k.Sites.Len() && mesh.SetOf(k.Ring...) == k.Sites)
 	k.Trees = list(r, int(r.U16()), func() mesh.Tree {
-		t := mesh.Tree{Root: r.Site(sites), Reduce: r.Sites(sites), Spread: r.Sites(sites), Weight: r.Amount()}
+		t := mesh.Tree{Root: r.Site(mesh.MaxSites), Reduce: r.Sites(mesh.MaxSites), Spread: r.Sites(mesh.MaxSites), Weight: r.Amount()}
 		r.Require(mesh.Spans(t.Reduce, t.Root, k.Sites) && mesh.Spans(t.Spread, t.Root, k.Sites))
 		return t
 	})

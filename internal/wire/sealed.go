@@ -3,8 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"hash/crc32"
-
-	"github.com/braid-net/braid/internal/mesh"
 )
 
 // Work, reports, tables, views and plans are each a series of sealed blocks:
@@ -68,7 +66,7 @@ func Intact(block []byte) bool {
 // Reseal makes the blocks of a frame pass their checks, as a malicious sender
 // could. Without it a fuzzer would never get past them to the fields.
 func Reseal(f *Frame) {
-	if f.Validate(mesh.MaxSites) != nil {
+	if f.Validate() != nil {
 		return
 	}
 	switch f.Kind() {

@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/braid-net/braid/internal/mesh"
 )
 
 // Status is what a relay tells one client about each of its lanes, by far
@@ -24,7 +26,8 @@ const laneStatusSize = 9 + 4*(Classes-1)
 
 // Frame encodes the status.
 func (s Status) Frame() *Frame {
-	f := New(Header{Kind: KindStatus}, len(s)*laneStatusSize)
+	f := New(Header{Kind: KindStatus}, 1+len(s)*laneStatusSize)
+	f.B = append(f.B, byte(len(s)))
 	for _, l := range s {
 		f.B = binary.BigEndian.AppendUint16(AppendBool(f.B, l.Up), l.Senders)
 		f.B = AppendDuration(AppendAmount(f.B, l.Rate), l.Wait)
@@ -35,11 +38,14 @@ func (s Status) Frame() *Frame {
 	return f
 }
 
-// Decode fills s, which has an entry for each site. After an error s holds nonsense.
-func (s Status) Decode(body []byte) error {
+// Decode fills s, which it lengthens if need be. After an error s holds nonsense.
+func (s *Status) Decode(body []byte) error {
 	r := NewReader(body)
-	for i := range s {
-		s[i] = LaneStatus{Up: r.Bool(), Senders: r.U16(), Rate: r.Amount(), Wait: r.Duration(),
+	width := r.width()
+	*s = mesh.Pad(*s, width)
+	clear((*s)[width:])
+	for i := range width {
+		(*s)[i] = LaneStatus{Up: r.Bool(), Senders: r.U16(), Rate: r.Amount(), Wait: r.Duration(),
 			Released: [Classes]uint32{Collective: r.U32(), Bulk: r.U32()}}
 	}
 	return r.Err()

@@ -19,30 +19,32 @@ type View struct {
 
 // AppendView appends v.
 func AppendView(b []byte, v View) []byte {
-	b = appendSealed(b, v.Probes, func(b, probes []byte) []byte { return append(b, probes...) })
+	b = appendSealed(b, v.Probes, func(b, probes []byte) []byte { return append(append(b, byte(len(probes))), probes...) })
 	return AppendTable(b, v.Table)
 }
 
 // TableOfView returns the part of an encoded view that is its table, unchecked.
 func TableOfView(view []byte) []byte { return view[len(firstBlock(view)):] }
 
-// DecodeView decodes the view of a cluster with the given number of sites.
+// DecodeView decodes a view, padded to at least the given number of sites.
 func DecodeView(body []byte, sites int) (View, error) {
 	r := NewReader(body)
-	probes, _ := readSealed(&r, func(r *Reader) []uint8 { return list(r, sites, r.U8) })
+	probes, _ := readSealed(&r, func(r *Reader) []uint8 { return list(r, r.width(), r.U8) })
 	v := View{Probes: probes, Table: readTable(&r, sites)}
+	v.Probes = mesh.Pad(v.Probes, len(v.Table))
 	return v, r.Err()
 }
 
 // AppendTable appends t.
 func AppendTable(b []byte, t mesh.Table) []byte {
+	b = appendSealed(b, byte(len(t)), func(b []byte, rows byte) []byte { return append(b, rows) })
 	for _, row := range t {
 		b = AppendRow(b, row)
 	}
 	return b
 }
 
-// DecodeTable decodes a table with the given number of sites.
+// DecodeTable decodes a table, padded to at least the given number of sites.
 func DecodeTable(body []byte, sites int) (mesh.Table, error) {
 	r := NewReader(body)
 	t := readTable(&r, sites)
@@ -50,7 +52,8 @@ func DecodeTable(body []byte, sites int) (mesh.Table, error) {
 }
 
 func readTable(r *Reader, sites int) mesh.Table {
-	return list(r, sites, func() mesh.Row { return readRow(r, sites) })
+	rows, _ := readSealed(r, (*Reader).width)
+	return mesh.Table(list(r, rows, func() mesh.Row { return readRow(r) })).Padded(sites)
 }
 
 // AppendRow appends row, which has a link and a backlog for every site. A row
@@ -63,7 +66,15 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 	return appendSealed(b, row, appendRowFields)
 }
 
+// rowShare is the size of a row's fields at which a view would just fit a frame.
+func rowShare(sites int) int {
+	const headers, seals = 128, 16
+	return (MaxFrame-headers)/max(sites, 1) - seals
+}
+
 func appendRowFields(b []byte, row mesh.Row) []byte {
+	limit := len(b) + rowShare(len(row.Links))
+	b = append(b, byte(len(row.Links)))
 	for _, l := range row.Links {
 		b = append(AppendBool(AppendBool(b, l.Up), l.Full), l.Width, byte(l.Inbound))
 		b = AppendDuration(AppendDuration(b, l.RTT), l.Wait)
@@ -71,26 +82,26 @@ func appendRowFields(b []byte, row mesh.Row) []byte {
 	}
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Hosts))), row.Hosts...)
-	return appendWorkFields(b, row.Work)
+	return appendWorkFields(b, row.Work, limit)
 }
 
-// DecodeRow decodes one row.
+// DecodeRow decodes one row, padded to at least the given number of sites.
 func DecodeRow(body []byte, sites int) (mesh.Row, error) {
 	r := NewReader(body)
-	row := readRow(&r, sites)
+	row := readRow(&r).Padded(sites)
 	return row, r.Err()
 }
 
-func readRow(r *Reader, sites int) mesh.Row {
+func readRow(r *Reader) mesh.Row {
 	age, _ := readSealed(r, (*Reader).U32)
-	row, block := readSealed(r, func(r *Reader) mesh.Row { return readRowFields(r, sites) })
+	row, block := readSealed(r, readRowFields)
 	row.Age, row.Sealed = time.Duration(age)*time.Microsecond, bytes.Clone(block)
 	return row
 }
 
-func readRowFields(r *Reader, sites int) mesh.Row {
+func readRowFields(r *Reader) mesh.Row {
 	var row mesh.Row
-	row.Links = list(r, sites, func() mesh.Link {
+	row.Links = list(r, r.width(), func() mesh.Link {
 		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Mishaps(r.U8()), RTT: r.Duration(), Wait: r.Duration(),
 			Loss: min(r.Amount(), 1), Capacity: r.Amount(), Rate: r.Amount()}
 	})
@@ -100,14 +111,18 @@ func readRowFields(r *Reader, sites int) mesh.Row {
 	hosts := int(r.U16())
 	r.Require(hosts <= mesh.MaxHosts/8)
 	row.Hosts = list(r, hosts, r.U8)
-	row.Work = readWorkFields(r, sites)
+	row.Work = readWorkFields(r)
 	return row
 }
 
 // AppendWork appends w, which has a backlog for every site.
-func AppendWork(b []byte, w mesh.Work) []byte { return appendSealed(b, w, appendWorkFields) }
+func AppendWork(b []byte, w mesh.Work) []byte {
+	return appendSealed(b, w, func(b []byte, w mesh.Work) []byte { return appendWorkFields(b, w, len(b)+rowShare(len(w.To))) })
+}
 
-func appendWorkFields(b []byte, w mesh.Work) []byte {
+// appendWorkFields leaves out the diagnoses that would make b longer than limit.
+func appendWorkFields(b []byte, w mesh.Work, limit int) []byte {
+	b = append(binary.BigEndian.AppendUint32(b, w.Revision), byte(len(w.To)))
 	for _, to := range w.To {
 		b = AppendAmount(AppendAmount(AppendAmount(b, to.Stream), to.Routed), to.Tree)
 	}
@@ -116,32 +131,33 @@ func appendWorkFields(b []byte, w mesh.Work) []byte {
 	for _, j := range jobs {
 		b = AppendAmount(AppendAmount(binary.BigEndian.AppendUint32(b, uint32(j.Sites)), j.Unassigned), j.Outstanding)
 	}
-	return appendDiagnoses(b, w.Diagnoses, len(w.To))
+	return appendDiagnoses(b, w.Diagnoses, limit)
 }
 
-// DecodeWork decodes an endpoint's report.
+// DecodeWork decodes an endpoint's report, padded to at least the given number of sites.
 func DecodeWork(body []byte, sites int) (mesh.Work, error) {
 	r := NewReader(body)
-	w, _ := readSealed(&r, func(r *Reader) mesh.Work { return readWorkFields(r, sites) })
+	w, _ := readSealed(&r, readWorkFields)
+	w.To = mesh.Pad(w.To, sites)
 	return w, r.Err()
 }
 
-func readWorkFields(r *Reader, sites int) mesh.Work {
+func readWorkFields(r *Reader) mesh.Work {
 	size := func() uint64 { return uint64(r.Amount()) }
-	w := mesh.Work{To: list(r, sites, func() mesh.Backlog {
+	w := mesh.Work{Revision: r.U32(), To: list(r, r.width(), func() mesh.Backlog {
 		return mesh.Backlog{Stream: size(), Routed: size(), Tree: size()}
 	})}
 	jobs := int(r.U8())
 	r.Require(jobs <= maxJobs)
 	w.Jobs = list(r, jobs, func() mesh.JobWork {
-		return mesh.JobWork{Sites: readSiteSet(r, sites), Unassigned: size(), Outstanding: size()}
+		return mesh.JobWork{Sites: readSiteSet(r), Unassigned: size(), Outstanding: size()}
 	})
-	w.Diagnoses = readDiagnoses(r, sites)
+	w.Diagnoses = readDiagnoses(r)
 	return w
 }
 
-func readSiteSet(r *Reader, sites int) mesh.SiteSet {
+func readSiteSet(r *Reader) mesh.SiteSet {
 	set := r.U32()
-	r.Require(set != 0 && uint64(set)>>sites == 0)
+	r.Require(set != 0)
 	return mesh.SiteSet(set)
 }

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +21,8 @@ func sampleRow() mesh.Row {
 	row.Hosts.Add(9)
 	row.Work.To[2] = mesh.Backlog{Stream: 1, Routed: 2, Tree: 1 << 32}
 	row.Work.AddJob(mesh.JobWork{Sites: 0b101, Unassigned: 5, Outstanding: 6})
+	row.Work.Revision = 7
+	row.Work.Diagnoses = []mesh.Diagnosis{{Code: "code", Subject: mesh.RelaySubject(1, 7), Detail: "is ill", Sites: 0b101}}
 	return row
 }
 
@@ -105,7 +109,8 @@ func FuzzStatus(f *testing.F) {
 	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame().Body() },
 		func(body []byte, sites int) (Status, error) {
 			s := make(Status, sites)
-			return s, s.Decode(body)
+			err := s.Decode(body)
+			return s, err
 		})
 }
 
@@ -124,15 +129,15 @@ func FuzzFrame(f *testing.F) {
 			if err != nil {
 				return
 			}
-			if frame.Validate(mesh.MaxSites) == nil && frame.Sites() > 0 {
+			if frame.Validate() == nil && frame.Sites() > 0 {
 				_, _ = Open(frame)
 				if frame.AddWait(time.Hour); !frame.Arrived() {
 					frame.Advance()
 				}
-				if frame.Validate(mesh.MaxSites) != nil {
+				if frame.Validate() != nil {
 					t.Fatal("a frame was spoilt on its way")
 				}
-				if b := frame.Bounce(); b != nil && (b.Validate(mesh.MaxSites) != nil || b.Dest() != frame.Source()) {
+				if b := frame.Bounce(); b != nil && (b.Validate() != nil || b.Dest() != frame.Source()) {
 					t.Fatalf("a bad bounce: %x", b.B)
 				}
 			}
@@ -149,7 +154,7 @@ func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
 	}
 	for bit := range 8 * len(sent.B) {
 		f := sent.Clone()
-		if f.B[bit/8] ^= 1 << (bit % 8); f.Validate(mesh.MaxSites) != nil || f.Kind() != KindPacket {
+		if f.B[bit/8] ^= 1 << (bit % 8); f.Validate() != nil || f.Kind() != KindPacket {
 			continue
 		}
 		if got, err := Open(f); err == nil && (!reflect.DeepEqual(got, want) || f.Source() != sent.Source() || f.Dest() != sent.Dest()) {
@@ -164,11 +169,11 @@ func TestValidateRejects(t *testing.T) {
 		"an unknown kind":        {Kind: 200},
 		"an unknown class":       {Kind: KindStatus, Class: Classes},
 		"a loop":                 {Kind: KindPacket, Route: []mesh.Site{0, 1, 0}},
-		"an unknown site":        {Kind: KindPacket, Route: []mesh.Site{0, testSites}},
+		"an impossible site":     {Kind: KindPacket, Route: []mesh.Site{0, mesh.MaxSites}},
 		"a packet with no route": {Kind: KindPacket},
 		"a status with a route":  {Kind: KindStatus, Route: []mesh.Site{0, 1}},
 	} {
-		if With(h, nil).Validate(testSites) == nil {
+		if With(h, nil).Validate() == nil {
 			t.Errorf("%s is valid", name)
 		}
 	}
@@ -176,15 +181,15 @@ func TestValidateRejects(t *testing.T) {
 
 func TestDecodePlanRejects(t *testing.T) {
 	for name, spoil := range map[string]func(*mesh.Plan){
-		"a path with a loop":        func(p *mesh.Plan) { p.Routes[0].Paths[1].Via[0] = 0 },
-		"a ring that omits a site":  func(p *mesh.Plan) { p.Packings[0].Ring[1] = 0 },
-		"a tree with a cycle":       func(p *mesh.Plan) { p.Packings[0].Trees[0].Reduce[0] = 2 },
-		"a tree that is too short":  func(p *mesh.Plan) { p.Packings[0].Trees[0].Spread = []mesh.Site{1, 1} },
-		"a site beyond the cluster": func(p *mesh.Plan) { p.Packings[0].Sites = 0b1111 },
+		"a path with a loop":       func(p *mesh.Plan) { p.Routes[0].Paths[1].Via[0] = 0 },
+		"a ring that omits a site": func(p *mesh.Plan) { p.Packings[0].Ring[1] = 0 },
+		"a tree with a cycle":      func(p *mesh.Plan) { p.Packings[0].Trees[0].Reduce[0] = 2 },
+		"a tree that is too short": func(p *mesh.Plan) { p.Packings[0].Trees[0].Spread = []mesh.Site{1, 1} },
+		"a site with no parent":    func(p *mesh.Plan) { p.Packings[0].Sites = 0b1111 },
 	} {
 		p := samplePlan()
 		spoil(p)
-		if _, _, err := DecodePlan(AppendPlan(nil, p, 0), testSites); err == nil {
+		if _, _, err := DecodePlan(AppendPlan(nil, p, 0)); err == nil {
 			t.Errorf("%s decodes", name)
 		}
 	}
@@ -197,12 +202,29 @@ func TestTheLargestViewFitsAFrame(t *testing.T) {
 	for set := range mesh.SiteSet(2 * maxJobs) {
 		row.Work.AddJob(mesh.JobWork{Sites: set + 1})
 	}
+	row.Work.Diagnoses = slices.Repeat([]mesh.Diagnosis{{Detail: strings.Repeat("x", 300)}}, mesh.MaxDiagnoses)
 	view := View{Probes: make([]uint8, mesh.MaxSites)}
 	for range mesh.MaxSites {
 		view.Table = append(view.Table, row)
 	}
 	if body := AppendView(nil, view); With(Header{Kind: KindView}, body) == nil {
 		t.Errorf("it has %d bytes", len(body))
+	}
+}
+
+func TestATableOfMixedWidthsIsReadSquare(t *testing.T) {
+	wide := sampleRow().Padded(5)
+	wide.Links[4].Up = true
+	for reader, want := range map[int]int{2: 5, 7: 7} {
+		table, err := DecodeTable(AppendTable(nil, mesh.Table{sampleRow(), wide, sampleRow()}), reader)
+		if err != nil || len(table) != want || !table.Up(1, 4) || table[4].Age != mesh.NeverHeard {
+			t.Fatalf("a reader of %d sites got %+v, %v", reader, table, err)
+		}
+		for _, row := range table {
+			if len(row.Links) != want || len(row.Work.To) != want {
+				t.Errorf("a reader of %d sites got the row %+v", reader, row)
+			}
+		}
 	}
 }
 
@@ -237,6 +259,6 @@ func wantNoFlipDecodes[T any](t *testing.T, whole []byte, decode func(body []byt
 }
 
 func decodePlanAlone(body []byte, sites int) (*mesh.Plan, error) {
-	p, _, err := DecodePlan(body, sites)
+	p, _, err := DecodePlan(body)
 	return p, err
 }

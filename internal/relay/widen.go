@@ -1,0 +1,30 @@
+package relay
+
+import "github.com/braid-net/braid/internal/mesh"
+
+// Widen makes room for at least so many sites. The relay also does so by itself
+// when it reads of more, so that one whose cluster file is old can still lead
+// its site, and pass a new site's frames to the siblings that have lanes there.
+func (r *Relay) Widen(sites int) {
+	if sites <= len(r.outlets) {
+		return
+	}
+	r.cfg.Sites = sites
+	for to := len(r.outlets); to < sites; to++ {
+		r.outlets = append(r.outlets, r.newOutlet(mesh.Site(to)))
+	}
+	r.siblings.Widen(sites)
+	r.status, r.stats.Sent = mesh.Pad(r.status, sites), mesh.Pad(r.stats.Sent, sites)
+	r.site.rows, r.site.written = r.site.rows.Padded(sites), mesh.Pad(r.site.written, sites)
+	r.lead.widen(sites)
+	for _, c := range r.clients {
+		c.accounts, c.report = mesh.Pad(c.accounts, sites), c.report.Padded(sites)
+	}
+}
+
+func (l *leadState) widen(sites int) {
+	l.probes, l.resized, l.peak = mesh.Pad(l.probes, sites), mesh.Pad(l.resized, sites), mesh.Pad(l.peak, sites)
+	p := &l.prober
+	p.owed, p.widths = mesh.Pad(p.owed, sites), mesh.Pad(p.widths, sites)
+	p.probed, p.settled = mesh.Pad(p.probed, sites), mesh.Pad(p.settled, sites)
+}

@@ -59,3 +59,28 @@ overlapping views of one buffer, with values at the largest and smallest that ea
 takes a future at moments of its own. Ranks abort before any call, take real signals at random times, or have an exception
 raised before any line of the package. After every failure and at the end, all memory is compared with Gloo's run without
 faults: exactly, except for sums that can round, products and averages of floats, which are within a bound of Gloo's in float64.
+
+| run | result |
+| --- | --- |
+| seeds 1 to 10,008, at b9f8dc8 | all agree, through 4,730 aborts and 8,279 signals; 397 s on a busy machine |
+| seeds 20,001 to 30,008, at bc4ced7 | all agree; 269 s |
+| 150 programs on PyTorch 2.11 | all agree |
+| planted: outputs put back in the wrong order | caught at seed 8 |
+| planted: steps behind a failed one are taken | caught at seed 14 |
+| planted: a lone call is complete before its commit | caught at seed 84 |
+
+The campaign found nothing that the design had missed. Reading did: I had entered inference mode on the two threads with an
+object that nothing kept alive, and a future asked for in a backward pass's last callbacks, as DDP does with
+`static_graph`, would have waited for itself.
+
+## The cost
+
+An all-reduce in a job of one site, which leaves only the client and the agent; medians of two runs each, taken alternately
+on a machine with a load of 60 to 80 on 32 cores:
+
+| bytes | before | after |
+| --- | --- | --- |
+| 16 | 0.41 and 0.39 ms | 3.8 and 1.9 ms |
+| 79 MB | 76 and 60 ms | 62 and 55 ms |
+
+Passing a call between threads costs a few milliseconds there, beside a commit of tens or hundreds. `make bench-torch` has not been run again.

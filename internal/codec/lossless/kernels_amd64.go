@@ -1,0 +1,66 @@
+//go:build !purego
+
+package lossless
+
+import "golang.org/x/sys/cpu"
+
+var useAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+
+// For each mask of eight bytes, closeUp is the shuffle that brings those marked to
+// the front, and openOut the one that puts them back, with zeros between.
+var closeUp, openOut = func() (closeUp, openOut [256][8]byte) {
+	const zero = 0x80
+	for mask := range 256 {
+		marked := byte(0)
+		for i := range byte(8) {
+			openOut[mask][i] = zero
+			if mask>>i&1 != 0 {
+				closeUp[mask][marked], openOut[mask][i] = i, marked
+				marked++
+			}
+		}
+	}
+	return closeUp, openOut
+}()
+
+func split(planes *[4]plane, at int, src []byte) {
+	if useAVX2 {
+		splitAVX2(&planes[0][at], src)
+	} else {
+		splitPortable(planes, at, src)
+	}
+}
+
+func merge(dst []byte, planes *[4]plane, at int) {
+	if useAVX2 {
+		mergeAVX2(dst, &planes[0][at])
+	} else {
+		mergePortable(dst, planes, at)
+	}
+}
+
+func sift(codes []byte, p *plane, s *sieve) int {
+	if useAVX2 {
+		return siftAVX2(codes, p, s, &closeUp)
+	}
+	return siftPortable(codes, p, s)
+}
+
+func unsift(p *plane, codes []byte, fallen *plane, s *sieve) int {
+	if useAVX2 {
+		return unsiftAVX2(p, codes, fallen, s, &openOut)
+	}
+	return unsiftPortable(p, codes, fallen, s)
+}
+
+//go:noescape
+func splitAVX2(planes *byte, src []byte)
+
+//go:noescape
+func mergeAVX2(dst []byte, planes *byte)
+
+//go:noescape
+func siftAVX2(codes []byte, p *plane, s *sieve, shuffles *[256][8]byte) int
+
+//go:noescape
+func unsiftAVX2(p *plane, codes []byte, fallen *plane, s *sieve, shuffles *[256][8]byte) int

@@ -3,7 +3,6 @@ module github.com/braid-net/braid
 go 1.26.0
 
 require (
-	github.com/klauspost/compress v1.21.0
 	github.com/klauspost/reedsolomon v1.14.2
 	github.com/spf13/cobra v1.10.2
 	github.com/vishvananda/netlink v1.3.1

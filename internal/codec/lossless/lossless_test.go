@@ -2,6 +2,7 @@ package lossless
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"maps"
@@ -174,43 +175,28 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// contender is a way to code a chunk.
-type contender struct {
-	encode func(dst, src []byte, f16 bool) []byte
-	decode func(dst, code []byte) error
-}
-
-var contenders = func() map[string]contender {
-	c := new(Coder)
-	return map[string]contender{"sieves": {decode: c.Decode, encode: func(dst, src []byte, f16 bool) []byte {
-		n, _ := c.Encode(dst, src, f16, len(src))
-		return dst[:n]
-	}}}
-}()
-
 func BenchmarkCode(b *testing.B) {
 	all := samples(b)
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		for way, c := range contenders {
-			s, buffer := all[name], make([]byte, chunkSize+Overhead)
-			chunks, codes, coded := slices.Collect(slices.Chunk(s.data, chunkSize)), [][]byte(nil), 0
-			for _, chunk := range chunks {
-				codes = append(codes, bytes.Clone(c.encode(buffer, chunk, s.f16)))
-				coded += len(codes[len(codes)-1])
-			}
-			measure := func(verb string, do func(i int)) {
-				b.Run(name+"/"+way+"/"+verb, func(b *testing.B) {
-					b.SetBytes(int64(len(s.data)))
-					for b.Loop() {
-						for i := range chunks {
-							do(i)
-						}
-					}
-					b.ReportMetric(float64(coded)/float64(len(s.data)), "ratio")
-				})
-			}
-			measure("encode", func(i int) { c.encode(buffer, chunks[i], s.f16) })
-			measure("decode", func(i int) { _ = c.decode(buffer[:len(chunks[i])], codes[i]) })
+		s, c, buffer := all[name], new(Coder), make([]byte, chunkSize+Overhead)
+		chunks, codes, coded := slices.Collect(slices.Chunk(s.data, chunkSize)), [][]byte(nil), 0
+		for _, chunk := range chunks {
+			n, _ := c.Encode(buffer, chunk, s.f16, len(chunk))
+			codes = append(codes, bytes.Clone(buffer[:n]))
+			coded += cmp.Or(n, len(chunk))
 		}
+		measure := func(verb string, do func(i int)) {
+			b.Run(name+"/"+verb, func(b *testing.B) {
+				b.SetBytes(int64(len(s.data)))
+				for b.Loop() {
+					for i := range chunks {
+						do(i)
+					}
+				}
+				b.ReportMetric(float64(coded)/float64(len(s.data)), "ratio")
+			})
+		}
+		measure("encode", func(i int) { c.Encode(buffer, chunks[i], s.f16, len(chunks[i])) })
+		measure("decode", func(i int) { _ = c.Decode(buffer[:len(chunks[i])], codes[i]) })
 	}
 }

@@ -31,6 +31,7 @@ import (
 
 	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/contact"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/endpoint"
 	"github.com/braid-net/braid/internal/lan"
@@ -94,7 +95,11 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 		return nil, err
 	}
 	e.closed, e.stop = context.WithCancel(context.Background())
-	relays := lan.Dial(e.closed, node, o.log, lan.Handler{
+	book := contact.NewBook(node, o.log)
+	stopRaising := drive.Every(contact.Period, func() {
+		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Uplink.Findings, e.core.Uplink.Table.Revision()) })
+	})
+	relays := lan.Dial(e.closed, node, book, lan.Handler{
 		Attach: func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
 		Receive: func(id uint8, f *wire.Frame) {
 			e.core.FromRelay(e.driver.Lock(), id, f)
@@ -113,6 +118,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 			relays.Follow(c)
 		})
 		relays.Wait()
+		stopRaising()
 		stopAdmin()
 	})
 	return e, nil

@@ -31,6 +31,8 @@ GLOO = "gloo-ring:8"
 LARKSPUR_RAW_S = 2.80
 # Mixed scenarios take seeds this far from the calm ones, so that they are other networks.
 MIXED_SEEDS_FROM = 1000
+# The sites that jobs leave out: the last, the controller's, and half. The floor is that of the links among the rest.
+SUBSETS = {"subset-last": "seoul", "subset-first": "oregon", "subset-half": "virginia,frankfurt,seoul"}
 
 
 @dataclass
@@ -174,6 +176,8 @@ def variants(seeds):
         "relays-4": Variant(embedded("larkspur"), ["--scale", "25", "--hosts", "2", "--relays", "4"]),
         "relays-40": Variant(embedded("larkspur"), ["--scale", "25", "--hosts", "2", "--relays", "40"]),
     }
+    for name, sites in SUBSETS.items():
+        found[name] = Variant(embedded("larkspur"), ["--without", sites], raw=True)
     for name in ("herd", "herd-swing"):
         found[name].traced = SPARE_LINKS
         found[f"{name}-greedy"] = Variant(embedded(name), ["--greedy"], traced=SPARE_LINKS)
@@ -209,6 +213,15 @@ def fault_cost(step, extra):
         return None
 
     return Target("storm", f"storm: step {step}", f"no faults + {extra} s", ["storm", "storm-no-faults"], judge)
+
+
+def every_step_near_floor(group, variant, times, plus):
+    def judge(r):
+        """Returns the step that comes nearest to its own limit, or goes furthest beyond it."""
+        steps = [(step["sync_s"], times * step["floor_s"] + plus) for step in r["steps"]]
+        return max(steps, key=lambda step: step[0] - step[1])
+
+    return Target(group, f"{variant}: worst step", f"{times} x its floor + {plus} s", [variant], judge)
 
 
 def wan_ratio(r):
@@ -332,6 +345,7 @@ def targets(seeds):
         near_floor("storm", "storm", 2, 1),
         *(fault_cost(step, extra) for step, extra in ((1, 1), (2, 1), (3, 1), (4, 2), (8, 1))),
         overflow("storm", "storm", 3),
+        *(every_step_near_floor("subset", name, 1.5, 0.5) for name in SUBSETS),
         near_floor("skewed", "skewed", 1.7, 0.7),
         against("skewed", "skewed", "skewed-ring", 1.05),
         overflow("skewed", "skewed", 3),

@@ -49,9 +49,9 @@ groups:
         annotations:
           summary: "{{ $labels.site }} hears no controller, so its traffic is not optimised"
       # Nodes confirm a diagnosis before they report it, so these two need not wait.
-      # The codes left out have patient rules of their own, above.
+      # The codes left out have patient rules of their own.
       - alert: BraidError
-        expr: max by (code, subject) (braid_diagnosis{severity="error", code!~"site_unreachable|link_down|relay_down|controller_absent|host_silent"})
+        expr: max by (code, subject) (braid_diagnosis{severity="error", code!~"site_unreachable|link_down|relay_down|controller_absent|host_silent|job_stalled"})
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.subject }}: {{ $labels.code }}; braid status says more"
@@ -60,6 +60,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.subject }}: {{ $labels.code }}; braid status says more"
+      - alert: BraidJobStalled
+        # One site may pause for a checkpoint.
+        expr: max by (subject) (max_over_time(braid_diagnosis{code="job_stalled"}[20s]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "a job is stalled, waiting for {{ $labels.subject }}"
       - alert: BraidStepsSlow
         expr: braid_last_step_sync_seconds > 2 * (braid_last_step_floor_seconds > 0) + 1 and increase(braid_steps_total[5m]) > 0
         for: 10m

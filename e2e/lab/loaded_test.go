@@ -21,6 +21,7 @@ import (
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab"
 	"github.com/braid-net/braid/internal/lab/cluster"
+	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/watch"
 )
 
@@ -35,13 +36,18 @@ type loaded struct {
 
 func startLoaded(t *testing.T, flags ...string) *loaded {
 	t.Helper()
+	return startLoadedOn(t, triangle(), flags...)
+}
+
+func startLoadedOn(t *testing.T, sc *scenario.Scenario, flags ...string) *loaded {
+	t.Helper()
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	free.Close()
 	l := &loaded{t: t, page: "http://" + free.Addr().String(), report: filepath.Join(t.TempDir(), "report.json")}
-	l.running = start(t, "ready in", slices.Concat(flagsFor(t, triangle()),
+	l.running = start(t, "ready in", slices.Concat(flagsFor(t, sc),
 		[]string{"--steps", "100000", "--values", "mixed", "--page", free.Addr().String(), "--report", l.report}, flags)...)
 	if l.first = l.describe(t); l.first.Unshaped != "" {
 		t.Skip("nodes have no machines of their own: ", l.first.Unshaped)
@@ -134,7 +140,13 @@ func (l *loaded) operate(args ...string) {
 
 func (l *loaded) editCluster(edit func(*config.Cluster)) {
 	l.t.Helper()
-	c, err := config.LoadCluster(filepath.Join(l.first.Dir, "controller", "cluster.yaml"))
+	l.publish(l.first.Dir, edit)
+}
+
+// publish edits the cluster file, and runs braid init on a directory.
+func (l *loaded) publish(dir string, edit func(*config.Cluster)) {
+	l.t.Helper()
+	c, err := config.LoadCluster(filepath.Join(dir, "controller", "cluster.yaml"))
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -147,7 +159,7 @@ func (l *loaded) editCluster(edit func(*config.Cluster)) {
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	l.operate("init", file, "--out", l.first.Dir)
+	l.operate("init", file, "--out", dir)
 }
 
 func (l *loaded) awaitLog(node, words string) {

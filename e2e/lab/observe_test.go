@@ -133,6 +133,7 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	all.WriteString("braid_diagnosis") // which has no sample while all is well; awaitNamed sees it
 	mustContain(t, all.String(), metricName.FindAllString(string(text), -1)...)
 
 	dir := t.TempDir()

@@ -65,7 +65,7 @@ func Run(ctx context.Context, endpoint *braid.Endpoint, opts Options, out Output
 	if err != nil {
 		return err
 	}
-	r := &runner{Options: opts, log: log, out: out, sites: len(hosts), position: endpoint.Addr().Host}
+	r := &runner{Options: opts, log: log, out: out, sites: len(hosts), position: endpoint.Addr().Host - opts.FirstHost}
 	r.hosts = len(hosts[endpoint.Addr().Site])
 	// Listening before joining means that nobody dials too soon.
 	if r.streams, err = listen(endpoint, opts.Streams, hosts, log); err != nil {

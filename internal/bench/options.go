@@ -31,7 +31,8 @@ type Options struct {
 	Values              string
 	Streams             []StreamSet
 	Sites               []string // none means all
-	Hosts               int      // the first this many at each site; 0 means all
+	FirstHost           int      // the lowest at each site that takes part
+	Hosts               int      // this many at each site; 0 means all
 	Gap, Lead, Timeout  time.Duration
 }
 
@@ -93,7 +94,7 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 		return nil, errors.New("a range of sizes needs -b above 0 and -f above 1")
 	case o.Iterations < 1 || o.Warmups < 0:
 		return nil, errors.New("-n must be at least 1, and -w at least 0")
-	case o.Rings < 0 || o.Rings > maxCount || o.Hosts < 0 || !(o.Skew >= 0):
+	case o.Rings < 0 || o.Rings > maxCount || o.Hosts < 0 || o.FirstHost < 0 || !(o.Skew >= 0):
 		return nil, fmt.Errorf("--rings, --hosts and --skew must not be negative, nor --rings above %d", maxCount)
 	}
 	hosts := map[string][]int{}
@@ -101,7 +102,7 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 		if len(o.Sites) > 0 && !slices.Contains(o.Sites, site.Name) {
 			continue
 		}
-		for id := 0; id < site.Hosts && (o.Hosts == 0 || id < o.Hosts); id++ {
+		for id := o.FirstHost; id < site.Hosts && (o.Hosts == 0 || id < o.FirstHost+o.Hosts); id++ {
 			hosts[site.Name] = append(hosts[site.Name], id)
 		}
 	}
@@ -115,7 +116,7 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 		}
 	}
 	if !slices.Contains(hosts[self.Site], self.Host) {
-		return nil, fmt.Errorf("--sites and --hosts leave out this host, %s/%d", self.Site, self.Host)
+		return nil, fmt.Errorf("--sites, --first-host and --hosts leave out this host, %s/%d", self.Site, self.Host)
 	}
 	return hosts, nil
 }

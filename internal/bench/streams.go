@@ -71,8 +71,8 @@ func listen(endpoint *braid.Endpoint, sets []StreamSet, hosts map[string][]int, 
 	self, index := endpoint.Addr(), 0
 	for _, set := range sets {
 		for _, length := range divide(set.Bytes, set.Count, set.Skew) {
-			to := braid.Addr{Site: set.To, Host: index % len(hosts[set.To]), Port: streamPort}
-			if set.From == self.Site && index%len(hosts[set.From]) == self.Host {
+			to := braid.Addr{Site: set.To, Host: hosts[set.To][index%len(hosts[set.To])], Port: streamPort}
+			if set.From == self.Site && hosts[set.From][index%len(hosts[set.From])] == self.Host {
 				s.outgoing = append(s.outgoing, flow{index: uint32(index), to: to.String(), length: length})
 			}
 			if to.Site == self.Site && to.Host == self.Host {

@@ -52,6 +52,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.IntVar(&options.Steps, "steps", 0, "steps to run (default: the scenario's)")
 	flags.Float64Var(&computeS, "compute", 0, "`seconds` of silence between steps (default: the scenario's)")
 	flags.StringVar(&options.Schedule, "schedule", "auto", "how to all-reduce: auto, ring or trees")
+	flags.StringSliceVar(&options.Without, "without", nil, "`sites` that the job leaves out; they keep their relays and hosts")
 	flags.StringVar(&options.DType, "dtype", "", "f32, bf16 or f16 (default: the scenario's)")
 	flags.StringVar((*string)(&options.Values), "values", "", valuesUsage+" (default: floats, or mixed if the scenario has faults)")
 	flags.BoolVar(&options.Reproducible, "reproducible", false, "ask for the same bits whatever the network does")

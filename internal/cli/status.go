@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -54,7 +53,7 @@ func (q *inquiry) look(f func(*watch.Watcher, watch.Sight) error) error {
 	if err != nil {
 		return err
 	}
-	watcher := watch.Attach(node, new(net.Dialer), slog.Default())
+	watcher := watch.Attach(node, nil, slog.Default())
 	defer watcher.Close()
 	ctx, cancel := context.WithTimeout(q.Context(), secure.HandshakeTime)
 	defer cancel()

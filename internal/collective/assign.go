@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -83,8 +84,10 @@ func (s *Step) assign(now time.Time) {
 	}
 	j := s.job
 	room := s.unassigned + 1
-	if k := j.packing(); k != nil && j.cfg.Schedule != Ring {
-		window := max(int(s.share(now)*k.Rate*(2*k.Latency+lookahead).Seconds()), 2*littleBytes)
+	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
+	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
+		rate, latency := s.pace(now)
+		window := max(int(min(s.share(now)*rate*(2*latency+lookahead).Seconds(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
 			if room = free; room < window/assignBatches {
 				return

@@ -57,10 +57,13 @@ type Job struct {
 	early   map[opName][]message
 	watched []mesh.Host
 	planned bool // a controller has been alive since the job began
+	created time.Time
+	stall   stallWatch
 
 	// Without a controller.
 	ownMix     *mesh.Packing // see improvise
 	improvised time.Time
+	ringPace   ringPace
 
 	chooser chooser
 	turn    int // the root of the next slice of a ring
@@ -83,7 +86,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	if cfg.SliceSize == 0 {
 		cfg.SliceSize = DefaultSliceSize
 	}
-	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[opName][]message)}
+	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, created: now, early: make(map[opName][]message)}
 	if e.job(j.id) != nil {
 		return nil, ErrJoined
 	}
@@ -102,6 +105,8 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		Send: func(to mesh.Host, msg []byte) { e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg) },
 	}, now)
 	e.jobs = append(e.jobs, j)
+	e.transport.Uplink.ReportSoon() // so that the controller plans for these sites before the first step
+	e.transport.TickBy(now)
 	// Meet the likely peers now, so that the first step does not wait for it.
 	j.Prepare(now, uint32(slices.Index(cfg.Hosts[j.rank], self)))
 	j.settle(now)
@@ -155,7 +160,8 @@ func (j *Job) Ledger() Ledger { return j.ledger }
 func (j *Job) Begin(now time.Time) *Step {
 	view, ok := j.ledger.View()
 	j.next = j.ledger.Skip(j.next)
-	if !j.joined || j.step != nil || j.next == j.ledger.Next() && !ok {
+	j.stall.blocked = !j.joined || j.step != nil || (j.next == j.ledger.Next() && !ok)
+	if j.stall.blocked {
 		return nil
 	}
 	s := newStep(j, view, j.next, now)
@@ -206,6 +212,7 @@ func (j *Job) tick(now time.Time) {
 		f.tick(now)
 	}
 	j.settle(now)
+	j.watchForStall(now)
 }
 
 // settle acts on whatever the last input has changed.

@@ -14,6 +14,12 @@ const (
 	HostSilent       mesh.Code = "host_silent"
 
 	// These are raised by nodes.
+	FileDiffers mesh.Code = "cluster_file_differs"
+	FileOld     mesh.Code = "cluster_file_old"
+	FileIgnored mesh.Code = "cluster_file_ignored"
+	BlackHole   mesh.Code = "mtu_black_hole"
+	UDPBlocked  mesh.Code = "udp_blocked"
+	JobStalled  mesh.Code = "job_stalled"
 )
 
 type advice struct {
@@ -29,4 +35,10 @@ var catalogue = map[mesh.Code]advice{
 	LinkMishap:       {Warning, "the lanes repair this; tell the link's provider"},
 	ControllerAbsent: {Error, "start braid controller again; it needs only its folder"},
 	HostSilent:       {Error, "restart the host's agent or trainer"},
+	FileDiffers:      {Error, "give it the cluster.yaml that braid init last wrote, and restart it if its site ids were wrong"},
+	FileOld:          {Warning, "copy the cluster.yaml that braid init last wrote into its folder"},
+	FileIgnored:      {Warning, "copy the cluster.yaml that braid init last wrote into its folder, or stop the node if it has been removed"},
+	BlackHole:        {Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries"},
+	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
+	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
 }

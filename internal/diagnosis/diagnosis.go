@@ -81,6 +81,12 @@ func Subject(s mesh.Subject, site string) string {
 		return fmt.Sprintf("host %s/%d", site, s.ID)
 	case mesh.ControllerRole:
 		return "the controller"
+	case mesh.OperatorRole:
+		return fmt.Sprintf("operator %s/%d", site, s.ID)
+	case mesh.LinksRole:
+		return "the links from " + site
+	case mesh.LANRole:
+		return "the network inside " + site
 	}
 	return site
 }
@@ -110,14 +116,4 @@ func (l *Log) Update(log *slog.Logger, problems []Problem) {
 
 func has(problems []Problem, p Problem) bool {
 	return slices.ContainsFunc(problems, func(other Problem) bool { return other.Key() == p.Key() })
-}
-
-// Merge adds to problems those of more that it lacks.
-func Merge(problems, more []Problem) []Problem {
-	for _, p := range more {
-		if !has(problems, p) {
-			problems = append(problems, p)
-		}
-	}
-	return problems
 }

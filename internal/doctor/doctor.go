@@ -64,7 +64,7 @@ const lookTime = 2 * time.Second
 // cluster passes on what the running cluster says is wrong with it. That is only
 // a warning here, since this node may be able to work all the same.
 func cluster(ctx context.Context, node *config.Node) []Finding {
-	watcher := watch.Attach(node, new(net.Dialer), slog.New(slog.DiscardHandler))
+	watcher := watch.Attach(node, nil, slog.New(slog.DiscardHandler))
 	defer watcher.Close()
 	ctx, cancel := context.WithTimeout(ctx, lookTime)
 	defer cancel()

@@ -45,7 +45,7 @@ func greet(ctx context.Context, node *config.Node, site string, relay config.Rel
 	if site == node.Site {
 		addr, purpose = relay.LAN, secure.Watch
 	}
-	conn, err := secure.Dial(ctx, node.Credentials, addr, want, purpose)
+	conn, err := secure.Call{From: node, To: want, Addr: addr, Purpose: purpose}.Dial(ctx)
 	if err == nil {
 		return conn.Close()
 	}
@@ -86,7 +86,10 @@ func remedy(err error) string {
 	_, version := errors.AsType[*secure.VersionError](err)
 	_, name := errors.AsType[*net.DNSError](err)
 	dial, _ := errors.AsType[*net.OpError](err)
+	_, file := errors.AsType[*secure.FileError](err)
 	switch {
+	case file:
+		return "give both nodes the cluster.yaml that braid init last wrote, and restart one whose site ids were wrong"
 	case version:
 		return "upgrade the older node"
 	case name:
@@ -96,9 +99,9 @@ func remedy(err error) string {
 	case dial != nil && dial.Op == "dial":
 		return "check that the machine is up, and open the relay's port in its firewall for TCP and UDP"
 	case errors.Is(err, context.DeadlineExceeded):
-		return "the port is open but nothing answers: restart that relay if it is stuck"
+		return "the port is open but nothing answers, even to the smallest packets: see whether that relay is paused or stuck"
 	case strings.Contains(err.Error(), "certificate"):
 		return "check both clocks and braid cert show, and that both folders came from the same braid init"
 	}
-	return "give that relay the newest cluster.yaml, which must list this node; its log at --log-level debug says why it refused"
+	return "read that relay's log, at --log-level debug if need be"
 }

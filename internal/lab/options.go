@@ -38,7 +38,8 @@ type Options struct {
 	Setup
 	Rings, Steps int
 	ComputeS     *float64
-	Schedule     string // "auto", "ring" or "trees"
+	Schedule     string   // "auto", "ring" or "trees"
+	Without      []string // sites that the job leaves out; their hosts run idle agents
 	DType        string
 	Values       gradient.Values // default: floats, or mixed if the scenario has faults
 	Reproducible bool
@@ -144,6 +145,12 @@ func (o *Options) load() (*scenario.Scenario, error) {
 	}
 	if sc.Job.MinSites > 0 || sc.Job.StateBytes > 0 {
 		return nil, errors.New("job.min_sites, job.state_bytes: the lab cannot run elastic jobs yet; remove them")
+	}
+	for _, site := range o.Without {
+		_, known := sc.SiteIndex(site)
+		if !known || len(sc.Streams) > 0 || len(sc.Without(o.Without...).Sites) == 0 {
+			return nil, fmt.Errorf("--without %s: name some of the sites of a scenario that has no streams", site)
+		}
 	}
 	sc.Job.DType = cmp.Or(o.DType, sc.Job.DType)
 	sc.Job.Rings, sc.Job.Steps = cmp.Or(o.Rings, sc.Job.Rings), cmp.Or(o.Steps, sc.Job.Steps)

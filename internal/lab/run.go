@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ const (
 // runner is one run. Only Run's goroutine changes it.
 type runner struct {
 	options  *Options
+	whole    *scenario.Scenario // with the sites that the job leaves out
 	scenario *scenario.Scenario
 	cluster  *cluster.Cluster
 	crew     *crew
@@ -66,15 +68,16 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 
 func runCluster(ctx context.Context, options Options) (*Report, error) {
 	began := time.Now()
-	sc, err := options.load()
+	whole, err := options.load()
 	if err != nil {
 		return nil, err
 	}
+	sc := whole.Without(options.Without...)
 	work, err := workloadOf(sc, &options)
 	if err != nil {
 		return nil, err
 	}
-	r := &runner{options: &options, scenario: sc, random: rand.New(rand.NewPCG(options.Network.Seed, 0))}
+	r := &runner{options: &options, whole: whole, scenario: sc, random: rand.New(rand.NewPCG(options.Network.Seed, 0))}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if r.tracer, err = newTracer(options.TraceFile); err != nil {
@@ -113,7 +116,7 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 }
 
 func (r *runner) start(ctx context.Context) error {
-	options := r.options.clusterOptions(r.scenario)
+	options := r.options.clusterOptions(r.whole)
 	if r.options.contest != nil {
 		options.Shared, options.Index = r.options.contest.network, r.options.clusterIndex
 	}
@@ -123,6 +126,9 @@ func (r *runner) start(ctx context.Context) error {
 		return err
 	}
 	options.HostCommand = func(c *cluster.Cluster, host *cluster.Node) []string {
+		if slices.Contains(r.options.Without, host.Site) {
+			return cluster.Agents(c, host)
+		}
 		return []string{c.Binary(), "lab", "worker", host.File, filepath.Join(c.Dir(), workerSocket)}
 	}
 	var err error

@@ -14,6 +14,10 @@ func workloadOf(sc *scenario.Scenario, o *Options) (*workload.Workload, error) {
 		Seed: o.Network.Seed, DType: sc.Job.DType, Values: o.Values, Backward: scenario.Seconds(sc.Job.BackwardS),
 		Schedule: o.Schedule, Reproducible: o.Reproducible,
 	}
+	work.Hosts = map[string][]int{}
+	for _, host := range hostsOf(sc.Sites...) {
+		work.Hosts[host.Site] = append(work.Hosts[host.Site], host.ID)
+	}
 	if sc.Job.Bytes > 0 {
 		format, err := gradient.ParseFormat(sc.Job.DType)
 		if err != nil {

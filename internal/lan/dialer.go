@@ -2,8 +2,6 @@ package lan
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/contact"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/secure"
@@ -28,23 +27,23 @@ const (
 type Handler struct {
 	Attach  func(relay uint8, port uplink.Port) // with a nil port when the connection ends
 	Receive func(relay uint8, f *wire.Frame)    // keeps the frame
-	// Watch, if set, attaches through it and only to look: see secure.Watch.
-	Watch secure.Dialer
+	Watch   bool                                // attach only to look: see secure.Watch
+	Dialer  secure.Dialer                       // may be nil
 }
 
 // Dialer keeps a node connected to every relay of its site but itself.
 type Dialer struct {
 	node    *config.Node
 	handler Handler
-	log     *slog.Logger
+	book    *contact.Book
 	ctx     context.Context
 	running map[config.Relay]func() // stops one, and waits for it
 	wg      sync.WaitGroup
 }
 
 // Dial starts connecting to the relays of node.Cluster, until ctx ends.
-func Dial(ctx context.Context, node *config.Node, log *slog.Logger, h Handler) *Dialer {
-	d := &Dialer{node: node, handler: h, log: log, ctx: ctx, running: make(map[config.Relay]func())}
+func Dial(ctx context.Context, node *config.Node, book *contact.Book, h Handler) *Dialer {
+	d := &Dialer{node: node, handler: h, book: book, ctx: ctx, running: make(map[config.Relay]func())}
 	d.Follow(node.Cluster)
 	return d
 }
@@ -62,7 +61,7 @@ func (d *Dialer) Follow(c *config.Cluster) {
 	}
 	for _, r := range c.Site(site).Relays {
 		id := pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}
-		if d.running[r] != nil || id == d.node.Identity && d.handler.Watch == nil {
+		if d.running[r] != nil || (id == d.node.Identity && !d.handler.Watch) {
 			continue
 		}
 		ctx, cancel := context.WithCancel(d.ctx)
@@ -79,17 +78,18 @@ func (d *Dialer) Follow(c *config.Cluster) {
 func (d *Dialer) Wait() { d.wg.Wait() }
 
 func (d *Dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
-	warned := false
+	call := secure.Call{From: d.node, To: relay, Addr: addr, Purpose: secure.Attach, Dialer: d.handler.Dialer}
+	if d.handler.Watch {
+		call.Purpose = secure.Watch
+	}
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, lastRetry) {
-		conn, err := d.dial(ctx, relay, addr)
-		if err == nil {
-			wait, warned = firstRetry, false
-			err = d.serve(ctx, uint8(relay.ID), conn)
+		conn, err := call.Dial(ctx)
+		if ctx.Err() == nil {
+			d.book.Note(time.Now(), relay, err)
 		}
-		_, mismatch := errors.AsType[*secure.VersionError](err)
-		if (wait == lastRetry || mismatch) && !warned && ctx.Err() == nil {
-			warned = true
-			d.log.Warn("cannot reach a relay of this site; still trying", "relay", relay.String(), "error", err)
+		if err == nil {
+			wait = firstRetry
+			d.serve(ctx, call, conn)
 		}
 		select {
 		case <-ctx.Done():
@@ -98,15 +98,16 @@ func (d *Dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
 	}
 }
 
-func (d *Dialer) dial(ctx context.Context, relay pki.Identity, addr string) (*secure.Conn, error) {
-	if d.handler.Watch != nil {
-		return secure.DialWith(ctx, d.handler.Watch, d.node.Credentials, addr, relay, secure.Watch)
-	}
-	return secure.Dial(ctx, d.node.Credentials, addr, relay, secure.Attach)
-}
-
-func (d *Dialer) serve(ctx context.Context, relay uint8, conn *secure.Conn) error {
+func (d *Dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer conn.Guard(ctx, d.node.Credentials)()
+	if conn.Narrowed > 0 {
+		d.wg.Go(func() {
+			d.recheck(ctx, call)
+			cancel() // to dial again, with full segments
+		})
+	}
 	// TCP would take minutes to give up on a relay that has vanished.
 	var heard atomic.Bool
 	heard.Store(true) // the first beat may come at once
@@ -124,11 +125,11 @@ func (d *Dialer) serve(ctx context.Context, relay uint8, conn *secure.Conn) erro
 			}
 		}
 	}()
-	port := NewPort(conn)
+	port, relay := NewPort(conn), uint8(call.To.ID)
 	d.handler.Attach(relay, port)
 	defer d.handler.Attach(relay, nil)
-	return port.Run(func(f *wire.Frame) {
+	_ = port.Run(func(f *wire.Frame) {
 		heard.Store(true)
 		d.handler.Receive(relay, f)
-	})
+	}) // if the relay has gone for good, the next dial says so
 }

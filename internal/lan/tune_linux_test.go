@@ -40,11 +40,11 @@ func attach(t *testing.T) (atRelay, atHost *secure.Conn) {
 	go func() {
 		raw, err := listener.Accept()
 		if err == nil {
-			atRelay, err = secure.Accept(t.Context(), relay.Credentials, raw, func(pki.Identity, secure.Purpose) error { return nil })
+			atRelay, err = secure.Accept(t.Context(), relay, raw, func(pki.Identity, secure.Purpose) error { return nil })
 		}
 		accepted <- err
 	}()
-	atHost, err = secure.Dial(t.Context(), host.Credentials, listener.Addr().String(), relay.Identity, secure.Attach)
+	atHost, err = secure.Call{From: host, To: relay.Identity, Addr: listener.Addr().String(), Purpose: secure.Attach}.Dial(t.Context())
 	check(t, err)
 	check(t, <-accepted)
 	t.Cleanup(func() { atRelay.Close(); atHost.Close() })

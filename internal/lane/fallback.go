@@ -6,63 +6,91 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/wire"
 )
 
-// fallbackTime is how long the preferred lane has to come up alone.
+// fallbackTime is how long the preferred lane has to come up, or back, alone.
 const fallbackTime = time.Second
 
-// Fallback is a preferred lane, and a second that stands in if the first has
-// never worked, for as long as that stays so. It is a Lane.
+// Fallback is a preferred lane, and a second that stands in while the first is down. It is a Lane.
 type Fallback struct {
 	source            Source
 	preferred, second Lane
-	worked            context.Context // ends when the preferred lane first comes up
-	hasWorked         func()
-	standingIn        atomic.Bool
+	changed           drive.Signal // the preferred lane has come up or gone down
+	preferredUp       atomic.Bool
+	secondRuns        atomic.Bool
+
+	mu     sync.Mutex // orders the two lanes' reports; after their locks, before the source's
+	advice [2]Advice  // the last that each was given
 }
 
 // NewFallback makes both lanes, each with its own view of source.
 func NewFallback(source Source, preferred func(Source) (Lane, error), second func(Source) Lane) (*Fallback, error) {
-	f := &Fallback{source: source}
-	f.worked, f.hasWorked = context.WithCancel(context.Background())
-	f.second = second(gate{f, false})
+	f := &Fallback{source: source, changed: drive.NewSignal()}
+	f.second = second(gate{f, secondLane})
 	var err error
-	f.preferred, err = preferred(gate{f, true})
+	f.preferred, err = preferred(gate{f, preferredLane})
 	return f, err
 }
 
 // Run implements Lane.
 func (f *Fallback) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	wg.Go(func() { f.preferred.Run(ctx) })
+	for ctx.Err() == nil {
+		var overdue <-chan time.Time
+		if !f.preferredUp.Load() {
+			overdue = time.After(fallbackTime)
+		}
+		select {
+		case <-ctx.Done():
+		case <-f.changed:
+		case <-overdue:
+			f.standIn(ctx)
+		}
+	}
+	wg.Wait()
+}
+
+// standIn runs the second lane until the preferred one comes up.
+func (f *Fallback) standIn(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	f.secondRuns.Store(true)
+	running.Go(func() { f.second.Run(ctx) })
 	select {
 	case <-ctx.Done():
-	case <-f.worked.Done():
-	case <-time.After(fallbackTime):
-		ctx, cancel := context.WithCancel(ctx)
-		defer context.AfterFunc(f.worked, cancel)()
-		f.standingIn.Store(true)
-		f.second.Run(ctx)
-		f.standingIn.Store(false)
+	case <-f.changed:
 	}
+	cancel()
+	running.Wait()
+	f.secondRuns.Store(false)
 }
+
+// StandingIn reports whether it is the second lane that speaks to the source.
+func (f *Fallback) StandingIn() bool { return f.secondRuns.Load() && !f.preferredUp.Load() }
 
 // Wake implements Lane.
 func (f *Fallback) Wake() {
-	if f.preferred.Wake(); f.standingIn.Load() {
+	f.preferred.Wake()
+	if f.secondRuns.Load() {
 		f.second.Wake()
 	}
 }
 
+const (
+	preferredLane = iota
+	secondLane
+)
+
 // gate lets one of the two lanes speak to the source at a time.
 type gate struct {
 	*Fallback
-	isPreferred bool
+	lane int
 }
 
-func (g gate) open() bool { return g.isPreferred == (g.worked.Err() != nil) }
+func (g gate) open() bool { return (g.lane == secondLane) == g.StandingIn() }
 
 func (g gate) Next(now time.Time, controlOnly bool) *wire.Frame {
 	if !g.open() {
@@ -74,11 +102,14 @@ func (g gate) Next(now time.Time, controlOnly bool) *wire.Frame {
 func (g gate) Return(now time.Time, f *wire.Frame) { g.source.Return(now, f) }
 
 func (g gate) Report(now time.Time, s State) Advice {
-	if g.isPreferred && s.Up {
-		g.hasWorked()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lane == preferredLane && s.Up != g.preferredUp.Load() {
+		g.preferredUp.Store(s.Up)
+		g.changed.Raise()
 	}
-	if !g.open() {
-		return Advice{}
+	if g.open() {
+		g.advice[g.lane] = g.source.Report(now, s)
 	}
-	return g.source.Report(now, s)
+	return g.advice[g.lane]
 }

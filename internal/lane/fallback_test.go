@@ -36,7 +36,7 @@ func (e endless) Report(_ time.Time, s State) Advice {
 	return Advice{}
 }
 
-func TestTheSecondLaneStandsInUntilThePreferredOneWorks(t *testing.T) {
+func TestTheSecondLaneStandsInWheneverThePreferredOneIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := endless{make(chan State, 8)}
 		preferred, second := &puppet{running: make(chan struct{}, 1)}, &puppet{running: make(chan struct{}, 1)}
@@ -54,6 +54,11 @@ func TestTheSecondLaneStandsInUntilThePreferredOneWorks(t *testing.T) {
 		synctest.Wait()
 		if !preferred.carries() || len(second.running) > 0 || (<-source.states).RTT != 1 || len(source.states) > 0 {
 			t.Fatal("the preferred lane has not taken over, or the second reported the lane as down")
+		}
+		preferred.Report(time.Now(), State{})
+		time.Sleep(2 * fallbackTime)
+		if (<-source.states).Up || !second.carries() || !f.StandingIn() {
+			t.Fatal("the second lane does not stand in for one that has stopped working")
 		}
 	})
 }

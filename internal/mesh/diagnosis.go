@@ -39,6 +39,9 @@ const (
 	RelayRole
 	HostRole
 	ControllerRole
+	OperatorRole
+	LinksRole // the links from the site
+	LANRole   // the network inside it
 	Roles
 )
 
@@ -56,10 +59,12 @@ func (d Diagnosis) Same(other Diagnosis) bool {
 // MaxDiagnoses bounds a list. When more than this is wrong at one site, the first will do.
 const MaxDiagnoses = 16
 
-// MergeDiagnoses adds to list those of more that it lacks.
+// MergeDiagnoses adds to list those of more that it lacks, and joins the Sites of the rest.
 func MergeDiagnoses(list, more []Diagnosis) []Diagnosis {
 	for _, d := range more {
-		if len(list) < MaxDiagnoses && !slices.ContainsFunc(list, d.Same) {
+		if i := slices.IndexFunc(list, d.Same); i >= 0 {
+			list[i].Sites |= d.Sites
+		} else if len(list) < MaxDiagnoses {
 			list = append(list, d)
 		}
 	}
@@ -78,17 +83,17 @@ type finding struct {
 	until time.Time
 }
 
-// Raise makes d stand for FindingLife, in place of any that is the Same.
+// Raise makes d stand for FindingLife, in place of any that is the Same and has the same Sites.
 func (f *Findings) Raise(now time.Time, d Diagnosis) { f.RaiseUntil(now, now.Add(FindingLife), d) }
 
 // RaiseUntil is Raise for a trouble that can be checked only rarely.
 func (f *Findings) RaiseUntil(now, until time.Time, d Diagnosis) {
 	f.held = slices.DeleteFunc(f.held, func(old finding) bool { return !now.Before(old.until) })
-	i := slices.IndexFunc(f.held, func(old finding) bool { return d.Same(old.Diagnosis) })
+	i := slices.IndexFunc(f.held, func(old finding) bool { return d.Same(old.Diagnosis) && d.Sites == old.Sites })
 	switch {
 	case i >= 0:
 		f.held[i] = finding{d, until}
-	case len(f.held) < MaxDiagnoses:
+	case len(f.held) < MaxDiagnoses+MaxSites:
 		f.held = append(f.held, finding{d, until})
 	}
 }
@@ -103,7 +108,7 @@ func (f *Findings) Standing(now time.Time) []Diagnosis {
 	var standing []Diagnosis
 	for _, held := range f.held {
 		if now.Before(held.until) {
-			standing = append(standing, held.Diagnosis)
+			standing = MergeDiagnoses(standing, []Diagnosis{held.Diagnosis})
 		}
 	}
 	return standing

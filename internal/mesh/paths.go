@@ -94,6 +94,21 @@ func (w *Work) Add(other Work) {
 	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
 }
 
+// AtRest returns w without its bytes. They are soon out of date, but the rest must
+// last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
+func (w Work) AtRest() Work {
+	rest := Work{Diagnoses: w.Diagnoses, Revision: w.Revision}
+	for _, j := range w.Jobs {
+		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites})
+	}
+	return rest
+}
+
+// SameJobs reports whether both have jobs on the same sets of sites.
+func (w Work) SameJobs(other Work) bool {
+	return slices.EqualFunc(w.Jobs, other.Jobs, func(a, b JobWork) bool { return a.Sites == b.Sites })
+}
+
 // AddJob adds one job's work to w.
 func (w *Work) AddJob(j JobWork) {
 	i, found := slices.BinarySearchFunc(w.Jobs, j, func(a, b JobWork) int { return cmp.Compare(a.Sites, b.Sites) })
@@ -107,4 +122,14 @@ func (w *Work) AddJob(j JobWork) {
 // Busy reports whether any site that can be heard has work.
 func (t Table) Busy() bool {
 	return slices.ContainsFunc(t, func(r Row) bool { return r.Age < RowLife && r.Work.Busy() })
+}
+
+// Revision returns the newest cluster file that any site that can be heard has.
+func (t Table) Revision() (newest uint32) {
+	for _, row := range t {
+		if row.Age < RowLife {
+			newest = max(newest, row.Work.Revision)
+		}
+	}
+	return newest
 }

@@ -2,11 +2,13 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/diagnosis"
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/watch"
 )
@@ -20,6 +22,9 @@ func (r *Relay) health() (h admin.Health) {
 	}
 	r.Inspect(func(now time.Time, core *relay.Relay) {
 		h.Problems = diagnosis.Explain(core.Diagnoses(now), c.SiteName)
+		if slices.ContainsFunc(core.Findings.Standing(now), r.isShutOut) {
+			h.Unready = "its cluster file differs from its peers'"
+		}
 		if c.Controller != nil && !core.Plan().Live(now) {
 			h.Warnings = append(h.Warnings, admin.NoController)
 		}
@@ -30,6 +35,10 @@ func (r *Relay) health() (h admin.Health) {
 		}
 	})
 	return h
+}
+
+func (r *Relay) isShutOut(d mesh.Diagnosis) bool {
+	return d.Code == diagnosis.FileDiffers && d.Subject == r.book.Subject(r.node.Identity)
 }
 
 func (r *Relay) metrics(m *admin.Metrics) {
@@ -67,7 +76,7 @@ func (c *Controller) Admin() admin.Source {
 func (c *Controller) look() (s watch.Sight) {
 	c.Inspect(func(now time.Time, core *controller.Controller) {
 		s = watch.SightOf(now, c.node.Latest(), c.node.SiteID(), core.Uplink)
-		s.Plan = core.Plan()
+		s.Plan, s.Local = core.Plan(), core.Uplink.Findings.Standing(now)
 	})
 	return s
 }

@@ -52,6 +52,10 @@ func issue(t *testing.T) func(name string) *config.Node {
 	}
 }
 
+func dial(t *testing.T, from *config.Node, addr string, to pki.Identity, purpose secure.Purpose) (*secure.Conn, error) {
+	return secure.Call{From: from, To: to, Addr: addr, Purpose: purpose}.Dial(t.Context())
+}
+
 // logLines is a log that a test can wait on.
 type logLines chan string
 
@@ -64,7 +68,7 @@ func (l logLines) Write(line []byte) (int, error) {
 func runGateway(t *testing.T, node *config.Node, errorLog io.Writer) string {
 	t.Helper()
 	node.Listen, node.Cluster.Sites[0].Hosts = "127.0.0.1:0", 1
-	relay, err := NewRelay(node, slog.New(slog.NewTextHandler(errorLog, &slog.HandlerOptions{Level: slog.LevelError})))
+	relay, err := NewRelay(node, slog.New(slog.NewTextHandler(errorLog, &slog.HandlerOptions{Level: slog.LevelWarn})))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,7 +104,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 		{issue(t)("relay-b-0"), 0}, // another authority's
 	} {
 		for purpose := range secure.Watch + 2 {
-			conn, err := secure.Dial(t.Context(), c.node.Credentials, addr, gateway, purpose)
+			conn, err := dial(t, c.node, addr, gateway, purpose)
 			if err == nil {
 				conn.Close()
 			}
@@ -109,7 +113,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 			}
 		}
 	}
-	if _, err := secure.Dial(t.Context(), load("host-a-0").Credentials, addr, pki.Identity{Role: pki.Relay, Site: "b"}, secure.Attach); err == nil {
+	if _, err := dial(t, load("host-a-0"), addr, pki.Identity{Role: pki.Relay, Site: "b"}, secure.Attach); err == nil {
 		t.Error("one relay passed for another")
 	}
 }
@@ -146,8 +150,34 @@ func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}()
-	_, err = secure.Dial(t.Context(), load("relay-a-0").Credentials, listener.Addr().String(), far.Identity, secure.Pair)
+	_, err = dial(t, load("relay-a-0"), listener.Addr().String(), far.Identity, secure.Pair)
 	if _, ok := errors.AsType[*secure.VersionError](err); !ok {
 		t.Errorf("dialling a newer relay gave %v", err)
+	}
+}
+
+func TestFilesThatNumberSitesDifferentlyAreRefusedAtBothEnds(t *testing.T) {
+	load, log := issue(t), make(logLines, 1)
+	addr := runGateway(t, load("relay-a-0"), log)
+
+	ahead := load("relay-b-0")
+	ahead.Cluster.Sites = append(ahead.Cluster.Sites, config.Site{ID: new(5), Name: "c"})
+	conn, err := dial(t, ahead, addr, gateway, secure.Pair)
+	if err != nil {
+		t.Fatalf("a file with one more site was refused: %v", err)
+	}
+	conn.Close()
+
+	swapped := load("host-a-0")
+	sites := swapped.Cluster.Sites
+	sites[0].ID, sites[1].ID = sites[1].ID, sites[0].ID
+	if _, err := dial(t, swapped, addr, gateway, secure.Attach); err == nil || !strings.Contains(err.Error(), "site id 0 is a, not b") {
+		t.Errorf("the host was told: %v", err)
+	}
+	if line := <-log; !strings.Contains(line, "host-a-0") || !strings.Contains(line, "site id 0 is b, not a") {
+		t.Errorf("the relay logged %s", line)
+	}
+	if _, err := dial(t, load("host-a-1"), addr, gateway, secure.Attach); err == nil || !strings.Contains(err.Error(), "host-a-1 is not listed") {
+		t.Errorf("a host that the relay does not list was told: %v", err)
 	}
 }

@@ -42,9 +42,6 @@ type call struct {
 func (c *call) run() {
 	defer c.tell(news{call: c, ended: true})
 	secluded, err := c.greet()
-	if _, mismatch := errors.AsType[*secure.VersionError](err); mismatch {
-		c.relay.log.Error("cannot open a lane", "error", err)
-	}
 	if err != nil {
 		return
 	}
@@ -63,7 +60,11 @@ func (c *call) tell(n news) {
 
 func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, error) {
 	want := pki.Identity{Role: pki.Relay, Site: c.name, ID: c.with.ID}
-	return secure.Dial(ctx, c.relay.node.Credentials, c.with.Addr, want, purpose)
+	conn, err := secure.Call{From: c.relay.node, To: want, Addr: c.with.Addr, Purpose: purpose}.Dial(ctx)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		c.relay.book.Note(time.Now(), want, err)
+	}
+	return conn, err
 }
 
 func (c *call) greet() (secluded byte, err error) {
@@ -111,7 +112,7 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 func (c *call) OpenLane() bool {
 	l, err := c.newLane()
 	if err != nil {
-		c.relay.log.Debug("cannot open a lane", "partner", c.conn.Peer.String(), "error", err)
+		c.relay.log.Warn("cannot open a lane", "partner", c.conn.Peer.String(), "error", err)
 		return false
 	}
 	c.relay.log.Debug("paired", "partner", c.conn.Peer.String())
@@ -134,10 +135,20 @@ func (c *call) newLane() (lane.Lane, error) {
 	if c.relay.cluster.Load().Lanes == config.LanesTCP {
 		return overTCP(c.pairing), nil
 	}
-	return lane.NewFallback(c.pairing, func(source lane.Source) (lane.Lane, error) {
+	var preferred *udp.Lane
+	fallback, err := lane.NewFallback(c.pairing, func(source lane.Source) (_ lane.Lane, err error) {
 		addr := c.conn.Socket().RemoteAddr().(*net.TCPAddr)
-		return udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.laneID, laneKeys(c.conn), source)
+		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.laneID, laneKeys(c.conn), source)
+		return preferred, err
 	}, overTCP)
+	if err != nil {
+		return nil, err
+	}
+	c.carrying.Go(func() {
+		defer c.followMakeshifts(fallback, preferred)()
+		<-c.ctx.Done()
+	})
+	return fallback, nil
 }
 
 // laneKeys derives a UDP lane's keys from the connection that paired its relays.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/contact"
 	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lan"
@@ -48,7 +49,11 @@ func (c *Controller) Inspect(f func(now time.Time, core *controller.Controller))
 // Run publishes plans until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	defer c.driver.Stop()
-	relays := lan.Dial(ctx, c.node, c.log, lan.Handler{
+	book := contact.NewBook(c.node, c.log)
+	defer drive.Every(contact.Period, func() {
+		c.driver.Do(func(now time.Time) { book.Raise(now, &c.core.Uplink.Findings, c.core.Uplink.Table.Revision()) })
+	})()
+	relays := lan.Dial(ctx, c.node, book, lan.Handler{
 		Attach: func(id uint8, port uplink.Port) {
 			c.driver.Do(func(time.Time) { c.core.Uplink.Attach(id, port) })
 		},

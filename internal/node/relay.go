@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/contact"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lan"
 	"github.com/braid-net/braid/internal/lane/tcp"
@@ -36,6 +37,7 @@ type Relay struct {
 	node     *config.Node
 	site     mesh.Site
 	log      *slog.Logger
+	book     *contact.Book
 	cluster  atomic.Pointer[config.Cluster]
 	listener net.Listener
 	packets  *udp.Server
@@ -52,7 +54,7 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	if node.Role != pki.Relay {
 		return nil, fmt.Errorf("%v is not a relay: give a relay's node file", node.Identity)
 	}
-	r := &Relay{node: node, site: node.SiteID(), log: log}
+	r := &Relay{node: node, site: node.SiteID(), log: log, book: contact.NewBook(node, log)}
 	var err error
 	if r.listener, err = net.Listen("tcp", node.Listen); err != nil {
 		return nil, fmt.Errorf("%v: %w", node.Identity, err)
@@ -82,7 +84,7 @@ func (r *Relay) Refused() uint64 { return r.refused.Load() + r.packets.Rejected(
 // Run serves until stop ends, then drains and returns.
 func (r *Relay) Run(stop context.Context) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
-	siblings := lan.Dial(ctx, r.node, r.log, lan.Handler{
+	siblings := lan.Dial(ctx, r.node, r.book, lan.Handler{
 		Attach: func(id uint8, port uplink.Port) {
 			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
 		},
@@ -90,6 +92,9 @@ func (r *Relay) Run(stop context.Context) {
 			r.core.FromSibling(r.driver.Lock(), id, f)
 			r.driver.Unlock()
 		},
+	})
+	stopRaising := drive.Every(contact.Period, func() {
+		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
 	})
 	partners := &pairings{relay: r}
 	partners.follow(ctx, r.node.Cluster)
@@ -118,6 +123,7 @@ func (r *Relay) Run(stop context.Context) {
 	r.listener.Close()
 	r.wg.Wait()
 	siblings.Wait()
+	stopRaising()
 	r.driver.Stop()
 }
 
@@ -136,12 +142,13 @@ func (r *Relay) accept(ctx context.Context) {
 			continue
 		}
 		r.wg.Go(func() {
-			conn, err := secure.Accept(ctx, r.node.Credentials, raw, r.admit)
+			conn, err := secure.Accept(ctx, r.node, raw, r.admit)
 			<-handshakes
 			if err != nil {
 				r.turnedAway(err)
 				return
 			}
+			r.book.Note(time.Now(), conn.Peer, nil)
 			defer conn.Guard(ctx, r.node.Credentials)()
 			defer r.expelIfRemoved(conn)()
 			r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
@@ -159,15 +166,17 @@ func (r *Relay) expelIfRemoved(conn *secure.Conn) (stop func()) {
 	})
 }
 
-// turnedAway counts a failed handshake. Only a version mismatch is worth an
-// operator's attention; a stranger must not be able to fill the log.
+// turnedAway counts a failed handshake. Only one with a node of the cluster is worth
+// an operator's attention; a stranger must not be able to fill the log.
 func (r *Relay) turnedAway(err error) {
 	r.refused.Add(1)
-	level := slog.LevelDebug
-	if _, mismatch := errors.AsType[*secure.VersionError](err); mismatch {
-		level = slog.LevelError
+	if version, ok := errors.AsType[*secure.VersionError](err); ok {
+		r.book.Note(time.Now(), version.Peer, err)
+	} else if file, ok := errors.AsType[*secure.FileError](err); ok {
+		r.book.Note(time.Now(), file.Peer, err)
+	} else {
+		r.log.Debug("refused a connection", "error", err)
 	}
-	r.log.Log(context.Background(), level, "refused a connection", "error", err)
 }
 
 // admit lets only its own site attach to a relay, and only other sites' relays open lanes.
@@ -175,11 +184,14 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 	local := peer.Site == r.node.Site
 	switch {
 	case !r.cluster.Load().Has(peer):
-		return fmt.Errorf("%v is not in the cluster file", peer)
+		return secure.ErrUnlisted
 	case (purpose == secure.Attach || purpose == secure.Watch) && local:
 		return nil
 	case (purpose == secure.Pair || purpose == secure.Carry) && !local && peer.Role == pki.Relay:
-		return r.draining.Err()
+		if r.draining.Err() != nil {
+			return errors.New("it is draining")
+		}
+		return nil
 	}
 	return fmt.Errorf("%v may not open a connection of kind %d here", peer, purpose)
 }

@@ -54,9 +54,8 @@ func (r *Relay) takeReport(now time.Time, c *Client, body []byte) error {
 		r.sendPlan(now, c)
 	}
 	sameUp := func(a, b mesh.Link) bool { return a.Up == b.Up }
-	if !slices.EqualFunc(row.Links, c.report.Links, sameUp) || row.Work.Busy() && !r.site.busy {
-		r.site.urgent = true
-		r.tickBy(now.Add(busyTick))
+	if !slices.EqualFunc(row.Links, c.report.Links, sameUp) || !row.Work.SameJobs(c.report.Work) || (row.Work.Busy() && !r.site.busy) {
+		r.hurry(now)
 	}
 	c.report, c.reportAt = row, now
 	return nil
@@ -85,10 +84,9 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 				}
 			}
 		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(s.written[i]) {
-			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) ||
-				row.Work.Busy() && !s.busy || row.Age > hurryAge && written.Sub(s.written[i]) > uplink.IdlePeriod/2 {
-				s.urgent = true
-				r.tickBy(now.Add(busyTick))
+			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) || !row.Work.SameJobs(s.rows[i].Work) ||
+				(row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > uplink.IdlePeriod/2) {
+				r.hurry(now)
 			}
 			s.rows[i], s.written[i] = row, written
 		}
@@ -158,6 +156,8 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			reports[uint8(c.id)] = &c.report
 			if age < workLife {
 				row.Work.Add(c.report.Work)
+			} else {
+				row.Work.Add(c.report.Work.AtRest())
 			}
 		}
 	}
@@ -165,8 +165,6 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Hosts)
-			row.Work.Revision = max(row.Work.Revision, report.Work.Revision)
-			row.Work.Diagnoses = mesh.MergeDiagnoses(row.Work.Diagnoses, report.Work.Diagnoses)
 		}
 	}
 	const peakLife = time.Minute

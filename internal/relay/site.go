@@ -116,8 +116,14 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 		r.sendPlan(now, c)
 		r.site.urgent = true
 	}
-	if c.role != Host { // the others report only to be sent tables
+	switch c.role { // only hosts have work, and a watcher reports only to be sent tables
+	case Controller:
+		work = mesh.Work{Diagnoses: work.Diagnoses, Revision: work.Revision}
+	case Watcher:
 		work = mesh.Work{}
+	}
+	if !work.SameJobs(c.work) {
+		r.hurry(now)
 	}
 	c.work, c.workAt = work, now
 	if work.Busy() && !r.site.busy {
@@ -125,6 +131,12 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 		r.tickBy(now)
 	}
 	return nil
+}
+
+// hurry makes the next report or view go out at once.
+func (r *Relay) hurry(now time.Time) {
+	r.site.urgent = true
+	r.tickBy(now.Add(busyTick))
 }
 
 func (r *Relay) takeView(now time.Time, body []byte) error {
@@ -176,7 +188,8 @@ func (r *Relay) takePlan(now time.Time, body []byte, toSiblings bool) error {
 		return err
 	}
 	// At rest a routine plan goes with the next view, which halves the lead's writes.
-	r.site.planHeld = toSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller
+	r.site.planHeld = toSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller &&
+		len(old.Packings) == len(plan.Packings)
 	if r.site.planHeld {
 		return nil
 	}
@@ -218,10 +231,11 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 	for _, c := range r.clients {
 		if now.Sub(c.workAt) < workLife {
 			row.Work.Add(c.work)
+		} else if now.Sub(c.workAt) < homeLife {
+			row.Work.Add(c.work.AtRest())
 		}
 		if c.role == Host && now.Sub(c.workAt) < hostLife {
 			row.Hosts.Add(c.id)
-			row.Work.Diagnoses = mesh.MergeDiagnoses(row.Work.Diagnoses, c.work.Diagnoses)
 		}
 	}
 	return row

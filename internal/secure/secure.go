@@ -3,17 +3,18 @@
 //
 // After the TLS handshake the client sends the lowest and highest versions that
 // it speaks, and its purpose, a byte each. The server answers with its own
-// lowest and highest. They then speak the highest that they share.
+// lowest and highest. They then speak the highest that they share. Each also
+// says how its cluster file numbers the sites (hello.go).
 package secure
 
 import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
+	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/pki"
 	"github.com/braid-net/braid/internal/wire"
@@ -52,6 +53,8 @@ func (e *VersionError) Error() string {
 type Conn struct {
 	Peer    pki.Identity
 	Purpose Purpose
+	// Narrowed is the limit on segments, if the first choice of one hung.
+	Narrowed int
 
 	tls    *tls.Conn
 	state  tls.ConnectionState
@@ -60,67 +63,13 @@ type Conn struct {
 	small  []byte // frames waiting to share a record
 }
 
-// Dial connects to the node want.
-func Dial(ctx context.Context, creds *pki.Credentials, addr string, want pki.Identity, purpose Purpose) (*Conn, error) {
-	return DialWith(ctx, new(net.Dialer), creds, addr, want, purpose)
-}
-
-// Dialer opens TCP connections.
-type Dialer interface {
-	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
-}
-
-// DialWith is Dial over a connection that dialer opens.
-func DialWith(ctx context.Context, dialer Dialer, creds *pki.Credentials, addr string, want pki.Identity, purpose Purpose) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
-	defer cancel()
-	raw, err := dialer.DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %v: %w", want, err)
-	}
-	c := &Conn{Peer: want, Purpose: purpose, socket: newSocket(raw)}
-	c.tls = tls.Client(c.socket, tune(creds.Client(want)))
-	err = c.handshake(ctx, func() error {
-		if _, err := c.tls.Write([]byte{wire.OldestVersion, wire.Version, byte(purpose)}); err != nil {
-			return err
-		}
-		var answer [2]byte
-		if _, err := io.ReadFull(c.tls, answer[:]); err != nil {
-			return err
-		}
-		return c.agree(answer[0], answer[1])
-	})
-	if err != nil {
-		return nil, fmt.Errorf("connect to %v at %s: %w", want, addr, err)
-	}
-	return c, nil
-}
-
 // Accept takes a connection from a listener, and closes it unless admit agrees.
-func Accept(ctx context.Context, creds *pki.Credentials, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
+func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
 	defer cancel()
 	c := &Conn{socket: newSocket(raw)}
-	c.tls = tls.Server(c.socket, tune(creds.Server()))
-	err := c.handshake(ctx, func() (err error) {
-		var hello [3]byte
-		if _, err := io.ReadFull(c.tls, hello[:]); err != nil {
-			return err
-		}
-		if c.Peer, err = pki.Peer(c.tls.ConnectionState()); err != nil {
-			return err
-		}
-		c.Purpose = Purpose(hello[2])
-		mismatch := c.agree(hello[0], hello[1])
-		if err := admit(c.Peer, c.Purpose); err != nil && mismatch == nil {
-			return err
-		}
-		if _, err := c.tls.Write([]byte{wire.OldestVersion, wire.Version}); err != nil {
-			return err
-		}
-		return mismatch
-	})
-	if err != nil {
+	c.tls = tls.Server(c.socket, tune(node.Credentials.Server()))
+	if err := c.handshake(ctx, func() error { return c.answer(node, admit) }); err != nil {
 		return nil, fmt.Errorf("connection from %v: %w", raw.RemoteAddr(), err)
 	}
 	return c, nil

@@ -86,6 +86,9 @@ func (c *Client) checkHome(now time.Time) {
 	}
 }
 
+// ReportSoon makes a report due now.
+func (c *Client) ReportSoon() { c.reported = time.Time{} }
+
 // Report tells the home relay of the client's work, if a report is due.
 func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 	period := IdlePeriod

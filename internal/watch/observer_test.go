@@ -140,3 +140,19 @@ func TestARecordedStepKeepsItsTimes(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestASiteOutsideTheJobIsNotBlamed(t *testing.T) {
+	sc := newScene()
+	working := func(s *Sight) {
+		s.Table[0].Work.AddJob(mesh.JobWork{Sites: mesh.SetOf(0, 1), Outstanding: 1e6})
+		s.Table[0].Work.To[1].Tree, s.Table[1].Work.To[0].Tree = 2e6, 1e6
+	}
+	sc.play(time.Second, working)
+	sc.play(2*time.Second, func(s *Sight) {
+		working(s)
+		s.Table[2].Hosts = nil
+	})
+	if steps := sc.play(time.Second, calm).Steps; len(steps) != 1 || steps[0].HeldBy != "a → b" {
+		t.Errorf("the steps are %+v", steps)
+	}
+}

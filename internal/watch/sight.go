@@ -25,6 +25,7 @@ type Sight struct {
 	Now     time.Time
 	Table   mesh.Table // ages are as of Now
 	Plan    mesh.HeldPlan
+	Local   []mesh.Diagnosis // what the onlooker has found itself, which matters when it is blind
 }
 
 // SightOf returns what an uplink at a site knows.
@@ -92,10 +93,14 @@ func (s Sight) controller() string {
 // relays are not listed too.
 func (s Sight) problems() []diagnosis.Problem {
 	if s.Blind() {
+		if len(s.Local) > 0 {
+			return diagnosis.Explain(s.Local, s.name)
+		}
 		here := s.name(s.From)
 		return []diagnosis.Problem{diagnosis.New(diagnosis.Blind, here, here, "has no relay that answers, so nothing can be seen from there")}
 	}
-	problems := []diagnosis.Problem{}
+	reported := s.reported()
+	problems := append([]diagnosis.Problem{}, diagnosis.Explain(reported, s.name)...)
 	add := func(code mesh.Code, site mesh.Site, subject, detail string) {
 		problems = append(problems, diagnosis.New(code, s.name(site), subject, detail))
 	}
@@ -105,9 +110,11 @@ func (s Sight) problems() []diagnosis.Problem {
 			add(diagnosis.SiteUnreachable, site, s.name(site), "is unreachable: it is cut off, or all its relays are down")
 			continue
 		}
-		problems = diagnosis.Merge(problems, diagnosis.Explain(s.Table[site].Work.Diagnoses, s.name))
 		for _, id := range s.relaysDown(site) {
-			add(diagnosis.RelayDown, site, diagnosis.Subject(mesh.RelaySubject(site, uint8(id)), s.name(site)), "is down")
+			relay := mesh.RelaySubject(site, uint8(id))
+			if !slices.ContainsFunc(reported, mesh.Diagnosis{Code: diagnosis.FileDiffers, Subject: relay}.Same) {
+				add(diagnosis.RelayDown, site, diagnosis.Subject(relay, s.name(site)), "is down")
+			}
 		}
 		for _, other := range reached {
 			if (s.known(site, other) || s.known(other, site)) && !s.up(site, other) {
@@ -125,6 +132,31 @@ func (s Sight) problems() []diagnosis.Problem {
 		problems = append(problems, diagnosis.New(diagnosis.ControllerAbsent, "", "the controller", "is absent"))
 	}
 	return problems
+}
+
+// reported gathers the diagnoses of every site that can be heard.
+func (s Sight) reported() []mesh.Diagnosis {
+	var all []mesh.Diagnosis
+	for site := range s.Cluster.AllSites() {
+		for _, d := range s.Table[site].Work.Diagnoses {
+			if s.reachable(site) && !slices.ContainsFunc(all, d.Same) {
+				all = append(all, d)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(d mesh.Diagnosis) bool { return isEcho(d, all) })
+}
+
+// isEcho reports whether a trouble with a site's links is only the far end of
+// other sites' wider trouble: one site's firewall is met by every site that it talks to.
+func isEcho(d mesh.Diagnosis, all []mesh.Diagnosis) bool {
+	var explained mesh.SiteSet
+	for _, other := range all {
+		if other.Code == d.Code && other.Subject.Role == mesh.LinksRole && other.Sites.Has(d.Subject.Site) && other.Sites.Len() > d.Sites.Len() {
+			explained = explained.With(other.Subject.Site)
+		}
+	}
+	return d.Subject.Role == mesh.LinksRole && d.Sites&^explained == 0
 }
 
 func describe(mishaps mesh.Mishaps) string {

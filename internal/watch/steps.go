@@ -31,6 +31,8 @@ type Step struct {
 	// HeldBy is the link with the longest backlog late in the step, or a site.
 	HeldBy string   `json:"held_by"`
 	During []string `json:"during"` // the incidents that overlapped it
+
+	sites mesh.SiteSet // of its jobs; empty if unknown
 }
 
 func (s Step) ended() time.Time { return s.Began.Add(time.Duration(s.SyncS * float64(time.Second))) }
@@ -116,7 +118,13 @@ func (p *stepInProgress) finish(s Sight) Step {
 	var step Step
 	var latest mesh.Site
 	first := p.busy
+	for sites := range p.jobs {
+		step.sites |= sites
+	}
 	for site, at := range p.entered {
+		if !step.sites.Has(mesh.Site(site)) {
+			continue
+		}
 		if at.After(step.Began) {
 			step.Began, latest = at, mesh.Site(site)
 		}
@@ -172,7 +180,7 @@ func (o *Observer) RecordStep(began time.Time, syncS, floorS float64) {
 // explainLast joins a recorded step to its estimate, whichever came first.
 func (o *Observer) explainLast() {
 	if n := len(o.steps); n > 0 && o.estimate.Began.Before(o.steps[n-1].ended()) && o.estimate.ended().After(o.steps[n-1].Began) {
-		o.steps[n-1].HeldBy = o.estimate.HeldBy
+		o.steps[n-1].HeldBy, o.steps[n-1].sites = o.estimate.HeldBy, o.estimate.sites
 	}
 }
 
@@ -185,6 +193,11 @@ func (o *Observer) withIncidents(step Step) Step {
 		}
 		if !slices.Contains(step.During, i.Text) {
 			step.During = append(step.During, i.Text)
+		}
+		// A site outside the job may carry its traffic, but the step never waits for it or its hosts.
+		site, _ := o.sight.Cluster.SiteID(i.Site)
+		if step.sites != 0 && !step.sites.Has(site) {
+			continue
 		}
 		// No link is to blame while a step waits for a site that cannot answer.
 		if i.Code == diagnosis.SiteUnreachable || (i.Code == diagnosis.HostSilent && i.Began.After(step.Began)) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/contact"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lan"
 	"github.com/braid-net/braid/internal/mesh"
@@ -21,6 +22,7 @@ import (
 // credentials while that node runs. Goroutines may share it.
 type Watcher struct {
 	site    mesh.Site
+	book    *contact.Book
 	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
 	core    *watcherCore // guarded by driver
@@ -53,16 +55,17 @@ func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
 	}
 }
 
-// Attach starts connecting to the relays of the node's site, through dialer.
+// Attach starts connecting to the relays of the node's site, through dialer if it is not nil.
 func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher {
-	w := &Watcher{site: node.SiteID(), cluster: node.Cluster}
+	w := &Watcher{site: node.SiteID(), cluster: node.Cluster, book: contact.NewBook(node, log)}
 	w.core = &watcherCore{Client: uplink.NewClient(w.site, node.Cluster.Width(), node.Cluster.RelayIDs(w.site), 0),
 		echoes: map[uint64]chan<- time.Time{}}
 	w.driver = drive.New(w.core, nil)
 	ctx, stop := context.WithCancel(context.Background())
 	w.stop = stop
-	relays := lan.Dial(ctx, node, log, lan.Handler{
-		Watch:   dialer,
+	relays := lan.Dial(ctx, node, w.book, lan.Handler{
+		Watch:   true,
+		Dialer:  dialer,
 		Attach:  func(id uint8, port uplink.Port) { w.driver.Do(func(time.Time) { w.core.Attach(id, port) }) },
 		Receive: func(id uint8, f *wire.Frame) { w.driver.Do(func(now time.Time) { w.core.receive(now, id, f) }) },
 	})
@@ -89,6 +92,7 @@ func (w *Watcher) Close() {
 // Look returns what the watcher knows now.
 func (w *Watcher) Look() (s Sight) {
 	w.driver.Do(func(now time.Time) { s = SightOf(now, w.cluster, w.site, w.core.Client) })
+	s.Local = w.book.Diagnoses(s.Now)
 	return s
 }
 

@@ -15,8 +15,8 @@ import (
 
 // The versions of the wire protocol that this build speaks.
 const (
-	OldestVersion = 3
-	Version       = 3
+	OldestVersion = 4
+	Version       = 4
 )
 
 const (

@@ -54,7 +54,7 @@ var targetKinds = map[string][]string{
 	Corrupt:   {KindLink},
 	Duplicate: {KindLink},
 	Reorder:   {KindLink},
-	MTU:       {KindLink},
+	MTU:       {KindLink, KindRelay, KindHost},
 	Loss:      {KindLink, KindRelay, KindHost},
 	Delay:     {KindLink, KindRelay, KindHost},
 	Slow:      {KindRelay, KindHost},

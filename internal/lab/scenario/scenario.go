@@ -167,3 +167,13 @@ func Seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // Milliseconds converts one of the format's *ms fields.
 func Milliseconds(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
+
+// Without returns the scenario as a job that leaves out some sites sees it: with neither them nor their links.
+func (s *Scenario) Without(sites ...string) *Scenario {
+	out := func(site string) bool { return slices.Contains(sites, site) }
+	rest := *s
+	rest.Sites = slices.DeleteFunc(slices.Clone(s.Sites), func(site Site) bool { return out(site.Name) })
+	rest.Links = slices.DeleteFunc(slices.Clone(s.Links), func(l Link) bool { return out(l.From) || out(l.To) })
+	rest.Tenants = slices.DeleteFunc(slices.Clone(s.Tenants), func(t Tenant) bool { return out(t.From) || out(t.To) })
+	return &rest
+}

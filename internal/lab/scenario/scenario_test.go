@@ -43,7 +43,7 @@ func TestErrorsNameFileFieldAndFix(t *testing.T) {
 		{`"kill"`, `"cut"`, "faults[0].targets[0]"},
 		{`"kill"`, `"slow"`, "faults[0].mbps"},
 		{`"kill"`, `"starve"`, "faults[0].pct"},
-		{`"kill"`, `"mtu", "size": 1300`, "faults[0].targets[0]"},
+		{`"kill"`, `"reorder", "pct": 1`, "faults[0].targets[0]"},
 		{`"kill"`, `"kill", "size": 1300`, "faults[0].size"},
 		{`"rtt_ms"`, `"jitter_ms": -1, "rtt_ms"`, "links[0].jitter_ms"},
 		{`"streams"`, `"tenants": [{"from": "a", "to": "b", "tcp": "bbr", "flows": 1}], "streams"`, "tenants[0]: TCP needs"},

@@ -7,6 +7,7 @@ package wan
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -18,13 +19,14 @@ import (
 type illness struct {
 	loss    float64       // the chance for each segment that it sends
 	delay   time.Duration // added to all that it sends
+	mtu     int           // larger segments that it sends vanish
 	out, in *sharedQueue  // nil unless it is slow
 }
 
-// Impair applies loss, delay or slow to the node's own network until undo is
-// called. It reads only f's Do, Pct, Ms and Mbps. Faults stack.
+// Impair applies loss, delay, slow or mtu to the node's own network until undo is
+// called. It reads only f's Do, Pct, Ms, Mbps and Size. Faults stack.
 func (nd *Node) Impair(f scenario.Fault) (undo func(), err error) {
-	if f.Do != scenario.Loss && f.Do != scenario.Delay && f.Do != scenario.Slow {
+	if f.Do != scenario.Loss && f.Do != scenario.Delay && f.Do != scenario.Slow && f.Do != scenario.MTU {
 		return nil, fmt.Errorf("%q is not a fault of a machine's network", f.Do)
 	}
 	n := nd.network
@@ -55,7 +57,7 @@ func illnessOf(faults []*scenario.Fault) *illness {
 	if len(faults) == 0 {
 		return nil
 	}
-	ill := new(illness)
+	ill := &illness{mtu: math.MaxInt}
 	var speeds []float64
 	for _, f := range faults {
 		switch f.Do {
@@ -63,6 +65,8 @@ func illnessOf(faults []*scenario.Fault) *illness {
 			ill.loss += (1 - ill.loss) * f.Pct / 100
 		case scenario.Delay:
 			ill.delay += scenario.Milliseconds(f.Ms)
+		case scenario.MTU:
+			ill.mtu = min(ill.mtu, f.Size)
 		case scenario.Slow:
 			speeds = append(speeds, f.Mbps)
 		}
@@ -96,7 +100,7 @@ func (s *shaper) leave(f flight, ill *illness) {
 		if ill.out != nil {
 			sent, fate = ill.out.admit(f.due, f.packet.wireLen(i))
 		}
-		if fate == accepted && !s.happens(ill.loss) {
+		if fate == accepted && f.packet.wireLen(i) <= ill.mtu && !s.happens(ill.loss) {
 			run.add(i, sent+ill.delay)
 		}
 	}

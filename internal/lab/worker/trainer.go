@@ -48,13 +48,13 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 	if err := errors.Join(dtypeErr, formatErr, scheduleErr); err != nil {
 		return nil, err
 	}
-	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Schedule: schedule, Reproducible: work.Reproducible})
+	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible})
 	if err != nil {
 		return nil, fmt.Errorf("join the job: %w", err)
 	}
 	log.Info("joined the job", "commits", job.Commits())
 	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values}
-	hosts := endpoint.Sites()[job.Rank()].Hosts // the job spans every site
+	hosts := len(work.Hosts[endpoint.Addr().Site])
 	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
 		group, err := job.Group(ring)
 		if err != nil {

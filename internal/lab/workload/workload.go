@@ -20,7 +20,8 @@ func (h Host) String() string { return fmt.Sprintf("host/%s/%d", h.Site, h.ID) }
 // Workload is the work of every step.
 type Workload struct {
 	Seed         uint64
-	Shards       []int // bytes in each ring's shard; none without a job
+	Hosts        map[string][]int // the job's, by site
+	Shards       []int            // bytes in each ring's shard; none without a job
 	DType        string
 	Values       gradient.Values
 	Backward     time.Duration // over which the shards become ready, the last as the host enters

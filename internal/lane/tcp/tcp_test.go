@@ -64,7 +64,7 @@ func runLane(t *testing.T, source lane.Source, serve func(*secure.Conn)) (stop f
 	running.Go(func() {
 		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
 			running.Go(func() {
-				if conn, err := secure.Accept(ctx, node.Credentials, raw, func(pki.Identity, secure.Purpose) error { return nil }); err == nil {
+				if conn, err := secure.Accept(ctx, node, raw, func(pki.Identity, secure.Purpose) error { return nil }); err == nil {
 					defer conn.Close()
 					serve(conn)
 				}
@@ -73,7 +73,7 @@ func runLane(t *testing.T, source lane.Source, serve func(*secure.Conn)) (stop f
 	})
 	running.Go(func() {
 		New(source, func(ctx context.Context) (*secure.Conn, error) {
-			return secure.Dial(ctx, node.Credentials, listener.Addr().String(), id, secure.Carry)
+			return secure.Call{From: node, To: id, Addr: listener.Addr().String(), Purpose: secure.Carry}.Dial(ctx)
 		}).Run(ctx)
 	})
 	return func() { cancel(); listener.Close(); running.Wait() }

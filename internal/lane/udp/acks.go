@@ -125,7 +125,9 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	if s.mtu.shrunk() {
 		s.returnAll(now) // to be cut again, smaller
 	}
-	if !s.up || s.now-s.reported >= reportTime || s.sent.Len() == 0 {
+	if s.mtu.choked {
+		s.fail(now)
+	} else if !s.up || s.now-s.reported >= reportTime || s.sent.Len() == 0 {
 		s.up = true
 		s.report(now)
 	}

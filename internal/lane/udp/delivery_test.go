@@ -213,6 +213,24 @@ func TestSurvivesAShrinkingMTU(t *testing.T) {
 	}
 }
 
+func TestALaneIsDownWhileOnlySmallPacketsCross(t *testing.T) {
+	l := newLink(t, 50*mbit, 50*ms)
+	f := l.addFlow()
+	f.offer(endless)
+	l.run(2 * time.Second)
+	l.mtu = 700
+	l.run(5 * time.Second)
+	for range 100 {
+		if l.run(50 * ms); f.sender.up {
+			t.Fatalf("at %v it is up", l.now)
+		}
+	}
+	l.mtu = 1472
+	if l.run(2 * time.Second); !f.sender.up || f.sender.mtu.size != 1472 {
+		t.Errorf("it has not recovered: %+v", f.sender.mtu)
+	}
+}
+
 func TestRandomLossIsNotTakenForAShrinkingMTU(t *testing.T) {
 	l := newLink(t, 50*mbit, 50*ms)
 	l.mtu, l.loss = maxPacket, 0.05

@@ -38,6 +38,13 @@ func Dial(to *net.UDPAddr, id uint32, keys Keys, source lane.Source) (*Lane, err
 	return &Lane{conn: conn, socket: socket, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, keys, source, time.Now())}, nil
 }
 
+// Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.
+func (l *Lane) Shrunk(mtu int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sender.mtu.shortOf(mtu)
+}
+
 // Wake implements lane.Lane.
 func (l *Lane) Wake() { l.wake.Raise() }
 

@@ -1,6 +1,9 @@
 package udp
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// minPacket crosses any IPv6 path, and any IPv4 path worth using.
@@ -9,11 +12,18 @@ const (
 	// The search is repeated, in case the path has changed.
 	searchEvery  = 5 * time.Minute
 	searchRounds = 3
+	// A path that will not carry usualPacket, as any ordinary tunnel does, is reported
+	// to operators. It is searched more often, so that the report ends soon after the fault.
+	usualPacket       = 1392
+	narrowSearchEvery = 5 * time.Second
 	// When nothing as large as a lost packet has arrived for doubtTime, the size
 	// is tried again every doubtEvery. The path has shrunk if blackHolePackets such tries are lost.
 	doubtTime        = 400 * time.Millisecond
 	doubtEvery       = 25 * time.Millisecond
 	blackHolePackets = 8
+	// Even minPacket is too large if so many of the largest are lost, over so long, while pings are answered.
+	chokedPackets = 16
+	chokedTime    = time.Second
 )
 
 // packetSizes are the UDP payloads of common paths: tunnels, IPv6, Ethernet and jumbo frames.
@@ -30,6 +40,13 @@ type mtuSearch struct {
 	doubted int           // the largest packet lost since one as large arrived; 0 if none
 	retry   time.Duration // when to try size again
 	lost    int           // such tries
+
+	// At minPacket there is no smaller size to fall back on.
+	choking struct {
+		size, lost int // the largest packet lost since one as large arrived, and how many like it
+		since      time.Duration
+	}
+	choked bool // the lane must stay down until a packet of minPacket arrives
 }
 
 // probe returns the size of a packet to try now, or 0.
@@ -48,11 +65,15 @@ func (m *mtuSearch) probe(now, rtt time.Duration) int {
 	}
 	if m.next, m.round, m.due = 0, m.round+1, now+2*rtt; m.round%searchRounds == 0 {
 		m.due = now + searchEvery
+		if m.size < usualPacket {
+			m.due = now + narrowSearchEvery
+		}
 	}
 	return 0
 }
 
 func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
+	m.watchForChoking(now, size, arrived, probe)
 	switch {
 	case arrived:
 		if probe {
@@ -71,6 +92,47 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 		}
 		m.doubted = max(m.doubted, size)
 	}
+}
+
+// watchForChoking finds a path that carries only pings and other small packets.
+// The lane would seem to work, and so keep a TCP lane from taking its place.
+func (m *mtuSearch) watchForChoking(now time.Duration, size int, arrived, probe bool) {
+	const leastIPv4 = 576 - ipOverhead
+	c := &m.choking
+	switch {
+	case arrived && size >= c.size:
+		c.size, c.lost = 0, 0
+		m.choked = m.choked && size < minPacket
+	case arrived, probe, size <= leastIPv4, m.size > minPacket:
+	default:
+		if c.lost == 0 {
+			c.since = now
+		}
+		c.size, c.lost = max(c.size, size), c.lost+1
+		m.choked = m.choked || (c.lost >= chokedPackets && now-c.since >= chokedTime)
+	}
+}
+
+// pingSize is that of the pings that keep a lane up, or bring it up.
+func (m *mtuSearch) pingSize() int {
+	if m.choked {
+		return minPacket
+	}
+	return headerSize + tagSize
+}
+
+// shortOf returns the size of the IP packets in use, if the search has ended below
+// both what is usual and the MTU that the kernel believes in; otherwise 0.
+func (m *mtuSearch) shortOf(believed int) int {
+	const ipv6Headers = 48
+	if m.choked {
+		return 576 // as TCP will use
+	}
+	next := slices.IndexFunc(packetSizes[:], func(size int) bool { return size > m.size })
+	if m.round < searchRounds || m.size >= usualPacket || packetSizes[next]+ipv6Headers > believed {
+		return 0
+	}
+	return m.size + ipOverhead
 }
 
 // shrunk starts the search again if the path no longer carries the size found, and reports whether it did.

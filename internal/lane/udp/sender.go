@@ -142,7 +142,7 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		return nil, 0
 	}
 	s.lastPing = s.now
-	return s.filler(buf, shardPing, headerSize+tagSize, sentPing), headerSize + tagSize
+	return s.filler(buf, shardPing, s.mtu.pingSize(), sentPing), s.mtu.pingSize()
 }
 
 // beginProbe reports whether a probe was due, and has begun.
@@ -301,7 +301,7 @@ func (s *Sender) downAt() time.Duration {
 
 // fail marks the lane as down, and gives its frames back.
 func (s *Sender) fail(now time.Time) {
-	s.up, s.mtu = false, mtuSearch{size: minPacket} // it may be the large packets that are lost
+	s.up, s.mtu = false, mtuSearch{size: minPacket, choked: s.mtu.choked} // it may be the large packets that are lost
 	s.report(now)
 	s.returnAll(now)
 }

@@ -1,0 +1,156 @@
+package secure
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// hello is what each end says after its versions. Its size comes first (2).
+type hello struct {
+	revision uint32
+	sites    mesh.Numbering
+	refusal  string // the server's, if it will not go on
+}
+
+// maxHello holds a jumbo frame, and fits one TLS record.
+const maxHello = 9000
+
+// unlisted is the refusal of a node that is not in the server's cluster file.
+const unlisted = "unlisted"
+
+// ErrUnlisted is for an admit function to return if the peer is not in the cluster file.
+var ErrUnlisted = errors.New(unlisted)
+
+// FileError means that two nodes' cluster files disagree in a way that matters.
+type FileError struct {
+	Peer          pki.Identity
+	Ours, Theirs  uint32 // the files' revisions
+	InTheirs      string // what is amiss in the peer's file, if this node's is right; "" if nothing could be
+	InOurs        string // and the other way round
+	Contradiction bool   // rather than a node that only one of them lists
+}
+
+func (e *FileError) Error() string {
+	if e.InTheirs == "" {
+		return fmt.Sprintf("in this node's cluster file (revision %d) %s, unlike in that of %v (revision %d)", e.Ours, e.InOurs, e.Peer, e.Theirs)
+	}
+	return fmt.Sprintf("in the cluster file of %v (revision %d) %s, unlike in this node's (revision %d)", e.Peer, e.Theirs, e.InTheirs, e.Ours)
+}
+
+func helloOf(c *config.Cluster) hello { return hello{revision: c.Revision, sites: c.Numbering()} }
+
+// append pads the hello to a whole segment of the connection. So a handshake
+// proves that large packets cross both ways, before anything depends on them.
+func (h hello) append(b []byte, segment int) []byte {
+	body := binary.BigEndian.AppendUint32(nil, h.revision)
+	for _, name := range h.sites {
+		body = wire.AppendText(body, name)
+	}
+	body = mesh.Pad(wire.AppendText(body, h.refusal), min(segment, maxHello))
+	return append(binary.BigEndian.AppendUint16(b, uint16(len(body))), body...)
+}
+
+func readHello(from io.Reader) (h hello, err error) {
+	var size uint16
+	if err := binary.Read(from, binary.BigEndian, &size); err != nil {
+		return h, err
+	}
+	if size > maxHello {
+		return h, wire.ErrMalformed
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(from, body); err != nil {
+		return h, err
+	}
+	r := wire.NewReader(body)
+	h.revision = r.U32()
+	for id := range h.sites {
+		h.sites[id] = r.Text()
+	}
+	h.refusal = r.Text()
+	return h, r.Err()
+}
+
+// contradiction returns a FileError if the two ends number their sites differently.
+// Each would otherwise take the other's frames for some third site's.
+func (h hello) contradiction(peer pki.Identity, theirs hello) error {
+	inTheirs := h.sites.Conflict(&theirs.sites)
+	if inTheirs == "" {
+		return nil
+	}
+	return &FileError{Peer: peer, Ours: h.revision, Theirs: theirs.revision,
+		InTheirs: inTheirs, InOurs: theirs.sites.Conflict(&h.sites), Contradiction: true}
+}
+
+// greet is the client's half of the exchange.
+func (c *Conn) greet(node *config.Node) error {
+	ours := helloOf(node.Latest())
+	if _, err := c.tls.Write(ours.append([]byte{wire.OldestVersion, wire.Version, byte(c.Purpose)}, segmentOf(c.Socket()))); err != nil {
+		return err
+	}
+	var versions [2]byte
+	if _, err := io.ReadFull(c.tls, versions[:]); err != nil {
+		return err
+	}
+	if err := c.agree(versions[0], versions[1]); err != nil {
+		return err
+	}
+	theirs, err := readHello(c.tls)
+	if err != nil {
+		return err
+	}
+	if err := ours.contradiction(c.Peer, theirs); err != nil {
+		return err
+	}
+	switch theirs.refusal {
+	case "":
+		return nil
+	case unlisted:
+		return &FileError{Peer: c.Peer, Ours: ours.revision, Theirs: theirs.revision, InTheirs: fmt.Sprint(node.Identity, " is not listed")}
+	}
+	return fmt.Errorf("it refused: %s", theirs.refusal)
+}
+
+// answer is the server's half. The client has a certificate, so it is told why it is refused.
+func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error) (err error) {
+	var start [3]byte
+	if _, err := io.ReadFull(c.tls, start[:]); err != nil {
+		return err
+	}
+	if c.Peer, err = pki.Peer(c.tls.ConnectionState()); err != nil {
+		return err
+	}
+	c.Purpose = Purpose(start[2])
+	versions := []byte{wire.OldestVersion, wire.Version}
+	if mismatch := c.agree(start[0], start[1]); mismatch != nil {
+		_, _ = c.tls.Write(versions) // the mismatch is the better error
+		return mismatch
+	}
+	theirs, err := readHello(c.tls)
+	if err != nil {
+		return err
+	}
+	ours := helloOf(node.Latest())
+	refusal := ours.contradiction(c.Peer, theirs)
+	if refusal == nil {
+		refusal = admit(c.Peer, c.Purpose)
+	}
+	if refusal != nil {
+		ours.refusal = refusal.Error()
+	}
+	if errors.Is(refusal, ErrUnlisted) {
+		refusal = &FileError{Peer: c.Peer, Ours: ours.revision, Theirs: theirs.revision, InOurs: fmt.Sprint(c.Peer, " is not listed")}
+	}
+	_, err = c.tls.Write(ours.append(versions, segmentOf(c.Socket())))
+	if refusal != nil {
+		return refusal
+	}
+	return err
+}

@@ -137,6 +137,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 func (s *Sender) resolve(p *packet, arrived bool) {
 	p.resolved = true
 	s.rate.inFlight -= int(p.size)
+	s.mtu.watchForChoking(s.now, int(p.size), arrived, p.why == sentProbe)
 	if arrived || p.at > s.revived {
 		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
 	}

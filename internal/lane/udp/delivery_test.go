@@ -222,7 +222,7 @@ func TestALaneIsDownWhileOnlySmallPacketsCross(t *testing.T) {
 	l.run(5 * time.Second)
 	for range 100 {
 		if l.run(50 * ms); f.sender.up {
-			t.Fatalf("at %v it is up", l.now)
+			t.Fatalf("at %v it is up: %+v", l.now, f.sender.mtu)
 		}
 	}
 	l.mtu = 1472

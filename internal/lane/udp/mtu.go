@@ -13,16 +13,16 @@ const (
 	searchEvery  = 5 * time.Minute
 	searchRounds = 3
 	// A path that will not carry usualPacket, as any ordinary tunnel does, is reported
-	// to operators. It is searched more often, so that the report ends soon after the fault.
-	usualPacket       = 1392
-	narrowSearchEvery = 5 * time.Second
+	// to operators. That size alone is tried often, so that the report ends soon after the fault.
+	usualPacket = 1392
+	usualEvery  = 5 * time.Second
 	// When nothing as large as a lost packet has arrived for doubtTime, the size
 	// is tried again every doubtEvery. The path has shrunk if blackHolePackets such tries are lost.
 	doubtTime        = 400 * time.Millisecond
 	doubtEvery       = 25 * time.Millisecond
 	blackHolePackets = 8
 	// Even minPacket is too large if so many of the largest are lost, over so long, while pings are answered.
-	chokedPackets = 16
+	chokedPackets = 64
 	chokedTime    = time.Second
 )
 
@@ -36,6 +36,8 @@ type mtuSearch struct {
 	next  int // the index of the size to try
 	round int
 	due   time.Duration
+
+	usualDue time.Duration
 
 	doubted int           // the largest packet lost since one as large arrived; 0 if none
 	retry   time.Duration // when to try size again
@@ -55,6 +57,10 @@ func (m *mtuSearch) probe(now, rtt time.Duration) int {
 		m.retry = now + doubtEvery
 		return m.size
 	}
+	if m.round >= searchRounds && m.size < usualPacket && now >= m.usualDue {
+		m.usualDue = now + usualEvery
+		return usualPacket
+	}
 	if now < m.due {
 		return 0
 	}
@@ -65,17 +71,17 @@ func (m *mtuSearch) probe(now, rtt time.Duration) int {
 	}
 	if m.next, m.round, m.due = 0, m.round+1, now+2*rtt; m.round%searchRounds == 0 {
 		m.due = now + searchEvery
-		if m.size < usualPacket {
-			m.due = now + narrowSearchEvery
-		}
+		m.usualDue = now + usualEvery
 	}
 	return 0
 }
 
 func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
-	m.watchForChoking(now, size, arrived, probe)
 	switch {
 	case arrived:
+		if probe && size == usualPacket && size > m.size && m.round >= searchRounds {
+			m.due = now // the hole has closed
+		}
 		if probe {
 			m.size = max(m.size, size)
 		}
@@ -108,10 +114,13 @@ func (m *mtuSearch) watchForChoking(now time.Duration, size int, arrived, probe 
 		if c.lost == 0 {
 			c.since = now
 		}
-		c.size, c.lost = max(c.size, size), c.lost+1
+		c.size, c.lost = max(c.size, min(size, minPacket)), c.lost+1
 		m.choked = m.choked || (c.lost >= chokedPackets && now-c.since >= chokedTime)
 	}
 }
+
+// restart begins the search again after the lane has failed, as a choked one does again and again.
+func (m *mtuSearch) restart() { *m = mtuSearch{size: minPacket, choking: m.choking, choked: m.choked} }
 
 // pingSize is that of the pings that keep a lane up, or bring it up.
 func (m *mtuSearch) pingSize() int {

@@ -301,7 +301,8 @@ func (s *Sender) downAt() time.Duration {
 
 // fail marks the lane as down, and gives its frames back.
 func (s *Sender) fail(now time.Time) {
-	s.up, s.mtu = false, mtuSearch{size: minPacket, choked: s.mtu.choked} // it may be the large packets that are lost
+	s.up = false
+	s.mtu.restart() // it may be the large packets that are lost
 	s.report(now)
 	s.returnAll(now)
 }

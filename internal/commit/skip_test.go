@@ -153,3 +153,22 @@ func TestNoViewIsInstalledUntilEveryHostHasNotedIt(t *testing.T) {
 	w.route = steady
 	w.commitOne()
 }
+
+// The survivor knows nothing of the job's past but an offer, and the second time that is from a later era.
+func TestASurvivorThatHasRestartedBeforeStillSkips(t *testing.T) {
+	w := joined(t, 2, 1, 1)
+	w.amnesia = true
+	survivor := w.at(0, 0)
+	for range 2 {
+		w.commitOne()
+		w.start(survivor)
+		w.abortUnheard(survivor)
+		w.each(func(n *node) {
+			if n != survivor {
+				w.start(n)
+			}
+		})
+		w.route = steady
+	}
+	w.commitOne()
+}

@@ -35,10 +35,11 @@ type world struct {
 	sent  int
 
 	amnesia  bool // a majority of delegates may forget
-	views    map[uint64]bool
+	views    map[uint64]view
 	votes    map[attempt]map[*node]Digest
 	verdicts map[uint64][]verdict
 	punctual map[attempt]mesh.SiteSet // the sites that had voted when the first deadline passed
+	past
 }
 
 type attempt struct{ view, step uint64 }
@@ -89,8 +90,8 @@ func (q *eventQueue) Pop() any {
 func newWorld(t testing.TB, seed uint64, shape ...int) *world {
 	w := &world{
 		t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), route: steady, react: func(*node) {},
-		views: map[uint64]bool{}, votes: map[attempt]map[*node]Digest{}, verdicts: map[uint64][]verdict{},
-		punctual: map[attempt]mesh.SiteSet{},
+		views: map[uint64]view{}, votes: map[attempt]map[*node]Digest{}, verdicts: map[uint64][]verdict{},
+		punctual: map[attempt]mesh.SiteSet{}, past: past{map[uint64][]uint64{}, map[uint64]bool{}},
 	}
 	for i, count := range shape {
 		var hosts []mesh.Host
@@ -168,6 +169,7 @@ func (w *world) rejoin(n *node) {
 		Incarnation: w.rand.Uint64(), Generation: n.generation,
 		Send: func(to mesh.Host, msg []byte) { w.carry(n, w.find(to), slices.Clone(msg)) },
 	}, w.now)
+	w.each(w.noteSkip)
 	w.observe(n)
 }
 
@@ -213,6 +215,8 @@ func (w *world) run(n *node, do func()) {
 }
 
 func (w *world) observe(n *node) {
+	w.noteRoster(n)
+	w.noteSkip(n)
 	w.judge(n)
 	w.react(n)
 	m := n.Member
@@ -339,20 +343,6 @@ func (w *world) String() (s string) {
 	return s
 }
 
-// beginsAnew reports whether a node's view has none of the job's past: it starts
-// at step 0, or just after a skip and with every commit forgotten.
-func (w *world) beginsAnew(n *node) bool {
-	if n.view.first == 0 {
-		return true
-	}
-	for _, verdicts := range w.verdicts {
-		if verdicts[0].Committed {
-			return n.view.first%era == 0 && n.Commits() == 0
-		}
-	}
-	return false
-}
-
 // judge checks the outcomes that a node has newly learned against everyone's.
 func (w *world) judge(n *node) {
 	if n.Err() == ErrLost && !w.amnesia {
@@ -361,18 +351,11 @@ func (w *world) judge(n *node) {
 	if !n.veteran {
 		return
 	}
-	if !w.views[n.view.id] && w.beginsAnew(n) {
-		w.each(func(o *node) {
-			if o != n && o.Member != nil && o.veteran {
-				w.t.Fatalf("the job began anew while %v remembers it:\n%s", o.host, w)
-			}
-			if len(w.verdicts) > 0 && o.process == 1 && o.generation == 1 {
-				w.t.Fatalf("the job began anew, though %v has never restarted:\n%s", o.host, w)
-			}
-		})
+	if w.views[n.view.id].id == 0 && w.beginsAnew(n) {
+		w.judgeNewBeginning(n)
 		clear(w.verdicts)
 	}
-	w.views[n.view.id] = true
+	w.views[n.view.id] = n.view
 	// One call may decide steps and then enter the next view. Those steps ran
 	// in the view that the node was in before it.
 	before := n.lastView

@@ -48,7 +48,7 @@ func TestTwoLabsSideBySide(t *testing.T) {
 	t.Parallel()
 	first := start(t, "is ready", append([]string{"up"}, flagsFor(t, triangle())...)...)
 	first.do(t, "fault", "isolate", "site/a", "site/b")
-	verify(t, flagsFor(t, triangle())...)
+	verify(t, append(flagsFor(t, triangle()), "--values", "mixed")...)
 	for _, node := range first.describe(t).Nodes {
 		if isHost := strings.HasPrefix(node.Name, "host/"); alive(node.PID) == isHost {
 			t.Errorf("%s has process %d", node.Name, node.PID)

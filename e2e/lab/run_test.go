@@ -37,7 +37,7 @@ func TestEveryWayOfSummingVerifies(t *testing.T) {
 func TestEmbeddedScenariosVerify(t *testing.T) {
 	for _, name := range []string{"larkspur", "skewed", "head-of-line"} {
 		t.Run(name, func(t *testing.T) {
-			verify(t, "--scenario", name, "--scale", "500", "--relays", "2", "--hosts", "1", "--steps", "2", "--compute", "0")
+			verify(t, "--scenario", name, "--scale", "500", "--relays", "2", "--hosts", "1", "--steps", "2", "--compute", "0", "--values", "mixed")
 		})
 	}
 }
@@ -86,7 +86,7 @@ func TestReportAndTrace(t *testing.T) {
 	sc.Job.StraggleS, sc.Job.Skew = 0.2, 1
 	sc.Streams = []scenario.Stream{{From: "a", To: "c", Count: 20, Bytes: 500_000, Skew: 1}}
 	traceFile := filepath.Join(t.TempDir(), "trace.csv")
-	report := verify(t, append(flagsFor(t, sc), "--trace", traceFile, "--start-at", "100")...)
+	report := verify(t, append(flagsFor(t, sc), "--trace", traceFile, "--start-at", "100", "--values", "mixed")...)
 	for _, step := range report.Steps {
 		if step.StartS < 100 || step.SyncS <= 0 || step.StreamsS <= 0 || step.FloorS <= 0 || step.Outcomes["c"] != workload.Committed {
 			t.Errorf("a field is missing: %+v", step)

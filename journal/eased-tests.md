@@ -54,3 +54,17 @@ Each ran once on `9452b77`, which has these fixes and those for [step numbers](s
 | `make chaos`, four at a time | 1-20 | 606 | 10,419 | 0 |
 
 `TestRandomFaults` then passed 100,000 seeds on `bc4ced7`, with its new rule on lateness.
+
+## An independent check
+
+It found two of the later changes looser than what they replaced, and one old easing that the list above misses.
+
+| Change | Verdict |
+| --- | --- |
+| `ca372d1`, a job may begin anew at 10^9 | **Looser; now tightened.** The old test was right by the old promise (step 0). The promise changed, and the new judge allowed more than the new promise does. Two planted bugs that the old judge caught passed it: a skip for no reason, and a number used again beside a survivor that had restarted once before. `internal/commit/anew_test.go` catches both, and the system passes 40,000 seeds of it |
+| `a94edeb`, judging by who voted | The old test was wrong. Seed 5818 replays on that commit's parent: the process that it blamed started after the voter had died |
+| `fd958ef`, `ed3e8a0` | They only tighten. The simulator still asks only whether each host has *ever* restarted, not whether it has since the step |
+| `7920ad1`, `8781c12` | `--values mixed` has the old whole-number steps. But three lab tests, one with a fault beside it, had gone from comparing bits to a rounding bound. **Restored** |
+| `82d0e5a`, **missed above** | It also counted a lost job as a breach of *one outcome*, so the planted `no-quorum` is "caught" with no split seen. In four runs of six, the five breaches shown were all lost jobs. It is left so: a host that hears of a past unlike its own stops, and may never report the other outcome, and any breach fails a run |
+
+Reading `6093509` and `9452b77` showed no split outcome, reused number or hang.

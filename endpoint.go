@@ -88,6 +88,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
 	e.core.Uplink.Revision = c.Revision
+	e.core.Collectives.Clock = time.Now
 	e.driver = drive.New(e.core, e.core.Flush)
 	stopAdmin, err := admin.Serve(node, o.log, admin.Source{Health: e.health, Metrics: e.metrics})
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/commit"
 	"github.com/braid-net/braid/internal/mesh"
 )
 
@@ -59,6 +61,14 @@ type JobConfig struct {
 	// network does, by adding them in one place in the order of the sites. It
 	// overrides Schedule, and is slower.
 	Reproducible bool
+	// Codec says how values travel. The default, [Lossless], changes no bit.
+	Codec Codec
+	// ErrorFeedback, with [Int8] or [Int4], adds what rounding took from each sum to
+	// the same operation in the next step that commits, so that errors do not add up
+	// over steps. An operation is known by its group, its place in the step, its kind,
+	// type and size: so each must be for the same tensor every time. It takes twice the
+	// inputs' memory, and a host that restarts starts again with no residual.
+	ErrorFeedback bool
 	// Patience is how long a host may be silent before an open step aborts.
 	// The default is 30 s.
 	Patience time.Duration
@@ -90,6 +100,9 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 				err = fmt.Errorf("waiting for %s: %w", e.names[j.core.Ledger().Suspect(now).Site], err)
 			})
 		}
+		if errors.Is(err, commit.ErrCodec) {
+			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
+		}
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
 	}
@@ -102,6 +115,9 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if int(cfg.Schedule) >= len(scheduleNames) {
 		return nil, fmt.Errorf("%v is unknown", cfg.Schedule)
 	}
+	if err := cfg.checkCodec(); err != nil {
+		return nil, err
+	}
 	hosts, err := e.roster(cfg.Hosts)
 	if err != nil {
 		return nil, err
@@ -111,7 +127,8 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 		return nil, err
 	}
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Weights: weights,
-		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible, Patience: cfg.Patience})
+		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
+		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience})
 	if err != nil {
 		return nil, err
 	}

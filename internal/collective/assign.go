@@ -24,6 +24,9 @@ const (
 	// assignBatches is how many messages a leader takes to refill its window.
 	assignBatches = 24
 	maxRun        = 64 // slices in one message
+	// mostAtOnce bounds what a leader assigns before it lets the news leave, since it
+	// encodes its own part of each slice as it goes: about 3 ms of work.
+	mostAtOnce = 8 << 20
 	// tableLag is how long the table may take to show that a step has begun.
 	tableLag = 200 * time.Millisecond
 )
@@ -68,9 +71,10 @@ func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
 func (s *Step) share(now time.Time) float64 {
 	j := s.job
 	if now.Sub(s.begun) > tableLag {
+		own := j.travelling(s.outstanding)
 		for _, w := range j.engine.transport.Uplink.Table[j.sites[0]].Work.Jobs {
-			if w.Sites == j.set && w.Outstanding >= uint64(s.outstanding) && w.Outstanding > 0 {
-				return float64(s.outstanding) / float64(w.Outstanding)
+			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
+				return float64(own) / float64(w.Outstanding)
 			}
 		}
 	}
@@ -87,12 +91,17 @@ func (s *Step) assign(now time.Time) {
 	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := s.pace(now)
-		window := max(int(min(s.share(now)*rate*(2*latency+lookahead).Seconds(), math.MaxInt32)), 2*littleBytes)
+		onLinks := s.share(now) * rate * (2*latency + lookahead).Seconds()
+		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
 			if room = free; room < window/assignBatches {
 				return
 			}
 		}
+	}
+	if room > mostAtOnce {
+		room = mostAtOnce
+		j.engine.transport.TickBy(now)
 	}
 	for len(s.waiting) > 0 && room > 0 {
 		o := s.waiting[0]
@@ -111,7 +120,7 @@ func (s *Step) assign(now time.Time) {
 func (s *Step) nearlyDone() bool {
 	j := s.job
 	k := j.packing()
-	return k == nil || float64(s.missing) <= k.Rate*tailTime.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+	return k == nil || float64(j.travelling(s.missing)) <= k.Rate*tailTime.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
 }
 
 // assign chooses the trees of the slices before upTo, and tells every member.
@@ -155,7 +164,7 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 	ring := func(owner int) *trees { return chain(rooted(owner, inTurn()), s.ringOrder(k)) }
 	stars := func(owner int) *trees { return star(rooted(owner, inTurn()), n) }
 	switch {
-	case cfg.Schedule == Auto && max(s.outstanding, s.missing) <= little, o.spec.Size == 0:
+	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0:
 		centre := j.centre()
 		return func(owner int) *trees { return star(rooted(owner, centre), n) }, how
 	case o.spec.Kind == AllReduce && k != nil && cfg.Schedule != Ring:

@@ -7,6 +7,10 @@
 // gives each slice its trees, a little ahead of need (assign.go, trees.go), so
 // members agree whatever plans they have seen.
 //
+// Package codec does the adding, encoding and checking of a slice's bytes. Here it is
+// only decided how (coding.go, strain.go, feedback.go), and results are hashed once
+// more before the vote (review.go).
+//
 // A contribution is named by view, step, group, operation, slice and sender,
 // and has one slot (outgoing.go sends it, and inbound.go finds its operation).
 // A slice is summed once, when its slots are full; so a duplicate has nowhere to
@@ -22,6 +26,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
@@ -35,6 +40,9 @@ const maxEarly = 96 << 20
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
+	// Clock, if set, times the work on slices, so that a host that is short of CPU can send them raw.
+	Clock func() time.Time
+
 	transport  *transport.Transport
 	names      mesh.Numbering // for errors
 	rand       *rand.Rand
@@ -42,6 +50,8 @@ type Engine struct {
 	joins      uint64
 	early      int
 	earlyLimit int
+	worker     *codec.Worker // made when first needed
+	strain     strain
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
@@ -129,7 +139,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		work := mesh.JobWork{Sites: j.set}
 		if s := j.step; s != nil && !s.detached {
 			w.Add(s.unsent)
-			work.Unassigned, work.Outstanding = uint64(s.unassigned), uint64(s.outstanding)
+			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
 		}
 		if j.rank == 0 && len(j.sites) > 1 {
 			w.AddJob(work)

@@ -18,6 +18,9 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 	if m.kind >= kindFetch {
 		return j.deliverFetch(now, from, m)
 	}
+	if m.strained {
+		j.spareUntil(now.Add(strainWindow))
+	}
 	view, ok := j.ledger.View()
 	next, s := j.ledger.Next(), j.step
 	switch {

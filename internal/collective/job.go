@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/commit"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
@@ -25,13 +26,15 @@ const (
 
 // JobConfig must be the same at every host of a job.
 type JobConfig struct {
-	Name         string
-	Hosts        [][]mesh.Host // by site, ascending; this host among them
-	Weights      []int         // of each site in an average, from 1 to MaxWeight; nil for equal ones
-	Schedule     Schedule
-	Reproducible bool
-	Patience     time.Duration
-	SliceSize    int // a multiple of 64, at most DefaultSliceSize; 0 for that
+	Name          string
+	Hosts         [][]mesh.Host // by site, ascending; this host among them
+	Weights       []int         // of each site in an average, from 1 to MaxWeight; nil for equal ones
+	Schedule      Schedule
+	Reproducible  bool
+	Codec         codec.Codec
+	ErrorFeedback bool
+	Patience      time.Duration
+	SliceSize     int // a multiple of 64, at most DefaultSliceSize; 0 for that
 }
 
 // Job is one host's part in a job.
@@ -68,7 +71,11 @@ type Job struct {
 	chooser chooser
 	turn    int // the root of the next slice of a ring
 	seen    progress
-	stale   map[[3]uint32][]byte // only for plant.StaleChunk
+	stale   map[[3]uint32]message // only for plant.StaleChunk
+
+	shrinkage shrinkage
+	rawUntil  time.Time // see strain.go
+	residuals map[residualName]*residual
 
 	fetches []*Fetch
 	serving []*serving
@@ -96,11 +103,13 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	}
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, self.Site)
 	j.weights = newWeights(cfg.Weights, len(j.sites))
+	j.residuals = make(map[residualName]*residual)
 	e.joins++
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	j.ledger = commit.New(commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience,
-		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, j.weights, cfg.Schedule, cfg.Reproducible, cfg.SliceSize)),
+		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, j.weights, cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)),
+		Codec:       uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins,
 		Send: func(to mesh.Host, msg []byte) { e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg) },
 	}, now)
@@ -190,6 +199,7 @@ func (j *Job) Close() {
 		j.step.Detach()
 	}
 	j.last = nil
+	clear(j.residuals)
 	j.dropEarly(func(opName) bool { return true })
 	j.stopServing(func(*serving) bool { return true })
 	for len(j.fetches) > 0 {

@@ -18,8 +18,6 @@ const (
 	kindMissing            // the peer does not have it
 
 	headSize = 58
-	// maxShift fits the sum of all of mesh.MaxSites inputs, each of MaxWeight, into the range of one.
-	maxShift = 5 + 16
 	maxSize  = 1 << 46
 )
 
@@ -35,12 +33,12 @@ type message struct {
 	kind uint8
 	job  uint64
 	opName
-	spec  Spec
-	slice uint32
-	trees uint32       // a hash of the slice's trees, as the sender has them
-	ranks mesh.SiteSet // whose inputs are in a partial sum
-	shift uint8        // of a partial sum: see tensor.Term
-	body  []byte
+	spec     Spec
+	slice    uint32
+	trees    uint32       // a hash of the slice's trees, as the sender has them
+	ranks    mesh.SiteSet // whose inputs are in a partial sum
+	strained bool         // the sender is: see strain.go
+	body     []byte       // of a partial sum or a result: a chunk of package codec
 
 	from  int         // rank; not on the wire
 	frame *wire.Frame // that holds body
@@ -51,7 +49,7 @@ func (m *message) appendHead(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
-	return append(b, m.shift)
+	return wire.AppendBool(b, m.strained)
 }
 
 func (s Spec) append(b []byte) []byte {
@@ -62,7 +60,7 @@ func decodeMessage(payload []byte) (message, error) {
 	r := wire.NewReader(payload)
 	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
 		spec:  Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
-		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), shift: r.U8(), body: r.Rest()}
-	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize && m.shift <= maxShift)
+		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), strained: r.Bool(), body: r.Rest()}
+	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -21,9 +21,10 @@ type Op struct {
 	dst, src []byte
 	done     func()
 	slices   []slice
-	missing  int     // slices whose result this member needs and lacks
-	assigned int     // at the leader: the slices before this have their trees
-	pieces   []piece // by slice, if the result is every member's; kept to serve a fetch
+	missing  int       // slices whose result this member needs and lacks
+	assigned int       // at the leader: the slices before this have their trees
+	pieces   []piece   // by slice; kept to serve a fetch
+	residual *residual // nil without error feedback
 	digest   commit.Digest
 	complete bool
 
@@ -44,9 +45,7 @@ func (o *Op) start(now time.Time) {
 			s.missing += sl.size
 		}
 	}
-	if o.spec.spreads() {
-		o.pieces = make([]piece, len(o.slices))
-	}
+	o.pieces, o.residual = make([]piece, len(o.slices)), o.takeResidual()
 	s.pending++
 	if j.rank == 0 {
 		s.lead(now, o)
@@ -86,14 +85,14 @@ func (o *Op) broken(now time.Time, rank, slice int, what string) {
 
 func addHash(d *commit.Digest, h xxh3.Uint128) { d[0], d[1] = d[0]+h.Lo, d[1]+h.Hi }
 
-func hashSlice(i int, result []byte) xxh3.Uint128 { return xxh3.Hash128Seed(result, uint64(i)) }
-
 // recordResult notes that a slice's result is in dst.
-func (o *Op) recordResult(i int, result []byte) {
+func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	s := o.step
+	offset, result := o.result(i)
+	o.pieces[i] = piece{offset, len(result), hash}
+	s.unreviewed = append(s.unreviewed, finished{o, i})
 	if o.spec.spreads() { // otherwise each member's result is its own
-		o.pieces[i] = piece{o.slices[i].offset, len(result), hashSlice(i, result)}
-		addHash(&o.digest, o.pieces[i].hash)
+		addHash(&o.digest, hash)
 	}
 	s.missing -= len(result)
 	if s.job.rank == 0 && o.spec.Kind == AllReduce {

@@ -3,32 +3,77 @@ package collective
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
 
+// parcel is an encoded chunk, and the frame that its payload may lie in.
+type parcel struct {
+	codec.Chunk
+	frame *wire.Frame
+}
+
+func (p *parcel) size() int { return len(p.Head()) + len(p.Payload) }
+
+// held is a frame that several messages borrow their bodies from.
+type held struct {
+	frame     *wire.Frame
+	borrowers int
+}
+
 // outgoing is a message of a step, until it is acknowledged.
 type outgoing struct {
 	transport.Message
 	step       *Step
-	buffer     *wire.Frame // that holds its body, if the body is a partial sum
-	head       [headSize]byte
+	held       *held // may be nil
+	head       [headSize + codec.MaxHead]byte
 	prev, next *outgoing
 }
 
-// send sends m to a rank of its group. The caller may then set the result's buffer.
-func (s *Step) send(now time.Time, rank int, m message, how transport.Message) *outgoing {
+// send sends m to a rank of its group.
+func (s *Step) send(now time.Time, rank int, m message, how transport.Message) {
+	s.sendWith(now, rank, m, nil, how)
+}
+
+// sendWith is send for a body that comes in two parts: prefix, which is copied, and m's.
+func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how transport.Message) *outgoing {
 	out := &outgoing{Message: how, step: s, next: s.unacked}
 	if s.unacked != nil {
 		s.unacked.prev = out
 	}
-	s.unacked, m.job = out, s.job.id
+	s.unacked, m.job, m.strained = out, s.job.id, now.Before(s.job.engine.strain.until)
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
-	out.Head, out.Body = m.appendHead(out.head[:0]), m.body
+	out.Head, out.Body = append(m.appendHead(out.head[:0]), prefix...), m.body
 	s.job.engine.transport.Send(now, &out.Message)
 	return out
+}
+
+// sendChunk sends one chunk to some ranks, and takes over its frame.
+func (o *Op) sendChunk(now time.Time, ranks mesh.SiteSet, m message, p *parcel, how transport.Message) {
+	s, sl := o.step, &o.slices[m.slice]
+	var shared *held
+	if p.Borrowed || ranks == 0 {
+		p.frame.Release()
+	} else {
+		shared = &held{frame: p.frame}
+	}
+	m.body = p.Payload
+	for rank, site := range s.job.sites {
+		if !ranks.Has(mesh.Site(rank)) {
+			continue
+		}
+		if how.Class != wire.Control {
+			backlog := s.backlog(site, how.Mode)
+			*backlog = *backlog - uint64(sl.expected) + uint64(p.size())
+		}
+		s.sendWith(now, rank, m, p.Head(), how).held = shared
+		if shared != nil {
+			shared.borrowers++
+		}
+	}
 }
 
 // backlog returns the count of unsent bytes for a site and a mode.
@@ -42,7 +87,7 @@ func (s *Step) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 // Sending implements transport.Owner.
 func (out *outgoing) Sending(time.Time) {
 	if s := out.step; out.Class != wire.Control {
-		*s.backlog(out.To.Site, out.Mode) -= uint64(len(out.Body))
+		*s.backlog(out.To.Site, out.Mode) -= uint64(len(out.Head) - headSize + len(out.Body))
 		out.Urgent = s.nearlyDone()
 	}
 }
@@ -59,6 +104,11 @@ func (out *outgoing) release() {
 	if out.next != nil {
 		out.next.prev = out.prev
 	}
-	out.buffer.Release()
-	out.buffer, out.prev, out.next = nil, nil, nil
+	if h := out.held; h != nil {
+		h.borrowers--
+		if h.borrowers == 0 {
+			h.frame.Release()
+		}
+	}
+	out.held, out.prev, out.next = nil, nil, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
@@ -105,7 +106,7 @@ func (s *serving) read(i int) *wire.Frame {
 	buffer := wire.Alloc(p.size)
 	copy(buffer.B, s.op.dst[p.offset:])
 	// The copy is hashed, not the original, which the caller may be overwriting now.
-	if hashSlice(i, buffer.B) != p.hash {
+	if codec.Hash(i, buffer.B) != p.hash {
 		buffer.Release()
 		return nil
 	}

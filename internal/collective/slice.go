@@ -1,11 +1,12 @@
 package collective
 
 import (
+	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/plant"
-	"github.com/braid-net/braid/internal/tensor"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -18,20 +19,26 @@ type slice struct {
 	trees    *trees // nil until assigned
 	modes    modes
 	priority int64
+	expected int       // the bytes of each of its chunks, as the backlog has them until they are encoded
 	partials []message // by sender, until summed
 	result   *message  // if it came before the trees
 	summed   bool
 	finished bool
 }
 
-func (sl *slice) release() {
+func (sl *slice) releasePartials() {
 	for _, m := range sl.partials {
 		m.frame.Release()
 	}
+	sl.partials = nil
+}
+
+func (sl *slice) release() {
+	sl.releasePartials()
 	if sl.result != nil {
 		sl.result.frame.Release()
 	}
-	sl.partials, sl.result = nil, nil
+	sl.result = nil
 }
 
 // spreadLater orders a link's queue: sums go before results, and then the oldest
@@ -43,7 +50,7 @@ const spreadLater = time.Second
 func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 	sl := &o.slices[m.slice]
 	switch {
-	case len(m.body) != sl.size, m.kind == kindPartial && !o.spec.reduces(), m.kind == kindResult && !o.spec.spreads():
+	case len(m.body) > codec.MaxHead+sl.size, m.kind == kindPartial && !o.spec.reduces(), m.kind == kindResult && !o.spec.spreads():
 		return transport.Invalid
 	case m.kind == kindResult && (sl.finished || sl.result != nil):
 		return transport.Repeated
@@ -66,24 +73,45 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 func (o *Op) setTrees(now time.Time, i int, t *trees, how modes) {
 	s, j, sl := o.step, o.step.job, &o.slices[i]
 	sl.trees, sl.modes, sl.priority = t, how, int64(now.Sub(s.begun))
+	sl.expected = j.travelling(sl.size)
 	if o.spec.reduces() && t.root != j.rank {
-		*s.backlog(j.sites[t.reduce[j.rank]], how.reduce) += uint64(sl.size)
+		*s.backlog(j.sites[t.reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
 	for rank, site := range j.sites {
 		if o.spec.spreads() && t.spreadsTo(j.rank, rank) {
-			*s.backlog(site, how.spread) += uint64(sl.size)
+			*s.backlog(site, how.spread) += uint64(sl.expected)
 		}
 	}
 	if !o.spec.reduces() && t.root == j.rank {
-		copy(o.dst[sl.offset:][:sl.size], o.src[sl.offset%max(o.spec.Size, 1):])
-		o.spread(now, i)
+		o.originate(now, i)
 	}
 	o.advance(now, i)
 }
 
+// result returns where in dst a slice's result belongs.
+func (o *Op) result(i int) (offset int, result []byte) {
+	j, sl := o.step.job, &o.slices[i]
+	offset = sl.offset
+	if o.spec.Kind == ReduceScatter {
+		offset -= o.spec.part(j.rank, len(j.sites))
+	}
+	return offset, o.dst[offset:][:sl.size]
+}
+
+// originate spreads a slice of this member's own input.
+func (o *Op) originate(now time.Time, i int) {
+	offset, result := o.result(i)
+	own := o.src[offset%max(o.spec.Size, 1):][:len(result)]
+	out := parcel{frame: wire.Alloc(len(result))}
+	// It is hashed from src, so that the second look at dst checks this copy too.
+	o.step.job.work(func(w *codec.Worker) { out.Chunk = w.Pack(out.frame.B, own, o.coding(now, i)) })
+	copy(result, own)
+	o.spread(now, i, &out)
+}
+
 // advance does whatever a slice now has the parts for.
 func (o *Op) advance(now time.Time, i int) {
-	sl, rank := &o.slices[i], o.step.job.rank
+	sl := &o.slices[i]
 	if sl.trees == nil {
 		return
 	}
@@ -91,102 +119,139 @@ func (o *Op) advance(now time.Time, i int) {
 		o.sum(now, i)
 	}
 	if m := sl.result; m != nil {
-		if sl.result = nil; m.trees != sl.trees.hash || !sl.trees.spreadsTo(m.from, rank) || sl.finished {
-			o.broken(now, m.from, i, "a result came by another tree")
-		} else {
-			copy(o.dst[sl.offset:], m.body)
-			o.spread(now, i)
-		}
-		m.frame.Release()
+		sl.result = nil
+		o.takeResult(now, i, m)
 	}
+}
+
+// takeResult decodes a result into dst, and passes it on as it came. It takes over m's frame.
+func (o *Op) takeResult(now time.Time, i int, m *message) {
+	j, sl := o.step.job, &o.slices[i]
+	if m.trees != sl.trees.hash || !sl.trees.spreadsTo(m.from, j.rank) || sl.finished {
+		o.broken(now, m.from, i, "a result came by another tree")
+		m.frame.Release()
+		return
+	}
+	_, result := o.result(i)
+	out := parcel{frame: m.frame}
+	var err error
+	j.work(func(w *codec.Worker) { out.Chunk, err = w.Unpack(result, m.body, o.coding(now, i)) })
+	if err != nil {
+		o.damaged(now, m.from, i, err)
+		m.frame.Release()
+		return
+	}
+	o.spread(now, i, &out)
 }
 
 // sum adds this member's input to its children's, once they have all come. The
 // order is always that of the ranks, whatever the order of arrival.
 func (o *Op) sum(now time.Time, i int) {
-	s, j, sl := o.step, o.step.job, &o.slices[i]
-	t, own := sl.trees, o.src[sl.offset:][:sl.size]
-	var room [mesh.MaxSites + 1]tensor.Term
-	terms, ranks := room[:0], mesh.SetOf(mesh.Site(j.rank))
-	for rank := range j.sites {
-		child := rank != j.rank && int(t.reduce[rank]) == j.rank
-		var m *message
-		if sl.partials != nil && sl.partials[rank].frame != nil {
-			m = &sl.partials[rank]
-		}
-		switch {
-		case rank == j.rank:
-			terms = append(terms, tensor.Term{Data: own, Weight: o.ownWeight()})
-		case m != nil && (!child || m.trees != t.hash || m.ranks&ranks != 0):
-			o.broken(now, rank, i, "a partial sum came by another tree")
-			return
-		case m != nil:
-			terms, ranks = append(terms, tensor.Term{Data: m.body, Shift: m.shift}), ranks|m.ranks
-		case child:
-			return
-		}
-	}
-	if plant.On(plant.DoubleAdd) && len(terms) > 1 && i%3 == 1 {
-		terms = append(terms, terms[0])
+	j, sl := o.step.job, &o.slices[i]
+	var room [mesh.MaxSites]int
+	children, ranks, ready := o.children(now, i, room[:0])
+	if !ready {
+		return
 	}
 	sl.summed = true
-	if t.root == j.rank {
-		o.sumAtRoot(now, i, terms, ranks)
-	} else {
-		up, buffer := o.chunk(kindPartial, i, own), (*wire.Frame)(nil)
-		up.ranks = ranks
-		if unchanged := len(terms) == 1 && o.ownWeight() == 1; !unchanged && sl.size > 0 {
-			buffer = wire.Alloc(sl.size)
-			up.body, up.shift = buffer.B, tensor.Partial(buffer.B, terms, o.spec.Type)
-		}
-		s.send(now, int(t.reduce[j.rank]), up, sl.carriage(sl.modes.reduce, 0)).buffer = buffer
-	}
-	for _, m := range sl.partials {
-		m.frame.Release()
-	}
-	sl.partials = nil
-}
-
-func (o *Op) sumAtRoot(now time.Time, i int, terms []tensor.Term, ranks mesh.SiteSet) {
-	j, sl := o.step.job, &o.slices[i]
-	if ranks != everyRank(len(j.sites)) {
+	defer sl.releasePartials()
+	atRoot := sl.trees.root == j.rank
+	if atRoot && ranks != everyRank(len(j.sites)) {
 		o.broken(now, j.rank, i, "the sum lacks an input")
 		return
 	}
-	offset, divisor := sl.offset, 1
-	if o.spec.Kind == ReduceScatter {
-		offset -= o.spec.part(j.rank, len(j.sites))
+	out := parcel{frame: wire.Alloc(sl.size)}
+	culprit, err := o.add(now, i, children, &out)
+	switch {
+	case err != nil:
+		o.damaged(now, culprit, i, err)
+		out.frame.Release()
+	case atRoot:
+		o.spread(now, i, &out)
+	default:
+		j.shrinkage.note(sl.size, out.size())
+		up := o.chunk(kindPartial, i)
+		up.ranks = ranks
+		o.sendChunk(now, mesh.SetOf(sl.trees.reduce[j.rank]), up, &out, sl.carriage(sl.modes.reduce, 0))
 	}
+}
+
+// children appends this member's children in a slice's tree, if all their partial
+// sums have come, and returns whose inputs the sum will then hold.
+func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
+	j, sl := o.step.job, &o.slices[i]
+	ranks = mesh.SetOf(mesh.Site(j.rank))
+	for rank := range j.sites {
+		child := rank != j.rank && int(sl.trees.reduce[rank]) == j.rank
+		if sl.partials == nil || sl.partials[rank].frame == nil {
+			if child {
+				return nil, 0, false
+			}
+			continue
+		}
+		m := &sl.partials[rank]
+		if !child || m.trees != sl.trees.hash || m.ranks&ranks != 0 {
+			o.broken(now, rank, i, "a partial sum came by another tree")
+			return nil, 0, false
+		}
+		children, ranks = append(children, rank), ranks|m.ranks
+	}
+	return children, ranks, true
+}
+
+// add has a slice added into out, and at its root into dst. With an error comes the rank at fault.
+func (o *Op) add(now time.Time, i int, children []int, out *parcel) (rank int, err error) {
+	j, sl := o.step.job, &o.slices[i]
+	var partials [mesh.MaxSites][]byte
+	sum := codec.Sum{Slice: o.coding(now, i), Own: o.src[sl.offset:][:sl.size], Weight: o.ownWeight(), Partials: partials[:len(children)]}
+	sum.Residual, sum.NextResidual = o.residual.of(sl)
+	for n, child := range children {
+		partials[n] = sl.partials[child].body
+		if child < j.rank {
+			sum.OwnAt++
+		}
+	}
+	divisor, room, culprit := 1, out.frame.B, codec.Here
 	if o.spec.Average {
 		divisor = j.weights.total
 	}
-	result := o.dst[offset:][:sl.size]
-	if len(result) > 0 { // a barrier has no type
-		tensor.Sum(result, terms, o.spec.Type, divisor)
+	j.work(func(w *codec.Worker) {
+		if sl.trees.root != j.rank {
+			out.Chunk, culprit, err = w.Partial(room, &sum)
+			return
+		}
+		if !o.spec.spreads() {
+			room = nil
+		}
+		_, result := o.result(i)
+		out.Chunk, culprit, err = w.Total(result, room, &sum, divisor)
+	})
+	if culprit == codec.Here {
+		return j.rank, err
 	}
-	if o.spec.spreads() {
-		o.spread(now, i)
-	} else {
-		o.recordResult(i, result)
-	}
+	return children[culprit], err
 }
 
-// spread passes a result that is now in dst down its tree.
-func (o *Op) spread(now time.Time, i int) {
+// spread passes a result that is now in dst down its tree, if it has one.
+func (o *Op) spread(now time.Time, i int, out *parcel) {
 	j, sl := o.step.job, &o.slices[i]
 	sl.finished = true
-	result := o.dst[sl.offset:][:sl.size]
-	for rank := range j.sites {
-		if sl.trees.spreadsTo(j.rank, rank) {
-			o.step.send(now, rank, o.chunk(kindResult, i, result), sl.carriage(sl.modes.spread, spreadLater))
+	var children mesh.SiteSet
+	if o.spec.spreads() {
+		j.shrinkage.note(sl.size, out.size())
+		for rank := range j.sites {
+			if sl.trees.spreadsTo(j.rank, rank) {
+				children = children.With(mesh.Site(rank))
+			}
 		}
 	}
-	o.recordResult(i, result)
+	o.sendChunk(now, children, o.chunk(kindResult, i), out, sl.carriage(sl.modes.spread, spreadLater))
+	o.recordResult(i, out.Hash)
 }
 
-func (o *Op) chunk(kind uint8, i int, body []byte) message {
+func (o *Op) chunk(kind uint8, i int) message {
 	m := o.message(kind, i)
-	m.trees, m.body = o.slices[i].trees.hash, body
+	m.trees = o.slices[i].trees.hash
 	return m
 }
 
@@ -203,11 +268,13 @@ func (o *Op) plantStale(m *message) {
 	if j := o.step.job; plant.On(plant.StaleChunk) && m.slice == 0 {
 		key := [3]uint32{m.group, m.index, uint32(m.from)}
 		if j.stale == nil {
-			j.stale = make(map[[3]uint32][]byte)
+			j.stale = make(map[[3]uint32]message)
 		}
+		m.body = slices.Clone(m.body)
 		old := j.stale[key]
-		if j.stale[key] = append([]byte(nil), m.body...); len(old) == len(m.body) {
-			copy(m.body, old)
+		j.stale[key] = *m
+		if old.spec == m.spec {
+			m.body = old.body
 		}
 	}
 }

@@ -3,6 +3,7 @@ package collective
 import (
 	"fmt"
 
+	"github.com/braid-net/braid/internal/codec/quantize"
 	"github.com/braid-net/braid/internal/tensor"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -93,8 +94,9 @@ const anyRoot = -1
 // least one slice, even if empty, so that no operation ends without its peers.
 func (s Spec) cut(ranks, sliceSize int) []slice {
 	var all []slice
+	// A lossy codec's blocks then lie where they would if the tensor were not cut.
+	align := greatestCommonDivisor(sliceSize, 4*quantize.BlockLen)
 	add := func(root, from, to int) {
-		const align = 64 // a whole number of elements of any type
 		count := max((to-from+sliceSize-1)/sliceSize, 1)
 		size := ((to-from+count-1)/count + align - 1) / align * align
 		for at := from; at < to || at == from; at += max(size, 1) {

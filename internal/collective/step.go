@@ -29,9 +29,11 @@ type Step struct {
 	decided       bool
 	outcome       commit.Outcome
 
-	unacked *outgoing // a list
-	unsent  mesh.Work
-	missing int // bytes of results
+	unacked    *outgoing // a list
+	unsent     mesh.Work
+	missing    int // bytes of results
+	unreviewed []finished
+	spoilt     bool // a check has failed here, so this host must not vote
 
 	// At a leader, of all-reduces only.
 	waiting     []*Op // with slices that have no trees yet
@@ -142,7 +144,8 @@ func (s *Step) advance(now time.Time) {
 		return
 	}
 	s.assign(now)
-	if s.sealed && s.pending == 0 && !s.voted {
+	s.review(now)
+	if s.sealed && s.pending == 0 && !s.voted && !s.spoilt {
 		s.voted = true
 		s.job.ledger.Vote(now, s.number, s.digest)
 	}
@@ -153,7 +156,7 @@ func (s *Step) Detach() {
 	if s.detached {
 		return
 	}
-	s.detached, s.waiting = true, nil
+	s.detached, s.waiting, s.unreviewed = true, nil, nil
 	for s.unacked != nil {
 		s.job.engine.transport.Cancel(&s.unacked.Message)
 		s.unacked.release()
@@ -169,6 +172,7 @@ func (s *Step) end(outcome commit.Outcome) {
 	s.Detach()
 	if outcome.Committed {
 		j.last = s
+		s.advanceResiduals()
 	}
 	j.Notify()
 }

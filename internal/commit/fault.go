@@ -12,6 +12,7 @@ import (
 var (
 	ErrLost     = errors.New("job is lost: too many of its hosts restarted to tell how the last step ended")
 	ErrSettings = errors.New("hosts of the job were given different settings")
+	ErrCodec    = fmt.Errorf("%w: they disagree on the codec", ErrSettings)
 )
 
 // Digest sums up the results that a host holds. A site's digest is the wrapping

@@ -115,9 +115,12 @@ func (m *Member) hear(p *peer, msg *message) {
 		// A running job is not brought down by one badly configured newcomer.
 		if !m.veteran && (!msg.veteran || m.now.Sub(m.born) >= min(handover, m.cfg.Patience)) {
 			m.failure = misconfigured
+			if uint8(msg.settings) != m.cfg.Codec {
+				m.failure = miscoded
+			}
 		}
-	case msg.failure == misconfigured && !m.veteran:
-		m.failure = misconfigured
+	case (msg.failure == misconfigured || msg.failure == miscoded) && !m.veteran:
+		m.failure = msg.failure
 	default:
 		if m.invitedBy(msg) {
 			m.enter(msg.view, msg.ledger)

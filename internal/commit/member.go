@@ -15,6 +15,7 @@ type Config struct {
 	Self        mesh.Host
 	Hosts       [][]mesh.Host // by site, ascending; Hosts[i][0] is the site's delegate
 	Settings    uint64        // a hash of the job's configuration, which all members must share
+	Codec       uint8         // likewise, and apart so that the error can name it
 	Incarnation uint64        // random, for each Member
 	Generation  uint64        // greater for each Member of this job that one process makes
 	Patience    time.Duration // an open step aborts when a host has been silent this long
@@ -28,7 +29,7 @@ type Config struct {
 // that takes the time may send messages, decide steps and move the Deadline.
 type Member struct {
 	cfg      Config
-	settings uint64       // cfg.Settings and cfg.Hosts together
+	settings uint64       // cfg.Settings and cfg.Hosts together, above cfg.Codec
 	sites    mesh.SiteSet // the job's
 	site     int          // this host's position in cfg.Hosts
 	delegate bool
@@ -73,6 +74,7 @@ func New(cfg Config, now time.Time) *Member {
 			m.settings = mix(m.settings, uint64(h.Site)<<16|uint64(h.ID))
 		}
 	}
+	m.settings = m.settings<<8 | uint64(cfg.Codec)
 	m.delegate = cfg.Hosts[m.site][0] == cfg.Self
 	if !m.delegate {
 		m.head = m.addPeer(cfg.Hosts[m.site][0], 0)
@@ -154,10 +156,10 @@ func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
 	return o, decided
 }
 
-// Err returns ErrLost or ErrSettings once the member has stopped for good. It
+// Err returns ErrLost, ErrSettings or ErrCodec once the member has stopped for good. It
 // should still be run until Settled, so that it tells the others.
 func (m *Member) Err() error {
-	return [...]error{lost: ErrLost, misconfigured: ErrSettings}[m.failure]
+	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings}[m.failure]
 }
 
 // Open says that this host has begun the step, which starts the count of

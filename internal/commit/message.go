@@ -72,6 +72,7 @@ type failure uint8
 const (
 	healthy failure = iota
 	lost
+	miscoded
 	misconfigured
 )
 

@@ -11,7 +11,7 @@ type Bug string
 
 // The bugs that can be planted.
 const (
-	DoubleAdd    Bug = "double-add"     // a contribution is added twice
+	DoubleAdd    Bug = "double-add"     // a contribution is added twice, and the check of the sum is off
 	LostChunk    Bug = "lost-chunk"     // a chunk is counted but its bytes are dropped
 	StaleChunk   Bug = "stale-chunk"    // a chunk of an earlier attempt is used
 	RelayBitFlip Bug = "relay-bit-flip" // a relay alters what it forwards
@@ -20,4 +20,14 @@ const (
 
 	// UncheckedBitFlip is RelayBitFlip, with endpoints that skip their end-to-end check.
 	UncheckedBitFlip Bug = "unchecked-bit-flip"
+
+	// The check of the sum must abort the step for each of these.
+	AdderRepeats   Bug = "adder-repeats"    // DoubleAdd, with that check on
+	AdderBitFlip   Bug = "adder-bit-flip"   // an adder gets one exponent wrong
+	TermBitFlip    Bug = "term-bit-flip"    // a partial sum changes in memory, after its hash was verified
+	EncoderBitFlip Bug = "encoder-bit-flip" // an encoder writes one wrong bit
+	DecoderBitFlip Bug = "decoder-bit-flip" // a decoder gets the least bit of one value wrong
+
+	// Unchecked only switches that check off, to measure what it costs.
+	Unchecked Bug = "unchecked"
 )

@@ -33,8 +33,13 @@ func (t Term) factor() int { return max(int(t.Weight), 1) << t.Shift }
 // The slices need no alignment, and dst must not overlap a term. Sum panics
 // unless they all have the same length, a whole number of elements. It borrows
 // its arguments and does not allocate.
-func Sum(dst []byte, terms []Term, t DType, divisor int) {
-	sum(dst, terms, t, max(divisor, 1))
+//
+// A divisor above 1 makes it an average, which cannot be out of range. Yet with large
+// weights the terms' own rounding can take it there: it is then the largest value
+// instead, and Sum reports that it has clamped.
+func Sum(dst []byte, terms []Term, t DType, divisor int) (clamped bool) {
+	average := divisor > 1
+	return sum(dst, terms, t, max(divisor, 1), average) && average
 }
 
 // Partial is Sum for a result that is to be a term of another sum, and returns
@@ -48,7 +53,7 @@ func Partial(dst []byte, terms []Term, t DType) (shift uint8) {
 		shift = max(shift, term.Shift)
 	}
 	for {
-		overflowed := sum(dst, terms, t, 1<<shift)
+		overflowed := sum(dst, terms, t, 1<<shift, false)
 		if !overflowed {
 			return shift
 		}
@@ -56,8 +61,8 @@ func Partial(dst []byte, terms []Term, t DType) (shift uint8) {
 	}
 }
 
-// sum reports whether it had to round some finite result to infinity.
-func sum(dst []byte, terms []Term, t DType, divisor int) (overflowed bool) {
+// sum reports whether some finite result was out of range. That is infinite, unless clamp is set.
+func sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed bool) {
 	if !t.Valid() || len(dst)%t.Size() != 0 {
 		panic("tensor: destination is not a whole number of elements")
 	}
@@ -84,7 +89,7 @@ func sum(dst []byte, terms []Term, t DType, divisor int) (overflowed bool) {
 			sums.sumPadded(out, terms, at, t, divisor)
 		}
 		if !allFinite(out, t) {
-			overflowed = sumAgainWide(out, terms, at, t, divisor) || overflowed
+			overflowed = sumAgainWide(out, terms, at, t, divisor, clamp) || overflowed
 		}
 	}
 	return overflowed

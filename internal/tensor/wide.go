@@ -31,8 +31,8 @@ func finite(f float32) bool { return math.Float32bits(f)&infinity != infinity }
 
 // sumAgainWide replaces each element of out that is not finite by its sum in
 // float64, which no sum of float32s can overflow. Out's terms begin at byte at.
-// It reports whether it had to round some finite result to infinity.
-func sumAgainWide(out []byte, terms []Term, at int, t DType, divisor int) (overflowed bool) {
+// It reports what sum does.
+func sumAgainWide(out []byte, terms []Term, at int, t DType, divisor int, clamp bool) (overflowed bool) {
 	for i, size := 0, t.Size(); i < len(out); i += size {
 		if finite(get(out[i:], t)) {
 			continue
@@ -49,6 +49,9 @@ func sumAgainWide(out []byte, terms []Term, at int, t DType, divisor int) (overf
 		put(out[i:], t, float32(total/float64(divisor)))
 		if !math.IsInf(total, 0) && !finite(get(out[i:], t)) {
 			overflowed = true
+			if clamp {
+				put(out[i:], t, float32(math.Copysign(t.Largest(), total)))
+			}
 		}
 	}
 	return overflowed

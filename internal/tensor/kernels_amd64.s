@@ -1,0 +1,115 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// Adds four floats to their sums, and their absolute values to their magnitudes.
+#define ADD_LANES(at, sums, magnitudes) \
+	VCVTPS2PD at(SI), Y8;     \
+	VADDPD    Y8, sums, sums; \
+	VANDPD    Y9, Y8, Y8;     \
+	VADDPD    Y8, magnitudes, magnitudes
+
+// func addLanesAVX2(l *laneSums, f32 []byte)
+TEXT ·addLanesAVX2(SB), NOSPLIT, $0-32
+	MOVQ     l+0(FP), DI
+	MOVQ     f32_base+8(FP), SI
+	MOVQ     f32_len+16(FP), CX
+	VPCMPEQB Y9, Y9, Y9
+	VPSRLQ   $1, Y9, Y9         // all but the sign
+	VMOVUPD  0(DI), Y0
+	VMOVUPD  32(DI), Y1
+	VMOVUPD  64(DI), Y2
+	VMOVUPD  96(DI), Y3
+	VMOVUPD  128(DI), Y4
+	VMOVUPD  160(DI), Y5
+	VMOVUPD  192(DI), Y6
+	VMOVUPD  224(DI), Y7
+
+next:
+	ADD_LANES(0, Y0, Y4)
+	ADD_LANES(16, Y1, Y5)
+	ADD_LANES(32, Y2, Y6)
+	ADD_LANES(48, Y3, Y7)
+	ADDQ    $64, SI
+	SUBQ    $64, CX
+	JNZ     next
+	VMOVUPD Y0, 0(DI)
+	VMOVUPD Y1, 32(DI)
+	VMOVUPD Y2, 64(DI)
+	VMOVUPD Y3, 96(DI)
+	VMOVUPD Y4, 128(DI)
+	VMOVUPD Y5, 160(DI)
+	VMOVUPD Y6, 192(DI)
+	VMOVUPD Y7, 224(DI)
+	VZEROUPPER
+	RET
+
+// func widenBF16AVX2(f32, src []byte)
+TEXT ·widenBF16AVX2(SB), NOSPLIT, $0-48
+	MOVQ f32_base+0(FP), DI
+	MOVQ src_base+24(FP), SI
+	XORQ AX, AX
+
+next:
+	VPMOVZXWD (SI)(AX*1), Y0
+	VPSLLD    $16, Y0, Y0
+	VMOVDQU   Y0, (DI)(AX*2)
+	ADDQ      $16, AX
+	CMPQ      AX, src_len+32(FP)
+	JB        next
+	VZEROUPPER
+	RET
+
+// func widenF16AVX2(f32, src []byte)
+TEXT ·widenF16AVX2(SB), NOSPLIT, $0-48
+	MOVQ f32_base+0(FP), DI
+	MOVQ src_base+24(FP), SI
+	XORQ AX, AX
+
+next:
+	VCVTPH2PS (SI)(AX*1), Y0
+	VMOVDQU   Y0, (DI)(AX*2)
+	ADDQ      $16, AX
+	CMPQ      AX, src_len+32(FP)
+	JB        next
+	VZEROUPPER
+	RET
+
+// func narrowBF16AVX2(dst, f32 []byte)
+TEXT ·narrowBF16AVX2(SB), NOSPLIT, $0-48
+	MOVQ     dst_base+0(FP), DI
+	MOVQ     f32_base+24(FP), SI
+	XORQ     AX, AX
+	VPCMPEQB Y2, Y2, Y2
+	VPSRLD   $17, Y2, Y2         // 0x7fff
+
+next:
+	VMOVDQU      (SI)(AX*2), Y0
+	VPSLLD       $15, Y0, Y1
+	VPSRLD       $31, Y1, Y1       // the last bit that stays, which breaks a tie
+	VPADDD       Y2, Y0, Y0
+	VPADDD       Y1, Y0, Y0
+	VPSRLD       $16, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPACKUSDW    X1, X0, X0
+	VMOVDQU      X0, (DI)(AX*1)
+	ADDQ         $16, AX
+	CMPQ         AX, dst_len+8(FP)
+	JB           next
+	VZEROUPPER
+	RET
+
+// func narrowF16AVX2(dst, f32 []byte)
+TEXT ·narrowF16AVX2(SB), NOSPLIT, $0-48
+	MOVQ dst_base+0(FP), DI
+	MOVQ f32_base+24(FP), SI
+	XORQ AX, AX
+
+next:
+	VMOVDQU   (SI)(AX*2), Y0
+	VCVTPS2PH $0, Y0, (DI)(AX*1)
+	ADDQ      $16, AX
+	CMPQ      AX, dst_len+8(FP)
+	JB        next
+	VZEROUPPER
+	RET

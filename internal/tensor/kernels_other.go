@@ -1,0 +1,9 @@
+//go:build !amd64 || purego
+
+package tensor
+
+func (l *laneSums) add(f32 []byte) { l.addPortable(f32) }
+
+func widenFast(_, _ []byte, _ DType) (done int) { return 0 }
+
+func narrowFast(_, _ []byte, _ DType) (done int) { return 0 }

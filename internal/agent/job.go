@@ -90,10 +90,16 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		return j.ctx.Err()
 	}
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Weights: j.spec.Weights,
-		Reproducible: j.spec.Reproducible, Patience: j.spec.patience()}
+		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, Patience: j.spec.patience()}
 	var err error
 	if j.spec.Schedule != "" {
 		if cfg.Schedule, err = braid.ParseSchedule(j.spec.Schedule); err != nil {
+			return err
+		}
+	}
+	if j.spec.Codec != "" {
+		cfg.Codec, err = braid.ParseCodec(j.spec.Codec)
+		if err != nil {
 			return err
 		}
 	}

@@ -49,13 +49,15 @@ type request struct {
 
 // jobSpec is what all the ranks of a job must agree on.
 type jobSpec struct {
-	Name         string           `json:"name"`
-	LocalSize    int              `json:"local_size"`
-	Hosts        map[string][]int `json:"hosts"`
-	Weights      map[string]int   `json:"weights"`
-	Schedule     string           `json:"schedule"`
-	Reproducible bool             `json:"reproducible"`
-	PatienceMS   int64            `json:"patience_ms"`
+	Name          string           `json:"name"`
+	LocalSize     int              `json:"local_size"`
+	Hosts         map[string][]int `json:"hosts"`
+	Weights       map[string]int   `json:"weights"`
+	Schedule      string           `json:"schedule"`
+	Reproducible  bool             `json:"reproducible"`
+	Codec         string           `json:"codec"`
+	ErrorFeedback bool             `json:"error_feedback"`
+	PatienceMS    int64            `json:"patience_ms"`
 }
 
 // A span is a range of bytes in one of the rank's segments.

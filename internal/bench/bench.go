@@ -76,7 +76,7 @@ func Run(ctx context.Context, endpoint *braid.Endpoint, opts Options, out Output
 		return err
 	}
 	defer r.job.Close()
-	out.Begin(Header{Site: endpoint.Addr().Site, Host: r.position, Sites: r.job.Sites(), Rings: r.Rings, DType: opts.DType, Schedule: opts.Schedule})
+	out.Begin(Header{Site: endpoint.Addr().Site, Host: r.position, Sites: r.job.Sites(), Rings: r.Rings, DType: opts.DType, Schedule: opts.Schedule, Codec: opts.Codec})
 	return r.iterate(ctx)
 }
 
@@ -88,6 +88,7 @@ func (r *runner) join(ctx context.Context, endpoint *braid.Endpoint, hosts map[s
 	fmt.Fprintf(name, "%+v", r.Options)
 	cfg := braid.JobConfig{Name: fmt.Sprintf("%s-%08x", r.Name, name.Sum32()), Hosts: hosts}
 	cfg.Schedule, _ = braid.ParseSchedule(r.Schedule) // checked already
+	cfg.Codec, _ = braid.ParseCodec(r.Codec)
 	r.log.Info("waiting for every host", "job", cfg.Name)
 	var err error
 	if r.job, err = endpoint.Join(ctx, cfg); err != nil {
@@ -171,7 +172,7 @@ type shard struct {
 // prepare fills this host's shards with data new to the iteration.
 func (r *runner) prepare(iteration int, size int64) ([]shard, error) {
 	format, _ := gradient.ParseFormat(r.DType) // checked already
-	r.gradients = gradient.NewStep(format, gradient.Values(r.Values), r.sites, 0, iteration)
+	r.gradients = gradient.NewStep(format, gradient.Values(r.Values), r.sites, 0, iteration).Through(r.Codec)
 	width := int64(r.dtype().Size())
 	lengths := divide(size/width, r.Rings, r.Skew)
 	var need int64

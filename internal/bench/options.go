@@ -28,7 +28,7 @@ type Options struct {
 	Rings               int // shards of the gradient; 0 means one for each host
 	Skew                float64
 	DType, Schedule     string
-	Values              string
+	Values, Codec       string
 	Streams             []StreamSet
 	Sites               []string // none means all
 	FirstHost           int      // the lowest at each site that takes part
@@ -83,6 +83,9 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 	}
 	if _, err := gradient.ParseValues(o.Values); err != nil {
 		return nil, fmt.Errorf("--values: %w", err)
+	}
+	if _, err := braid.ParseCodec(o.Codec); err != nil {
+		return nil, fmt.Errorf("--codec: %w", err)
 	}
 	if _, err := braid.ParseSchedule(o.Schedule); err != nil {
 		return nil, fmt.Errorf("--schedule: %w", err)

@@ -24,6 +24,7 @@ type Header struct {
 	Rings    int      `json:"rings"`
 	DType    string   `json:"dtype"`
 	Schedule string   `json:"schedule"`
+	Codec    string   `json:"codec"`
 }
 
 // Iteration is what this host saw of one iteration. Times are by its own clock.
@@ -94,8 +95,8 @@ type table struct {
 func (t *table) Begin(h Header) {
 	const format = "# %10s  %12s  %6s  %6s  %12s  %8s  %8s  %6s\n"
 	t.dtype = h.DType
-	fmt.Fprintf(t.w, "# all-reduce between %s; rings %d, schedule %s; seen from %s/%d\n#\n",
-		strings.Join(h.Sites, ", "), h.Rings, h.Schedule, h.Site, h.Host)
+	fmt.Fprintf(t.w, "# all-reduce between %s; rings %d, schedule %s, codec %s; seen from %s/%d\n#\n",
+		strings.Join(h.Sites, ", "), h.Rings, h.Schedule, h.Codec, h.Site, h.Host)
 	fmt.Fprintf(t.w, format, "size", "count", "type", "redop", "time", "algbw", "busbw", "#wrong")
 	fmt.Fprintf(t.w, format, "(B)", "(elements)", "", "", "(us)", "(GB/s)", "(GB/s)", "")
 }

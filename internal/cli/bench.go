@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/braid-net/braid/internal/bench"
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/procs"
 )
 
@@ -75,6 +76,7 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.StringVar(&opts.Values, "values", "floats", valuesUsage)
 	flags.IntVar(&opts.Rings, "rings", 0, "shards of the gradient, dealt to a site's hosts in turn (default: one for each host)")
 	flags.Float64Var(&opts.Skew, "skew", 0, "shard i, from 1, has a size in proportion to i^-skew")
+	flags.StringVar(&opts.Codec, "codec", "lossless", codecUsage)
 	flags.StringVar(&opts.Schedule, "schedule", "auto", "auto, ring or trees")
 	flags.StringArrayVar(&streams, "streams", nil, "also send `FROM:TO:COUNT:BYTES[:SKEW]` in every iteration; may be repeated")
 	flags.DurationVar(&opts.Gap, "gap", 0, "least idle time between iterations, in which data is checked and made")
@@ -86,7 +88,10 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.StringVar(&opts.Name, "name", "bench", "the job's name, to tell this run from an earlier one")
 	flags.BoolVar(&asJSON, "json", false, "write one JSON object a line: each iteration's times, and each size's row")
 	completeFlag(cmd, "dtype", "f32", "bf16", "f16")
-	completeFlag(cmd, "values", "floats", "integers", "mixed")
+	completeFlag(cmd, "values", "floats", "integers", "mixed", "random")
+	completeFlag(cmd, "codec", codec.Names...)
 	completeFlag(cmd, "schedule", "auto", "ring", "trees")
 	return cmd
 }
+
+const codecUsage = "how values travel: lossless, raw, or rounded to int8 or int4"

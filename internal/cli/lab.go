@@ -7,13 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 )
 
-const valuesUsage = "floats like real gradients, integers that sum exactly, or mixed"
+const valuesUsage = "floats like real gradients, integers that sum exactly, mixed, or random bits"
 
 func newLabCommand() *cobra.Command {
 	var (
@@ -53,6 +54,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.Float64Var(&computeS, "compute", 0, "`seconds` of silence between steps (default: the scenario's)")
 	flags.StringVar(&options.Schedule, "schedule", "auto", "how to all-reduce: auto, ring or trees")
 	flags.StringSliceVar(&options.Without, "without", nil, "`sites` that the job leaves out; they keep their relays and hosts")
+	flags.StringVar(&options.Codec, "codec", "lossless", codecUsage)
 	flags.StringVar(&options.DType, "dtype", "", "f32, bf16 or f16 (default: the scenario's)")
 	flags.StringVar((*string)(&options.Values), "values", "", valuesUsage+" (default: floats, or mixed if the scenario has faults)")
 	flags.BoolVar(&options.Reproducible, "reproducible", false, "ask for the same bits whatever the network does")
@@ -62,7 +64,8 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.StringVar(&options.TraceFile, "trace", "", "write every link's true state, each 50 ms, to this CSV `file`")
 	completeFlag(cmd, "schedule", "auto", "ring", "trees")
 	completeFlag(cmd, "dtype", "f32", "bf16", "f16")
-	completeFlag(cmd, "values", "floats", "integers", "mixed")
+	completeFlag(cmd, "values", "floats", "integers", "mixed", "random")
+	completeFlag(cmd, "codec", codec.Names...)
 	cmd.AddCommand(
 		newLabUpCommand(),
 		newLabExecCommand(),

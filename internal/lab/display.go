@@ -85,7 +85,7 @@ func (d *display) header(r *Report, name string) {
 func (d *display) ready(r *Report) {
 	work := "streams"
 	if r.GradientBytes > 0 {
-		work = fmt.Sprintf("%s (%s, %s) in %d rings, schedule %s", byteSize(uint64(r.GradientBytes)), r.DType, r.Values, r.Rings, r.Schedule)
+		work = fmt.Sprintf("%s (%s, %s, %s) in %d rings, schedule %s", byteSize(uint64(r.GradientBytes)), r.DType, r.Values, r.Codec, r.Rings, r.Schedule)
 	}
 	d.line("ready in %.1f s; %d steps of %s, %g s apart", r.StartupS, r.PlannedSteps, work, r.ComputeS)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/gradient"
@@ -40,6 +41,7 @@ type Options struct {
 	ComputeS     *float64
 	Schedule     string   // "auto", "ring" or "trees"
 	Without      []string // sites that the job leaves out; their hosts run idle agents
+	Codec        string   // default: lossless
 	DType        string
 	Values       gradient.Values // default: floats, or mixed if the scenario has faults
 	Reproducible bool
@@ -131,6 +133,10 @@ func (s *Setup) clusterOptions(sc *scenario.Scenario) cluster.Options {
 func (o *Options) load() (*scenario.Scenario, error) {
 	o.Schedule, o.Timeout = cmp.Or(o.Schedule, "auto"), cmp.Or(o.Timeout, DefaultTimeout)
 	if err := oneOf("schedule", o.Schedule, "auto", "ring", "trees"); err != nil {
+		return nil, err
+	}
+	o.Codec = cmp.Or(o.Codec, codec.Lossless.String())
+	if err := oneOf("codec", o.Codec, codec.Names...); err != nil {
 		return nil, err
 	}
 	if !(o.StartAtS >= 0) || o.Timeout < 0 {

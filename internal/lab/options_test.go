@@ -56,6 +56,7 @@ func TestOnlyRunsWithFaultsUseIntegersUnasked(t *testing.T) {
 func TestBadOptionsAreNamed(t *testing.T) {
 	for want, options := range map[string]Options{
 		"--schedule": {Schedule: "star"},
+		"--codec":    {Codec: "zip"},
 		"--values":   {Values: "zeros"},
 		"dtype":      {DType: "f64"},
 		"--paths":    {Setup: Setup{Paths: "all"}},

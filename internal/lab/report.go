@@ -31,6 +31,7 @@ type Report struct {
 	ComputeS      float64         `json:"compute_s"`
 	BackwardS     float64         `json:"backward_s,omitempty"`
 	Schedule      string          `json:"schedule"`
+	Codec         string          `json:"codec"`
 	Paths         string          `json:"paths"`
 	Lanes         string          `json:"lanes"`
 	Reproducible  bool            `json:"reproducible"`
@@ -130,7 +131,7 @@ func newReport(sc *scenario.Scenario, o *Options, unshaped string) *Report {
 		Scenario: sc.Name, Scale: o.Scale, Sites: len(sc.Sites),
 		Rings: sc.Job.Rings, GradientBytes: sc.Job.Bytes, PlannedSteps: sc.Job.Steps, ComputeS: sc.Job.ComputeS,
 		DType: sc.Job.DType, Values: o.Values, BackwardS: sc.Job.BackwardS,
-		Schedule: o.Schedule, Paths: o.Paths, Lanes: o.Lanes, Reproducible: o.Reproducible,
+		Schedule: o.Schedule, Codec: o.Codec, Paths: o.Paths, Lanes: o.Lanes, Reproducible: o.Reproducible,
 		Seed: o.Network.Seed, Cores: runtime.NumCPU(), Floor: floorOf(sc, o), Unshaped: unshaped, Steps: []Step{},
 	}
 	for _, site := range sc.Sites {

@@ -12,7 +12,7 @@ import (
 func workloadOf(sc *scenario.Scenario, o *Options) (*workload.Workload, error) {
 	work := &workload.Workload{
 		Seed: o.Network.Seed, DType: sc.Job.DType, Values: o.Values, Backward: scenario.Seconds(sc.Job.BackwardS),
-		Schedule: o.Schedule, Reproducible: o.Reproducible,
+		Schedule: o.Schedule, Reproducible: o.Reproducible, Codec: o.Codec,
 	}
 	work.Hosts = map[string][]int{}
 	for _, host := range hostsOf(sc.Sites...) {

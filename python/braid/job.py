@@ -17,6 +17,7 @@ from .errors import AbortedError, BraidError
 from .step import GRACE, Array, Reduction, Step, bytes_of, pieces, shaped_like
 
 Schedule = Literal["auto", "ring", "trees"]
+Codec = Literal["lossless", "raw", "int8", "int4"]
 
 
 def locate(agent: str | None = None) -> tuple[str, int]:
@@ -35,6 +36,8 @@ def join(
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     reproducible: bool = False,
+    codec: Codec = "lossless",
+    error_feedback: bool = False,
     patience: float = 30.0,
     timeout: float = 600.0,
     agent: str | None = None,
@@ -52,6 +55,9 @@ def join(
         weights: How many times each site counts in an average, from 1 to 65,535. Default: once.
         schedule: How sums travel between sites.
         reproducible: Add in a fixed order, so that a rerun gives the same bits.
+        codec: How values travel. "int8" and "int4" round sums and averages of 4 KiB or more.
+        error_feedback: Add what rounding took from each sum to the same one in the next step
+            that commits. Sums at the same place in a step, and of the same size, must be of one tensor.
         patience: Seconds after which a vanished host or rank aborts an open step.
         timeout: Seconds for which any one call waits.
         agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
@@ -63,6 +69,8 @@ def join(
         "weights": weights and dict(weights),
         "schedule": schedule,
         "reproducible": reproducible,
+        "codec": codec,
+        "error_feedback": error_feedback,
         "patience_ms": int(patience * 1000),
     }
     connection = Connection(agent)

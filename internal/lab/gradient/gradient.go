@@ -17,20 +17,24 @@ const blockLen = 512
 
 // Step holds the gradients of one training step. Goroutines may share it.
 type Step struct {
-	format Format
-	ranks  int
-	key    uint64
-	exact  bool
-	source source
-	read   func(dst []float64, src []byte)
+	format   Format
+	ranks    int
+	key      uint64
+	exact    bool
+	rounding float64 // a lossy codec's bound, as a share of the largest partial sum in a block
+	source   source
+	read     func(dst []float64, src []byte)
 }
 
 // NewStep returns the gradients of a step that is summed over so many ranks.
 func NewStep(format Format, values Values, ranks int, seed uint64, step int) *Step {
 	s := &Step{format: format, ranks: ranks, key: derive(seed, step), exact: values.exactIn(step), read: format.reader()}
-	if s.exact {
+	switch {
+	case s.exact:
 		s.source = newIntegers(format, ranks, s.key)
-	} else {
+	case values == Random:
+		s.source = newNoise(format, ranks)
+	default:
 		s.source = newFloats(format)
 	}
 	return s
@@ -73,15 +77,16 @@ func (s *Step) mismatches(result []byte, shard, part, parts int) iter.Seq[mismat
 	return func(yield func(mismatch) bool) {
 		elements := len(result) / s.format.size
 		blocks := (elements + blockLen - 1) / blockLen
-		slack, truth := s.slack(), new(blockSum)
+		truth := new(blockSum)
 		got := make([]float64, blockLen)
 		for block := blocks * part / parts; block < blocks*(part+1)/parts; block++ {
 			first := block * blockLen
 			got = got[:min(blockLen, elements-first)]
 			s.read(got, result[first*s.format.size:])
 			s.sumBlock(truth, shard, first)
+			s.allow(truth)
 			for i, x := range got {
-				right := math.Abs(x-truth.sum[i]) <= slack*truth.magnitude[i]
+				right := math.Abs(x-truth.sum[i]) <= truth.allowed[i]
 				if s.exact {
 					right = math.Float64bits(x) == math.Float64bits(truth.sum[i])
 				}
@@ -97,6 +102,7 @@ func (s *Step) mismatches(result []byte, shard, part, parts int) iter.Seq[mismat
 // values. Inputs span so few powers of two that float64 adds them exactly.
 type blockSum struct {
 	sum, magnitude [blockLen]float64
+	allowed        [blockLen]float64 // error
 
 	// One rank's input, in each of its forms.
 	words  [blockLen]uint32

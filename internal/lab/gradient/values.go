@@ -19,6 +19,8 @@ const (
 	Integers Values = "integers"
 	// Mixed is three steps of integers, then one of floats: the strictest check, for runs with faults.
 	Mixed Values = "mixed"
+	// Random is random bits, which no codec can shrink, but for exponents so large that a sum could overflow.
+	Random Values = "random"
 )
 
 // floatEvery makes one step in so many of a mixed run use floats.
@@ -27,8 +29,8 @@ const floatEvery = 4
 // ParseValues returns the kind of values with that name.
 func ParseValues(name string) (Values, error) {
 	v := Values(name)
-	if v != Floats && v != Integers && v != Mixed {
-		return "", fmt.Errorf("%q is not a kind of values: use floats, integers or mixed", name)
+	if v != Floats && v != Integers && v != Mixed && v != Random {
+		return "", fmt.Errorf("%q is not a kind of values: use floats, integers, mixed or random", name)
 	}
 	return v, nil
 }
@@ -69,6 +71,22 @@ func (s *integers) block(words *[blockLen]uint32, shardKey uint64, rank, first i
 		for lane := range perDraw {
 			words[i+lane] = s.palette[d>>(16*lane)%uint64(len(s.palette))]
 		}
+	}
+}
+
+// noise draws every bit pattern alike, up to a magnitude.
+type noise struct{ sign, magnitudes uint32 }
+
+func newNoise(format Format, ranks int) noise {
+	exponents := 2*format.bias() - bits.Len(uint(ranks))
+	return noise{1 << (8*format.size - 1), uint32(exponents) << (format.precision - 1)}
+}
+
+func (s noise) block(words *[blockLen]uint32, shardKey uint64, rank, first int) {
+	key := derive(shardKey, rank)
+	for i := range words {
+		d := draw(key, first+i)
+		words[i] = uint32(d)&s.sign | uint32(d>>32*uint64(s.magnitudes)>>32)
 	}
 }
 

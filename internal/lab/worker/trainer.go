@@ -25,6 +25,7 @@ type trainer struct {
 	dtype  braid.DType
 	format gradient.Format
 	values gradient.Values
+	codec  string
 	shards []shard
 
 	step      int
@@ -45,15 +46,16 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 	dtype, dtypeErr := braid.ParseDType(work.DType)
 	format, formatErr := gradient.ParseFormat(work.DType)
 	schedule, scheduleErr := braid.ParseSchedule(work.Schedule)
-	if err := errors.Join(dtypeErr, formatErr, scheduleErr); err != nil {
+	codec, codecErr := braid.ParseCodec(work.Codec)
+	if err := errors.Join(dtypeErr, formatErr, scheduleErr, codecErr); err != nil {
 		return nil, err
 	}
-	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible})
+	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible, Codec: codec})
 	if err != nil {
 		return nil, fmt.Errorf("join the job: %w", err)
 	}
 	log.Info("joined the job", "commits", job.Commits())
-	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values}
+	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values, codec: work.Codec}
 	hosts := len(work.Hosts[endpoint.Addr().Site])
 	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
 		group, err := job.Group(ring)
@@ -70,7 +72,7 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 
 func (t *trainer) prepare(step int) {
 	t.step, t.committed = step, false
-	t.gradients = gradient.NewStep(t.format, t.values, len(t.job.Sites()), t.seed, step)
+	t.gradients = gradient.NewStep(t.format, t.values, len(t.job.Sites()), t.seed, step).Through(t.codec)
 	for _, s := range t.shards {
 		t.gradients.Fill(s.src, s.ring, t.job.Rank())
 	}

@@ -27,6 +27,7 @@ type Workload struct {
 	Backward     time.Duration // over which the shards become ready, the last as the host enters
 	Schedule     string
 	Reproducible bool
+	Codec        string
 	Streams      []Stream // a stream's position is its name
 }
 

@@ -19,7 +19,7 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 		return j.deliverFetch(now, from, m)
 	}
 	if m.strained {
-		j.spareUntil(now.Add(strainWindow))
+		j.spareUntil(now.Add(strainHold))
 	}
 	view, ok := j.ledger.View()
 	next, s := j.ledger.Next(), j.step

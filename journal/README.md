@@ -18,6 +18,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [schedule.md](schedule.md): who picks a slice's tree, and when
 - [planner.md](planner.md): packing trees and routing without herding
 - [no-controller.md](no-controller.md): trees when the controller is dead
+- [subsets.md](subsets.md): trees for a job on some of the sites
+- [black-holes.md](black-holes.md): paths that drop large packets, or UDP
 - [averages.md](averages.md): partial sums that cannot overflow
 - [commit.md](commit.md): all or nothing, with no disk
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
@@ -28,6 +30,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
 - [undo.md](undo.md): one undo for every collective, signals, and what makes a step in PyTorch
 - [certificates.md](certificates.md), [watching.md](watching.md): for operators
+- [diagnoses.md](diagnoses.md): naming the machine or setting at fault
+- [site-ids.md](site-ids.md): permanent site IDs, and a cluster that changes while it runs
 - [emulator.md](emulator.md), [floor.md](floor.md), [checking-results.md](checking-results.md): the lab
 
 **Bugs, by what found them**

@@ -143,7 +143,7 @@ func TestConnectionsComeUpAcrossABlackHoleBetweenSites(t *testing.T) {
 			l.awaitNoProblem()
 
 			// This is too small for a UDP lane, and for TCP's first choice.
-			l.do(t, "fault", "mtu", "link/a/b", "link/b/a", "link/b/c", "link/c/b", "--size", "700")
+			l.do(t, "fault", "mtu", "link/a/b", "link/b/a", "link/b/c", "link/c/b", "--size", "576")
 			l.restart("relay/b/*")
 			l.awaitSteps(3)
 			l.finish("relay/b/0", "relay/b/1")

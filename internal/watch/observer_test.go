@@ -59,11 +59,12 @@ func newScene() *scene {
 
 func TestEachFaultIsOneIncident(t *testing.T) {
 	for want, fault := range map[string]func(*Sight){
-		"relay b/4 is down":           func(s *Sight) { s.Table[1].Relays = []uint8{0} },
-		"link b ↔ c is down":          func(s *Sight) { s.Table[2].Links[1].Up = false },
-		"link c → a reorders packets": func(s *Sight) { s.Table[0].Links[2].Inbound = mesh.Reordered },
-		"host c/0 is silent":          func(s *Sight) { s.Table[2].Hosts = nil },
-		"the controller is absent":    func(s *Sight) { s.Plan.Published = s.Now.Add(-mesh.PlanLife) },
+		"relay b/4 is down":                                   func(s *Sight) { s.Table[1].Relays = []uint8{0} },
+		"link b ↔ c is down":                                  func(s *Sight) { s.Table[2].Links[1].Up = false },
+		"link c → a reorders packets":                         func(s *Sight) { s.Table[0].Links[2].Inbound = mesh.Reordered },
+		"link c → a duplicates packets, and reorders packets": func(s *Sight) { s.Table[0].Links[2].Inbound = mesh.Repeated | mesh.Reordered },
+		"host c/0 is silent":                                  func(s *Sight) { s.Table[2].Hosts = nil },
+		"the controller is absent":                            func(s *Sight) { s.Plan.Published = s.Now.Add(-mesh.PlanLife) },
 		"b is unreachable: it is cut off, or all its relays are down": func(s *Sight) {
 			s.Table[0].Links[1].Up, s.Table[2].Links[1].Up, s.Table[1].Relays = false, false, nil
 		},

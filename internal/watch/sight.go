@@ -163,8 +163,8 @@ func describe(mishaps mesh.Mishaps) string {
 	var verbs []string
 	for bit, verb := range []string{"corrupts", "duplicates", "reorders"} {
 		if mishaps&(mesh.Damaged<<bit) != 0 {
-			verbs = append(verbs, verb)
+			verbs = append(verbs, verb+" packets")
 		}
 	}
-	return strings.Join(verbs, " and ") + " packets"
+	return strings.Join(verbs, ", and ")
 }

@@ -2,7 +2,6 @@ package braid_test
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -20,11 +19,12 @@ func TestARunningEndpointWorksWithASiteThatIsAddedLater(t *testing.T) {
 	var relays sync.WaitGroup
 	t.Cleanup(func() { stop(); relays.Wait() })
 	add := func(site string) *braid.Endpoint {
-		addr := freePort()
+		addr, release := reservePort()
 		file.Sites = slices.Insert(file.Sites, 0, config.Site{Name: site, Hosts: 1, Relays: []config.Relay{{Addr: addr, Listen: addr}}})
 		if err := config.Init(file, dir); err != nil {
 			t.Fatal(err)
 		}
+		release()
 		relay := must(node.NewRelay(must(config.LoadNode(config.NodeFile(dir, pki.Identity{Role: pki.Relay, Site: site}))), quiet))
 		relays.Go(func() { relay.Run(ctx) })
 		e := must(braid.Open(config.NodeFile(dir, pki.Identity{Role: pki.Host, Site: site}), braid.WithLogger(quiet)))
@@ -44,17 +44,4 @@ func TestARunningEndpointWorksWithASiteThatIsAddedLater(t *testing.T) {
 			t.Errorf("rank %d summed 1 and 1 to %x: %v", rank, sum, err)
 		}
 	})
-}
-
-// freePort returns a loopback address whose port is free for both TCP and UDP.
-func freePort() string {
-	for {
-		tcp := must(net.Listen("tcp", "127.0.0.1:0"))
-		udp, err := net.ListenPacket("udp", tcp.Addr().String())
-		tcp.Close()
-		if err == nil {
-			udp.Close()
-			return tcp.Addr().String()
-		}
-	}
 }

@@ -55,10 +55,10 @@ func TestMain(m *testing.M) {
 func startShared() (stop func()) {
 	shared.dir = must(os.MkdirTemp("", "braid-test"))
 	file := &config.Cluster{Name: "test", Controller: &config.Controller{Site: siteNames[0]}}
-	var reserved []net.Listener
-	for i, site := range siteNames {
-		reserved = append(reserved, must(net.Listen("tcp", "127.0.0.1:0")))
-		addr := reserved[i].Addr().String()
+	var releases []func()
+	for _, site := range siteNames {
+		addr, release := reservePort()
+		releases = append(releases, release)
 		shared.addrs = append(shared.addrs, addr)
 		file.Sites = append(file.Sites, config.Site{Name: site, Hosts: hostsPerSite, Relays: []config.Relay{{Addr: addr, Listen: addr}}})
 	}
@@ -70,7 +70,7 @@ func startShared() (stop func()) {
 	}
 	for i, site := range siteNames {
 		settings := load(pki.Relay, site)
-		reserved[i].Close()
+		releases[i]()
 		shared.relays = append(shared.relays, must(node.NewRelay(settings, quiet)))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -87,6 +87,18 @@ func startShared() (stop func()) {
 		cancel()
 		running.Wait()
 		os.RemoveAll(shared.dir)
+	}
+}
+
+// reservePort holds a loopback port for both TCP and UDP, as a relay needs, until release is called.
+func reservePort() (addr string, release func()) {
+	for {
+		tcp := must(net.Listen("tcp", "127.0.0.1:0"))
+		udp, err := net.ListenPacket("udp", tcp.Addr().String())
+		if err == nil {
+			return tcp.Addr().String(), func() { tcp.Close(); udp.Close() }
+		}
+		tcp.Close()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,14 +29,13 @@ func (l *loaded) problems() (problems []diagnosis.Problem, ok bool) {
 
 // awaitNamed waits until status names one subject and nothing else, and then
 // expects the page, doctor, the controller's log and its metrics to do so too.
-func (l *loaded) awaitNamed(code mesh.Code, subject string, besides ...mesh.Code) diagnosis.Problem {
+func (l *loaded) awaitNamed(code mesh.Code, subject string) diagnosis.Problem {
 	l.t.Helper()
 	began := time.Now()
 	var named diagnosis.Problem
 	var last string
 	eventually(l.t, fmt.Sprintf("status says only %s of %s", code, subject), func() bool {
 		problems, ok := l.problems()
-		problems = slices.DeleteFunc(problems, func(p diagnosis.Problem) bool { return slices.Contains(besides, p.Code) })
 		if now := fmt.Sprint(problems); now != last {
 			l.t.Logf("after %.1f s: %s", time.Since(began).Seconds(), now)
 			last = now
@@ -155,7 +153,7 @@ func TestConnectionsSurviveABlackHoleInsideASite(t *testing.T) {
 	t.Parallel()
 	l := startLoaded(t)
 	hole := l.do(t, "fault", "mtu", "host/b/0", "host/b/1", "--size", "1300")
-	l.awaitNamed(diagnosis.BlackHole, "the network inside b", diagnosis.JobStalled)
+	l.awaitNamed(diagnosis.BlackHole, "the network inside b")
 	l.awaitSteps(3)
 	l.do(t, "undo", hole)
 	l.awaitNoProblem()

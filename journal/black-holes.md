@@ -31,3 +31,8 @@ The caller's limit goes in its SYN and binds both directions, so the listener ne
 
 A lane that lost UDP used to wait 6 s to give up its partner, and then 1 s more to fall back: that step took 11 s on 16 machines.
 With UDP blocked at one of three sites of a loaded lab, the worst step now took 2.5 s, against 0.4 s in health.
+
+## What it still costs
+
+A hole that opens inside a site stalls a step for about 6 s: 4 s for the old connections to time out, and then the race.
+Restarting a site's relays behind a hole of 576 bytes cost one step 10 s with UDP lanes, and at most 4 s with TCP lanes.

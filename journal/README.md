@@ -15,6 +15,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
 - [rate-control.md](rate-control.md): how a lane finds its rate
 - [back-pressure.md](back-pressure.md): queues, path choice, head-of-line blocking
+- [sick-machines.md](sick-machines.md): relays and hosts that are alive, and ill
 - [schedule.md](schedule.md): who picks a slice's tree, and when
 - [planner.md](planner.md): packing trees and routing without herding
 - [no-controller.md](no-controller.md): trees when the controller is dead

@@ -173,7 +173,8 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 		if how.spread = transport.Edge; !cfg.Reproducible {
 			how.reduce = transport.Edge
 		}
-		return func(int) *trees { return j.chooser.next() }, how
+		slow := o.slowMember()
+		return func(int) *trees { return j.chooser.next().sparing(slow) }, how
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how
 	case o.spec.Kind == AllReduce, o.spec.Kind == Broadcast, cfg.Schedule == Ring:

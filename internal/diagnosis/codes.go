@@ -20,6 +20,8 @@ const (
 	BlackHole   mesh.Code = "mtu_black_hole"
 	UDPBlocked  mesh.Code = "udp_blocked"
 	JobStalled  mesh.Code = "job_stalled"
+	RelaySick   mesh.Code = "relay_sick"
+	HostSlow    mesh.Code = "host_slow"
 )
 
 type advice struct {
@@ -41,4 +43,6 @@ var catalogue = map[mesh.Code]advice{
 	BlackHole:        {Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries"},
 	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
 	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
+	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},
+	HostSlow:         {Warning, "every step waits for it; check its network card, cable and other traffic"},
 }

@@ -53,6 +53,9 @@ func (e *Endpoint) Work() mesh.Work {
 		}
 	}
 	e.Collectives.AddWork(&w)
+	if lag := e.Uplink.OwnLag(e.Self().ID); lag.Wait > 0 {
+		w.Lags = []mesh.Lag{lag}
+	}
 	return w
 }
 

@@ -4,6 +4,7 @@ package lan
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/fifo"
@@ -30,9 +31,15 @@ type Port struct {
 	wake drive.Signal
 
 	mu     sync.Mutex // last in the lock order
-	queues [2]fifo.Queue[*wire.Frame]
+	queues [2]fifo.Queue[queued]
 	memory [2]int
 	closed bool
+	gauge  gauge
+}
+
+type queued struct {
+	frame *wire.Frame
+	since time.Time
 }
 
 // NewPort returns a port that queues frames until Run writes them.
@@ -55,7 +62,7 @@ func (p *Port) Send(f *wire.Frame) bool {
 	if p.closed || p.memory[q] >= limit {
 		return false
 	}
-	p.queues[q].Push(f)
+	p.queues[q].Push(queued{f, time.Now()})
 	p.memory[q] += cap(f.B)
 	processMemory.Add(int64(cap(f.B)))
 	p.wake.Raise()
@@ -69,7 +76,7 @@ func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 	bytes := 0
 	for q := range p.queues {
 		for p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed) {
-			f := p.queues[q].Pop()
+			f := p.queues[q].Pop().frame
 			p.memory[q] -= cap(f.B)
 			processMemory.Add(-int64(cap(f.B)))
 			batch, bytes = append(batch, f), bytes+len(f.B)
@@ -92,6 +99,9 @@ func (p *Port) Run(receive func(*wire.Frame)) error {
 			writer.Wait()
 			return err
 		}
+		if len(f.B) > 0 && f.Kind() == wire.KindCheckup {
+			acknowledge(p.conn.Socket())
+		}
 		receive(f)
 	}
 }
@@ -102,6 +112,7 @@ func (p *Port) write(stop <-chan struct{}) {
 		if batch = p.take(batch[:0]); len(batch) > 0 {
 			open = p.conn.WriteFrames(batch...) == nil
 			release(batch)
+			p.measure()
 			continue
 		}
 		select {

@@ -8,3 +8,7 @@ import (
 )
 
 func tune(net.Conn, time.Duration) {}
+
+func acknowledge(net.Conn) {}
+
+func read(net.Conn) reading { return reading{} }

@@ -91,13 +91,14 @@ func (w *Work) Add(other Work) {
 	for _, j := range other.Jobs {
 		w.AddJob(j)
 	}
+	w.Lags = MergeLags(w.Lags, other.Lags...)
 	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
 }
 
 // AtRest returns w without its bytes. They are soon out of date, but the rest must
 // last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
 func (w Work) AtRest() Work {
-	rest := Work{Diagnoses: w.Diagnoses, Revision: w.Revision}
+	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision}
 	for _, j := range w.Jobs {
 		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites})
 	}

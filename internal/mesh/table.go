@@ -11,6 +11,7 @@ type Row struct {
 	Age    time.Duration // since the site wrote it; NeverHeard if it has not
 	Links  []Link        // its outgoing trunks, by far site
 	Relays []uint8       // the relays that are alive, ascending
+	Sick   []uint8       // those that other sites should send nothing to, while they have a choice
 	Hosts  HostSet       // the hosts that are reporting; only for operators
 	Work   Work          // what its endpoints have yet to send
 
@@ -41,6 +42,7 @@ type Link struct {
 type Work struct {
 	To   []Backlog // by destination site
 	Jobs []JobWork // by ascending site set
+	Lags []Lag     // the hosts that have fallen behind
 
 	// Diagnoses go with the work because both are gathered from every node into the site's row.
 	Diagnoses []Diagnosis

@@ -46,6 +46,10 @@ func (r *Relay) metrics(m *admin.Metrics) {
 	r.Inspect(func(now time.Time, core *relay.Relay) {
 		stats := core.Stats()
 		m.Flag("plan_live", "Whether a live controller's plan is in force.", core.Plan().Live(now))
+		m.Flag("relay_shunned", "Whether traffic avoids the relay as sick, confirmed or not.", core.Sick())
+		m.Counter("relay_accusations", "Times that the relay has found a sibling ill.", float64(stats.Accusations))
+		m.Gauge("relay_lan_loss_ratio", "The share of what it sends inside its site that it must send again.", core.Vitals().Loss)
+		m.Gauge("relay_timer_lateness_seconds", "How late its timers are, on average.", core.Vitals().Stall.Seconds())
 		m.Gauge("relay_hosts", "Hosts attached.", float64(core.Hosts()))
 		m.Gauge("relay_queued_bytes", "Bytes waiting for lanes.", float64(stats.Queued))
 		m.Counter("relay_delivered_bytes", "Bytes handed to hosts.", float64(stats.Delivered))

@@ -116,7 +116,10 @@ func (c *call) OpenLane() bool {
 		return false
 	}
 	c.relay.log.Debug("paired", "partner", c.conn.Peer.String())
-	c.relay.driver.Do(func(time.Time) { c.outlet.OnReady(l.Wake) })
+	c.relay.driver.Do(func(time.Time) {
+		c.outlet.Paired(uint8(c.with.ID))
+		c.outlet.OnReady(l.Wake)
+	})
 	c.carrying.Go(func() { l.Run(c.ctx) })
 	return true
 }

@@ -94,6 +94,12 @@ func (p *pairing) Candidates() []config.Relay {
 	return partner.OwnFirst(far, max(slices.Index(own, uint8(p.relay.node.ID)), 0), len(own))
 }
 
+func (p *pairing) Sick(far config.Relay) bool {
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.relay.core.FarSick(now, p.to, uint8(far.ID))
+}
+
 func (p *pairing) Call(to config.Relay) partner.Call {
 	c := &call{pairing: p, with: to}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

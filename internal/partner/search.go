@@ -31,6 +31,8 @@ const (
 type Site[R comparable] interface {
 	// Candidates lists the relays, in the order that OwnFirst gives.
 	Candidates() []R
+	// Sick reports whether the far site says that one is ill.
+	Sick(R) bool
 	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
 	Call(R) Call
 }
@@ -192,14 +194,19 @@ func (s *Search[R]) beginRound(now time.Time) {
 
 // worthCalling returns the relays that would be better than what it has. A secluded
 // partner is left for the next that answers; should all be secluded, each gets its turn.
+// A sick one is left for any that is well, and is itself called last.
 func (s *Search[R]) worthCalling() (relays []R, secludedToo bool) {
 	all := s.site.Candidates()
+	well := slices.DeleteFunc(slices.Clone(all), s.site.Sick)
+	all = slices.Concat(well, slices.DeleteFunc(slices.Clone(all), func(r R) bool { return slices.Contains(well, r) }))
 	if s.partner == nil {
 		return all, true
 	}
 	switch i := slices.Index(all, s.partner.relay); {
 	case i >= 0 && s.partner.secluded:
 		return slices.Concat(all[i+1:], all[:i]), true
+	case i >= len(well):
+		return well, false
 	case i != 0 && len(all) > 0:
 		return all[:1], false
 	}

@@ -10,6 +10,7 @@ import (
 
 // script is a far site that a test speaks for. It logs all that the search does, with the time.
 type script struct {
+	sick []string
 	*testing.T
 	search     *Search[string]
 	start, now time.Time
@@ -43,6 +44,8 @@ func paired(t *testing.T, with string, relays ...string) *script {
 	s.log = nil
 	return s
 }
+
+func (s *script) Sick(relay string) bool { return slices.Contains(s.sick, relay) }
 
 func (s *script) Candidates() []string { return s.relays }
 
@@ -101,6 +104,18 @@ func TestOthersAreCalledAfterAHeadStartAndTheFirstAnswerWins(t *testing.T) {
 	s.ends("c")
 	s.wait(time.Second)
 	s.expect("1.2s drop a, 1.2s drop c, 1.2s open b")
+}
+
+func TestASickPartnerIsLeftUntilItRecovers(t *testing.T) {
+	s := paired(t, "a", "a", "b")
+	s.sick = []string{"a"}
+	s.wait(ReturnEvery)
+	s.says("b", false)
+	s.wait(5 * ReturnEvery)
+	s.expect("2s call b, 2s drop a, 2s open b")
+	s.sick = nil
+	s.wait(ReturnEvery)
+	s.expect("14s call a")
 }
 
 func TestOnlyTheLatestCallsFailureHurriesTheNext(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/checkup"
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
@@ -35,6 +36,12 @@ type Client struct {
 	owed     bool      // it has spoken, or been given credit, since
 	sending  bool      // it may be among some lane's senders
 	gone     bool
+	edition  uint32 // of the accusations that it has been told
+
+	lag        mesh.Lag // a host's
+	ownLag     mesh.Lag // as it last reported
+	strain     checkup.Strain
+	unanswered int // checkups
 
 	work   mesh.Work // if this is its home
 	workAt time.Time
@@ -91,6 +98,10 @@ func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
 		return
 	}
 	r.site.heard = now
+	if f.Kind() == wire.KindCheckup { // which needs no status in answer
+		r.absorbed(now, f, r.takeCheckup(now, c, f))
+		return
+	}
 	r.owe(now, c)
 	switch {
 	case f.Kind() == wire.KindWork:
@@ -108,6 +119,9 @@ func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
 
 // permits keeps a client to its role: above all, a host speaks only in its own name.
 func (r *Relay) permits(c *Client, f *wire.Frame) bool {
+	if f.Kind() == wire.KindCheckup {
+		return c.role == Host || c.role == Sibling
+	}
 	if f.Sites() == 0 {
 		return f.Kind() == wire.KindWork && c.role != Sibling || f.Kind() == wire.KindReport && c.role == Sibling
 	}
@@ -163,6 +177,9 @@ func (r *Relay) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
 func (r *Relay) tell(now time.Time, c *Client) {
 	if c.gone {
 		return
+	}
+	if h := &r.health; c.edition != h.edition && send(c, wire.With(wire.Header{Kind: wire.KindAccused}, h.accused)) {
+		c.edition = h.edition
 	}
 	for to, o := range r.outlets {
 		r.status[to] = o.status()

@@ -32,13 +32,13 @@ func newLeadState(sites int) leadState {
 }
 
 // toLead takes gossip or a plan that has reached the site. A sibling that cannot hear the
-// lead passes it here, so it may need passing again; each lead has a lower ID, so that ends.
+// lead passes it here, so it may need passing again; but only to a lower ID, so that ends.
 func (r *Relay) toLead(now time.Time, f *wire.Frame) {
 	switch lead := r.site.lead; {
-	case lead != nil && lead.Alive():
+	case lead != nil && lead.Alive() && (lead.ID < r.cfg.ID || !f.Has(wire.Passed)):
 		r.pass(now, lead, f)
 	case f.Kind() == wire.KindPlan:
-		r.absorbed(now, f, r.takePlan(now, f.Body(), true))
+		r.absorbed(now, f, r.takePlan(now, f.Body(), allSiblings))
 	default:
 		r.absorbed(now, f, r.takeGossip(now, f.Site(0), f.Body()))
 	}
@@ -85,7 +85,7 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 			}
 		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(s.written[i]) {
 			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) || !row.Work.SameJobs(s.rows[i].Work) ||
-				(row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > uplink.IdlePeriod/2) {
+				!slices.Equal(row.Sick, s.rows[i].Sick) || (row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > uplink.IdlePeriod/2) {
 				r.hurry(now)
 			}
 			s.rows[i], s.written[i] = row, written
@@ -108,7 +108,7 @@ func (r *Relay) leadSite(now time.Time) {
 		r.tickBy(next)
 	}
 	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Probes: r.lead.probes, Table: table})
-	r.publishView(now, s.scratch, true)
+	r.publishView(now, s.scratch, allSiblings)
 	if s.busy {
 		s.reported = now
 	}
@@ -167,6 +167,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Hosts.AddAll(report.Hosts)
 		}
 	}
+	row.Sick = r.health.sick
 	const peakLife = time.Minute
 	decay := math.Exp(-float64(now.Sub(r.lead.peakAt)) / float64(peakLife))
 	r.lead.peakAt = now

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/braid-net/braid/internal/checkup"
 	"github.com/braid-net/braid/internal/fifo"
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/mesh"
@@ -49,6 +50,11 @@ type Outlet struct {
 	proof    proof
 	sent     meter
 
+	partner       uint8 // the far relay
+	partnerSickAt time.Time
+	comparison    checkup.Lane
+	ailing        bool
+
 	mishaps  mesh.Mishaps // of packets from the far site
 	mishapAt time.Time
 }
@@ -80,12 +86,16 @@ func (o *Outlet) wait() time.Duration {
 func (o *Outlet) status() wire.LaneStatus {
 	// All hosts may begin on an idle lane in the same instant, each taking the window it was last told.
 	senders := cmp.Or(o.senders, len(o.relay.hosts))
-	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Senders: uint16(senders), Rate: o.rate(), Wait: o.wait()}
+	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.rate(), Wait: o.wait(),
+		Carrying: o.carrying(), RTT: o.state.RTT, Loss: o.state.Loss}
 }
 
 // beats reports whether a frame should take this lane rather than a sibling's.
 func (o *Outlet) beats(sibling *uplink.Relay, class wire.Class) bool {
 	const lanHop = 5 * time.Millisecond // not worth the two copies for less
+	if shunned := o.ailing || o.relay.Sick(); shunned != sibling.Shunned(o.to) && o.status().Up {
+		return !shunned
+	}
 	return o.active && o.status().Up &&
 		(o.width == 1 || class == wire.Control || o.wait() <= sibling.Lane(o.to).Wait+lanHop)
 }

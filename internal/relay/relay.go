@@ -9,7 +9,8 @@
 //
 // Relays also keep the table of links. Each reports to its site's lead, the
 // lowest one alive (site.go), which gossips with other sites' leads (lead.go)
-// and decides when idle links are measured (probe.go).
+// and decides when idle links are measured (probe.go). They examine each
+// other, and avoid one that is ill (health.go).
 package relay
 
 import (
@@ -57,10 +58,11 @@ func (d Drop) String() string {
 
 // Stats are a relay's counters.
 type Stats struct {
-	Dropped   [Drops]uint64
-	Sent      []uint64 // bytes handed to each site's lane
-	Delivered uint64   // bytes handed to hosts
-	Queued    int      // bytes waiting for lanes
+	Dropped     [Drops]uint64
+	Sent        []uint64 // bytes handed to each site's lane
+	Delivered   uint64   // bytes handed to hosts
+	Accusations uint64   // times that it has found a sibling ill
+	Queued      int      // bytes waiting for lanes
 }
 
 // Relay is one relay.
@@ -80,8 +82,9 @@ type Relay struct {
 	scatter  uint32 // a pseudo-random sequence
 	deadline time.Time
 
-	site siteState
-	lead leadState
+	site   siteState
+	lead   leadState
+	health healthState
 }
 
 // New returns a relay with no connections.
@@ -96,6 +99,7 @@ func New(cfg Config, now time.Time) *Relay {
 		site:     newSiteState(cfg.Sites, now),
 		lead:     newLeadState(cfg.Sites),
 	}
+	r.siblings.SetSelf(cfg.ID)
 	for to := range mesh.Site(cfg.Sites) {
 		r.outlets = append(r.outlets, r.newOutlet(to))
 	}
@@ -221,11 +225,13 @@ func (r *Relay) tickBy(t time.Time) {
 
 // Tick does all that is due.
 func (r *Relay) Tick(now time.Time) {
+	r.health.pulse.Woke(now.Sub(r.deadline))
 	r.deadline = now.Add(idleTick)
 	r.siblings.Tick(now)
 	for _, o := range r.outlets {
 		o.tick(now)
 	}
+	r.tickHealth(now)
 	r.tickSite(now)
 	r.tickClients(now)
 	if r.stats.Queued > 0 || r.site.busy {

@@ -86,13 +86,17 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 	}
 	switch {
 	case err != nil:
+	case f.Kind() == wire.KindCheckup:
+		err = r.takeAnswer(now, id, f.Body())
+	case f.Kind() == wire.KindAccused:
+		r.followVerdict(now)
 	case f.Kind() == wire.KindView && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
-		err = r.takeView(now, f.Body())
+		err = r.takeView(now, id, f.Body())
 	case f.Kind() == wire.KindView:
 		r.mediate(now, id, wire.KindGossip, wire.TableOfView(f.Body()))
 	case f.Kind() == wire.KindPlan:
 		r.mediate(now, id, wire.KindPlan, f.Body())
-		err = r.takePlan(now, f.Body(), false)
+		err = r.takePlan(now, f.Body(), reportingSiblings)
 	}
 	r.absorbed(now, f, err)
 }
@@ -125,6 +129,10 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 	if !work.SameJobs(c.work) {
 		r.hurry(now)
 	}
+	c.ownLag = mesh.Lag{}
+	if len(work.Lags) > 0 { // which goes no further until it has been weighed
+		c.ownLag, work.Lags = work.Lags[0], nil
+	}
 	c.work, c.workAt = work, now
 	if work.Busy() && !r.site.busy {
 		r.site.busy = true
@@ -139,7 +147,7 @@ func (r *Relay) hurry(now time.Time) {
 	r.tickBy(now.Add(busyTick))
 }
 
-func (r *Relay) takeView(now time.Time, body []byte) error {
+func (r *Relay) takeView(now time.Time, from uint8, body []byte) error {
 	view, err := wire.DecodeView(body, r.cfg.Sites)
 	if err != nil {
 		return err
@@ -150,16 +158,23 @@ func (r *Relay) takeView(now time.Time, body []byte) error {
 	}
 	r.site.viewed = now
 	copy(r.lead.probes, view.Probes) // so that taking the lead asks for no probe
-	r.publishView(now, body, false)
+	// As the lead passes from a sick relay and back, two may each rely on the other.
+	// A view can go round only by passing to a lower ID, so there it stops.
+	if from > r.cfg.ID {
+		r.publishView(now, body, noSiblings)
+	} else {
+		r.publishView(now, body, reportingSiblings)
+	}
 	return nil
 }
 
 // publishView acts on the table, and passes the view on to those who rely on this relay for it.
-func (r *Relay) publishView(now time.Time, view []byte, toSiblings bool) {
+func (r *Relay) publishView(now time.Time, view []byte, to audience) {
 	own := r.site.rows[r.cfg.Site]
 	r.siblings.SetWidths(own)
-	for to, o := range r.outlets {
-		o.follow(now, own.Links[to], r.lead.probes[to])
+	for far, o := range r.outlets {
+		o.checkAiling(now)
+		o.follow(now, own.Links[far], r.lead.probes[far])
 	}
 	if r.site.busy = r.Table(now).Busy(); r.site.busy {
 		r.tickBy(now.Add(busyTick))
@@ -167,34 +182,45 @@ func (r *Relay) publishView(now time.Time, view []byte, toSiblings bool) {
 	held := r.site.planHeld
 	r.site.planHeld = false
 	for _, c := range r.clients {
-		if held && relies(now, c, toSiblings) && c.role != Controller {
+		if held && relies(now, c, to) && c.role != Controller {
 			r.sendPlan(now, c)
 		}
-		if relies(now, c, toSiblings) && send(c, wire.With(wire.Header{Kind: wire.KindView}, view)) && c.role == Sibling {
+		if relies(now, c, to) && send(c, wire.With(wire.Header{Kind: wire.KindView}, view)) && c.role == Sibling {
 			c.owed = c.owed && r.stats.Queued > 0 // the view answers its report
 		}
 	}
 }
 
-// relies includes a sibling that reports here because it cannot reach the lead.
-func relies(now time.Time, c *Client, siblingsToo bool) bool {
-	return now.Sub(c.workAt) <= homeLife || c.role == Sibling && (siblingsToo || now.Sub(c.reportAt) <= homeLife)
+// audience says which siblings get a view or a plan, besides the clients whose home this is.
+type audience uint8
+
+const (
+	noSiblings        audience = iota
+	reportingSiblings          // those that report here because they cannot reach the lead
+	allSiblings
+)
+
+func relies(now time.Time, c *Client, to audience) bool {
+	if c.role == Sibling {
+		return to == allSiblings || (to == reportingSiblings && now.Sub(c.reportAt) <= homeLife)
+	}
+	return now.Sub(c.workAt) <= homeLife
 }
 
-func (r *Relay) takePlan(now time.Time, body []byte, toSiblings bool) error {
+func (r *Relay) takePlan(now time.Time, body []byte, to audience) error {
 	plan, age, err := wire.DecodePlan(body)
 	old := r.site.plan
 	if err != nil || !r.site.plan.Offer(now, plan, age) {
 		return err
 	}
 	// At rest a routine plan goes with the next view, which halves the lead's writes.
-	r.site.planHeld = toSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller &&
+	r.site.planHeld = to == allSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller &&
 		len(old.Packings) == len(plan.Packings)
 	if r.site.planHeld {
 		return nil
 	}
 	for _, c := range r.clients {
-		if relies(now, c, toSiblings) && c.role != Controller {
+		if relies(now, c, to) && c.role != Controller {
 			send(c, wire.With(wire.Header{Kind: wire.KindPlan}, body))
 		}
 	}
@@ -234,6 +260,9 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 		} else if now.Sub(c.workAt) < homeLife {
 			row.Work.Add(c.work.AtRest())
 		}
+		if c.lag.Wait > 0 || c.lag.Choked {
+			row.Work.Lags = mesh.MergeLags(row.Work.Lags, c.lag)
+		}
 		if c.role == Host && now.Sub(c.workAt) < hostLife {
 			row.Hosts.Add(c.id)
 		}
@@ -259,10 +288,18 @@ func (s *siteState) reportDue() time.Time {
 	return latest
 }
 
+// outranks reports whether this relay, rather than a sibling, should lead: the lowest that is well does.
+func (r *Relay) outranks(sibling *uplink.Relay) bool {
+	if r.Sick() != sibling.Sick() {
+		return sibling.Sick()
+	}
+	return r.cfg.ID < sibling.ID
+}
+
 func (r *Relay) tickSite(now time.Time) {
 	s := &r.site
 	lead := r.siblings.Nth(0)
-	if lead != nil && lead.ID > r.cfg.ID {
+	if lead != nil && r.outranks(lead) {
 		lead = nil
 	}
 	if lead == s.lead && !s.urgent && now.Before(s.reportDue()) {

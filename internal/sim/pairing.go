@@ -38,6 +38,8 @@ func (p *pairing) Candidates() []*machine {
 	return partner.OwnFirst(p.world.relayAt[p.to], p.id, p.world.relays[p.site])
 }
 
+func (p *pairing) Sick(far *machine) bool { return p.relay.core.FarSick(p.now(), p.to, uint8(far.id)) }
+
 func (p *pairing) Call(to *machine) partner.Call {
 	c := &laneCall{pairing: p}
 	p.dial(to, func(far *process) {
@@ -67,6 +69,7 @@ func (c *laneCall) OpenLane() bool {
 		c.lane = newPacketLane(c.pairing, c.far)
 	}
 	c.partner = c.far
+	c.Paired(uint8(c.far.id))
 	c.OnReady(c.lane.wake)
 	closed := func() {
 		if c.world.passes(c.far.machine, c.machine) {

@@ -13,7 +13,8 @@ const (
 	// for one, and what is known of the second is a tenth of a second old.
 	detourMargin = 100 * time.Millisecond
 	// A message that has failed this often stops trusting the table, and tries every way in turn.
-	distrustAfter = 2
+	distrustAfter  = 2
+	desperateAfter = 2 * distrustAfter
 )
 
 // choose returns the way for a queue's first message; a nil relay means wait.
@@ -27,7 +28,7 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Re
 		if m.failures >= distrustAfter {
 			p = r.other(m.failures - distrustAfter)
 		}
-		relay, _ := t.Uplink.First(p.sites, m.Class, m.avoidRelay)
+		relay, _ := t.first(p, m)
 		return p, relay
 	case m.Mode == Planned && len(r.planned) > 0:
 		return t.choosePlanned(now, r, q)
@@ -43,12 +44,22 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Re
 	return t.chooseDetour(now, r, q)
 }
 
+// first returns the relay that should take m along p, and whether it has room. A message
+// avoids the relay that failed it, but turns to a sick one only when it has failed many times.
+func (t *Transport) first(p *path, m *Message) (*uplink.Relay, bool) {
+	relay, room := t.Uplink.First(p.sites, m.Class, m.avoidRelay)
+	if m.avoidRelay != nil && m.failures < desperateAfter && relay != nil && p.shuns(relay) {
+		return t.Uplink.First(p.sites, m.Class, nil)
+	}
+	return relay, room
+}
+
 // room returns the relay that can take m along p now, or nil.
 func (t *Transport) room(now time.Time, p *path, m *Message) *uplink.Relay {
 	if !p.open(now) {
 		return nil
 	}
-	if relay, ok := t.Uplink.First(p.sites, m.Class, m.avoidRelay); ok {
+	if relay, ok := t.first(p, m); ok {
 		return relay
 	}
 	return nil

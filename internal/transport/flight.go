@@ -22,6 +22,7 @@ type flight struct {
 	relay   *uplink.Relay
 	sent    time.Time
 	jammed  bool // its path already was, when it was sent
+	shunned bool // and so its first lane
 	landed  bool // acknowledged, or given up on
 }
 
@@ -49,7 +50,7 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.R
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
 	t.counter++
-	f := &flight{message: m, path: p, relay: relay, sent: now, jammed: p.jammed()}
+	f := &flight{message: m, path: p, relay: relay, sent: now, jammed: p.jammed(), shunned: p.shuns(relay)}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
 	p.flights.Push(f)
 	if m.Class != wire.Control {
@@ -90,7 +91,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			}
 			continue
 		}
-		if m.Class != wire.Control && !(f.landed && f.path.jammed()) { // a passing jam should not lengthen timeouts
+		if m.Class != wire.Control && !(f.landed && (f.path.jammed() || f.path.shuns(f.relay))) { // trouble that has been left behind should not lengthen timeouts
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
 		if t.Cancel(m); owner != nil {
@@ -132,7 +133,7 @@ func (t *Transport) retryLater(now time.Time, f *flight) {
 }
 
 // rescue resends at once what went by a relay or a link that has since
-// failed, or by a path that has since jammed while another is clear.
+// failed or fallen ill, or by a path that has since jammed while another is clear.
 func (t *Transport) rescue(now time.Time) {
 	for _, r := range t.routes {
 		if !slices.ContainsFunc(r.paths, func(p *path) bool { return p.flights.Len() > 0 }) {
@@ -146,7 +147,7 @@ func (t *Transport) rescue(now time.Time) {
 			for i := range p.flights.Len() {
 				f := *p.flights.At(i)
 				overtaken := alternative && p.jammed() && !f.jammed && f.message.Mode != Direct
-				if !f.landed && (!working || !f.relay.Alive() || overtaken) {
+				if !f.landed && (!working || !f.relay.Alive() || overtaken || (f.path.shuns(f.relay) && !f.shunned)) {
 					t.retry(now, f)
 				}
 			}
@@ -162,17 +163,31 @@ func (t *Transport) tickFlights(now time.Time) {
 	}
 	for _, r := range t.routes {
 		for _, p := range r.paths {
-			for p.flights.Len() > 0 {
+			for range p.flights.Len() {
 				f := *p.flights.At(0)
 				if !f.landed && (now.Sub(f.sent) < p.timeout() || now.Before(t.graceUntil)) {
 					break
 				}
-				if p.flights.Pop(); !f.landed {
+				p.flights.Pop()
+				switch {
+				case f.landed:
+				case now.Sub(f.sent) < p.timeout()+t.slowEnds(f):
+					p.flights.Push(f)
+				default:
 					t.timedOut(now, f)
 				}
 			}
 		}
 	}
+}
+
+// slowEnds returns the time to allow for the two hosts' own networks. A copy
+// would only wait in the same queue, and lengthen it.
+func (t *Transport) slowEnds(f *flight) time.Duration {
+	table := t.Uplink.Table
+	own, _ := uplink.Backlog(f.relay.Port())
+	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
+	return 2 * wait // the queues may be growing, and the news of them is old
 }
 
 func (t *Transport) timedOut(now time.Time, f *flight) {

@@ -45,7 +45,7 @@ type path struct {
 	rate     float64       // this host's part of the planned rate, or else of the capacity
 	planned  float64       // the last planned rate
 
-	flights  fifo.Queue[*flight] // in order of sending; some have landed
+	flights  fifo.Queue[*flight] // in order of sending, but for those given more time; some have landed
 	inFlight int
 	window   float64
 	limited  time.Time // when the window last held a message back
@@ -90,6 +90,9 @@ func (p *path) firstWindow() float64 {
 
 // jammed reports whether the path's queues are so long that it holds up more than it carries.
 func (p *path) jammed() bool { return p.delay-p.rtt/2 > 500*time.Millisecond }
+
+// shuns reports whether the path's first lane from a relay is one to avoid.
+func (p *path) shuns(r *uplink.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
 
 // open reports whether the window has room.
 func (p *path) open(now time.Time) bool {

@@ -67,6 +67,15 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 			return err
 		}
 		c.Plan.Offer(now, plan, age)
+	case wire.KindCheckup:
+		question, err := wire.DecodeCheckup(f.Body())
+		if err != nil {
+			return err
+		}
+		// This goes first, so that hearing the question counts as the relay's answer to it.
+		if r := c.Relay(relay); r != nil {
+			r.Send(now, question.Answered(f, wire.Vitals{}))
+		}
 	}
 	return c.Heard(now, relay, f)
 }

@@ -9,15 +9,23 @@ import (
 
 // Trunk returns the relays for which carries is true, in the order in which
 // they take the trunk's traffic. Every node of a site derives the same order.
+// Shunned lanes are left out, unless there are no others.
 func (s *Set) Trunk(to mesh.Site, carries func(*Relay) bool) iter.Seq2[int, *Relay] {
 	return func(yield func(int, *Relay) bool) {
 		first, n := mesh.FirstLane(s.site, to, len(s.widths), len(s.relays)), 0
-		for i := range s.relays {
-			if r := s.relays[(first+i)%len(s.relays)]; carries(r) {
+		for _, shunned := range [...]bool{false, true} {
+			for i := range s.relays {
+				r := s.relays[(first+i)%len(s.relays)]
+				if r.Shunned(to) != shunned || !carries(r) {
+					continue
+				}
 				if !yield(n, r) {
 					return
 				}
 				n++
+			}
+			if n > 0 {
+				return
 			}
 		}
 	}

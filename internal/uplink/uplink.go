@@ -47,6 +47,9 @@ type Relay struct {
 	asked  time.Time // of the oldest frame sent since heard; zero if none
 	status wire.Status
 	sent   [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
+
+	accuses []uint8
+	sick    bool
 }
 
 // Alive reports whether the relay is answering.
@@ -87,6 +90,7 @@ func (r *Relay) Send(now time.Time, f *wire.Frame) bool {
 type Set struct {
 	site    mesh.Site
 	relays  []*Relay // ascending, alive or not
+	self    *Relay   // nil unless this node is one of them
 	widths  []int    // by far site
 	taste   uint32   // see dislike
 	changes uint64
@@ -115,6 +119,7 @@ func (s *Set) SetRelays(ids []uint8) {
 		r.alive = r.alive && slices.Contains(ids, r.ID)
 	}
 	s.relays = relays
+	s.weighAccusations()
 	s.changes++
 }
 
@@ -152,7 +157,7 @@ func (s *Set) Relay(id uint8) *Relay {
 	return nil
 }
 
-// Changes grows whenever a relay or one of its lanes comes or goes.
+// Changes grows whenever a relay or one of its lanes comes, goes, falls ill or recovers.
 func (s *Set) Changes() uint64 { return s.changes }
 
 // Attach records a new connection to a relay, or with a nil port its end.
@@ -161,6 +166,7 @@ func (s *Set) Attach(id uint8, port Port) {
 		r.port, r.asked = port, time.Time{}
 		clear(r.status)
 		clear(r.sent)
+		s.SetAccused(r, nil)
 		s.setAlive(r, false) // until it speaks
 	}
 }
@@ -169,6 +175,7 @@ func (s *Set) setAlive(r *Relay, alive bool) {
 	if r.alive != alive {
 		r.alive = alive
 		s.changes++
+		s.weighAccusations()
 	}
 }
 
@@ -180,6 +187,9 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 	}
 	r.heard, r.asked = now, time.Time{}
 	s.setAlive(r, true)
+	if f.Kind() == wire.KindAccused {
+		s.SetAccused(r, f.Body()[:min(len(f.Body()), mesh.MaxRelays)])
+	}
 	if f.Kind() != wire.KindStatus {
 		return nil
 	}
@@ -194,7 +204,7 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 func (s *Set) SetStatus(r *Relay, status wire.Status) {
 	s.Widen(len(status))
 	for to, l := range status {
-		if l.Up != r.status[to].Up {
+		if l.Up != r.status[to].Up || l.Ailing != r.status[to].Ailing {
 			s.changes++
 		}
 	}
@@ -211,18 +221,41 @@ func (s *Set) Tick(now time.Time) {
 		case !r.alive:
 		case slept:
 			r.heard, r.asked = now, time.Time{}
-		case now.Sub(r.heard) > 2*Heartbeat, !r.asked.IsZero() && now.Sub(r.asked) > patience:
+		case now.Sub(r.heard) > 2*Heartbeat, r.overdue(now, s.patience()):
 			s.setAlive(r, false)
 		}
 	}
 }
 
+// patience is longer at a sick relay, whose own questions are slow to leave. It would
+// take its siblings for dead, drop their accusations, and lead the site beside them.
+func (s *Set) patience() time.Duration {
+	if s.self != nil && s.self.sick {
+		return Heartbeat
+	}
+	return patience
+}
+
+// overdue allows for a question that is still on its way through this node's own slow network.
+func (r *Relay) overdue(now time.Time, patience time.Duration) bool {
+	if r.asked.IsZero() || now.Sub(r.asked) <= patience {
+		return false
+	}
+	wait, _ := Backlog(r.port)
+	return now.Sub(r.asked) > patience+2*wait
+}
+
 // Nth returns the first live relay from position n of the list on, or nil.
-func (s *Set) Nth(n int) *Relay {
+// It returns a sick one only if there is no other.
+func (s *Set) Nth(n int) (lastResort *Relay) {
 	for i := range s.relays {
-		if r := s.relays[(n+i)%len(s.relays)]; r.alive {
+		r := s.relays[(n+i)%len(s.relays)]
+		if r.alive && !r.sick {
 			return r
 		}
+		if r.alive && lastResort == nil {
+			lastResort = r
+		}
 	}
-	return nil
+	return lastResort
 }

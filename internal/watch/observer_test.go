@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
 )
@@ -128,6 +129,30 @@ func TestStepsAreTimedAndBlamed(t *testing.T) {
 		return math.Abs(got.SyncS-want.SyncS) < 0.1 && got.FloorS == 1 && got.HeldBy == want.HeldBy
 	}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAMachineCanHoldAStepBack(t *testing.T) {
+	shunned := func(s *Sight) { working(0, 1, 2)(s); s.Table[1].Sick = []uint8{4} }
+	named := func(s *Sight) {
+		s.Table[1].Work.Diagnoses = []mesh.Diagnosis{{Code: diagnosis.RelaySick, Subject: mesh.RelaySubject(1, 4)}}
+	}
+	sc := newScene()
+	sc.play(time.Second, working(0, 1, 2))
+	sc.play(time.Second, shunned)
+	sc.play(2*time.Second, calm)
+	sc.play(2*time.Second, named)
+
+	sc.play(time.Second, func(s *Sight) { shunned(s); named(s) }) // by now it carries nothing
+	sc.play(time.Second, calm)
+
+	sc.play(time.Second, func(s *Sight) { working(0, 1, 2)(s); s.Table[2].Work.Lags = []mesh.Lag{{Wait: time.Second}} })
+	var got []string
+	for _, step := range sc.play(time.Second, calm).Steps {
+		got = append(got, step.HeldBy)
+	}
+	if !slices.Equal(got, []string{"relay b/4", "a → b", "host c/0"}) {
+		t.Errorf("held back by %q", got)
 	}
 }
 

@@ -69,7 +69,8 @@ func (s Sight) relaysDown(site mesh.Site) []int {
 	down := []int{}
 	if s.reachable(site) {
 		for _, r := range s.Cluster.Site(site).Relays {
-			if !slices.Contains(s.Table[site].Relays, uint8(r.ID)) {
+			// A sick relay's reports may come too late to count, but it does answer.
+			if !slices.Contains(s.Table[site].Relays, uint8(r.ID)) && !slices.Contains(s.Table[site].Sick, uint8(r.ID)) {
 				down = append(down, r.ID)
 			}
 		}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -28,11 +29,13 @@ type Step struct {
 	// controller's best trees allowed; 0 if unknown.
 	FloorS float64 `json:"floor_s"`
 	Exact  bool    `json:"exact"` // the lab gave the times
-	// HeldBy is the link with the longest backlog late in the step, or a site.
+	// HeldBy is the link with the longest backlog late in the step; or a site, a host that fell
+	// behind, or a relay that fell ill.
 	HeldBy string   `json:"held_by"`
 	During []string `json:"during"` // the incidents that overlapped it
 
-	sites mesh.SiteSet // of its jobs; empty if unknown
+	sites    mesh.SiteSet // of its jobs; empty if unknown
+	sickened []string     // the relays that began to be shunned during it
 }
 
 func (s Step) ended() time.Time { return s.Began.Add(time.Duration(s.SyncS * float64(time.Second))) }
@@ -44,7 +47,8 @@ type stepInProgress struct {
 	jobs                  map[mesh.SiteSet]*jobProgress
 	// drag is, for each link, the time needed to drain its backlog, summed over
 	// the step with the later moments weighing more.
-	drag map[[2]mesh.Site]float64
+	drag     map[[2]mesh.Site]float64
+	machines machineDrag
 }
 
 type jobProgress struct{ bytes, rateSum, samples float64 }
@@ -107,6 +111,7 @@ func (p *stepInProgress) addRow(s Sight, from mesh.Site) {
 		}
 	}
 	weight := s.Now.Sub(p.observed).Seconds() * math.Pow(s.Now.Sub(p.began).Seconds(), 2)
+	p.machines.addRow(s, from, weight)
 	for to, backlog := range row.Work.To {
 		if l := row.Links[to]; l.Capacity > 0 && backlog.Total() > 0 {
 			p.drag[[2]mesh.Site{from, mesh.Site(to)}] += weight * (float64(backlog.Total())/l.Capacity + l.Wait.Seconds())
@@ -146,6 +151,7 @@ func (p *stepInProgress) finish(s Sight) Step {
 			}
 		}
 	}
+	step.HeldBy, step.sickened = cmp.Or(p.machines.slowestHost(s), step.HeldBy), p.machines.sickened
 	if waited := step.Began.Sub(first); waited > lateEntry && waited.Seconds() > step.SyncS-step.FloorS {
 		step.HeldBy = fmt.Sprintf("%s, which entered %.1f s late", s.name(latest), waited.Seconds())
 	}
@@ -180,7 +186,8 @@ func (o *Observer) RecordStep(began time.Time, syncS, floorS float64) {
 // explainLast joins a recorded step to its estimate, whichever came first.
 func (o *Observer) explainLast() {
 	if n := len(o.steps); n > 0 && o.estimate.Began.Before(o.steps[n-1].ended()) && o.estimate.ended().After(o.steps[n-1].Began) {
-		o.steps[n-1].HeldBy, o.steps[n-1].sites = o.estimate.HeldBy, o.estimate.sites
+		last := &o.steps[n-1]
+		last.HeldBy, last.sites, last.sickened = o.estimate.HeldBy, o.estimate.sites, o.estimate.sickened
 	}
 }
 
@@ -188,6 +195,11 @@ func (o *Observer) explainLast() {
 func (o *Observer) withIncidents(step Step) Step {
 	step.During = []string{}
 	for _, i := range o.incidents {
+		// A relay is shunned at once, and named seconds later. Only the step that it fell ill in waits for it.
+		named := i.Began.After(step.Began) && i.Began.Before(step.ended().Add(namingTime))
+		if i.Code == diagnosis.RelaySick && named && slices.Contains(step.sickened, i.Subject) {
+			step.HeldBy = i.Subject
+		}
 		if i.Began.After(step.ended()) || !i.Ended.IsZero() && i.Ended.Before(step.Began) {
 			continue
 		}

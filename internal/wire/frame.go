@@ -38,15 +38,17 @@ type Kind uint8
 
 // Frames with a route cross sites; the others cross one LAN connection.
 const (
-	KindPacket Kind = iota + 1 // routed, endpoint to endpoint: a Packet
-	KindBounce                 // routed, relay to source: the number of a packet it gave up on
-	KindGossip                 // routed, lead to lead: a mesh.Table
-	KindEcho                   // routed, watcher to a site and back: a ping
-	KindPlan                   // routed, controller to lead; then over the LAN: a mesh.Plan
-	KindStatus                 // relay to client: a Status
-	KindWork                   // client to its home relay: a mesh.Work
-	KindReport                 // relay to lead: a mesh.Row of its own lanes
-	KindView                   // lead to relay to client: a View
+	KindPacket  Kind = iota + 1 // routed, endpoint to endpoint: a Packet
+	KindBounce                  // routed, relay to source: the number of a packet it gave up on
+	KindGossip                  // routed, lead to lead: a mesh.Table
+	KindEcho                    // routed, watcher to a site and back: a ping
+	KindPlan                    // routed, controller to lead; then over the LAN: a mesh.Plan
+	KindStatus                  // relay to client: a Status
+	KindWork                    // client to its home relay: a mesh.Work
+	KindReport                  // relay to lead: a mesh.Row of its own lanes
+	KindView                    // lead to relay to client: a View
+	KindCheckup                 // relay to sibling or host, and back: a Checkup
+	KindAccused                 // relay to client: the siblings that it finds ill, a byte each
 )
 
 // Class is a frame's priority in every queue.
@@ -161,7 +163,7 @@ func With(h Header, body []byte) *Frame {
 // A valid route visits no site twice, so no frame can circle.
 func (f *Frame) Validate() error {
 	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
-		f.Kind() < KindPacket || f.Kind() > KindView || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
+		f.Kind() < KindPacket || f.Kind() > KindAccused || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
 	}
 	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan) {

@@ -14,23 +14,29 @@ type Status []LaneStatus
 // LaneStatus is one lane's part of a Status.
 type LaneStatus struct {
 	Up      bool
+	Ailing  bool          // it works, but should be used only if no other does
 	Senders uint16        // clients that are using the lane now
 	Rate    float64       // bytes a second that it can carry
 	Wait    time.Duration // how long a chunk would queue for it
+	// These let a sibling compare its own lane.
+	Carrying bool // it has traffic, so Loss is up to date
+	RTT      time.Duration
+	Loss     float64
 	// Released counts the bytes of this connection that have left the lane's
 	// queue, by class. It wraps.
 	Released [Classes]uint32
 }
 
-const laneStatusSize = 9 + 4*(Classes-1)
+const laneStatusSize = 17 + 4*(Classes-1)
 
 // Frame encodes the status.
 func (s Status) Frame() *Frame {
 	f := New(Header{Kind: KindStatus}, 1+len(s)*laneStatusSize)
 	f.B = append(f.B, byte(len(s)))
 	for _, l := range s {
-		f.B = binary.BigEndian.AppendUint16(AppendBool(f.B, l.Up), l.Senders)
+		f.B = binary.BigEndian.AppendUint16(AppendBool(AppendBool(f.B, l.Up), l.Ailing), l.Senders)
 		f.B = AppendDuration(AppendAmount(f.B, l.Rate), l.Wait)
+		f.B = AppendAmount(AppendDuration(AppendBool(f.B, l.Carrying), l.RTT), l.Loss)
 		for _, n := range l.Released[Collective:] {
 			f.B = binary.BigEndian.AppendUint32(f.B, n)
 		}
@@ -45,7 +51,8 @@ func (s *Status) Decode(body []byte) error {
 	*s = mesh.Pad(*s, width)
 	clear((*s)[width:])
 	for i := range width {
-		(*s)[i] = LaneStatus{Up: r.Bool(), Senders: r.U16(), Rate: r.Amount(), Wait: r.Duration(),
+		(*s)[i] = LaneStatus{Up: r.Bool(), Ailing: r.Bool(), Senders: r.U16(), Rate: r.Amount(), Wait: r.Duration(),
+			Carrying: r.Bool(), RTT: r.Duration(), Loss: r.Amount(),
 			Released: [Classes]uint32{Collective: r.U32(), Bulk: r.U32()}}
 	}
 	return r.Err()

@@ -81,6 +81,7 @@ func appendRowFields(b []byte, row mesh.Row) []byte {
 		b = AppendAmount(AppendAmount(AppendAmount(b, l.Loss), l.Capacity), l.Rate)
 	}
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
+	b = append(append(b, byte(len(row.Sick))), row.Sick...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Hosts))), row.Hosts...)
 	return appendWorkFields(b, row.Work, limit)
 }
@@ -108,6 +109,7 @@ func readRowFields(r *Reader) mesh.Row {
 	relays := int(r.U16())
 	r.Require(relays <= mesh.MaxRelays)
 	row.Relays = list(r, relays, r.U8)
+	row.Sick = list(r, int(r.U8()), r.U8)
 	hosts := int(r.U16())
 	r.Require(hosts <= mesh.MaxHosts/8)
 	row.Hosts = list(r, hosts, r.U8)
@@ -131,7 +133,7 @@ func appendWorkFields(b []byte, w mesh.Work, limit int) []byte {
 	for _, j := range jobs {
 		b = AppendAmount(AppendAmount(binary.BigEndian.AppendUint32(b, uint32(j.Sites)), j.Unassigned), j.Outstanding)
 	}
-	return appendDiagnoses(b, w.Diagnoses, limit)
+	return appendDiagnoses(appendLags(b, w.Lags), w.Diagnoses, limit)
 }
 
 // DecodeWork decodes an endpoint's report, padded to at least the given number of sites.
@@ -152,6 +154,7 @@ func readWorkFields(r *Reader) mesh.Work {
 	w.Jobs = list(r, jobs, func() mesh.JobWork {
 		return mesh.JobWork{Sites: readSiteSet(r), Unassigned: size(), Outstanding: size()}
 	})
+	w.Lags = readLags(r)
 	w.Diagnoses = readDiagnoses(r)
 	return w
 }

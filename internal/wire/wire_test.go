@@ -104,6 +104,12 @@ func FuzzPlan(f *testing.F) {
 	fuzzCodec(f, samplePlan(), func(p *mesh.Plan) []byte { return AppendPlan(nil, p, 0) }, decodePlanAlone)
 }
 
+func FuzzCheckup(f *testing.F) {
+	sample := Checkup{Round: 7, Last: true, Answer: true, Vitals: Vitals{Stall: time.Millisecond, Loss: 0.5, Rate: 1 << 20}}
+	fuzzCodec(f, sample, func(c Checkup) []byte { return c.Frame(0).Body() },
+		func(body []byte, _ int) (Checkup, error) { return DecodeCheckup(body) })
+}
+
 func FuzzStatus(f *testing.F) {
 	sample := Status{{}, {Up: true, Senders: 3, Rate: 1 << 20, Wait: time.Millisecond, Released: [Classes]uint32{Collective: 4, Bulk: 5}}, {}}
 	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame().Body() },

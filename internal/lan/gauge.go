@@ -1,0 +1,67 @@
+package lan
+
+import "time"
+
+const (
+	// gaugeEvery is how often a port that is writing asks the kernel how that is going.
+	gaugeEvery = 40 * time.Millisecond
+	// A port that has finished no write for stoppedAfter is not slow but stopped, or idle.
+	stoppedAfter = time.Second
+)
+
+// reading is what the kernel says of a connection. Its counters wrap.
+type reading struct {
+	at                time.Time
+	delivered, resent uint32        // packets
+	refused           time.Duration // all the time for which the far process had no room
+	wait              time.Duration // for what is unsent to arrive; 0 if nothing is
+}
+
+// gauge is a port's last readings. The port's lock guards it.
+type gauge struct {
+	last, taken reading
+	choked      bool
+}
+
+func (g *gauge) record(r reading) {
+	g.choked = r.wait > 0 && r.refused-g.last.refused < r.at.Sub(g.last.at)/4
+	g.last = r
+}
+
+// TakeLosses implements uplink.Gauged.
+func (p *Port) TakeLosses() (delivered, resent int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last, before := p.gauge.last, p.gauge.taken
+	// A resend that proves needless is taken off the count, perhaps only in the
+	// next reading. It is then set against the next that comes.
+	resent = max(int(int32(last.resent-before.resent)), 0)
+	p.gauge.taken = reading{delivered: last.delivered, resent: before.resent + uint32(resent)}
+	return int(last.delivered - before.delivered), resent
+}
+
+// Backlog implements uplink.Gauged.
+func (p *Port) Backlog() (wait time.Duration, choked bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now, last := time.Now(), p.gauge.last
+	if now.Sub(last.at) > stoppedAfter {
+		return 0, false
+	}
+	if chunks := &p.queues[1]; chunks.Len() > 0 {
+		return now.Sub(chunks.At(0).since) + last.wait, p.gauge.choked
+	}
+	return max(last.wait-now.Sub(last.at), 0), p.gauge.choked
+}
+
+// measure is called by the writer, after each write.
+func (p *Port) measure() {
+	if time.Since(p.gauge.last.at) < gaugeEvery { // only the writer changes it
+		return
+	}
+	r := read(p.conn.Socket())
+	r.at = time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.gauge.record(r)
+}

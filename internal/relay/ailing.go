@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/checkup"
+	"github.com/braid-net/braid/internal/diagnosis"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/uplink"
+)
+
+// A lane is ailing if its far end is sick, or it does worse than its siblings. Either
+// way only that lane is avoided, and the relay at this end keeps its good name.
+
+// sickLife is how long a far relay counts as sick after its site last said so. A
+// sick lead's last rows come late, and would otherwise clear its name for a moment.
+const sickLife = time.Second
+
+// FarSick reports whether another site says that one of its relays is sick.
+func (r *Relay) FarSick(now time.Time, site mesh.Site, id uint8) bool {
+	return now.Sub(r.site.written[site]) < mesh.RowLife && slices.Contains(r.site.rows[site].Sick, id)
+}
+
+// Paired records which far relay the lane now leads to.
+func (o *Outlet) Paired(far uint8) {
+	if far != o.partner {
+		o.partner, o.partnerSickAt, o.comparison = far, time.Time{}, checkup.Lane{}
+	}
+}
+
+// checkAiling decides whether the lane is ailing.
+func (o *Outlet) checkAiling(now time.Time) {
+	r := o.relay
+	if o.to != r.cfg.Site && r.FarSick(now, o.to, o.partner) {
+		o.partnerSickAt = now
+	}
+	ailing := now.Sub(o.partnerSickAt) < sickLife || o.comparison.Ailing()
+	if ailing == o.ailing {
+		return
+	}
+	o.ailing = ailing
+	r.siblings.SetOwnLane(o.to, ailing)
+	r.lanesChanged(now)
+}
+
+// carrying reports whether the lane has enough traffic for its loss to be up to date.
+func (o *Outlet) carrying() bool { return o.active && o.state.Rate > o.state.Capacity/4 }
+
+// understudy returns the sibling whose lane would take this one's traffic, or nil.
+func (o *Outlet) understudy() *uplink.Relay {
+	for _, sibling := range o.relay.siblings.Trunk(o.to, func(s *uplink.Relay) bool { return s.Alive() && s.Lane(o.to).Up }) {
+		return sibling
+	}
+	return nil
+}
+
+// compareLanes names this relay if most of its lanes are worse than its siblings'.
+// It takes two, since one may be the fault of the far end.
+func (r *Relay) compareLanes(now time.Time) {
+	working, worse, complaint := 0, 0, ""
+	for _, o := range r.outlets {
+		other := o.understudy()
+		switch {
+		case other == nil, now.Sub(o.partnerSickAt) < sickLife:
+			o.comparison = checkup.Lane{}
+		case o.state.Up: // a bad lane goes down now and then, and comes back no better
+			theirs := other.Lane(o.to)
+			o.comparison.Compare(now, checkup.LaneReading{RTT: o.state.RTT, Loss: o.state.Loss, Carrying: o.carrying()},
+				checkup.LaneReading{RTT: theirs.RTT, Loss: theirs.Loss, Carrying: theirs.Carrying})
+			working++
+		}
+		if text := o.comparison.Complaint(); text != "" {
+			worse, complaint = worse+1, text
+		}
+		o.checkAiling(now)
+	}
+	if worse >= 2 && 2*worse > working && !r.Sick() {
+		r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.RelaySick, Subject: mesh.RelaySubject(r.cfg.Site, r.cfg.ID), Detail: complaint})
+	}
+}

@@ -138,11 +138,11 @@ func (l *coarseLane) send(h *heldFrame) {
 	w, link, size := l.world, l.link, len(h.frame.B)
 	l.usage.wanOut += size
 	transit, rtt := link.occupy(w.now, int(float64(size)/goodput/(1-link.loss))), l.state.RTT
-	intact := math.Pow((1-link.loss)*(1-link.corrupt), float64(1+size/packetSize))
+	intact := math.Pow((1-link.loss)*(1-link.corrupt)*(1-l.ill.loss), float64(1+size/packetSize))
 	if w.chance(1-intact) && !h.frame.Has(wire.Urgent) {
 		transit += rtt
 	}
-	transit += w.disorder(link)
+	transit += w.disorder(link) + w.throughCards(l.machine, l.far.machine, size)
 	deliver := func(f *wire.Frame) func() { return func() { l.far.fromLane(l.site, f) } }
 	if w.steady {
 		l.cross(transit, deliver(h.frame), func() { l.delivered += size })
@@ -172,11 +172,11 @@ func (l *coarseLane) cross(transit time.Duration, arrived, answered func()) {
 	if !w.passes(l.machine, l.far.machine) {
 		return
 	}
-	l.far.after(transit, func() {
+	l.far.after(transit+l.ill.delay, func() {
 		if arrived(); !w.passes(l.far.machine, l.machine) {
 			return
 		}
-		l.after(w.links[l.to][l.site].delay, func() {
+		l.after(w.links[l.to][l.site].delay+l.far.ill.delay, func() {
 			l.heard = w.now
 			if answered(); !l.state.Up && !l.stopped {
 				l.report()

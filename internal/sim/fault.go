@@ -61,11 +61,16 @@ func (w *world) pause(m *machine) {
 
 // resume wakes a process, whose timers race with its sockets.
 func (w *world) resume(m *machine) {
-	p := m.process
-	if !m.running() || !p.paused {
+	if m.running() && m.process.paused {
+		w.logf("%v wakes", m)
+		w.wake(m.process)
+	}
+}
+
+func (w *world) wake(p *process) {
+	if !p.paused {
 		return
 	}
-	w.logf("%v wakes", m)
 	backlog := p.backlog
 	p.paused, p.backlog = false, nil
 	if w.chance(0.5) {
@@ -146,6 +151,7 @@ func (w *world) narrow(a, b *machine) {
 // restore undoes all that has been done to a machine.
 func (w *world) restore(m *machine) {
 	m.lanCut, m.wanCut, m.estranged, m.tamper = false, false, nil, 0
+	w.cure(m)
 	if w.resume(m); m.role == relayRole && m.running() && m.process.relay.draining {
 		w.kill(m)
 	}

@@ -35,6 +35,12 @@ type pipe struct {
 	stalled  int // frames that have found the LAN cut
 	closed   bool
 	arrive   func()
+
+	// These serve illness.go.
+	waiting           [2]fifo.Queue[waitingFrame] // control frames, and chunks
+	pumping           bool
+	cardWait          time.Duration
+	delivered, resent int // packets
 }
 
 func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
@@ -56,12 +62,25 @@ func (p *pipe) Send(f *wire.Frame) bool {
 	if p.from.tamper > 0 && f.Kind() == wire.KindPacket && f.Arrived() && w.chance(p.from.tamper) {
 		w.flip(f.B)
 	}
-	p.frames.Push(f)
 	p.bytes += len(f.B)
 	p.from.usage.lanOut += len(f.B)
-	p.free = max(p.free, w.now) + seconds(float64(len(f.B))/lanRate)
-	p.to.after(p.free-w.now+lanDelay, p.arrive)
+	if !p.pumping && p.from.ill.out == nil && p.to.ill.in == nil {
+		p.transmit(f, 0)
+		return true
+	}
+	p.waiting[min(f.Class(), 1)].Push(waitingFrame{f, w.now})
+	if !p.pumping {
+		p.pump()
+	}
 	return true
+}
+
+func (p *pipe) transmit(f *wire.Frame, wait time.Duration) {
+	w := p.from.world
+	p.frames.Push(f)
+	wait += p.lateness(len(f.B))
+	p.free = max(p.free, w.now+wait) + seconds(float64(len(f.B))/lanRate)
+	p.to.after(p.free-w.now+lanDelay, p.arrive)
 }
 
 func (p *pipe) release() {

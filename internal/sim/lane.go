@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -107,7 +108,8 @@ func (l *packetLane) acked(ack []byte, _ int, _ time.Duration) {
 func (p *process) sendPackets(to *process, batch []byte, size int, receive func(batch []byte, size int, waited time.Duration)) {
 	w := p.world
 	p.usage.wanOut += len(batch) / size * (size + ipOverhead)
-	if !w.passes(p.machine, to.machine) || size+ipOverhead > pathMTU || len(to.backlog) > socketBuffer {
+	l := w.links[p.site][to.site]
+	if !w.passes(p.machine, to.machine) || size+ipOverhead > cmp.Or(l.mtu, pathMTU) || len(to.backlog) > socketBuffer {
 		return
 	}
 	deliver := func(after time.Duration, packets *wire.Frame) {
@@ -117,13 +119,13 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 			packets.Release()
 		})
 	}
-	l, together, transit := w.links[p.site][to.site], wire.Alloc(len(batch)), time.Duration(0)
+	together, transit := wire.Alloc(len(batch)), time.Duration(0)
 	together.B = together.B[:0]
 	for ; len(batch) > 0; batch = batch[size:] {
-		if w.chance(l.loss) || l.overflows(w.now) {
+		if w.illDrops(p.machine, to.machine) || w.chance(l.loss) || l.overflows(w.now) {
 			continue
 		}
-		transit = l.occupy(w.now, size+ipOverhead)
+		transit = l.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay
 		packet := wire.Frame{B: batch[:size]}
 		if w.chance(l.corrupt) {
 			w.flip(packet.B)

@@ -26,6 +26,7 @@ type link struct {
 	linkSpec
 	usual   linkSpec
 	cut     bool
+	mtu     int           // if not 0, larger packets vanish
 	only    [2]*machine   // if set, the one pair of relays between which it works
 	free    time.Duration // when its queue will be empty
 	shared  []*link       // the two sites' uplinks, where they are limits too
@@ -113,7 +114,7 @@ func (w *world) flip(b []byte) {
 const lanDelay = 100 * time.Microsecond
 
 func (w *world) roundTrip(a, b *machine) time.Duration {
-	return w.links[a.site][b.site].delay + w.links[b.site][a.site].delay + 2*lanDelay
+	return w.links[a.site][b.site].delay + w.links[b.site][a.site].delay + 2*lanDelay + a.ill.delay + b.ill.delay
 }
 
 // dial imitates secure.Dial. done gets the process that answered, or nil.

@@ -29,6 +29,7 @@ type machine struct {
 	lanCut, wanCut bool
 	estranged      *machine // one of its own site that it cannot reach
 	tamper         float64  // the share of frames that a relay alters
+	ill            illness
 }
 
 func (m *machine) String() string {

@@ -37,6 +37,7 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 	w.randomWork(length)
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	w.randomFaults(length)
+	w.randomIllness(length)
 	w.run(length)
 	w.after(0, w.healEnough)
 	w.run(0)

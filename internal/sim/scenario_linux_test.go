@@ -18,7 +18,7 @@ var (
 )
 
 // TestScenario is a measurement, not a check. It takes a scenario's links and
-// job, with no streams and no faults, through the production lanes in virtual
+// job, with no streams and no faults but sick machines, through the production lanes in virtual
 // time: a way to compare two policies that a busy machine cannot disturb.
 func TestScenario(t *testing.T) {
 	if *scenarioName == "" {
@@ -65,11 +65,41 @@ func TestScenario(t *testing.T) {
 	}
 	for step := range *scaleSteps {
 		least := floor.Seconds(full, floor.Trees, clock())
-		t.Logf("step %d: sync %.2f s, floor %.2f s", step, job.step(int(sc.Job.Bytes), sc.Job.Rings, sc.Job.Skew).Seconds(), least)
+		s.sicken(sc, step)
+		took := job.step(int(sc.Job.Bytes), sc.Job.Rings, sc.Job.Skew)
+		t.Logf("step %d: sync %.2f s, floor %.2f s, %d resent so far; named: %q", step, took.Seconds(), least, s.stats().Resent, s.named())
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}
 		s.wait(scenario.Seconds(sc.Job.ComputeS))
+	}
+}
+
+// sicken schedules a step's faults.
+func (s *script) sicken(sc *scenario.Scenario, step int) {
+	for _, f := range sc.Faults {
+		if f.Step != step {
+			continue
+		}
+		target, err := scenario.ParseTarget(f.Targets[0])
+		s.expect(err == nil, "%v", err)
+		site := slices.IndexFunc(sc.Sites, func(site scenario.Site) bool { return site.Name == target.Site })
+		machines := s.relayAt[site]
+		if target.Kind == scenario.KindHost {
+			machines = s.hostAt[site]
+		}
+		m := machines[target.N%len(machines)]
+		begin := map[string]func(){
+			scenario.Loss:   func() { s.loseAt(m, f.Pct/100) },
+			scenario.Delay:  func() { s.delayAt(m, scenario.Milliseconds(f.Ms)) },
+			scenario.Slow:   func() { s.slow(m, f.Mbps*bytesPerMbit) },
+			scenario.Starve: func() { s.starve(m, f.Pct/100) },
+		}[f.Do]
+		s.expect(begin != nil, "the fault %q is not imitated here", f.Do)
+		s.after(scenario.Seconds(f.AfterS), begin)
+		if f.ForS > 0 {
+			s.after(scenario.Seconds(f.AfterS+f.ForS), func() { s.cure(m) })
+		}
 	}
 }
 
@@ -98,16 +128,4 @@ func (s *script) addUplinks(sc *scenario.Scenario) {
 			s.links[far][site].shared = append(s.links[far][site].shared, in)
 		}
 	}
-}
-
-// stall imitates a crowded machine, for ever.
-func (s *script) stall(m *machine, mean time.Duration) {
-	draw := func() time.Duration { return time.Duration(s.rand.ExpFloat64() * float64(mean)) }
-	s.after(4*draw(), func() {
-		m.process.paused = true
-		s.after(draw(), func() {
-			s.resume(m)
-			s.stall(m, mean)
-		})
-	})
 }

@@ -135,3 +135,15 @@ func (s *script) loadedRelay(site mesh.Site) *machine {
 	})
 	return s.relayAt[site][i]
 }
+
+// stall imitates a crowded machine, for ever.
+func (s *script) stall(m *machine, mean time.Duration) {
+	draw := func() time.Duration { return time.Duration(s.rand.ExpFloat64() * float64(mean)) }
+	s.after(4*draw(), func() {
+		m.process.paused = true
+		s.after(draw(), func() {
+			s.resume(m)
+			s.stall(m, mean)
+		})
+	})
+}

@@ -25,6 +25,10 @@ type blow struct {
 	brief time.Duration // if set, it is undone this soon, before the next blow
 }
 
+func (b blow) inLab() scenario.Fault {
+	return scenario.Fault{Do: b.Do, Targets: b.Targets, Pct: b.Pct, Ms: b.Ms, Mbps: b.Mbps, Size: b.Size}
+}
+
 // A cue is a point in a step: the next event of some kind, in a job at a site.
 type cue struct {
 	kind      record.Kind
@@ -64,6 +68,7 @@ func (d *drawer) deal() func() []blow {
 			d.relay, d.relay, d.flappingRelay, d.allRelays, d.strangers,
 			d.hostKill, d.hostKill, d.hostSilence, d.controller, d.controllerThenLink,
 			d.oneWay, d.chain, d.partition, d.partition, d.isolatedSite, d.badLinks, d.badLinks,
+			d.sickRelay, d.sickRelay, d.sickHost, d.blackHole,
 		}
 		d.Shuffle(len(d.deck), func(i, k int) { d.deck[i], d.deck[k] = d.deck[k], d.deck[i] })
 	}
@@ -203,6 +208,30 @@ func (d *drawer) partition() []blow {
 func (d *drawer) isolatedSite() []blow {
 	site := d.site().Name
 	return []blow{d.nearCommit(d.blow(scenario.Isolate, "site/"+site), site)}
+}
+
+func (d *drawer) sickRelay() []blow { return d.illness(d.anyRelay()) }
+func (d *drawer) sickHost() []blow  { return d.illness(pick(d.Rand, d.setup.Hosts()...).String()) }
+
+func (d *drawer) illness(machine string) []blow {
+	b := d.blow(pick(d.Rand, scenario.Loss, scenario.Delay, scenario.Slow, scenario.Starve), machine)
+	switch b.Do {
+	case scenario.Loss:
+		b.Pct = between(d.Rand, 1, 5)
+	case scenario.Delay:
+		b.Ms = between(d.Rand, 30, 300)
+	case scenario.Slow:
+		b.Mbps = between(d.Rand, 10, 30)
+	default:
+		b.Pct = between(d.Rand, 50, 95)
+	}
+	return []blow{b}
+}
+
+func (d *drawer) blackHole() []blow {
+	b := d.blow(scenario.MTU, d.direction(pick(d.Rand, d.setup.Links...)))
+	b.Size = pick(d.Rand, 1280, 1300, 1400)
+	return []blow{b}
 }
 
 func (d *drawer) badLinks() (blows []blow) {

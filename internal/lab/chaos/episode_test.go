@@ -4,8 +4,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-
-	"github.com/braid-net/braid/internal/lab/scenario"
 )
 
 func TestASeedFixesValidFaultsOfEveryKind(t *testing.T) {
@@ -18,7 +16,7 @@ func TestASeedFixesValidFaultsOfEveryKind(t *testing.T) {
 		}
 		for _, e := range episodes {
 			for _, b := range e.blows {
-				network.Faults = append(network.Faults, scenario.Fault{Do: b.Do, Targets: b.Targets, Pct: b.Pct, Ms: b.Ms})
+				network.Faults = append(network.Faults, b.inLab())
 				kind, _, _ := strings.Cut(b.Targets[0], "/")
 				seen[b.Do+" "+kind] = true
 			}
@@ -27,8 +25,8 @@ func TestASeedFixesValidFaultsOfEveryKind(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
-	// Three ways to stop each of three roles, one for a site, and six for a link.
-	if len(seen) != 3*3+1+6 {
+	// Three ways to stop each of three roles, four to sicken each of two, one for a site, and seven for a link.
+	if len(seen) != 3*3+4*2+1+7 {
 		t.Errorf("only these were drawn: %v", seen)
 	}
 }

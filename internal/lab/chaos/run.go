@@ -24,7 +24,6 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos/check"
 	"github.com/braid-net/braid/internal/lab/chaos/record"
 	"github.com/braid-net/braid/internal/lab/cluster"
-	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 )
 
@@ -175,7 +174,7 @@ func (r *run) strike(b blow) (cluster.Undo, error) {
 	if err := r.out.Add(record.Event{Kind: record.Faulted, Fault: &b.Fault}); err != nil {
 		return nil, err
 	}
-	undo, err := r.cluster.Apply(scenario.Fault{Do: b.Do, Targets: b.Targets, Pct: b.Pct, Ms: b.Ms})
+	undo, err := r.cluster.Apply(b.inLab())
 	return func() error {
 		return errors.Join(undo(), r.out.Add(record.Event{Kind: record.Undone, Fault: &b.Fault}))
 	}, err

@@ -137,6 +137,8 @@ type Fault struct {
 	Targets []string `json:"targets"`
 	Pct     float64  `json:"pct,omitempty"`
 	Ms      float64  `json:"ms,omitempty"`
+	Mbps    float64  `json:"mbps,omitempty"`
+	Size    int      `json:"size,omitempty"`
 }
 
 // Counters are some of an endpoint's, since its process started.

@@ -1,9 +1,11 @@
 """Run the main job for hundreds of steps in one cluster, with a relay fault in one step of ten.
 
-Fails unless every step is verified, none aborts, and no role's memory, goroutines or descriptors grow.
+Fails unless every step is verified, none aborts, nothing healthy is blamed, and no role's memory, goroutines
+or descriptors grow.
 """
 
 import argparse
+import collections
 import json
 import pathlib
 import random
@@ -36,7 +38,19 @@ def scenario(options):
     return larkspur
 
 
-def judge(report):
+def false_alarms(report, faults):
+    """Return the incidents other than a relay being down, at most once for each fault that it had."""
+    struck = collections.Counter("relay " + fault["targets"][0].removeprefix("relay/") for fault in faults)
+    alarms = []
+    for incident in report.get("incidents", []):
+        if incident["code"] == "relay_down" and struck[incident["subject"]] > 0:
+            struck[incident["subject"]] -= 1
+        else:
+            alarms.append(incident)
+    return alarms
+
+
+def judge(report, faults):
     """Print a lab's report in brief, and return whether it passes."""
     steps = report["steps"]
     aborts = sum(len(step.get("aborts") or ()) for step in steps)
@@ -44,7 +58,11 @@ def judge(report):
     print("sync time: mean {mean_s:.2f} s, p99 {p99_s:.2f} s, worst {worst_s:.2f} s".format(**report))
     if struck := [step["sync_s"] for step in steps[5::10]]:
         print(f"the {len(struck)} steps with a fault: mean {statistics.mean(struck):.2f} s, worst {max(struck):.2f} s")
-    passed = report["verified_steps"] == report["planned_steps"] and aborts == 0
+    alarms = false_alarms(report, faults)
+    print(f"{len(report.get('incidents', []))} incidents, {len(alarms)} of them false alarms")
+    for alarm in alarms:
+        print(f"  {alarm['began']} {alarm['text']}")
+    passed = report["verified_steps"] == report["planned_steps"] and aborts == 0 and not alarms
     if len(steps) < 4:
         return passed
 
@@ -64,10 +82,11 @@ def main():
     parser.add_argument("--binary", default=ROOT / "bin/braid")
     for name, default in {"steps": 300, "scale": 50, "relays": 4, "hosts": 2, "compute": 1, "seed": 1}.items():
         parser.add_argument("--" + name, type=int, default=default, help="default: %(default)s")
-    parser.add_argument("--saved", type=pathlib.Path, help="judge this report, and run nothing")
+    parser.add_argument("--saved", type=pathlib.Path, help="judge this report, made with the same options, and run nothing")
     options = parser.parse_args()
+    faults = scenario(options)["faults"]
     if options.saved:
-        return judge(json.loads(options.saved.read_text()))
+        return judge(json.loads(options.saved.read_text()), faults)
 
     out = pathlib.Path(tempfile.mkdtemp(prefix="braid-soak-"))
     print("the report and the logs go to", out, flush=True)
@@ -75,7 +94,7 @@ def main():
     flags = [f"--{name}={getattr(options, name)}" for name in ("steps", "scale", "relays", "hosts", "compute", "seed")]
     flags += [f"--scenario={out}/scenario.json", f"--report={out}/report.json", f"--keep={out}/logs"]
     status = subprocess.run([options.binary, "lab", *flags], check=False).returncode
-    return (out / "report.json").exists() and judge(json.loads((out / "report.json").read_text())) and status == 0
+    return (out / "report.json").exists() and judge(json.loads((out / "report.json").read_text()), faults) and status == 0
 
 
 if __name__ == "__main__":

@@ -13,6 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/watch"
 )
 
 // Report is what a run measured; docs/lab.md explains each field. Bytes are as
@@ -61,6 +62,7 @@ type Report struct {
 	CPUSeconds map[string]float64 `json:"cpu_s"`              // by role, and "emulator"
 	Clusters   []ClusterShare     `json:"clusters,omitempty"` // with --clusters
 	Tenants    []wan.TenantShare  `json:"tenants,omitempty"`
+	Incidents  []watch.Incident   `json:"incidents,omitempty"` // what the page showed, if there was one
 	Links      []Link             `json:"links"`
 	Lateness   Lateness           `json:"lateness"`
 }

@@ -100,6 +100,8 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 	if stopPage != nil {
 		stopPage()
 	}
+	seen, _ := r.observer.Snapshot()
+	r.report.Incidents = seen.Incidents
 	r.fail(nil)
 	r.faults.Wait()
 	r.total()

@@ -33,6 +33,8 @@ LARKSPUR_RAW_S = 2.80
 MIXED_SEEDS_FROM = 1000
 # The sites that jobs leave out: the last, the controller's, and half. The floor is that of the links among the rest.
 SUBSETS = {"subset-last": "seoul", "subset-first": "oregon", "subset-half": "virginia,frankfurt,seoul"}
+# With four hosts a site, its shards take this host 4 s each way: twice what the links allow.
+SLOW_HOST_MBPS = 1500
 
 
 @dataclass
@@ -121,6 +123,12 @@ def lone_small():
     return scenario
 
 
+def slow_host():
+    scenario = embedded("larkspur")
+    scenario["job"]["steps"] = 5
+    return scenario | {"faults": [{"step": 1, "after_s": 0, "do": "slow", "targets": ["host/dublin/1"], "mbps": SLOW_HOST_MBPS}]}
+
+
 def with_links(scenario, **changes):
     return scenario | {"links": [link | changes for link in scenario["links"]]}
 
@@ -164,6 +172,8 @@ def variants(seeds):
         "larkspur-ring": Variant(embedded("larkspur"), RING),
         "larkspur-direct": Variant(embedded("larkspur"), RING + DIRECT),
         "skewed-ring": Variant(embedded("skewed"), RING),
+        "sick": Variant(embedded("sick")),
+        "slow-host": Variant(slow_host()),
         "storm-no-faults": Variant(storm | {"faults": []}),
         "head-of-line-even": Variant(with_streams(hol, skew=0)),
         "head-of-line-400": Variant(with_streams(hol, count=400)),
@@ -206,13 +216,41 @@ def overflow(group, variant, percent):
                   lambda r: (100 * r["overflow_bytes"] / max(r["wan_bytes"], 1), percent))
 
 
-def fault_cost(step, extra):
+def fault_cost(step, extra, variant="storm", without="storm-no-faults"):
     def judge(faulty, calm):
         if step < min(len(faulty["steps"]), len(calm["steps"])):
             return faulty["steps"][step]["sync_s"], calm["steps"][step]["sync_s"] + extra
         return None
 
-    return Target("storm", f"storm: step {step}", f"no faults + {extra} s", ["storm", "storm-no-faults"], judge)
+    return Target(variant, f"{variant}: step {step}", f"no faults + {extra} s", [variant, without], judge)
+
+
+def sick_targets():
+    found = []
+    for fault in embedded("sick")["faults"]:
+        found += [fault_cost(fault["step"], 1, "sick", "larkspur"), fault_cost(fault["step"] + 1, 0.3, "sick", "larkspur")]
+
+    def misnamed(r):
+        ill = {" ".join(fault["targets"][0].split("/", 1)) for fault in embedded("sick")["faults"] if fault["step"] + 1 < len(r["steps"])}
+        return len(ill ^ {incident["subject"] for incident in r.get("incidents", [])}), 0
+
+    def slow_steps(chosen, copies):
+        """The host must send and receive its shards at least once, and in a ring nearly twice."""
+
+        def judge(r):
+            allowed = copies(r) * 8 * r["gradient_bytes"] / r["hosts"] / (SLOW_HOST_MBPS * 1e6 / r["scale"])
+            times = [step["sync_s"] for step in r["steps"][chosen]]
+            return (max(times), 1.2 * allowed + 0.7) if times else None
+
+        return judge
+
+    return found + [
+        Target("sick", "sick: machines missed or wrongly named", "0", ["sick"], misnamed),
+        Target("slow-host", "slow-host: the step that finds it", "1.2 x a ring on its network + 0.7 s", ["slow-host"],
+               slow_steps(slice(1, 2), lambda r: 2 * (r["sites"] - 1) / r["sites"])),
+        Target("slow-host", "slow-host: worst later step", "1.2 x its shards once + 0.7 s", ["slow-host"],
+               slow_steps(slice(2, None), lambda r: 1)),
+    ]
 
 
 def every_step_near_floor(group, variant, times, plus):
@@ -346,6 +384,7 @@ def targets(seeds):
         *(fault_cost(step, extra) for step, extra in ((1, 1), (2, 1), (3, 1), (4, 2), (8, 1))),
         overflow("storm", "storm", 3),
         *(every_step_near_floor("subset", name, 1.5, 0.5) for name in SUBSETS),
+        *sick_targets(),
         near_floor("skewed", "skewed", 1.7, 0.7),
         against("skewed", "skewed", "skewed-ring", 1.05),
         overflow("skewed", "skewed", 3),

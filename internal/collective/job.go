@@ -73,9 +73,10 @@ type Job struct {
 	seen    progress
 	stale   map[[3]uint32]message // only for plant.StaleChunk
 
-	shrinkage shrinkage
-	rawUntil  time.Time // see strain.go
-	residuals map[residualName]*residual
+	shrinkage      shrinkage
+	rawUntil       time.Time // see strain.go
+	strainReported time.Time
+	residuals      map[residualName]*residual
 
 	fetches []*Fetch
 	serving []*serving

@@ -37,7 +37,7 @@ type message struct {
 	slice    uint32
 	trees    uint32       // a hash of the slice's trees, as the sender has them
 	ranks    mesh.SiteSet // whose inputs are in a partial sum
-	strained bool         // the sender is: see strain.go
+	strained bool         // the sender is, or has heard as a leader that a member is: see strain.go
 	body     []byte       // of a partial sum or a result: a chunk of package codec
 
 	from  int         // rank; not on the wire

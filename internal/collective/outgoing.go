@@ -43,7 +43,7 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	if s.unacked != nil {
 		s.unacked.prev = out
 	}
-	s.unacked, m.job, m.strained = out, s.job.id, now.Before(s.job.engine.strain.until)
+	s.unacked, m.job, m.strained = out, s.job.id, s.job.saysStrained(now)
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	out.Head, out.Body = append(m.appendHead(out.head[:0]), prefix...), m.body

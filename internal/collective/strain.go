@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/codec"
+	"github.com/braid-net/braid/internal/transport"
+	"github.com/braid-net/braid/internal/wire"
 )
 
 // Compression saves a sixth of the links' time, and is no gain to a host whose CPU
@@ -57,5 +59,24 @@ func (j *Job) work(do func(*codec.Worker)) {
 func (j *Job) spareUntil(when time.Time) {
 	if when.After(j.rawUntil) {
 		j.rawUntil = when
+	}
+}
+
+// saysStrained reports whether this host's messages ask for raw chunks. A leader passes on what
+// it has heard, because in a ring a host's chunks go to one neighbour and come from the other.
+// No other member does, or the news would go round for ever.
+func (j *Job) saysStrained(now time.Time) bool {
+	if j.rank == 0 {
+		return now.Before(j.rawUntil)
+	}
+	return now.Before(j.engine.strain.until)
+}
+
+// reportStrain makes sure that an operation's leader hears, by saying again that this member has begun it.
+func (o *Op) reportStrain(now time.Time) {
+	j := o.step.job
+	if j.rank != 0 && j.saysStrained(now) && now.Sub(j.strainReported) >= strainHold/2 {
+		j.strainReported = now
+		o.step.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
 	}
 }

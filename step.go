@@ -5,14 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/collective"
 	"github.com/braid-net/braid/internal/tensor"
 )
 
-// DType is the type of a tensor's elements, which are little-endian. Whatever
-// it is, each host adds in float32 and rounds once.
+// DType is the type of a tensor's elements, which are little-endian. Each host
+// adds F32, BF16 and F16 in float32 and rounds once. Integers wrap round.
 type DType uint8
 
 // The element types.
@@ -20,9 +21,15 @@ const (
 	F32  = DType(tensor.F32)
 	BF16 = DType(tensor.BF16)
 	F16  = DType(tensor.F16)
+	F64  = DType(tensor.F64)
+	U8   = DType(tensor.U8)
+	I8   = DType(tensor.I8)
+	I16  = DType(tensor.I16)
+	I32  = DType(tensor.I32)
+	I64  = DType(tensor.I64)
 )
 
-// ParseDType reads "f32", "bf16" or "f16".
+// ParseDType reads a name such as "f32", "bf16" or "i64".
 func ParseDType(name string) (DType, error) {
 	t, err := tensor.Parse(name)
 	return DType(t), err
@@ -38,10 +45,32 @@ type Reduction uint8
 
 // Average is the mean of the sites' inputs, weighted by [JobConfig.Weights], and is
 // finite if the inputs are. A Sum ignores the weights. One of finite inputs is infinite only if its total is out of range.
+// Average needs floats, and the bitwise And, Or and Xor need integers.
 const (
 	Sum Reduction = iota
 	Average
+	Product
+	Min
+	Max
+	And
+	Or
+	Xor
 )
+
+var rules = []tensor.Rule{Sum: tensor.Add, Average: tensor.Add, Product: tensor.Multiply,
+	Min: tensor.Min, Max: tensor.Max, And: tensor.And, Or: tensor.Or, Xor: tensor.Xor}
+
+// ParseReduction reads "sum", "avg", "product", "min", "max", "and", "or" or "xor".
+func ParseReduction(name string) (Reduction, error) {
+	if name == "avg" {
+		return Average, nil
+	}
+	i := slices.IndexFunc(rules, func(rule tensor.Rule) bool { return rule.String() == name })
+	if i < 0 {
+		return 0, fmt.Errorf("reduction %q is unknown; use sum, avg, product, min, max, and, or or xor", name)
+	}
+	return Reduction(i), nil
+}
 
 // decisionTime is how long after its deadline Commit waits to hear the step
 // decided: enough for a few round trips across the world.
@@ -79,6 +108,9 @@ func (s *Step) ReduceScatter(ctx context.Context, g *Group, dst, src []byte, t D
 }
 
 func reducing(kind collective.Kind, src []byte, t DType) collective.Spec {
+	if element := tensor.DType(t); element != element.Element() {
+		t = 0 // unknown, and not to be taken for a type with a rule
+	}
 	return collective.Spec{Kind: kind, Type: tensor.DType(t), Size: len(src)}
 }
 
@@ -116,9 +148,10 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		return o
 	case g == nil || g.job != j:
 		o.err = fmt.Errorf("%v: the group is not one of job %q", spec.Kind, j.name)
-	case r > Average:
-		o.err = fmt.Errorf("%v: reduction %d is unknown; use Sum or Average", spec.Kind, r)
+	case r > Xor:
+		o.err = fmt.Errorf("%v: reduction %d is unknown; use Sum or Average, for example", spec.Kind, r)
 	default:
+		spec.Type = spec.Type.With(rules[r])
 		o.err = s.checkBuffers(spec, dst, src)
 	}
 	if o.err != nil {

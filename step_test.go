@@ -297,7 +297,7 @@ func TestAWrongCallAbortsTheStepAndSaysWhy(t *testing.T) {
 			return s.ReduceScatter(ctx, g, b[:4], b[8:16], 99, braid.Sum)
 		},
 		"reduction": func(s *braid.Step, g *braid.Group) *braid.Op {
-			return s.AllReduce(ctx, g, b[:8], b[8:16], braid.F32, 7)
+			return s.AllReduce(ctx, g, b[:8], b[8:16], braid.F32, braid.Xor+1)
 		},
 		"they need 16": func(s *braid.Step, g *braid.Group) *braid.Op { return s.AllGather(ctx, g, b[:8], b[8:16]) },
 		"root":         func(s *braid.Step, g *braid.Group) *braid.Op { return s.Broadcast(ctx, g, b[:8], nil, -1) },

@@ -78,7 +78,7 @@ func ParseStreamSet(text string) (StreamSet, error) {
 
 // check validates the options against the cluster, and returns the job's hosts.
 func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, error) {
-	if _, err := braid.ParseDType(o.DType); err != nil {
+	if _, err := gradient.ParseFormat(o.DType); err != nil {
 		return nil, fmt.Errorf("--dtype: %w", err)
 	}
 	if _, err := gradient.ParseValues(o.Values); err != nil {

@@ -198,15 +198,16 @@ func (w *Worker) round(c *Chunk, exact []byte, s *Sum, to task) (values []byte, 
 	return values, nil
 }
 
+// checkOf and explains are for sums of gradients. Other reductions have only their hashes.
 func checkOf(values []byte, t tensor.DType) tensor.Check {
-	if len(values) == 0 || unchecked() {
+	if len(values) == 0 || !t.Gradient() || unchecked() {
 		return tensor.Check{}
 	}
 	return tensor.CheckOf(values, t)
 }
 
 func explains(all *terms, sum *tensor.Check, s *Sum, scale int) bool {
-	if len(s.Own) == 0 {
+	if len(s.Own) == 0 || !s.Type.Gradient() {
 		return true
 	}
 	return all.expected.Explains(sum, s.Type, len(s.Own)/s.Type.Size(), all.count, scale)

@@ -18,7 +18,7 @@ func (o *Op) codec() codec.Codec {
 	switch {
 	case len(j.sites) == 1:
 		return codec.Raw
-	case j.cfg.Codec.Lossy() && (!o.spec.reduces() || o.spec.Size < leastRounded):
+	case j.cfg.Codec.Lossy() && (!o.spec.Type.Gradient() || o.spec.Size < leastRounded):
 		return codec.Lossless
 	}
 	return j.cfg.Codec

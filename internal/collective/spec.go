@@ -47,7 +47,7 @@ func (s Spec) String() string {
 	case s.Average:
 		return fmt.Sprintf("%v (average) of %d bytes of %v", s.Kind, s.Size, s.Type)
 	}
-	return fmt.Sprintf("%v (sum) of %d bytes of %v", s.Kind, s.Size, s.Type)
+	return fmt.Sprintf("%v (%v) of %d bytes of %v", s.Kind, s.Type.Rule(), s.Size, s.Type)
 }
 
 func (s Spec) reduces() bool { return s.Kind != Broadcast && s.Kind != AllGather }
@@ -58,8 +58,14 @@ func (s Spec) Check(rank, ranks, dst, src int) error {
 	wantDst, wantSrc := s.Size, s.Size
 	switch s.Kind {
 	case AllReduce, ReduceScatter:
-		if !s.Type.Valid() {
+		if !s.Type.Element().Valid() {
 			return fmt.Errorf("%v: unknown element type", s.Kind)
+		}
+		if !s.Type.Valid() {
+			return fmt.Errorf("%v: %q is for integers, not %v", s.Kind, s.Type.Rule(), s.Type)
+		}
+		if s.Average && s.Type.Integer() {
+			return fmt.Errorf("%v: an average needs floats, not %v; take the sum and divide it", s.Kind, s.Type)
 		}
 		if s.Size%s.Type.Size() != 0 {
 			return fmt.Errorf("%v: %d bytes is not a whole number of %v elements", s.Kind, s.Size, s.Type)

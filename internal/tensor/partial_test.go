@@ -53,7 +53,7 @@ func extremes(random *rand.Rand, dtype DType) (input []byte) {
 // The bound is the one in docs/promises.md. Being within it is also being finite.
 func TestAnAverageOverAnyTreeIsWithinItsBound(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for dtype := F32; dtype.Valid(); dtype++ {
+	for dtype := F32; dtype.Gradient(); dtype++ {
 		f := formats[dtype]
 		unit, tiniest := math.Ldexp(1, -f.fractionBits-1), math.Ldexp(1, 1-f.bias-f.fractionBits)
 		if dtype != F32 {
@@ -83,7 +83,7 @@ func TestAnAverageOverAnyTreeIsWithinItsBound(t *testing.T) {
 // An infinity is no reason to shift, since no shift would help it.
 func TestTinyValuesLoseNothingUnlessANeighbourOverflows(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	for dtype := F32; dtype.Valid(); dtype++ {
+	for dtype := F32; dtype.Gradient(); dtype++ {
 		var input []byte
 		for _, word := range []uint32{1, 3, formats[dtype].largestBits() + 1} {
 			input = appendBits(input, word, dtype)

@@ -79,6 +79,9 @@ func sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed
 		copy(dst, terms[0].Data)
 		return false
 	}
+	if !t.Gradient() {
+		return combine(dst, terms, t, divisor, clamp)
+	}
 	var sums block
 	stride := blockLen * t.Size()
 	for at := 0; at < len(dst); at += stride {

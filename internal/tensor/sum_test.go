@@ -76,7 +76,7 @@ func checkSum(t *testing.T, srcs [][]byte, dtype DType, divisor int) {
 
 func TestSumMatchesSlowTwin(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{1})
-	for dtype := F32; dtype.Valid(); dtype++ {
+	for dtype := F32; dtype.Gradient(); dtype++ {
 		for _, n := range []int{0, 1, 7, blockLen - 1, blockLen, blockLen + 1, 9*blockLen + 3} {
 			var srcs [][]byte
 			for k := range 6 {
@@ -131,7 +131,7 @@ func TestParse(t *testing.T) {
 
 // BenchmarkSum counts the bytes of every source.
 func BenchmarkSum(b *testing.B) {
-	for dtype := F32; dtype.Valid(); dtype++ {
+	for dtype := F32; dtype.Gradient(); dtype++ {
 		for _, k := range []int{2, 6} {
 			b.Run(fmt.Sprintf("%v/%d", dtype, k), func(b *testing.B) {
 				dst, srcs := make([]byte, 64<<10), make([]Term, k)

@@ -53,6 +53,9 @@ type JobConfig struct {
 	// Hosts lists, by site, the hosts that take part. Nil means all that the
 	// cluster has at the time of Join, so list them if it may change while the job runs.
 	Hosts map[string][]int
+	// Members lists, by site, the host of each group in turn, counting round. It is for
+	// hosts that run unequal numbers of ranks. A site that is not listed deals its groups to its hosts in order.
+	Members map[string][]int
 	// Weights makes an [Average] count each site so many times, from 1 to 65,535: say,
 	// by its number of ranks or samples. A site that is not listed counts once.
 	Weights  map[string]int
@@ -126,7 +129,11 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Weights: weights,
+	members, err := e.seat(hosts, cfg.Members)
+	if err != nil {
+		return nil, err
+	}
+	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience})
 	if err != nil {
@@ -161,6 +168,24 @@ func (e *Endpoint) roster(listed map[string][]int) ([][]mesh.Host, error) {
 		return nil, fmt.Errorf("its hosts do not include this one, %v", e.Addr())
 	}
 	return slices.DeleteFunc(bySite, func(hosts []mesh.Host) bool { return len(hosts) == 0 }), nil
+}
+
+// seat finds the hosts that a job lists as members in its roster. It needs the endpoint locked.
+func (e *Endpoint) seat(roster [][]mesh.Host, listed map[string][]int) (map[mesh.Site][]mesh.Host, error) {
+	members, hosts := make(map[mesh.Site][]mesh.Host), slices.Concat(roster...)
+	for _, site := range slices.Sorted(maps.Keys(listed)) {
+		for _, id := range listed[site] {
+			h, err := e.resolve(Addr{Site: site, Host: id})
+			if err != nil {
+				return nil, err
+			}
+			if !slices.Contains(hosts, h) {
+				return nil, fmt.Errorf("it has a member at %s/%d, which is not one of its hosts", site, id)
+			}
+			members[h.Site] = append(members[h.Site], h)
+		}
+	}
+	return members, nil
 }
 
 // weigh returns the weight of each site of a roster. It needs the endpoint locked.
@@ -303,7 +328,7 @@ type Group struct {
 }
 
 // Group returns the job's group n. At each site its member is the job's n'th host
-// there, counting round; it is an error if that is not this host. A job usually
+// there, or the n'th of [JobConfig.Members], counting round; it is an error if that is not this host. A job usually
 // has one group for each rank of a site.
 func (j *Job) Group(n int) (*Group, error) {
 	if n < 0 || n > math.MaxInt32 {

@@ -10,7 +10,7 @@
 // Each connection is a rank (rank.go), whose tensors lie in segments (segment.go)
 // and go to the library in operations (operation.go). The ranks of one job sit in
 // its seats (seat.go), and the job (job.go) takes them through one step after
-// another (step.go).
+// another (step.go). Outside steps, ranks can send each other bytes (stream.go).
 package agent
 
 import (

@@ -20,12 +20,12 @@ type job struct {
 	ctx    context.Context // ends when the job is to close
 	cancel context.CancelFunc
 	full   chan struct{} // closed once every seat has been taken
-	joined chan struct{} // closed once the next four fields are set
+	joined chan struct{} // closed once the next three fields are set
 	closed chan struct{} // closed once the name is free again
 
-	lib             *braid.Job
-	joinErr         error
-	position, hosts int // of this host, among the job's hosts at its site
+	lib     *braid.Job
+	joinErr error
+	groups  []int // by local rank
 
 	mu    sync.Mutex // after agent.mu; also guards the job's steps
 	seats []seat
@@ -89,7 +89,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	case <-j.ctx.Done():
 		return j.ctx.Err()
 	}
-	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Weights: j.spec.Weights,
+	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Members: j.spec.Members, Weights: j.spec.Weights,
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, Patience: j.spec.patience()}
 	var err error
 	if j.spec.Schedule != "" {
@@ -103,11 +103,32 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 			return err
 		}
 	}
-	if j.position, j.hosts, err = place(j.self, endpoint.Sites(), cfg.Hosts); err != nil {
+	if j.groups, err = groupsOf(j.self, endpoint.Sites(), j.spec); err != nil {
 		return err
 	}
 	j.lib, err = endpoint.Join(j.ctx, cfg)
 	return err
+}
+
+// groupsOf returns the group of each local rank.
+func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, err error) {
+	if spec.Members == nil {
+		// The library deals groups to a site's hosts in turn.
+		position, hosts, err := place(self, sites, spec.Hosts)
+		for rank := range spec.LocalSize {
+			groups = append(groups, rank*hosts+position)
+		}
+		return groups, err
+	}
+	for group, host := range spec.Members[self.Site] {
+		if host == self.Host {
+			groups = append(groups, group)
+		}
+	}
+	if len(groups) != spec.LocalSize {
+		return nil, fmt.Errorf("the job lists %d ranks at %s/%d, but its local size is %d", len(groups), self.Site, self.Host, spec.LocalSize)
+	}
+	return groups, nil
 }
 
 // place finds this host among the job's hosts at its site. Ranks pair up across
@@ -129,7 +150,7 @@ func place(self braid.Addr, sites []braid.Site, hosts map[string][]int) (positio
 	count = counts[self.Site]
 	for _, site := range sites {
 		if n := counts[site.Name]; n != 0 && n != count {
-			return 0, 0, fmt.Errorf("the job has %d hosts at %s and %d at %s: give it the same number at every site", count, self.Site, n, site.Name)
+			return 0, 0, fmt.Errorf("the job has %d hosts at %s and %d at %s: give it the same number at every site, or list its ranks", count, self.Site, n, site.Name)
 		}
 	}
 	return position, count, nil

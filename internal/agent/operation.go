@@ -42,13 +42,21 @@ func (r *rank) wait(s *step, o *operation) error {
 	return nil
 }
 
+func (r *rank) groupOf(req request) (*braid.Group, error) {
+	if req.Group == nil {
+		return r.group, nil
+	}
+	return r.job.lib.Group(*req.Group)
+}
+
 func (r *rank) start(s *step, req request) (*operation, error) {
 	src, srcSegment, srcErr := r.resolve(req.Src)
 	dst, dstSegment, dstErr := r.resolve(req.Dst)
-	if err := errors.Join(srcErr, dstErr); err != nil {
+	g, groupErr := r.groupOf(req)
+	if err := errors.Join(srcErr, dstErr, groupErr); err != nil {
 		return nil, err
 	}
-	ctx, g := r.job.ctx, r.group
+	ctx := r.job.ctx
 	var launch func(*braid.Step) *braid.Op
 	switch req.Type {
 	case "all_reduce", "reduce_scatter":
@@ -56,10 +64,11 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 		if err != nil {
 			return nil, err
 		}
-		reduction, reduce := braid.Sum, (*braid.Step).AllReduce
-		if req.Average {
-			reduction = braid.Average
+		reduction, err := braid.ParseReduction(req.Op)
+		if err != nil {
+			return nil, err
 		}
+		reduce := (*braid.Step).AllReduce
 		if req.Type == "reduce_scatter" {
 			reduce = (*braid.Step).ReduceScatter
 		}

@@ -11,7 +11,7 @@ import (
 
 // Version is the version of the local protocol. It changes only when an old
 // client would misunderstand a new agent.
-const Version = 1
+const Version = 2
 
 // Limits on what one rank can make the agent hold.
 const (
@@ -35,12 +35,15 @@ type request struct {
 	Job       jobSpec `json:"job"` // join
 	LocalRank int     `json:"local_rank"`
 
-	Src     span   `json:"src"` // operations and fetch
-	Dst     span   `json:"dst"`
-	DType   string `json:"dtype"`
-	Average bool   `json:"average"`
-	Root    int    `json:"root"`
-	Index   int    `json:"index"`
+	Src   span   `json:"src"` // operations and fetch
+	Dst   span   `json:"dst"`
+	DType string `json:"dtype"`
+	Op    string `json:"op"`
+	Group *int   `json:"group"` // nil for the rank's own
+	Root  int    `json:"root"`
+	Index int    `json:"index"`
+
+	Address string `json:"address"` // dial
 
 	Abort     string `json:"abort"` // commit
 	TimedOut  bool   `json:"timed_out"`
@@ -52,6 +55,7 @@ type jobSpec struct {
 	Name          string           `json:"name"`
 	LocalSize     int              `json:"local_size"`
 	Hosts         map[string][]int `json:"hosts"`
+	Members       map[string][]int `json:"members"`
 	Weights       map[string]int   `json:"weights"`
 	Schedule      string           `json:"schedule"`
 	Reproducible  bool             `json:"reproducible"`
@@ -76,6 +80,7 @@ type reply struct {
 	Site    string   `json:"site,omitempty"`
 	Host    int      `json:"host"`
 	Sites   []string `json:"sites,omitempty"`
+	Address string   `json:"address,omitempty"`
 	Commits uint64   `json:"commits"`
 }
 

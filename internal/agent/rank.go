@@ -31,6 +31,7 @@ type rank struct {
 	job       *job
 	localRank int
 	group     *braid.Group
+	listener  *braid.Listener
 }
 
 // An arrival is a request and the file that came with it.
@@ -60,6 +61,9 @@ func serveRank(a *agent, conn *net.UnixConn) {
 			r.handle(next)
 		}
 		next.file.Close() // harmless on nil
+	}
+	if r.listener != nil {
+		r.listener.Close()
 	}
 	if r.job != nil {
 		r.job.vacate(r.localRank, !r.left.Load())
@@ -101,6 +105,13 @@ func (r *rank) handle(req arrival) {
 		err = errors.New("the first request must be hello")
 	case req.Type == "map":
 		err = r.mapSegment(req.file)
+	case req.Type == "listen":
+		answer, err = r.listen()
+	case req.Type == "accept" || req.Type == "dial":
+		err = r.openStream(req)
+		if err == nil {
+			return
+		}
 	case req.Type == "join":
 		answer, err = r.join(req.Job, req.LocalRank)
 	case r.group == nil:
@@ -164,8 +175,7 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if j.joinErr != nil {
 		return reply{}, j.joinErr
 	}
-	// The library deals groups to a site's hosts in turn.
-	if r.group, err = j.lib.Group(index*j.hosts + j.position); err != nil {
+	if r.group, err = j.lib.Group(j.groups[index]); err != nil {
 		return reply{}, err
 	}
 	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.lib.Commits()}, nil

@@ -27,8 +27,9 @@ const (
 // JobConfig must be the same at every host of a job.
 type JobConfig struct {
 	Name          string
-	Hosts         [][]mesh.Host // by site, ascending; this host among them
-	Weights       []int         // of each site in an average, from 1 to MaxWeight; nil for equal ones
+	Hosts         [][]mesh.Host             // by site, ascending; this host among them
+	Weights       []int                     // of each site in an average, from 1 to MaxWeight; nil for equal ones
+	Members       map[mesh.Site][]mesh.Host // by site, the host of each group, counting round; Hosts where it has none
 	Schedule      Schedule
 	Reproducible  bool
 	Codec         codec.Codec
@@ -109,7 +110,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	j.ledger = commit.New(commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience,
-		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, j.weights, cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)),
+		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, cfg.Members, j.weights, cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)),
 		Codec:       uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins,
 		Send: func(to mesh.Host, msg []byte) { e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg) },
@@ -125,7 +126,10 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 
 // Member returns the host of a rank in a group.
 func (j *Job) Member(group uint32, rank int) mesh.Host {
-	hosts := j.cfg.Hosts[rank]
+	hosts := j.cfg.Members[j.sites[rank]]
+	if len(hosts) == 0 {
+		hosts = j.cfg.Hosts[rank]
+	}
 	return hosts[int(group)%len(hosts)]
 }
 

@@ -17,7 +17,7 @@ from typing import Any, Callable
 from ._threads import Changes
 from .errors import AgentError, from_reply
 
-VERSION = 1
+VERSION = 2
 DEFAULT_SOCKET = "/run/braid/agent.sock"
 _MAX_PACKET = 64 << 10
 _HELLO_TIMEOUT = 30.0

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import atexit
+import math
 import sys
 from contextlib import suppress
 from typing import Literal, Mapping, Sequence
@@ -10,11 +11,12 @@ from typing import Literal, Mapping, Sequence
 import numpy as np
 
 from ._arena import Arena, Segments
+from ._arrays import Array, Reduction, as_array, bytes_of, shaped_like
 from ._connection import Connection
 from ._threads import uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError
-from .step import GRACE, Array, Reduction, Step, bytes_of, pieces, shaped_like
+from .step import GRACE, Step, pieces
 
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
@@ -33,6 +35,7 @@ def join(
     local_rank: int = 0,
     local_size: int = 1,
     hosts: Mapping[str, Sequence[int]] | None = None,
+    ranks: Mapping[str, Sequence[int]] | None = None,
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     reproducible: bool = False,
@@ -52,7 +55,11 @@ def join(
         local_rank: This process's number among the ``local_size`` ranks of its host.
         local_size: Ranks on each host.
         hosts: The hosts that take part, equally many at each site. Default: all.
-        weights: How many times each site counts in an average, from 1 to 65,535. Default: once.
+        ranks: For sites or hosts that differ, in place of ``local_size`` and ``hosts``: the host of each of a
+            site's ranks, such as {"tokyo": [0, 0, 1], "paris": [0, 0, 0]}. Peers have the same place in their
+            lists. Lists of different lengths need braid.torch.Sync, which shares out the work.
+        weights: How many times each site counts in an average, from 1 to 65,535. Default: in
+            proportion to its ``ranks``, or else once.
         schedule: How sums travel between sites.
         reproducible: Add in a fixed order, so that a rerun gives the same bits.
         codec: How values travel. "int8" and "int4" round sums and averages of 4 KiB or more.
@@ -62,9 +69,19 @@ def join(
         timeout: Seconds for which any one call waits.
         agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
     """
+    if ranks is not None:
+        if hosts is not None or not all(ranks.values()):
+            raise ValueError("ranks takes the place of hosts, and must list at least one rank at each of its sites")
+        ranks = {site: list(its_hosts) for site, its_hosts in ranks.items()}
+        hosts = {site: set(its_hosts) for site, its_hosts in ranks.items()}
+        common = math.gcd(*map(len, ranks.values()))
+        weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
+    connection = Connection(agent)
+    here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
         "name": name,
-        "local_size": local_size,
+        "local_size": len(here) or local_size,
+        "members": ranks,
         "hosts": hosts and {site: sorted(ids) for site, ids in hosts.items()},
         "weights": weights and dict(weights),
         "schedule": schedule,
@@ -73,7 +90,6 @@ def join(
         "error_feedback": error_feedback,
         "patience_ms": int(patience * 1000),
     }
-    connection = Connection(agent)
     try:
         reply = connection.call("join", timeout, job=spec, local_rank=local_rank)
     except TimeoutError:
@@ -81,7 +97,10 @@ def join(
     except BaseException:
         connection.close()
         raise
-    return Job(connection, reply["sites"], reply["commits"], timeout)
+    job = Job(connection, reply["sites"], reply["commits"], timeout)
+    if ranks is not None:
+        job.ranks, job.site_rank = ranks, here[local_rank]
+    return job
 
 
 class Job:
@@ -96,7 +115,12 @@ class Job:
         rank: The position of ``site`` in ``sites``.
         commits: How many steps have committed, those before a restart included.
         timeout: Seconds for which any one call waits.
+        ranks: What join() was given, if anything.
+        site_rank: This rank's place in its site's list of ``ranks``.
     """
+
+    ranks: Mapping[str, Sequence[int]] | None = None
+    site_rank: int | None = None
 
     def __init__(self, connection: Connection, sites: list[str], commits: int, timeout: float) -> None:
         self.sites = sites
@@ -175,10 +199,10 @@ class Job:
         if self._step is not None:
             raise BraidError("fetch needs the time between two steps")
         index = 0
-        for out in outs:
+        for out in [as_array(out, writable=True) for out in outs]:
             dst = self._fetched.take(bytes_of(out).size)
             try:
-                for start, stop in pieces(out):
+                for start, stop in pieces(out.nbytes, out.itemsize):
                     part, timeout_ms = dst.part(start, stop).wire(), int(self.timeout * 1000)
                     self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
                     index += 1

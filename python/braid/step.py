@@ -6,12 +6,12 @@ import functools
 import math
 import threading
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Callable, Concatenate, Literal
+from typing import TYPE_CHECKING, Any, Callable, Concatenate, Iterator, Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from ._arena import EMPTY, Span
+from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, reduction_of, shaped_like
 from ._connection import Request
 from ._threads import P, T, uninterrupted
 from .errors import AbortedError, AgentError, BraidError, InDoubtError, from_reply
@@ -19,9 +19,9 @@ from .errors import AbortedError, AgentError, BraidError, InDoubtError, from_rep
 if TYPE_CHECKING:
     from .job import Job
 
-Array = NDArray[Any]
-Reduction = Literal["sum", "avg"]
 Piece = tuple[Request, int, int]  # and the range of the result's bytes that it fills
+# Copies an input into shared memory, and yields each time the next of the given ranges is there.
+Fill = Callable[[Bytes, Sequence[tuple[int, int]]], Iterator[None]]
 
 # A large all-reduce travels as several, so that the first is on its way while
 # the rest are copied in, and each is copied out as it ends.
@@ -32,40 +32,11 @@ _ABORT_TIMEOUT = 10.0  # an abort needs two wide-area delays
 GRACE = 60.0  # how long past a request's own timeout a live agent may take
 
 
-def pieces(array: Array) -> list[tuple[int, int]]:
-    """The byte ranges in which an all-reduce of the array travels."""
-    count = max(1, min(_MOST_PIECES, array.nbytes // _SMALLEST_PIECE))
-    cuts = [array.size * i // count * array.itemsize for i in range(count + 1)]
+def pieces(size: int, itemsize: int) -> list[tuple[int, int]]:
+    """The byte ranges in which an all-reduce of so many bytes travels."""
+    count = max(1, min(_MOST_PIECES, size // _SMALLEST_PIECE))
+    cuts = [size // itemsize * i // count * itemsize for i in range(count + 1)]
     return list(zip(cuts, cuts[1:]))
-
-
-def bytes_of(array: Array) -> NDArray[np.uint8]:
-    """The array's bytes in C order: a view if it is contiguous, or else a copy."""
-    if not isinstance(array, np.ndarray) or array.dtype.hasobject:
-        raise TypeError(f"Braid needs a NumPy array of plain data, not {getattr(array, 'dtype', type(array))}")
-    return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
-
-
-def shaped_like(data: NDArray[np.uint8], array: Array) -> Array:
-    """A view of the bytes, with the array's type and shape."""
-    return data.view(array.dtype).reshape(array.shape)
-
-
-def _wire_dtype(array: Array, bf16: bool) -> str:
-    if bf16 or array.dtype.name == "bfloat16":
-        if array.itemsize != 2:
-            raise TypeError(f"bf16=True needs 16-bit elements, not {array.dtype}")
-        return "bf16"
-    for name, dtype in (("f32", "<f4"), ("f16", "<f2")):
-        if array.dtype == dtype:
-            return name
-    raise TypeError(f"Braid reduces float32, float16 and bfloat16, not {array.dtype}: convert with astype()")
-
-
-def _reduction(array: Array, op: Reduction, bf16: bool) -> dict[str, Any]:
-    if op not in ("sum", "avg"):
-        raise ValueError(f'op must be "sum" or "avg", not {op!r}')
-    return {"dtype": _wire_dtype(array, bf16), "average": op == "avg"}
 
 
 def _check_out(out: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
@@ -105,13 +76,21 @@ class Handle:
             self.wait()
         return ended
 
-    def wait(self) -> Array:
-        """Return the result, which is provisional until the step commits, or raise the step's error."""
-        if not self._collect():
+    @property
+    def shared(self) -> Bytes:
+        """The shared memory in which the result arrives."""
+        return self._dst.bytes
+
+    def wait(self, arrived: Callable[[int, int], None] | None = None) -> Array:
+        """Return the result, which is provisional until the step commits, or raise the step's error.
+
+        ``arrived`` is told each range of ``shared`` that has come in the meantime.
+        """
+        if not self._collect(arrived):
             self._step._give_up(timed_out=not any(request.failed for request, _, _ in self._pieces))
         return self._result
 
-    def _collect(self) -> bool:
+    def _collect(self, arrived: Callable[[int, int], None] | None = None) -> bool:
         step = self._step
         if step._error and not isinstance(step._error, InDoubtError):
             return False
@@ -121,6 +100,8 @@ class Handle:
             if request.reply is None or request.failed:
                 return False
             self._copy_out(start, stop)
+            if arrived is not None:
+                arrived(start, stop)
             self._pieces.pop(0)  # only now, so that a copy which a signal cuts short is made again
         return True
 
@@ -160,12 +141,14 @@ class Step:
     def all_reduce(
         self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False
     ) -> Handle:
-        """Sum or average across sites. With ``bf16``, any 16-bit elements are taken as bfloat16."""
-        return self._operate("all_reduce", array, array.shape, out, **_reduction(array, op, bf16))
+        """Reduce across sites. With ``bf16``, any 16-bit elements are taken as bfloat16."""
+        array = as_array(array)
+        return self._operate("all_reduce", array, array.shape, out, **reduction_of(array, op, bf16))
 
     def reduce_scatter(self, array: Array, op: Reduction = "sum", *, bf16: bool = False) -> Handle:
         """Reduce the flattened array; site i of k gets elements [i*n//k, (i+1)*n//k)."""
-        fields = _reduction(array, op, bf16)
+        array = as_array(array)
+        fields = reduction_of(array, op, bf16)
         i, k, n = self._job.rank, len(self._job.sites), array.size
         return self._operate("reduce_scatter", array, ((i + 1) * n // k - i * n // k,), None, **fields)
 
@@ -173,15 +156,27 @@ class Step:
         """Copy the array of site number ``root``. Elsewhere only its shape and dtype count."""
         if not 0 <= root < len(self._job.sites):
             raise ValueError(f"root must number one of the sites {self._job.sites}, not {root}")
+        array = as_array(array)
         return self._operate("broadcast", array, array.shape, out, root=root)
 
     def all_gather(self, array: Array, *, out: Array | None = None) -> Handle:
         """Stack every site's array, in the order of Job.sites."""
+        array = as_array(array)
         return self._operate("all_gather", array, (len(self._job.sites), *array.shape), out)
 
     def barrier(self) -> Handle:
         """End once this rank's peer at every site has reached it."""
         return self._operate("barrier", EMPTY.bytes, (0,), None)
+
+    @_atomic
+    def launch(self, kind: str, size: int, result_size: int, itemsize: int, fill: Fill, **fields: Any) -> Handle:
+        """Start any of the agent's operations, on so many bytes that ``fill`` provides. The result is borrowed bytes.
+
+        This is for data that NumPy cannot see, such as a GPU's.
+        """
+        dst, sent = self._send(kind, size, result_size, itemsize, fill, fields)
+        self._handles.append(Handle(self, dst, dst.bytes, sent))
+        return self._handles[-1]
 
     def seal(self) -> None:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
@@ -227,14 +222,15 @@ class Step:
         """Start an operation whose result has the given shape."""
         data = bytes_of(array)
         if out is not None:
+            out = as_array(out, writable=True)
             _check_out(out, shape, array.dtype)
-        if self._error:
-            raise self._error
-        if self._verdict is not None:
-            raise BraidError("the step takes no more operations: begin another")
-        src = self._job._inputs.take(array.nbytes)
-        dst = self._job._results.take(math.prod(shape) * array.itemsize)
-        sent = self._send(kind, array, data, src, dst, fields)
+
+        def fill(src: Bytes, ranges: Sequence[tuple[int, int]]) -> Iterator[None]:
+            for start, stop in ranges:
+                src[start:stop] = data[start:stop]
+                yield
+
+        dst, sent = self._send(kind, array.nbytes, math.prod(shape) * array.itemsize, array.itemsize, fill, fields)
         if out is not None:
             result = self._job._undo.claim(out)  # after sending, so that the copy overlaps the journey
         elif self._borrow:
@@ -245,20 +241,22 @@ class Step:
         return self._handles[-1]
 
     def _send(
-        self, kind: str, array: Array, data: NDArray[np.uint8], src: Span, dst: Span, fields: dict[str, Any]
-    ) -> list[Piece]:
-        if kind != "all_reduce":
-            sends = fields.get("root", self._job.rank) == self._job.rank
-            if sends:
-                src.bytes[:] = data
-            request = self._connection.send(kind, src=(src if sends else EMPTY).wire(), dst=dst.wire(), **fields)
-            return [(request, 0, dst.bytes.size)]
+        self, kind: str, size: int, result_size: int, itemsize: int, fill: Fill, fields: dict[str, Any]
+    ) -> tuple[Span, list[Piece]]:
+        if self._error:
+            raise self._error
+        if self._verdict is not None:
+            raise BraidError("the step takes no more operations: begin another")
+        sends = fields.get("root", self._job.rank) == self._job.rank
+        src = self._job._inputs.take(size if sends else 0)
+        dst = self._job._results.take(result_size)
+        ranges = pieces(size, itemsize) if kind == "all_reduce" else [(0, src.bytes.size)]
+        result_ranges = ranges if kind == "all_reduce" else [(0, result_size)]
         sent = []
-        for start, stop in pieces(array):
-            src.bytes[start:stop] = data[start:stop]
-            spans = {"src": src.part(start, stop).wire(), "dst": dst.part(start, stop).wire()}
-            sent.append((self._connection.send(kind, **spans, **fields), start, stop))
-        return sent
+        for _, source, result in zip(fill(src.bytes, ranges), ranges, result_ranges):
+            spans = {"src": src.part(*source).wire(), "dst": dst.part(*result).wire()}
+            sent.append((self._connection.send(kind, **spans, **fields), *result))
+        return dst, sent
 
     def _failed(self) -> bool:
         return self._verdict is not None and self._verdict.failed

@@ -16,11 +16,12 @@ from braid.lab import Lab
 
 PYTHON = Path(__file__).parent.parent
 SITES = ["east", "west", "north"]
+UNEQUAL = {"east": [1, 0, 1], "west": [0], "north": [1, 1]}  # the host of each rank
 PATIENT = 120  # seconds: only a hang takes this long
 
 
 def pytest_addoption(parser):
-    parser.addoption("--programs", type=int, default=150, help="how many programs test_programs.py draws")
+    parser.addoption("--programs", type=int, default=200, help="how many programs test_programs.py draws")
     parser.addoption("--first", type=int, default=1, help="the first one's seed")
     parser.addoption("--at-once", type=int, default=1, help="how many worlds of each layout share them")
 
@@ -90,14 +91,19 @@ def eventually(condition, patience=PATIENT):
         time.sleep(0.05)
 
 
-def run_ranks(lab, arguments, hosts, ranks_per_host=1, patience=PATIENT):
-    """Run a script of this folder as a PyTorch world, adding RANK, WORLD and PER_SITE to its arguments."""
-    seats = [(site, host) for site in SITES for host in range(hosts) for _ in range(ranks_per_host)]
+def seats(hosts, ranks_per_host=1):
+    """A layout of equal sites: by site, the host of each rank."""
+    return {site: [host for host in range(hosts) for _ in range(ranks_per_host)] for site in SITES}
+
+
+def run_ranks(lab, arguments, layout, patience=PATIENT, env=lambda rank: {}):
+    """Run a script of this folder as a PyTorch world, adding RANK and WORLD to its arguments."""
+    places = [(site, host) for site, hosts in layout.items() for host in hosts]
     command = [sys.executable, Path(__file__).with_name(arguments[0]), *arguments[1:]]
-    env = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    common = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
     ranks = [
-        subprocess.Popen(map(str, [*command, r, len(seats), hosts * ranks_per_host]), env=env | lab.env(*seat))
-        for r, seat in enumerate(seats)
+        subprocess.Popen(map(str, [*command, r, len(places)]), env=common | env(r) | lab.env(*place))
+        for r, place in enumerate(places)
     ]
     try:
         eventually(lambda: any(rank.poll() for rank in ranks) or all(rank.poll() == 0 for rank in ranks), patience)

@@ -1,6 +1,6 @@
 """What each rank of test_programs.py runs: drawn programs, with aborts and signals, retried as docs/python.md says.
 
-    program_ranks.py FIRST_SEED COUNT STORE RANK WORLD PER_SITE
+    program_ranks.py FIRST_SEED COUNT STORE RANK WORLD
 """
 
 import collections

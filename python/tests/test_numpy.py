@@ -65,8 +65,10 @@ def test_non_contiguous_in_place(team):
 
 def test_bad_input_is_explained_and_the_job_goes_on(team):
     def rank(job):
-        with pytest.raises(TypeError, match="not float64"):
-            job.all_reduce(np.ones(3))
+        with pytest.raises(TypeError, match="not uint32"):
+            job.all_reduce(np.ones(3, np.uint32))
+        with pytest.raises(TypeError, match="take the sum"):
+            job.all_reduce(np.ones(3, np.int32), "avg")
         with pytest.raises(ValueError, match="shape"):
             job.all_reduce(np.ones(3, np.float32), out=np.ones(4, np.float32))
         with pytest.raises(braid.AbortedError):

@@ -2,9 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from conftest import PATIENT, run_ranks
+from conftest import PATIENT, UNEQUAL, run_ranks, seats
 
-LAYOUTS = [(1, 1), (2, 1), (1, 2)]  # a site's hosts, and a host's ranks
+LAYOUTS = [seats(1), seats(2), seats(1, 2), UNEQUAL]
 
 
 def test_drawn_programs_agree_with_gloo(lab, tmp_path, pytestconfig):
@@ -14,7 +14,7 @@ def test_drawn_programs_agree_with_gloo(lab, tmp_path, pytestconfig):
 
     def run_world(i):
         arguments = ["program_ranks.py", options.first + i * count, count, tmp_path / f"store{i}"]
-        run_ranks(lab, arguments, *worlds[i], patience=PATIENT + 5 * count)
+        run_ranks(lab, arguments, worlds[i], patience=PATIENT + 5 * count)
 
     with ThreadPoolExecutor(len(worlds)) as pool:
         list(pool.map(run_world, range(len(worlds))))

@@ -3,7 +3,7 @@ import sys
 
 import pytest
 import torch
-from conftest import PATIENT, PYTHON, each, run_ranks, together
+from conftest import PATIENT, PYTHON, each, run_ranks, seats, together
 
 import braid
 import braid.torch
@@ -14,7 +14,7 @@ CASES = ["collectives", "failure_raises", "undo_and_polling", "ddp_on_the_backen
 @pytest.mark.parametrize("per_site", [1, 2])
 @pytest.mark.parametrize("case", CASES)
 def test_ranks(lab, tmp_path, case, per_site):
-    run_ranks(lab, ["torch_ranks.py", case, tmp_path / "store"], per_site)
+    run_ranks(lab, ["torch_ranks.py", case, tmp_path / "store"], seats(per_site))
 
 
 def test_steps_behind_one_in_doubt_are_not_taken(lab, team):

@@ -1,4 +1,4 @@
-"""What each rank of test_torch.py runs: torch_ranks.py CASE STORE RANK WORLD PER_SITE."""
+"""What each rank of test_torch.py runs: torch_ranks.py CASE STORE RANK WORLD."""
 
 import contextlib
 import sys
@@ -14,7 +14,8 @@ import braid
 import braid.torch
 
 CASE, STORE = sys.argv[1:3]
-RANK, WORLD, PER_SITE = map(int, sys.argv[3:])
+RANK, WORLD = map(int, sys.argv[3:])
+PER_SITE = WORLD // 3
 TOTAL = WORLD * (WORLD + 1) // 2  # of RANK + 1
 LAST = RANK == WORLD - 1
 
@@ -49,8 +50,6 @@ def collectives():
     assert matrix.tolist() == [[RANK + 1, TOTAL, RANK + 1]] * 3
     with pytest.raises(TypeError, match="dense"):
         dist.all_reduce(mine(3).to_sparse())
-    with pytest.raises(NotImplementedError, match="gloo"):
-        dist.send(mine(3), (RANK + 1) % WORLD)
 
     tensors = [mine(5) for _ in range(3)]
     works = [dist.all_reduce(tensor, async_op=True) for tensor in tensors]

@@ -7,11 +7,12 @@ With that alone, each collective, and each backward() of a DDP model, is a step
 that has committed when it is complete. To put more into one step, call begin()
 before them and commit() before the optimizer's update.
 
-To keep another backend inside the site, use Sync and ddp_hook instead.
+For FSDP2, call hsdp(model). To keep another backend inside the site, use Sync and ddp_hook instead.
 """
 
 from .backend import BraidProcessGroup, abort, begin, commit, resolve, settle
+from .fsdp import hsdp
 from .hook import ddp_hook
 from .sync import Sync
 
-__all__ = ["BraidProcessGroup", "Sync", "abort", "begin", "commit", "ddp_hook", "resolve", "settle"]
+__all__ = ["BraidProcessGroup", "Sync", "abort", "begin", "commit", "ddp_hook", "hsdp", "resolve", "settle"]

@@ -6,44 +6,48 @@ has nothing to undo, and it cannot matter how they overlap. _pipeline.py does al
 
 from __future__ import annotations
 
-from dataclasses import dataclass, replace
-from typing import Callable, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Callable, Sequence
 
 import torch
 
-from ..step import Array, Handle, Reduction, Step
-from ._site import Channel, raw
+from .._arrays import Reduction, reduction
+from ._site import Channel
 
 Tensor = torch.Tensor
 
-REDUCIBLE = (torch.float32, torch.float16, torch.bfloat16)
+# Booleans travel as bytes, whose sum or product would not be 0 or 1.
+_ON_BOOLEANS: dict[str, Reduction] = {"sum": "max", "product": "min"}
+
+
+@dataclass(frozen=True)
+class Transfer:
+    """What one of a rank's groups does between the sites. ``result`` counts elements of the source's type."""
+
+    kind: str
+    source: Tensor
+    result: int
+    fields: dict[str, Any] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
 class Collective:
-    """One call, as the caller's tensors and the three stages that compute its outputs.
+    """One call, as the caller's tensors and the two stages that compute its outputs.
 
     Attributes:
         signature: What the ranks of a site must agree on.
-        prepare: Makes this rank's part of the site's contribution, from the inputs.
-        launch: Hands that to Braid, or returns None if a neighbour does so for the site.
-        finish: Makes one value for each output, from what Braid returned.
+        prepare: Makes a transfer for each of this rank's shards, or None where a shard has no part to play.
+        finish: Makes one value for each output, from the results of those transfers.
     """
 
     signature: str
     inputs: Sequence[Tensor]
     outputs: Sequence[Tensor]
-    prepare: Callable[[Channel], Tensor]
-    launch: Callable[[Step, Channel, Tensor], Handle | None]
-    finish: Callable[[Channel, Tensor], Sequence[Tensor]]
+    prepare: Callable[[Channel], Sequence[Transfer | None]]
+    finish: Callable[[Channel, Sequence[Tensor]], Sequence[Tensor]]
 
     def __post_init__(self) -> None:
-        for tensor in (*self.inputs, *self.outputs):
-            if tensor.layout != torch.strided:
-                raise TypeError(f"Braid needs a dense tensor, not {tensor.layout}: call to_dense()")
-        for tensor in self.outputs:
-            if any(stride == 0 and size > 1 for stride, size in zip(tensor.stride(), tensor.shape)) and tensor.numel():
-                raise ValueError("an output's elements share memory, as after expand(): call contiguous()")
+        check_tensors(self.inputs, self.outputs)
 
     def then(self, name: str, outputs: Sequence[Tensor], compute: Callable[..., Sequence[Tensor]]) -> Collective:
         """The collective that passes this one's values through ``compute``, into other outputs."""
@@ -54,63 +58,100 @@ class Collective:
             finish=lambda site, arrived: compute(*self.finish(site, arrived)),
         )
 
+    def in_teams(self, teams: int, signature: str) -> Collective:
+        """The collective that each team of ranks makes among itself, all at once. Teams may differ in their sizes."""
+        return replace(
+            self,
+            signature=f"{signature} in {teams} teams",
+            prepare=lambda site: self.prepare(site.in_teams(teams)),
+            finish=lambda site, arrived: self.finish(site.in_teams(teams), arrived),
+        )
 
-def _flat(tensors: Sequence[Tensor]) -> Tensor:
+
+def check_tensors(inputs: Sequence[Tensor], outputs: Sequence[Tensor]) -> None:
+    for tensor in (*inputs, *outputs):
+        if tensor.layout != torch.strided:
+            raise TypeError(f"Braid needs a dense tensor, not {tensor.layout}: call to_dense()")
+        if hasattr(tensor, "to_local"):
+            raise TypeError("Braid needs a plain tensor, not a DTensor: call to_local()")
+        if tensor.device.type not in ("cpu", "cuda"):
+            raise TypeError(f"Braid needs a tensor on the CPU or a CUDA device, not {tensor.device}: call cpu()")
+    for tensor in outputs:
+        if any(stride == 0 and size > 1 for stride, size in zip(tensor.stride(), tensor.shape)) and tensor.numel():
+            raise ValueError("an output's elements share memory, as after expand(): call contiguous()")
+
+
+def flatten(tensors: Sequence[Tensor]) -> Tensor:
     """The tensors' elements in one row, which is not a copy unless it must be."""
     rows = [tensor.detach().resolve_conj().resolve_neg().contiguous().view(-1) for tensor in tensors]
     return rows[0] if len(rows) == 1 else torch.cat(rows)
 
 
-def _size(tensors: Sequence[Tensor]) -> int:
-    return sum(tensor.numel() for tensor in tensors)
+def lengths(tensors: Sequence[Tensor]) -> list[int]:
+    return [tensor.numel() for tensor in tensors]
 
 
-def _floats(tensor: Tensor) -> Array:
-    return (tensor.view(torch.int16) if tensor.dtype == torch.bfloat16 else tensor).numpy()
+def _describe(like: Tensor) -> str:
+    return f"{like.dtype} on {like.device.type}"
 
 
-def all_reduce(inputs: Sequence[Tensor], op: Reduction) -> Collective:
-    """Yields the sum or average of the ranks' inputs, laid end to end."""
-    dtype, size = inputs[0].dtype, _size(inputs)
-    if dtype not in REDUCIBLE:
-        raise TypeError(f"Braid reduces float32, float16 and bfloat16, not {dtype}")
-    if op not in ("sum", "avg"):
-        raise ValueError(f'op must be "sum" or "avg", not {op!r}')
-    return Collective(
-        f"all_reduce {op} {size} {dtype}",
-        inputs,
-        inputs,
-        prepare=lambda site: site.reduce_scatter(_flat(inputs), op == "avg"),
-        launch=lambda step, site, shard: step.all_reduce(_floats(shard), op, bf16=dtype == torch.bfloat16),
-        finish=lambda site, shard: [site.all_gather(shard).reshape(-1)[:size]],
-    )
+def all_reduce(inputs: Sequence[Tensor], op: Reduction, dtype: torch.dtype | None = None) -> Collective:
+    """Yields the reduction of each of the ranks' inputs, which travel as ``dtype``."""
+    dtype = carried = dtype or inputs[0].dtype
+    if dtype == torch.bool:
+        carried, op = torch.uint8, _ON_BOOLEANS.get(op, op)
+    elif dtype.is_complex and op in ("sum", "avg"):
+        carried = dtype.to_real()
+    fields = reduction(str(carried).removeprefix("torch."), op)
+    size = sum(lengths(inputs)) * dtype.itemsize // carried.itemsize
+
+    def prepare(site: Channel) -> list[Transfer]:
+        flat = flatten(inputs).to(dtype)
+        shards = site.reduce_scatter(_viewed(flat, carried), op)
+        return [Transfer("all_reduce", shard, shard.numel(), fields) for shard in shards]
+
+    def finish(site: Channel, shards: Sequence[Tensor]) -> Sequence[Tensor]:
+        return _viewed(site.all_gather(shards, site.cut(size)), dtype).split(lengths(inputs))
+
+    return Collective(f"all_reduce {op} {size} {dtype} {_describe(inputs[0])}", inputs, inputs, prepare, finish)
 
 
-def broadcast(tensor: Tensor, root_site: int, root_rank: int) -> Collective:
-    """Yields the tensor of rank ``root_rank`` at site number ``root_site``."""
-
-    def launch(step: Step, site: Channel, flat: Tensor) -> Handle | None:
-        return step.broadcast(raw(flat).numpy(), root_site) if site.rank == root_rank else None
-
-    def finish(site: Channel, arrived: Tensor) -> list[Tensor]:
-        buffer = arrived if site.rank == root_rank else arrived.new_empty(tensor.numel())
-        return [site.broadcast(buffer, root_rank)]
-
-    signature = f"broadcast {root_site} {root_rank} {tensor.numel()} {tensor.dtype}"
-    return Collective(signature, [tensor], [tensor], lambda site: _flat([tensor]), launch, finish)
+def _viewed(flat: Tensor, dtype: torch.dtype) -> Tensor:
+    """Tensor.view, which refuses a row of one element or none if its stride is not 1."""
+    return flat.as_strided(flat.shape, (1,)).view(dtype)
 
 
-def all_gather(inputs: Sequence[Tensor], sites: int) -> Collective:
-    """Yields every rank's inputs, laid end to end, and indexed by rank in the site and then by site."""
-    size = _size(inputs)
-    return Collective(
-        f"all_gather {size} {inputs[0].dtype}",
-        inputs,
-        [],
-        prepare=lambda site: _flat(inputs),
-        launch=lambda step, site, flat: step.all_gather(raw(flat).numpy()),
-        finish=lambda site, peers: [site.all_gather(peers.view(sites, size))],
-    )
+def broadcast(inputs: Sequence[Tensor], like: Tensor, size: int, root_site: int, root_rank: int) -> Collective:
+    """Yields the ``size`` elements of the inputs of rank ``root_rank`` at site number ``root_site``."""
+
+    def prepare(site: Channel) -> list[Transfer | None]:
+        source = flatten(inputs) if inputs else like.new_empty(0)
+        return [Transfer("broadcast", source, size, {"root": root_site}) if i == root_rank else None for i in site.mine]
+
+    def finish(site: Channel, arrived: Sequence[Tensor]) -> list[Tensor]:
+        return [site.broadcast(arrived[0] if arrived else like.new_empty(size), root_rank % site.size)]
+
+    return Collective(f"broadcast {root_site} {root_rank} {size} {_describe(like)}", inputs, [like], prepare, finish)
+
+
+def all_gather(inputs: Sequence[Tensor], sites: int, row: Callable[[], Tensor] | None = None) -> Collective:
+    """Yields a row from every rank, indexed by rank in the site and then by site.
+
+    The row is the inputs laid end to end, unless ``row`` makes it from them.
+    """
+
+    def prepare(site: Channel) -> list[Transfer]:
+        own = row() if row else flatten(inputs)
+        # A site with fewer ranks than shards fills the rest with zeros.
+        rows = [own if i == site.rank else torch.zeros_like(own) for i in site.mine]
+        return [Transfer("all_gather", source, sites * own.numel()) for source in rows]
+
+    def finish(site: Channel, arrived: Sequence[Tensor]) -> list[Tensor]:
+        size = arrived[0].numel()
+        return [site.all_gather(arrived, [size] * site.shards).view(site.shards, sites, size // sites)]
+
+    size = "any" if row else sum(lengths(inputs))
+    return Collective(f"all_gather {size} {_describe(inputs[0])}", inputs, [], prepare, finish)
 
 
 def barrier() -> Collective:
@@ -119,7 +160,6 @@ def barrier() -> Collective:
         "barrier",
         [],
         [],
-        prepare=lambda site: torch.empty(0),
-        launch=lambda step, site, nothing: step.barrier(),
+        prepare=lambda site: [Transfer("barrier", torch.empty(0, device="cpu"), 0) for _ in site.mine],
         finish=lambda site, nothing: [],
     )

@@ -12,22 +12,22 @@ as after a signal, still begin the next one in line.
 
 from __future__ import annotations
 
+import functools
 import zlib
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Callable
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 
 from .._threads import Changes, Worker
 from .._undo import Undo
 from ..errors import AbortedError, BraidError, InDoubtError
 from ..job import Job
-from ..step import Array, Handle, Step
-from ._collectives import Collective
+from ..step import Handle, Step
+from ._collectives import Collective, Transfer
 from ._site import Site
+from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
 _END, _FAILED = -1, -2
@@ -53,6 +53,7 @@ class Attempt:
     sending: bool = True  # the site's senders are still in line
     receiving: bool = True  # and its receivers
     writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
+    gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
 
 
 @dataclass(eq=False)
@@ -61,17 +62,22 @@ class Operation:
 
     attempt: Attempt
     collective: Collective
-    stream: Any  # the caller's CUDA stream, if it has one
+    ready: Ready | None  # if it has tensors on a GPU
     delivered: bool = False  # the outputs hold its provisional result
 
 
-def _tensor(data: Array, dtype: torch.dtype) -> torch.Tensor:
-    """A flat view of a contiguous array's bytes."""
-    return torch.from_numpy(data.reshape(-1)).view(dtype) if data.size else torch.empty(0, dtype=dtype)
+@dataclass(frozen=True)
+class Launched:
+    """A transfer that is under way, and the type and place that its result is to have."""
 
+    handle: Handle
+    dtype: torch.dtype
+    device: torch.device
 
-def _shaped_like(data: NDArray[np.uint8], tensor: torch.Tensor) -> torch.Tensor:
-    return _tensor(data, tensor.dtype).view(tensor.shape)
+    def wait(self) -> torch.Tensor:
+        arrival = Arrival(self.handle.shared, self.dtype, self.device)
+        self.handle.wait(arrival.copy_out)
+        return arrival.tensor
 
 
 def _extent(tensor: torch.Tensor) -> range:
@@ -87,10 +93,6 @@ def _feeds(earlier: Collective, later: Collective) -> bool:
     return any(max(a.start, b.start) < min(a.stop, b.stop) for a in written for b in read)
 
 
-def _on(stream: Any) -> AbstractContextManager[Any]:
-    return nullcontext() if stream is None else torch.cuda.stream(stream)
-
-
 class Pipeline:
     """Takes attempts one after another. Its methods return at once, and ``changes`` tells of progress."""
 
@@ -98,11 +100,12 @@ class Pipeline:
         self.changes = Changes()
         self._job = job
         self._site = site
-        self._undo = Undo(_shaped_like)
+        self._undo = Undo(shaped_like)
         self._previous: Attempt | None = None  # the sender's
         self._broken: Exception | None = None  # what left the site's ranks out of line
         self._sender = Worker("braid-sender")
         self._receiver = Worker("braid-receiver")
+        self._sender_streams, self._receiver_streams = Streams(), Streams()
 
     def open(self, attempt: Attempt) -> None:
         self._sender.submit(self._guard, attempt, self._open, attempt)
@@ -162,18 +165,28 @@ class Pipeline:
         self._wait_for_inputs(operation)
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
-        site, handle, outputs, dtype = self._site.sending, None, None, None
+        launched, outputs = [], None
+        if operation.ready is not None:
+            attempt.gpus.add(operation.ready.device)
         try:
-            with _on(operation.stream):
-                part = collective.prepare(site).cpu()
+            with self._sender_streams.after(operation.ready):
+                transfers = zip(self._site.groups, collective.prepare(self._site.sending), strict=True)
                 # This fails only if the step has, and commit() will say why.
                 with suppress(BraidError):
-                    handle, dtype = collective.launch(attempt.step, site, part), part.dtype
+                    launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
                     outputs = [self._undo.claim(output.data) for output in collective.outputs]
         finally:
             # The neighbours' receivers expect this rank's, whatever happened here.
             attempt.writers.append(operation)
-            self._receiver.submit(self._guard, attempt, self._receive, operation, handle, dtype, outputs)
+            self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs)
+
+    def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
+        source, itemsize = transfer.source, transfer.source.element_size()
+        fill = functools.partial(copy_in, source)
+        handle = step.launch(
+            transfer.kind, source.nbytes, transfer.result * itemsize, itemsize, fill, group=group, **transfer.fields
+        )
+        return Launched(handle, source.dtype, source.device)
 
     def _wait_for_inputs(self, operation: Operation) -> None:
         """Let earlier collectives write what this one reads, as if the caller had waited for them."""
@@ -205,23 +218,21 @@ class Pipeline:
 
     # The receiver.
 
-    def _receive(
-        self, operation: Operation, handle: Handle | None, dtype: torch.dtype, outputs: list[torch.Tensor] | None
-    ) -> None:
+    def _receive(self, operation: Operation, launched: list[Launched], outputs: list[torch.Tensor] | None) -> None:
         """Write a collective's result to its claimed outputs, which are None if it was never launched."""
         attempt, site = operation.attempt, self._site.receiving
         if not attempt.receiving or self._broken:
             return
-        arrived = None
-        if outputs is not None:
-            with suppress(BraidError):  # commit() will raise it again
-                arrived = _tensor(handle.wait(), dtype) if handle else torch.empty(0, dtype=dtype)
-        attempt.receiving = False
-        if _FAILED in site.exchange(_FAILED if arrived is None else 0):
-            attempt.failing = True
-            return
-        attempt.receiving = True
-        with _on(operation.stream):
+        with self._receiver_streams.after(operation.ready):
+            arrived = None
+            if outputs is not None:
+                with suppress(BraidError):  # commit() will raise it again
+                    arrived = [transfer.wait() for transfer in launched]
+            attempt.receiving = False
+            if _FAILED in site.exchange(_FAILED if arrived is None else 0):
+                attempt.failing = True
+                return
+            attempt.receiving = True
             for output, value in zip(outputs, operation.collective.finish(site, arrived), strict=True):
                 output.copy_(value.reshape(output.shape))
         operation.delivered = True
@@ -255,9 +266,16 @@ class Pipeline:
             if attempt.error is None:
                 self._undo.forget()
             elif not attempt.skipped and not isinstance(attempt.error, InDoubtError):
-                self._undo.restore()
+                self._restore(attempt)
         except Exception as error:
             attempt.error = error  # no longer an AbortedError, which would promise that all was put back
         attempt.writers = []
         attempt.ended = True
         self.changes.announce()
+
+    def _restore(self, attempt: Attempt) -> None:
+        for gpu in attempt.gpus:
+            torch.cuda.synchronize(gpu)  # the caller's "x /= n" may still be queued, on any stream
+        self._undo.restore()
+        for gpu in attempt.gpus:
+            torch.cuda.synchronize(gpu)

@@ -1,76 +1,153 @@
-"""Collectives among the ranks of one site, on the site's own backend."""
+"""Collectives among the ranks of one site, on the site's own backend.
+
+A job has as many groups as its largest site has ranks, and each group has one member at every site.
+A site deals the groups to its ranks in turn, so at a smaller site some ranks are in several.
+A tensor is cut into one shard for each group.
+"""
 
 from __future__ import annotations
 
+import os
+from dataclasses import dataclass, replace
 from datetime import timedelta
-from typing import Any, Callable
+from typing import Any, Callable, Sequence
 
 import torch
 import torch.distributed as dist
 
-from ._mean import mean, total
+from .._arrays import Reduction
+from ..errors import BraidError
+from ..job import Job
+from ._fold import fold
+from ._staging import raw
+
+Tensor = torch.Tensor
 
 
-def raw(tensor: torch.Tensor) -> torch.Tensor:
-    """A contiguous tensor's bytes, which every backend can move whatever its dtype."""
-    return tensor.as_strided((tensor.numel(),), (1,)).view(torch.uint8)
+def _uses_nccl() -> bool:
+    """NCCL refuses ranks that share a GPU, and they can say BRAID_SITE_BACKEND=gloo."""
+    return torch.cuda.is_available() and dist.is_nccl_available() and os.environ.get("BRAID_SITE_BACKEND") != "gloo"
 
 
+def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
+    """A process group of PyTorch's own: Gloo, with NCCL for tensors on a GPU."""
+    group, kinds = dist.ProcessGroup(store, rank, size), dist.ProcessGroup.BackendType
+    gloo = dist.ProcessGroupGloo(dist.PrefixStore("cpu/", store), rank, size, timeout)
+    group._set_default_backend(kinds.GLOO)
+    group._register_backend(torch.device("cpu"), kinds.GLOO, gloo)
+    if _uses_nccl():
+        options = dist.ProcessGroupNCCL.Options()
+        options._timeout = timeout
+        nccl = dist.ProcessGroupNCCL(dist.PrefixStore("cuda/", store), rank, size, options)
+        group._register_backend(torch.device("cuda"), kinds.NCCL, nccl)
+    elif torch.cuda.is_available():
+        group._register_backend(torch.device("cuda"), kinds.GLOO, gloo)
+    return group
+
+
+@dataclass(frozen=True)
 class Channel:
     """A process group of a site's ranks, for one thread. All must make the same calls in the same order.
 
     Without a group, the rank is alone at its site, and each call returns its argument uncopied.
+
+    Attributes:
+        shards: How many shards a tensor is cut into.
+        teams: Ranks whose numbers differ by a multiple of this are a team. ``rank``, ``size`` and all
+            the exchanges but exchange() are those of the team. FSDP has one for each part of the model.
     """
 
-    def __init__(self, group: Any) -> None:
-        self._group = group
-        self.rank: int = group.rank() if group else 0
-        self.size: int = group.size() if group else 1
+    group: Any
+    nccl: bool
+    shards: int
+    teams: int = 1
 
-    def reduce_scatter(self, flat: torch.Tensor, average: bool) -> torch.Tensor:
-        """Reduce a flat tensor, padded to divide evenly, and return this rank's shard."""
-        if self._stays(flat):
-            return flat
-        flat = self._placed(flat)
-        padding = -flat.numel() % self.size
-        if padding:
-            flat = torch.cat([flat, flat.new_zeros(padding)])
+    @property
+    def rank(self) -> int:
+        return self.group.rank() // self.teams if self.group else 0
+
+    @property
+    def size(self) -> int:
+        return self.group.size() // self.teams if self.group else 1
+
+    @property
+    def mine(self) -> range:
+        """The shards that this rank carries between sites."""
+        return self._shards_of(self.rank)
+
+    def in_teams(self, teams: int) -> Channel:
+        return replace(self, shards=self.shards // teams, teams=teams) if self.group else self
+
+    def cut(self, elements: int) -> list[int]:
+        """The length of each shard of so many elements."""
+        return [elements * (i + 1) // self.shards - elements * i // self.shards for i in range(self.shards)]
+
+    def reduce_scatter(self, flat: Tensor, op: Reduction) -> Sequence[Tensor]:
+        """Reduce a flat tensor, and return this rank's shards."""
+        lengths = self.cut(flat.numel())
+        if self.size == 1:
+            return flat.split(lengths)
+        if self.shards > self.size:
+            shards = flat.split(lengths)
+            flat = torch.cat([shards[i] for i in self._by_rank()])
+        shares = self._shares(lengths)
         # The backend's own reduce-scatter would add in 16 bits, and overflow where an average does not.
-        shards = torch.empty_like(flat)
-        self._group.alltoall_base(raw(shards), raw(flat), [], []).wait()
-        return (mean if average else total)(shards.view(self.size, -1))
+        parts = self._swap(flat, shares, [shares[self.rank]] * self.size)
+        return fold(parts.view(self.size, shares[self.rank]), op).split([lengths[i] for i in self.mine])
 
-    def all_gather(self, tensor: torch.Tensor) -> torch.Tensor:
-        """Stack the ranks' contiguous tensors."""
-        if self._stays(tensor):
-            return tensor.expand(self.size, *tensor.shape)
-        tensor = self._placed(tensor)
-        stacked = tensor.new_empty((self.size, *tensor.shape))
-        self._group.allgather([[raw(row) for row in stacked]], [raw(tensor)]).wait()
-        return stacked
+    def all_gather(self, mine: Sequence[Tensor], lengths: list[int]) -> Tensor:
+        """Lay all the shards end to end, given this rank's."""
+        flat = mine[0] if len(mine) == 1 else torch.cat(list(mine))
+        if self.size == 1:
+            return flat
+        gathered = self._swap(flat.repeat(self.size), [flat.numel()] * self.size, self._shares(lengths))
+        if self.shards == self.size:
+            return gathered
+        order = self._by_rank()
+        shards = dict(zip(order, gathered.split([lengths[i] for i in order])))
+        return torch.cat([shards[i] for i in range(self.shards)])
 
-    def broadcast(self, tensor: torch.Tensor, root: int) -> torch.Tensor:
-        if self._stays(tensor):
+    def broadcast(self, tensor: Tensor, root: int) -> Tensor:
+        if self.size == 1 or tensor.numel() == 0:
             return tensor
         tensor = self._placed(tensor)
         options = dist.BroadcastOptions()
         options.rootRank = root
-        self._group.broadcast([raw(tensor)], options).wait()
+        self.group.broadcast([raw(tensor)], options).wait()
         return tensor
 
     def exchange(self, number: int) -> set[int]:
         """The numbers that the site's ranks passed."""
-        if self.size == 1:
+        if not self.group:
             return {number}
-        return set(self.all_gather(torch.tensor(number)).tolist())
+        numbers = torch.empty(self.group.size(), dtype=torch.int64, device="cpu")
+        self.group.alltoall_base(numbers, torch.full_like(numbers, number), [], []).wait()
+        return set(numbers.tolist())
 
-    def _stays(self, tensor: torch.Tensor) -> bool:
-        return self.size == 1 or tensor.numel() == 0  # Gloo divides by the number of elements
+    def _shards_of(self, rank: int) -> range:
+        return range(rank, self.shards, self.size)
 
-    def _placed(self, tensor: torch.Tensor) -> torch.Tensor:
-        if "gloo" in str(self._group.name()).lower():
-            return tensor.cpu()
-        return tensor.cuda() if tensor.device.type == "cpu" else tensor
+    def _by_rank(self) -> list[int]:
+        return [i for rank in range(self.size) for i in self._shards_of(rank)]
+
+    def _shares(self, lengths: list[int]) -> list[int]:
+        return [sum(lengths[i] for i in self._shards_of(rank)) for rank in range(self.size)]
+
+    def _swap(self, flat: Tensor, sent: list[int], received: list[int]) -> Tensor:
+        """Send so many elements to each of the team, and receive so many from each."""
+
+        def in_bytes(counts: list[int]) -> list[int]:
+            by_rank = [0] * self.group.size()
+            by_rank[self.group.rank() % self.teams :: self.teams] = [n * flat.element_size() for n in counts]
+            return by_rank
+
+        flat = self._placed(flat)
+        result = flat.new_empty(sum(received))
+        self.group.alltoall_base(raw(result), raw(flat), in_bytes(received), in_bytes(sent)).wait()
+        return result
+
+    def _placed(self, tensor: Tensor) -> Tensor:
+        return tensor if self.nccl else tensor.cpu()
 
 
 class Site:
@@ -78,23 +155,37 @@ class Site:
 
     One would not do. Whether a result arrives before the next input is ready differs from rank
     to rank, and they would use the channel in different orders.
+
+    Attributes:
+        groups: The job's groups that this rank is in, one for each of its shards. None is the rank's own.
     """
 
-    def __init__(self, new_group: Callable[[str, timedelta], Any], timeout: float) -> None:
+    def __init__(self, job: Job, new_group: Callable[[str, timedelta], Any], nccl: bool | None = None) -> None:
         # A rank waits here while its neighbour waits on Braid: for an operation, then for the outcome,
         # then a short grace. If the group gave up first, it would break a healthy site and hide the outcome.
-        outlasting = timedelta(seconds=2 * timeout + 10)
-        self.sending = Channel(new_group("sending", outlasting))
-        self.receiving = Channel(new_group("receiving", outlasting))
+        outlasting = timedelta(seconds=2 * job.timeout + 10)
+        sending, receiving = new_group("sending", outlasting), new_group("receiving", outlasting)
+        rank, size = (sending.rank(), sending.size()) if sending else (0, 1)
+        counts = {len(hosts) for hosts in (job.ranks or {}).values()}
+        shards, self.groups = size, [None]
+        if len(counts) > 1 or (counts and sending):
+            if (rank, size) != (job.site_rank, len(job.ranks[job.site])):
+                raise BraidError(f"the job lists this rank as number {job.site_rank} of {job.ranks[job.site]}, but it is "
+                                 f"{rank} of {size} in its site's group: pass that group, and list the ranks in its order")
+            shards = max(counts)
+            self.groups = list(range(rank, shards, size))
+        nccl = _uses_nccl() if nccl is None else nccl
+        self.sending, self.receiving = Channel(sending, nccl, shards), Channel(receiving, nccl, shards)
 
     @classmethod
-    def like(cls, group: Any, timeout: float) -> Site:
+    def like(cls, job: Job, group: Any) -> Site:
         """The site of a group's ranks. The group itself is left to its owner, whose thread may be using it."""
+        nccl = group is not None and "nccl" in str(dist.get_backend(group))
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             if group is None or group.size() == 1:
                 return None
-            ranks, backend = dist.get_process_group_ranks(group), dist.get_backend(group)
+            ranks, backend = dist.get_process_group_ranks(group), "cpu:gloo,cuda:nccl" if nccl else "gloo"
             return dist.new_group(ranks, outlasting, backend, use_local_synchronization=True)
 
-        return cls(new_group, timeout)
+        return cls(job, new_group, nccl)

@@ -1,18 +1,62 @@
-"""The handle that PyTorch's collectives return."""
+"""The handles that PyTorch's calls return."""
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any
+from datetime import timedelta
+from typing import TYPE_CHECKING, Any, Callable, Sequence
 
 import torch
 from torch._C._distributed_c10d import Work as TorchWork
 
+from .._mail import Delivery, Mailbox
 from ._pipeline import Operation
 
 if TYPE_CHECKING:
     from .sync import Sync
 
-Future = torch.futures.Future[list[torch.Tensor]]
+Tensor = torch.Tensor
+Future = torch.futures.Future
+
+
+def _seconds(timeout: timedelta | None) -> float | None:
+    """PyTorch passes zero for no timeout."""
+    return timeout.total_seconds() if timeout and timeout.total_seconds() > 0 else None
+
+
+def _completed(value: Any) -> Future:
+    future = Future()
+    future.set_result(value)
+    return future
+
+
+class Deferred(Future):
+    """A future that the backward pass completes as it ends, or sooner if someone waits for it.
+
+    Another thread could complete it sooner, but then a callback that starts a collective, as
+    PowerSGD's does, would race with the next bucket, and ranks would start them in different orders.
+    """
+
+    def __init__(self, hurry: Callable[[Future], None]) -> None:
+        super().__init__()
+        self._hurry = hurry
+
+    def wait(self) -> Any:
+        self._hurry(self)
+        return super().wait()
+
+    def then(self, callback: Callable[[Future], Any]) -> Future:
+        chained = Deferred(self._hurry)
+
+        def pass_on(_: Future) -> None:
+            try:
+                value = callback(self)
+            except Exception as error:
+                chained.set_exception(error)
+            else:
+                chained.set_result(value)
+
+        self.add_done_callback(pass_on)
+        return chained
 
 
 class Work(TorchWork):
@@ -22,17 +66,17 @@ class Work(TorchWork):
     one, which would let a training loop apply half a gradient.
     """
 
-    def __init__(self, sync: Sync, operation: Operation, alone: bool) -> None:
+    def __init__(self, sync: Sync, operation: Operation, outputs: Sequence[Tensor], alone: bool) -> None:
         super().__init__()
         self.operation = operation
-        self.outputs = list(operation.collective.outputs)
+        self.outputs = list(outputs)
         self._sync = sync
         self._alone = alone  # it is a step by itself, and has no provisional result to show
         self._future: Future | None = None
 
-    def wait(self, timeout: Any = None) -> bool:
-        """Wait until the outputs hold the result, for the job's timeout at most."""
-        self._sync._wait(self)
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        """Wait until the outputs hold the result. The job's timeout aborts the step; this one does not."""
+        self._sync._wait(self, _seconds(timeout))
         return True
 
     def is_completed(self) -> bool:
@@ -57,13 +101,51 @@ class Work(TorchWork):
     def get_future(self) -> Future:
         """A future of the outputs. Outside a backward pass it is complete on return."""
         if self._future is None:
-            future = Future()
-            if not self._sync._defer_to_backward(self, future):
-                self.wait()  # raises here, as C++ takes a future's Python exception for a value
-                future.set_result(self.outputs)
-            self._future = future
+            self._future = self._sync._defer_to_backward(self)
+        if self._future is None:
+            self.wait()  # raises here, as C++ takes a future's Python exception for a value
+            self._future = _completed(self.outputs)
         return self._future
 
-    def result(self) -> list[torch.Tensor]:
+    def result(self) -> list[Tensor]:
         self.wait()
         return self.outputs
+
+    def synchronize(self) -> None:
+        self.wait()
+
+    block_current_stream = synchronize
+
+
+class MessageWork(TorchWork):
+    """One send or receive."""
+
+    def __init__(self, mailbox: Mailbox, delivery: Delivery, tensor: Tensor) -> None:
+        super().__init__()
+        self._mailbox, self._delivery, self._tensor = mailbox, delivery, tensor
+
+    def wait(self, timeout: timedelta | None = None) -> bool:
+        self._mailbox.wait(self._delivery, _seconds(timeout))
+        return True
+
+    def is_completed(self) -> bool:
+        return self._delivery.done and self.wait()
+
+    def is_success(self) -> bool:
+        return self._delivery.done and self._delivery.error is None
+
+    def exception(self) -> Exception | None:
+        return self._delivery.error
+
+    def get_future(self) -> Future:
+        return _completed(self.result())
+
+    def result(self) -> list[Tensor]:
+        self.wait()
+        return [self._tensor]
+
+    def source_rank(self) -> int:
+        self.wait()
+        return self._delivery.peer
+
+    _source_rank = source_rank

@@ -5,177 +5,262 @@
 
 from __future__ import annotations
 
-import functools
-import json
-import uuid
+import time
+import warnings
 from datetime import timedelta
-from typing import Any, Callable, NoReturn, Sequence
+from typing import Any, Sequence
 
 import torch
 import torch.distributed as dist
 
+from .._arrays import Bytes
+from .._mail import Mailbox
 from ..errors import BraidError
-from ..job import join, locate
-from . import _collectives
-from ._collectives import REDUCIBLE, Collective
-from ._mean import mean
-from ._site import Site
-from ._work import Work
-from .sync import Sync
+from . import _join
+from ._calls import Calls, reduction_in
+from ._collectives import check_tensors, flatten
+from ._layout import Layout
+from ._site import Site, native_group
+from ._staging import Ready, Streams, raw, tensor_of
+from ._work import MessageWork, Work
+from .sync import Sync, in_backward
 
 Tensor = torch.Tensor
 
-# What Braid cannot add on the way is gathered, and folded in rank order.
-_FOLDS: list[tuple[Any, Callable[[Tensor, Tensor], Tensor]]] = [
-    (dist.ReduceOp.SUM, torch.add),
-    (dist.ReduceOp.PRODUCT, torch.mul),
-    (dist.ReduceOp.MIN, torch.minimum),
-    (dist.ReduceOp.MAX, torch.maximum),
-    (dist.ReduceOp.BAND, torch.bitwise_and),
-    (dist.ReduceOp.BOR, torch.bitwise_or),
-    (dist.ReduceOp.BXOR, torch.bitwise_xor),
-]
+_BARRIER_TAG = -1  # a caller's tags are never negative
+_UNADAPTED = (
+    "a backward pass waits for each all-reduce on one dimension of a DeviceMesh, as FSDP2's does. It cannot overlap them "
+    "with compute, or be retried, as each of the mesh's groups commits by itself: call braid.torch.hsdp(model)"
+)
 
 
-def _only(items: list[Any]) -> Any:
+def _only(items: Any) -> Any:
+    """PyTorch passes a list of one for each device, though a caller of the group's own methods need not."""
+    if isinstance(items, Tensor):
+        return items
     if len(items) != 1:
         raise ValueError(f"the braid backend takes one tensor for each rank, not {len(items)}")
     return items[0]
 
 
-def _fold(op: Any, dtype: torch.dtype) -> Callable[[Tensor], Tensor]:
-    """The function that reduces the ranks' tensors, stacked."""
-    if op == dist.ReduceOp.AVG and dtype.is_floating_point:
-        return mean
-    bitwise = any(op == known for known in (dist.ReduceOp.BAND, dist.ReduceOp.BOR, dist.ReduceOp.BXOR))
-    for known, combine in _FOLDS:
-        if op == known and not (bitwise and dtype.is_floating_point):
-            return functools.partial(functools.reduce, combine)
-    raise TypeError(f"the braid backend cannot reduce {dtype} with {op}")
-
-
-def _check_parts(call: str, parts: Sequence[Tensor], count: int, like: Tensor) -> None:
-    if len(parts) != count or any(part.numel() != like.numel() or part.dtype != like.dtype for part in parts):
-        raise ValueError(f"{call} needs {count} tensors, each with {like.numel()} elements of {like.dtype}")
-
-
-def _check_whole(call: str, whole: Tensor, count: int, like: Tensor) -> None:
-    if whole.numel() != count * like.numel() or whole.dtype != like.dtype:
-        raise ValueError(f"{call} needs a tensor with {count} x {like.numel()} elements of {like.dtype}")
+def _root(opts: Any) -> int:
+    return getattr(opts, "rootRank", opts or 0)
 
 
 class BraidProcessGroup(dist.ProcessGroup):
     """A process group that spans sites. init_process_group("braid") makes one.
 
-    Ranks tell each other where they are through the store. Those of one site
-    share a Gloo group, and Braid carries only what must leave the site.
+    Ranks of one site share a Gloo or NCCL group, and Braid carries only what must leave the site.
     """
 
-    def __init__(self, store: Any, rank: int, size: int, timeout: timedelta) -> None:
-        super().__init__(rank, size)
-        site, host = locate()
-        store.set(f"braid/{rank}", json.dumps([site, host, uuid.uuid4().hex]))
-        cards = [json.loads(store.get(f"braid/{r}")) for r in range(size)]
-        layout: dict[str, dict[int, list[int]]] = {}
-        for r, (their_site, their_host, _) in enumerate(cards):
-            layout.setdefault(their_site, {}).setdefault(their_host, []).append(r)
-        if len({(len(hosts), len(ranks)) for hosts in layout.values() for ranks in hosts.values()}) > 1:
-            raise BraidError(f"every site needs as many hosts, and every host as many ranks, as the others: {layout}")
+    # PyTorch asks a group for the backend of a device, and asks that what it can do.
+    supports_coalescing = supports_splitting = False
 
-        job = join(
-            f"torch-{cards[0][2]}",
-            local_rank=layout[site][host].index(rank),
-            local_size=len(layout[site][host]),
-            hosts={name: list(hosts) for name, hosts in layout.items()},
-            timeout=timeout.total_seconds(),
-        )
-        by_site = [[r for h in sorted(layout[name]) for r in layout[name][h]] for name in job.sites]
-        self._places = {r: (s, i) for s, ranks in enumerate(by_site) for i, r in enumerate(ranks)}
-        neighbours = len(by_site[job.rank])
+    def __init__(self, store: Any, rank: int, layout: Layout, mailbox: Mailbox, timeout: timedelta) -> None:
+        super().__init__(rank, len(layout.cards))
+        self.layout = layout
+        self._mailbox = mailbox
+        self._name = self._description = ""
+        self._coalescing = False  # a step is open for the sake of _coalescing_manager
+        job = layout.join(timeout.total_seconds())
 
         def new_group(name: str, outlasting: timedelta) -> Any:
-            if neighbours == 1:
+            if len(layout.neighbours) == 1:
                 return None
-            site_store = dist.PrefixStore(f"braid/site/{site}/{name}", store)
-            return dist.ProcessGroupGloo(site_store, self._places[rank][1], neighbours, outlasting)
+            site_store = dist.PrefixStore(f"{layout.name}/{job.site}/{name}", store)
+            return native_group(site_store, job.site_rank, len(layout.neighbours), outlasting)
 
-        self.sync = Sync(job, Site(new_group, job.timeout))
+        self.sync = Sync(job, Site(job, new_group))
+        places = [(job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
+        self._calls = Calls(rank, places)
+        _join.install()
 
-    def getBackendName(self) -> str:  # noqa: N802 (PyTorch's name)
-        return "braid"
+    @classmethod
+    def connect(cls, store: Any, rank: int, size: int, timeout: timedelta) -> BraidProcessGroup:
+        mailbox = Mailbox(rank, timeout.total_seconds())
+        return cls(store, rank, Layout(store, rank, size, mailbox), mailbox, timeout)
 
     def shutdown(self) -> None:
+        self._mailbox.close()
         self.sync.close()
 
+    # What PyTorch's C++ would keep in a backend. Its names are PyTorch's.
+
+    def getBackendName(self) -> str:  # noqa: N802
+        return "braid"
+
+    def getGroupName(self) -> str:  # noqa: N802
+        return self._name
+
+    def setGroupName(self, name: str) -> None:  # noqa: N802
+        self._name = name
+
+    def getGroupDesc(self) -> str:  # noqa: N802
+        return self._description
+
+    def setGroupDesc(self, description: str) -> None:  # noqa: N802
+        self._description = description
+
+    @property
+    def _device_types(self) -> list[torch.device]:
+        # Were there any while PyTorch sets the group up, it would attach a recorder to their C++ backend.
+        if self not in dist.distributed_c10d._world.pg_map:
+            return []
+        return [torch.device("cpu"), *([torch.device("cuda")] if torch.cuda.is_available() else [])]
+
+    def _get_backend(self, device: torch.device) -> BraidProcessGroup:
+        return self
+
+    def set_timeout(self, timeout: timedelta) -> None:
+        self.sync.job.timeout = timeout.total_seconds()
+
+    # Collectives.
+
     def allreduce(self, tensors: Any, opts: Any = None) -> Work:
-        tensor = tensors if isinstance(tensors, Tensor) else _only(tensors)
-        return self.sync.start(self._reduced([tensor], opts))
+        blocking = not getattr(opts, "asyncOp", True)
+        if blocking and in_backward() and self._description.startswith("mesh_") and not self.sync.no_retry:
+            self.sync.no_retry = _UNADAPTED
+            warnings.warn(_UNADAPTED, stacklevel=2)
+        return self.allreduce_coalesced([_only(tensors)], opts)
 
-    def reduce(self, tensors: list[Tensor], opts: Any) -> Work:
-        outputs = [_only(tensors)] if opts.rootRank == self.rank() else []
-        reduced = self._reduced([_only(tensors)], opts)
-        return self.sync.start(reduced.then(f"to {opts.rootRank}", outputs, lambda total: [total] * len(outputs)))
+    def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Work:
+        return self.sync.start(self._calls.all_reduce(tensors, reduction_in(opts)))
 
-    def broadcast(self, tensors: list[Tensor], opts: Any = None) -> Work:
-        return self.sync.broadcast(_only(tensors), *self._places[opts.rootRank if opts else 0])
+    def reduce(self, tensors: Any, opts: Any = None) -> Work:
+        return self.sync.start(self._calls.reduce(_only(tensors), reduction_in(opts), _root(opts)))
 
-    def allgather(self, output_lists: list[list[Tensor]], tensors: list[Tensor], opts: Any = None) -> Work:
-        outputs, tensor = list(_only(output_lists)), _only(tensors)
-        _check_parts("all_gather", outputs, self.size(), tensor)
-        return self.sync.start(self._gathered([tensor]).then("to a list", outputs, list))
+    def broadcast(self, tensors: Any, opts: Any = None) -> Work:
+        return self.sync.start(self._calls.broadcast(_only(tensors), _root(opts)))
 
-    def _allgather_base(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        _check_whole("all_gather", output, self.size(), tensor)
-        return self.sync.start(self._gathered([tensor]).then("to a tensor", [output], lambda parts: [parts]))
+    def allgather(self, outputs: Any, tensors: Any, opts: Any = None) -> Work:
+        parts = outputs if isinstance(tensors, Tensor) else _only(outputs)
+        return self.sync.start(self._calls.all_gather(parts, _only(tensors)))
 
-    def reduce_scatter(self, outputs: list[Tensor], input_lists: list[list[Tensor]], opts: Any = None) -> Work:
-        output, inputs = _only(outputs), list(_only(input_lists))
-        _check_parts("reduce_scatter", inputs, self.size(), output)
-        return self.sync.start(self._scattered(output, inputs, opts))
+    def allgather_coalesced(self, by_rank: list[list[Tensor]], tensors: list[Tensor], opts: Any = None) -> Work:
+        if any(len(outputs) != len(tensors) for outputs in by_rank):
+            raise ValueError(f"all_gather_coalesced needs {len(tensors)} outputs for each rank")
+        return self.sync.start(*map(self._calls.all_gather, zip(*by_rank), tensors))
 
-    def _reduce_scatter_base(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        _check_whole("reduce_scatter", tensor, self.size(), output)
-        return self.sync.start(self._scattered(output, [tensor], opts))
+    def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
+        return self.all_gather_single_coalesced([output], [tensor])
 
-    # What later versions of PyTorch call those two.
-    all_gather_single = _allgather_base
-    reduce_scatter_single = _reduce_scatter_base
+    def all_gather_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
+        return self.sync.start(*(self._calls.all_gather_single(*pair) for pair in zip(outputs, tensors, strict=True)))
+
+    def reduce_scatter(self, outputs: Any, input_lists: Any, opts: Any = None) -> Work:
+        return self.sync.start(self._calls.reduce_scatter(_only(outputs), _only(input_lists), reduction_in(opts)))
+
+    def reduce_scatter_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
+        return self.reduce_scatter_single_coalesced([output], [tensor], opts)
+
+    def reduce_scatter_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
+        pairs, op = zip(outputs, tensors, strict=True), reduction_in(opts)
+        return self.sync.start(*(self._calls.reduce_scatter_single(*pair, op) for pair in pairs))
+
+    def gather(self, output_lists: Any, tensors: Any, opts: Any = None) -> Work:
+        outputs = _only(output_lists) if _root(opts) == self.rank() else []
+        return self.sync.start(self._calls.gather(outputs, _only(tensors), _root(opts)))
+
+    def gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
+        return self.sync.start(self._calls.gather_single(output, tensor, _root(opts)))
+
+    def scatter(self, outputs: Any, input_lists: Any, opts: Any = None) -> Work:
+        inputs = _only(input_lists) if _root(opts) == self.rank() else []
+        return self.sync.start(self._calls.scatter(_only(outputs), inputs, _root(opts)))
+
+    def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts: Any = None) -> Work:
+        return self.sync.start(*self._calls.all_to_all(outputs, inputs), outputs=outputs)
+
+    def all_to_all_single(
+        self, output: Tensor, tensor: Tensor, output_sizes: list[int], input_sizes: list[int], opts: Any = None
+    ) -> Work:
+        outputs, inputs = self._calls.split(output, output_sizes), self._calls.split(tensor, input_sizes)
+        return self.sync.start(*self._calls.all_to_all(outputs, inputs), outputs=[output])
 
     def barrier(self, opts: Any = None) -> Work:
         return self.sync.barrier()
 
-    def _unsupported(self, *args: Any, **kwargs: Any) -> NoReturn:
-        raise NotImplementedError(
-            "the braid backend has all_reduce, reduce, broadcast, all_gather, reduce_scatter and barrier; "
-            'for other calls, pass group=new_group(backend="gloo")'
-        )
+    # What earlier versions of PyTorch call those.
+    _allgather_base = all_gather_single
+    _reduce_scatter_base = reduce_scatter_single
+    allgather_into_tensor_coalesced = all_gather_single_coalesced
+    reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
+    alltoall_base = all_to_all_single
 
-    send = recv = recv_anysource = gather = scatter = alltoall = alltoall_base = all_to_all_single = _unsupported
-    allreduce_coalesced = allgather_coalesced = _unsupported
+    def _start_coalescing(self, device: torch.device) -> None:
+        self._coalescing = not self.sync.is_open()
+        if self._coalescing:
+            self.sync.begin()
 
-    def _gathered(self, inputs: list[Tensor]) -> Collective:
-        """Yields the ranks' inputs, a row for each rank."""
-        sites, ranks = zip(*(self._places[r] for r in range(self.size())))
-        gathered = _collectives.all_gather(inputs, len(self.sync.job.sites))
-        return gathered.then("by rank", [], lambda all_: [torch.stack([all_[r, s] for s, r in zip(sites, ranks)])])
+    def _end_coalescing(self, device: torch.device) -> Work:
+        # Results are written in the order of the calls, so a barrier's is the last.
+        return self.sync.commit(async_op=True) if self._coalescing else self.sync.barrier()
 
-    def _reduced(self, inputs: list[Tensor], opts: Any) -> Collective:
-        op = getattr(opts, "reduceOp", dist.ReduceOp.SUM if opts is None else opts)
-        dtype, average = inputs[0].dtype, op == dist.ReduceOp.AVG
-        if dtype in REDUCIBLE and (average or op == dist.ReduceOp.SUM):
-            return _collectives.all_reduce(inputs, "avg" if average else "sum")
-        fold = _fold(op, dtype)
-        return self._gathered(inputs).then(str(getattr(op, "op", op)), inputs, lambda parts: [fold(parts)])
+    # Messages.
 
-    def _scattered(self, output: Tensor, inputs: list[Tensor], opts: Any) -> Collective:
-        mine = slice(self.rank() * output.numel(), (self.rank() + 1) * output.numel())
-        return self._reduced(inputs, opts).then("scattered", [output], lambda total: [total[mine]])
+    def send(self, tensors: Any, peer: int, tag: int = 0) -> MessageWork:
+        tensor = _only(tensors)
+        check_tensors([tensor], [])
+        data = raw(flatten([tensor]).cpu()).numpy()
+        return MessageWork(self._mailbox, self._mailbox.send(peer, self.layout.cards[peer].address, tag, data), tensor)
+
+    def recv(self, tensors: Any, peer: int | None, tag: int = 0) -> MessageWork:
+        tensor = _only(tensors)
+        check_tensors([], [tensor])
+        ready = Ready.now([tensor])
+
+        @torch.inference_mode()
+        def take(data: Bytes) -> None:
+            if data.size != tensor.nbytes:
+                raise BraidError(f"{data.size} bytes were sent to a tensor of {tensor.nbytes}: give both one shape and dtype")
+            with Streams().after(ready):
+                tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
+
+        return MessageWork(self._mailbox, self._mailbox.receive(peer, tag, take), tensor)
+
+    def recv_anysource(self, tensors: Any, tag: int = 0) -> MessageWork:
+        return self.recv(tensors, None, tag)
+
+    def monitored_barrier(self, timeout: timedelta, wait_all_ranks: bool = False) -> None:
+        """A barrier at which rank 0 names those that have not come. The words are those of Gloo's."""
+        nothing = torch.empty(0, device="cpu")
+        if self.rank() != 0:
+            self.send(nothing, 0, _BARRIER_TAG).wait()
+            try:
+                self.recv(nothing, 0, _BARRIER_TAG).wait()
+            except BraidError as error:
+                reached = "successfully reached monitoredBarrier, but received errors while waiting for send/recv from rank 0"
+                raise BraidError(f"Rank {self.rank()} {reached}: {error}") from error
+            return
+        deadline, missing = time.monotonic() + timeout.total_seconds(), []
+        for peer in range(1, self.size()):
+            try:
+                self.recv(nothing, peer, _BARRIER_TAG).wait(timedelta(seconds=max(deadline - time.monotonic(), 1e-3)))
+            except BraidError:
+                missing.append(str(peer))
+            if missing and not wait_all_ranks:
+                break
+        if missing:
+            who = f"Ranks {', '.join(missing)}" if wait_all_ranks else f"Rank {missing[0]}"
+            raise BraidError(f"{who} failed to pass monitoredBarrier in {timeout // timedelta(milliseconds=1)} ms")
+        for work in [self.send(nothing, peer, _BARRIER_TAG) for peer in range(1, self.size())]:
+            work.wait()
+
+
+def _new_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
+    """A subgroup within one site, such as FSDP's, has no use for Braid and is PyTorch's own."""
+    mailbox = Mailbox(rank, timeout.total_seconds())
+    layout = Layout(store, rank, size, mailbox)
+    if len(layout.by_site) > 1 or not dist.is_initialized():
+        return BraidProcessGroup(store, rank, layout, mailbox, timeout)
+    mailbox.close()
+    return native_group(dist.PrefixStore(layout.name, store), rank, size, timeout)
 
 
 def _sync(group: Any) -> Sync:
     group = dist.group.WORLD if group is None else group
     if not isinstance(group, BraidProcessGroup):
-        raise BraidError('this needs a process group of the "braid" backend; with ddp_hook, call the Sync\'s own method')
+        raise BraidError('this needs a "braid" process group that spans sites; with a Sync, call its own method')
     return group.sync
 
 
@@ -184,9 +269,9 @@ def begin(group: Any = None) -> None:
     _sync(group).begin()
 
 
-def commit(group: Any = None) -> None:
-    """Commit the step at every rank, or raise. Call it before the optimizer's update."""
-    _sync(group).commit()
+def commit(group: Any = None, async_op: bool = False) -> Work | None:
+    """Commit the step at every rank, or raise. Call it before the optimizer's update. See Sync.commit."""
+    return _sync(group).commit(async_op)
 
 
 def abort(reason: str, group: Any = None) -> None:
@@ -204,4 +289,4 @@ def settle(group: Any = None) -> int:
     return _sync(group).settle()
 
 
-dist.Backend.register_backend("braid", BraidProcessGroup, devices=["cpu", "cuda"])
+dist.Backend.register_backend("braid", _new_group, devices=["cpu", "cuda"])

@@ -3,22 +3,25 @@
 from __future__ import annotations
 
 import atexit
+import math
+import time
 from collections import deque
 from contextlib import suppress
-from typing import Any, Callable, NoReturn
+from typing import Any, Callable, NoReturn, Sequence
 
 import torch
 from torch.autograd import Variable
 
+from .._arrays import Reduction
 from .._threads import uninterrupted
-from ..errors import AbortedError, BraidError, InDoubtError
+from ..errors import AbortedError, BraidError, InDoubtError, StepError
 from ..job import Job
-from ..step import Reduction
 from . import _collectives
 from ._collectives import Collective
 from ._pipeline import Attempt, Operation, Pipeline
 from ._site import Site
-from ._work import Future, Work
+from ._staging import Ready
+from ._work import Deferred, Future, Work
 
 _NO_PASS = -1
 
@@ -28,13 +31,12 @@ def _backward_pass() -> int:
     return torch._C._current_graph_task_id()
 
 
+def in_backward() -> bool:
+    return _backward_pass() != _NO_PASS
+
+
 def _after_backward(callback: Callable[[], None]) -> None:
     Variable._execution_engine.queue_callback(callback)
-
-
-def _stream(collective: Collective) -> Any:
-    devices = [tensor.device for tensor in (*collective.inputs, *collective.outputs) if tensor.is_cuda]
-    return torch.cuda.current_stream(devices[0]) if devices else None
 
 
 class Sync:
@@ -49,11 +51,18 @@ class Sync:
     to commit(); or else all that one backward pass starts; or else one collective.
     In the first two, results are provisional until the step's end. An abort puts
     back every tensor that the step wrote to.
+
+    Attributes:
+        waited: The seconds that its caller has spent waiting for results and commits.
+        no_retry: Why a step that fails must not be tried again, if it must not.
     """
 
     def __init__(self, job: Job, site_group: Any = None) -> None:
         self.job = job
-        site = site_group if isinstance(site_group, Site) else Site.like(site_group, job.timeout)
+        site = site_group if isinstance(site_group, Site) else Site.like(job, site_group)
+        self.waited = 0.0
+        self.no_retry = ""
+        self._site_size = site.sending.size
         self._pipeline = Pipeline(job, site)
         self._round = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
@@ -63,25 +72,53 @@ class Sync:
         self._doubted: Attempt | None = None
         self._watched_pass = _NO_PASS  # _end_backward is queued for it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
+        self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._quiet_pass = _NO_PASS  # it will raise as its last act, so nothing in it should
         atexit.register(self._pipeline.stop)  # a thread left inside PyTorch would crash the exit
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
-        """Start to sum or average the tensor in place."""
+        """Start to reduce the tensor in place."""
         return self.start(_collectives.all_reduce([tensor], op))
 
     def broadcast(self, tensor: torch.Tensor, site: int = 0, site_rank: int = 0) -> Work:
         """Start to copy the tensor of rank ``site_rank`` at site number ``site`` to every rank."""
-        return self.start(_collectives.broadcast(tensor, site, site_rank))
+        return self.start(_collectives.broadcast([tensor], tensor, tensor.numel(), site, site_rank))
 
     def barrier(self) -> Work:
         """Start to wait for every rank."""
         return self.start(_collectives.barrier())
 
-    def start(self, collective: Collective) -> Work:
-        """Start any collective. Leave its tensors alone until it is complete."""
-        in_backward = self._watch_backward()
-        return self._start(collective, _stream(collective), in_backward)
+    def start(self, *collectives: Collective, outputs: Sequence[torch.Tensor] | None = None) -> Work:
+        """Start collectives, in one step. Leave their tensors alone until they are complete.
+
+        The Work's result is ``outputs``, or else all of theirs.
+        """
+        if not collectives:
+            raise ValueError("a call needs at least one tensor")
+        if outputs is None:
+            outputs = [output for collective in collectives for output in collective.outputs]
+        ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
+        return self._start(collectives, outputs, ready, self._watch_backward())
+
+    def finish_with_backward(self, work: Work) -> None:
+        """Have the backward pass wait for the work as it ends. Outside one, wait now."""
+        if in_backward():
+            self._awaited = work
+        else:
+            work.wait()
+
+    def count_teams(self, ranks_in_replica: int) -> int:
+        """Into how many teams a model sharded over so many ranks divides this site's. See Channel."""
+        if self._site_size == 1:
+            return 1
+        sizes = [len(hosts) for hosts in self.job.ranks.values()] if self.job.ranks else [self._site_size]
+        if any(size % ranks_in_replica for size in sizes):
+            raise ValueError(f"sites have {sizes} ranks: shard over a number that divides those, not {ranks_in_replica}")
+        return ranks_in_replica
+
+    def is_open(self) -> bool:
+        """Whether a call made now would join a step, and not be one by itself."""
+        return self._open is not None or in_backward()
 
     @uninterrupted
     def begin(self) -> None:
@@ -90,18 +127,20 @@ class Sync:
             self._open_attempt()
         self._explicit = True
 
-    def commit(self) -> None:
+    def commit(self, async_op: bool = False) -> Work | None:
         """Commit the open step, across all its operations and all ranks, or raise its failure.
 
-        If no step is open, waits for the last one and repeats its outcome.
+        If no step is open, waits for the last one and repeats its outcome. With ``async_op`` it returns
+        at once, and the Work is complete when the step has committed. Leave its tensors alone until then.
         """
-        last = self._last
-        if last is None:
-            return
+        last = self._last or Attempt(self._round, ended=True)
         self._end_open()
+        if async_op:
+            return Work(self, Operation(last, _collectives.barrier(), None), [], alone=True)
         self._wait_for_end(last)
         if last.error is not None:
             self._report(last)
+        return None
 
     def abort(self, reason: str) -> None:
         """In place of commit(): abort the open step at every rank, whose commit() raises."""
@@ -151,15 +190,19 @@ class Sync:
         self._pipeline.stop()
 
     @uninterrupted
-    def _start(self, collective: Collective, stream: Any, in_backward: bool) -> Work:
-        if self._open is not None and not self._explicit and not in_backward:
+    def _start(
+        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool
+    ) -> Work:
+        if self._open is not None and not self._explicit and not watched:
             raise BraidError("a backward pass that raised has left its step open: call settle()")
-        alone = self._open is None and not in_backward
-        operation = Operation(self._open or self._open_attempt(), collective, stream)
-        self._pipeline.start(operation)
+        alone = self._open is None and not watched
+        attempt = self._open or self._open_attempt()
+        operations = [Operation(attempt, collective, ready) for collective in collectives]
+        for operation in operations:
+            self._pipeline.start(operation)
         if alone:
             self._end_open()
-        return Work(self, operation, alone)
+        return Work(self, operations[-1], outputs, alone)
 
     def _open_attempt(self) -> Attempt:
         if self._doubted is not None:
@@ -177,12 +220,20 @@ class Sync:
             self._pipeline.end(self._open, abort)
         self._open, self._explicit, self._watched_pass = None, False, _NO_PASS
         self._futures.clear()
+        self._awaited = None
 
     def _wait_for_end(self, attempt: Attempt) -> None:
-        self._pipeline.changes.wait(lambda: attempt.ended)
+        self._wait_until(lambda: attempt.ended)
 
-    def _wait(self, work: Work) -> None:
-        self._pipeline.changes.wait(work.is_decided)
+    def _wait_until(self, condition: Callable[[], bool], timeout: float = math.inf) -> bool:
+        began = time.monotonic()
+        held = self._pipeline.changes.wait(condition, timeout)
+        self.waited += time.monotonic() - began
+        return held
+
+    def _wait(self, work: Work, timeout: float | None = None) -> None:
+        if not self._wait_until(work.is_decided, timeout or math.inf):
+            raise BraidError(f"Timed out after {timeout:g} s, and the call is still under way: wait again, or settle()")
         quiet = self._quiet_pass != _NO_PASS and self._quiet_pass == _backward_pass()
         if not work.is_success() and not quiet:
             self._report(work.operation.attempt)
@@ -193,6 +244,8 @@ class Sync:
             self._end_open()
             self._wait_for_end(self._last)
             self._next_round()
+        if self.no_retry and isinstance(failed.error, StepError):
+            raise BraidError(f"{failed.error}; {self.no_retry}") from failed.error
         raise failed.error
 
     @uninterrupted
@@ -224,27 +277,38 @@ class Sync:
             self._watched_pass = current
         return current != _NO_PASS
 
-    def _defer_to_backward(self, work: Work, future: Future) -> bool:
-        """Complete the future as the backward pass ends, or return False if it is not the pass's to complete."""
+    def _defer_to_backward(self, work: Work) -> Future | None:
+        """A future to complete as the backward pass ends, or None if it is not the pass's to complete."""
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
         if work.operation.attempt is not self._open or torch._C._current_autograd_node() is None:
-            return False
+            return None
         self._watch_backward()
+        future = Deferred(self._hurry)
         self._futures.append((work, future))
-        return True
+        return future
+
+    def _hurry(self, wanted: Future | None) -> None:
+        """Complete futures in their order, up to the one that is wanted.
+
+        They complete even on failure, which the pass raises as its last act. Raising any sooner would wedge DDP.
+        """
+        while self._futures and not (wanted is not None and wanted.done()):  # a callback may start more collectives
+            work, future = self._futures.popleft()
+            self._wait_until(work.is_decided)
+            future.set_result(work.outputs)
+        if wanted is not None and not wanted.done():
+            raise BraidError("the future's step has ended without it: call settle(), and try the step again")
 
     def _end_backward(self) -> None:
-        # This runs before DDP's own callback, which waits for the futures. Raising before that has
-        # run would wedge DDP, so the futures complete even on failure, and the error comes last.
+        # This runs before DDP's own callback, which waits for the futures.
         attempt = self._open
         if attempt is None:
             return
         self._quiet_pass = _backward_pass()
-        while self._futures:  # a future's callback may start more collectives
-            work, future = self._futures.popleft()
-            work.wait()
-            future.set_result(work.outputs)
+        self._hurry(None)
+        if self._awaited is not None:
+            self._wait_until(self._awaited.is_decided)
         self._watched_pass = _NO_PASS
         if self._explicit and not attempt.failing:
             _after_backward(self._raise_if_failing)

@@ -1,0 +1,223 @@
+"""What each rank of test_fsdp.py runs: fsdp_ranks.py CASES DEVICE SHARDS STORE RANK WORLD.
+
+The oracle is the same model in one process, on all the ranks' batches.
+"""
+
+import copy
+import sys
+import warnings
+from datetime import timedelta
+from pathlib import Path
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as checkpoint
+from torch import nn
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
+from torch.distributed.fsdp import CPUOffloadPolicy, MixedPrecisionPolicy, fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+import braid
+import braid.torch
+
+CASE, DEVICE, SHARDS, STORE = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4]
+RANK, WORLD = map(int, sys.argv[5:7])
+LAST = RANK == WORLD - 1
+
+
+def init(backend="braid"):
+    if DEVICE == "cuda":
+        torch.cuda.set_device(0)
+    dist.init_process_group(backend, f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
+
+
+def new_mesh():
+    return init_device_mesh(DEVICE, (WORLD // SHARDS, SHARDS), mesh_dim_names=("replicate", "shard"))
+
+
+def new_model():
+    """Its sizes do not divide evenly, and its last bias leaves some ranks an empty shard."""
+    torch.manual_seed(0)
+    blocks = [nn.Sequential(nn.Linear(33, 33), nn.Tanh()) for _ in range(3)]
+    return nn.Sequential(nn.Linear(5, 33), *blocks, nn.Linear(33, 1)).to(DEVICE)
+
+
+def sharded(mesh, **options):
+    model = new_model()
+    for block in list(model)[1:-1]:
+        fully_shard(block, mesh=mesh, **options)
+    return fully_shard(model, mesh=mesh, **options)
+
+
+def backward(model, seed, ranks=(RANK,)):
+    inputs = torch.randn(WORLD, 8, 5, generator=torch.Generator().manual_seed(seed)).to(DEVICE)
+    model(inputs[list(ranks)]).float().square().mean().backward()
+
+
+def whole(tensor):
+    return tensor.to(DEVICE).full_tensor() if hasattr(tensor, "full_tensor") else tensor
+
+
+def check(model, seeds, factor=1, tolerance=1e-5):
+    alone = new_model()
+    for seed in seeds:
+        backward(alone, seed, range(WORLD))
+    for got, want in zip(model.parameters(), alone.parameters()):
+        torch.testing.assert_close(whole(got.grad) / factor, want.grad, atol=tolerance, rtol=tolerance)
+
+
+def spoil_next_step(sync):
+    """Make the next step abort, though this rank goes on with it as if nothing had happened."""
+    sync.begin()
+    sync._pipeline.changes.wait(lambda: sync._open.step is not None)
+    sync._open.step.request_abort("no")
+
+
+def accumulates_and_retries(model, sync):
+    for seed in range(3):
+        if seed != 1:
+            if LAST:
+                spoil_next_step(sync)
+            with pytest.raises(braid.AbortedError):
+                backward(model, seed)
+        before = sync.job.commits
+        backward(model, seed)
+        assert sync.job.commits == before + 1, "one backward pass is one step"
+        check(model, range(seed + 1))
+
+
+def each_layer(model, method, *arguments):
+    for module in model.modules():
+        if hasattr(module, method):
+            getattr(module, method)(*arguments)
+
+
+def hsdp():
+    init()
+    mesh = new_mesh()
+    model = sharded(mesh)
+    sync = braid.torch.hsdp(model)
+    accumulates_and_retries(model, sync)
+
+    for hold_back in (model.set_requires_gradient_sync, model.set_requires_all_reduce):
+        model.zero_grad()
+        before = sync.job.commits
+        for seed in (0, 1):
+            hold_back(seed == 1)
+            backward(model, seed)
+        assert sync.job.commits == before + 1
+        check(model, (0, 1))
+
+    # A sum that is divided afterwards, in a step that the caller ends.
+    model.zero_grad()
+    each_layer(model, "set_force_sum_reduction_for_comms", True)
+    each_layer(model, "set_gradient_divide_factor", 2)
+    braid.torch.begin()
+    backward(model, 0)
+    check(model, [0], factor=WORLD / 2)
+    braid.torch.commit()
+
+    for dtype in (torch.bfloat16, torch.float16):
+        model = sharded(mesh, mp_policy=MixedPrecisionPolicy(reduce_dtype=dtype))
+        braid.torch.hsdp(model)
+        backward(model, 0)
+        backward(model, 1)
+        check(model, (0, 1), tolerance=0.02)
+    if DEVICE == "cuda":
+        model = sharded(mesh, offload_policy=CPUOffloadPolicy())
+        accumulates_and_retries(model, braid.torch.hsdp(model))
+
+
+def overlap():
+    """The last layers' gradients arrive while the first layer has yet to compute its own."""
+    init()
+    model = sharded(new_mesh())
+    sync = braid.torch.hsdp(model)
+    arrived = []
+
+    def wait_for_later_layers(gradient):
+        arrived.append(sync._pipeline.changes.wait(sync._awaited.is_success, 60))
+
+    model[1].register_forward_hook(lambda module, inputs, output: output.register_hook(wait_for_later_layers) and None)
+    backward(model, 0)
+    assert arrived == [True]
+    check(model, [0])
+
+
+def sites_as_worlds():
+    init("gloo")
+    site_groups = [dist.new_group(range(first, first + SHARDS)) for first in range(0, WORLD, SHARDS)]
+    group = site_groups[RANK // SHARDS]
+    job = braid.join(f"fsdp-{Path(STORE).parent.name}", ranks=dict.fromkeys(("east", "west", "north"), range(SHARDS)))
+    model = sharded(DeviceMesh.from_group(group, DEVICE))
+    accumulates_and_retries(model, braid.torch.hsdp(model, braid.torch.Sync(job, group)))
+
+
+def gloo_world():
+    init("gloo")
+    model = sharded(new_mesh())
+    accumulates_and_retries(model, braid.torch.hsdp(model))
+
+
+def without_the_adapter():
+    init()
+    mesh = new_mesh()
+    model = sharded(mesh)
+    with pytest.warns(UserWarning, match="braid.torch.hsdp"):
+        backward(model, 0)
+    check(model, [0])
+    if RANK >= WORLD - SHARDS:
+        spoil_next_step(mesh.get_group("replicate").sync)
+    with pytest.raises(braid.BraidError, match="braid.torch.hsdp") as caught:
+        backward(model, 1)
+    assert not isinstance(caught.value, braid.AbortedError), "a retry would mix up the shards' iterations"
+
+
+def misuse():
+    init()
+    mesh = new_mesh()
+    with pytest.raises(ValueError, match="fully_shard"):
+        braid.torch.hsdp(new_model())
+    with pytest.raises(ValueError, match="pass a Sync"):
+        braid.torch.hsdp(sharded(mesh["shard"]))
+    across = DeviceMesh(DEVICE, torch.arange(WORLD).view(SHARDS, -1), mesh_dim_names=("replicate", "shard"))
+    with pytest.raises(ValueError, match="site by site"):
+        braid.torch.hsdp(sharded(across))
+    model = sharded(mesh)
+    braid.torch.hsdp(model)
+    with pytest.raises(ValueError, match="already"):
+        braid.torch.hsdp(model)
+    with pytest.raises(TypeError, match="to_local"):
+        dist.group.WORLD.allreduce([next(model.parameters())])
+    for parameter in model.parameters():
+        parameter.register_post_accumulate_grad_hook(print)
+    with pytest.raises(ValueError, match="after backward"):
+        backward(model, 0)
+
+
+def checkpoints():
+    init()
+    model = sharded(new_mesh())
+    saved, folder = copy.deepcopy(model.state_dict()), Path(STORE).with_name("checkpoint")
+    checkpoint.save(saved, checkpoint_id=folder)
+    loaded = {name: torch.zeros_like(tensor) for name, tensor in saved.items()}
+    checkpoint.load(loaded, checkpoint_id=folder)
+    assert all(torch.equal(whole(loaded[name]), tensor) for name, tensor in new_model().state_dict().items())
+
+
+def ddp():
+    init()
+    model = DistributedDataParallel(new_model(), bucket_cap_mb=0.004)
+    for seed in range(3):
+        model.zero_grad()
+        backward(model, seed)
+        check(model, [seed])
+
+
+warnings.simplefilter("ignore", FutureWarning)
+for case in CASE.split(","):
+    globals()[case]()
+    dist.barrier()
+    dist.destroy_process_group()
+    STORE += "+"

@@ -1,0 +1,31 @@
+"""Tensors on a GPU. All the ranks share the machine's first."""
+
+import pytest
+import torch
+from conftest import UNEQUAL, run_ranks, seats
+
+pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
+
+# NCCL refuses two ranks on one GPU unless it takes them for two machines, and then joins them by sockets.
+IN_SITE = {
+    "gloo": lambda rank: {"BRAID_SITE_BACKEND": "gloo"},
+    "nccl": lambda rank: {"NCCL_HOSTID": f"rank-{rank}", "NCCL_SOCKET_IFNAME": "lo", "NCCL_IB_DISABLE": "1"},
+}
+
+
+@pytest.mark.parametrize("in_site, layout", [("gloo", seats(1)), ("nccl", seats(2))], ids=["alone", "nccl"])
+def test_streams(lab, tmp_path, in_site, layout):
+    run_ranks(lab, ["cuda_ranks.py", tmp_path / "store"], layout, env=IN_SITE[in_site])
+
+
+@pytest.mark.parametrize("in_site", IN_SITE)
+def test_ddp_and_fsdp(lab, tmp_path, in_site):
+    run_ranks(lab, ["fsdp_ranks.py", "ddp,hsdp", "cuda", 2, tmp_path / "store"], seats(2), env=IN_SITE[in_site])
+
+
+@pytest.mark.parametrize("in_site", IN_SITE)
+def test_drawn_programs(lab, tmp_path, in_site):
+    def env(rank):
+        return {"PROGRAM_DEVICE": "cuda", **IN_SITE[in_site](rank)}
+
+    run_ranks(lab, ["program_ranks.py", 1, 40, tmp_path / "store"], UNEQUAL, env=env)

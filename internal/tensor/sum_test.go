@@ -124,8 +124,8 @@ func TestParse(t *testing.T) {
 			t.Errorf("Parse(%q) = %v, %v", want, got, err)
 		}
 	}
-	if _, err := Parse("f64"); err == nil {
-		t.Error("f64 was accepted")
+	if _, err := Parse("f128"); err == nil {
+		t.Error("f128 was accepted")
 	}
 }
 

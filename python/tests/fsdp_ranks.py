@@ -112,10 +112,10 @@ def hsdp():
     # A sum that is divided afterwards, in a step that the caller ends.
     model.zero_grad()
     each_layer(model, "set_force_sum_reduction_for_comms", True)
-    each_layer(model, "set_gradient_divide_factor", 2)
+    each_layer(model, "set_gradient_divide_factor", SHARDS)
     braid.torch.begin()
     backward(model, 0)
-    check(model, [0], factor=WORLD / 2)
+    check(model, [0], factor=WORLD / SHARDS)
     braid.torch.commit()
 
     for dtype in (torch.bfloat16, torch.float16):

@@ -76,6 +76,8 @@ class Ready:
             raise ValueError(f"a call's tensors are on {len(devices)} GPUs: run one rank for each GPU")
         if not devices:
             return None
+        if torch.cuda.is_current_stream_capturing():
+            raise ValueError("a CUDA graph cannot hold a call to Braid: make the call outside it, or turn graphs off")
         device = devices.pop()
         return Ready(device, torch.cuda.current_stream(device).record_event())
 

@@ -5,14 +5,16 @@
 
 import collections
 import contextlib
+import itertools
 import random
 import sys
 import time
 import warnings
 from datetime import timedelta
 
+import torch
 import torch.distributed as dist
-from programs import Program
+from programs import DEVICE, KINDS, OTHER_KINDS, Program, Teams
 from signals import Signalled, signal_after, signal_at_line
 
 import braid
@@ -86,7 +88,10 @@ def run(steps, memory, draw, abort_at):
             wait_for_some(0.2)
         if step.explicit:
             abort_if(abort_at == (id(step), len(step.calls)))
-            braid.torch.commit()
+            if step.commit_later:
+                pending.append(braid.torch.commit(async_op=True))
+            else:
+                braid.torch.commit()
     wait_for_some(1)
 
 
@@ -110,20 +115,42 @@ def run_until_committed(program, draw):
     assert braid.torch.settle() - first == len(program.steps)
 
 
+def pass_messages(seed):
+    """Every rank sends drawn messages to drawn peers, and receives its own in an order that only keeps each tag's."""
+    draw, own = random.Random(seed), random.Random(f"{seed} {RANK}")
+    messages = [(*draw.sample(range(WORLD), 2), draw.randrange(3), draw.choice([0, 1, 1001, 70_001])) for _ in range(8)]
+    works, received = [], []
+    for number, (sender, peer, tag, size) in enumerate(messages):
+        if sender == RANK:
+            works.append(dist.isend(torch.arange(2 * size, device=DEVICE)[::2] + number, peer, tag=tag))
+    order = own.sample(range(3), 3)
+    for number, (sender, peer, tag, size) in sorted(enumerate(messages), key=lambda message: order[message[1][2]]):
+        if peer == RANK:
+            received.append((torch.zeros(size, 2, dtype=torch.int64, device=DEVICE)[:, 0], number))
+            works.append(dist.irecv(received[-1][0], sender, tag=tag))
+    own.shuffle(works)
+    for work in works:
+        complete(work, own.choice(["blocking", "polled", "future"]))
+    assert all(torch.equal(tensor.cpu(), 2 * torch.arange(len(tensor)) + number) for tensor, number in received)
+
+
 def main():
-    warnings.simplefilter("ignore", FutureWarning)  # PyTorch is renaming two of the calls
+    warnings.simplefilter("ignore", FutureWarning)  # PyTorch is renaming some of the calls
     timeout = timedelta(minutes=2)
     dist.init_process_group("braid", f"file://{STORE}", timeout, WORLD, RANK)
     gloo = dist.new_group(backend="gloo", timeout=timeout)
-    for seed in range(FIRST, FIRST + COUNT):
-        program = Program(seed, gloo)
+    Teams.make()
+    for seed, kinds in itertools.product(range(FIRST, FIRST + COUNT), (KINDS, OTHER_KINDS)):
+        program = Program(seed, gloo, kinds)
         try:
             run_until_committed(program, random.Random(f"{seed} {RANK}"))
+            if kinds is OTHER_KINDS:
+                pass_messages(seed)
         except BaseException:
             print(f"seed {seed}, rank {RANK} of {WORLD}, {program.dtype}:", *program.steps, sep="\n  ", file=sys.stderr)
             raise
     dist.barrier(gloo)
-    print(f"rank {RANK} of {WORLD}: {COUNT} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}")
+    print(f"rank {RANK} of {WORLD}: {2 * COUNT} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}")
 
 
 main()

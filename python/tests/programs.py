@@ -6,18 +6,28 @@ bound on rounding; everything else is compared exactly.
 """
 
 import math
+import os
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import torch
 import torch.distributed as dist
 from torch.distributed import ReduceOp
+
+from braid.torch import _calls, _collectives
+
+DEVICE = os.environ.get("PROGRAM_DEVICE", "cpu")  # of Braid's tensors
 
 FLOATS = [torch.float32, torch.float16, torch.bfloat16, torch.float64]
 INTEGERS = [torch.int8, torch.uint8, torch.int16, torch.int32, torch.int64, torch.bool]
 DTYPES = 3 * FLOATS[:3] + FLOATS + INTEGERS + [torch.complex64]  # mostly those that are added on the way
 REDUCTIONS = ["all_reduce", "all_reduce", "reduce", "reduce_scatter", "reduce_scatter_tensor"]
 KINDS = [*REDUCTIONS, "broadcast", "all_gather", "all_gather_into_tensor", "barrier"]
+# Each seed draws a program from each list. The second has what is made out of the first, and FSDP's teams.
+OTHER_REDUCTIONS = ["all_reduce_coalesced", "reduce_scatter_coalesced", "all_reduce_in_teams"]
+OTHER_KINDS = [*OTHER_REDUCTIONS, "gather", "scatter", "all_to_all", "all_to_all_single", "all_gather_coalesced", "all_reduce"]
+REDUCTIONS = REDUCTIONS + OTHER_REDUCTIONS
+IN_PLACE = ["all_reduce", "reduce", "broadcast", "all_reduce_coalesced", "all_reduce_in_teams"]
 SIZES = [0, 1, 1, 2, 3, 6, 7, 64, 1001]
 LARGE = 400_000  # a reduce-scatter of this many for each rank travels in several pieces
 
@@ -42,6 +52,7 @@ class Call:
     outputs: list  # at this rank
     wait: str  # "blocking", "polled", "future" or "later"
     then_flip: bool = False  # the caller changes the provisional result
+    splits: tuple = ((), ())  # of an all-to-all's output and input
     result: list = field(default=None, repr=False)  # the State once the call has ended
 
     def start(self, memory, **options):
@@ -57,10 +68,11 @@ class Step:
     calls: list
     explicit: bool  # between begin() and commit(); or else one call by itself
     result: list = field(repr=False)
+    commit_later: bool = False  # the commit is waited for at a moment of each rank's own
 
 
 def start(call, inputs, outputs, **options):
-    op = getattr(ReduceOp, call.op)
+    op, at_root = getattr(ReduceOp, call.op), dist.get_rank() == call.root
     return {
         "all_reduce": lambda: dist.all_reduce(inputs[0], op, **options),
         "reduce": lambda: dist.reduce(inputs[0], call.root, op, **options),
@@ -70,7 +82,70 @@ def start(call, inputs, outputs, **options):
         "all_gather": lambda: dist.all_gather(outputs, inputs[0], **options),
         "all_gather_into_tensor": lambda: dist.all_gather_into_tensor(outputs[0], inputs[0], **options),
         "barrier": lambda: dist.barrier(**options),
+        "gather": lambda: dist.gather(inputs[0], outputs if at_root else None, call.root, **options),
+        "scatter": lambda: dist.scatter(outputs[0], inputs if at_root else None, call.root, **options),
+        "all_to_all": lambda: all_to_all(outputs, inputs, **options),
+        "all_to_all_single": lambda: dist.all_to_all_single(outputs[0], inputs[0], *map(list, call.splits), **options),
+        "all_reduce_coalesced": lambda: all_reduce_coalesced(inputs, op, **options),
+        "all_gather_coalesced": lambda: all_gather_coalesced(outputs, inputs, **options),
+        "reduce_scatter_coalesced": lambda: reduce_scatter_coalesced(outputs, inputs, op, **options),
+        "all_reduce_in_teams": lambda: all_reduce_in_teams(inputs[0], op, **options),
     }[call.kind]()
+
+
+# Those that Gloo lacks, or that have no function of their own. Gloo's is the call with a group.
+
+
+def all_to_all(outputs, inputs, group=None, **options):
+    if group is None:
+        return dist.all_to_all(outputs, inputs, **options)
+    whole = torch.cat(outputs)
+    dist.all_to_all_single(whole, torch.cat(inputs), [len(part) for part in outputs], [len(part) for part in inputs], group)
+    for output, part in zip(outputs, whole.split([len(part) for part in outputs])):
+        output.copy_(part)
+
+
+def all_reduce_coalesced(tensors, op, group=None, async_op=False):
+    if group is None:
+        return finish(dist.group.WORLD.allreduce_coalesced(tensors, op), async_op)
+    dist.all_reduce_coalesced(tensors, op, group)
+
+
+def all_gather_coalesced(outputs, inputs, group=None, async_op=False):
+    if group is None:
+        return finish(dist.group.WORLD.allgather_into_tensor_coalesced(outputs, inputs), async_op)
+    for output, tensor in zip(outputs, inputs):
+        dist.all_gather_into_tensor(output, tensor, group)
+
+
+def reduce_scatter_coalesced(outputs, inputs, op, group=None, async_op=False):
+    if group is None:
+        return finish(dist.group.WORLD.reduce_scatter_tensor_coalesced(outputs, inputs, op), async_op)
+    for output, tensor in zip(outputs, inputs):
+        dist.reduce_scatter_tensor(output, tensor, op, group)
+
+
+def all_reduce_in_teams(tensor, op, group=None, async_op=False):
+    if group is not None:
+        return dist.all_reduce(tensor, op, Teams.mine)
+    collective = _collectives.all_reduce([tensor], _calls.reduction_in(op))
+    return finish(dist.group.WORLD.sync.start(collective.in_teams(Teams.count, collective.signature)), async_op)
+
+
+def finish(work, async_op):
+    if async_op:
+        return work
+    work.wait()
+
+
+class Teams:
+    """The most teams that the sites' sizes allow, and Gloo's group of this rank's."""
+
+    @classmethod
+    def make(cls):
+        cls.count, world = math.gcd(*map(len, dist.group.WORLD.layout.by_site.values())), dist.get_world_size()
+        groups = [dist.new_group(range(team, world, cls.count), backend="gloo") for team in range(cls.count)]
+        cls.mine = groups[dist.get_rank() % cls.count]
 
 
 def real(tensor):
@@ -90,7 +165,7 @@ class State:
     def check(self, memory, when, views=None):
         whole = [View(i, (len(buffer),), (1,), 0) for i, buffer in enumerate(self.memory)]
         for view in whole if views is None else views:
-            got, want = view.of(memory), view.of(self.memory)
+            got, want = view.of(memory).cpu(), view.of(self.memory)
             right = got == want
             if got.is_floating_point():
                 right |= (got.double() - want.double()).abs() <= view.of(self.slack)
@@ -100,7 +175,8 @@ class State:
 class Program:
     """Draws a program, and runs each call on Gloo as it goes. All ranks must do so together."""
 
-    def __init__(self, seed, gloo):
+    def __init__(self, seed, gloo, kinds):
+        self._kinds = kinds
         self._gloo, self._rank, self._world = gloo, gloo.rank(), gloo.size()
         self._draw = random.Random(seed)
         self._values = torch.Generator().manual_seed(seed * 64 + self._rank)
@@ -113,7 +189,7 @@ class Program:
 
     def memory(self):
         """The buffers as the program finds them."""
-        return [buffer.clone() for buffer in self._first]
+        return [buffer.to(DEVICE, copy=True) for buffer in self._first]
 
     def state_after(self, steps):
         """What the buffers hold once that many steps have committed."""
@@ -124,11 +200,11 @@ class Program:
     def _step(self):
         explicit = self._draw.random() < 0.5
         calls = [self._call(explicit) for _ in range(self._draw.randint(0, 4) if explicit else 1)]
-        return Step(calls, explicit, self._now.copy())
+        return Step(calls, explicit, self._now.copy(), self._kinds is OTHER_KINDS and self._draw.random() < 0.5)
 
     def _call(self, explicit):
         draw = self._draw
-        kind, op, buffer = draw.choice(KINDS), "SUM", 0
+        kind, op, buffer = draw.choice(self._kinds), "SUM", 0
         if kind in REDUCTIONS and self.dtype in INTEGERS:
             op = draw.choice(["SUM", "PRODUCT", "MIN", "MAX", "BAND", "BOR", "BXOR"])
         elif kind in REDUCTIONS and self.dtype in FLOATS:
@@ -137,6 +213,8 @@ class Program:
                 buffer = self._add_buffer(op)
         root, wait = draw.randrange(self._world), draw.choice(["blocking", "polled", "future", "later", "later"])
         call = Call(kind, op, root, *self._views(kind, root, buffer), wait)
+        if kind in ("all_to_all", "all_to_all_single"):
+            self._make_uneven(call)
         if kind in REDUCTIONS and op == "SUM" and buffer == 0 and not self._sums_exactly(call):
             call = Call("broadcast", op, root, *self._views("broadcast", root, 0), wait)
         self._run_on_gloo(call, rounded=buffer != 0)
@@ -160,7 +238,14 @@ class Program:
         elif draw.random() < 0.3:
             parts = [self._row(buffer, size) for _ in range(world)]
         tensor = draw.choice([part, whole, self._matrix(buffer, size)])
+        if kind.endswith("coalesced"):
+            return self._coalesced_views(kind, buffer, size)
         return {
+            "all_reduce_in_teams": ([tensor], [tensor]),
+            "gather": ([part], parts if root == self._rank else []),
+            "scatter": (parts, [part]),
+            "all_to_all": (parts, parts[::-1]),
+            "all_to_all_single": ([whole], [whole]),
             "all_reduce": ([tensor], [tensor]),
             "reduce": ([tensor], [tensor] if root == self._rank else []),
             "reduce_scatter": (parts, [part]),
@@ -170,6 +255,29 @@ class Program:
             "all_gather_into_tensor": ([part], [whole]),
             "barrier": ([], []),
         }[kind]
+
+    def _coalesced_views(self, kind, buffer, size):
+        """Two calls in one, each in place. They lie apart, as PyTorch does not say which is made first."""
+        sizes = [size, size // 2]
+        wholes = [View(buffer, (self._world * n,), (1,), i * self._world * size) for i, n in enumerate(sizes)]
+        parts = [View(buffer, (n,), (1,), whole.offset + self._rank * n) for whole, n in zip(wholes, sizes)]
+        return {"all_reduce": (wholes, wholes), "all_gather": (parts, wholes), "reduce_scatter": (wholes, parts)}[
+            kind.removesuffix("_coalesced")
+        ]
+
+    def _make_uneven(self, call):
+        """Shorten an all-to-all's parts, each by a drawn amount."""
+        most, ranks = sum(view.shape[0] for view in call.inputs) // self._world, range(self._world)
+        counts = [[self._draw.choice([0, most // 2, most, most]) for _ in ranks] for _ in ranks]
+        counts[0] = [most] * self._world  # so that every rank has an output, or none has
+        for row in counts:
+            row[0] = most  # and an input
+        sent, received = counts[self._rank], [row[self._rank] for row in counts]
+        call.splits = received, sent
+        if call.kind == "all_to_all_single":
+            sent, received = [sum(sent)], [sum(received)]
+        call.inputs = [replace(view, shape=(n,)) for view, n in zip(call.inputs, sent)]
+        call.outputs = [replace(view, shape=(n,)) for view, n in zip(call.outputs, received)]
 
     def _row(self, buffer, size):
         stride = self._draw.choice([1, 1, 2])
@@ -245,7 +353,7 @@ class Program:
         inputs = [tensor.clone(memory_format=torch.contiguous_format) for tensor in inputs]
         outputs = [inputs[0].new_empty(view.shape) for view in call.outputs]
         start(call, [real(tensor) for tensor in inputs], [real(tensor) for tensor in outputs], group=self._gloo)
-        return inputs[: len(outputs)] if call.kind in ("all_reduce", "reduce", "broadcast") else outputs
+        return inputs[: len(outputs)] if call.kind in IN_PLACE else outputs
 
     def _rounded(self, call, inputs):
         """Gloo's results in float64, and the most that one rounding for each rank could change them."""
@@ -253,7 +361,7 @@ class Program:
         if call.op == "AVG":
             # Gloo's own average overflows at these values.
             call, inputs = Call(**{**vars(call), "op": "SUM"}), [tensor / 8 for tensor in inputs]
-            factor = 8 / self._world
+            factor = 8 / (Teams.mine.size() if call.kind == "all_reduce_in_teams" else self._world)
         else:
             factor = 1
         results = [(result * factor).clamp(-info.max, info.max) for result in self._gloo_results(call, inputs)]

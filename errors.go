@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/braid-net/braid/internal/collective"
@@ -12,6 +13,9 @@ var (
 	// ErrJobLost means that so many hosts restarted that nobody can tell how the
 	// last step ended. The job must start again from a checkpoint.
 	ErrJobLost = commit.ErrLost
+	// ErrExcluded means that this site is not a member of an elastic job: it is new, or the
+	// others went on without it. It must apply nothing of the step, and call [Job.CatchUp].
+	ErrExcluded = errors.New("this site is not a member of the job, and must catch up")
 	// ErrNoResult means that no peer holds the result that [Job.Fetch] asked for.
 	ErrNoResult = collective.ErrNoResult
 )

@@ -73,8 +73,18 @@ type JobConfig struct {
 	// inputs' memory, and a host that restarts starts again with no residual.
 	ErrorFeedback bool
 	// Patience is how long a host may be silent before an open step aborts.
-	// The default is 30 s.
+	// The default is 30 s. In an elastic job its site is left out instead, by default after 2 s.
 	Patience time.Duration
+
+	// MinSites, if not zero, makes the job elastic: it goes on without sites that are
+	// lost, while so many remain, and takes them back when they have caught up (see
+	// [Job.CatchUp]). It begins once all the sites in Hosts have joined. A site that comes
+	// later lists itself there and some of the members, and gives its own weight.
+	MinSites int
+	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
+	// Hosts that are running need not be given it. A host that has been replaced
+	// must have stopped, and must not join the job while its spare is in it.
+	Spares map[string]map[int]int
 }
 
 // Job is this host's part in a sequence of steps that a fixed set of hosts take together.
@@ -82,9 +92,12 @@ type Job struct {
 	endpoint *Endpoint
 	name     string
 	sites    []string
+	siteIDs  []mesh.Site
+	rank     int
 
 	// Guarded by the endpoint's lock.
 	core    *collective.Job
+	groups  []uint32 // that have been opened, ascending
 	changed broadcast
 	closed  bool
 }
@@ -121,8 +134,11 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err := cfg.checkCodec(); err != nil {
 		return nil, err
 	}
-	hosts, err := e.roster(cfg.Hosts)
+	hosts, err := e.roster(cfg.Hosts, cfg.Spares)
 	if err != nil {
+		return nil, err
+	}
+	if err := cfg.checkElastic(); err != nil {
 		return nil, err
 	}
 	weights, err := e.weigh(hosts, cfg.Weights)
@@ -135,11 +151,12 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	}
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
-		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience})
+		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
+		MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares)})
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{endpoint: e, name: cfg.Name, core: core}
+	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank()}
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}
@@ -148,7 +165,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 }
 
 // roster sorts a job's hosts by site. It needs the endpoint locked.
-func (e *Endpoint) roster(listed map[string][]int) ([][]mesh.Host, error) {
+func (e *Endpoint) roster(listed map[string][]int, spares map[string]map[int]int) ([][]mesh.Host, error) {
 	bySite := make([][]mesh.Host, len(e.names))
 	for site, count := range e.core.Hosts() {
 		for id := 0; listed == nil && id < count; id++ {
@@ -163,6 +180,9 @@ func (e *Endpoint) roster(listed map[string][]int) ([][]mesh.Host, error) {
 			}
 			bySite[h.Site] = append(bySite[h.Site], h)
 		}
+	}
+	if err := e.placeSpares(bySite, spares); err != nil {
+		return nil, err
 	}
 	if self := e.core.Self(); !slices.Contains(bySite[self.Site], self) {
 		return nil, fmt.Errorf("its hosts do not include this one, %v", e.Addr())
@@ -223,16 +243,21 @@ func (j *Job) await(ctx context.Context, try func(now time.Time) bool) error {
 }
 
 // Sites lists the job's sites in the order of their IDs. A site's position is its rank in every group.
+// Of an elastic job it lists those of [JobConfig.Hosts]; [Step.Members] says which took part in a step.
 func (j *Job) Sites() []string { return slices.Clone(j.sites) }
 
 // Rank returns this site's position in [Job.Sites].
-func (j *Job) Rank() int { return j.core.Rank() }
+func (j *Job) Rank() int { return j.rank }
 
 // Commits returns how many of the job's steps have committed, which is the
-// number of the training iteration to do next.
+// number of the training iteration to do next. In an elastic job it counts those that
+// this host has seen commit, or that were in the state which it caught up with.
 func (j *Job) Commits() uint64 {
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
+	if elastic := j.core.Elastic(); elastic != nil {
+		return elastic.Applied()
+	}
 	return j.core.Ledger().Commits()
 }
 
@@ -249,12 +274,17 @@ func (j *Job) LastCommit() (step uint64, ok bool) {
 // Every host begins and commits every step, even one in which it has no
 // operation. Every host also sees every outcome, so the step may be one that has
 // already aborted: a restart always aborts one. A retry is simply the next step.
+//
+// In an elastic job it returns [ErrExcluded] if this host must first call [Job.CatchUp].
 func (j *Job) Begin(ctx context.Context) (*Step, error) {
 	s := &Step{job: j}
 	err := j.await(ctx, func(now time.Time) bool {
 		s.core = j.core.Begin(now)
-		return s.core != nil
+		return s.core != nil || j.behindLocked()
 	})
+	if err == nil && s.core == nil {
+		err = ErrExcluded
+	}
 	if err != nil {
 		return nil, fmt.Errorf("begin a step of job %q: %w", j.name, err)
 	}
@@ -273,7 +303,7 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	if g == nil || g.job != j {
 		return fmt.Errorf("fetch: the group is not one of job %q", j.name)
 	}
-	if index < 0 || index > math.MaxInt32 {
+	if index < 0 || index > math.MaxInt32 || j.core.Elastic() != nil {
 		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, ErrNoResult)
 	}
 	var fetch *collective.Fetch
@@ -296,6 +326,7 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 
 // Close leaves the job, aborting a step that is open. It waits a few seconds, at
 // most, until the other hosts know the last outcome. Afterwards the job holds none of the caller's buffers.
+// An elastic job goes on without this site at once, and aborts nothing.
 func (j *Job) Close() error {
 	j.close(closeTime)
 	return nil
@@ -336,11 +367,14 @@ func (j *Job) Group(n int) (*Group, error) {
 	}
 	now := j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
-	if member := j.core.Member(uint32(n), j.Rank()); member != j.endpoint.core.Self() {
+	if member := j.core.LocalMember(uint32(n)); member != j.endpoint.core.Self() {
 		return nil, fmt.Errorf("group %d: its member at this site is host %d, not this one", n, member.ID)
 	}
 	if !j.closed {
 		j.core.Prepare(now, uint32(n))
+	}
+	if at, opened := slices.BinarySearch(j.groups, uint32(n)); !opened {
+		j.groups = slices.Insert(j.groups, at, uint32(n))
 	}
 	return &Group{j, uint32(n)}, nil
 }

@@ -36,6 +36,9 @@ func (l *loans) check(dst, src []byte) error {
 
 // add records the buffers of an operation, which have passed check.
 func (l *loans) add(op *collective.Op, dst, src []byte) {
+	for _, result := range l.written.overlapping(extentOf(src)) {
+		result.writer.Observe()
+	}
 	out := extentOf(dst)
 	out.writer = op
 	l.written.add(out)

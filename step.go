@@ -154,6 +154,9 @@ func (s *Step) start(ctx context.Context, g *Group, dst, src []byte, spec collec
 		spec.Type = spec.Type.With(rules[r])
 		o.err = s.checkBuffers(spec, dst, src)
 	}
+	if o.err == nil && j.core.Elastic() != nil {
+		spec, o.err = j.elasticSpec(spec)
+	}
 	if o.err != nil {
 		s.core.Abort(now, o.err.Error())
 		close(o.done)
@@ -191,6 +194,7 @@ func (s *Step) Abort(reason string) {
 // Commit says that this host has no more operations for the step, and waits for
 // its outcome. Nil means committed. Otherwise the error is an [*AbortedError], an
 // [*InDoubtError], or [ErrJobLost] or [net.ErrClosed] for a job that has ended.
+// In an elastic job it may be [ErrExcluded].
 //
 // When ctx ends, Commit asks for an abort and waits up to three seconds more
 // for the decision, before it reports the step as in doubt. They are the step's:
@@ -233,6 +237,8 @@ func (s *Step) Resolve(ctx context.Context) error {
 	switch outcome, decided := s.core.Outcome(); {
 	case decided && outcome.Committed:
 		return nil
+	case s.core.Excluded():
+		err = ErrExcluded
 	case decided:
 		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Reason: outcome.Fault.String()}
 	case ctx.Err() != nil && !j.closed && j.core.Ledger().Err() == nil:
@@ -250,14 +256,22 @@ type Op struct {
 }
 
 // Done is closed when the operation has its result, or never will.
-func (o *Op) Done() <-chan struct{} { return o.done }
+//
+// When an elastic job's members change, the open step is run again among the new ones. But
+// if Done or [Op.Wait] has shown a result by then, the step aborts, since that result is void.
+func (o *Op) Done() <-chan struct{} {
+	if j := o.step.job; o.core != nil && j.core.Elastic() != nil {
+		j.endpoint.driver.Do(func(time.Time) { o.core.Observe() })
+	}
+	return o.done
+}
 
 // Wait returns nil when dst holds the operation's result, which is provisional
 // until the step commits. Otherwise it returns what was wrong with the call, or
 // the step's error as [Step.Commit] would. If ctx ends first, the step aborts.
 func (o *Op) Wait(ctx context.Context) error {
 	select {
-	case <-o.done:
+	case <-o.Done():
 	case <-ctx.Done():
 	}
 	if o.err != nil {

@@ -50,7 +50,7 @@ func (s *Step) lead(now time.Time, o *Op) {
 func (j *Job) packing() *mesh.Packing {
 	k := j.engine.transport.Uplink.Plan.Packing(j.set)
 	if !j.planned || k == nil || !slices.ContainsFunc(k.Trees, func(t mesh.Tree) bool { return t.Weight > 0 }) {
-		return nil
+		return j.standInPacking()
 	}
 	return k
 }
@@ -58,7 +58,7 @@ func (j *Job) packing() *mesh.Packing {
 // mix returns the packing to deal slices by: the controller's own, for as long as it lives.
 func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
 	up := j.engine.transport.Uplink
-	if up.Plan.Live(j.now) {
+	if up.Plan.Live(j.now) && k != j.standIn {
 		return k
 	}
 	if j.now.Sub(j.improvised) >= improviseEvery {

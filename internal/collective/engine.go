@@ -17,6 +17,10 @@
 // go. When a host holds all its results it votes, and package commit decides the
 // step (job.go, step.go).
 //
+// An elastic job's members change (elastic.go), and its open step is then run again
+// (rerun.go). A site that comes back fetches what the members keep for it (archive.go,
+// catchup.go, download.go), and replays the steps that it missed (replay.go).
+//
 // It is a state machine, and not safe for concurrent use.
 package collective
 
@@ -60,6 +64,7 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
+	t.Handle(transport.TypeTransfer, transfers{e})
 	return e
 }
 
@@ -71,6 +76,12 @@ func (e *Engine) job(id uint64) *Job {
 		return e.jobs[i]
 	}
 	return nil
+}
+
+// knows reports whether the cluster file names these hosts.
+func (e *Engine) knows(hosts ...mesh.Host) bool {
+	counts := e.transport.Hosts()
+	return !slices.ContainsFunc(hosts, func(h mesh.Host) bool { return int(h.Site) >= len(counts) || int(h.ID) >= counts[h.Site] })
 }
 
 // Jobs returns the open jobs. The caller must not modify the list.
@@ -94,7 +105,10 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 // PeerRestarted implements transport.Handler.
 func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
 	for _, j := range e.jobs {
-		if j.has(h) {
+		if j.elastic != nil {
+			j.elastic.archive.forget(j.elastic, h)
+		}
+		if j.elastic != nil || j.has(h) {
 			j.stopServing(func(s *serving) bool { return s.to == h })
 			j.ledger.PeerRestarted(now, h)
 			j.settle(now)
@@ -141,7 +155,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 			w.Add(s.unsent)
 			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
 		}
-		if j.rank == 0 && len(j.sites) > 1 {
+		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {
 			w.AddJob(work)
 		}
 	}

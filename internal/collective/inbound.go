@@ -11,6 +11,9 @@ import (
 // deliver passes a message to its operation, or keeps it until that has begun.
 func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdict {
 	j.now = now
+	if j.elastic != nil && (!j.elastic.usable || m.view != j.elastic.seen.view) {
+		return transport.Refused // one of the two ends has yet to hear who the members are
+	}
 	m.from = slices.Index(j.sites, from.Site)
 	if m.from < 0 || m.from == j.rank || from != j.Member(m.group, m.from) || j.engine.transport.Self() != j.Member(m.group, j.rank) {
 		return transport.Invalid

@@ -35,7 +35,9 @@ type JobConfig struct {
 	Codec         codec.Codec
 	ErrorFeedback bool
 	Patience      time.Duration
-	SliceSize     int // a multiple of 64, at most DefaultSliceSize; 0 for that
+	SliceSize     int         // a multiple of 64, at most DefaultSliceSize; 0 for that
+	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
+	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for
 }
 
 // Job is one host's part in a job.
@@ -51,8 +53,11 @@ type Job struct {
 	set     mesh.SiteSet
 	rank    int
 	weights weights
-	ledger  *commit.Member // this host in the commit protocol
-	now     time.Time      // for the ledger's sends
+	ledger  protocol
+	elastic *Elastic    // nil unless the members can change
+	local   []mesh.Host // this site's, as listed
+	groups  []uint32    // that have been prepared
+	now     time.Time   // for the ledger's sends
 
 	joined  bool
 	next    uint64 // the step that Begin hands out
@@ -68,6 +73,8 @@ type Job struct {
 	ownMix     *mesh.Packing // see improvise
 	improvised time.Time
 	ringPace   ringPace
+	standIn    *mesh.Packing // see standInPacking
+	guessed    time.Time
 
 	chooser chooser
 	turn    int // the root of the next slice of a ring
@@ -81,6 +88,26 @@ type Job struct {
 
 	fetches []*Fetch
 	serving []*serving
+}
+
+// protocol is this host in the commit protocol: a commit.Member or a commit.Elastic.
+type protocol interface {
+	Ledger
+	View() (id uint64, ok bool)
+	Next() uint64
+	Skip(step uint64) uint64
+	Outcome(step uint64) (o commit.Outcome, decided bool)
+
+	Open(now time.Time, step uint64)
+	Vote(now time.Time, step uint64, digest commit.Digest)
+	Abort(now time.Time, step uint64, f commit.Fault)
+	Expire(now time.Time, step uint64)
+	Leave(now time.Time)
+
+	Receive(now time.Time, from mesh.Host, msg []byte) error
+	PeerRestarted(now time.Time, h mesh.Host)
+	Tick(now time.Time)
+	Deadline() time.Time
 }
 
 // progress is what Notify reports changes in.
@@ -100,21 +127,25 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		return nil, ErrJoined
 	}
 	self := e.transport.Self()
-	for _, hosts := range cfg.Hosts {
-		j.sites = append(j.sites, hosts[0].Site)
-	}
-	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, self.Site)
-	j.weights = newWeights(cfg.Weights, len(j.sites))
+	j.setMembers(cfg.Hosts, cfg.Weights)
+	j.local = j.dealtTo(j.rank)
 	j.residuals = make(map[residualName]*residual)
 	e.joins++
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
-	j.ledger = commit.New(commit.Config{
-		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience,
-		Settings:    xxh3.HashString(fmt.Sprint(cfg.Hosts, cfg.Members, j.weights, cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)),
-		Codec:       uint8(cfg.Codec),
+	ledger := commit.Config{
+		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins,
-		Send: func(to mesh.Host, msg []byte) { e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg) },
-	}, now)
+		Send: func(to mesh.Host, msg []byte) {
+			if e.knows(to) {
+				e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg)
+			}
+		},
+	}
+	if cfg.MinSites > 0 {
+		j.becomeElastic(now, ledger)
+	} else {
+		j.ledger = commit.New(ledger, now)
+	}
 	e.jobs = append(e.jobs, j)
 	e.transport.Uplink.ReportSoon() // so that the controller plans for these sites before the first step
 	e.transport.TickBy(now)
@@ -124,17 +155,52 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	return j, nil
 }
 
+// settings returns a hash of what all the job's hosts must have been given alike.
+func (j *Job) settings() uint64 {
+	cfg := j.cfg
+	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)
+	if cfg.MinSites == 0 {
+		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
+	}
+	return xxh3.HashString(alike)
+}
+
+// setMembers ranks the sites that take part, this one among them.
+func (j *Job) setMembers(hosts [][]mesh.Host, weights []int) {
+	j.cfg.Hosts, j.sites = hosts, nil
+	for _, site := range hosts {
+		j.sites = append(j.sites, site[0].Site)
+	}
+	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.engine.transport.Self().Site)
+	j.weights = newWeights(weights, len(j.sites))
+	j.chooser, j.ownMix, j.standIn, j.improvised = chooser{}, nil, nil, time.Time{}
+}
+
+// takesPart reports whether this host is one of the job's members.
+func (j *Job) takesPart() bool { return j.elastic == nil || j.elastic.usable }
+
+// LocalMember returns the host of this site in a group.
+func (j *Job) LocalMember(group uint32) mesh.Host { return j.local[int(group)%len(j.local)] }
+
 // Member returns the host of a rank in a group.
 func (j *Job) Member(group uint32, rank int) mesh.Host {
-	hosts := j.cfg.Members[j.sites[rank]]
-	if len(hosts) == 0 {
-		hosts = j.cfg.Hosts[rank]
-	}
+	hosts := j.dealtTo(rank)
 	return hosts[int(group)%len(hosts)]
+}
+
+// dealtTo returns the hosts that a site's groups go to in turn.
+func (j *Job) dealtTo(rank int) []mesh.Host {
+	if hosts := j.cfg.Members[j.sites[rank]]; len(hosts) > 0 {
+		return hosts
+	}
+	return j.cfg.Hosts[rank]
 }
 
 // Prepare opens sessions with a group's members.
 func (j *Job) Prepare(now time.Time, group uint32) {
+	if !slices.Contains(j.groups, group) {
+		j.groups = append(j.groups, group)
+	}
 	for rank := range j.sites {
 		if h := j.Member(group, rank); rank != j.rank && !slices.Contains(j.watched, h) {
 			j.watched = append(j.watched, h)
@@ -172,6 +238,13 @@ func (j *Job) Ledger() Ledger { return j.ledger }
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {
+	if j.elastic != nil && j.step == nil {
+		j.now = now
+		replayed, lagging := j.elastic.begin(now)
+		if lagging {
+			return replayed
+		}
+	}
 	view, ok := j.ledger.View()
 	j.next = j.ledger.Skip(j.next)
 	j.stall.blocked = !j.joined || j.step != nil || (j.next == j.ledger.Next() && !ok)
@@ -181,7 +254,9 @@ func (j *Job) Begin(now time.Time) *Step {
 	s := newStep(j, view, j.next, now)
 	j.step, j.now = s, now
 	j.next++
-	j.ledger.Open(now, s.number)
+	if j.elastic == nil { // an elastic step opens with its first operation, so that until then a site joins at no cost
+		j.ledger.Open(now, s.number)
+	}
 	j.settle(now)
 	return s
 }
@@ -190,8 +265,12 @@ func (j *Job) Begin(now time.Time) *Step {
 // Close should follow when the ledger is Settled, or has had its chance.
 func (j *Job) Leave(now time.Time) {
 	j.now = now
-	if j.step != nil {
+	switch {
+	case j.step == nil:
+	case j.elastic == nil:
 		j.step.Abort(now, "the job was closed")
+	default:
+		j.step.Detach() // the others finish it without this site
 	}
 	j.ledger.Leave(now)
 	j.settle(now)
@@ -205,6 +284,10 @@ func (j *Job) Close() {
 	}
 	j.last = nil
 	clear(j.residuals)
+	if j.elastic != nil {
+		j.elastic.archive.clear(j.elastic)
+		j.elastic.catchUp = nil
+	}
 	j.dropEarly(func(opName) bool { return true })
 	j.stopServing(func(*serving) bool { return true })
 	for len(j.fetches) > 0 {
@@ -226,6 +309,10 @@ func (j *Job) tick(now time.Time) {
 	for _, f := range slices.Clone(j.fetches) {
 		f.tick(now)
 	}
+	if j.elastic != nil {
+		j.elastic.follow(now)
+		j.elastic.tick(now)
+	}
 	j.settle(now)
 	j.watchForStall(now)
 }
@@ -233,14 +320,12 @@ func (j *Job) tick(now time.Time) {
 // settle acts on whatever the last input has changed.
 func (j *Job) settle(now time.Time) {
 	j.now = now
-	if s := j.step; s != nil {
-		s.advance(now)
-		if outcome, decided := j.ledger.Outcome(s.number); decided {
-			s.end(outcome)
-		} else if j.ledger.Err() != nil {
-			s.Detach()
-		}
+	j.followMembers(now) // first, or the step could vote among new members on what the old ones summed
+	if j.step != nil {
+		j.step.advance(now)
 	}
+	j.endDecidedStep()
+	j.followMembers(now)
 	j.engine.transport.TickBy(j.ledger.Deadline())
 	view, ok := j.ledger.View()
 	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.ledger.Settled()}
@@ -252,4 +337,23 @@ func (j *Job) settle(now time.Time) {
 	}
 	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
 	j.Notify()
+}
+
+func (j *Job) followMembers(now time.Time) {
+	if j.elastic != nil {
+		j.elastic.follow(now)
+	}
+}
+
+// endDecidedStep ends the open step if the ledger has its outcome, and stops it if that never will.
+func (j *Job) endDecidedStep() {
+	s := j.step
+	if s == nil || s.replay != nil {
+		return
+	}
+	if outcome, decided := j.ledger.Outcome(s.number); decided {
+		s.end(outcome)
+	} else if j.ledger.Err() != nil {
+		s.Detach()
+	}
 }

@@ -17,7 +17,8 @@ import (
 type Op struct {
 	step     *Step
 	name     opName
-	spec     Spec
+	asked    Spec // as submitted
+	spec     Spec // as the members run it
 	dst, src []byte
 	done     func()
 	slices   []slice
@@ -27,6 +28,7 @@ type Op struct {
 	residual *residual // nil without error feedback
 	digest   commit.Digest
 	complete bool
+	observed bool // see Observe
 
 	// At the leader.
 	begun mesh.SiteSet // the ranks known to have it
@@ -107,7 +109,9 @@ func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	addHash(&s.digest, xxh3.Hash128(be.AppendUint64(be.AppendUint64(summary, o.digest[0]), o.digest[1])))
 	o.complete = true
 	s.pending--
-	o.end()
+	if o.announces() {
+		o.end()
+	}
 }
 
 func (o *Op) end() {

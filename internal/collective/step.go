@@ -17,6 +17,8 @@ type Step struct {
 	job     *Job
 	view    uint64
 	number  uint64
+	members mesh.SiteSet
+	replay  replay // if it has already committed, without this site
 	begun   time.Time
 	groups  map[uint32][]*Op
 	ops     []*Op
@@ -27,7 +29,9 @@ type Step struct {
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
+	excluded      bool // the job went on without this site
 	outcome       commit.Outcome
+	request       commit.Fault // the abort that the caller asked for
 
 	unacked    *outgoing // a list
 	unsent     mesh.Work
@@ -44,7 +48,7 @@ type Step struct {
 }
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
-	return &Step{job: j, view: view, number: number, begun: now, groups: make(map[uint32][]*Op),
+	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32][]*Op),
 		unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
 }
 
@@ -53,6 +57,15 @@ func (s *Step) Number() uint64 { return s.number }
 
 // Outcome returns how the step ended, once it has.
 func (s *Step) Outcome() (o commit.Outcome, decided bool) { return s.outcome, s.decided }
+
+// Excluded reports whether the step has ended because this site is no longer a member.
+func (s *Step) Excluded() bool { return s.excluded }
+
+// Replayed reports whether the step had committed before this host began it.
+func (s *Step) Replayed() bool { return s.replay != nil }
+
+// Members returns the sites whose inputs are in the step's results.
+func (s *Step) Members() mesh.SiteSet { return s.members }
 
 // Sealed reports whether Seal has been called.
 func (s *Step) Sealed() bool { return s.sealed }
@@ -74,26 +87,49 @@ func (s *Step) op(name opName) *Op {
 // when the operation has its result or never will; it must not call back.
 func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, done func()) *Op {
 	j := s.job
-	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(s.groups[group]))}, spec: spec, dst: dst, src: src, done: done}
+	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(s.groups[group]))}, asked: spec, dst: dst, src: src, done: done}
 	if s.detached {
 		o.end()
 		return o
 	}
 	j.now = now
 	s.groups[group], s.ops = append(s.groups[group], o), append(s.ops, o)
+	if s.replay != nil {
+		s.replayOp(now, o)
+	} else {
+		s.launch(now, o)
+	}
+	j.settle(now)
+	return o
+}
+
+// launch starts an operation among the present members.
+func (s *Step) launch(now time.Time, o *Op) {
+	j := s.job
+	o.spec = o.asked
+	if !o.rankRoot(now) {
+		s.pending++ // so that the step never votes
+		return
+	}
 	o.start(now)
 	for _, m := range j.takeEarly(o.name) {
 		if o.deliver(now, m) != transport.Kept {
 			m.frame.Release()
 		}
 	}
-	j.settle(now)
-	return o
+	if j.elastic != nil {
+		j.ledger.Open(now, s.number)
+	}
 }
 
 // Seal says that this host has no more operations. It votes once it has their results.
 func (s *Step) Seal(now time.Time) {
 	if s.sealed = true; s.detached {
+		return
+	}
+	if s.replay != nil {
+		s.endReplay(now)
+		s.job.settle(now)
 		return
 	}
 	names := slices.SortedFunc(maps.Keys(s.job.early), func(a, b opName) int {
@@ -107,8 +143,9 @@ func (s *Step) Seal(now time.Time) {
 
 // Abort asks for the step to abort, blaming this site.
 func (s *Step) Abort(now time.Time, reason string) {
-	s.abandoned = true
-	s.fault(now, s.job.rank, commit.Requested, reason)
+	s.job.now, s.abandoned = now, true
+	s.request = commit.Fault{Site: s.job.engine.transport.Self().Site, Cause: commit.Requested, Detail: reason}
+	s.job.ledger.Abort(now, s.number, s.request)
 	s.job.settle(now)
 }
 
@@ -140,15 +177,21 @@ func (s *Step) lacks(now time.Time, m message) {
 
 // advance assigns what is due, and votes if it can.
 func (s *Step) advance(now time.Time) {
-	if s.detached {
+	if s.detached || s.replay != nil {
 		return
 	}
 	s.assign(now)
 	s.review(now)
-	if s.sealed && s.pending == 0 && !s.voted && !s.spoilt {
+	if s.sealed && s.pending == 0 && !s.voted && !s.spoilt && s.inPresentView() {
 		s.voted = true
 		s.job.ledger.Vote(now, s.number, s.digest)
 	}
+}
+
+// inPresentView reports whether the members are still those that the step ran among.
+func (s *Step) inPresentView() bool {
+	view, _ := s.job.ledger.View()
+	return s.job.elastic == nil || view == s.view
 }
 
 // Detach stops the step's work and gives its buffers back, whatever its outcome will be.
@@ -171,8 +214,12 @@ func (s *Step) end(outcome commit.Outcome) {
 	s.decided, s.outcome, j.step = true, outcome, nil
 	s.Detach()
 	if outcome.Committed {
-		j.last = s
 		s.advanceResiduals()
+		if j.elastic != nil {
+			j.elastic.committed(s)
+		} else {
+			j.last = s
+		}
 	}
 	j.Notify()
 }

@@ -47,14 +47,20 @@ const (
 	Diverged                   // the site's results differ from the others'
 	Silent                     // a host cannot be heard
 	Late                       // a host had not finished by another's deadline
+
+	// Only in elastic jobs.
+	Regrouped // the members changed, and the step could not simply be run again
+	TooFew    // fewer sites can take part than the job needs
+
+	lastCause = TooFew
 )
 
 var causeNames = [...]string{
 	Restarted: "restarted", Mismatch: "mismatch", Requested: "requested",
-	Diverged: "diverged", Silent: "silent", Late: "late",
+	Diverged: "diverged", Silent: "silent", Late: "late", Regrouped: "regrouped", TooFew: "too few sites",
 }
 
-func (c Cause) valid() bool { return c >= Restarted && c <= Late }
+func (c Cause) valid() bool { return c >= Restarted && c <= lastCause }
 
 func (c Cause) String() string {
 	if !c.valid() {

@@ -158,9 +158,7 @@ func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
 
 // Err returns ErrLost, ErrSettings or ErrCodec once the member has stopped for good. It
 // should still be run until Settled, so that it tells the others.
-func (m *Member) Err() error {
-	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings}[m.failure]
-}
+func (m *Member) Err() error { return m.failure.err() }
 
 // Open says that this host has begun the step, which starts the count of
 // Patience. Open, Vote, Abort and Expire do nothing unless View is ok and step

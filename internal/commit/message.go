@@ -76,6 +76,10 @@ const (
 	misconfigured
 )
 
+func (f failure) err() error {
+	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings}[f]
+}
+
 func (e *envelope) append(b []byte) []byte {
 	b = append(b, wireVersion)
 	b = appendIDs(b, e.settings, e.incarnation, e.echo)
@@ -85,12 +89,7 @@ func (e *envelope) append(b []byte) []byte {
 
 func (r *report) append(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.failure), bit(r.veteran))
-	b = appendView(b, r.view)
-	l := &r.ledger
-	b = appendNumbers(b, l.next, l.commits, l.since, l.closedAt, uint64(len(l.runs)))
-	for _, run := range l.runs {
-		b = appendFault(appendNumbers(b, run.from), run.fault)
-	}
+	b = appendLedger(appendView(b, r.view), &r.ledger)
 	b = appendIDs(appendNumbers(b, bit(r.ready)), r.roster, r.proposal)
 	b = appendNumbers(appendView(b, r.offered), r.floor)
 	b = appendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
@@ -111,14 +110,8 @@ func decode(b []byte) (*message, error) {
 	m.answer, m.admitted, m.suspect = d.flag(), d.flag(), d.fault()
 
 	m.failure, m.veteran = failure(d.number(uint64(misconfigured))), d.flag()
-	m.view = d.view()
+	m.view, m.ledger = d.view(), d.ledger()
 	l := &m.ledger
-	l.next, l.commits = d.number(maxCounter), d.number(maxCounter)
-	l.since, l.closedAt = d.number(maxCounter), d.number(maxCounter)
-	l.runs = make([]run, d.number(maxRuns))
-	for i := range l.runs {
-		l.runs[i] = run{d.number(maxCounter), d.fault()}
-	}
 	m.ready, m.roster, m.proposal = d.flag(), d.id(), d.id()
 	m.offered, m.floor = d.view(), d.number(maxCounter)
 	m.gone, m.spentAt = d.positions(), d.number(maxCounter)
@@ -175,6 +168,14 @@ func appendView(b []byte, v view) []byte {
 	return b
 }
 
+func appendLedger(b []byte, l *ledger) []byte {
+	b = appendNumbers(b, l.next, l.commits, l.since, l.closedAt, uint64(len(l.runs)))
+	for _, run := range l.runs {
+		b = appendFault(appendNumbers(b, run.from), run.fault)
+	}
+	return b
+}
+
 func appendFault(b []byte, f Fault) []byte {
 	if b = append(b, byte(f.Cause)); !f.exists() {
 		return b
@@ -223,8 +224,17 @@ func (d *decoder) view() view {
 	return v
 }
 
+func (d *decoder) ledger() ledger {
+	l := ledger{next: d.number(maxCounter), commits: d.number(maxCounter), since: d.number(maxCounter), closedAt: d.number(maxCounter)}
+	l.runs = make([]run, d.number(maxRuns))
+	for i := range l.runs {
+		l.runs[i] = run{d.number(maxCounter), d.fault()}
+	}
+	return l
+}
+
 func (d *decoder) fault() Fault {
-	cause := Cause(d.number(uint64(Late)))
+	cause := Cause(d.number(uint64(lastCause)))
 	if cause == 0 {
 		return Fault{}
 	}

@@ -13,6 +13,9 @@ import (
 // by each ballot that fails, so that proposers do not keep overtaking each other.
 const stagger = time.Second
 
+// maxStretch bounds that stretching, so that a long bad spell does not slow the recovery.
+const maxStretch = 8
+
 // ballot numbers an attempt to decide a step. Zero is none.
 type ballot uint64
 
@@ -233,7 +236,7 @@ func (m *Member) prepare() {
 	if led && audible.Has(mesh.Site(own.promised.leader())) {
 		turn++
 	}
-	stretch := min(max(own.promised.attempt(), 1), 8)
+	stretch := min(max(own.promised.attempt(), 1), maxStretch)
 	if m.reached(r.stirred.Add(stagger * time.Duration(int64(turn)*stretch))) {
 		own.promised, r.ledAt = own.promised.after(m.site), m.now
 	}

@@ -18,6 +18,11 @@ const (
 	NoQuorum     Bug = "no-quorum"      // a site commits without waiting for a quorum
 	WrongTree    Bug = "wrong-tree"     // members disagree on a slice's tree
 
+	// In elastic jobs.
+	TwoMemberships Bug = "two-memberships" // a site leaves out those it cannot hear, with no majority
+	ExcludedInput  Bug = "excluded-input"  // a result is kept though one of its sites has been left out
+	EarlyVote      Bug = "early-vote"      // a site that is admitted votes before it has caught up
+
 	// UncheckedBitFlip is RelayBitFlip, with endpoints that skip their end-to-end check.
 	UncheckedBitFlip Bug = "unchecked-bit-flip"
 

@@ -37,6 +37,7 @@ const (
 	TypeStream
 	TypeCollective
 	TypeCommit
+	TypeTransfer
 	types
 )
 

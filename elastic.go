@@ -1,0 +1,150 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/mesh"
+)
+
+func (cfg *JobConfig) checkElastic() error {
+	switch {
+	case cfg.MinSites < 0 || cfg.MinSites > mesh.MaxSites:
+		return fmt.Errorf("MinSites is %d; give 0 for all sites or none, or up to %d", cfg.MinSites, mesh.MaxSites)
+	case cfg.MinSites == 0 && len(cfg.Spares) > 0:
+		return errors.New("only an elastic job can have spares; set MinSites")
+	case cfg.MinSites > 0 && len(cfg.Members) > 0:
+		return errors.New("an elastic job deals its groups to the hosts in turn; leave Members out")
+	}
+	return nil
+}
+
+// placeSpares puts spares in the places of dead hosts. It needs the endpoint locked.
+func (e *Endpoint) placeSpares(bySite [][]mesh.Host, spares map[string]map[int]int) error {
+	for _, site := range slices.Sorted(maps.Keys(spares)) {
+		for _, dead := range slices.Sorted(maps.Keys(spares[site])) {
+			spare, err := e.resolve(Addr{Site: site, Host: spares[site][dead]})
+			if err != nil {
+				return err
+			}
+			hosts := bySite[spare.Site]
+			place := slices.IndexFunc(hosts, func(h mesh.Host) bool { return int(h.ID) == dead })
+			if place < 0 || slices.Contains(hosts, spare) {
+				return fmt.Errorf("%s/%d cannot stand in for host %d: list the dead host in Hosts, and not the spare", site, spare.ID, dead)
+			}
+			hosts[place] = spare
+		}
+	}
+	return nil
+}
+
+func (e *Endpoint) replaced(spares map[string]map[int]int) (dead []mesh.Host) {
+	site := e.core.Self().Site
+	for _, id := range slices.Sorted(maps.Keys(spares[e.names[site]])) {
+		dead = append(dead, hostOf(site, id))
+	}
+	return dead
+}
+
+// elasticSpec returns an operation as an elastic job runs it.
+func (j *Job) elasticSpec(spec collective.Spec) (collective.Spec, error) {
+	switch spec.Kind {
+	case collective.AllGather, collective.ReduceScatter:
+		return spec, fmt.Errorf("%v: its shape depends on who takes part, so an elastic job has none; use an all-reduce", spec.Kind)
+	case collective.Broadcast:
+		spec.Root = uint8(j.siteIDs[spec.Root])
+	}
+	return spec, nil
+}
+
+// Members lists the sites whose inputs are in the step's results. Once the step has
+// committed it is the same at every site. It lacks this site if the step is one
+// that the others committed while this one was catching up.
+func (s *Step) Members() []string {
+	e := s.job.endpoint
+	e.driver.Lock()
+	defer e.driver.Unlock()
+	var names []string
+	for _, site := range s.core.Members().Sites() {
+		names = append(names, e.names[site])
+	}
+	return names
+}
+
+// Replayed reports whether the others committed the step while this site was catching
+// up. Its operations then read no input, so the caller need not compute any.
+func (s *Step) Replayed() bool {
+	s.job.endpoint.driver.Lock()
+	defer s.job.endpoint.driver.Unlock()
+	return s.core.Replayed()
+}
+
+// Behind reports whether this host must call [Job.CatchUp] before it can begin a step.
+func (j *Job) Behind() bool {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.behindLocked()
+}
+
+func (j *Job) behindLocked() bool {
+	elastic := j.core.Elastic()
+	return elastic != nil && elastic.Behind() && j.core.Ledger().Err() == nil
+}
+
+// CatchUp fetches an elastic job's state from its members, which go on meanwhile. It returns
+// what they gave [Group.ShareState], verified, for each group that this host has opened.
+// Load it, and carry on from [Job.Commits]. Every host of the site must do so.
+//
+// The first steps after that may be ones that the members have already committed. Run them as any
+// other: they give the members' results, and do not read this site's inputs. Once the site is
+// level with the members, it is one of them. If it falls too far behind, it is excluded again.
+//
+// A host that calls this while it is a member gives up its site's place.
+func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
+	elastic := j.core.Elastic()
+	var groups []uint32
+	j.endpoint.driver.Do(func(time.Time) { groups = slices.Clone(j.groups) })
+	if elastic == nil || len(groups) == 0 {
+		return nil, fmt.Errorf("catch up with job %q: that needs MinSites, and at least one group", j.name)
+	}
+	err = j.await(ctx, func(now time.Time) bool {
+		elastic.CatchUp(now, groups)
+		byGroup, ok := elastic.TakeState()
+		if ok {
+			states = make(map[int][]byte)
+			for group, state := range byGroup {
+				states[int(group)] = state
+			}
+		}
+		return ok
+	})
+	if err != nil {
+		return nil, fmt.Errorf("catch up with job %q: %w", j.name, err)
+	}
+	return states, nil
+}
+
+// StateWanted reports whether a site that is catching up waits for [Group.ShareState].
+// Ask after every step, committed or aborted, once its results have been applied.
+func (g *Group) StateWanted() bool {
+	j := g.job
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Elastic() != nil && j.core.Elastic().StateWanted(g.number)
+}
+
+// ShareState hands over the group's part of the training state, as it is after [Job.Commits]
+// steps: say, its shard of the model and of the optimizer. It should be the same at every
+// site. The job keeps state, which must not be modified again. The call waits for no other site.
+func (g *Group) ShareState(state []byte) {
+	j := g.job
+	if elastic := j.core.Elastic(); elastic != nil {
+		commits, blob := j.Commits(), collective.NewBlob(state)
+		j.endpoint.driver.Do(func(time.Time) { elastic.ShareState(g.number, commits, blob) })
+	}
+}

@@ -1,0 +1,62 @@
+package collective
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/commit"
+	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
+)
+
+// replay holds, by group, the results of a step that committed without this site.
+// The caller runs the step as any other, and gets those; its own inputs are not read.
+type replay map[uint32][]byte
+
+// nextStep returns the step that follows the caller's state, once its results have come.
+func (c *catchUp) nextStep(now time.Time) *Step {
+	j := c.elastic.job
+	c.advance(now)
+	if !c.loaded {
+		return nil
+	}
+	blobs, ok := c.take(false, c.elastic.applied+1)
+	if !ok {
+		return nil
+	}
+	s := newStep(j, 0, 0, now)
+	s.replay = blobs
+	size := 1
+	for group, blob := range blobs {
+		r := wire.NewReader(blob)
+		s.number, s.members = r.U64(), mesh.SiteSet(r.U32())
+		s.replay[group] = r.Rest()
+		size += len(blob)
+	}
+	c.ahead = uint64(min(aheadBytes/size+1, aheadCommits))
+	j.step = s
+	return s
+}
+
+// replayOp gives an operation its result, unless the members ran another in its place.
+func (s *Step) replayOp(now time.Time, o *Op) {
+	r := wire.NewReader(s.replay[o.name.group])
+	asked, size, rest := r.U64(), r.U64(), r.Rest()
+	if r.Err() != nil || asked != o.asked.hash() || size != uint64(len(o.dst)) || len(rest) < len(o.dst) {
+		s.job.elastic.fallBehind(now)
+		return
+	}
+	s.replay[o.name.group] = rest[copy(o.dst, rest):]
+	o.complete = true
+	o.end()
+}
+
+// endReplay commits the step, if the caller has taken all its results.
+func (s *Step) endReplay(now time.Time) {
+	for _, rest := range s.replay {
+		if len(rest) > 0 {
+			s.job.elastic.fallBehind(now)
+			return
+		}
+	}
+	s.end(commit.Outcome{Committed: true})
+}

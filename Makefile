@@ -31,8 +31,8 @@ test: unit e2e python ## Run every test, installing what they need
 unit: test-deps ## Run the Go tests, the simulator and the model check among them
 	go test ./...
 
-sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about an hour of CPU)
-	go test -count=1 -v -timeout 0 ./internal/sim -run TestSeeds -seeds $(SEEDS) -first $(FIRST)
+sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
+	go test -count=1 -v -timeout 0 ./internal/sim -run 'Test(Elastic)?Seeds' -seeds $(SEEDS) -first $(FIRST)
 
 e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...

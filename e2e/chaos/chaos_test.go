@@ -90,6 +90,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{plant.LostChunk, 3, 1, []check.Promise{check.ExactStreams}},
 		{plant.StaleChunk, 3, 3, []check.Promise{check.ExactResults}},
 		{plant.NoQuorum, 3, 10, []check.Promise{check.OneOutcome}},
+		{plant.TwoMemberships, 3, 10, []check.Promise{check.OneMembership, check.OneOutcome}},
+		{plant.ExcludedInput, 3, 10, []check.Promise{check.ExactResults}},
+		{plant.EarlyVote, 3, 10, []check.Promise{check.CatchingUp}},
 		// Members notice this one themselves, so it shows as steps that abort for no fault.
 		{plant.WrongTree, 3, 1, []check.Promise{check.OnlyDelay}},
 		{plant.UncheckedBitFlip, 3, 1, []check.Promise{check.ExactResults, check.ExactStreams}},

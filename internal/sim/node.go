@@ -142,6 +142,7 @@ func (p *process) startHost(relays []uint8) {
 	for _, j := range w.jobs {
 		j.hostStarted(p)
 	}
+	w.elastic.hostStarted(p)
 }
 
 // task is an application's goroutine: it runs after whatever woke it has returned.

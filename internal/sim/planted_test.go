@@ -27,9 +27,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.UncheckedBitFlip: "are not those written|committed a wrong result",
 		plant.NoQuorum:         "did not hold its results|Committed:true.* but .*Committed:false|Committed:false.* but .*Committed:true",
 		plant.WrongTree:        "aborted .* for no reason.*another tree",
+		plant.TwoMemberships:   "two memberships",
+		plant.ExcludedInput:    "committed a wrong result at .* among",
+		plant.EarlyVote:        "voted before it had caught up",
 	} {
 		t.Run(string(bug), func(t *testing.T) {
-			cmd := exec.Command(binary, "-test.run", "TestSeeds", "-test.v")
+			seeds := "TestSeeds"
+			if bug == plant.TwoMemberships || bug == plant.ExcludedInput || bug == plant.EarlyVote {
+				seeds = "TestElasticSeeds"
+			}
+			cmd := exec.Command(binary, "-test.run", seeds, "-test.v")
 			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
 			out, err := cmd.CombinedOutput()
 			found := regexp.MustCompile("seed .*(" + verdict + ").*").Find(out)

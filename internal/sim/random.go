@@ -24,6 +24,10 @@ type Result struct {
 	Lost    int // jobs
 	Streams int
 	Bytes   int // read from streams
+
+	// Of an elastic job.
+	Regroupings         int // commits among other members than the one before
+	Exclusions, Replays int // counted at each host
 }
 
 // Run draws a cluster, a workload and faults from the seed, runs them, heals
@@ -38,17 +42,26 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	w.randomFaults(length)
 	w.randomIllness(length)
+	return w.play(length)
+}
+
+// play lets the faults run their course, and then demands that all the work ends.
+func (w *world) play(length time.Duration) (Result, error) {
 	w.run(length)
 	w.after(0, w.healEnough)
 	w.run(0)
-	if w.finish(); w.violation != nil && log != nil {
+	if w.finish(); w.violation != nil && w.log != nil {
 		w.describe()
 	}
 	return w.result(), w.violation
 }
 
 func (w *world) result() Result {
-	r := Result{Trace: w.trace, Elapsed: w.now, Faults: w.faults, Streams: len(w.flows)}
+	var r Result
+	if w.elastic != nil {
+		r = w.elastic.tally
+	}
+	r.Trace, r.Elapsed, r.Faults, r.Streams = w.trace, w.now, w.faults, len(w.flows)
 	for _, f := range w.flows {
 		r.Bytes += f.ends[0].read + f.ends[1].read
 	}
@@ -174,15 +187,20 @@ func (w *world) randomFaults(length time.Duration) {
 	}
 	for range oneOf(w.rand, 0, 2, 4, 4, 8, 8, 16) {
 		lasts := w.between(0, oneOf(w.rand, 50*time.Millisecond, time.Second, time.Second, length))
-		w.after(w.between(300*time.Millisecond, length-1), func() {
-			undo := oneOf(w.rand, kinds...)()
-			w.after(lasts, func() {
-				if !w.calm {
-					undo()
-				}
-			})
-		})
+		w.strike(w.between(300*time.Millisecond, length-1), lasts, func() func() { return oneOf(w.rand, kinds...)() })
 	}
+}
+
+// strike schedules a fault and its undoing.
+func (w *world) strike(after, lasts time.Duration, fault func() (undo func())) {
+	w.after(after, func() {
+		undo := fault()
+		w.after(lasts, func() {
+			if !w.calm {
+				undo()
+			}
+		})
+	})
 }
 
 func (w *world) anyRelay() *machine   { return oneOf(w.rand, slices.Concat(w.relayAt...)...) }

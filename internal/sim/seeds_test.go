@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -22,8 +23,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func replay(seed uint64) string {
-	return fmt.Sprintf("go test ./internal/sim -run TestSeeds -seed %d", seed)
+func replay(t *testing.T, seed uint64) string {
+	return fmt.Sprintf("go test ./internal/sim -run %s -seed %d", t.Name(), seed)
 }
 
 // eachSeed spreads seeds over the processors, until they run out or run returns false.
@@ -42,9 +43,12 @@ func eachSeed(first, count uint64, run func(seed uint64) bool) {
 	workers.Wait()
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T)        { runSeeds(t, Run) }
+func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
 	if *oneSeed != 0 {
-		if _, err := Run(*oneSeed, t.Output()); err != nil {
+		if _, err := run(*oneSeed, t.Output()); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -58,15 +62,16 @@ func TestSeeds(t *testing.T) {
 	var sum Result
 	runs, failures := 0, 0
 	eachSeed(*firstSeed, count, func(seed uint64) bool {
-		r, err := Run(seed, nil)
+		r, err := run(seed, nil)
 		mu.Lock()
 		defer mu.Unlock()
 		if runs++; err != nil {
 			failures++
-			t.Errorf("seed %d: %v\nreplay: %s", seed, err, replay(seed))
+			t.Errorf("seed %d: %v\nreplay: %s", seed, err, replay(t, seed))
 		}
 		sum = Result{0, sum.Elapsed + r.Elapsed, sum.Faults + r.Faults, sum.Commits + r.Commits, sum.Aborts + r.Aborts,
-			sum.Fetches + r.Fetches, sum.Lost + r.Lost, sum.Streams + r.Streams, sum.Bytes + r.Bytes}
+			sum.Fetches + r.Fetches, sum.Lost + r.Lost, sum.Streams + r.Streams, sum.Bytes + r.Bytes,
+			sum.Regroupings + r.Regroupings, sum.Exclusions + r.Exclusions, sum.Replays + r.Replays}
 		return failures < maxFailures
 	})
 	t.Logf("%d seeds from %d, %d failed: %+v", runs, *firstSeed, failures, sum)
@@ -78,10 +83,12 @@ func TestSameSeedSameRun(t *testing.T) {
 		count = 4
 	}
 	eachSeed(1, count, func(seed uint64) bool {
-		first, _ := Run(seed, nil)
-		second, _ := Run(seed, nil)
-		if first != second {
-			t.Errorf("seed %d ran as %+v, then as %+v", seed, first, second)
+		for _, run := range []func(uint64, io.Writer) (Result, error){Run, RunElastic} {
+			first, _ := run(seed, nil)
+			second, _ := run(seed, nil)
+			if first != second {
+				t.Errorf("seed %d ran as %+v, then as %+v", seed, first, second)
+			}
 		}
 		return true
 	})

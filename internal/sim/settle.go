@@ -16,6 +16,7 @@ func (w *world) finish() {
 	w.await(patience, w.workPending)
 	w.await(patience, w.planPending)
 	w.closeJobs()
+	w.elastic.close()
 	w.await(patience, w.leftover)
 	if w.violation != nil {
 		return
@@ -47,7 +48,7 @@ func (w *world) workPending() error {
 			return err
 		}
 	}
-	return nil
+	return w.elastic.pending()
 }
 
 // planPending demands that optimisation resumes: if a controller can be heard,
@@ -143,6 +144,7 @@ func (w *world) healEnough() {
 	for _, j := range w.jobs {
 		j.setTarget(j.commits + 2)
 	}
+	w.elastic.retire()
 	generosity := oneOf(w.rand, 0, 0.5, 1)
 	for _, m := range w.machines {
 		if m.tamper = 0; m.role == hostRole || m != w.controllers[1] && w.chance(generosity) {

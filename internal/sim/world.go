@@ -15,6 +15,7 @@
 //
 //	streams.go                           promise 1
 //	trainer.go, job.go, operation.go     promise 2
+//	elastic.go, elastic_trainer.go       the same, as members change
 //	settle.go                            promises 3 and 4, and leaks
 //
 // random.go draws a cluster, a workload and faults from a seed.
@@ -59,7 +60,8 @@ type world struct {
 
 	flows   []*flow
 	jobs    []*job
-	scratch []byte // for readers and lanes
+	elastic *elasticJob // may be nil
+	scratch []byte      // for readers and lanes
 
 	faults    int  // how many have been injected
 	tampered  bool // some relay has altered frames

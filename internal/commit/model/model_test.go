@@ -10,24 +10,24 @@ import (
 )
 
 // verify searches the model's whole state space, and returns the verifier's report.
-func verify(t *testing.T, defines string) string {
+func verify(t *testing.T, model, defines string) string {
 	t.Helper()
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("%s is not installed", tool)
 		}
 	}
-	source, err := os.ReadFile("step.pml")
+	source, err := os.ReadFile(model)
 	if err != nil {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dir, "step.pml"), source, 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, model), source, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	var out []byte
 	for _, line := range []string{
-		"spin " + defines + " -a step.pml",
+		"spin " + defines + " -a " + model,
 		"gcc -O1 -w -DSAFETY -DNOREDUCE -o pan pan.c",
 		"./pan -n -w24",
 	} {
@@ -43,10 +43,16 @@ func verify(t *testing.T, defines string) string {
 
 func TestModelHolds(t *testing.T) {
 	cutShort := regexp.MustCompile(`not completed|too small|out of memory`)
-	for _, defines := range []string{"-DN=2 -DLED=4", "-DN=3 -DLED=3", "-DN=4 -DLED=2"} {
-		t.Run(defines, func(t *testing.T) {
+	for _, search := range []struct{ model, defines string }{
+		{"step.pml", "-DN=2 -DLED=4"}, {"step.pml", "-DN=3 -DLED=3"}, {"step.pml", "-DN=4 -DLED=2"},
+		{"elastic.pml", "-DN=2 -DROUNDS=3 -DLED=1"},
+		{"elastic.pml", "-DN=3 -DROUNDS=2 -DLED=1 -DFOUNDERS=3"},
+		{"elastic.pml", "-DN=3 -DROUNDS=1 -DLED=2 -DRESTARTS=0"},
+		{"elastic.pml", "-DN=4 -DROUNDS=1 -DLED=1 -DRESTARTS=0"},
+	} {
+		t.Run(search.model+" "+search.defines, func(t *testing.T) {
 			t.Parallel()
-			report := verify(t, defines)
+			report := verify(t, search.model, search.defines)
 			if !strings.Contains(report, "errors: 0") || cutShort.MatchString(report) {
 				t.Fatal(report)
 			}
@@ -59,8 +65,23 @@ func TestModelCatchesPlantedBugs(t *testing.T) {
 	for _, bug := range []string{"NO_QUORUM", "AMNESIA"} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			if report := verify(t, "-D"+bug); !strings.Contains(report, "assertion violated ((outcome==0)||(outcome==") {
+			if report := verify(t, "step.pml", "-D"+bug); !strings.Contains(report, "assertion violated ((outcome==0)||(outcome==") {
 				t.Fatalf("no split outcome was found:\n%s", report)
+			}
+		})
+	}
+}
+
+func TestElasticModelCatchesPlantedBugs(t *testing.T) {
+	for bug, assertion := range map[string]string{
+		"TWO_MEMBERSHIPS -DN=2 -DLED=2": "((decided[",
+		"EXCLUDED_INPUT":                "(results[",
+		"EARLY_VOTE":                    "(applied[",
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			if report := verify(t, "elastic.pml", "-D"+bug); !strings.Contains(report, "assertion violated "+assertion) {
+				t.Fatalf("it was not found:\n%s", report)
 			}
 		})
 	}

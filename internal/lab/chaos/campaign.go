@@ -103,9 +103,10 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 // Print writes a verdict for people.
 func Print(w io.Writer, title string, v *check.Verdict) {
 	fmt.Fprintf(w, "%s: %d faults; %d steps committed, %d aborted, %d doubts; %d restarts, %d missed commits, %d fetches; "+
-		"%d results, %d streams; %d resent, %d duplicates, %d rejected; slowest progress %.1f s\n",
+		"%d results, %d streams; %d resent, %d duplicates, %d rejected; "+
+		"%d changes of members, %d exclusions, %d catch-ups, %d replays; slowest progress %.1f s\n",
 		title, v.Faults, v.Commits, v.Aborts, v.Doubts, v.Restarts, v.Missed, v.Fetches,
-		v.Results, v.Streams, v.Resent, v.Duplicates, v.Rejected, v.SlowestS)
+		v.Results, v.Streams, v.Resent, v.Duplicates, v.Rejected, v.Regroupings, v.Exclusions, v.CaughtUp, v.Replays, v.SlowestS)
 	for _, violation := range v.Violations {
 		fmt.Fprintf(w, "  VIOLATION of %s: %s\n", violation.Promise, violation.Detail)
 	}

@@ -32,6 +32,8 @@ func drawCluster(seed uint64, lanes string) (*record.Setup, *scenario.Scenario) 
 		}
 	}
 	setup.Jobs = drawJobs(random, setup)
+	setup.Elastic = &record.Job{Name: "elastic", Hosts: setup.Hosts(), Schedule: "auto", MinSites: len(names)/2 + 1,
+		Patience: time.Second, MaxBytes: 256 << 10}
 	return setup, network
 }
 

@@ -23,6 +23,7 @@ const (
 	ExactStreams  Promise = "exact streams"     // a prefix of what was written, and EOF only after all
 	ExactResults  Promise = "exact results"     // every input counted once, and the same bits everywhere
 	OneOutcome    Promise = "one outcome"       // no step commits here and aborts there
+	OneMembership Promise = "one membership"    // all who commit a step see the same members, and enough
 	InputsIntact  Promise = "inputs intact"     // src is never written, nor dst after its commit
 	CatchingUp    Promise = "catching up"       // a restarted host learns the past and can fetch it
 	OnlyDelay     Promise = "faults only delay" // nothing fails without a cause, and an abort names it
@@ -52,6 +53,12 @@ type Tally struct {
 	Resent     int `json:"resent"`
 	Duplicates int `json:"duplicates"`
 	Rejected   int `json:"rejected"`
+
+	// In the elastic job.
+	Regroupings int `json:"regroupings"` // commits among other members than the one before
+	Exclusions  int `json:"exclusions"`  // these three count at each host
+	CaughtUp    int `json:"caught_up"`
+	Replays     int `json:"replays"`
 }
 
 // Verdict is what Judge finds.
@@ -77,6 +84,10 @@ func (v *Verdict) Add(other *Verdict) {
 	v.Resent += other.Resent
 	v.Duplicates += other.Duplicates
 	v.Rejected += other.Rejected
+	v.Regroupings += other.Regroupings
+	v.Exclusions += other.Exclusions
+	v.CaughtUp += other.CaughtUp
+	v.Replays += other.Replays
 	v.SlowestS = max(v.SlowestS, other.SlowestS)
 	v.Violations = append(v.Violations, other.Violations...)
 }
@@ -89,6 +100,7 @@ type judge struct {
 	in       *record.Reader
 	watch    *Watch
 	jobs     map[string]*job
+	elastic  *elasticJob // may be nil
 	streams  map[uint64]*stream
 	counters map[record.Host]record.Counters
 	broken   map[Promise]int
@@ -118,6 +130,9 @@ func Judge(dir string) (*Verdict, error) {
 	for _, spec := range setup.Jobs {
 		j.jobs[spec.Name] = newJob(j, spec)
 	}
+	if setup.Elastic != nil {
+		j.elastic = newElasticJob(j, *setup.Elastic)
+	}
 	for {
 		e, err := in.Next()
 		if errors.Is(err, io.EOF) {
@@ -135,6 +150,9 @@ func Judge(dir string) (*Verdict, error) {
 	}
 	for _, spec := range setup.Jobs {
 		j.jobs[spec.Name].judgeAborts()
+	}
+	if j.elastic != nil {
+		j.elastic.judgeExclusions()
 	}
 	if in.Torn > j.Restarts {
 		j.violate(NoCrash, "%d lines of the record are torn, but only %d clients were killed", in.Torn, j.Restarts)
@@ -170,9 +188,11 @@ func (j *judge) observe(e record.Event) {
 		j.counted(e)
 	case record.Opened, record.Wrote, record.Read:
 		j.observeStream(e)
-	case record.Joined, record.Fetched, record.Entered, record.Summed, record.Finished:
+	case record.Joined, record.Fetched, record.Entered, record.Summed, record.Finished, record.CaughtUp:
 		if job := j.jobs[e.Job]; job != nil {
 			job.observe(e)
+		} else if j.elastic != nil {
+			j.elastic.observe(e)
 		}
 	}
 }

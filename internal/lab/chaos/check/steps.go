@@ -52,16 +52,21 @@ func newJob(j *judge, spec record.Job) *job {
 	}
 }
 
-func (j *job) observe(e record.Event) {
-	s := j.steps[e.Step]
+// step finds or adds a step.
+func (j *job) step(number uint64) *step {
+	s := j.steps[number]
 	if s == nil {
 		s = &step{
-			number: e.Step, entered: map[record.Host]record.Event{}, suspects: map[string]bool{},
+			number: number, entered: map[record.Host]record.Event{}, suspects: map[string]bool{},
 			summed: map[record.Host]time.Time{}, frozen: map[record.Host]bool{},
 		}
-		j.steps[e.Step] = s
+		j.steps[number] = s
 	}
-	switch e.Kind {
+	return s
+}
+
+func (j *job) observe(e record.Event) {
+	switch s := j.step(e.Step); e.Kind {
 	case record.Joined:
 		j.join(s, e)
 	case record.Fetched:

@@ -18,6 +18,7 @@ import (
 //   - in a job with deadlines, a host that can talk to a majority of the sites
 //     learns how its open step ended, unless that may hang on what one of them
 //     has forgotten;
+//   - the elastic job goes on, and takes every site back (elastic.go);
 //   - a host that can talk to the controller has its plan.
 //
 // It is cheap, so a harness can hold its faults for just as long as it must.
@@ -33,6 +34,10 @@ type Watch struct {
 	joining map[member]bool         // was killed, and has not joined again
 	fresh   map[member]bool         // entered that step after the demand
 	dialled map[uint64]record.Event // since the demand
+
+	// In the elastic job.
+	seated  map[record.Host]bool      // was a member in its last commit, and has not been seen to leave
+	highest map[record.Host][2]uint64 // one more than the highest step that it had entered before its last, and with it
 }
 
 type member struct {
@@ -47,10 +52,11 @@ type debt struct {
 }
 
 const (
-	aStream   = "has had no answer on a new stream to"
-	aCommit   = "has committed no new step of"
-	anOutcome = "can talk to a majority, but has no outcome of its step of"
-	aPlan     = "has no plan from"
+	aStream      = "has had no answer on a new stream to"
+	aCommit      = "has committed no new step of"
+	aWholeCommit = "has committed no new step with every site of"
+	anOutcome    = "can talk to a majority, but has no outcome of its step of"
+	aPlan        = "has no plan from"
 )
 
 // NewWatch returns a watch that has seen no event.
@@ -59,11 +65,15 @@ func NewWatch(setup *record.Setup) *Watch {
 		setup: setup, world: world{setup: setup}, owed: map[debt]bool{},
 		open: map[member]bool{}, latest: map[member]record.Event{}, joining: map[member]bool{},
 		fresh: map[member]bool{}, dialled: map[uint64]record.Event{},
+		seated: map[record.Host]bool{}, highest: map[record.Host][2]uint64{},
 	}
 }
 
 // Observe takes the record's next event.
 func (w *Watch) Observe(e record.Event) {
+	if w.setup.Elastic != nil {
+		w.observeElastic(e)
+	}
 	who := member{e.Job, e.Host}
 	switch e.Kind {
 	case record.Faulted:
@@ -122,6 +132,9 @@ func (w *Watch) demand(at time.Time) {
 	clear(w.owed)
 	clear(w.fresh)
 	clear(w.dialled)
+	if w.setup.Elastic != nil {
+		w.demandElastic()
+	}
 	for _, host := range w.setup.Hosts() {
 		for _, peer := range w.setup.Peers(host) {
 			if w.world.canTalk(host, peer) {

@@ -55,6 +55,9 @@ func Run(ctx context.Context, nodeFile, recordDir string) error {
 			go c.train(working, job)
 		}
 	}
+	if c.setup.Elastic != nil {
+		go c.trainElastic(working, *c.setup.Elastic)
+	}
 	for tick := time.Tick(countEvery); ; {
 		select {
 		case <-ctx.Done():

@@ -25,7 +25,7 @@ type trainer struct {
 	*client
 	spec   record.Job
 	job    *braid.Job
-	groups [maxGroups]*braid.Group // nil where another host is the member
+	groups map[int]*braid.Group // nil where another host is the member
 
 	inputs   []byte
 	results  [2][]byte // switched at each commit, so that peers can fetch the last
@@ -47,23 +47,32 @@ func (c *client) train(ctx context.Context, spec record.Job) {
 	c.add(record.Event{Kind: record.Failed, Job: spec.Name, Error: err.Error()})
 }
 
-func (t *trainer) join(ctx context.Context) (err error) {
-	config := braid.JobConfig{Name: t.spec.Name, Hosts: map[string][]int{}, Reproducible: t.spec.Reproducible, Patience: t.spec.Patience}
-	for _, host := range t.spec.Hosts {
+// joinJob joins a job, and opens the groups that this host is a member of.
+func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job, groups map[int]*braid.Group, err error) {
+	config := braid.JobConfig{Name: spec.Name, Hosts: map[string][]int{}, Reproducible: spec.Reproducible, Patience: spec.Patience, MinSites: spec.MinSites}
+	for _, host := range spec.Hosts {
 		config.Hosts[host.Site] = append(config.Hosts[host.Site], host.N)
 	}
-	if config.Schedule, err = braid.ParseSchedule(t.spec.Schedule); err != nil {
-		return err
+	if config.Schedule, err = braid.ParseSchedule(spec.Schedule); err != nil {
+		return nil, nil, err
 	}
-	if t.job, err = t.endpoint.Join(ctx, config); err != nil {
-		return fmt.Errorf("join: %w", err)
+	if job, err = c.endpoint.Join(ctx, config); err != nil {
+		return nil, nil, fmt.Errorf("join: %w", err)
 	}
-	for n := range t.groups {
-		if t.spec.Members(n)[t.job.Rank()] == t.self {
-			if t.groups[n], err = t.job.Group(n); err != nil {
-				return err
+	groups = map[int]*braid.Group{}
+	for n := range maxGroups {
+		if spec.Members(n)[job.Rank()] == c.self {
+			if groups[n], err = job.Group(n); err != nil {
+				return nil, nil, err
 			}
 		}
+	}
+	return job, groups, nil
+}
+
+func (t *trainer) join(ctx context.Context) (err error) {
+	if t.job, t.groups, err = t.joinJob(ctx, &t.spec); err != nil {
+		return err
 	}
 	commits := t.job.Commits()
 	last, any := t.job.LastCommit()
@@ -101,10 +110,10 @@ func (t *trainer) resultBytes(call record.Call) int {
 	return resultBytes(call, t.job.Rank(), len(t.job.Sites()))
 }
 
-func (t *trainer) keep(call record.Call, result []byte) (digest string) {
+func (c *client) keep(call record.Call, result []byte) (digest string) {
 	digest = record.Digest(result)
 	if call.Rounds {
-		t.stopOn(t.out.Keep(digest, result))
+		c.stopOn(c.out.Keep(digest, result))
 	}
 	return digest
 }
@@ -205,14 +214,20 @@ func (t *trainer) finish(a *attempt, e record.Event, err error) error {
 	} else {
 		t.last, t.lastSeen = a.results, record.Digest(a.results)
 	}
-	for i, op := range a.entered.Ops {
-		now := record.Op{Input: record.Digest(a.src[i])}
-		if err == nil {
-			now.Output = t.keep(op.Call, a.dst[i])
-		}
-		now.Group, now.Index = op.Group, op.Index
-		e.Ops = append(e.Ops, now)
-	}
+	e.Ops = t.buffersOf(a, err == nil)
 	t.add(e)
 	return nil
+}
+
+// buffersOf returns the digests of a step's inputs, and of its results if it committed.
+func (c *client) buffersOf(a *attempt, committed bool) (ops []record.Op) {
+	for i, op := range a.entered.Ops {
+		now := record.Op{Input: record.Digest(a.src[i])}
+		if committed {
+			now.Output = c.keep(op.Call, a.dst[i])
+		}
+		now.Group, now.Index = op.Group, op.Index
+		ops = append(ops, now)
+	}
+	return ops
 }

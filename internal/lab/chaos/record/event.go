@@ -37,6 +37,11 @@ const (
 	Opened   Kind = "opened"   // Host is about to send Bytes of Stream to Peer
 	Wrote    Kind = "wrote"    // Bytes of Stream were accepted; perhaps Error
 	Read     Kind = "read"     // Bytes of Stream were read, with Digest; EOF unless Error
+
+	// In the elastic job.
+	Left     Kind = "left"      // Host is about to close it, and will join again
+	Behind   Kind = "behind"    // Host is not a member, and is about to catch up
+	CaughtUp Kind = "caught up" // Commits, and in Ops each group's state as Output
 )
 
 // Outcome is how a step ended at one host.
@@ -47,6 +52,7 @@ const (
 	Committed Outcome = "committed"
 	Aborted   Outcome = "aborted"
 	InDoubt   Outcome = "in doubt"
+	Excluded  Outcome = "excluded"
 )
 
 // Event is one line of the record. Its Kind says which fields count.
@@ -66,6 +72,9 @@ type Event struct {
 	Ops     []Op    `json:"ops,omitempty"`
 	Outcome Outcome `json:"outcome,omitempty"`
 	Blamed  string  `json:"blamed,omitempty"`
+	// Of the elastic job: the sites that a step committed among, and the hash of the state that it was entered with.
+	Members []string `json:"members,omitempty"`
+	History uint64   `json:"history,omitempty"`
 	// Abort says that the client will abort this step or stream on purpose.
 	Abort bool `json:"abort,omitempty"`
 	// Overdue is how long after the caller's deadline Commit returned.

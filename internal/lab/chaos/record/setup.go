@@ -7,11 +7,12 @@ import (
 
 // Setup is the cluster and the work of a run.
 type Setup struct {
-	Seed  uint64      `json:"seed"`
-	Lanes string      `json:"lanes"`
-	Sites []Site      `json:"sites"` // the controller is at the first
-	Links [][2]string `json:"links"` // each runs both ways
-	Jobs  []Job       `json:"jobs"`
+	Seed    uint64      `json:"seed"`
+	Lanes   string      `json:"lanes"`
+	Sites   []Site      `json:"sites"` // the controller is at the first
+	Links   [][2]string `json:"links"` // each runs both ways
+	Jobs    []Job       `json:"jobs"`
+	Elastic *Job        `json:"elastic,omitempty"` // one more, whose members change
 }
 
 // Site is one site of the cluster.
@@ -27,6 +28,7 @@ type Job struct {
 	Hosts        []Host        `json:"hosts"` // in the order of the sites
 	Schedule     string        `json:"schedule"`
 	Reproducible bool          `json:"reproducible,omitempty"`
+	MinSites     int           `json:"min_sites,omitempty"`
 	Patience     time.Duration `json:"patience"`
 	// Deadline is the caller's, for one step; 0 means none. It doubles with
 	// each step that misses it, so that a slow network is not a hang.

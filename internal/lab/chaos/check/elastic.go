@@ -1,0 +1,197 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/braid-net/braid/internal/lab/chaos/record"
+	"github.com/braid-net/braid/internal/lab/chaos/sample"
+)
+
+// elasticJob follows the job whose members change.
+type elasticJob struct {
+	*job
+	members   map[*step][]string // of each step that committed
+	histories []uint64           // the state's hash after so many commits
+	excluded  map[*step][]record.Host
+	open      map[record.Host]record.Event // the step that each entered last
+	asked     bool                         // some host has aborted a step on purpose
+}
+
+func newElasticJob(j *judge, spec record.Job) *elasticJob {
+	return &elasticJob{job: newJob(j, spec), members: map[*step][]string{}, histories: []uint64{0},
+		open: map[record.Host]record.Event{}, excluded: map[*step][]record.Host{}}
+}
+
+func (j *elasticJob) observe(e record.Event) {
+	switch s := j.step(e.Step); e.Kind {
+	case record.CaughtUp:
+		j.caughtUp(e)
+	case record.Entered:
+		j.asked = j.asked || e.Abort
+		// A host that replays a step in which it once took part gives it no new input.
+		if _, again := s.entered[e.Host]; !again {
+			s.entered[e.Host] = e
+		}
+		j.open[e.Host] = e
+	case record.Finished:
+		j.finish(s, e)
+	}
+}
+
+func (j *elasticJob) caughtUp(e record.Event) {
+	j.CaughtUp++
+	if int(e.Commits) >= len(j.histories) {
+		j.violate(CatchingUp, "%s fetched the state after %d commits, of %d", e.Host, e.Commits, len(j.commits))
+		return
+	}
+	for _, op := range e.Ops {
+		if op.Output != record.Digest(sample.State(j.histories[e.Commits], op.Group)) {
+			j.violate(CatchingUp, "%s fetched a wrong state of group %d after %d commits", e.Host, op.Group, e.Commits)
+		}
+	}
+}
+
+func (j *elasticJob) finish(s *step, e record.Event) {
+	for i, op := range e.Ops {
+		if op.Input != j.open[e.Host].Ops[i].Input {
+			j.violate(InputsIntact, "input %d of %s was changed at %s", i, j.name(s), e.Host)
+		}
+	}
+	switch {
+	case e.Outcome == record.Excluded:
+		j.Exclusions++
+		j.excluded[s] = append(j.excluded[s], e.Host)
+	case s.outcome != "" && s.outcome != e.Outcome:
+		j.violate(OneOutcome, "%s %s at %s and %s at %s", j.name(s), s.outcome, s.witness, e.Outcome, e.Host)
+	case e.Outcome == record.Aborted:
+		j.aborted(s, e)
+	default:
+		j.committed(s, e)
+	}
+}
+
+// aborted allows the causes that the job's calls and faults can give: never a difference between sites.
+func (j *elasticJob) aborted(s *step, e record.Event) {
+	if s.outcome == "" {
+		j.Aborts++
+	}
+	s.outcome, s.witness = record.Aborted, e.Host.String()
+	says := func(cause string) bool { return strings.Contains(e.Error, ": "+cause) }
+	if !says("regrouped") && !says("too few sites") && !(says("requested") && j.asked) {
+		j.violate(OnlyDelay, "%s had no cause to abort: %s", j.name(s), e.Error)
+	}
+}
+
+func (j *elasticJob) committed(s *step, e record.Event) {
+	if s.outcome == "" {
+		j.firstCommit(s, e)
+	}
+	if !slices.Equal(e.Members, j.members[s]) || int(e.Commits) >= len(j.commits) || j.commits[e.Commits] != s {
+		j.violate(OneMembership, "%s was commit %d among %v at %s, but not at %s, where it was among %v",
+			j.name(s), e.Commits, e.Members, e.Host, s.witness, j.members[s])
+		return
+	}
+	if !slices.Contains(e.Members, e.Host.Site) {
+		j.Replays++
+	}
+	// The step is judged as one of a job that has only its members.
+	among := &job{judge: j.judge, spec: j.spec}
+	among.spec.Hosts = j.hostsOf(e.Members)
+	for _, op := range e.Ops {
+		j.Results++
+		if err := among.compare(s, among.spec.Members(op.Group)[0], op); err != nil {
+			j.violate(ExactResults, "operation %d of group %d in %s, among %v, is wrong at %s: %v", op.Index, op.Group, j.name(s), e.Members, e.Host, err)
+		}
+	}
+}
+
+func (j *elasticJob) hostsOf(sites []string) []record.Host {
+	return slices.DeleteFunc(slices.Clone(j.spec.Hosts), func(h record.Host) bool { return !slices.Contains(sites, h.Site) })
+}
+
+func (j *elasticJob) firstCommit(s *step, e record.Event) {
+	s.outcome, s.witness, j.members[s] = record.Committed, e.Host.String(), e.Members
+	if int(e.Commits) != len(j.commits) {
+		return // committed reports it
+	}
+	if len(e.Members) < j.spec.MinSites {
+		j.violate(OneMembership, "%s committed among only %v", j.name(s), e.Members)
+	}
+	history := j.histories[len(j.commits)]
+	for _, host := range j.hostsOf(e.Members) {
+		switch entered, ok := s.entered[host]; {
+		case !ok || entered.Abort:
+			j.violate(OneOutcome, "%s committed at %s, though %s had not voted for it", j.name(s), e.Host, host)
+		case entered.History != history:
+			j.violate(CatchingUp, "%s voted in %s before it had caught up", host, j.name(s))
+		}
+	}
+	if last := len(j.commits) - 1; last >= 0 && !slices.Equal(j.members[j.commits[last]], e.Members) {
+		j.Regroupings++
+	}
+	j.Commits++
+	j.commits, j.histories = append(j.commits, s), append(j.histories, sample.After(history, s.number, e.Members))
+}
+
+// judgeExclusions checks that no host was told to apply nothing of a step that counted its input.
+func (j *elasticJob) judgeExclusions() {
+	for _, s := range j.commits {
+		for _, host := range j.excluded[s] {
+			if slices.Contains(j.members[s], host.Site) {
+				j.violate(OneMembership, "%s was excluded from %s, which committed among %v", host, j.name(s), j.members[s])
+			}
+		}
+	}
+}
+
+// demandElastic adds what the elastic job owes. With no fault in force, every host commits a step
+// with every site. Otherwise the members that can talk go on, if they are most of the sites.
+func (w *Watch) demandElastic() {
+	job := w.setup.Elastic
+	for _, host := range job.Hosts {
+		if len(w.world.faults) == 0 {
+			w.owed[debt{host, aWholeCommit, job.Name}] = true
+		} else if w.goesOn(host) {
+			w.owed[debt{host, aCommit, job.Name}] = true
+		}
+	}
+}
+
+// goesOn reports whether a host is among most of the sites, which are all members and can talk.
+func (w *Watch) goesOn(host record.Host) bool {
+	job := w.setup.Elastic
+	able := slices.DeleteFunc(w.world.sitesHeard(job, host), func(site string) bool {
+		return slices.ContainsFunc(job.Hosts, func(h record.Host) bool { return h.Site == site && !w.seated[h] })
+	})
+	return slices.Contains(able, host.Site) && 2*len(able) > len(job.Sites()) && len(able) >= job.MinSites
+}
+
+// observeElastic follows which hosts are members, and what they have paid.
+func (w *Watch) observeElastic(e record.Event) {
+	job := w.setup.Elastic
+	switch {
+	case e.Kind == record.Faulted && e.Fault.Do == "kill":
+		for _, host := range job.Hosts {
+			w.seated[host] = w.seated[host] && !names(e.Fault, host.String())
+		}
+	case e.Job != job.Name:
+	case e.Kind == record.Left || e.Kind == record.Behind:
+		w.seated[e.Host] = false
+		for _, host := range job.Hosts {
+			if !w.goesOn(host) {
+				delete(w.owed, debt{host, aCommit, job.Name})
+			}
+		}
+	case e.Kind == record.Finished && e.Outcome == record.Committed:
+		w.seated[e.Host] = slices.Contains(e.Members, e.Host.Site) && !w.replaying(e)
+		if w.fresh[member{e.Job, e.Host}] && len(e.Members) == len(job.Sites()) && w.seated[e.Host] {
+			delete(w.owed, debt{e.Host, aWholeCommit, job.Name})
+		}
+	case e.Kind == record.Entered:
+		w.highest[e.Host] = [2]uint64{w.highest[e.Host][1], max(w.highest[e.Host][1], e.Step+1)}
+	}
+}
+
+// replaying reports whether a host had entered this step before: it was a member then, and may not be now.
+func (w *Watch) replaying(e record.Event) bool { return w.highest[e.Host][0] > e.Step }

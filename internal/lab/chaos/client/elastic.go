@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/chaos/record"
+	"github.com/braid-net/braid/internal/lab/chaos/sample"
+)
+
+// After one step in so many, a host closes the elastic job and joins it again.
+const leaveOneIn = 40
+
+// elasticTrainer is one host's part in the elastic job. Its state is a hash of every commit that it has applied.
+type elasticTrainer struct {
+	*client
+	spec    record.Job
+	job     *braid.Job
+	groups  map[int]*braid.Group
+	history uint64
+}
+
+func (c *client) trainElastic(ctx context.Context, spec record.Job) {
+	var err error
+	for err == nil {
+		t := &elasticTrainer{client: c, spec: spec}
+		err = t.run(ctx)
+	}
+	c.add(record.Event{Kind: record.Failed, Job: spec.Name, Error: err.Error()})
+}
+
+// run joins the job, and returns nil when it has left on purpose.
+func (t *elasticTrainer) run(ctx context.Context) (err error) {
+	if t.job, t.groups, err = t.joinJob(ctx, &t.spec); err != nil {
+		return err
+	}
+	for {
+		leave, err := t.step(ctx)
+		if errors.Is(err, braid.ErrExcluded) {
+			err = t.catchUp(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		for n, g := range t.groups {
+			if g.StateWanted() {
+				g.ShareState(sample.State(t.history, n))
+			}
+		}
+		if leave {
+			t.add(record.Event{Kind: record.Left, Job: t.spec.Name})
+			return t.job.Close()
+		}
+	}
+}
+
+func (t *elasticTrainer) catchUp(ctx context.Context) error {
+	t.add(record.Event{Kind: record.Behind, Job: t.spec.Name})
+	states, err := t.job.CatchUp(ctx)
+	if err != nil {
+		return err
+	}
+	e := record.Event{Kind: record.CaughtUp, Job: t.spec.Name, Commits: t.job.Commits()}
+	for n := range t.groups {
+		e.Ops = append(e.Ops, record.Op{Call: record.Call{Group: n}, Output: record.Digest(states[n])})
+		t.history = sample.HistoryOf(states[n])
+	}
+	t.add(e)
+	return nil
+}
+
+func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
+	commits := t.job.Commits()
+	step, err := t.job.Begin(ctx)
+	if err != nil {
+		return false, fmt.Errorf("begin: %w", err)
+	}
+	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
+	a := t.prepare(step.Number(), commits)
+	a.entered.Abort = random.IntN(abortOneIn) == 0
+	t.add(a.entered)
+	var ops []*braid.Op
+	for i, op := range a.entered.Ops {
+		ops = append(ops, start(ctx, step, t.groups[op.Group], op.Call, a.dst[i], a.src[i]))
+	}
+	switch {
+	case a.entered.Abort:
+		step.Abort("drawn from the seed")
+	case random.IntN(8) == 0: // once a result has been seen, a change of members must abort the step
+		for _, op := range ops {
+			_ = op.Wait(ctx) // Commit gives the same error
+		}
+	}
+	err = step.Commit(ctx)
+	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Commits: commits, Error: text(err)}
+	_, aborted := errors.AsType[*braid.AbortedError](err)
+	switch {
+	case err == nil:
+		end.Outcome, end.Members = record.Committed, step.Members()
+		t.history = sample.After(t.history, end.Step, end.Members)
+	case aborted:
+		end.Outcome, err = record.Aborted, nil
+	case errors.Is(err, braid.ErrExcluded):
+		end.Outcome = record.Excluded
+	default:
+		return false, fmt.Errorf("commit step %d: %w", end.Step, err)
+	}
+	end.Ops = t.buffersOf(a, end.Outcome == record.Committed)
+	t.add(end)
+	time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond)
+
+	// One site at a time, and only from a whole job of three or more, so that it is never left with no state.
+	sites := t.spec.Sites()
+	whole := len(sites) > 2 && slices.Equal(end.Members, sites)
+	return whole && commits%leaveOneIn == leaveOneIn-1 && sites[commits/leaveOneIn%uint64(len(sites))] == t.self.Site, err
+}
+
+func (t *elasticTrainer) prepare(number, commits uint64) *attempt {
+	a := &attempt{entered: record.Event{Kind: record.Entered, Job: t.spec.Name, Step: number, Commits: commits, History: t.history}}
+	indexes := map[int]int{}
+	for _, call := range callsOf(t.setup.Seed, &t.spec, commits) {
+		if t.groups[call.Group] == nil || (call.Kind != record.AllReduce && call.Kind != record.Barrier) {
+			continue
+		}
+		call.Index = indexes[call.Group]
+		indexes[call.Group]++
+		op, src := record.Op{Call: call, Key: rand.Uint64()}, make([]byte, call.Count*sample.Size(call.Type))
+		sample.Fill(src, op.Key, op.Type, op.Rounds)
+		op.Input = record.Digest(src)
+		a.entered.Ops, a.src, a.dst = append(a.entered.Ops, op), append(a.src, src), append(a.dst, make([]byte, len(src)))
+	}
+	return a
+}

@@ -167,7 +167,7 @@ def real_network_variants(seeds):
 
 def variants(seeds):
     hol, storm = embedded("head-of-line"), embedded("storm")
-    found = {name: Variant(embedded(name)) for name in ("larkspur", "skewed", "storm", "herd", "herd-swing", "head-of-line")}
+    found = {name: Variant(embedded(name)) for name in ("larkspur", "skewed", "storm", "exodus", "herd", "herd-swing", "head-of-line")}
     found |= {
         "larkspur-ring": Variant(embedded("larkspur"), RING),
         "larkspur-direct": Variant(embedded("larkspur"), RING + DIRECT),
@@ -260,6 +260,50 @@ def every_step_near_floor(group, variant, times, plus):
         return max(steps, key=lambda step: step[0] - step[1])
 
     return Target(group, f"{variant}: worst step", f"{times} x its floor + {plus} s", [variant], judge)
+
+
+def exodus_targets():
+    """The lab gives each step the floor of the sites that took part in it."""
+    faults = embedded("exodus")["faults"]
+    struck = {fault["step"] for fault in faults}
+
+    def returns(r):
+        """For each site that comes back: the steps that begin from then on, up to its first as a member."""
+        for fault in faults:
+            if "for_s" in fault and fault["step"] < len(r["steps"]):
+                site = fault["targets"][0].split("/")[1]
+                back = r["steps"][fault["step"]]["start_s"] + fault["after_s"] + fault["for_s"]
+                later = [step for step in r["steps"] if step["start_s"] >= back]
+                outcomes = [step["outcomes"][site] for step in later]
+                if "committed" in outcomes:
+                    yield later[: outcomes.index("committed") + 1]
+                elif len(later) > 3:
+                    yield later
+
+    def loss(r):
+        times = [step["sync_s"] for step in r["steps"] if step["step"] in struck]
+        return (max(times), 8) if times else None
+
+    def others(r):
+        pairs = [(step["sync_s"], 1.5 * step["floor_s"] + 0.5) for step in r["steps"] if step["step"] not in struck]
+        return max(pairs, key=lambda pair: pair[0] / pair[1])
+
+    def readmission(r):
+        counts = [len(steps) for steps in returns(r)]
+        return (max(counts), 3) if counts else None
+
+    def cost(r):
+        """Beyond what a step would take at the usual ratio to its floor, in this run."""
+        during = [step for steps in returns(r) for step in steps]
+        calm = [step["sync_s"] / step["floor_s"] for step in r["steps"] if step["step"] not in struck and step not in during]
+        return (max(step["sync_s"] - median(calm) * step["floor_s"] for step in during), 1) if during else None
+
+    return [
+        Target("exodus", "exodus: a step that loses a site", "8", ["exodus"], loss),
+        Target("exodus", "exodus: the worst other step", "1.5 x survivors' floor + 0.5 s", ["exodus"], others),
+        Target("exodus", "exodus: steps until a member again", "3", ["exodus"], readmission),
+        Target("exodus", "exodus: a return's cost to a step", "1", ["exodus"], cost),
+    ]
 
 
 def wan_ratio(r):
@@ -383,6 +427,7 @@ def targets(seeds):
         near_floor("storm", "storm", 2, 1),
         *(fault_cost(step, extra) for step, extra in ((1, 1), (2, 1), (3, 1), (4, 2), (8, 1))),
         overflow("storm", "storm", 3),
+        *exodus_targets(),
         *(every_step_near_floor("subset", name, 1.5, 0.5) for name in SUBSETS),
         *sick_targets(),
         near_floor("skewed", "skewed", 1.7, 0.7),

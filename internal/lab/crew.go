@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
@@ -39,6 +40,7 @@ type member struct {
 type request struct {
 	command workload.Command
 	answers chan<- answer
+	moot    <-chan struct{} // closed when an elastic job has gone on without the answer; else nil
 }
 
 type answer struct {
@@ -73,26 +75,53 @@ func (c *crew) close() {
 }
 
 // ask sends each host the command made for it, if any, and returns the replies
-// that came before ctx ended. A host that did not reply must not be asked again.
-func (c *crew) ask(ctx context.Context, commandFor func(workload.Host) *workload.Command) map[workload.Host]workload.Reply {
+// that came before ctx ended. With no quorum, a host that did not reply must not be asked again.
+func (c *crew) ask(ctx context.Context, until quorum, commandFor func(workload.Host) *workload.Command) map[workload.Host]workload.Reply {
+	var moot chan struct{}
+	if until != nil {
+		moot = make(chan struct{})
+		defer close(moot)
+	}
 	answers, asked := make(chan answer, len(c.members)), 0
 	for _, m := range c.members {
 		if command := commandFor(m.host); command != nil {
-			m.busy.Store(true)
-			m.requests <- request{*command, answers}
+			m.offer(request{*command, answers, moot})
 			asked++
 		}
 	}
 	replies := make(map[workload.Host]workload.Reply, asked)
+	var stragglers <-chan time.Time
 	for len(replies) < asked {
 		select {
 		case a := <-answers:
 			replies[a.host] = a.reply
+		case <-stragglers:
+			return replies
 		case <-ctx.Done():
 			return replies
 		}
+		if until == nil {
+			continue
+		}
+		enough, some := until(replies)
+		if enough {
+			break
+		}
+		if some && stragglers == nil {
+			stragglers = time.After(stragglerTime)
+		}
 	}
 	return replies
+}
+
+// offer queues a request, in place of any that a host which is away has yet to take.
+func (m *member) offer(r request) {
+	select {
+	case <-m.requests:
+	default:
+	}
+	m.busy.Store(true)
+	m.requests <- r
 }
 
 // busy lists the hosts that owe a reply.
@@ -159,7 +188,7 @@ func (c *crew) serve(m *member, channel *workload.Channel) {
 		}
 	})
 	for _, command := range m.script {
-		if _, ok := c.exchange(m, command, replies); !ok {
+		if _, ok := c.exchange(m, command, nil, replies); !ok {
 			return
 		}
 	}
@@ -173,11 +202,13 @@ func (c *crew) serve(m *member, channel *workload.Channel) {
 			}
 		}
 		command := m.pending.command
-		reply, ok := c.exchange(m, command, replies)
+		reply, ok := c.exchange(m, command, m.pending.moot, replies)
 		if !ok {
 			return
 		}
-		m.script = append(m.script, command)
+		if m.pending.moot == nil { // a host that comes back to an elastic job catches up by itself
+			m.script = append(m.script, command)
+		}
 		if command.Check != nil { // the step is over; only Join is needed again
 			m.script, m.entered = m.script[:1], false
 		}
@@ -187,7 +218,12 @@ func (c *crew) serve(m *member, channel *workload.Channel) {
 	}
 }
 
-func (c *crew) exchange(m *member, command workload.Command, replies <-chan workload.Reply) (workload.Reply, bool) {
+func (c *crew) exchange(m *member, command workload.Command, moot <-chan struct{}, replies <-chan workload.Reply) (workload.Reply, bool) {
+	select {
+	case <-moot:
+		return workload.Reply{}, true
+	default:
+	}
 	if command.Enter != nil {
 		if m.entered {
 			c.resendTo(m)
@@ -197,7 +233,14 @@ func (c *crew) exchange(m *member, command workload.Command, replies <-chan work
 	if m.channel.Load().Send(command) != nil {
 		return workload.Reply{}, false
 	}
-	reply, ok := <-replies
+	var reply workload.Reply
+	var ok bool
+	select {
+	case reply, ok = <-replies:
+	case <-moot:
+		_ = m.channel.Load().Send(workload.Command{GiveUp: true}) // if it has died, replies ends
+		reply, ok = <-replies
+	}
 	if reply.Error != "" {
 		c.fail(fmt.Errorf("%s: %s", m.host, reply.Error))
 		return reply, false

@@ -84,7 +84,7 @@ func sizeFor(cores int) size {
 // memoryNeeded estimates a run's memory at full size: each gradient has a
 // source, two results and what the endpoint holds, and each stream three copies.
 func memoryNeeded(sc *scenario.Scenario) float64 {
-	bytes := 5 * sc.Job.Bytes * int64(len(sc.Sites))
+	bytes := (5*sc.Job.Bytes + sc.Job.StateBytes) * int64(len(sc.Sites))
 	for _, stream := range sc.Streams {
 		bytes += 3 * stream.Bytes
 	}
@@ -149,8 +149,8 @@ func (o *Options) load() (*scenario.Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sc.Job.MinSites > 0 || sc.Job.StateBytes > 0 {
-		return nil, errors.New("job.min_sites, job.state_bytes: the lab cannot run elastic jobs yet; remove them")
+	if sc.Job.MinSites > 0 && (len(sc.Streams) > 0 || sc.Job.Bytes == 0) {
+		return nil, errors.New("job.min_sites: an elastic scenario needs a job and no streams, which could not end at a lost site")
 	}
 	for _, site := range o.Without {
 		_, known := sc.SiteIndex(site)

@@ -19,6 +19,11 @@ type record struct {
 	deadline time.Time
 	finished map[workload.Host]*workload.Finished
 	checked  map[workload.Host]*workload.Checked
+
+	// Of an elastic job, whose scenario is then only of the sites that finished the step.
+	members []string
+	left    map[string]workload.Outcome // the other sites
+	splits  []string
 }
 
 func (r *record) hasJob() bool { return r.scenario.Job.Bytes > 0 }
@@ -39,7 +44,7 @@ func (r *record) outcome(site scenario.Site) workload.Outcome {
 	outcome := workload.Committed
 	for _, host := range hostsOf(site) {
 		switch f := r.finished[host]; {
-		case f == nil || f.Outcome == workload.InDoubt:
+		case f == nil || f.Outcome == workload.InDoubt || f.Outcome == workload.Excluded:
 			outcome = workload.InDoubt
 		case f.Outcome == workload.Aborted || !r.hasJob() && f.Unread > 0:
 			return workload.Aborted
@@ -97,6 +102,7 @@ func (r *record) end() time.Time {
 // judge returns the step's times, outcomes and verdict.
 func (r *record) judge() Step {
 	step := Step{Outcomes: map[string]workload.Outcome{}, PeakReorderBytes: r.peakReorder()}
+	maps.Copy(step.Outcomes, r.left)
 	for _, site := range r.scenario.Sites {
 		step.Outcomes[site.Name] = r.outcome(site)
 	}
@@ -117,7 +123,7 @@ func (r *record) judge() Step {
 	}
 	var splits []string
 	step.Aborts, splits = r.attempts()
-	step.Problems = slices.Concat(splits, r.wrongResults())
+	step.Problems = slices.Concat(splits, r.splits, r.wrongResults())
 	step.Verified = r.complete() && len(step.Problems) == 0
 	return step
 }

@@ -54,6 +54,7 @@ type runner struct {
 	fail     context.CancelCauseFunc
 	faults   sync.WaitGroup
 	zero     time.Time // time 0 of the traces
+	members  []string  // of an elastic job, in the last step
 }
 
 // Run runs a scenario, and fails unless every step commits and is verified. It
@@ -161,11 +162,19 @@ func (r *runner) askAll(ctx context.Context, doing string, command workload.Comm
 	defer r.showWaiting(doing)()
 	limited, cancel := context.WithTimeout(ctx, r.options.Timeout)
 	defer cancel()
-	replies := r.crew.ask(limited, func(workload.Host) *workload.Command { return &command })
-	if ctx.Err() == nil && len(replies) < len(r.crew.members) {
+	replies := r.crew.ask(limited, r.lastMembers(), func(workload.Host) *workload.Command { return &command })
+	if ctx.Err() == nil && r.members == nil && len(replies) < len(r.crew.members) {
 		return fmt.Errorf("%s: no answer in %v from %s", doing, r.options.Timeout, some(r.crew.busy()))
 	}
 	return context.Cause(ctx)
+}
+
+// lastMembers returns the quorum for a command between steps.
+func (r *runner) lastMembers() quorum {
+	if r.members == nil {
+		return nil
+	}
+	return ofSites(r.scenario, r.members)
 }
 
 func (r *runner) showWaiting(doing string) (stop func()) {
@@ -228,7 +237,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 
 	step := record.judge()
 	step.Step, step.StartS = n, record.start.Sub(r.zero).Seconds()
-	step.FloorS = Seconds(floor.Seconds(r.scenario, r.report.Floor, step.StartS))
+	step.FloorS = Seconds(floor.Seconds(record.scenario, r.report.Floor, step.StartS))
 	step.WANBytes, step.OverflowBytes, step.CPUSeconds = spent.carried, spent.overflow, spent.cpuSeconds
 	step.BusiestCPUSeconds = after.busiest(before, time.Second)
 	if silence := before.at.Sub(quiet.at); silence >= time.Second {
@@ -275,10 +284,18 @@ func (r *runner) enter(ctx context.Context, n int, record *record) {
 	defer r.options.contest.endStep(n)
 	defer beginning.Wait()
 	record.finished = map[workload.Host]*workload.Finished{}
-	for host, reply := range r.crew.ask(ctx, func(host workload.Host) *workload.Command {
-		return &workload.Command{Enter: &workload.Enter{At: record.entered[host.Site], Start: record.start, Deadline: record.deadline}}
+	var until quorum
+	if r.scenario.Job.MinSites > 0 {
+		until = ofMembers(r.scenario)
+	}
+	for host, reply := range r.crew.ask(ctx, until, func(host workload.Host) *workload.Command {
+		return &workload.Command{Enter: &workload.Enter{Step: n, At: record.entered[host.Site], Start: record.start, Deadline: record.deadline}}
 	}) {
 		record.finished[host] = reply.Finished
+	}
+	if until != nil {
+		record.narrow()
+		r.members = record.members
 	}
 }
 
@@ -288,14 +305,14 @@ func (r *runner) check(ctx context.Context, n int, record *record) {
 	defer cancel()
 	complete := record.complete()
 	record.checked = map[workload.Host]*workload.Checked{}
-	for host, reply := range r.crew.ask(ctx, func(host workload.Host) *workload.Command {
+	for host, reply := range r.crew.ask(ctx, r.lastMembers(), func(host workload.Host) *workload.Command {
 		if record.finished[host] == nil {
 			return nil
 		}
 		check := workload.Check{Parts: 1}
 		if complete { // every site holds every result, so they share the work
-			check.Part, _ = r.scenario.SiteIndex(host.Site)
-			check.Parts = len(r.scenario.Sites)
+			check.Part, _ = record.scenario.SiteIndex(host.Site)
+			check.Parts = len(record.scenario.Sites)
 		}
 		return &workload.Command{Check: &check}
 	}) {

@@ -19,6 +19,7 @@ const blockLen = 512
 type Step struct {
 	format   Format
 	ranks    int
+	summed   []int // the ranks whose inputs count
 	key      uint64
 	exact    bool
 	rounding float64 // a lossy codec's bound, as a share of the largest partial sum in a block
@@ -29,6 +30,9 @@ type Step struct {
 // NewStep returns the gradients of a step that is summed over so many ranks.
 func NewStep(format Format, values Values, ranks int, seed uint64, step int) *Step {
 	s := &Step{format: format, ranks: ranks, key: derive(seed, step), exact: values.exactIn(step), read: format.reader()}
+	for rank := range ranks {
+		s.summed = append(s.summed, rank)
+	}
 	switch {
 	case s.exact:
 		s.source = newIntegers(format, ranks, s.key)
@@ -38,6 +42,13 @@ func NewStep(format Format, values Values, ranks int, seed uint64, step int) *St
 		s.source = newFloats(format)
 	}
 	return s
+}
+
+// Among returns the same gradients, in a step that only some ranks took part in.
+func (s *Step) Among(ranks []int) *Step {
+	among := *s
+	among.summed = ranks
+	return &among
 }
 
 // Fill writes one rank's input for one shard.
@@ -113,7 +124,7 @@ type blockSum struct {
 func (s *Step) sumBlock(b *blockSum, shard, first int) {
 	clear(b.sum[:])
 	clear(b.magnitude[:])
-	for rank := range s.ranks {
+	for _, rank := range s.summed {
 		s.source.block(&b.words, derive(s.key, shard), rank, first)
 		s.format.store(b.bytes[:], &b.words)
 		s.read(b.values[:], b.bytes[:])

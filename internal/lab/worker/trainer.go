@@ -32,6 +32,13 @@ type trainer struct {
 	gradients *gradient.Step
 	committed bool
 	open      *braid.Step // begun, and found to belong to the next training step
+
+	// Of an elastic job.
+	elastic   bool
+	life      context.Context  // the worker's
+	stateSize int              // of each shard
+	admitted  <-chan admission // not nil while the host is catching up
+	wrong     []string         // what it found wrong meanwhile
 }
 
 type shard struct {
@@ -50,12 +57,14 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 	if err := errors.Join(dtypeErr, formatErr, scheduleErr, codecErr); err != nil {
 		return nil, err
 	}
-	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible, Codec: codec})
+	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible, Codec: codec,
+		MinSites: work.MinSites})
 	if err != nil {
 		return nil, fmt.Errorf("join the job: %w", err)
 	}
 	log.Info("joined the job", "commits", job.Commits())
-	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values, codec: work.Codec}
+	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values, codec: work.Codec,
+		elastic: work.MinSites > 0, life: ctx, stateSize: work.StateShard}
 	hosts := len(work.Hosts[endpoint.Addr().Site])
 	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
 		group, err := job.Group(ring)
@@ -67,12 +76,19 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 		lead := time.Duration(float64(work.Backward) * (1 - float64(ring+1)/float64(len(work.Shards))))
 		t.shards = append(t.shards, shard{ring, group, lead, make([]byte, size), [2][]byte{touched(size), touched(size)}})
 	}
+	if job.Behind() {
+		t.standBy(nil)
+	}
 	return t, nil
+}
+
+func (t *trainer) gradientsOf(step int) *gradient.Step {
+	return gradient.NewStep(t.format, t.values, len(t.job.Sites()), t.seed, step).Through(t.codec)
 }
 
 func (t *trainer) prepare(step int) {
 	t.step, t.committed = step, false
-	t.gradients = gradient.NewStep(t.format, t.values, len(t.job.Sites()), t.seed, step).Through(t.codec)
+	t.gradients = t.gradientsOf(step)
 	for _, s := range t.shards {
 		t.gradients.Fill(s.src, s.ring, t.job.Rank())
 	}
@@ -85,6 +101,11 @@ func (t *trainer) run(ctx context.Context, entry time.Time, finished *workload.F
 	for !t.committed && ctx.Err() == nil {
 		var err error
 		switch {
+		case t.admitted != nil:
+			err = t.awaitAdmission(ctx)
+		case t.elastic && t.job.Commits() > uint64(t.step): // it was admitted when this step was over
+			finished.Outcome = workload.Excluded
+			return nil
 		case t.job.Commits() > uint64(t.step): // it committed on this host's vote from before a restart
 			err = t.fetch(ctx)
 			t.committed = err == nil
@@ -93,7 +114,10 @@ func (t *trainer) run(ctx context.Context, entry time.Time, finished *workload.F
 		default:
 			err = t.attempt(ctx, entry, finished)
 		}
-		if err != nil && ctx.Err() == nil {
+		if errors.Is(err, braid.ErrExcluded) {
+			t.log.Warn("excluded", "step", t.step)
+			t.standBy(nil)
+		} else if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("step %d: %w", t.step, err)
 		}
 	}
@@ -112,14 +136,18 @@ func (t *trainer) attempt(ctx context.Context, entry time.Time, finished *worklo
 		sleepUntil(ctx, entry.Add(-s.lead))
 		ops[i] = step.AllReduce(ctx, s.group, s.dst[t.step%2], s.src, t.dtype, braid.Sum)
 	}
-	summed := make(chan time.Time, 1)
+	summed, concluded := make(chan time.Time, 1), make(chan struct{})
 	go func() {
+		if t.elastic { // a result that has been seen would keep the step from being run again
+			<-concluded
+		}
 		for _, op := range ops {
 			_ = op.Wait(ctx) // Commit returns the same error
 		}
 		summed <- time.Now()
 	}()
 	err := step.Commit(ctx)
+	close(concluded)
 	var doubt *braid.InDoubtError
 	for errors.As(err, &doubt) && ctx.Err() == nil {
 		t.log.Warn("step in doubt", "step", t.step, "err", err)
@@ -130,11 +158,16 @@ func (t *trainer) attempt(ctx context.Context, entry time.Time, finished *worklo
 	var aborted *braid.AbortedError
 	switch {
 	case err == nil:
-		t.committed, finished.Summed = true, <-summed
+		t.committed, finished.Summed, finished.Members = true, <-summed, step.Members()
+		t.gradients = t.gradients.Among(t.ranksOf(finished.Members))
 	case errors.As(err, &aborted):
 		attempt.Outcome, attempt.Reason = workload.Aborted, err.Error()
+		t.shareState()
 	case errors.As(err, &doubt):
 		attempt.Outcome, attempt.Reason = workload.InDoubt, err.Error()
+		if t.elastic {
+			t.standBy(step)
+		}
 	default:
 		return err
 	}
@@ -167,6 +200,8 @@ func (t *trainer) check(check workload.Check, checked *workload.Checked) {
 	if !t.committed {
 		return
 	}
+	t.shareState()
+	checked.Wrong, t.wrong = append(checked.Wrong, t.wrong...), nil
 	checked.Digests = make(map[int]string, len(t.shards))
 	for _, s := range t.shards {
 		result := s.dst[t.step%2]

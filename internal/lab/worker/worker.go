@@ -40,10 +40,10 @@ func Run(ctx context.Context, nodeFile, socket string, log *slog.Logger) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	commands := make(chan workload.Command, 1)
+	commands := make(chan order, 1)
 	go func() {
 		defer cancel()
-		w.listen(channel, commands)
+		w.listen(ctx, channel, commands)
 	}()
 	for {
 		select {
@@ -76,29 +76,47 @@ type worker struct {
 	reported workload.Counters // as of the last Check
 }
 
-// listen reads commands. A Resend cannot wait for the command in progress.
-func (w *worker) listen(channel *workload.Channel, commands chan<- workload.Command) {
+// order is a command, and a context that ends when the lab no longer waits for its answer.
+type order struct {
+	workload.Command
+	ctx    context.Context
+	giveUp context.CancelFunc
+}
+
+func newOrder(ctx context.Context, command workload.Command) order {
+	ctx, giveUp := context.WithCancel(ctx)
+	return order{command, ctx, giveUp}
+}
+
+// listen reads commands. A Resend or a GiveUp cannot wait for the command in progress.
+func (w *worker) listen(ctx context.Context, channel *workload.Channel, commands chan<- order) {
+	latest := newOrder(ctx, workload.Command{})
 	for {
 		var command workload.Command
 		if channel.Receive(&command) != nil {
 			return
 		}
-		if command.Resend == nil {
-			commands <- command
-		} else if s := w.streamer.Load(); s != nil {
+		switch s := w.streamer.Load(); {
+		case command.GiveUp:
+			latest.giveUp()
+		case command.Resend == nil:
+			latest.giveUp() // it has been answered
+			latest = newOrder(ctx, command)
+			commands <- latest
+		case s != nil:
 			s.resend(*command.Resend)
 		}
 	}
 }
 
-func (w *worker) do(ctx context.Context, command workload.Command) (reply workload.Reply, err error) {
+func (w *worker) do(ctx context.Context, command order) (reply workload.Reply, err error) {
 	switch {
 	case command.Join != nil:
 		err = w.join(ctx, command.Join)
 	case command.Prepare != nil:
 		w.prepare(*command.Prepare)
 	case command.Enter != nil:
-		reply.Finished, err = w.enter(ctx, *command.Enter)
+		reply.Finished, err = w.enter(command.ctx, *command.Enter)
 	case command.Check != nil:
 		reply.Checked = w.check(*command.Check)
 	default:
@@ -114,14 +132,19 @@ func (w *worker) join(ctx context.Context, work *workload.Workload) error {
 	}
 	w.streamer.Store(s)
 	w.backward = work.Backward
+	if len(work.Shards) > 0 {
+		if w.trainer, err = newTrainer(ctx, w.endpoint, work, w.log); err != nil {
+			return err
+		}
+		if w.trainer.admitted != nil {
+			return nil // it has come back to an elastic job, and some other site may be gone for good
+		}
+	}
 	if err := w.endpoint.Ready(ctx); err != nil {
 		return fmt.Errorf("wait for paths: %w", err)
 	}
 	w.log.Info("paths are ready")
-	if len(work.Shards) > 0 {
-		w.trainer, err = newTrainer(ctx, w.endpoint, work, w.log)
-	}
-	return err
+	return nil
 }
 
 func (w *worker) prepare(step int) {
@@ -134,6 +157,12 @@ func (w *worker) prepare(step int) {
 func (w *worker) enter(ctx context.Context, enter workload.Enter) (*workload.Finished, error) {
 	ctx, cancel := context.WithDeadline(ctx, enter.Deadline)
 	defer cancel()
+	if w.sampler != nil {
+		w.sampler.stop() // a host that was excluded had no Check
+	}
+	if w.trainer != nil && (w.trainer.gradients == nil || w.trainer.step != enter.Step) {
+		w.prepare(enter.Step) // it was away when the others did
+	}
 	w.sampler = startSampler(w.endpoint, enter.Start)
 
 	s, finished := w.streamer.Load(), new(workload.Finished)

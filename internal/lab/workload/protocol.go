@@ -9,7 +9,7 @@ import (
 
 // The runner and a worker talk in lines of JSON over a Unix socket, away from
 // the emulated network. The worker says which Host it is. Then every Command
-// but Resend gets one Reply:
+// but Resend and GiveUp gets one Reply:
 //
 //	Join, then for each step: Prepare, Enter, Check
 //
@@ -23,10 +23,12 @@ type Command struct {
 	Enter   *Enter    `json:",omitempty"`
 	Check   *Check    `json:",omitempty"`
 	Resend  *Host     `json:",omitempty"` // this host restarted, and lost its streams
+	GiveUp  bool      `json:",omitempty"` // the elastic job has gone on without this host: answer now
 }
 
 // Enter starts the prepared step. The reply comes when the host has finished it.
 type Enter struct {
+	Step     int
 	At       time.Time // when this host enters; a backward pass comes before
 	Start    time.Time // when the last site does; the origin of samples
 	Deadline time.Time // when to stop retrying
@@ -51,6 +53,7 @@ const (
 	Committed Outcome = "committed"
 	Aborted   Outcome = "aborted"
 	InDoubt   Outcome = "in_doubt"
+	Excluded  Outcome = "excluded"
 )
 
 // Attempt is one try at a step.
@@ -62,7 +65,8 @@ type Attempt struct {
 
 // Finished is the reply to Enter.
 type Finished struct {
-	Outcome  Outcome // of the last attempt; empty without a job
+	Outcome  Outcome  // of the last attempt; empty without a job
+	Members  []string // the sites that it committed among
 	Attempts []Attempt
 	Summed   time.Time            // when the last attempt's operations had all ended, before the commit
 	JobEnd   time.Time            // when the host held the committed result, or gave up

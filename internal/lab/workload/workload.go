@@ -28,6 +28,8 @@ type Workload struct {
 	Schedule     string
 	Reproducible bool
 	Codec        string
+	MinSites     int      // of an elastic job
+	StateShard   int      // bytes of its state in each ring
 	Streams      []Stream // a stream's position is its name
 }
 

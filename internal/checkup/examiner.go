@@ -43,6 +43,8 @@ const (
 	peakLife = 10 * time.Minute
 	// clearWithin is the first answer's round trip when the examiner's own network has no queue.
 	clearWithin = 10 * time.Millisecond
+	// Beyond fitWithin, its own queues differ by enough to make one sibling seem late beside another.
+	fitWithin = 200 * time.Millisecond
 )
 
 // round is one question, put to every node at once.
@@ -58,6 +60,18 @@ type round struct {
 type Question struct {
 	round  uint32
 	chunks int
+}
+
+// AskPatient is Ask, but pads no question to a relay that has yet to answer the last
+// padded one. A very slow network would otherwise fall further behind with each.
+func (q Question) AskPatient(p *Patient, send func(*wire.Frame)) {
+	switch {
+	case p.owesPadded:
+		q.chunks = 0
+	case q.chunks > 0:
+		p.owesPadded, p.paddedRound = true, q.round
+	}
+	q.Ask(send)
 }
 
 // Ask passes the question's frames to send, which keeps them.
@@ -125,6 +139,10 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	doubtful := own.Sick
 	for _, p := range e.patients {
 		e.judgeOverdue(now, p)
+		// An examiner may have been stopped between reading two answers, or have lost or queued a question.
+		if own.Vitals.Stall >= starvedStall || own.Vitals.Loss > accusedLoss || e.first > fitWithin {
+			p.late, p.slow = 0, 0
+		}
 		p.review(now, elapsed, own.Vitals)
 		doubtful = doubtful || p.doubtful(now)
 	}
@@ -187,6 +205,13 @@ func (e *Examiner) HostAnswered(now time.Time, answer wire.Checkup) {
 	}
 }
 
+// Heard records any frame from a sibling, whose answers may be far behind its other frames.
+func (e *Examiner) Heard(now time.Time, id uint8) {
+	if p := e.patient(id); p != nil {
+		p.heard = now
+	}
+}
+
 // RelayAnswered takes a sibling's answer, and reports whether Tick should be called soon.
 func (e *Examiner) RelayAnswered(now time.Time, id uint8, answer wire.Checkup) bool {
 	p, r := e.patient(id), e.round(answer.Round)
@@ -194,7 +219,8 @@ func (e *Examiner) RelayAnswered(now time.Time, id uint8, answer wire.Checkup) b
 		return false
 	}
 	e.HostAnswered(now, answer)
-	p.heard, p.vitals = now, answer.Vitals
+	p.vitals = answer.Vitals
+	p.owesPadded = p.owesPadded && int32(answer.Round-p.paddedRound) < 0
 	e.peak = max(e.peak, answer.Vitals.Rate)
 	if r == nil {
 		return false
@@ -213,8 +239,10 @@ func (e *Examiner) judgeOverdue(now time.Time, p *Patient) {
 	for p.judged != e.latest {
 		r := e.round(p.judged + 1)
 		switch {
-		case r == nil, p.Silent(now):
+		case p.Silent(now):
 			p.judged++
+		case r == nil: // nobody answered, so the trouble is at this end
+			p.late, p.slow, p.judged = 0, 0, p.judged+1
 		case r.answered && now.Sub(r.sent) > p.allowed(r, e.peak):
 			p.judge(r, true)
 		default:

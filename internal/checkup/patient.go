@@ -49,6 +49,8 @@ type Patient struct {
 
 	late, slow   float64 // the shares of small and of padded answers that were late
 	failedPadded bool
+	owesPadded   bool // the answer to paddedRound
+	paddedRound  uint32
 	// delays is the least by which its answers trailed the quickest, in this second and the last.
 	delays   [2]time.Duration
 	delaysAt time.Time
@@ -68,7 +70,7 @@ func (p *Patient) Accused() bool { return p.accused }
 // Complaint returns what to tell an operator, or "".
 func (p *Patient) Complaint() string { return p.complaint }
 
-// Silent reports whether the relay has stopped answering altogether.
+// Silent reports whether the relay has stopped speaking altogether.
 func (p *Patient) Silent(now time.Time) bool { return now.Sub(p.heard) > silentAfter }
 
 func (p *Patient) doubtful(now time.Time) bool {
@@ -111,10 +113,6 @@ func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vit
 	if p.Silent(now) {
 		*p = Patient{ID: p.ID, heard: p.heard, judged: p.judged}
 		return
-	}
-	// An examiner may have been stopped between reading two answers, or have lost the question.
-	if examiner.Stall >= starvedStall || examiner.Loss > accusedLoss {
-		p.late, p.slow = 0, 0
 	}
 	if !p.ill(examiner) {
 		p.evidence = max(p.evidence-elapsed/2, 0)

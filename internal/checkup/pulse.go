@@ -19,6 +19,8 @@ const (
 	lossLife    = 4 * time.Second
 	leastResent = 2
 	lossStale   = 2 * time.Second
+	// mendTime is the longest that TCP waits to resend, before a LAN connection is given up.
+	mendTime = 4 * time.Second
 	// sampleEvery is long enough for a rate to mean something.
 	sampleEvery = 100 * time.Millisecond
 )
@@ -27,6 +29,7 @@ const (
 type Pulse struct {
 	vitals            wire.Vitals
 	sampled, resentAt time.Time
+	mendedAt          time.Time
 	forwarded         uint64
 	peers             []peerTally
 }
@@ -52,9 +55,13 @@ type peerTally struct {
 	fresh             float64 // delivered since the last sample
 }
 
+// CutOff says that the relay hears nobody. What it resends for that, now and as its
+// connections come back one by one, is no sign of a lossy network.
+func (p *Pulse) CutOff(now time.Time) { p.peers, p.mendedAt = p.peers[:0], now.Add(mendTime) }
+
 // Count takes what became of the packets sent on one connection since the last Sample.
 func (p *Pulse) Count(now time.Time, peer mesh.Subject, delivered, resent int) {
-	if delivered == 0 {
+	if delivered == 0 || now.Before(p.mendedAt) {
 		return // an outage has packets resent, and none delivered
 	}
 	i := slices.IndexFunc(p.peers, func(t peerTally) bool { return t.peer == peer })

@@ -11,6 +11,9 @@ import (
 	"github.com/braid-net/braid/internal/wire"
 )
 
+// cutOffAfter is longer than a site at rest leaves a relay alone.
+const cutOffAfter = uplink.IdlePeriod * 3 / 2
+
 // healthState is the relay's part in finding sick machines: see package checkup.
 type healthState struct {
 	examiner checkup.Examiner
@@ -60,9 +63,9 @@ func (r *Relay) nextSiblings() []uint8 {
 func (r *Relay) ask(now time.Time, question checkup.Question) {
 	patients := r.health.examiner.Patients()
 	for _, p := range patients {
-		// One that has fallen silent is asked again when it is heard from in any other way.
+		// One that has fallen silent is asked again from its next heartbeat.
 		if sibling := r.siblings.Relay(p.ID); sibling.Alive() || !p.Silent(now) {
-			question.Ask(func(f *wire.Frame) { sibling.Send(now, f) })
+			question.AskPatient(p, func(f *wire.Frame) { sibling.Send(now, f) })
 		}
 	}
 	if host := r.yardstick(); host != nil && len(patients) > 0 {
@@ -151,6 +154,9 @@ func (r *Relay) followVerdict(now time.Time) {
 
 func (r *Relay) takePulse(now time.Time) {
 	h := &r.health
+	if now.Sub(r.site.heard) > cutOffAfter {
+		h.pulse.CutOff(now)
+	}
 	for _, sibling := range r.siblings.Relays() {
 		delivered, resent := uplink.TakeLosses(sibling.Port())
 		h.pulse.Count(now, mesh.RelaySubject(r.cfg.Site, sibling.ID), delivered, resent)

@@ -79,6 +79,7 @@ func (r *Relay) AttachSibling(now time.Time, id uint8, port uplink.Port) {
 // FromSibling takes a frame that came back on a connection to a sibling.
 func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 	r.site.heard = now
+	r.health.examiner.Heard(now, id)
 	err := f.Validate()
 	if err == nil {
 		err = r.siblings.Heard(now, id, f)

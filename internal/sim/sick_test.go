@@ -132,6 +132,18 @@ func TestTroubleThatSparesTheLANIsFoundOnTheLanes(t *testing.T) {
 	}
 }
 
+// Its answers used to fall so far behind that it passed for dead, and went on leading its site.
+func TestALeadTooSlowEvenForItsCheckupsIsReplaced(t *testing.T) {
+	s := begin(t, cluster(6, 2, 1))
+	job := s.train(100<<10, training{})
+	s.commits(job, 1)
+	m := s.relayAt[0][0]
+	s.slow(m, 100e3)
+	s.wait(namedWithin)
+	s.watch(namedWithin, func() { s.expect(slices.Equal(s.shunned(), []*machine{m}), "shunned: %v", s.shunned()) })
+	s.commits(job, 3)
+}
+
 func TestTheLeastSickRelayIsUsed(t *testing.T) {
 	s := begin(t, cluster(2, 3, 1))
 	job := s.train(1<<20, training{compute: time.Second})

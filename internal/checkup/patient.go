@@ -60,6 +60,7 @@ type Patient struct {
 	illAt     time.Time     // when it last had a symptom
 	evidence  time.Duration // how long it has had them, less half of the time without
 	showing   symptom
+	saidAt    time.Time
 	showingAt time.Time
 	complaint string // once evidence has reached confirmAfter
 }
@@ -133,13 +134,27 @@ func (p *Patient) review(now time.Time, elapsed time.Duration, examiner wire.Vit
 	}
 	p.accused, p.illAt = true, now
 	p.evidence = min(p.evidence+min(elapsed, 2*closeEvery), confirmAfter)
-	// The signs of one illness fade at different rates, and for a moment look like another's.
 	if latest := p.symptom(); latest != p.showing {
 		p.showing, p.showingAt = latest, now
 	}
-	if p.evidence == confirmAfter && p.showing != vague && now.Sub(p.showingAt) >= steadyFor {
-		p.complaint = p.describe()
+	if p.evidence == confirmAfter && p.worthSaying(now) {
+		p.complaint, p.saidAt = p.describe(), now
 	}
+}
+
+// worthSaying is slow to change a complaint, since the signs of one illness fade at different rates
+// and for a moment look like another's. Any process on a crowded machine is starved now and then.
+func (p *Patient) worthSaying(now time.Time) bool {
+	steady := now.Sub(p.showingAt)
+	switch {
+	case p.showing == vague:
+		return false
+	case p.complaint != "":
+		return steady >= confirmAfter && now.Sub(p.saidAt) >= confirmAfter
+	case p.showing == starved:
+		return steady >= confirmAfter
+	}
+	return steady >= steadyFor
 }
 
 // ill asks only half as much of a relay that is accused already.

@@ -236,6 +236,9 @@ func (r *Relay) sendPlan(now time.Time, c *Client) {
 
 // Noticed records what the link from a site has just done to packets.
 func (r *Relay) Noticed(now time.Time, from mesh.Site, mishaps mesh.Mishaps) {
+	if len(r.site.rows[from].Sick) > 0 {
+		return // a late relay's packets overtake each other as it recovers, and the link is innocent
+	}
 	o := r.outlets[from]
 	if now.Sub(o.mishapAt) >= mishapLife {
 		o.mishaps = 0

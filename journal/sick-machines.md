@@ -38,6 +38,10 @@ about 3 s, the step in which a fault began and the next took 12.2 and 3.5 s (5% 
   for 10 to 15 ms where it was 0.02, and with a window of 5 packets paced to 27 to 40 Mbit/s. Checkups are now acknowledged at once.
 - **Views went round in a circle.** While the lead moves, two relays may each report to the other. The simulator showed it as 150 seeds taking over 120 CPU-seconds instead of 14.
 - **A late lead took its siblings for dead,** since its questions were late too, and so dropped their accusations and led again.
+- **A lead at 200 kB/s was never replaced** (2 of 20,000 simulated runs hung). Padding piled up on its connection until its answers were so far apart that it passed for dead, which
+  ends an accusation, while its hosts still heard it, a minute late. Any frame now counts as life, and a relay is sent no padding until it has answered the last.
+- **The soak raised two false alarms,** on a machine with a load of 100 on 32 cores. A relay that had been isolated "lost 1.7%" as its connections came back, so
+  a relay now counts no loss for 4 s after it was cut off. Another was "starved", and that must now hold unbroken for 3 s.
 - **Loss and slowness cannot always be told apart:** a slow card overflows, and 5% of loss slows TCP. Where both show, the diagnosis says both.
 
 ## A slow host

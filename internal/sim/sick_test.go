@@ -27,6 +27,15 @@ func (s *script) named() (texts []string) {
 	return texts
 }
 
+// beginLong is begin, for the tests that need half a minute of traffic.
+func beginLong(t *testing.T, cfg config) *script {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
+	return begin(t, cfg)
+}
+
 // watch lets time pass, and checks something all the while.
 func (s *script) watch(d time.Duration, check func()) {
 	s.t.Helper()
@@ -89,7 +98,7 @@ func TestASickRelayIsAvoidedAndNamedUntilItRecovers(t *testing.T) {
 		}{{4, 0, false}, {3, 1, false}, {2, 0, false}, {2, 1, true}, {6, 0, true}} {
 			t.Run(fmt.Sprintf("%s/%+v", illness.name, c), func(t *testing.T) {
 				t.Parallel()
-				s := begin(t, cluster(3, c.relays, 1))
+				s := beginLong(t, cluster(3, c.relays, 1))
 				if !c.idle {
 					s.commits(s.train(1<<20, training{compute: time.Second}), 1)
 				}
@@ -117,7 +126,7 @@ func TestTroubleThatSparesTheLANIsFoundOnTheLanes(t *testing.T) {
 		}
 		t.Run(illness.name, func(t *testing.T) {
 			t.Parallel()
-			s := begin(t, cluster(4, 2, 1))
+			s := beginLong(t, cluster(4, 2, 1))
 			s.commits(s.train(2<<20, training{}), 1)
 			// Of two relays, one carries two of the three trunks.
 			m := slices.MaxFunc(s.relayAt[0], func(a, b *machine) int { return cmp.Compare(sent(a), sent(b)) })
@@ -134,7 +143,7 @@ func TestTroubleThatSparesTheLANIsFoundOnTheLanes(t *testing.T) {
 
 // Its answers used to fall so far behind that it passed for dead, and went on leading its site.
 func TestALeadTooSlowEvenForItsCheckupsIsReplaced(t *testing.T) {
-	s := begin(t, cluster(6, 2, 1))
+	s := beginLong(t, cluster(6, 2, 1))
 	job := s.train(100<<10, training{})
 	s.commits(job, 1)
 	m := s.relayAt[0][0]
@@ -145,7 +154,7 @@ func TestALeadTooSlowEvenForItsCheckupsIsReplaced(t *testing.T) {
 }
 
 func TestTheLeastSickRelayIsUsed(t *testing.T) {
-	s := begin(t, cluster(2, 3, 1))
+	s := beginLong(t, cluster(2, 3, 1))
 	job := s.train(1<<20, training{compute: time.Second})
 	for id, loss := range []float64{0.08, 0.01, 0.08} {
 		s.loseAt(s.relayAt[0][id], loss)
@@ -157,7 +166,7 @@ func TestTheLeastSickRelayIsUsed(t *testing.T) {
 }
 
 func TestASickRelayThatIsTheOnlyWayIsUsed(t *testing.T) {
-	s := begin(t, cluster(2, 2, 1))
+	s := beginLong(t, cluster(2, 2, 1))
 	job := s.train(100<<10, training{compute: time.Second})
 	s.delayAt(s.relayAt[0][0], 100*time.Millisecond)
 	s.narrow(s.relayAt[0][0], s.relayAt[1][1])
@@ -169,7 +178,7 @@ func TestASickRelayThatIsTheOnlyWayIsUsed(t *testing.T) {
 func TestALoneRelayLeavesASickPartner(t *testing.T) {
 	cfg := cluster(2, 2, 1)
 	cfg.relays[1] = 1
-	s := begin(t, cfg)
+	s := beginLong(t, cfg)
 	s.delayAt(s.relayAt[0][0], 300*time.Millisecond)
 	s.diagnosed(s.relayAt[0][0], "later")
 	partner := s.relayAt[1][0].process.relay.pairings[0].partner
@@ -177,7 +186,7 @@ func TestALoneRelayLeavesASickPartner(t *testing.T) {
 }
 
 func TestARelayThatKeepsRelapsingIsKeptOut(t *testing.T) {
-	s := begin(t, cluster(2, 3, 1))
+	s := beginLong(t, cluster(2, 3, 1))
 	s.train(1<<20, training{})
 	m, returns := s.relayAt[0][1], 0
 	for end := s.now + time.Minute; s.now < end; returns++ {
@@ -205,7 +214,7 @@ func TestWhatIsNotAMachinesFaultCondemnsNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := begin(t, cluster(3, 3, 2))
+			s := beginLong(t, cluster(3, 3, 2))
 			s.commits(s.train(1<<20, training{compute: time.Second}), 1)
 			trouble(s)
 			s.wait(2 * time.Second) // a relay that falls silent is avoided, until it is known to be out of reach
@@ -217,7 +226,7 @@ func TestWhatIsNotAMachinesFaultCondemnsNone(t *testing.T) {
 }
 
 func TestASlowHostIsNamedAndSentNothingTwice(t *testing.T) {
-	s := begin(t, cluster(4, 2, 2))
+	s := beginLong(t, cluster(4, 2, 2))
 	job := s.train(4<<20, training{compute: time.Second})
 	s.commits(job, 1)
 	m, before := s.hostAt[1][1], s.stats()

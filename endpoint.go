@@ -86,7 +86,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	c, site := node.Cluster, node.SiteID()
 	e := &Endpoint{node: node, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
-		Multipath: c.Paths != config.PathsDirect, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
+		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
 	e.core.Uplink.Revision = c.Revision
 	e.core.Collectives.Clock = time.Now
 	e.driver = drive.New(e.core, e.core.Flush)
@@ -103,6 +103,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	relays := lan.Dial(e.closed, node, book, lan.Handler{
 		Attach: func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
 		Receive: func(id uint8, f *wire.Frame) {
+			f.Verify()
 			e.core.FromRelay(e.driver.Lock(), id, f)
 			e.driver.Unlock()
 		},

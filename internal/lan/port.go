@@ -63,11 +63,14 @@ func (p *Port) Send(f *wire.Frame) bool {
 		return false
 	}
 	p.queues[q].Push(queued{f, time.Now()})
-	p.memory[q] += cap(f.B)
+	p.memory[q] += weight(f)
 	processMemory.Add(int64(cap(f.B)))
 	p.wake.Raise()
 	return true
 }
+
+// weight is what a frame counts for in its port's queue. What is lent costs the process nothing, but still takes time to write.
+func weight(f *wire.Frame) int { return max(cap(f.B), f.Size()) }
 
 // take appends the next frames to write.
 func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
@@ -77,9 +80,9 @@ func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 	for q := range p.queues {
 		for p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed) {
 			f := p.queues[q].Pop().frame
-			p.memory[q] -= cap(f.B)
+			p.memory[q] -= weight(f)
 			processMemory.Add(-int64(cap(f.B)))
-			batch, bytes = append(batch, f), bytes+len(f.B)
+			batch, bytes = append(batch, f), bytes+f.Size()
 		}
 	}
 	return batch

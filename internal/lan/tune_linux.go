@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/secure"
 )
 
 // maxUnsent is the most that the kernel holds for a connection beyond what is in flight.
@@ -12,17 +14,11 @@ import (
 const maxUnsent = 128 << 10
 
 // tune makes the kernel end a connection whose writes have gone unacknowledged for failAfter.
-//
-// It also asks for congestion control that yields to loss. A host has a connection to every
-// relay, and under BBR, which does not yield, they overflow its own queue together.
 func tune(conn net.Conn, failAfter time.Duration) {
 	control(conn, func(fd int) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(failAfter.Milliseconds()))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
-		now, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-		if now == "bbr" && unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
-			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // which needs no privilege
-		}
+		secure.Yield(fd) // in case it came from a dialer or a listener that had not
 	})
 }
 

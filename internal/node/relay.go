@@ -56,7 +56,7 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	}
 	r := &Relay{node: node, site: node.SiteID(), log: log, book: contact.NewBook(node, log)}
 	var err error
-	if r.listener, err = net.Listen("tcp", node.Listen); err != nil {
+	if r.listener, err = secure.Listen(node.Listen); err != nil {
 		return nil, fmt.Errorf("%v: %w", node.Identity, err)
 	}
 	if r.packets, err = udp.Listen(r.listener.Addr().String()); err != nil {

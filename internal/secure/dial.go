@@ -94,13 +94,13 @@ func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) 
 
 func (c Call) attempt(ctx context.Context, segment int, hung func()) (*Conn, error) {
 	began := time.Now()
-	raw, err := limitSegments(c.Dialer, segment).DialContext(ctx, "tcp", c.Addr)
+	raw, err := c.dialer(segment).DialContext(ctx, "tcp", c.Addr)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", c.To, err)
 	}
 	hanging := time.AfterFunc(hangTime+4*time.Since(began), hung)
 	defer hanging.Stop()
-	conn := &Conn{Peer: c.To, Purpose: c.Purpose, socket: newSocket(raw)}
+	conn := &Conn{Peer: c.To, Purpose: c.Purpose, socket: newSocket(raw), out: records{fromClient: true}}
 	conn.tls = tls.Client(conn.socket, tune(c.From.Credentials.Client(c.To)))
 	if err := conn.handshake(ctx, func() error { return conn.greet(c.From) }); err != nil {
 		return nil, fmt.Errorf("connect to %v at %s: %w", c.To, c.Addr, err)
@@ -108,12 +108,14 @@ func (c Call) attempt(ctx context.Context, segment int, hung func()) (*Conn, err
 	return conn, nil
 }
 
-func limitSegments(dialer Dialer, segment int) Dialer {
-	if dialer != nil {
-		return dialer
+func (c Call) dialer(segment int) Dialer {
+	if c.Dialer != nil {
+		return c.Dialer
 	}
-	if segment == fullSegment {
-		return new(net.Dialer)
-	}
-	return &net.Dialer{Control: segmentLimit(segment)}
+	return &net.Dialer{Control: prepare(segment, c.Purpose == Attach)}
+}
+
+// Listen returns a relay's listener. Its connections yield to loss, as those that attach to it do.
+func Listen(addr string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: prepare(fullSegment, true)}).Listen(context.Background(), "tcp", addr)
 }

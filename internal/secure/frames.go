@@ -1,70 +1,69 @@
 package secure
 
 import (
-	"bufio"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
-	"net"
+	"slices"
 	"sync"
 
-	"github.com/braid-net/braid/internal/rawio"
 	"github.com/braid-net/braid/internal/wire"
 )
 
-// socket turns TLS's many 16 kB records into few system calls.
-type socket struct {
-	net.Conn
-	reader *bufio.Reader
-	writer io.Writer
-
-	mu    sync.Mutex // TLS also writes while it reads, to answer a key update
-	batch *[]byte    // not nil while writes are held back
-}
-
+// After its handshake, each direction of a connection carries either bytes, through
+// TLS, or frames. TLS would cut a frame into four records and copy each twice on the way out and
+// three times on the way in. So a frame is one record of our own, under a key that TLS exports:
+//
+//	length (2) | sealed frame | tag (16)
+//
+// As in TLS, the nonce is the record's number, which is not sent. A record that is
+// altered, lost, repeated or moved fails to open, and that ends the connection.
 const (
-	readBuffer = 96 << 10
+	lengthSize     = 2
+	recordOverhead = lengthSize + 16
+
+	keyLabel = "EXPORTER-braid-frames"
+	keySize  = 16
+	// A key seals 2^epochBits records: at most 2^32 blocks, well within the 2^34.5 that RFC 8446 allows AES-GCM.
+	epochBits = 20
+
 	// MaxBatch is how many bytes of frames are worth writing at once.
 	MaxBatch = 192 << 10
 )
 
-var batches = sync.Pool{New: func() any { return new([]byte) }}
+var errRecord = errors.New("a frame's record is not authentic")
 
-func newSocket(c net.Conn) *socket {
-	var stream io.ReadWriter = c
-	if tcp, ok := c.(*net.TCPConn); ok {
-		if raw, err := rawio.New(tcp); err == nil {
-			stream = raw
+// records numbers one direction's records, and has their key.
+type records struct {
+	fromClient bool
+	number     uint64
+	aead       cipher.AEAD
+	nonce      [12]byte
+}
+
+// advance makes the nonce and the key those of the next record.
+func (r *records) advance(c *Conn) error {
+	if r.number%(1<<epochBits) == 0 {
+		context := binary.BigEndian.AppendUint64(wire.AppendBool(nil, r.fromClient), r.number>>epochBits)
+		key, err := c.Key(keyLabel, context, keySize)
+		if err != nil {
+			return fmt.Errorf("export a key for frames: %w", err)
+		}
+		block, err := aes.NewCipher(key)
+		if err != nil {
+			return err
+		}
+		r.aead, err = cipher.NewGCM(block)
+		if err != nil {
+			return err
 		}
 	}
-	return &socket{Conn: c, reader: bufio.NewReaderSize(stream, readBuffer), writer: stream}
-}
-
-func (s *socket) Read(p []byte) (int, error) { return s.reader.Read(p) }
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.batch == nil {
-		return s.writer.Write(p)
-	}
-	*s.batch = append(*s.batch, p...)
-	return len(p), nil
-}
-
-func (s *socket) hold() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.batch = batches.Get().(*[]byte)
-}
-
-func (s *socket) flush() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, err := s.writer.Write(*s.batch)
-	*s.batch = (*s.batch)[:0]
-	batches.Put(s.batch)
-	s.batch = nil
-	return err
+	binary.BigEndian.PutUint64(r.nonce[4:], r.number)
+	r.number++
+	return nil
 }
 
 func (c *Conn) Read(p []byte) (int, error)  { return c.tls.Read(p) }
@@ -76,32 +75,47 @@ func (c *Conn) ReadByte() (byte, error) {
 	return c.one[0], err
 }
 
-// ReadFrame returns the next frame, which has not been validated.
-func (c *Conn) ReadFrame() (*wire.Frame, error) { return wire.ReadFrame(c) }
+// ReadFrame returns the next frame, which has not been validated. After an error the connection is of no more use.
+func (c *Conn) ReadFrame() (*wire.Frame, error) {
+	length, err := c.socket.peek(lengthSize)
+	if err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint16(length))
+	record, err := c.socket.peek(recordOverhead + size)
+	if err != nil {
+		return nil, err
+	}
+	c.socket.start += len(record)
+	err = c.in.advance(c)
+	if err != nil {
+		return nil, err
+	}
+	f := wire.Alloc(size)
+	_, err = c.in.aead.Open(f.B[:0], c.in.nonce[:], record[lengthSize:], nil)
+	if err != nil {
+		f.Release()
+		return nil, errRecord
+	}
+	return f, nil
+}
 
-// WriteFrames writes frames, each after its length, in one system call. It borrows them.
+var batches = sync.Pool{New: func() any { return new([]byte) }}
+
+// WriteFrames writes frames in one system call. It borrows them.
 func (c *Conn) WriteFrames(frames ...*wire.Frame) error {
-	const worthCopying = 2 << 10
-	c.socket.hold()
-	var err error
-	write := func(b []byte) {
-		if err == nil && len(b) > 0 {
-			_, err = c.tls.Write(b)
-		}
-	}
+	pooled := batches.Get().(*[]byte)
+	defer batches.Put(pooled)
+	batch := (*pooled)[:0]
 	for _, f := range frames {
-		if c.small = binary.BigEndian.AppendUint16(c.small, uint16(len(f.B))); len(f.B) <= worthCopying {
-			c.small = append(c.small, f.B...)
-			continue
+		err := c.out.advance(c)
+		if err != nil {
+			return err
 		}
-		write(c.small)
-		write(f.B)
-		c.small = c.small[:0]
+		batch = binary.BigEndian.AppendUint16(slices.Grow(batch, recordOverhead+f.Size()), uint16(f.Size()))
+		batch = c.out.aead.Seal(batch, c.out.nonce[:], f.Bytes(batch[len(batch):]), nil)
 	}
-	write(c.small)
-	c.small = c.small[:0]
-	if flushed := c.socket.flush(); err == nil {
-		err = flushed
-	}
+	*pooled = batch
+	_, err := c.socket.Write(batch)
 	return err
 }

@@ -4,7 +4,8 @@
 // After the TLS handshake the client sends the lowest and highest versions that
 // it speaks, and its purpose, a byte each. The server answers with its own
 // lowest and highest. They then speak the highest that they share. Each also
-// says how its cluster file numbers the sites (hello.go).
+// says how its cluster file numbers the sites (hello.go). Frames are then
+// sealed in records of our own (frames.go).
 package secure
 
 import (
@@ -56,18 +57,18 @@ type Conn struct {
 	// Narrowed is the limit on segments, if the first choice of one hung.
 	Narrowed int
 
-	tls    *tls.Conn
-	state  tls.ConnectionState
-	socket *socket
-	one    [1]byte
-	small  []byte // frames waiting to share a record
+	tls     *tls.Conn
+	state   tls.ConnectionState
+	socket  *socket
+	one     [1]byte
+	in, out records
 }
 
 // Accept takes a connection from a listener, and closes it unless admit agrees.
 func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
 	defer cancel()
-	c := &Conn{socket: newSocket(raw)}
+	c := &Conn{socket: newSocket(raw), in: records{fromClient: true}}
 	c.tls = tls.Server(c.socket, tune(node.Credentials.Server()))
 	if err := c.handshake(ctx, func() error { return c.answer(node, admit) }); err != nil {
 		return nil, fmt.Errorf("connection from %v: %w", raw.RemoteAddr(), err)
@@ -75,6 +76,7 @@ func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki
 	return c, nil
 }
 
+// tune keeps a hello in one record, so that it fills a segment.
 func tune(cfg *tls.Config) *tls.Config {
 	cfg = cfg.Clone()
 	cfg.DynamicRecordSizingDisabled = true

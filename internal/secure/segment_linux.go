@@ -7,12 +7,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// segmentLimit returns a net.Dialer's Control. The limit must be set before the SYN, which announces it.
-func segmentLimit(size int) func(_, _ string, raw syscall.RawConn) error {
+// prepare returns the Control of a dialer or a listener. A limit on segments must be set before the SYN, which announces it.
+func prepare(segment int, yielding bool) func(_, _ string, raw syscall.RawConn) error {
 	return func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, size) // a kernel that refuses may not need it
+			if segment != fullSegment {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment) // a kernel that refuses may not need it
+			}
+			if yielding {
+				Yield(int(fd))
+			}
 		})
+	}
+}
+
+// Yield asks for congestion control that yields to loss. A host has a connection to every
+// relay, and under BBR, which does not yield, they overflow its own queue together.
+//
+// It is best done before connecting: BBR turns the kernel's pacing on, and nothing turns it off again.
+func Yield(fd int) {
+	now, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if now != "bbr" {
+		return
+	}
+	err := unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	if err != nil {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // which needs no privilege
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Elsewhere segments are left to the kernel. macOS finds black holes by itself.
 
-func segmentLimit(int) func(_, _ string, raw syscall.RawConn) error { return nil }
+func prepare(int, bool) func(_, _ string, raw syscall.RawConn) error { return nil }
 
 func segmentOf(net.Conn) int { return 0 }
 

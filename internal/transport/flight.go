@@ -12,6 +12,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// maxFlights is how many of a message's transmissions can still be acknowledged.
 	maxFlights = 8
+	// A body shorter than leastLent costs less to copy than to lend.
+	leastLent = 1 << 10
 )
 
 // flight is one transmission of a message. Each has a number of its own, so an
@@ -24,6 +26,7 @@ type flight struct {
 	jammed  bool // its path already was, when it was sent
 	shunned bool // and so its first lane
 	landed  bool // acknowledged, or given up on
+	loan    wire.Loan
 }
 
 // delay is a message that was turned away, and waits before it tries again.
@@ -46,7 +49,7 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.R
 		h.Flags = wire.Urgent
 	}
 	if len(m.numbers) == maxFlights {
-		delete(t.flights, m.numbers[0])
+		t.forget(m.numbers[0])
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
 	t.counter++
@@ -56,10 +59,22 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.R
 	if m.Class != wire.Control {
 		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
 	}
+	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
-	relay.Send(now, wire.Seal(h,
-		wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}, m.Body))
+	if t.cfg.Lend && len(m.Body) >= leastLent {
+		relay.Send(now, wire.Lend(h, packet, m.Body, &f.loan))
+	} else {
+		relay.Send(now, wire.Seal(h, packet, m.Body))
+	}
 	t.TickBy(now.Add(busyTick))
+}
+
+// forget ends a flight's use of its message's body, and ignores its acknowledgement from now on.
+func (t *Transport) forget(number uint64) {
+	if f := t.flights[number]; f != nil {
+		f.loan.Recall()
+		delete(t.flights, number)
+	}
 }
 
 // land takes a flight out of its path's window, and reports whether it was still in it.

@@ -130,6 +130,8 @@ type Config struct {
 	Relays    []uint8
 	Multipath bool
 	Rand      *rand.Rand // must differ from one start to the next
+	// Lend leaves the copying and hashing of long bodies to the ports, which must read frames by wire.Frame.Bytes.
+	Lend bool
 }
 
 // Stats are a transport's counters.
@@ -240,7 +242,7 @@ func (t *Transport) Cancel(m *Message) {
 	for _, n := range m.numbers {
 		if f := t.flights[n]; f != nil {
 			t.land(f)
-			delete(t.flights, n)
+			t.forget(n)
 		}
 	}
 	m.numbers = nil

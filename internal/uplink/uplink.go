@@ -72,7 +72,7 @@ func (r *Relay) Send(now time.Time, f *wire.Frame) bool {
 	if f.Class() != wire.Control && !f.Arrived() {
 		counter = &r.sent[f.Site(f.Hop()+1)][f.Class()]
 	}
-	size := uint32(len(f.B))
+	size := uint32(f.Size())
 	if r.port == nil || !r.port.Send(f) {
 		f.Release()
 		return false

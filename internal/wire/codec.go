@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"io"
 	"math"
 	"time"
 
@@ -154,29 +153,4 @@ func AppendSites(b []byte, sites []mesh.Site) []byte {
 		b = append(b, byte(s))
 	}
 	return b
-}
-
-// ByteStream is a buffered connection, such as a bufio.Reader.
-type ByteStream interface {
-	io.Reader
-	io.ByteReader
-}
-
-// ReadFrame reads one frame, preceded by its 16-bit length, from a connection.
-// The frame has not been validated.
-func ReadFrame(r ByteStream) (*Frame, error) {
-	high, err := r.ReadByte()
-	if err != nil {
-		return nil, err
-	}
-	low, err := r.ReadByte()
-	if err != nil {
-		return nil, err
-	}
-	f := Alloc(int(high)<<8 | int(low))
-	if _, err := io.ReadFull(r, f.B); err != nil {
-		f.Release()
-		return nil, err
-	}
-	return f, nil
 }

@@ -15,8 +15,8 @@ import (
 
 // The versions of the wire protocol that this build speaks.
 const (
-	OldestVersion = 4
-	Version       = 4
+	OldestVersion = 5
+	Version       = 5
 )
 
 const (
@@ -90,6 +90,9 @@ const (
 type Frame struct {
 	B      []byte
 	pooled bool
+	sound  bool  // see Verify
+	loan   *Loan // see Lend
+	lent   int   // the bytes that are not in B
 }
 
 var (
@@ -104,12 +107,16 @@ func Alloc(n int) *Frame {
 		pool = &smallPool
 	}
 	f := pool.Get().(*Frame)
-	f.B, f.pooled = f.B[:n], false
+	*f = Frame{B: f.B[:n]}
 	return f
 }
 
 // Release returns the buffer to its pool. It accepts nil.
 func (f *Frame) Release() {
+	if f != nil && f.loan != nil {
+		f.loan.end(nil)
+		f.loan = nil
+	}
 	switch {
 	case f == nil:
 	case f.pooled:

@@ -34,17 +34,36 @@ const (
 
 // Seal returns a frame holding p, with tail appended to its payload.
 func Seal(h Header, p Packet, tail []byte) *Frame {
+	f := unsealed(h, p, len(tail))
+	f.B = append(f.B, tail...)
+	f.seal()
+	return f
+}
+
+// unsealed returns a frame holding p, with no check yet and with room to append size bytes.
+func unsealed(h Header, p Packet, size int) *Frame {
 	h.Kind = KindPacket
-	f := New(h, packetHeader+len(p.Payload)+len(tail))
+	f := New(h, packetHeader+len(p.Payload)+size)
 	b := f.B[:len(f.B)+checkSize]
 	b = binary.BigEndian.AppendUint64(b, p.From)
 	b = binary.BigEndian.AppendUint64(b, p.To)
 	b = binary.BigEndian.AppendUint64(b, p.Number)
-	f.B = append(append(append(b, p.Type), p.Payload...), tail...)
-	sum := f.check()
-	copy(f.Body(), sum[:])
+	f.B = append(append(b, p.Type), p.Payload...)
 	return f
 }
+
+func (f *Frame) seal() {
+	sum := f.check()
+	copy(f.Body(), sum[:])
+}
+
+// Verify does Open's hashing ahead of time, so that a host can do it outside its lock.
+// It takes any frame, which must not change afterwards.
+func (f *Frame) Verify() {
+	f.sound = f.Validate() == nil && f.Kind() == KindPacket && len(f.Body()) >= packetHeader && f.intact()
+}
+
+func (f *Frame) intact() bool { return f.check() == [checkSize]byte(f.Body()) }
 
 // Open verifies a frame of KindPacket. The payload aliases the frame.
 func Open(f *Frame) (Packet, error) {
@@ -52,7 +71,7 @@ func Open(f *Frame) (Packet, error) {
 	if len(body) < packetHeader {
 		return Packet{}, ErrMalformed
 	}
-	if f.check() != [checkSize]byte(body) && !plant.On(plant.UncheckedBitFlip) {
+	if !f.sound && !f.intact() && !plant.On(plant.UncheckedBitFlip) {
 		return Packet{}, ErrCheck
 	}
 	r := NewReader(body[checkSize:])

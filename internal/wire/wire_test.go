@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bufio"
 	"bytes"
 	"reflect"
 	"slices"
@@ -125,31 +124,43 @@ func samplePacket() *Frame {
 		Packet{From: 5, To: 6, Number: 7, Type: 8, Payload: []byte("head")}, []byte(" and tail"))
 }
 
-// FuzzFrame reads a connection, and uses every accessor on each frame that validates.
+// FuzzFrame uses every accessor on a frame that validates.
 func FuzzFrame(f *testing.F) {
-	packet := samplePacket().B
-	f.Add(append([]byte{0, byte(len(packet))}, packet...))
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		for r := bufio.NewReader(bytes.NewReader(stream)); ; {
-			frame, err := ReadFrame(r)
-			if err != nil {
-				return
-			}
-			if frame.Validate() == nil && frame.Sites() > 0 {
-				_, _ = Open(frame)
-				if frame.AddWait(time.Hour); !frame.Arrived() {
-					frame.Advance()
-				}
-				if frame.Validate() != nil {
-					t.Fatal("a frame was spoilt on its way")
-				}
-				if b := frame.Bounce(); b != nil && (b.Validate() != nil || b.Dest() != frame.Source()) {
-					t.Fatalf("a bad bounce: %x", b.B)
-				}
-			}
-			frame.Release()
+	f.Add(samplePacket().B)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		frame := &Frame{B: bytes.Clone(b)}
+		frame.Verify()
+		if frame.Validate() != nil || frame.Sites() == 0 {
+			return
+		}
+		_, _ = Open(frame)
+		frame.AddWait(time.Hour)
+		if !frame.Arrived() {
+			frame.Advance()
+		}
+		if frame.Validate() != nil {
+			t.Fatal("a frame was spoilt on its way")
+		}
+		if b := frame.Bounce(); b != nil && (b.Validate() != nil || b.Dest() != frame.Source()) {
+			t.Fatalf("a bad bounce: %x", b.B)
 		}
 	})
+}
+
+func TestALentFrameIsWhatASealedOneWouldHaveBeen(t *testing.T) {
+	h, p := Header{Class: Bulk, Source: 3, Dest: 4, Route: []mesh.Site{2, 1}}, Packet{From: 5, Number: 7, Payload: []byte("head")}
+	for _, recalled := range []bool{false, true} {
+		var loan Loan
+		tail := bytes.Repeat([]byte("tail"), 5000)
+		want, f := Seal(h, p, tail).B, Lend(h, p, tail, &loan)
+		if recalled {
+			loan.Recall()
+			clear(tail)
+		}
+		if f.Size() != len(want) || !bytes.Equal(f.Bytes(nil), want) {
+			t.Errorf("recalled: %v; it has %d bytes, or others, for %d", recalled, f.Size(), len(want))
+		}
+	}
 }
 
 func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
@@ -162,6 +173,9 @@ func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
 		f := sent.Clone()
 		if f.B[bit/8] ^= 1 << (bit % 8); f.Validate() != nil || f.Kind() != KindPacket {
 			continue
+		}
+		if bit%2 == 0 {
+			f.Verify()
 		}
 		if got, err := Open(f); err == nil && (!reflect.DeepEqual(got, want) || f.Source() != sent.Source() || f.Dest() != sent.Dest()) {
 			t.Errorf("with bit %d flipped, %+v from %v to %v passes", bit, got, f.Source(), f.Dest())

@@ -5,8 +5,9 @@ import "time"
 const (
 	// gaugeEvery is how often a port that is writing asks the kernel how that is going.
 	gaugeEvery = 40 * time.Millisecond
-	// A port that has finished no write for stoppedAfter is not slow but stopped, or idle.
-	stoppedAfter = time.Second
+	// A port that has finished no write for stoppedAfter, beyond what its last pace explains, is
+	// not slow but stopped, or idle. Its backlog must not put off the finding that a relay is dead.
+	stoppedAfter = 150 * time.Millisecond
 )
 
 // reading is what the kernel says of a connection. Its counters wrap.
@@ -45,7 +46,7 @@ func (p *Port) Backlog() (wait time.Duration, choked bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, last := time.Now(), p.gauge.last
-	if now.Sub(last.at) > stoppedAfter {
+	if now.Sub(last.at) > stoppedAfter+4*last.wait {
 		return 0, false
 	}
 	if chunks := &p.queues[1]; chunks.Len() > 0 {

@@ -115,7 +115,7 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 				break
 			}
 			size := wire.ChunkSize
-			if c == nil && o.queued < maxQueued { // it goes at once, so no later write will fill it
+			if c == nil && o.queued < maxQueued && !o.wasteful() { // it goes at once, so no later write will fill it
 				size = min(size, len(p)-taken)
 			}
 			c = s.addChunk(size)
@@ -149,6 +149,13 @@ func (o *sender) tail() *chunk {
 		return nil
 	}
 	return *o.chunks.At(o.chunks.Len() - 1)
+}
+
+// wasteful reports whether many chunks are in flight, and mostly empty. Windows count bytes,
+// so small writes that nobody acknowledges would otherwise take a buffer each without end.
+func (o *sender) wasteful() bool {
+	const manyChunks = 128
+	return o.issued >= manyChunks && o.written-(*o.chunks.At(0)).offset < uint64(o.issued)*wire.ChunkSize/4
 }
 
 func (s *Stream) addChunk(size int) *chunk {
@@ -192,6 +199,9 @@ func (s *Stream) issue(now time.Time) {
 		c := *o.chunks.At(o.issued)
 		if c.offset+uint64(c.size) > o.limit || s.tooFarAhead(now) {
 			break
+		}
+		if o.issued == o.chunks.Len()-1 && len(c.room()) > 0 && !c.last && o.wasteful() {
+			break // later writes will fill it
 		}
 		kind, mode := byte(kindData), transport.Direct
 		if c.last {

@@ -144,3 +144,23 @@ func TestWakingRelayStallsNothing(t *testing.T) {
 		s.end()
 	}
 }
+
+// Each small write had a buffer to itself, and only its bytes counted against the window.
+func TestSmallWritesToSilentRelaysShareBuffers(t *testing.T) {
+	s := begin(t, cluster(1, 2, 2))
+	from := s.hostAt[0][0]
+	b := behaviour{size: 4 << 20, piece: 100, pace: 10 * time.Microsecond}
+	f := s.addFlow(from, s.hostAt[0][1], 0, b, behaviour{size: 1, piece: 64 << 10}, false)
+	s.until("the stream has begun", func() bool { return f.ends[1].read > 1<<20 })
+	for _, m := range s.relayAt[0] {
+		s.pause(m)
+	}
+	s.watch(2*time.Second, func() {
+		held := from.process.host.core.Streams.Buffered()
+		s.expect(held < 16<<20, "its streams hold %d bytes", held)
+	})
+	for _, m := range s.relayAt[0] {
+		s.resume(m)
+	}
+	s.delivered(f)
+}

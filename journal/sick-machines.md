@@ -43,6 +43,23 @@ about 3 s, the step in which a fault began and the next took 12.2 and 3.5 s (5% 
 - **The soak raised two false alarms,** on a machine with a load of 100 on 32 cores. A relay that had been isolated "lost 1.7%" as its connections came back, so
   a relay now counts no loss for 4 s after it was cut off. Another was "starved", and that must now hold unbroken for 3 s.
 - **Loss and slowness cannot always be told apart:** a slow card overflows, and 5% of loss slows TCP. Where both show, the diagnosis says both.
+- **Chaos found a host's streams holding 144 MB,** with its site's relays paused. Each small write to a host of the same site took a buffer, and windows count only bytes. Such writes
+  now share buffers. Our own allowance for a port's backlog made it worse, by keeping a stopped relay alive for a second; a port that makes no progress now gets none.
+
+## What it costs
+
+`sick.json` against `larkspur.json` in the simulator, uncompressed at scale 1/10, with the first working version:
+
+| Fault | The step in which it begins | The next |
+| --- | --- | --- |
+| 5% loss, at a lead | +0.04 s | +0.29 s |
+| slow | 0.00 s | -0.21 s |
+| 300 ms late, at a lead | +0.10 s | +0.06 s |
+| starved | +0.02 s | +0.11 s |
+| 1% loss | +0.19 s | -0.11 s |
+
+On real processes at scale 1/20, with 6 s between steps on a machine with a load near 40, the twelve steps took 2.65 to 4.12 s, where the worst had been 13.0 s.
+That machine was too busy to show differences of 0.3 s: `make bench BENCH="sick slow-host"` needs an idle one.
 
 ## A slow host
 

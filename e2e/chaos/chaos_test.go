@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/braid-net/braid/internal/lab/chaos"
@@ -105,6 +106,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 		})
 	}
+	t.Run(string(plant.AdderBitFlip), func(t *testing.T) {
+		found := run(t, binary, plant.AdderBitFlip, 3, 1, "--hang", "15s").Violations
+		noticed := func(v check.Violation) bool {
+			return strings.Contains(fmt.Sprint(v), "the check of the sum failed at host")
+		}
+		wrong := func(v check.Violation) bool { return v.Promise == check.ExactResults }
+		if !slices.ContainsFunc(found, noticed) || slices.ContainsFunc(found, wrong) {
+			t.Error("the check of the sum should abort every step that the bug strikes")
+		}
+	})
 	t.Run(string(plant.RelayBitFlip), func(t *testing.T) {
 		if v := run(t, binary, plant.RelayBitFlip, 3, 1); len(v.Violations) > 0 || v.Rejected == 0 || v.Commits == 0 {
 			t.Error("the end-to-end check should count every altered chunk, and no promise should break")

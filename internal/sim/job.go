@@ -103,7 +103,8 @@ func (j *job) operations(step, commits uint64) []*operation {
 		for group := range uint32(j.groups) {
 			for index, spec := range j.work(commits, group) {
 				j.ops[key] = append(j.ops[key], &operation{group: group, index: uint32(index), spec: spec, ranks: len(j.cfg.Hosts),
-					name: mix(uint64(len(j.cfg.Name)), step, uint64(group), uint64(index)), rough: j.cfg.Reproducible})
+					name: mix(uint64(len(j.cfg.Name)), step, uint64(group), uint64(index)), rough: j.cfg.Reproducible,
+					codec: j.cfg.Codec, feedback: j.cfg.ErrorFeedback})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/collective"
 	"github.com/braid-net/braid/internal/tensor"
 )
@@ -19,10 +20,13 @@ type operation struct {
 	ranks        int
 	// rough inputs round when added, so that the order shows. Others are small
 	// whole numbers, whose partial sums every type holds exactly.
-	rough bool
+	rough    bool
+	codec    codec.Codec
+	feedback bool
 
 	inputs [][]byte // by rank, when first needed
 	whole  []byte   // the result, before it is scattered
+	agreed []byte   // of an all-reduce that is rounded: the first result that was judged
 }
 
 func (o *operation) adds() bool {
@@ -88,6 +92,43 @@ func (o *operation) result(rank int) []byte {
 		return o.whole[rank*n/o.ranks*t.Size() : (rank+1)*n/o.ranks*t.Size()]
 	}
 	return o.whole
+}
+
+// right reports whether a rank holds a result that it may.
+func (o *operation) right(rank int, got []byte) bool {
+	const leastRounded = 4 << 10
+	want := o.result(rank)
+	if !o.codec.Lossy() || !o.adds() || o.spec.Size < leastRounded || o.ranks == 1 {
+		return bytes.Equal(got, want)
+	}
+	if o.agreed != nil {
+		return bytes.Equal(got, o.agreed)
+	}
+	t, allowed := o.spec.Type, o.allowed()
+	for at := 0; at < len(want); at += t.Size() {
+		if !(math.Abs(float64(load(got[at:], t)-load(want[at:], t))) <= allowed) {
+			return false
+		}
+	}
+	if o.spec.Kind == collective.AllReduce {
+		o.agreed = bytes.Clone(got)
+	}
+	return true
+}
+
+// allowed is a lossy codec's bound in docs/promises.md, for partial sums of at most 256.
+func (o *operation) allowed() float64 {
+	unit := map[tensor.DType]float64{tensor.F32: 0x1p-24, tensor.BF16: 0x1p-8, tensor.F16: 0x1p-11}[o.spec.Type]
+	each := map[codec.Codec]float64{codec.Int8: 1.0 / 254, codec.Int4: 1.0 / 14}[o.codec] + 0x1p-20 + 2*unit
+	n := float64(o.ranks)
+	share := math.Pow(1+each, n) - 1
+	if o.feedback {
+		share = 2 * n * each / (1 - 2*n*each)
+	}
+	if o.spec.Average {
+		share = (share + unit) / n // what it is compared with has been rounded too
+	}
+	return 256 * share
 }
 
 // buffers returns fresh ones for a rank, with rubbish in dst.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/braid-net/braid/internal/plant"
@@ -30,6 +32,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.TwoMemberships:   "two memberships",
 		plant.ExcludedInput:    "committed a wrong result at .* among",
 		plant.EarlyVote:        "voted before it had caught up",
+		plant.AdderRepeats:     "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.AdderBitFlip:     "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.TermBitFlip:      "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.EncoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
+		plant.DecoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			seeds := "TestSeeds"
@@ -42,6 +49,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			found := regexp.MustCompile("seed .*(" + verdict + ").*").Find(out)
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", out)
+			}
+			if strings.Contains(verdict, "check of the sum") && bytes.Contains(out, []byte("wrong result")) {
+				t.Errorf("it was caught, but not every time:\n%s", out)
 			}
 			t.Logf("%s\n%s", found, regexp.MustCompile("[0-9]+ seeds from 1, [0-9]+ failed").Find(out))
 		})

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/collective"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/tensor"
@@ -130,6 +131,16 @@ func (w *world) randomBehaviour(length time.Duration) behaviour {
 	return b
 }
 
+// randomCodec is lossy for one job in four. Only int8 gets feedback, because the worst
+// case of int4 with feedback is larger than the sum, and would let any result pass.
+func randomCodec(r *rand.Rand, reproducible bool) (c codec.Codec, feedback bool) {
+	if reproducible || r.IntN(3) > 0 {
+		return oneOf(r, codec.Lossless, codec.Lossless, codec.Raw), false
+	}
+	c = oneOf(r, codec.Int8, codec.Int4)
+	return c, c == codec.Int8 && r.IntN(2) == 0
+}
+
 func (w *world) randomJob(name string) {
 	r := w.rand
 	hosts := w.everyHost()
@@ -150,7 +161,11 @@ func (w *world) randomJob(name string) {
 		most, t.groups, t.compute = 300e3, 1, 1500*time.Millisecond
 	}
 	seed := r.Uint64()
+	cfg.Codec, cfg.ErrorFeedback = randomCodec(rand.New(rand.NewPCG(seed, 0)), cfg.Reproducible)
 	t.work = func(commits uint64, group uint32) []collective.Spec {
+		if cfg.ErrorFeedback {
+			commits %= 2 // so that operations come again, and find their residuals
+		}
 		return randomSpecs(rand.New(rand.NewPCG(seed, mix(commits, uint64(group)))), len(hosts), most)
 	}
 	w.logf("%v: %+v %+v", w.addJob(cfg, t, math.MaxUint64), cfg, t)

@@ -128,7 +128,7 @@ func (t *trainer) fetchEnded(f fetch) bool {
 	switch {
 	case !done:
 	case err == nil:
-		if t.job.fetched++; !bytes.Equal(f.dst, f.op.result(t.core.Rank())) {
+		if t.job.fetched++; !f.op.right(t.core.Rank(), f.dst) {
 			t.world.violate("%v: %v fetched a wrong result of step %d", t.job, t.process, f.step)
 		}
 	case f.op.spec.Kind != collective.ReduceScatter:
@@ -145,6 +145,9 @@ func (t *trainer) begin(s *collective.Step) {
 	t.attempt, a.record.attempts[t.machine] = a, a
 	var ops []*operation
 	for _, op := range j.operations(s.Number(), t.core.Ledger().Commits()) {
+		if j.forgotten(a.record) {
+			op.agreed = nil // a step that is taken afresh may round differently
+		}
 		if t.member(op.group) {
 			ops = append(ops, op)
 		}
@@ -262,7 +265,7 @@ func (a *attempt) conclude(o commit.Outcome) {
 	a.takeBack()
 	j.witness(t.process, a.step.Number(), o, t.core.Ledger().Commits())
 	for _, c := range a.calls {
-		if o.Committed && !bytes.Equal(c.dst, c.result(t.core.Rank())) {
+		if o.Committed && !c.right(t.core.Rank(), c.dst) {
 			w.violate("%v: step %d committed a wrong result at %v: operation %d of group %d, %v", j, a.step.Number(), t.process, c.index, c.group, c.spec)
 		}
 	}

@@ -32,8 +32,9 @@ func drawCluster(seed uint64, lanes string) (*record.Setup, *scenario.Scenario) 
 		}
 	}
 	setup.Jobs = drawJobs(random, setup)
-	setup.Elastic = &record.Job{Name: "elastic", Hosts: setup.Hosts(), Schedule: "auto", MinSites: len(names)/2 + 1,
+	setup.Elastic = &record.Job{Name: "elastic", Hosts: setup.Hosts(), Schedule: "auto", Codec: "lossless", MinSites: len(names)/2 + 1,
 		Patience: time.Second, MaxBytes: 256 << 10}
+	drawCodecs(rand.New(rand.NewPCG(seed, 3)), setup.Jobs)
 	return setup, network
 }
 
@@ -58,6 +59,16 @@ func drawJobs(random *rand.Rand, setup *record.Setup) []record.Job {
 	jobs[1-first].Schedule, jobs[2].Schedule = pick(random, "ring", "ring", "auto"), pick(random, "ring", "trees", "auto")
 	jobs[1-first].Reproducible = random.IntN(4) == 0
 	return jobs
+}
+
+// drawCodecs leaves the first job exact, so that every run compares some sums bit for bit.
+func drawCodecs(random *rand.Rand, jobs []record.Job) {
+	for i := range jobs {
+		jobs[i].Codec = pick(random, "lossless", "raw", "int8", "int4")
+		if i == 0 || jobs[i].Reproducible {
+			jobs[i].Codec = pick(random, "lossless", "lossless", "raw")
+		}
+	}
 }
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }

@@ -97,7 +97,7 @@ func (j *job) learn(t *truth, inputs [][]byte, rank int, output string) error {
 	for i := range inputs {
 		inputs[i] = part(inputs[i], rank)
 	}
-	if err := withinRounding(t.call, inputs, result); err != nil {
+	if err := withinRounding(t.call, inputs, result, j.spec.Steps(t.call)); err != nil {
 		return err
 	}
 	for r := range t.digests {
@@ -134,7 +134,8 @@ func exactResult(call record.Call, inputs [][]byte) []byte {
 
 // withinRounding allows what any order of adding could give: one rounding for
 // each term after the first, in float32 and again in the type, and one to divide.
-func withinRounding(call record.Call, inputs [][]byte, result []byte) error {
+// If a codec rounds blocks to so many steps, it allows that codec's bound instead.
+func withinRounding(call record.Call, inputs [][]byte, result []byte, steps float64) error {
 	if len(result) != len(inputs[0]) {
 		return fmt.Errorf("it has %d bytes, not %d", len(result), len(inputs[0]))
 	}
@@ -143,19 +144,40 @@ func withinRounding(call record.Call, inputs [][]byte, result []byte) error {
 	if call.Type != sample.F32 {
 		unit += 0x1p-24
 	}
-	bound := terms * unit / (1 - terms*unit)
-	for at := 0; at < len(result); at += sample.Size(call.Type) {
-		var sum, magnitude float64
-		for _, input := range inputs {
-			value := float64(sample.Get(input[at:], call.Type))
-			sum, magnitude = sum+value, magnitude+math.Abs(value)
+	bound, size := terms*unit/(1-terms*unit), sample.Size(call.Type)
+	if steps > 0 {
+		bound = math.Pow(1+0.5/steps+0x1p-20+math.Ldexp(2, -sample.Precision(call.Type)), terms) - 1
+	}
+	const blockLen = 32
+	for first := 0; first < len(result); first += blockLen * size {
+		var sums, magnitudes [blockLen]float64
+		var reach float64 // the most that a partial sum in the block can be
+		count := min(blockLen, (len(result)-first)/size)
+		for i := range count {
+			sums[i], magnitudes[i] = total(call, inputs, first+i*size)
+			reach = max(reach, (magnitudes[i]+math.Abs(sums[i]))/2)
 		}
-		if call.Average {
-			sum, magnitude = sum/terms, magnitude/terms
-		}
-		if got := float64(sample.Get(result[at:], call.Type)); !(math.Abs(got-sum) <= bound*magnitude) {
-			return fmt.Errorf("byte %d holds %g, not %g", at, got, sum)
+		for i := range count {
+			at, allowed := first+i*size, bound*magnitudes[i]
+			if steps > 0 {
+				allowed = bound * reach
+			}
+			if got := float64(sample.Get(result[at:], call.Type)); !(math.Abs(got-sums[i]) <= allowed) {
+				return fmt.Errorf("byte %d holds %g, not %g", at, got, sums[i])
+			}
 		}
 	}
 	return nil
+}
+
+// total returns the sum or average of the elements at one place, and that of their magnitudes.
+func total(call record.Call, inputs [][]byte, at int) (sum, magnitude float64) {
+	for _, input := range inputs {
+		value := float64(sample.Get(input[at:], call.Type))
+		sum, magnitude = sum+value, magnitude+math.Abs(value)
+	}
+	if call.Average {
+		return sum / float64(len(inputs)), magnitude / float64(len(inputs))
+	}
+	return sum, magnitude
 }

@@ -56,6 +56,10 @@ func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job,
 	if config.Schedule, err = braid.ParseSchedule(spec.Schedule); err != nil {
 		return nil, nil, err
 	}
+	config.Codec, err = braid.ParseCodec(spec.Codec)
+	if err != nil {
+		return nil, nil, err
+	}
 	if job, err = c.endpoint.Join(ctx, config); err != nil {
 		return nil, nil, fmt.Errorf("join: %w", err)
 	}

@@ -3,6 +3,8 @@ package record
 import (
 	"slices"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/chaos/sample"
 )
 
 // Setup is the cluster and the work of a run.
@@ -29,6 +31,7 @@ type Job struct {
 	Schedule     string        `json:"schedule"`
 	Reproducible bool          `json:"reproducible,omitempty"`
 	MinSites     int           `json:"min_sites,omitempty"`
+	Codec        string        `json:"codec,omitempty"`
 	Patience     time.Duration `json:"patience"`
 	// Deadline is the caller's, for one step; 0 means none. It doubles with
 	// each step that misses it, so that a slow network is not a hang.
@@ -55,6 +58,16 @@ func (s *Setup) Peers(from Host) (peers []Host) {
 		}
 	}
 	return peers
+}
+
+// Steps returns how many steps the job's codec rounds a call's blocks to, or 0 if it does not round them.
+func (j *Job) Steps(call Call) float64 {
+	const leastRounded = 4 << 10
+	adds := call.Kind == AllReduce || call.Kind == ReduceScatter
+	if !adds || call.Count*sample.Size(call.Type) < leastRounded || len(j.Sites()) == 1 {
+		return 0
+	}
+	return map[string]float64{"int8": 127, "int4": 7}[j.Codec]
 }
 
 // Sites lists the job's sites in order of rank.

@@ -110,7 +110,7 @@ func (w *Worker) addPartial(all *terms, i int, s *Sum) bool {
 // there is no moment after that at which damage would be hashed and sent as sound.
 func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err error) {
 	c.headSize = to.headSize
-	exact, shift, clamped := w.addExactly(all, s, to)
+	exact, shift, rounding := w.addExactly(all, s, to)
 	scale := to.divisor << shift
 	clear(s.NextResidual)
 
@@ -144,14 +144,14 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	if to.root() || (rounded && !alone) {
 		check = checkOf(exact, s.Type)
 	}
-	if !alone && !clamped && !explains(all, &check, s, scale) {
+	if !alone && !explains(all, &check, &rounding, s, scale) {
 		return Chunk{}, false, ErrSum
 	}
-	return c, shift == 0 && !clamped && check.Finite(), nil
+	return c, shift == 0 && !rounding.Clamped && check.Finite(), nil
 }
 
 // addExactly returns the sum before any codec has rounded it.
-func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift uint8, clamped bool) {
+func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift uint8, rounding tensor.Rounding) {
 	list := plantInTerms(all.list[:all.count], s.Slice)
 	exact = w.exact[:len(s.Own)]
 	switch {
@@ -160,14 +160,14 @@ func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift ui
 		if !to.Codec.Lossy() {
 			exact = to.dst
 		}
-		clamped = tensor.Sum(exact, list, s.Type, to.divisor)
+		rounding = tensor.Sum(exact, list, s.Type, to.divisor)
 	case all.alone(to):
-		return s.Own, 0, false
+		return s.Own, 0, rounding
 	default:
-		shift = tensor.Partial(exact, list, s.Type)
+		shift, rounding = tensor.Partial(exact, list, s.Type)
 	}
 	plantInSum(exact, s.Slice)
-	return exact, shift, clamped
+	return exact, shift, rounding
 }
 
 // round gives c a lossy payload, if the codec is lossy and the sum suits it, and
@@ -206,9 +206,9 @@ func checkOf(values []byte, t tensor.DType) tensor.Check {
 	return tensor.CheckOf(values, t)
 }
 
-func explains(all *terms, sum *tensor.Check, s *Sum, scale int) bool {
-	if len(s.Own) == 0 || !s.Type.Gradient() {
+func explains(all *terms, sum *tensor.Check, rounding *tensor.Rounding, s *Sum, scale int) bool {
+	if len(s.Own) == 0 || !s.Type.Gradient() || unchecked() {
 		return true
 	}
-	return all.expected.Explains(sum, s.Type, len(s.Own)/s.Type.Size(), all.count, scale)
+	return all.expected.Explains(sum, rounding, s.Type, len(s.Own)/s.Type.Size(), all.count, scale)
 }

@@ -3,6 +3,9 @@ package tensor
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
+
+	"github.com/braid-net/braid/internal/plant"
 )
 
 // Lanes is how many sums a Check keeps. Element i goes to lane i mod Lanes.
@@ -65,26 +68,55 @@ func (c *Check) Add(term Term, data *Check) {
 	c.Magnitude += scale * data.Magnitude
 }
 
+// Rounding is an adder's account of what it lost in going from float32 to a 16-bit type.
+// Without it a check would have to allow for every element's rounding going the same way,
+// and in bf16 could not see an error of less than ten times a typical element.
+type Rounding struct {
+	Clamped bool // see Sum
+
+	before, after laneSums
+	wide          bool // some sum was not finite in float32, so the account is not complete
+}
+
+// note accounts for a block. It rounds the sums afresh, by other code than the adder's,
+// so that a fault in the adder's own rounding does not explain itself.
+func (r *Rounding) note(b *block, t DType) {
+	if t == F32 || plant.On(plant.Unchecked) {
+		return
+	}
+	var narrow [2 * blockLen]byte
+	var wide [4 * blockLen]byte
+	sums := (*[4 * blockLen]byte)(unsafe.Pointer(b))[:] // every processor that Braid runs on is little-endian
+	r.before.add(sums)
+	Narrow(narrow[:], sums, t)
+	r.after.add(Widen(wide[:], narrow[:], t))
+}
+
+func (r *Rounding) lost(lane int) float64 { return r.before.sums[lane] - r.after.sums[lane] }
+
 // Explains reports whether an array of so many elements, whose check is result,
 // could be the sum of so many terms, whose checks add up to c, over divisor.
 // It is true of whatever Sum and Partial make, because it allows for the worst that rounding can do.
-func (c *Check) Explains(result *Check, t DType, elements, terms, divisor int) bool {
+func (c *Check) Explains(result *Check, r *Rounding, t DType, elements, terms, divisor int) bool {
 	const margin = 1.001 // for the products of two errors, and float64's own
 	by := float64(divisor)
 	switch {
+	case r.Clamped:
+		return margin*c.Magnitude/by >= t.Largest()
 	case !c.Finite():
 		return !result.Finite()
 	case !result.Finite():
-		return margin*c.Magnitude/by >= t.Largest()
+		return r.wide && margin*c.Magnitude/by >= t.Largest()
 	}
 	// Each addition rounds to float32, as do a weight, the division and a check on its way here.
 	allowed := float64(terms+2) * 0x1p-24 * c.Magnitude
-	if t != F32 {
-		allowed += t.Unit() * by * result.Magnitude
+	perLane := float64(elements/Lanes + 1)
+	allowed += perLane * by * F32.Least()
+	if r.wide {
+		allowed += by * (t.Unit()*result.Magnitude + perLane*t.Least())
 	}
-	allowed += float64(elements/Lanes+1) * by * t.Least()
 	for i, sum := range result.Sums {
-		if !(math.Abs(by*sum-c.Sums[i]) <= margin*allowed) {
+		if !(math.Abs(by*(sum+r.lost(i))-c.Sums[i]) <= margin*allowed) {
 			return false
 		}
 	}

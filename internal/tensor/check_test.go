@@ -61,7 +61,7 @@ func TestLaneSumsMatchTheirPortableTwin(t *testing.T) {
 // The sizes are those that docs/promises.md gives, for a full slice.
 func TestWhatTheCheckSeesAndWhatItCannot(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
-	for dtype, least := range map[DType]float32{F32: 0.002, BF16: 15, F16: 2} {
+	for dtype, least := range map[DType]float32{F32: 0.002, BF16: 0.004, F16: 0.004} {
 		elements := 56 << 10 / dtype.Size()
 		var terms []Term
 		var expected Check
@@ -73,13 +73,17 @@ func TestWhatTheCheckSeesAndWhatItCannot(t *testing.T) {
 		}
 		passes := func(terms []Term, spoil func(sum []byte)) bool {
 			sum := make([]byte, len(terms[0].Data))
-			Sum(sum, terms, dtype, 1)
+			rounding := Sum(sum, terms, dtype, 1)
 			spoil(sum)
 			check := CheckOf(sum, dtype)
-			return expected.Explains(&check, dtype, elements, 6, 1)
+			return expected.Explains(&check, &rounding, dtype, elements, 6, 1)
 		}
 		const mean = 1.954 // magnitude, of a sum of six
+		// add changes the first element of a lane that is so small that any type can hold the change.
 		add := func(sum []byte, i int, times float32) {
+			for math.Abs(float64(get(sum[i*dtype.Size():], dtype))) > 0.02 {
+				i += Lanes
+			}
 			put(sum[i*dtype.Size():], dtype, get(sum[i*dtype.Size():], dtype)+times*mean)
 		}
 		nothing := func([]byte) {}
@@ -97,7 +101,7 @@ func TestWhatTheCheckSeesAndWhatItCannot(t *testing.T) {
 		for blind, passed := range map[string]bool{
 			"no error":           passes(terms, nothing),
 			"a small error":      passes(terms, func(sum []byte) { add(sum, 77, least/4) }),
-			"errors that cancel": passes(terms, func(sum []byte) { add(sum, 77, least); add(sum, 77+Lanes, -least) }),
+			"errors that cancel": passes(terms, func(sum []byte) { add(sum, 77, least); add(sum, 77+400*Lanes, -least) }),
 		} {
 			if !passed {
 				t.Errorf("%v: %s was seen, so the documents are too modest", dtype, blind)

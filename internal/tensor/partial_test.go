@@ -17,7 +17,7 @@ func sumOverTree(t *testing.T, random *rand.Rand, inputs [][]byte, dtype DType, 
 	reach := 1 + random.IntN(len(inputs)) // 1 makes a chain
 	for site := len(inputs) - 1; site > 0; site-- {
 		up := Term{Data: make([]byte, len(inputs[0]))}
-		up.Shift = Partial(up.Data, append(children[site], Term{Data: inputs[site]}), dtype)
+		up.Shift, _ = Partial(up.Data, append(children[site], Term{Data: inputs[site]}), dtype)
 		counts[site]++
 		if int(up.Shift) > bits.Len(uint(counts[site]-1)) {
 			t.Fatalf("a sum of %d inputs has the shift %d", counts[site], up.Shift)

@@ -16,7 +16,7 @@ func f64Term(v float64, weight uint16) Term {
 func TestAnAverageOfTheLargestFloat64sIsFinite(t *testing.T) {
 	for weight := uint16(1); weight < 200; weight++ {
 		partial := Term{Data: make([]byte, 8)}
-		partial.Shift = Partial(partial.Data, []Term{f64Term(math.MaxFloat64, weight), f64Term(math.MaxFloat64, 3)}, F64)
+		partial.Shift, _ = Partial(partial.Data, []Term{f64Term(math.MaxFloat64, weight), f64Term(math.MaxFloat64, 3)}, F64)
 		result := make([]byte, 8)
 		Sum(result, []Term{partial, f64Term(math.MaxFloat64, 7)}, F64, int(weight)+10)
 		if got := getFloat(result, F64); math.IsInf(got, 0) || got < math.MaxFloat64*(1-1e-15) {

@@ -37,9 +37,11 @@ func (t Term) factor() int { return max(int(t.Weight), 1) << t.Shift }
 // A divisor above 1 makes it an average, which cannot be out of range. Yet with large
 // weights the terms' own rounding can take it there: it is then the largest value
 // instead, and Sum reports that it has clamped.
-func Sum(dst []byte, terms []Term, t DType, divisor int) (clamped bool) {
+func Sum(dst []byte, terms []Term, t DType, divisor int) (r Rounding) {
 	average := divisor > 1
-	return sum(dst, terms, t, max(divisor, 1), average) && average
+	overflowed := r.sum(dst, terms, t, max(divisor, 1), average)
+	r.Clamped = overflowed && average
+	return r
 }
 
 // Partial is Sum for a result that is to be a term of another sum, and returns
@@ -48,21 +50,22 @@ func Sum(dst []byte, terms []Term, t DType, divisor int) (clamped bool) {
 //
 // A shift costs the smallest values their last bits, as they become subnormal.
 // That is why it is not simply fixed: float16 gradients are often that small.
-func Partial(dst []byte, terms []Term, t DType) (shift uint8) {
+func Partial(dst []byte, terms []Term, t DType) (shift uint8, r Rounding) {
 	for _, term := range terms {
 		shift = max(shift, term.Shift)
 	}
 	for {
-		overflowed := sum(dst, terms, t, 1<<shift, false)
+		overflowed := r.sum(dst, terms, t, 1<<shift, false)
 		if !overflowed {
-			return shift
+			return shift, r
 		}
 		shift++
 	}
 }
 
 // sum reports whether some finite result was out of range. That is infinite, unless clamp is set.
-func sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed bool) {
+func (r *Rounding) sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed bool) {
+	*r = Rounding{}
 	if !t.Valid() || len(dst)%t.Size() != 0 {
 		panic("tensor: destination is not a whole number of elements")
 	}
@@ -91,7 +94,10 @@ func sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed
 		} else {
 			sums.sumPadded(out, terms, at, t, divisor)
 		}
-		if !allFinite(out, t) {
+		if allFinite(out, t) {
+			r.note(&sums, t)
+		} else {
+			r.wide = true
 			overflowed = sumAgainWide(out, terms, at, t, divisor, clamp) || overflowed
 		}
 	}

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/collective"
 	"github.com/braid-net/braid/internal/controller"
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -30,6 +31,8 @@ var (
 	scaleSteps   = flag.Int("steps", 2, "how many steps to take")
 	scaleStreams = flag.Int("streams", 0, "carry this many plain streams in place of steps")
 	scaleLane    = flag.Float64("lane", 500, "lane_mbps")
+	scaleCodec   = flag.String("codec", "raw", "how a step's values travel")
+	scaleType    = flag.String("dtype", "bf16", "their type")
 	scalePackets = flag.Bool("packets", false, "use real lanes in busy runs too, which is much slower")
 )
 
@@ -97,13 +100,19 @@ type bulkJob struct {
 	*script
 	hosts []*process
 	cores []*collective.Job
+	codec codec.Codec
+	dtype tensor.DType
 }
 
 func (s *script) joinBulk() *bulkJob {
 	b := &bulkJob{script: s, hosts: s.live(hostRole)}
+	var codecErr, typeErr error
+	b.codec, codecErr = codec.Parse(*scaleCodec)
+	b.dtype, typeErr = tensor.Parse(*scaleType)
+	s.expect(codecErr == nil && typeErr == nil, "%v", errors.Join(codecErr, typeErr))
 	for _, p := range b.hosts {
 		p.run(func() {
-			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: s.everyHost()})
+			core, err := p.host.core.Collectives.Join(p.now(), collective.JobConfig{Name: "bulk", Hosts: s.everyHost(), Codec: b.codec})
 			s.expect(err == nil, "%v", err)
 			b.cores = append(b.cores, core)
 		})
@@ -117,13 +126,14 @@ func (s *script) joinBulk() *bulkJob {
 // step all-reduces size bytes a site, and returns how long until the last host knew it committed.
 // Every group's buffers are a prefix of the largest's.
 func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
-	sizes := scenario.Sizes(int64(size), groups, skew, int64(tensor.BF16.Size()))
-	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()),
-		spec: collective.Spec{Kind: collective.AllReduce, Type: tensor.BF16, Size: int(slices.Max(sizes))}}
+	sizes := scenario.Sizes(int64(size), groups, skew, int64(b.dtype.Size()))
+	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()), codec: b.codec,
+		spec: collective.Spec{Kind: collective.AllReduce, Type: b.dtype, Size: int(slices.Max(sizes))}}
 	dst := make([][]byte, op.ranks)
 	for rank := range dst {
 		dst[rank] = make([]byte, op.spec.Size)
 	}
+	largest := slices.Index(sizes, slices.Max(sizes))
 	start, steps := b.now, make([]*collective.Step, len(b.hosts))
 	for i, p := range b.hosts {
 		p.run(func() {
@@ -131,7 +141,11 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 			for group := p.id; group < groups; group += b.config.hosts[p.site] {
 				spec := op.spec
 				spec.Size = int(sizes[group])
-				steps[i].Submit(p.now(), uint32(group), spec, dst[p.site][:spec.Size], op.input(int(p.site))[:spec.Size], func() {})
+				result := dst[p.site][:spec.Size]
+				if b.codec.Lossy() && group != largest { // groups then round differently
+					result = make([]byte, spec.Size)
+				}
+				steps[i].Submit(p.now(), uint32(group), spec, result, op.input(int(p.site))[:spec.Size], func() {})
 			}
 			steps[i].Seal(p.now())
 		})
@@ -147,7 +161,7 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 		})
 	})
 	for rank := range dst {
-		b.expect(bytes.Equal(dst[rank], op.result(rank)), "site %d has a wrong result", rank)
+		b.expect(op.right(rank, dst[rank]), "site %d has a wrong result", rank)
 	}
 	return b.now - start
 }

@@ -22,6 +22,9 @@ func TestEveryWayOfSummingVerifies(t *testing.T) {
 		"ring":         {"f16", []string{"--schedule", "ring"}},
 		"direct tcp":   {"f32", []string{"--schedule", "ring", "--paths", "direct", "--lanes", "tcp"}},
 		"reproducible": {"f32", []string{"--reproducible"}},
+		"raw":          {"f32", []string{"--codec", "raw"}},
+		"int8":         {"bf16", []string{"--codec", "int8"}},
+		"int4":         {"f16", []string{"--codec", "int4"}},
 		"udp blocked":  {"f32", []string{"--block-udp"}},
 		"unshaped":     {"f32", []string{"--unshaped"}},
 	} {

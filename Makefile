@@ -12,7 +12,7 @@ FIRST ?= 1
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000
 
-.PHONY: help build demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch peers chart venv pins test-deps bench-deps
+.PHONY: help build demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
@@ -70,6 +70,9 @@ bench: build venv ## Measure against the targets, run the peers, and draw the ch
 
 bench-torch: build bench-deps ## Time the main job from PyTorch against the same from Go (a quarter of an hour)
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/versus_go.py
+
+loss-curves: build venv ## Train a small language model with every codec, and draw its losses (ten minutes on six cores)
+	OMP_NUM_THREADS=1 BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/loss_curves.py
 
 peers: bench-deps ## Time Gloo and Open MPI on the same emulated links
 	go run ./bench/peers -report bench/results/peers.json

@@ -24,7 +24,7 @@ import targets
 
 ROOT = Path(__file__).resolve().parent.parent
 # Left out of saved reports, which would otherwise be too long to keep in the repository.
-BULKY_STEP_FIELDS = ("outcomes", "cpu_s")
+BULKY_STEP_FIELDS = ("outcomes",)
 GROUPS = list(dict.fromkeys(target.group for target in targets.targets([0])))
 
 

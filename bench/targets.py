@@ -18,6 +18,15 @@ DIRECT = ["--paths", "direct"]
 ONE_RELAY = ["--relays", "1", "--hosts", "4", "--unshaped", "--paths", "direct"]
 # Loopback's own MTU would let lanes use jumbo packets.
 LOOPBACK_1500 = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "sh"]
+# Runs the lab from a build that can switch the check of the sum off, in place of the usual binary.
+UNCHECKED = ["sh", "-c", 'shift && BRAID_PLANT=unchecked exec go run -tags planted ./cmd/braid "$@"', "sh"]
+# The main job's variants by codec: their flags, and the most that the mean may be.
+CODECS = {
+    "larkspur": ([], 2.5),
+    "larkspur-bf16": (["--dtype", "bf16"], 2.2),
+    "larkspur-int8": (["--codec", "int8"], 1.3),
+    "larkspur-int4": (["--codec", "int4"], 1.05),
+}
 SPARE_LINKS = (("east", "dst"), ("west", "dst"))
 # The scale at which the scenario format lets scenarios with tenants run.
 TENANT_SCALE = 20
@@ -165,6 +174,14 @@ def real_network_variants(seeds):
     return found
 
 
+def codec_variants():
+    larkspur, random = embedded("larkspur"), ["--values", "random"]
+    found = {"larkspur-random": Variant(larkspur, random), "larkspur-random-raw": Variant(larkspur, random, raw=True)}
+    for name, (flags, _) in CODECS.items():
+        found |= {name: Variant(larkspur, flags), f"{name}-unchecked": Variant(larkspur, flags, wrapper=UNCHECKED)}
+    return found
+
+
 def variants(seeds):
     hol, storm = embedded("head-of-line"), embedded("storm")
     found = {name: Variant(embedded(name)) for name in ("larkspur", "skewed", "storm", "exodus", "herd", "herd-swing", "head-of-line")}
@@ -194,7 +211,7 @@ def variants(seeds):
     for seed in seeds:
         found[f"generated-{seed}"] = Variant(seed=seed)
         found[f"generated-{seed}-ring"] = Variant(seed=seed, flags=RING)
-    return found | real_network_variants(seeds)
+    return found | codec_variants() | real_network_variants(seeds)
 
 
 def near_floor(group, variant, times, plus, figure="mean_s"):
@@ -401,6 +418,23 @@ def real_network_targets(seeds):
     return found + [near_floor("mixed", f"mixed-{MIXED_SEEDS_FROM + seed}", 1.7, 0.7) for seed in seeds]
 
 
+def cpu_per_gb(variant, role):
+    """Has no limit of its own: it is what a gain in time has cost. A GB is one of any site's gradient."""
+    def judge(r):
+        return mean(step["cpu_s"][role] for step in r["steps"]) / (r["sites"] * r["gradient_bytes"] / 1e9), math.inf
+
+    return Target("codecs", f"{variant}: {role} CPU-seconds per GB", "anything", [variant], judge)
+
+
+def codec_targets():
+    found = [against("codecs", "larkspur-random", "larkspur-random-raw", 1.02)]
+    for name, (_, limit) in CODECS.items():
+        found += [at_most("codecs", name, "mean_s", limit), against("codecs", name, f"{name}-unchecked", 1.03)]
+    for name in (*CODECS, "larkspur-random"):
+        found.append(Target("codecs", f"{name}: worst_s", "mean + 1 s", [name], lambda r: (r["worst_s"], r["mean_s"] + 1)))
+    return found + [cpu_per_gb(name, role) for name in ("larkspur-raw", *CODECS, "larkspur-random") for role in ("host", "relay")]
+
+
 def targets(seeds):
     found = [
         near_floor("larkspur", "larkspur", 1.5, 0.5),
@@ -448,4 +482,4 @@ def targets(seeds):
     for seed in seeds:
         variant = f"generated-{seed}"
         found += [near_floor("generated", variant, 1.7, 0.7), against("generated", variant, f"{variant}-ring", 1.05)]
-    return found + real_network_targets(seeds)
+    return found + codec_targets() + real_network_targets(seeds)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import math
+import os
 import sys
 from contextlib import suppress
 from typing import Literal, Mapping, Sequence
@@ -39,8 +40,8 @@ def join(
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
     reproducible: bool = False,
-    codec: Codec = "lossless",
-    error_feedback: bool = False,
+    codec: Codec | None = None,
+    error_feedback: bool | None = None,
     patience: float = 30.0,
     timeout: float = 600.0,
     agent: str | None = None,
@@ -63,8 +64,10 @@ def join(
         schedule: How sums travel between sites.
         reproducible: Add in a fixed order, so that a rerun gives the same bits.
         codec: How values travel. "int8" and "int4" round sums and averages of 4 KiB or more.
+            Default: $BRAID_CODEC, or "lossless".
         error_feedback: Add what rounding took from each sum to the same one in the next step
             that commits. Sums at the same place in a step, and of the same size, must be of one tensor.
+            Default: whether $BRAID_ERROR_FEEDBACK is 1.
         patience: Seconds after which a vanished host or rank aborts an open step.
         timeout: Seconds for which any one call waits.
         agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
@@ -86,8 +89,8 @@ def join(
         "weights": weights and dict(weights),
         "schedule": schedule,
         "reproducible": reproducible,
-        "codec": codec,
-        "error_feedback": error_feedback,
+        "codec": codec or os.environ.get("BRAID_CODEC") or "lossless",
+        "error_feedback": os.environ.get("BRAID_ERROR_FEEDBACK") == "1" if error_feedback is None else error_feedback,
         "patience_ms": int(patience * 1000),
     }
     try:

@@ -41,3 +41,8 @@ def test_json_with_streams_and_a_restart(bare_lab):
     assert len(last) == len(HOSTS) and sum(r["streams"] for r in last) == 11
     assert all(r["start_unix"] < r["end_unix"] for r in last)
     assert not any(r.get("wrong") or r.get("failed_streams") for r in records)
+
+
+def test_a_lossy_codec_is_held_to_its_own_bound(bare_lab):
+    table = outputs([start(bare_lab, *host, "-b", "1M", "-n", 2, "--codec", "int4") for host in HOSTS])[0]
+    assert "codec int4" in table and "Out of bounds values : 0" in table

@@ -3,8 +3,6 @@ package record
 import (
 	"slices"
 	"time"
-
-	"github.com/braid-net/braid/internal/lab/chaos/sample"
 )
 
 // Setup is the cluster and the work of a run.
@@ -64,7 +62,8 @@ func (s *Setup) Peers(from Host) (peers []Host) {
 func (j *Job) Steps(call Call) float64 {
 	const leastRounded = 4 << 10
 	adds := call.Kind == AllReduce || call.Kind == ReduceScatter
-	if !adds || call.Count*sample.Size(call.Type) < leastRounded || len(j.Sites()) == 1 {
+	size := map[string]int{"f32": 4, "bf16": 2, "f16": 2}[call.Type]
+	if !adds || call.Count*size < leastRounded || len(j.Sites()) == 1 {
 		return 0
 	}
 	return map[string]float64{"int8": 127, "int4": 7}[j.Codec]

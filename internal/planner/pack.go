@@ -51,7 +51,7 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 
 	// However long the links, delay must never outweigh sending at all.
 	first := g.shallowest(reducing, 0)
-	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay))
+	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay)) * max(g.haste, 1)
 	for root := range g.nodes() {
 		for ph := range phases {
 			p.add(g.shallowest(ph, root))

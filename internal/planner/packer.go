@@ -29,6 +29,7 @@ const repackDrift = 0.01
 type packer struct {
 	sites mesh.SiteSet
 	ring  ringSearch
+	step  stepSize
 
 	// The fastest mix on empty links, and the graph that it was found for.
 	graph     *jobGraph
@@ -41,6 +42,8 @@ type packer struct {
 
 func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Budget) mesh.Packing {
 	g := newJobGraph(net, p.sites)
+	p.step.note(float64(job.Outstanding))
+	g.haste = p.step.haste()
 	correct := job.Unassigned > 0 && g.nodes() > 1 && slices.Max(w.tree) > 0
 	if !p.converged || !g.resembles(p.graph) {
 		share := budget
@@ -52,6 +55,7 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 		budget += share
 	}
 	mix, rate := p.fastest, g.rateOf(p.fastest)
+	p.step.rate = max(rate, 1)
 	if correct {
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
 		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
@@ -67,7 +71,8 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 
 // resembles reports whether a mix that is best for old is as good for g.
 func (g *jobGraph) resembles(old *jobGraph) bool {
-	return slices.EqualFunc(g.routes, old.routes, slices.Equal) &&
+	return math.Abs(g.haste-old.haste) < hasteDrift &&
+		slices.EqualFunc(g.routes, old.routes, slices.Equal) &&
 		slices.EqualFunc(g.limits.rowsOf, old.limits.rowsOf, slices.Equal) &&
 		slices.EqualFunc(g.limits.capacity, old.limits.capacity, func(a, b float64) bool {
 			return math.Abs(a*g.limits.unit/(b*old.limits.unit)-1) < repackDrift

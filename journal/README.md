@@ -22,6 +22,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [subsets.md](subsets.md): trees for a job on some of the sites
 - [black-holes.md](black-holes.md): paths that drop large packets, or UDP
 - [averages.md](averages.md): partial sums that cannot overflow
+- [compression.md](compression.md), [rounding.md](rounding.md): fewer bytes, without loss and with
+- [check-of-the-sum.md](check-of-the-sum.md): catching a wrong adder, codec or memory
 - [commit.md](commit.md): all or nothing, with no disk
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
 - [step-numbers.md](step-numbers.md): why no aborted step's number is used again

@@ -37,7 +37,7 @@ slice and tries again. An infinite or NaN input scales nothing, since no scale w
 We expected to need a clamp, for a partial sum that rounds up and takes the average past the largest value *M*. None is needed.
 *M* is one unit short of a power of two, so *kM* is either exact or more than half a unit short of the next value up, and rounds down.
 Rounding is monotonic, so a sum of *k* inputs never exceeds *kM*. **This does not carry over to weights that are not whole
-numbers, or to a lossy codec:** those must clamp.
+numbers, or to a lossy codec:** those must clamp. Nor does it to large weights: see [rounding.md](rounding.md).
 
 ## What it costs
 

@@ -70,7 +70,7 @@ func (c *Check) Add(term Term, data *Check) {
 
 // Rounding is an adder's account of what it lost in going from float32 to a 16-bit type.
 // Without it a check would have to allow for every element's rounding going the same way,
-// and in bf16 could not see an error of less than ten times a typical element.
+// and in bf16 could not see an error of less than seven times a typical element.
 type Rounding struct {
 	Clamped bool // see Sum
 

@@ -23,8 +23,8 @@ build: ## Write bin/braid
 demo: build ## Run the main job on direct paths and then on Braid's (about a minute)
 	@scripts/demo.sh bin/braid
 
-example: build test-deps ## Train a small PyTorch model across the lab while relays are killed
-	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/examples/digits_in_lab.py
+example: build test-deps ## Train a transformer with HSDP across the lab while relays are killed, and plot the time
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/examples/hsdp_in_lab.py
 
 test: unit e2e python ## Run every test, installing what they need
 

@@ -1,101 +1,143 @@
-"""One rank of versus_go.py: rank.py tensor|ddp BYTES BUCKET_MIB START...
+"""One rank of versus_go.py: a model whose gradients cost nothing to compute, under real DDP or FSDP2.
 
-Prints when it entered and left each step. Every element of every result is checked.
+Prints when it entered and left each backward pass, and how long each whole iteration took.
+Every element of every result is checked.
 """
 
+import argparse
 import json
 import os
-import sys
 import time
+from datetime import timedelta
 
 import torch
 import torch.distributed as dist
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
-import braid
 import braid.torch
 
-LAYERS = 120  # a few to a bucket
+LAYERS = 32
+FORWARD_SHARE = 1 / 3  # of an iteration's compute, as in a transformer
 
 
 class Emit(torch.autograd.Function):
-    """A layer whose backward pass costs nothing, and yields a gradient made earlier."""
+    """Yields a gradient made earlier. The sleep stands for a GPU's work, which leaves the CPU free."""
 
     @staticmethod
-    def forward(ctx, loss, weight, gradient):
-        ctx.gradient = gradient
+    def forward(ctx, loss, weight, gradient, seconds):
+        time.sleep(FORWARD_SHARE * seconds)
+        ctx.gradient, ctx.seconds = gradient, seconds
         return loss.clone()
 
     @staticmethod
     def backward(ctx, upstream):
-        return upstream, ctx.gradient, None
+        time.sleep((1 - FORWARD_SHARE) * ctx.seconds)
+        return upstream, ctx.gradient, None, None
+
+
+class Layer(torch.nn.Module):
+    def __init__(self, gradient):
+        super().__init__()
+        self.gradient = gradient
+        self.weight = torch.nn.Parameter(torch.zeros_like(gradient))
+
+    def forward(self, loss, seconds):
+        return Emit.apply(loss, self.weight, self.gradient, seconds)
 
 
 class Model(torch.nn.Module):
-    def __init__(self, gradient):
+    def __init__(self, gradients):
         super().__init__()
-        self.gradients = gradient.chunk(LAYERS)
-        self.weights = torch.nn.ParameterList(torch.nn.Parameter(torch.zeros_like(g)) for g in self.gradients)
+        self.layers = torch.nn.ModuleList(map(Layer, gradients))
 
-    def forward(self, loss):
-        for weight, gradient in zip(self.weights, self.gradients):
-            loss = Emit.apply(loss, weight, gradient)
+    def forward(self, seconds):
+        loss = torch.zeros((), requires_grad=True)
+        for layer in self.layers:
+            loss = layer(loss, seconds / LAYERS)
         return loss
 
 
-class AsTensor:
-    def __init__(self, sync, gradient, bucket_mib):
-        self.sync, self.gradient = sync, gradient
+def wrapped(model, args):
+    if args.mode == "ddp":
+        return DistributedDataParallel(model, bucket_cap_mb=args.bucket_mib, gradient_as_bucket_view=True, init_sync=False)
+    mesh = init_device_mesh("cpu", (args.world // args.shards, args.shards), mesh_dim_names=("sites", "shards"))
+    for layer in model.layers:
+        fully_shard(layer, mesh=mesh, reshard_after_forward=False)
+    fully_shard(model, mesh=mesh)
+    if args.backend == "braid":
+        braid.torch.hsdp(model)
+    return model
+
+
+class Trainer:
+    """Draws new gradients for each iteration, as hard to compress as real ones, whose mean it can know."""
+
+    def __init__(self, args):
+        self.args = args
+        self.gradients = torch.zeros(LAYERS, args.bytes // 4 // LAYERS // args.shards * args.shards)
+        self.common = torch.zeros_like(self.gradients)
+        self.model = wrapped(Model(self.gradients), args)
+        self.draw = torch.Generator().manual_seed(0)
 
     def prepare(self):
-        pass
+        # Layers share their draws, which no codec can see: it works on one slice at a time.
+        row = torch.empty(self.common.shape[1])
+        row = row.normal_(generator=self.draw) * torch.empty_like(row).log_normal_(-8, 0.8, generator=self.draw)
+        torch.mul(row, 1 + torch.rand(LAYERS, 1, generator=self.draw), out=self.common)
+        torch.mul(self.common, (self.args.rank + 1) / ((self.args.world + 1) / 2), out=self.gradients)
+        self.model.zero_grad(set_to_none=self.args.mode == "hsdp")
 
-    def exchange(self):
-        self.sync.all_reduce(self.gradient, "avg").wait()
+    def check(self):
+        for parameter, want in zip(self.model.parameters(), self.common, strict=True):
+            got = parameter.grad
+            if self.args.mode == "hsdp":
+                got, want = got.to_local(), want.chunk(self.args.shards)[self.args.rank % self.args.shards]
+            if not torch.allclose(got, want, rtol=1e-5, atol=1e-30):
+                raise SystemExit("wrong result")
 
-    def results(self):
-        return self.gradient.chunk(LAYERS)
-
-
-class AsBuckets:
-    def __init__(self, sync, gradient, bucket_mib):
-        dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
-        self.model = DistributedDataParallel(Model(gradient), bucket_cap_mb=bucket_mib, gradient_as_bucket_view=True)
+    def backward_at(self, start):
         self.prepare()
-        self.exchange()  # DDP lays out its buckets after one pass; with no hook yet, it stays local
-        self.model.register_comm_hook(sync, braid.torch.ddp_hook)
+        loss = self.model(0)
+        time.sleep(max(0, start - time.time()))
+        entered = time.time()
+        loss.backward()
+        left = time.time()
+        time.sleep(0.3)  # leave the cores to ranks that are still finishing
+        self.check()
+        return entered, left
 
-    def prepare(self):
-        self.model.zero_grad(set_to_none=False)
-        self.loss = self.model(torch.zeros(()))
-
-    def exchange(self):
-        self.loss.backward()
-
-    def results(self):
-        return [weight.grad for weight in self.model.module.weights]
+    def iteration(self):
+        self.prepare()
+        dist.barrier()
+        began = time.time()
+        self.model(self.args.compute).backward()
+        ended = time.time()
+        self.check()
+        return began, ended
 
 
 def main():
-    mode, size, bucket_mib, *starts = sys.argv[1:]
-    job = braid.join("versus-go")
-    sites = len(job.sites)
-    gradient, common = torch.zeros(int(size) // 4), torch.zeros(int(size) // 4)
-    driver = {"tensor": AsTensor, "ddp": AsBuckets}[mode](braid.torch.Sync(job), gradient, float(bucket_mib))
-    torch.manual_seed(int(os.environ["BRAID_HOST"]))
-    spans = []
-    for start in starts:
-        # Site s has common + 2s, so the average is a whole number, and exact.
-        torch.add(common.random_(1, 1000), 2 * job.rank, out=gradient)
-        driver.prepare()
-        time.sleep(max(0, float(start) - time.time()))
-        entered = time.time()
-        driver.exchange()
-        spans.append((entered, time.time()))
-        time.sleep(0.3)  # leave the cores to ranks that are still finishing
-        if not all(torch.equal(got, want + (sites - 1)) for got, want in zip(driver.results(), common.chunk(LAYERS))):
-            raise SystemExit("wrong result")
-    print(json.dumps(spans))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("mode", choices=["ddp", "hsdp"])
+    parser.add_argument("backend")
+    parser.add_argument("store")
+    for name in ("shards", "bytes", "iterations"):
+        parser.add_argument(name, type=int)
+    parser.add_argument("bucket_mib", type=float)
+    parser.add_argument("compute", type=float)
+    parser.add_argument("starts", type=float, nargs="*")
+    args = parser.parse_args()
+    args.rank, args.world = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+
+    dist.init_process_group(args.backend, f"file://{args.store}", timedelta(minutes=10), args.world, args.rank)
+    trainer = Trainer(args)
+    trainer.backward_at(0)  # DDP lays out its buckets after one pass
+    passes = [trainer.backward_at(start) for start in args.starts]
+    print(json.dumps({"passes": passes, "iterations": [trainer.iteration() for _ in range(args.iterations)]}))
+    dist.barrier()
+    dist.destroy_process_group()
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ import math
 import socket
 import struct
 import threading
+import uuid
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Callable
@@ -47,10 +48,12 @@ class Mailbox:
     def __init__(self, rank: int, timeout: float, agent: str | None = None) -> None:
         self.changes = Changes()
         self._rank = rank
-        self._timeout = timeout
+        self.timeout = timeout
         self._connection = Connection(agent)
         self.site, self.host = self._connection.site, self._connection.host
-        self.address: str = self._connection.call("listen", timeout)["address"]
+        # A port can be used again, and a message that was meant for its last mailbox must not land in this one.
+        self._name = uuid.uuid4().hex
+        self.address = f"{self._name}@{self._connection.call('listen', timeout)['address']}"
         self._writers: dict[str, Worker] = {}
         self._streams: dict[str, socket.socket] = {}  # each is used by its address's writer
         self._lock = threading.Lock()  # for the next three
@@ -78,16 +81,17 @@ class Mailbox:
 
     def wait(self, delivery: Delivery, timeout: float | None = None) -> None:
         """Return once it is done, or raise. A receive that has timed out takes no later message."""
-        timeout = timeout or self._timeout
+        timeout = timeout or self.timeout
         if not self.changes.wait(lambda: delivery.done, timeout):
             self._give_up(delivery, timeout)
         if delivery.error is not None:
             raise delivery.error
 
-    def close(self) -> None:
+    def close(self, wait: bool = True) -> None:
+        """With ``wait``, first hand the agent all that is being sent."""
         for writer in self._writers.values():
-            writer.stop(self._timeout)
-        for stream in self._streams.values():
+            writer.stop(self.timeout if wait else 0)
+        for stream in list(self._streams.values()):
             stream.close()
         self._connection.close()
 
@@ -116,7 +120,9 @@ class Mailbox:
     def _write(self, delivery: Delivery, address: str, data: Bytes) -> None:
         try:
             if address not in self._streams:
-                self._streams[address] = self._open("dial", self._timeout, address=address)
+                name, port = address.split("@")
+                self._streams[address] = self._open("dial", math.inf, address=port)
+                self._streams[address].sendall(name.encode(), socket.MSG_NOSIGNAL)
             # A stream that has broken is not dialled again, or a message could overtake one that was lost.
             self._streams[address].sendall(_HEAD.pack(self._rank, delivery.tag, data.size), socket.MSG_NOSIGNAL)
             self._streams[address].sendall(data, socket.MSG_NOSIGNAL)
@@ -134,6 +140,8 @@ class Mailbox:
     def _read(self, stream: socket.socket) -> None:
         sender = None
         with stream, suppress(OSError, EOFError):
+            if _read_exactly(stream, len(self._name)).tobytes() != self._name.encode():
+                return
             while True:
                 sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
                 message = _Message(sender, tag, _read_exactly(stream, size))

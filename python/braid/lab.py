@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import socket
 import subprocess
 import time
 import uuid
@@ -53,6 +54,29 @@ class Lab:
         program = subprocess.Popen([*prefix, *map(str, command)], env=variables, text=True, **popen)
         self._programs.append(program)
         return program
+
+    def start_world(
+        self,
+        command: Sequence[object],
+        ranks: Mapping[str, Sequence[int]],
+        others: Mapping[str, Any] | None = None,
+        **popen: Any,
+    ) -> list[subprocess.Popen[str]]:
+        """Start a PyTorch world, with the variables that torchrun sets. ``ranks`` lists, by site, each rank's host.
+
+        ``others`` holds more of Popen's arguments, for all ranks but the first.
+        """
+        places = [(site, host) for site, hosts in ranks.items() for host in hosts]
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            port = server.getsockname()[1]
+        common = {"WORLD_SIZE": len(places), "MASTER_ADDR": self.env(*places[0])["BRAID_LAB_ADDR"], "MASTER_PORT": port}
+        unshaped = common["MASTER_ADDR"].startswith("127.")
+        common |= {"OMP_NUM_THREADS": 1, "GLOO_SOCKET_IFNAME": "lo" if unshaped else "wan"}
+        programs = []
+        for rank, place in enumerate(places):
+            env = {"RANK": rank, "LOCAL_RANK": places[:rank].count(place), "LOCAL_WORLD_SIZE": places.count(place)}
+            programs.append(self.start(*place, command, common | env, **popen, **((others or {}) if rank else {})))
+        return programs
 
     def fault(self, *words: object) -> str:
         """Inject a fault, such as ``fault("kill", "relay/tokyo/0")``, and return its number."""

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import threading
+import time
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Callable, Concatenate, Iterator, Sequence
 
@@ -137,6 +138,7 @@ class Step:
         self._voted = False
         self._patience = 0.0  # for the verdict
         self._committed = False
+        self._began = time.monotonic()
 
     def all_reduce(
         self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False
@@ -319,7 +321,10 @@ class Step:
     @_atomic
     def _end(self, verdict: dict[str, Any]) -> None:
         if "error" in verdict:
-            self._error = from_reply(verdict["error"])
+            failure = verdict["error"]
+            if time.monotonic() - self._began >= self._job.timeout:
+                failure = {**failure, "message": f"{failure['message']} (past the timeout of {self._job.timeout:g} s)"}
+            self._error = from_reply(failure)
             if isinstance(self._error, InDoubtError):
                 return
             self._job._undo.restore()

@@ -5,10 +5,11 @@ import sys
 
 import numpy as np
 import pytest
-from conftest import PYTHON, SITES, each, together
+from conftest import PATIENT, PYTHON, SITES, each, together
 
 import braid
 from braid import _connection
+from braid._mail import Mailbox
 
 
 def data(rank, size, dtype=np.float32):
@@ -52,6 +53,74 @@ def test_ranks_pair_up_by_host_and_local_rank(lab):
             assert job.all_gather(np.array([host, local_rank])).tolist() == [[host, local_rank]] * 3
 
     each(rank, [(site, host, i) for site in SITES for host in range(2) for i in range(2)])
+
+
+def test_ranks_pair_up_by_their_place_in_a_list(lab):
+    ranks = {"east": [1, 0, 1], "west": [0, 0, 0], "north": [0, 1, 1]}
+
+    def rank(seat):
+        site, place = seat
+        host = ranks[site][place]
+        options = {"agent": lab.env(site, host)["BRAID_AGENT"], "local_rank": ranks[site][:place].count(host)}
+        with braid.join("lists", ranks=ranks, **options) as job:
+            assert job.all_gather(np.array(place)).tolist() == [place] * 3
+
+    each(rank, [(site, place) for site in SITES for place in range(3)])
+
+
+@pytest.mark.parametrize("codec", ["lossless", "int4"])
+def test_other_reductions_are_exact(team, codec):
+    jobs = team.join(codec=codec)
+    cases = [(np.int64, "sum", np.add), (np.float64, "sum", np.add), (np.int8, "product", np.multiply)]
+    cases += [(np.float32, "max", np.maximum), (np.float16, "min", np.minimum), (np.int32, "xor", np.bitwise_xor)]
+    for dtype, op, combine in cases:
+        want = combine.reduce([data(rank, 300_001, dtype) for rank in range(3)], dtype=dtype)
+        for got in each(lambda job: job.all_reduce(data(job.rank, 300_001, dtype), op), jobs):
+            assert np.array_equal(got, want), (dtype, op)
+
+
+WITHOUT_PYTORCH = """
+import sys
+sys.modules["torch"] = None  # so that importing it fails
+import numpy, pyarrow, braid
+
+class OnlyDLPack:
+    def __init__(self, array):
+        self.__dlpack__, self.__dlpack_device__ = array.__dlpack__, array.__dlpack_device__
+
+with braid.join("dlpack", hosts={"east": [0], "west": [0], "north": [0]}) as job:
+    assert job.all_reduce(pyarrow.array([1.5, 2.5])).tolist() == [4.5, 7.5]
+    matrix = numpy.ones((2, 2), numpy.float32)
+    column = OnlyDLPack(matrix[:, 1])
+    job.all_reduce(column, out=column)
+    assert matrix.tolist() == [[1, 3], [1, 3]]
+    try:
+        job.all_reduce(numpy.ones(2), out=pyarrow.array([1.5, 2.5]))
+    except ValueError as error:
+        assert "writable" in str(error)
+    else:
+        sys.exit("it wrote to an immutable array")
+"""
+
+
+def test_dlpack_arrays_need_no_pytorch(lab):
+    ranks = [lab.start(site, 0, [sys.executable, "-c", WITHOUT_PYTORCH]) for site in SITES]
+    assert [rank.wait(PATIENT) for rank in ranks] == [0] * len(SITES)
+
+
+def test_a_message_for_a_ports_last_mailbox_is_not_received(lab):
+    sender, receiver = (Mailbox(rank, PATIENT, lab.env(SITES[rank])["BRAID_AGENT"]) for rank in range(2))
+    stale = sender.send(1, "0" * 32 + receiver.address[32:], 0, np.zeros(50 << 20, np.uint8))
+    with pytest.raises(braid.BraidError, match="cannot send"):
+        sender.wait(stale)
+    received = []
+    sender.send(1, receiver.address, 0, np.ones(1, np.uint8))
+    receiver.wait(receiver.receive(0, 0, received.append))
+    assert received == [1]
+    sender.close()
+    with pytest.raises(braid.BraidError, match="has gone"):
+        receiver.wait(receiver.receive(0, 0, received.append))
+    receiver.close()
 
 
 def test_non_contiguous_in_place(team):

@@ -8,7 +8,11 @@ from conftest import PATIENT, PYTHON, each, run_ranks, seats, together
 import braid
 import braid.torch
 
-CASES = ["collectives", "failure_raises", "undo_and_polling", "ddp_on_the_backend", "ddp_with_the_hook"]
+# Those on one line share their processes, which take longer to start than to run.
+CASES = [
+    "collectives,failure_raises,undo_and_polling,messages_and_misuse",
+    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,ddp_with_the_hook",
+]
 
 
 @pytest.mark.parametrize("per_site", [1, 2])

@@ -1,4 +1,4 @@
-"""What each rank of test_torch.py runs: torch_ranks.py CASE STORE RANK WORLD."""
+"""What each rank of test_torch.py runs: torch_ranks.py CASES STORE RANK WORLD."""
 
 import contextlib
 import sys
@@ -8,12 +8,13 @@ from datetime import timedelta
 import pytest
 import torch
 import torch.distributed as dist
+from torch.distributed import _functional_collectives as functional
 from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
 
-CASE, STORE = sys.argv[1:3]
+CASES, STORE = sys.argv[1:3]
 RANK, WORLD = map(int, sys.argv[3:])
 PER_SITE = WORLD // 3
 TOTAL = WORLD * (WORLD + 1) // 2  # of RANK + 1
@@ -214,6 +215,61 @@ def ddp_on_the_backend():
     check_training(DistributedDataParallel(Scales(), bucket_cap_mb=1, static_graph=True), dist.group.WORLD.sync)
 
 
+def ddp_with_uneven_inputs():
+    """DDP.join(): the last rank has two batches more than the others."""
+    init("braid")
+    for unused in (False, True):
+        model = DistributedDataParallel(Scales(), bucket_cap_mb=1, find_unused_parameters=unused)
+        with model.join():
+            for batch in range(2 + 2 * LAST):
+                model.zero_grad()
+                model(mine()).backward()
+                want = TOTAL / WORLD if batch < 2 else 1
+                assert all(torch.allclose(p.grad, torch.tensor(float(want))) for p in model.module.weights)
+
+
+def hooks_that_wait():
+    init("braid")
+
+    def wait_in_the_hook(state, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        future = future.then(lambda done: done.value()[0].div_(WORLD))
+        future.wait()
+        return future
+
+    model = DistributedDataParallel(Scales(), bucket_cap_mb=1)
+    model.register_comm_hook(None, wait_in_the_hook)
+    check_training(model, dist.group.WORLD.sync)
+
+
+def messages_and_misuse():
+    init("braid")
+    after, before = (RANK + 1) % WORLD, (RANK - 1) % WORLD
+    tensor = torch.zeros(3)
+    for work in dist.batch_isend_irecv([dist.P2POp(dist.irecv, tensor, before), dist.P2POp(dist.isend, mine(3), after)]):
+        work.wait()
+    assert (tensor == before + 1).all()
+    dist.send(mine(4), after)
+    with pytest.raises(braid.BraidError, match="one shape"):
+        dist.recv(tensor, before)
+    with pytest.raises(braid.BraidError, match="same tag"):
+        dist.irecv(tensor, before, tag=9).wait(timedelta(seconds=0.1))
+    assert (tensor == before + 1).all()
+
+    outputs = torch.zeros(WORLD + LAST)
+    with pytest.raises(braid.BraidError, match="size the outputs|aborted"):
+        dist.all_to_all_single(outputs, mine(WORLD), [1] * (WORLD - 1) + [1 + LAST])
+    assert not outputs.any()
+    with pytest.raises(TypeError, match="take the sum"):
+        dist.all_reduce(mine(1, dtype=torch.int64), dist.ReduceOp.AVG)
+
+    gathered = [None] * WORLD if LAST else None
+    dist.gather_object("x" * RANK, gathered, WORLD - 1)
+    assert not LAST or gathered == ["x" * rank for rank in range(WORLD)]
+    assert (functional.all_reduce(mine(2), "sum", dist.group.WORLD) == TOTAL).all()
+    assert functional.all_gather_tensor(mine(1), 0, dist.group.WORLD).tolist() == list(range(1, WORLD + 1))
+
+
 def ddp_with_the_hook():
     init("gloo")
     site_groups = [dist.new_group(range(first, first + PER_SITE)) for first in range(0, WORLD, PER_SITE)]
@@ -225,4 +281,8 @@ def ddp_with_the_hook():
     check_training(model, sync)
 
 
-globals()[CASE]()
+for case in CASES.split(","):
+    globals()[case]()
+    dist.barrier()
+    dist.destroy_process_group()
+    STORE += "+"

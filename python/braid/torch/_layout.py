@@ -27,7 +27,7 @@ class Layout:
         # A store can outlive a group, and a new one of the same name must not read the old cards.
         turn = (store.add("braid/arrivals", 1) - 1) // size
         store.set(f"braid/{turn}/{rank}", json.dumps(astuple(own)))
-        self.cards = [Card(*json.loads(store.get(f"braid/{turn}/{r}"))) for r in range(size)]
+        self.cards = [Card(*json.loads(card)) for card in store.multi_get([f"braid/{turn}/{r}" for r in range(size)])]
         self.name = f"torch-{self.cards[0].token}"
         self.by_site: dict[str, list[int]] = {}
         for r, card in enumerate(self.cards):

@@ -29,6 +29,15 @@ def _uses_nccl() -> bool:
     return torch.cuda.is_available() and dist.is_nccl_available() and os.environ.get("BRAID_SITE_BACKEND") != "gloo"
 
 
+def _outlasting(timeout: float) -> timedelta:
+    """How long a rank waits for its neighbour, given the job's timeout.
+
+    The neighbour may be waiting on Braid: for an operation, then for the outcome, then a short
+    grace. If the site's group gave up first, it would break a healthy site and hide the outcome.
+    """
+    return timedelta(seconds=2 * timeout + 10)
+
+
 def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
     """A process group of PyTorch's own: Gloo, with NCCL for tensors on a GPU."""
     group, kinds = dist.ProcessGroup(store, rank, size), dist.ProcessGroup.BackendType
@@ -161,9 +170,7 @@ class Site:
     """
 
     def __init__(self, job: Job, new_group: Callable[[str, timedelta], Any], nccl: bool | None = None) -> None:
-        # A rank waits here while its neighbour waits on Braid: for an operation, then for the outcome,
-        # then a short grace. If the group gave up first, it would break a healthy site and hide the outcome.
-        outlasting = timedelta(seconds=2 * job.timeout + 10)
+        outlasting = _outlasting(job.timeout)
         sending, receiving = new_group("sending", outlasting), new_group("receiving", outlasting)
         rank, size = (sending.rank(), sending.size()) if sending else (0, 1)
         counts = {len(hosts) for hosts in (job.ranks or {}).values()}
@@ -176,6 +183,11 @@ class Site:
             self.groups = list(range(rank, shards, size))
         nccl = _uses_nccl() if nccl is None else nccl
         self.sending, self.receiving = Channel(sending, nccl, shards), Channel(receiving, nccl, shards)
+
+    def set_timeout(self, timeout: float) -> None:
+        for channel in (self.sending, self.receiving):
+            if channel.group:
+                channel.group.set_timeout(_outlasting(timeout))
 
     @classmethod
     def like(cls, job: Job, group: Any) -> Site:

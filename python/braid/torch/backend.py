@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import time
 import warnings
+from contextlib import suppress
 from datetime import timedelta
 from typing import Any, Sequence
 
@@ -27,7 +28,7 @@ from .sync import Sync, in_backward
 
 Tensor = torch.Tensor
 
-_BARRIER_TAG = -1  # a caller's tags are never negative
+_LEAST_SETUP = 60.0  # seconds: a short timeout is meant for calls, and meeting across the world takes longer
 _UNADAPTED = (
     "a backward pass waits for each all-reduce on one dimension of a DeviceMesh, as FSDP2's does. It cannot overlap them "
     "with compute, or be retried, as each of the mesh's groups commits by itself: call braid.torch.hsdp(model)"
@@ -41,6 +42,10 @@ def _only(items: Any) -> Any:
     if len(items) != 1:
         raise ValueError(f"the braid backend takes one tensor for each rank, not {len(items)}")
     return items[0]
+
+
+def _setup_time(timeout: timedelta) -> float:
+    return max(timeout.total_seconds(), _LEAST_SETUP)
 
 
 def _root(opts: Any) -> int:
@@ -62,7 +67,8 @@ class BraidProcessGroup(dist.ProcessGroup):
         self._mailbox = mailbox
         self._name = self._description = ""
         self._coalescing = False  # a step is open for the sake of _coalescing_manager
-        job = layout.join(timeout.total_seconds())
+        self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
+        job = layout.join(_setup_time(timeout))
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             if len(layout.neighbours) == 1:
@@ -70,19 +76,26 @@ class BraidProcessGroup(dist.ProcessGroup):
             site_store = dist.PrefixStore(f"{layout.name}/{job.site}/{name}", store)
             return native_group(site_store, job.site_rank, len(layout.neighbours), outlasting)
 
-        self.sync = Sync(job, Site(job, new_group))
+        self._site = Site(job, new_group)
+        self.sync = Sync(job, self._site)
         places = [(job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(rank, places)
+        self.set_timeout(timeout)
         _join.install()
 
     @classmethod
     def connect(cls, store: Any, rank: int, size: int, timeout: timedelta) -> BraidProcessGroup:
-        mailbox = Mailbox(rank, timeout.total_seconds())
+        mailbox = Mailbox(rank, _setup_time(timeout))
         return cls(store, rank, Layout(store, rank, size, mailbox), mailbox, timeout)
 
     def shutdown(self) -> None:
         self._mailbox.close()
         self.sync.close()
+
+    def abort(self) -> None:
+        """Leave at once. A step under way aborts."""
+        self.sync.close(wait=False)
+        self._mailbox.close(wait=False)
 
     # What PyTorch's C++ would keep in a backend. Its names are PyTorch's.
 
@@ -112,7 +125,8 @@ class BraidProcessGroup(dist.ProcessGroup):
         return self
 
     def set_timeout(self, timeout: timedelta) -> None:
-        self.sync.job.timeout = timeout.total_seconds()
+        self.sync.job.timeout = self._mailbox.timeout = timeout.total_seconds()
+        self._site.set_timeout(timeout.total_seconds())
 
     # Collectives.
 
@@ -221,35 +235,41 @@ class BraidProcessGroup(dist.ProcessGroup):
     def recv_anysource(self, tensors: Any, tag: int = 0) -> MessageWork:
         return self.recv(tensors, None, tag)
 
-    def monitored_barrier(self, timeout: timedelta, wait_all_ranks: bool = False) -> None:
-        """A barrier at which rank 0 names those that have not come. The words are those of Gloo's."""
-        nothing = torch.empty(0, device="cpu")
+    def monitored_barrier(self, timeout: timedelta | None = None, wait_all_ranks: bool = False) -> None:
+        """A barrier at which rank 0 names those that have not come. Its errors begin as Gloo's do."""
+        self._barrier_tag -= 1  # so that a rank which comes late is not taken for the next barrier's
+        passed, others = torch.zeros(1, dtype=torch.bool, device="cpu"), range(1, self.size())
         if self.rank() != 0:
-            self.send(nothing, 0, _BARRIER_TAG).wait()
-            try:
-                self.recv(nothing, 0, _BARRIER_TAG).wait()
-            except BraidError as error:
-                reached = "successfully reached monitoredBarrier, but received errors while waiting for send/recv from rank 0"
-                raise BraidError(f"Rank {self.rank()} {reached}: {error}") from error
+            self.send(passed, 0, self._barrier_tag).wait()
+            self.recv(passed, 0, self._barrier_tag).wait()
+            if not passed:
+                raise BraidError(
+                    f"Rank {self.rank()} successfully reached monitoredBarrier, but received errors while "
+                    "waiting for send/recv from rank 0. Its error names the ranks that did not come in time"
+                )
             return
-        deadline, missing = time.monotonic() + timeout.total_seconds(), []
-        for peer in range(1, self.size()):
-            try:
-                self.recv(nothing, peer, _BARRIER_TAG).wait(timedelta(seconds=max(deadline - time.monotonic(), 1e-3)))
-            except BraidError:
-                missing.append(str(peer))
-            if missing and not wait_all_ranks:
-                break
+        seconds = self.sync.job.timeout if timeout is None else timeout.total_seconds()
+        deadline = time.monotonic() + seconds
+        missing = [str(peer) for peer in others if not self._reaches_barrier(peer, deadline)]
+        for work in [self.send(passed.fill_(not missing), peer, self._barrier_tag) for peer in others]:
+            with suppress(BraidError):  # a rank that has gone needs no answer
+                work.wait()
+        if missing and seconds <= 0:
+            raise BraidError("Rank 0 timed out in monitoredBarrier at once: give it a timeout above zero")
         if missing:
             who = f"Ranks {', '.join(missing)}" if wait_all_ranks else f"Rank {missing[0]}"
-            raise BraidError(f"{who} failed to pass monitoredBarrier in {timeout // timedelta(milliseconds=1)} ms")
-        for work in [self.send(nothing, peer, _BARRIER_TAG) for peer in range(1, self.size())]:
-            work.wait()
+            raise BraidError(f"{who} failed to pass monitoredBarrier in {1000 * seconds:.0f} ms")
+
+    def _reaches_barrier(self, peer: int, deadline: float) -> bool:
+        work = self.recv(torch.zeros(1, dtype=torch.bool, device="cpu"), peer, self._barrier_tag)
+        with suppress(BraidError):
+            work.wait(timedelta(seconds=max(deadline - time.monotonic(), 1e-3)))
+        return work.is_success()
 
 
 def _new_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
     """A subgroup within one site, such as FSDP's, has no use for Braid and is PyTorch's own."""
-    mailbox = Mailbox(rank, timeout.total_seconds())
+    mailbox = Mailbox(rank, _setup_time(timeout))
     layout = Layout(store, rank, size, mailbox)
     if len(layout.by_site) > 1 or not dist.is_initialized():
         return BraidProcessGroup(store, rank, layout, mailbox, timeout)

@@ -55,6 +55,8 @@ class Sync:
     Attributes:
         waited: The seconds that its caller has spent waiting for results and commits.
         no_retry: Why a step that fails must not be tried again, if it must not.
+        follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
+            caller must then call begin() before it, and commit() before it uses a result.
     """
 
     def __init__(self, job: Job, site_group: Any = None) -> None:
@@ -62,6 +64,7 @@ class Sync:
         site = site_group if isinstance(site_group, Site) else Site.like(job, site_group)
         self.waited = 0.0
         self.no_retry = ""
+        self.follows_backward = True
         self._site_size = site.sending.size
         self._pipeline = Pipeline(job, site)
         self._round = 0
@@ -181,10 +184,10 @@ class Sync:
             self.resolve()
         return self.job.commits
 
-    def close(self) -> None:
-        """Leave the job, and end the threads."""
+    def close(self, wait: bool = True) -> None:
+        """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
         atexit.unregister(self._pipeline.stop)
-        if self._open is None and self._last is not None:
+        if wait and self._open is None and self._last is not None:
             self._wait_for_end(self._last)  # the other ranks may need collectives that nobody here waited for
         self.job.close()
         self._pipeline.stop()
@@ -234,7 +237,7 @@ class Sync:
     def _wait(self, work: Work, timeout: float | None = None) -> None:
         if not self._wait_until(work.is_decided, timeout or math.inf):
             raise BraidError(f"Timed out after {timeout:g} s, and the call is still under way: wait again, or settle()")
-        quiet = self._quiet_pass != _NO_PASS and self._quiet_pass == _backward_pass()
+        quiet = in_backward() and (self._quiet_pass == _backward_pass() or not self.follows_backward)
         if not work.is_success() and not quiet:
             self._report(work.operation.attempt)
 
@@ -271,7 +274,7 @@ class Sync:
 
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
-        current = _backward_pass()
+        current = _backward_pass() if self.follows_backward else _NO_PASS
         if current not in (_NO_PASS, self._watched_pass):
             _after_backward(self._end_backward)
             self._watched_pass = current
@@ -283,7 +286,8 @@ class Sync:
         # before ours gets its turn. DDP does so in the first pass over a static graph.
         if work.operation.attempt is not self._open or torch._C._current_autograd_node() is None:
             return None
-        self._watch_backward()
+        if not self._watch_backward():
+            return None
         future = Deferred(self._hurry)
         self._futures.append((work, future))
         return future

@@ -1,0 +1,51 @@
+"""The examples train across a lab, with the real torchft, transformers and torchtitan."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from conftest import PATIENT, PYTHON, seats
+
+SLOW = 5 * PATIENT  # these packages take long to import
+
+
+def train(lab, script, arguments, layout):
+    """The first rank's records of its iterations, once it is sure that all ranks ended with the same weights."""
+    ranks = lab.start_world([sys.executable, PYTHON / "examples" / script, *arguments], layout, stdout=subprocess.PIPE)
+    outputs = [rank.communicate(timeout=SLOW)[0] for rank in ranks]
+    assert [rank.returncode for rank in ranks] == [0] * len(ranks)
+    by_rank = [[json.loads(line) for line in output.splitlines() if line.startswith('{"')] for output in outputs]
+    assert len({records[-1]["weights"] for records in by_rank}) == 1
+    records = by_rank[0][:-1]
+    assert records[-1]["loss"] < records[0]["loss"] - 0.3
+    return records
+
+
+def test_hsdp_trains_like_one_process_while_relays_die(tmp_path):
+    example = [sys.executable, PYTHON / "examples/hsdp_in_lab.py", "--iterations=12", "--plot", tmp_path / "plot.png"]
+    output = subprocess.run(example, stdout=subprocess.PIPE, text=True, timeout=SLOW, check=True).stdout
+    assert "aborted and retried" in output and "killing relay" in output and "hold the same weights" in output
+    assert (tmp_path / "plot.png").exists()
+
+
+def test_streaming_diloco(lab):
+    train(lab, "train_diloco.py", ["--syncs=6", "--delay=3"], seats(1))
+
+
+@pytest.mark.parametrize("method", ["diloco", "localsgd", "ddp"])
+def test_torchft(lab, method):
+    records = train(lab, "train_torchft.py", [method, "--steps=4", "--abort-at=2"], seats(1))
+    iterations_for_a_step = 1 if method == "ddp" else 4
+    assert len(records) == 5 * iterations_for_a_step, "one step aborts, and no other"
+
+
+@pytest.mark.parametrize(
+    "script, layout",
+    [("train_huggingface.py", {"east": [0, 0], "west": [0]}), ("train_torchtitan.py", {"east": [0, 0], "west": [0, 0]})],
+    ids=["huggingface", "torchtitan"],
+)
+def test_the_loss_is_the_same_as_on_gloo(lab, script, layout):
+    on_braid = train(lab, script, ["--steps=5"], layout)
+    on_gloo = train(lab, script, ["--steps=5", "--backend=gloo"], {"east": sum(layout.values(), [])})
+    assert [record["loss"] for record in on_braid] == pytest.approx([record["loss"] for record in on_gloo], abs=1e-3)

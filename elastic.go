@@ -69,11 +69,33 @@ func (s *Step) Members() []string {
 	e := s.job.endpoint
 	e.driver.Lock()
 	defer e.driver.Unlock()
-	var names []string
-	for _, site := range s.core.Members().Sites() {
+	return e.namesLocked(s.core.Members())
+}
+
+// Members lists the sites that the job's next step would run among, as far as this host knows.
+func (j *Job) Members() []string {
+	elastic := j.core.Elastic()
+	if elastic == nil {
+		return j.Sites()
+	}
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.endpoint.namesLocked(elastic.Members())
+}
+
+func (e *Endpoint) namesLocked(sites mesh.SiteSet) (names []string) {
+	for _, site := range sites.Sites() {
 		names = append(names, e.names[site])
 	}
 	return names
+}
+
+// Withdraw gives up this site's place in an elastic job, for a host that has lost its state. The others
+// go on at once. Do not call it between a step's Commit and its outcome, which this host would then not learn.
+func (j *Job) Withdraw() {
+	if elastic := j.core.Elastic(); elastic != nil {
+		j.endpoint.driver.Do(elastic.Withdraw)
+	}
 }
 
 // Replayed reports whether the others committed the step while this site was catching
@@ -104,7 +126,7 @@ func (j *Job) behindLocked() bool {
 // other: they give the members' results, and do not read this site's inputs. Once the site is
 // level with the members, it is one of them. If it falls too far behind, it is excluded again.
 //
-// A host that calls this while it is a member gives up its site's place.
+// A host that calls this while it is a member gives up its site's place, as with [Job.Withdraw].
 func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 	elastic := j.core.Elastic()
 	var groups []uint32

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/braid-net/braid"
 )
@@ -27,8 +28,9 @@ type job struct {
 	joinErr error
 	groups  []int // by local rank
 
-	mu    sync.Mutex // after agent.mu; also guards the job's steps
-	seats []seat
+	mu      sync.Mutex // after agent.mu; also guards the job's steps
+	seats   []seat
+	catchUp *catchUp // while ranks of an elastic job wait for their state
 }
 
 func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger) *job {
@@ -90,7 +92,8 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		return j.ctx.Err()
 	}
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Members: j.spec.Members, Weights: j.spec.Weights,
-		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, Patience: j.spec.patience()}
+		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: j.spec.Spares,
+		Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
 	var err error
 	if j.spec.Schedule != "" {
 		if cfg.Schedule, err = braid.ParseSchedule(j.spec.Schedule); err != nil {
@@ -114,6 +117,12 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, err error) {
 	if spec.Members == nil {
 		// The library deals groups to a site's hosts in turn.
+		for dead, spare := range spec.Spares[self.Site] {
+			if spare == self.Host {
+				self.Host = dead // whose place it has
+				break
+			}
+		}
 		position, hosts, err := place(self, sites, spec.Hosts)
 		for rank := range spec.LocalSize {
 			groups = append(groups, rank*hosts+position)

@@ -23,9 +23,15 @@ func (r *rank) operate(req request) {
 		// The other sites have started theirs, and would wait for this one.
 		s.abort(fmt.Sprintf("%s: %v", r.job.rankName(r.localRank), err))
 	}
+	wait := r.wait
+	if r.job.elastic() {
+		wait = r.waitQuietly
+	}
+	r.operations.Add(1)
 	r.background.Go(func() {
+		defer r.operations.Done()
 		if err == nil {
-			err = r.wait(s, op)
+			err = wait(s, op)
 		}
 		r.send(req.ID, reply{}, err)
 	})

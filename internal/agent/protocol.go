@@ -52,16 +52,18 @@ type request struct {
 
 // jobSpec is what all the ranks of a job must agree on.
 type jobSpec struct {
-	Name          string           `json:"name"`
-	LocalSize     int              `json:"local_size"`
-	Hosts         map[string][]int `json:"hosts"`
-	Members       map[string][]int `json:"members"`
-	Weights       map[string]int   `json:"weights"`
-	Schedule      string           `json:"schedule"`
-	Reproducible  bool             `json:"reproducible"`
-	Codec         string           `json:"codec"`
-	ErrorFeedback bool             `json:"error_feedback"`
-	PatienceMS    int64            `json:"patience_ms"`
+	Name          string                 `json:"name"`
+	LocalSize     int                    `json:"local_size"`
+	Hosts         map[string][]int       `json:"hosts"`
+	Members       map[string][]int       `json:"members"`
+	Weights       map[string]int         `json:"weights"`
+	Schedule      string                 `json:"schedule"`
+	Reproducible  bool                   `json:"reproducible"`
+	Codec         string                 `json:"codec"`
+	ErrorFeedback bool                   `json:"error_feedback"`
+	PatienceMS    int64                  `json:"patience_ms"`
+	MinSites      int                    `json:"min_sites"`
+	Spares        map[string]map[int]int `json:"spares"`
 }
 
 // A span is a range of bytes in one of the rank's segments.
@@ -82,6 +84,12 @@ type reply struct {
 	Sites   []string `json:"sites,omitempty"`
 	Address string   `json:"address,omitempty"`
 	Commits uint64   `json:"commits"`
+
+	// Of an elastic job.
+	Members     []string `json:"members,omitempty"`
+	Behind      bool     `json:"behind,omitempty"`
+	StateWanted bool     `json:"state_wanted,omitempty"`
+	Length      int      `json:"length,omitempty"`
 }
 
 // A failure is an error as a rank sees it.
@@ -107,6 +115,8 @@ func describe(err error) *failure {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
 	} else if errors.Is(err, braid.ErrJobLost) {
 		f.Kind = "job_lost"
+	} else if errors.Is(err, braid.ErrExcluded) {
+		f.Kind = "excluded"
 	} else if errors.Is(err, braid.ErrNoResult) {
 		f.Kind = "no_result"
 	} else if errors.Is(err, errStepFailed) {

@@ -22,6 +22,7 @@ type rank struct {
 	ctx   context.Context // ends with the connection
 
 	background sync.WaitGroup // replies, and pages being populated
+	operations sync.WaitGroup // their replies
 	unanswered atomic.Int32
 	left       atomic.Bool // it said goodbye
 
@@ -29,6 +30,7 @@ type rank struct {
 	greeted   bool
 	segments  []*segment
 	job       *job
+	state     []byte // from catch_up, until take_state
 	localRank int
 	group     *braid.Group
 	listener  *braid.Listener
@@ -118,6 +120,14 @@ func (r *rank) handle(req arrival) {
 		err = fmt.Errorf("%q needs a job: join one first", req.Type)
 	case req.Type == "commit":
 		answer, err = r.commit(req.request)
+	case req.Type == "watch":
+		r.job.stepOf(r.localRank).watch()
+	case req.Type == "catch_up":
+		answer, err = r.catchUp()
+	case req.Type == "take_state":
+		err = r.takeState(req.request)
+	case req.Type == "share_state":
+		err = r.shareState(req.request)
 	case req.Type == "fetch":
 		err = r.fetch(req.request)
 	default:
@@ -178,7 +188,8 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if r.group, err = j.lib.Group(j.groups[index]); err != nil {
 		return reply{}, err
 	}
-	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.lib.Commits()}, nil
+	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.lib.Commits(),
+		Members: j.lib.Members(), Behind: j.lib.Behind()}, nil
 }
 
 func (r *rank) commit(req request) (reply, error) {
@@ -193,11 +204,14 @@ func (r *rank) commit(req request) (reply, error) {
 		s.vote(r.localRank)
 	}
 	decided, err := s.await(r.ctx, req.timeout())
+	if r.job.elastic() {
+		r.operations.Wait() // a rank that is told of doubt stops waiting for results, and the step may yet commit
+	}
 	if !decided {
 		return reply{}, err
 	}
 	r.job.advance(r.localRank)
-	return reply{Commits: s.commits}, err
+	return reply{Commits: s.commits, Members: s.members, StateWanted: r.group.StateWanted()}, err
 }
 
 func (r *rank) fetch(req request) error {

@@ -86,6 +86,10 @@ func (j *job) vacate(rank int, died bool) {
 			how = "died"
 			j.log.Warn("a rank died", "local_rank", rank)
 		}
+		if j.elastic() { // the others go on without this site, and abort nothing
+			j.abandonCatchUp()
+			j.lib.Withdraw()
+		}
 		if s := j.stepOf(rank); died || isClosed(s.wanted) {
 			s.abort(fmt.Sprintf("%s %s", j.rankName(rank), how))
 			j.settle(rank)

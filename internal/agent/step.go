@@ -17,6 +17,7 @@ type step struct {
 
 	wanted   chan struct{} // some rank has entered
 	gathered chan struct{} // all ranks voted, or the step is doomed
+	watched  chan struct{} // some rank wants provisional results: see watch
 	doubted  chan struct{} // doubt is set; closed only if a deadline passed with no outcome
 	decided  chan struct{} // outcome, commits and next are set
 
@@ -26,7 +27,8 @@ type step struct {
 	doubt   error
 	outcome error
 	commits uint64
-	next    *step // the step itself, if the job can have no more
+	members []string // that it committed among, or else that the next would run among
+	next    *step    // the step itself, if the job can have no more
 
 	// Guarded by job.mu.
 	lib        *braid.Step // nil until begun; the driver sets it, and may read it freely
@@ -40,7 +42,7 @@ func newStep(j *job) *step {
 	s := &step{
 		job:    j,
 		wanted: make(chan struct{}), gathered: make(chan struct{}),
-		doubted: make(chan struct{}), decided: make(chan struct{}),
+		watched: make(chan struct{}), doubted: make(chan struct{}), decided: make(chan struct{}),
 		voted: map[int]bool{}, held: holdings{},
 	}
 	s.patient, s.expire = context.WithCancel(j.ctx)
@@ -60,7 +62,7 @@ func (s *step) drive(last error) (outcome error, final bool) {
 		s.reportDoubt(err)
 		err = s.lib.Resolve(s.job.ctx)
 	}
-	if _, aborted := errors.AsType[*braid.AbortedError](err); err == nil || aborted {
+	if _, aborted := errors.AsType[*braid.AbortedError](err); err == nil || aborted || errors.Is(err, braid.ErrExcluded) {
 		return err, false
 	}
 	if !errors.Is(err, braid.ErrJobLost) {
@@ -150,10 +152,13 @@ func (s *step) timeOut() {
 
 // decide publishes the outcome and hands over the segments that the step held.
 func (s *step) decide(outcome error, next *step) holdings {
-	commits := s.job.lib.Commits()
+	commits, members := s.job.lib.Commits(), s.job.lib.Members()
+	if outcome == nil {
+		members = s.lib.Members()
+	}
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
-	s.outcome, s.commits, s.next = outcome, commits, next
+	s.outcome, s.commits, s.members, s.next = outcome, commits, members, next
 	closeOnce(s.gathered)
 	close(s.decided)
 	for _, o := range s.operations {

@@ -99,6 +99,13 @@ func (e *Elastic) follow(now time.Time) {
 	}
 }
 
+// Withdraw gives up the site's seat, because the caller has lost its state.
+func (e *Elastic) Withdraw(now time.Time) {
+	e.job.now = now
+	e.fallBehind(now)
+	e.job.settle(now)
+}
+
 // fallBehind gives up the caller's state, and any step that it has open.
 func (e *Elastic) fallBehind(now time.Time) {
 	e.current, e.catchUp = false, nil

@@ -143,6 +143,9 @@ func (s *Step) Seal(now time.Time) {
 
 // Abort asks for the step to abort, blaming this site.
 func (s *Step) Abort(now time.Time, reason string) {
+	if s.excluded { // the others are still in it
+		return
+	}
 	s.job.now, s.abandoned = now, true
 	s.request = commit.Fault{Site: s.job.engine.transport.Self().Site, Cause: commit.Requested, Detail: reason}
 	s.job.ledger.Abort(now, s.number, s.request)
@@ -151,6 +154,9 @@ func (s *Step) Abort(now time.Time, reason string) {
 
 // Expire asks for the step to abort, blaming whoever it is waiting for.
 func (s *Step) Expire(now time.Time) {
+	if s.excluded {
+		return
+	}
 	s.job.now, s.abandoned = now, true
 	s.job.ledger.Expire(now, s.number)
 	s.job.settle(now)

@@ -211,8 +211,9 @@ func (e *Elastic) Ready(now time.Time, commits uint64) {
 	}
 }
 
-// Resign gives up the site's seat, if it has one. The others go on without it.
+// Resign gives up the site's seat, or its request for one. The others go on without it.
 func (e *Elastic) Resign(now time.Time) {
+	e.standing.learning, e.standing.ready = false, false
 	if e.standing.seat != 0 && e.standing.health != resigned {
 		e.standing.health = resigned
 		e.Tick(now)

@@ -38,10 +38,15 @@ class InDoubtError(StepError):
     """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve()."""
 
 
+class ExcludedError(BraidError):
+    """This site is not a member of the elastic job. Nothing of the step is applied; call catch_up()."""
+
+
 def from_reply(failure: Mapping[str, Any]) -> BraidError:
     """Turn the ``error`` of an agent's reply into an exception."""
     kind, message = failure["kind"], failure["message"]
     if kind in ("aborted", "in_doubt"):
         step_error = AbortedError if kind == "aborted" else InDoubtError
         return step_error(message, failure["step"], failure.get("site", ""))
-    return {"job_lost": JobLostError, "no_result": NoResultError}.get(kind, BraidError)(message)
+    others = {"job_lost": JobLostError, "no_result": NoResultError, "excluded": ExcludedError}
+    return others.get(kind, BraidError)(message)

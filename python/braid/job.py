@@ -7,16 +7,16 @@ import math
 import os
 import sys
 from contextlib import suppress
-from typing import Literal, Mapping, Sequence
+from typing import Any, Literal, Mapping, Sequence
 
 import numpy as np
 
 from ._arena import Arena, Segments
-from ._arrays import Array, Reduction, as_array, bytes_of, shaped_like
+from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
 from ._connection import Connection
 from ._threads import uninterrupted
 from ._undo import Undo
-from .errors import AbortedError, BraidError
+from .errors import AbortedError, BraidError, ExcludedError
 from .step import GRACE, Step, pieces
 
 Schedule = Literal["auto", "ring", "trees"]
@@ -42,7 +42,9 @@ def join(
     reproducible: bool = False,
     codec: Codec | None = None,
     error_feedback: bool | None = None,
-    patience: float = 30.0,
+    min_sites: int = 0,
+    spares: Mapping[str, Mapping[int, int]] | None = None,
+    patience: float | None = None,
     timeout: float = 600.0,
     agent: str | None = None,
 ) -> Job:
@@ -68,7 +70,11 @@ def join(
         error_feedback: Add what rounding took from each sum to the same one in the next step
             that commits. Sums at the same place in a step, and of the same size, must be of one tensor.
             Default: whether $BRAID_ERROR_FEEDBACK is 1.
-        patience: Seconds after which a vanished host or rank aborts an open step.
+        min_sites: If not 0, the job is elastic: it goes on without sites that are lost while so many
+            remain, and takes them back. See Job.catch_up().
+        spares: By site, the dead hosts of an elastic job and those that stand in for them.
+        patience: Seconds after which a vanished host or rank aborts an open step (default 30), or in an
+            elastic job has its site left out (default 2).
         timeout: Seconds for which any one call waits.
         agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
     """
@@ -91,7 +97,9 @@ def join(
         "reproducible": reproducible,
         "codec": codec or os.environ.get("BRAID_CODEC") or "lossless",
         "error_feedback": os.environ.get("BRAID_ERROR_FEEDBACK") == "1" if error_feedback is None else error_feedback,
-        "patience_ms": int(patience * 1000),
+        "patience_ms": int((patience or 0) * 1000),
+        "min_sites": min_sites,
+        "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
     }
     try:
         reply = connection.call("join", timeout, job=spec, local_rank=local_rank)
@@ -101,6 +109,7 @@ def join(
         connection.close()
         raise
     job = Job(connection, reply["sites"], reply["commits"], timeout)
+    job.elastic, job.members, job.behind = min_sites > 0, reply["members"], reply.get("behind", False)
     if ranks is not None:
         job.ranks, job.site_rank = ranks, here[local_rank]
     return job
@@ -120,8 +129,13 @@ class Job:
         timeout: Seconds for which any one call waits.
         ranks: What join() was given, if anything.
         site_rank: This rank's place in its site's list of ``ranks``.
+        elastic: Whether it was joined with ``min_sites``.
+        members: The sites whose inputs were in the last step, if that committed, or else those that remain.
+        behind: Whether this rank must call catch_up() before it can take a step.
+        state_wanted: Whether a site is waiting for share_state(). Look after every step, even one that aborts.
     """
 
+    elastic = behind = state_wanted = False
     ranks: Mapping[str, Sequence[int]] | None = None
     site_rank: int | None = None
 
@@ -129,6 +143,7 @@ class Job:
         self.sites = sites
         self.site = connection.site
         self.rank = sites.index(self.site)
+        self.members = sites
         self.commits = commits
         self.timeout = timeout
         self._connection = connection
@@ -189,7 +204,7 @@ class Job:
         since before the step, its outputs have been put back. May raise InDoubtError: call it again.
         """
         if self._step is not None:
-            with suppress(AbortedError):
+            with suppress(AbortedError, ExcludedError):
                 self._step._settle()
         return self.commits
 
@@ -199,8 +214,7 @@ class Job:
         Pass one array for each of that step's operations, which must all have
         been all-reduces, in their order. Raises NoResultError if no peer has them.
         """
-        if self._step is not None:
-            raise BraidError("fetch needs the time between two steps")
+        self._require_no_step("fetch")
         index = 0
         for out in [as_array(out, writable=True) for out in outs]:
             dst = self._fetched.take(bytes_of(out).size)
@@ -213,8 +227,42 @@ class Job:
             finally:
                 self._fetched.reset()
 
+    def share_state(self, state: Array) -> None:
+        """Hand this rank's training state, as it is after ``commits`` steps, to the sites that are catching up.
+
+        Call it when ``state_wanted`` is true. It copies the array's bytes, and waits for no other site.
+        """
+        self._require_no_step("share_state")
+        data = bytes_of(as_array(state))
+        src = self._fetched.take(data.size)
+        try:
+            src.bytes[:] = data
+            self._connection.call("share_state", self.timeout, src=src.wire())
+        finally:
+            self._fetched.reset()
+        self.state_wanted = False
+
+    def catch_up(self) -> Bytes:
+        """Fetch what this rank's peers gave share_state(), while they go on. Every rank of the site must.
+
+        Load it, and carry on from ``commits``. The next steps may be ones that the others have committed
+        already: they give the others' results, and ``members`` lacks this site. Then it is a member again.
+        """
+        self._require_no_step("catch_up")
+        reply = None
+        while reply is None:
+            with suppress(ExcludedError):  # another rank of this host went away meanwhile
+                reply = self._connection.call("catch_up", self.timeout)
+        dst = self._fetched.take(reply.get("length", 0))
+        try:
+            self._connection.call("take_state", self.timeout, dst=dst.wire())
+            self.commits, self.members, self.behind = reply["commits"], reply["members"], False
+            return dst.bytes.copy()
+        finally:
+            self._fetched.reset()
+
     def close(self) -> None:
-        """Leave the job and free its shared memory. An open step aborts."""
+        """Leave the job and free its shared memory. An open step aborts, unless the job is elastic."""
         atexit.unregister(self._exit)
         self._connection.close()
         self._renew_memory()
@@ -226,6 +274,14 @@ class Job:
         if error is not None:
             self._connection.close(goodbye=False)
         self.close()
+
+    def _require_no_step(self, call: str) -> None:
+        if self._step is not None:
+            raise BraidError(f"{call} needs the time between two steps")
+
+    def _note_members(self, verdict: Mapping[str, Any], excluded: bool) -> None:
+        self.members = verdict.get("members", self.members)
+        self.behind, self.state_wanted = excluded, verdict.get("state_wanted", False)
 
     def _renew_memory(self) -> None:
         new_segment = Segments(self._connection).new

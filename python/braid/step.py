@@ -15,7 +15,7 @@ from ._arena import EMPTY, Span
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, reduction_of, shaped_like
 from ._connection import Request
 from ._threads import P, T, uninterrupted
-from .errors import AbortedError, AgentError, BraidError, InDoubtError, from_reply
+from .errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, from_reply
 
 if TYPE_CHECKING:
     from .job import Job
@@ -71,6 +71,7 @@ class Handle:
 
     def done(self) -> bool:
         """Whether the result is in place, so that wait() would not block. Raises as wait() does."""
+        self._step.watch()
         requests = [request for request, _, _ in self._pieces]
         ended = self._step._await(lambda: all(r.reply for r in requests), 0) or self._step._failed()
         if ended:
@@ -82,11 +83,13 @@ class Handle:
         """The shared memory in which the result arrives."""
         return self._dst.bytes
 
-    def wait(self, arrived: Callable[[int, int], None] | None = None) -> Array:
+    def wait(self, arrived: Callable[[int, int], None] | None = None, *, watch: bool = True) -> Array:
         """Return the result, which is provisional until the step commits, or raise the step's error.
 
-        ``arrived`` is told each range of ``shared`` that has come in the meantime.
+        ``arrived`` is told each range of ``shared`` that has come in the meantime. For ``watch``, see Step.watch().
         """
+        if watch:
+            self._step.watch()
         if not self._collect(arrived):
             self._step._give_up(timed_out=not any(request.failed for request, _, _ in self._pieces))
         return self._result
@@ -139,6 +142,7 @@ class Step:
         self._patience = 0.0  # for the verdict
         self._committed = False
         self._began = time.monotonic()
+        self._watched = False
 
     def all_reduce(
         self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False
@@ -179,6 +183,17 @@ class Step:
         dst, sent = self._send(kind, size, result_size, itemsize, fill, fields)
         self._handles.append(Handle(self, dst, dst.bytes, sent))
         return self._handles[-1]
+
+    @_atomic
+    def watch(self) -> None:
+        """Have results come as soon as they can. Waiting for one before the step is sealed does so.
+
+        An elastic job otherwise holds them until the commit, so that it can sum them again if the members
+        change. Once a result has come, such a change aborts the step.
+        """
+        if self._job.elastic and self._verdict is None and not self._watched:
+            self._watched = True
+            self._connection.send("watch")
 
     def seal(self) -> None:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
@@ -332,4 +347,5 @@ class Step:
             self._committed = True
             self._job._undo.forget()
         self._handles = []
+        self._job._note_members(verdict, isinstance(self._error, ExcludedError))
         self._job._step_ended(verdict["commits"] if self._committed else None)

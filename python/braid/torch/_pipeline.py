@@ -22,7 +22,7 @@ import torch
 
 from .._threads import Changes, Worker
 from .._undo import Undo
-from ..errors import AbortedError, BraidError, InDoubtError
+from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError
 from ..job import Job
 from ..step import Handle, Step
 from ._collectives import Collective, Transfer
@@ -76,7 +76,7 @@ class Launched:
 
     def wait(self) -> torch.Tensor:
         arrival = Arrival(self.handle.shared, self.dtype, self.device)
-        self.handle.wait(arrival.copy_out)
+        self.handle.wait(arrival.copy_out, watch=False)
         return arrival.tensor
 
 
@@ -117,6 +117,10 @@ class Pipeline:
         """Commit the attempt if it can be, or abort it for the given reason."""
         self._sender.submit(self._guard, attempt, self._send_end, attempt, abort)
         self._sender.submit(self._receiver.submit, self._conclude, attempt)
+
+    def watch(self, attempt: Attempt) -> None:
+        """Say that someone waits for results before the attempt's end. See Step.watch()."""
+        self._sender.submit(self._guard, attempt, self._watch, attempt)
 
     def resolve(self, attempt: Attempt, timeout: float | None) -> None:
         """Ask again for the outcome of an attempt that ended in doubt."""
@@ -193,13 +197,23 @@ class Pipeline:
         attempt = operation.attempt
         attempt.writers = [writer for writer in attempt.writers if not writer.delivered]
         feeding = [writer for writer in attempt.writers if _feeds(writer.collective, operation.collective)]
+        if feeding:
+            self._watch(attempt)
         self.changes.wait(lambda: attempt.failing or all(writer.delivered for writer in feeding))
 
     def _send_end(self, attempt: Attempt, abort: str | None) -> None:
         if abort is not None:
             attempt.failing = True
             self._request_abort(attempt, abort)
-        self._agree(attempt, _END)
+        agreed = self._agree(attempt, _END)
+        if self._job.elastic and attempt.step is not None:  # its results come only with the outcome
+            if not agreed:
+                self._request_abort(attempt, "a rank of this site failed")
+            attempt.step.seal()
+
+    def _watch(self, attempt: Attempt) -> None:
+        if attempt.step is not None:
+            attempt.step.watch()
 
     def _agree(self, attempt: Attempt, intent: int) -> bool:
         """Tell the neighbours what this rank does next, and return whether all do the same."""
@@ -243,6 +257,8 @@ class Pipeline:
         if attempt.step is not None:
             try:
                 attempt.step.commit()
+                if attempt.failing and self._job.elastic:
+                    raise ExcludedError("a step committed though this site did not finish it, so it must catch up")
                 if attempt.failing:
                     raise BraidError("a step committed though this rank did not finish it")
             except Exception as error:
@@ -253,6 +269,8 @@ class Pipeline:
         doubt = attempt.error
         try:
             committed = self._job.resolve(timeout)
+            if committed and attempt.failing and self._job.elastic:
+                raise ExcludedError("a step committed though this site did not finish it, so it must catch up")
             attempt.error = None if committed else AbortedError("the step in doubt has aborted", doubt.step, doubt.site)
         except Exception as error:
             attempt.error = error

@@ -81,6 +81,7 @@ class Work(TorchWork):
 
     def is_completed(self) -> bool:
         """Whether the outputs hold the result. A failure is raised, since True would pass for one."""
+        self._sync._watch()
         return self.is_decided() and self.wait()
 
     def is_decided(self) -> bool:

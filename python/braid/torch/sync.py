@@ -14,7 +14,7 @@ from torch.autograd import Variable
 
 from .._arrays import Reduction
 from .._threads import uninterrupted
-from ..errors import AbortedError, BraidError, InDoubtError, StepError
+from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, StepError
 from ..job import Job
 from . import _collectives
 from ._collectives import Collective
@@ -62,6 +62,7 @@ class Sync:
     def __init__(self, job: Job, site_group: Any = None) -> None:
         self.job = job
         site = site_group if isinstance(site_group, Site) else Site.like(job, site_group)
+        self.site = site
         self.waited = 0.0
         self.no_retry = ""
         self.follows_backward = True
@@ -178,7 +179,7 @@ class Sync:
         """
         self._end_open(abort="interrupted")
         if self._doubted is None:
-            with suppress(AbortedError, InDoubtError):
+            with suppress(AbortedError, ExcludedError, InDoubtError):
                 self.commit()
         if self._doubted is not None:
             self.resolve()
@@ -228,7 +229,12 @@ class Sync:
     def _wait_for_end(self, attempt: Attempt) -> None:
         self._wait_until(lambda: attempt.ended)
 
+    def _watch(self) -> None:
+        if self.job.elastic and self._open is not None:
+            self._pipeline.watch(self._open)
+
     def _wait_until(self, condition: Callable[[], bool], timeout: float = math.inf) -> bool:
+        self._watch()
         began = time.monotonic()
         held = self._pipeline.changes.wait(condition, timeout)
         self.waited += time.monotonic() - began
@@ -310,6 +316,10 @@ class Sync:
         if attempt is None:
             return
         self._quiet_pass = _backward_pass()
+        if self.job.elastic and not self._explicit:  # commit first, so that no result is seen that may yet change
+            futures = list(self._futures)
+            self._end_open()
+            self._futures.extend(futures)
         self._hurry(None)
         if self._awaited is not None:
             self._wait_until(self._awaited.is_decided)

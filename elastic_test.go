@@ -1,0 +1,94 @@
+package braid_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+// trainUntil sums gradients, sharing and catching up as needed, until a step commits among these sites.
+func trainUntil(t *testing.T, m member, site int, members ...string) {
+	const count = 30001
+	state := func() []byte { return bytes.Repeat(fmt.Append(nil, m.Commits()), 100_000) }
+	for {
+		if m.Behind() {
+			if states := must(m.CatchUp(t.Context())); !bytes.Equal(states[0], state()) {
+				t.Errorf("site %d fetched a wrong state", site)
+			}
+		}
+		s, sum := must(m.Begin(t.Context())), garbage(4*count)
+		s.AllReduce(t.Context(), m.group, sum, gradient(braid.F32, site, count), braid.F32, braid.Sum)
+		err := s.Commit(t.Context())
+		if m.group.StateWanted() {
+			m.group.ShareState(state())
+		}
+		if aborted, ok := errors.AsType[*braid.AbortedError](err); ok && strings.Contains(aborted.Reason, "too few sites") {
+			continue
+		}
+		took := s.Members()
+		want := whole(braid.F32, count, func(i int) (total int) {
+			for _, name := range took {
+				total += input(slices.Index(siteNames, name), i)
+			}
+			return total
+		})
+		if err != nil || !bytes.Equal(sum, want) {
+			t.Errorf("site %d: step %d among %v is wrong: %v", site, s.Number(), took, err)
+			return
+		}
+		if slices.Equal(took, members) {
+			return
+		}
+	}
+}
+
+func elasticConfig(t *testing.T, sites, least int) braid.JobConfig {
+	cfg := jobConfig(t, sites, 0)
+	cfg.MinSites, cfg.Patience = least, time.Minute // so that a busy machine excludes nobody
+	return cfg
+}
+
+func TestAnElasticJobShrinksToOneSiteAndGrowsAgain(t *testing.T) {
+	t.Parallel()
+	cfg := elasticConfig(t, 3, 1)
+	members := joinAll(t, shared.endpoints, cfg)
+	for first := range members {
+		each(len(members)-first, func(i int) { trainUntil(t, members[first+i], first+i, siteNames[first:]...) })
+		if first < len(members)-1 {
+			members[first].Close()
+		}
+	}
+	each(len(members), func(site int) {
+		if site < len(members)-1 {
+			members[site] = join(shared.endpoints[site], cfg)
+			if _, err := members[site].Begin(t.Context()); !errors.Is(err, braid.ErrExcluded) {
+				t.Errorf("a site that has not caught up began a step, with %v", err)
+			}
+		}
+		trainUntil(t, members[site], site, siteNames...)
+	})
+}
+
+func TestASiteThatTheFoundersNeverHeardOfJoins(t *testing.T) {
+	t.Parallel()
+	members := joinAll(t, shared.endpoints, elasticConfig(t, 2, 2))
+	each(2, func(site int) { trainUntil(t, members[site], site, siteNames[:2]...) })
+	late := join(shared.endpoints[2], elasticConfig(t, 3, 2))
+	defer late.Close()
+	all := append(slices.Clone(members), late)
+	each(3, func(site int) { trainUntil(t, all[site], site, siteNames...) })
+}
+
+func TestAnElasticJobRefusesAnOperationWhoseShapeDependsOnItsMembers(t *testing.T) {
+	t.Parallel()
+	members := joinAll(t, shared.endpoints, elasticConfig(t, 2, 1))
+	wantAborted(t, step(t, members, func(_ int, s *braid.Step, g *braid.Group) {
+		s.AllGather(t.Context(), g, make([]byte, 8), make([]byte, 4))
+	}), "an elastic job has none")
+}

@@ -1,0 +1,164 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/braid-net/braid"
+)
+
+// A catchUp gathers the local ranks for the library's Job.CatchUp, which is for the whole host.
+type catchUp struct {
+	waiting int // ranks; guarded by job.mu
+	ctx     context.Context
+	cancel  context.CancelFunc // a rank has gone, and its state with it
+
+	done   chan struct{} // closed once the rest is set
+	states map[int][]byte
+	err    error
+}
+
+func (j *job) elastic() bool { return j.spec.MinSites > 0 }
+
+// withdraw gives up the site's place, because a rank has lost its state.
+func (j *job) withdraw(rank int) {
+	j.lib.Withdraw()
+	if s := j.stepOf(rank); isClosed(s.wanted) {
+		s.abort(j.rankName(rank) + " is catching up") // this only stops the wait for its vote
+	}
+}
+
+// abandonCatchUp makes the ranks that are catching up begin again.
+func (j *job) abandonCatchUp() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.catchUp != nil {
+		j.catchUp.cancel()
+		j.catchUp = nil
+	}
+}
+
+// awaitCatchUp counts one more rank in, and reports whether it is the last.
+func (j *job) awaitCatchUp() (c *catchUp, last bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.catchUp == nil {
+		j.catchUp = &catchUp{done: make(chan struct{})}
+		j.catchUp.ctx, j.catchUp.cancel = context.WithCancel(j.ctx)
+	}
+	j.catchUp.waiting++
+	return j.catchUp, j.catchUp.waiting == len(j.seats)
+}
+
+// runCatchUp fetches every rank's state, and puts them all in the same step.
+func (j *job) runCatchUp(ctx context.Context, c *catchUp) {
+	defer close(c.done)
+	for rank := range j.seats {
+		// Steps that some ranks entered before they knew are not the others' concern.
+		for s := j.stepOf(rank); isClosed(s.wanted); s = j.stepOf(rank) {
+			s.abort(j.rankName(rank) + " is catching up")
+			select {
+			case <-s.decided:
+			case <-ctx.Done():
+				c.err = braid.ErrExcluded
+				return
+			}
+			if s.next == s { // the job has ended
+				c.err = s.outcome
+				return
+			}
+			j.advance(rank)
+		}
+	}
+	c.states, c.err = j.lib.CatchUp(ctx)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if ctx.Err() != nil {
+		j.lib.Withdraw()
+		c.err = braid.ErrExcluded
+	} else {
+		j.catchUp = nil
+	}
+}
+
+// catchUp waits for the rank's state, and keeps it for takeState.
+func (r *rank) catchUp() (reply, error) {
+	j := r.job
+	if !j.elastic() {
+		return reply{}, errors.New("only an elastic job catches up: join with min_sites")
+	}
+	j.withdraw(r.localRank)
+	c, last := j.awaitCatchUp()
+	if last {
+		ctx, cancel := context.WithCancel(c.ctx)
+		defer cancel()
+		defer context.AfterFunc(r.ctx, cancel)()
+		j.runCatchUp(ctx, c)
+	}
+	select {
+	case <-c.done:
+	case <-c.ctx.Done():
+		return reply{}, braid.ErrExcluded
+	case <-r.ctx.Done():
+		return reply{}, r.ctx.Err()
+	}
+	r.state = c.states[j.groups[r.localRank]]
+	return reply{Commits: j.lib.Commits(), Members: j.lib.Members(), Length: len(r.state)}, c.err
+}
+
+func (r *rank) takeState(req request) error {
+	dst, _, err := r.resolve(req.Dst)
+	if err != nil {
+		return err
+	}
+	if len(dst) != len(r.state) {
+		return fmt.Errorf("the state has %d bytes, and dst %d", len(r.state), len(dst))
+	}
+	copy(dst, r.state)
+	r.state = nil
+	return nil
+}
+
+func (r *rank) shareState(req request) error {
+	src, _, err := r.resolve(req.Src)
+	if err == nil {
+		r.group.ShareState(bytes.Clone(src))
+	}
+	return err
+}
+
+// watch has the step's operations answered as they end. Otherwise an elastic job answers them with the
+// step's outcome, since a result that a rank has seen cannot be replaced when the members change.
+func (s *step) watch() {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	closeOnce(s.watched)
+}
+
+// waitQuietly is rank.wait for an elastic job.
+func (r *rank) waitQuietly(s *step, o *operation) error {
+	select {
+	case <-s.watched:
+	case <-s.doubted:
+	case <-s.decided:
+	case <-r.ctx.Done():
+	}
+	if o == nil {
+		return errStepFailed
+	}
+	select {
+	case <-o.started:
+	case <-s.doubted:
+	case <-r.ctx.Done():
+	}
+	if !isClosed(o.started) || o.op == nil || !r.outlives(o.op.Done()) {
+		return errStepFailed
+	}
+	if err := o.op.Wait(s.patient); err != nil {
+		s.abort(err.Error())
+		return errStepFailed
+	}
+	return nil
+}

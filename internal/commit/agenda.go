@@ -83,7 +83,9 @@ func (d *delegate) agenda(a *assembly) agenda {
 		next.kept = kept(&r, &next, applicants)
 		return next
 	}
-	plan := agenda{special: leave != 0 || len(near) > 0 || keep(r.committed()).kept != r.kept}
+	// A ballot that is begun when a member falls quiet is a round trip ahead if it has to be left out.
+	wary := !d.openedAt.IsZero() && a.audible != a.sites
+	plan := agenda{special: wary || leave != 0 || len(near) > 0 || keep(r.committed()).kept != r.kept}
 	switch {
 	case a.unanimous():
 		plan.next = keep(r.committed().reseated(a.resigned(), near))

@@ -24,9 +24,15 @@ type post struct {
 	remotes []*contact
 
 	sequence      uint64
-	wide, local   []byte // the news last sent to other sites and within this one
+	wide, local   told // to other sites, and within this one
 	scratch, wire []byte
 	asked         time.Time // when a plain host last turned to the other sites
+}
+
+// told is the news that was last sent.
+type told struct {
+	news    []byte
+	changed time.Time
 }
 
 // contact is a host that this one repeats its state to.
@@ -184,16 +190,19 @@ func (p *post) sender(from mesh.Host, n *notice) *contact {
 }
 
 // tell sends news to each contact for whom it has changed, or is due again.
-// last holds what they were last told.
-func (p *post) tell(last *[]byte, to []*contact, n *news, pending bool, a address) {
+func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address) {
 	p.scratch = n.append(p.scratch[:0])
-	changed := !bytes.Equal(p.scratch, *last)
-	*last, p.scratch = p.scratch, *last
+	changed := !bytes.Equal(p.scratch, last.news)
+	if changed {
+		last.news, last.changed, p.scratch = p.scratch, p.now, last.news
+	}
+	// Quick repeats repair a loss. Kept up, they would fill a slow link, and the step's chunks would never pass.
+	recent := p.now.Sub(last.changed) < idleRepeat
 	for _, c := range to {
-		urgent := p.hears(c) && (pending || c.latest.record.round < n.record.round)
+		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
 		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
 			c.sent, a.echo = p.now, c.incarnation
-			p.send(c.host, a, *last)
+			p.send(c.host, a, last.news)
 		}
 	}
 }

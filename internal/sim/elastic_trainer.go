@@ -30,6 +30,7 @@ type elasticTrainer struct {
 	together int // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
+	damagesState             bool // for a script: it shares a state that is not the job's
 }
 
 // elasticAttempt is one host's part in one step.
@@ -221,7 +222,11 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	}
 	for _, group := range t.groups {
 		if t.elastic.StateWanted(group) {
-			t.elastic.ShareState(group, t.elastic.Applied(), collective.NewBlob(j.state(t.history, group)))
+			state := j.state(t.history, group)
+			if t.damagesState {
+				state[0]++
+			}
+			t.elastic.ShareState(group, t.elastic.Applied(), collective.NewBlob(state))
 		}
 	}
 	if t.elastic.Applied() == t.core.Ledger().Commits() {

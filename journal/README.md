@@ -25,6 +25,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [compression.md](compression.md), [rounding.md](rounding.md): fewer bytes, without loss and with
 - [check-of-the-sum.md](check-of-the-sum.md): catching a wrong adder, codec or memory
 - [commit.md](commit.md): all or nothing, with no disk
+- [elastic.md](elastic.md), [catching-up.md](catching-up.md): going on without a site, and taking it back
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
 - [step-numbers.md](step-numbers.md): why no aborted step's number is used again
 - [lateness.md](lateness.md): whom a missed deadline names

@@ -41,4 +41,13 @@
 //
 // Where Paxos cannot run, a member that knows commit to be impossible, because
 // it has not voted, ends the view by itself (stranded.go).
+//
+// # Elastic jobs
+//
+// An Elastic (elastic.go) is the same for a job whose members change. Each round
+// of Paxos (decree.go) chooses the job's whole next record (record.go): a step's
+// outcome, a new list of members, or both. The members of one record are the
+// acceptors of the next, so there is one membership at a time. Hosts repeat their
+// state here too (notice.go, post.go). A delegate sums up its site (delegate.go),
+// gathers what the members say (assembly.go), and works out what to propose (agenda.go).
 package commit

@@ -160,3 +160,25 @@ func TestAStateThatMostMembersDoNotShareIsNotTaken(t *testing.T) {
 		s.end()
 	}
 }
+
+// The default patience must outlast the time that a host takes to get round its relay.
+func TestAFailedRelayExcludesNobody(t *testing.T) {
+	for _, fail := range []func(*world, *machine){(*world).kill, (*world).powerOff, (*world).pause,
+		func(w *world, m *machine) { w.isolate(m, true, false) }, func(w *world, m *machine) { w.isolate(m, false, true) }} {
+		for relay := range 2 {
+			cfg := cluster(3, 2, 2)
+			near := cfg.link
+			cfg.link = func(from, to int) linkSpec {
+				spec := near(from, to)
+				spec.delay = 90 * time.Millisecond
+				return spec
+			}
+			s := begin(t, cfg)
+			j := s.trainElastic(1, 1000, 10*time.Millisecond)
+			fail(s.world, s.relayAt[0][relay])
+			s.wait(5 * time.Second)
+			s.expect(j.tally.Exclusions == 0 && j.tally.Regroupings == 0, "a site was left out")
+			s.end()
+		}
+	}
+}

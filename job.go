@@ -73,7 +73,7 @@ type JobConfig struct {
 	// inputs' memory, and a host that restarts starts again with no residual.
 	ErrorFeedback bool
 	// Patience is how long a host may be silent before an open step aborts.
-	// The default is 30 s. In an elastic job its site is left out instead, by default after 2 s.
+	// The default is 30 s. In an elastic job its site is left out instead, by default after 1.5 s.
 	Patience time.Duration
 
 	// MinSites, if not zero, makes the job elastic: it goes on without sites that are

@@ -10,7 +10,7 @@ import (
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
 // about twice the time that traffic takes to get round a relay that has vanished.
-const DefaultElasticPatience = 2 * time.Second
+const DefaultElasticPatience = 1500 * time.Millisecond
 
 // ElasticConfig describes one host's part in an elastic job. Hosts lists the sites
 // that found the job, or that a later one asks for it; this site's are by place.

@@ -74,7 +74,7 @@ def join(
             remain, and takes them back. See Job.catch_up().
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
         patience: Seconds after which a vanished host or rank aborts an open step (default 30), or in an
-            elastic job has its site left out (default 2).
+            elastic job has its site left out (default 1.5).
         timeout: Seconds for which any one call waits.
         agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
     """

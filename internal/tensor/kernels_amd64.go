@@ -2,7 +2,11 @@
 
 package tensor
 
-import "github.com/klauspost/cpuid/v2"
+import (
+	"unsafe"
+
+	"github.com/klauspost/cpuid/v2"
+)
 
 var useAVX2 = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
 
@@ -48,6 +52,40 @@ func narrowFast(dst, f32 []byte, t DType) (done int) {
 	return done
 }
 
+// addFast is block.addScaled, if it reports true.
+func (b *block) addFast(src []byte, t DType, factor int) bool {
+	first := &src[: blockLen*t.Size() : len(src)][0]
+	switch {
+	case !useAVX2:
+	case t == F32:
+		addF32AVX2(b, first, float32(factor))
+	case t == BF16:
+		addBF16AVX2(b, first, float32(factor))
+	default:
+		addF16AVX2(b, first, float32(factor))
+	}
+	return useAVX2
+}
+
+// storeFast is block.store, if it reports true. A NaN stays one: that of a sum of
+// bfloat16s has no bits in the half that rounding could carry from.
+func (b *block) storeFast(dst []byte, t DType, divisor int) bool {
+	if !useAVX2 {
+		return false
+	}
+	if divisor > 1 {
+		divideAVX2(b, float32(divisor))
+	}
+	Narrow(dst, (*[4 * blockLen]byte)(unsafe.Pointer(b))[:], t)
+	return true
+}
+
+// carriesFast does what it can of allFinite's search, and returns how many bytes of p that was.
+func carriesFast(p []byte, mask, ones, signs uint64) (found bool, done int) {
+	done = whole(len(p), 32)
+	return done > 0 && carriesAVX2(p[:done], mask, ones, signs), done
+}
+
 // None of these takes an empty slice.
 
 //go:noescape
@@ -64,3 +102,18 @@ func narrowBF16AVX2(dst, f32 []byte)
 
 //go:noescape
 func narrowF16AVX2(dst, f32 []byte)
+
+//go:noescape
+func addF32AVX2(b *block, src *byte, scale float32)
+
+//go:noescape
+func addBF16AVX2(b *block, src *byte, scale float32)
+
+//go:noescape
+func addF16AVX2(b *block, src *byte, scale float32)
+
+//go:noescape
+func divideAVX2(b *block, by float32)
+
+//go:noescape
+func carriesAVX2(p []byte, mask, ones, signs uint64) bool

@@ -113,3 +113,93 @@ next:
 	JB        next
 	VZEROUPPER
 	RET
+
+// The kernels of a block take eight of its floats at a time. DI is the block, and AX counts its bytes.
+#define NEXT_OF_BLOCK \
+	ADDQ $32, AX;   \
+	CMPQ AX, $2048; \
+	JB   next;      \
+	VZEROUPPER
+
+// Adds Y1 to the block.
+#define ADD_TO_BLOCK \
+	VADDPS  (DI)(AX*1), Y1, Y1; \
+	VMOVUPS Y1, (DI)(AX*1)
+
+// func addF32AVX2(b *block, src *byte, scale float32)
+TEXT ·addF32AVX2(SB), NOSPLIT, $0-20
+	MOVQ         b+0(FP), DI
+	MOVQ         src+8(FP), SI
+	VBROADCASTSS scale+16(FP), Y0
+	XORQ         AX, AX
+
+next:
+	VMULPS (SI)(AX*1), Y0, Y1
+	ADD_TO_BLOCK
+	NEXT_OF_BLOCK
+	RET
+
+// func addBF16AVX2(b *block, src *byte, scale float32)
+TEXT ·addBF16AVX2(SB), NOSPLIT, $0-20
+	MOVQ         b+0(FP), DI
+	MOVQ         src+8(FP), SI
+	VBROADCASTSS scale+16(FP), Y0
+	XORQ         AX, AX
+
+next:
+	VPMOVZXWD (SI), Y1
+	VPSLLD    $16, Y1, Y1
+	VMULPS    Y1, Y0, Y1
+	ADD_TO_BLOCK
+	ADDQ      $16, SI
+	NEXT_OF_BLOCK
+	RET
+
+// func addF16AVX2(b *block, src *byte, scale float32)
+TEXT ·addF16AVX2(SB), NOSPLIT, $0-20
+	MOVQ         b+0(FP), DI
+	MOVQ         src+8(FP), SI
+	VBROADCASTSS scale+16(FP), Y0
+	XORQ         AX, AX
+
+next:
+	VCVTPH2PS (SI), Y1
+	VMULPS    Y1, Y0, Y1
+	ADD_TO_BLOCK
+	ADDQ      $16, SI
+	NEXT_OF_BLOCK
+	RET
+
+// func divideAVX2(b *block, by float32)
+TEXT ·divideAVX2(SB), NOSPLIT, $0-12
+	MOVQ         b+0(FP), DI
+	VBROADCASTSS by+8(FP), Y0
+	XORQ         AX, AX
+
+next:
+	VMOVUPS (DI)(AX*1), Y1
+	VDIVPS  Y0, Y1, Y1
+	VMOVUPS Y1, (DI)(AX*1)
+	NEXT_OF_BLOCK
+	RET
+
+// func carriesAVX2(p []byte, mask, ones, signs uint64) bool
+TEXT ·carriesAVX2(SB), NOSPLIT, $0-49
+	MOVQ         p_base+0(FP), SI
+	VPBROADCASTQ mask+24(FP), Y0
+	VPBROADCASTQ ones+32(FP), Y1
+	VPBROADCASTQ signs+40(FP), Y2
+	VPXOR        Y3, Y3, Y3
+	XORQ         AX, AX
+
+next:
+	VPAND  (SI)(AX*1), Y0, Y4
+	VPADDQ Y1, Y4, Y4
+	VPOR   Y4, Y3, Y3
+	ADDQ   $32, AX
+	CMPQ   AX, p_len+8(FP)
+	JB     next
+	VPTEST Y2, Y3
+	SETNE  ret+48(FP)
+	VZEROUPPER
+	RET

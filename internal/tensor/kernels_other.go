@@ -7,3 +7,9 @@ func (l *laneSums) add(f32 []byte) { l.addPortable(f32) }
 func widenFast(_, _ []byte, _ DType) (done int) { return 0 }
 
 func narrowFast(_, _ []byte, _ DType) (done int) { return 0 }
+
+func (b *block) addFast([]byte, DType, int) bool { return false }
+
+func (b *block) storeFast([]byte, DType, int) bool { return false }
+
+func carriesFast(_ []byte, _, _, _ uint64) (found bool, done int) { return false, 0 }

@@ -128,6 +128,9 @@ func (b *block) sumPadded(out []byte, terms []Term, at int, t DType, divisor int
 
 // addScaled adds the first blockLen elements of src, times a factor.
 func (b *block) addScaled(src []byte, t DType, factor int) {
+	if b.addFast(src, t, factor) {
+		return
+	}
 	if factor == 1 {
 		b.add(src, t)
 		return
@@ -190,6 +193,9 @@ func (b *block) add(src []byte, t DType) {
 
 // store divides the sums and rounds them into the first blockLen elements of dst.
 func (b *block) store(dst []byte, t DType, divisor int) {
+	if b.storeFast(dst, t, divisor) {
+		return
+	}
 	if divisor > 1 {
 		by := float32(divisor)
 		for i := range b {

@@ -13,6 +13,11 @@ var exponents = [...]uint64{F32: 0x7f800000_7f800000, BF16: 0x7f80_7f80_7f80_7f8
 func allFinite(p []byte, t DType) bool {
 	mask := exponents[t]
 	ones, signs := mask&^(mask<<1), mask<<1&^mask
+	found, done := carriesFast(p, mask, ones, signs)
+	if found {
+		return false
+	}
+	p = p[done:]
 	le := binary.LittleEndian
 	var carries uint64
 	for ; len(p) >= 32; p = p[32:] {

@@ -40,6 +40,7 @@ import (
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/uplink"
 	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/workers"
 )
 
 // closeTime is how long closing waits for peers to hear the last of it.
@@ -51,6 +52,7 @@ type Endpoint struct {
 	names   mesh.Numbering  // guarded by driver; it keeps removed sites
 	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
+	workers *workers.Pool
 	core    *endpoint.Endpoint // guarded by driver
 	jobs    map[*Job]bool      // guarded by driver
 	closed  context.Context
@@ -88,25 +90,23 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
 	e.core.Uplink.Revision = c.Revision
-	e.core.Collectives.Clock = time.Now
+	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
 	e.driver = drive.New(e.core, e.core.Flush)
 	stopAdmin, err := admin.Serve(node, o.log, admin.Source{Health: e.health, Metrics: e.metrics})
 	if err != nil {
 		e.driver.Stop()
 		return nil, err
 	}
+	e.workers = workers.Start(e.driver, e.core.Collectives)
+	e.driver.Do(func(time.Time) { e.core.Dispatch = e.workers.Dispatch })
 	e.closed, e.stop = context.WithCancel(context.Background())
 	book := contact.NewBook(node, o.log)
 	stopRaising := drive.Every(contact.Period, func() {
 		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Uplink.Findings, e.core.Uplink.Table.Revision()) })
 	})
 	relays := lan.Dial(e.closed, node, book, lan.Handler{
-		Attach: func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
-		Receive: func(id uint8, f *wire.Frame) {
-			f.Verify()
-			e.core.FromRelay(e.driver.Lock(), id, f)
-			e.driver.Unlock()
-		},
+		Attach:  func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
+		Receive: e.receive,
 	})
 	e.running.Go(func() {
 		node.Watch(e.closed, o.log, func(c *config.Cluster) {
@@ -120,10 +120,22 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 			relays.Follow(c)
 		})
 		relays.Wait()
+		e.workers.Stop()
 		stopRaising()
 		stopAdmin()
 	})
 	return e, nil
+}
+
+// receive takes a frame from a relay. It returns late if the workers have fallen behind.
+func (e *Endpoint) receive(relay uint8, f *wire.Frame) {
+	f.Verify()
+	e.core.FromRelay(e.driver.Lock(), relay, f)
+	relief := e.workers.Relief()
+	e.driver.Unlock()
+	if relief != nil {
+		<-relief
+	}
 }
 
 // Addr returns the endpoint's own address, with no port.

@@ -24,8 +24,8 @@ const (
 	// assignBatches is how many messages a leader takes to refill its window.
 	assignBatches = 24
 	maxRun        = 64 // slices in one message
-	// mostAtOnce bounds what a leader assigns before it lets the news leave, since it
-	// encodes its own part of each slice as it goes: about 3 ms of work.
+	// mostAtOnce bounds what a leader assigns before it lets the news leave, and the
+	// workers begin. A window can be twenty thousand slices.
 	mostAtOnce = 8 << 20
 	// tableLag is how long the table may take to show that a step has begun.
 	tableLag = 200 * time.Millisecond

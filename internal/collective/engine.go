@@ -9,7 +9,8 @@
 //
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is
 // only decided how (coding.go, strain.go, feedback.go), and results are hashed once
-// more before the vote (review.go).
+// more before the vote (review.go). All such work is left to tasks, which may run in
+// parallel (task.go).
 //
 // A contribution is named by view, step, group, operation, slice and sender,
 // and has one slot (outgoing.go sends it, and inbound.go finds its operation).
@@ -45,7 +46,10 @@ const maxEarly = 96 << 20
 // Engine is all the jobs of one endpoint.
 type Engine struct {
 	// Clock, if set, times the work on slices, so that a host that is short of CPU can send them raw.
+	// Tasks call it, so with workers it must be safe for concurrent use.
 	Clock func() time.Time
+	// Processors returns how many tasks can run at once.
+	Processors func() int
 
 	transport  *transport.Transport
 	names      mesh.Numbering // for errors
@@ -54,13 +58,14 @@ type Engine struct {
 	joins      uint64
 	early      int
 	earlyLimit int
-	worker     *codec.Worker // made when first needed
+	tasks      tasks
+	worker     *codec.Worker // for RunTasks
 	strain     strain
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, Processors: func() int { return 1 }}
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})

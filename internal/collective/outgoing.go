@@ -51,14 +51,12 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	return out
 }
 
-// sendChunk sends one chunk to some ranks, and takes over its frame.
+// sendChunk sends one chunk to some ranks, and takes its frame if the payload lies there.
 func (o *Op) sendChunk(now time.Time, ranks mesh.SiteSet, m message, p *parcel, how transport.Message) {
 	s, sl := o.step, &o.slices[m.slice]
 	var shared *held
-	if p.Borrowed || ranks == 0 {
-		p.frame.Release()
-	} else {
-		shared = &held{frame: p.frame}
+	if !p.Borrowed && ranks != 0 {
+		shared, p.frame = &held{frame: p.frame}, nil
 	}
 	m.body = p.Payload
 	for rank, site := range s.job.sites {

@@ -12,8 +12,12 @@ import (
 // again near the end of the step. That starts while the last chunks are on their way
 // and the host is idle, and so adds little to the wait.
 
-// reviewBatch slices are hashed at a time: about 100 µs, and many more than arrive meanwhile.
-const reviewBatch = 16
+const (
+	// reviewBatch slices are hashed by one task: about 100 µs.
+	reviewBatch = 16
+	// Until the last result has come there are few such tasks at once, so that they hold up no sum.
+	earlyReviews = 2
+)
 
 var errChanged = errors.New("a result changed in dst before the step could commit")
 
@@ -23,23 +27,45 @@ type finished struct {
 	slice int
 }
 
-// review hashes a batch of results again, or all that are left once the step has them all.
-func (s *Step) review(now time.Time) {
-	if !s.sealed || plant.On(plant.Unchecked) {
-		return
+// review has some results hashed again, or all that are left once the step has them all.
+func (s *Step) review() {
+	if plant.On(plant.Unchecked) {
+		s.unreviewed = nil
 	}
-	count := len(s.unreviewed)
-	if s.pending > 0 {
-		if count == 0 || !s.nearlyDone() {
-			return
-		}
-		count = min(count, reviewBatch)
+	for s.reviewIsDue() {
+		count := min(len(s.unreviewed), reviewBatch)
+		t := s.unreviewed[0].op.newTask((*Task).hashAgain, (*Task).reviewed)
+		t.review, s.unreviewed = s.unreviewed[:count], s.unreviewed[count:]
+		s.reviewing++
+		t.queue()
 	}
-	for _, f := range s.unreviewed[:count] {
+}
+
+func (s *Step) reviewIsDue() bool {
+	switch {
+	case !s.sealed || len(s.unreviewed) == 0:
+		return false
+	case s.pending == 0:
+		return true
+	}
+	return len(s.unreviewed) >= reviewBatch && s.reviewing < earlyReviews && s.nearlyDone()
+}
+
+// hashAgain leaves in t.review only the slices from the first that has changed.
+func (t *Task) hashAgain(*codec.Worker) {
+	for ; len(t.review) > 0; t.review = t.review[1:] {
+		f := t.review[0]
 		p := f.op.pieces[f.slice]
 		if codec.Hash(f.slice, f.op.dst[p.offset:][:p.size]) != p.hash {
-			f.op.damaged(now, s.job.rank, f.slice, errChanged)
+			return
 		}
 	}
-	s.unreviewed = s.unreviewed[count:]
+}
+
+func (t *Task) reviewed(now time.Time) {
+	s := t.op.step
+	s.reviewing--
+	if len(t.review) > 0 {
+		t.review[0].op.damaged(now, s.job.rank, t.review[0].slice, errChanged)
+	}
 }

@@ -20,25 +20,31 @@ type slice struct {
 	modes    modes
 	priority int64
 	expected int       // the bytes of each of its chunks, as the backlog has them until they are encoded
-	partials []message // by sender, until summed
-	result   *message  // if it came before the trees
-	summed   bool
-	finished bool
+	partials []arrival // by sender, until summed
+	result   *arrival  // if it came before the trees
+	// Its tasks have been made, and so will not be again.
+	summed, finished bool
 }
 
-func (sl *slice) releasePartials() {
-	for _, m := range sl.partials {
-		m.frame.Release()
-	}
-	sl.partials = nil
+// arrival is a chunk that has come.
+type arrival struct {
+	from  int
+	trees uint32
+	ranks mesh.SiteSet
+	body  []byte
+	frame *wire.Frame
 }
+
+func (m *message) arrival() arrival { return arrival{m.from, m.trees, m.ranks, m.body, m.frame} }
 
 func (sl *slice) release() {
-	sl.releasePartials()
+	for _, in := range sl.partials {
+		in.frame.Release()
+	}
 	if sl.result != nil {
 		sl.result.frame.Release()
 	}
-	sl.result = nil
+	sl.partials, sl.result = nil, nil
 }
 
 // spreadLater orders a link's queue: sums go before results, and then the oldest
@@ -55,15 +61,15 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 	case m.kind == kindResult && (sl.finished || sl.result != nil):
 		return transport.Repeated
 	case m.kind == kindResult:
-		sl.result = &m
+		sl.result = new(m.arrival())
 	case sl.summed || sl.partials != nil && sl.partials[m.from].frame != nil:
 		return transport.Repeated
 	default:
 		if sl.partials == nil {
-			sl.partials = make([]message, len(o.step.job.sites))
+			sl.partials = make([]arrival, len(o.step.job.sites))
 		}
 		o.plantStale(&m)
-		sl.partials[m.from] = m
+		sl.partials[m.from] = m.arrival()
 	}
 	o.advance(now, int(m.slice))
 	return transport.Kept
@@ -101,12 +107,10 @@ func (o *Op) result(i int) (offset int, result []byte) {
 // originate spreads a slice of this member's own input.
 func (o *Op) originate(now time.Time, i int) {
 	offset, result := o.result(i)
-	own := o.src[offset%max(o.spec.Size, 1):][:len(result)]
-	out := parcel{frame: wire.Alloc(len(result))}
-	// It is hashed from src, so that the second look at dst checks this copy too.
-	o.step.job.work(func(w *codec.Worker) { out.Chunk = w.Pack(out.frame.B, own, o.coding(now, i)) })
-	copy(result, own)
-	o.spread(now, i, &out)
+	o.slices[i].finished = true
+	t := o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
+	t.dst, t.sum.Own = result, o.src[offset%max(o.spec.Size, 1):][:len(result)]
+	t.queue()
 }
 
 // advance does whatever a slice now has the parts for.
@@ -118,33 +122,28 @@ func (o *Op) advance(now time.Time, i int) {
 	if o.spec.reduces() && !sl.summed {
 		o.sum(now, i)
 	}
-	if m := sl.result; m != nil {
+	if in := sl.result; in != nil {
 		sl.result = nil
-		o.takeResult(now, i, m)
+		o.takeResult(now, i, in)
 	}
 }
 
-// takeResult decodes a result into dst, and passes it on as it came. It takes over m's frame.
-func (o *Op) takeResult(now time.Time, i int, m *message) {
+// takeResult has a result decoded into dst and passed on. It takes over the frame.
+func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 	j, sl := o.step.job, &o.slices[i]
-	if m.trees != sl.trees.hash || !sl.trees.spreadsTo(m.from, j.rank) || sl.finished {
-		o.broken(now, m.from, i, "a result came by another tree")
-		m.frame.Release()
+	if in.trees != sl.trees.hash || !sl.trees.spreadsTo(in.from, j.rank) || sl.finished {
+		o.broken(now, in.from, i, "a result came by another tree")
+		in.frame.Release()
 		return
 	}
-	_, result := o.result(i)
-	out := parcel{frame: m.frame}
-	var err error
-	j.work(func(w *codec.Worker) { out.Chunk, err = w.Unpack(result, m.body, o.coding(now, i)) })
-	if err != nil {
-		o.damaged(now, m.from, i, err)
-		m.frame.Release()
-		return
-	}
-	o.spread(now, i, &out)
+	sl.finished = true
+	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
+	_, t.dst = o.result(i)
+	t.inputs = append(t.inputs, *in)
+	t.queue()
 }
 
-// sum adds this member's input to its children's, once they have all come. The
+// sum has this member's input added to its children's, once they have all come. The
 // order is always that of the ranks, whatever the order of arrival.
 func (o *Op) sum(now time.Time, i int) {
 	j, sl := o.step.job, &o.slices[i]
@@ -154,25 +153,37 @@ func (o *Op) sum(now time.Time, i int) {
 		return
 	}
 	sl.summed = true
-	defer sl.releasePartials()
 	atRoot := sl.trees.root == j.rank
 	if atRoot && ranks != everyRank(len(j.sites)) {
 		o.broken(now, j.rank, i, "the sum lacks an input")
 		return
 	}
-	out := parcel{frame: wire.Alloc(sl.size)}
-	culprit, err := o.add(now, i, children, &out)
-	switch {
-	case err != nil:
-		o.damaged(now, culprit, i, err)
-		out.frame.Release()
-	case atRoot:
-		o.spread(now, i, &out)
-	default:
-		j.shrinkage.note(sl.size, out.size())
-		up := o.chunk(kindPartial, i)
-		up.ranks = ranks
-		o.sendChunk(now, mesh.SetOf(sl.trees.reduce[j.rank]), up, &out, sl.carriage(sl.modes.reduce, 0))
+	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
+	t.ranks, t.sum.Own, t.sum.Weight = ranks, o.src[sl.offset:][:sl.size], o.ownWeight()
+	t.sum.Residual, t.sum.NextResidual = o.residual.of(sl)
+	for _, child := range children {
+		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)
+		if child < j.rank {
+			t.sum.OwnAt++
+		}
+	}
+	sl.partials = nil
+	if atRoot {
+		o.makeTotal(t, i)
+	}
+	t.queue()
+}
+
+// makeTotal has a slice's last sum divided into dst.
+func (o *Op) makeTotal(t *Task, i int) {
+	o.slices[i].finished = true
+	_, t.dst = o.result(i)
+	t.run, t.divisor = (*Task).addToKeep, 1
+	if o.spec.spreads() {
+		t.run = (*Task).addTotal
+	}
+	if o.spec.Average {
+		t.divisor = o.step.job.weights.total
 	}
 }
 
@@ -199,43 +210,9 @@ func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh
 	return children, ranks, true
 }
 
-// add has a slice added into out, and at its root into dst. With an error comes the rank at fault.
-func (o *Op) add(now time.Time, i int, children []int, out *parcel) (rank int, err error) {
-	j, sl := o.step.job, &o.slices[i]
-	var partials [mesh.MaxSites][]byte
-	sum := codec.Sum{Slice: o.coding(now, i), Own: o.src[sl.offset:][:sl.size], Weight: o.ownWeight(), Partials: partials[:len(children)]}
-	sum.Residual, sum.NextResidual = o.residual.of(sl)
-	for n, child := range children {
-		partials[n] = sl.partials[child].body
-		if child < j.rank {
-			sum.OwnAt++
-		}
-	}
-	divisor, room, culprit := 1, out.frame.B, codec.Here
-	if o.spec.Average {
-		divisor = j.weights.total
-	}
-	j.work(func(w *codec.Worker) {
-		if sl.trees.root != j.rank {
-			out.Chunk, culprit, err = w.Partial(room, &sum)
-			return
-		}
-		if !o.spec.spreads() {
-			room = nil
-		}
-		_, result := o.result(i)
-		out.Chunk, culprit, err = w.Total(result, room, &sum, divisor)
-	})
-	if culprit == codec.Here {
-		return j.rank, err
-	}
-	return children[culprit], err
-}
-
 // spread passes a result that is now in dst down its tree, if it has one.
 func (o *Op) spread(now time.Time, i int, out *parcel) {
 	j, sl := o.step.job, &o.slices[i]
-	sl.finished = true
 	var children mesh.SiteSet
 	if o.spec.spreads() {
 		j.shrinkage.note(sl.size, out.size())

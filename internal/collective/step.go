@@ -37,6 +37,8 @@ type Step struct {
 	unsent     mesh.Work
 	missing    int // bytes of results
 	unreviewed []finished
+	reviewing  int // tasks
+	lease      *lease
 	spoilt     bool // a check has failed here, so this host must not vote
 
 	// At a leader, of all-reduces only.
@@ -49,7 +51,7 @@ type Step struct {
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
 	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32][]*Op),
-		unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
+		lease: new(lease), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
 }
 
 // Number returns the step's place in the job, counting those that aborted.
@@ -187,8 +189,8 @@ func (s *Step) advance(now time.Time) {
 		return
 	}
 	s.assign(now)
-	s.review(now)
-	if s.sealed && s.pending == 0 && !s.voted && !s.spoilt && s.inPresentView() {
+	s.review()
+	if s.sealed && s.pending == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
 		s.voted = true
 		s.job.ledger.Vote(now, s.number, s.digest)
 	}
@@ -201,11 +203,14 @@ func (s *Step) inPresentView() bool {
 }
 
 // Detach stops the step's work and gives its buffers back, whatever its outcome will be.
+// When it returns no worker and no port is touching them, and none will.
 func (s *Step) Detach() {
 	if s.detached {
 		return
 	}
 	s.detached, s.waiting, s.unreviewed = true, nil, nil
+	s.lease.end()
+	s.job.engine.tasks.dropEnded()
 	for s.unacked != nil {
 		s.job.engine.transport.Cancel(&s.unacked.Message)
 		s.unacked.release()

@@ -3,7 +3,6 @@ package collective
 import (
 	"time"
 
-	"github.com/braid-net/braid/internal/codec"
 	"github.com/braid-net/braid/internal/transport"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -12,8 +11,8 @@ import (
 // is the limit. Such a host is strained. It says so in every message, and for a while
 // the job's members that hear it send raw what they would have sent lossless.
 const (
-	// A host is strained if its slices took over half of a strainWindow. Sealing and
-	// copying take as long again, so it then has no time left.
+	// A host is strained if its slices took over half of a strainWindow on each of its
+	// processors. Sealing and copying take as long again, so it then has no time left.
 	strainWindow = 250 * time.Millisecond
 	// strainHold is how long until compression is tried again.
 	strainHold = 2 * time.Second
@@ -26,34 +25,24 @@ const (
 type strain struct {
 	since time.Time
 	spent time.Duration
+	limit time.Duration
 	until time.Time // it is strained
 }
 
-func (s *strain) note(now time.Time, took time.Duration) {
+// noteWork counts the time that a task took.
+func (j *Job) noteWork(now time.Time, took time.Duration) {
+	s := &j.engine.strain
 	if now.Sub(s.since) >= strainWindow {
-		s.since, s.spent = now, 0
+		s.since, s.spent, s.limit = now, 0, 0
 	}
 	s.spent += min(took, longestSlice)
-	if s.spent > strainWindow/2 {
+	if s.spent > s.limit { // the processors may have grown with the load
+		s.limit = time.Duration(j.engine.Processors()) * strainWindow / 2
+	}
+	if s.spent > s.limit {
 		s.until = now.Add(strainHold)
 	}
-}
-
-// work runs a job's work on one slice, and times it if the engine has a clock.
-func (j *Job) work(do func(*codec.Worker)) {
-	e := j.engine
-	if e.worker == nil {
-		e.worker = new(codec.Worker)
-	}
-	if e.Clock == nil {
-		do(e.worker)
-		return
-	}
-	began := e.Clock()
-	do(e.worker)
-	ended := e.Clock()
-	e.strain.note(ended, ended.Sub(began))
-	j.spareUntil(e.strain.until)
+	j.spareUntil(s.until)
 }
 
 func (j *Job) spareUntil(when time.Time) {

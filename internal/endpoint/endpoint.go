@@ -18,12 +18,24 @@ type Endpoint struct {
 	*transport.Transport
 	Streams     *stream.Mux
 	Collectives *collective.Engine
+	// Dispatch, if set, tells workers to look for the collectives' tasks. Without it Flush does them.
+	Dispatch func()
 }
 
 // New returns an endpoint with no connections.
 func New(cfg transport.Config, siteNames []string, now time.Time) *Endpoint {
 	t := transport.New(cfg, now)
 	return &Endpoint{Transport: t, Streams: stream.New(t), Collectives: collective.New(t, siteNames, cfg.Rand)}
+}
+
+// Flush starts the work on bytes that is waiting, and sends all that there is room for.
+func (e *Endpoint) Flush(now time.Time) {
+	if e.Dispatch != nil {
+		e.Dispatch()
+	} else {
+		e.Collectives.RunTasks(now)
+	}
+	e.Transport.Flush(now)
 }
 
 // Tick does all that is due.

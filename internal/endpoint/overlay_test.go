@@ -46,7 +46,7 @@ func newOverlay(t testing.TB, sites int) *overlay {
 	for i := range mesh.Site(sites) {
 		s := &site{status: slices.Repeat(wire.Status{{Up: true, Rate: 1e9}}, sites), last: make(map[mesh.Site]wire.Packet)}
 		s.Endpoint = endpoint.New(transport.Config{Self: mesh.Host{Site: i}, Hosts: slices.Repeat([]int{1}, sites),
-			Relays: []uint8{0}, Multipath: true, Rand: rand.New(rand.NewPCG(1, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
+			Relays: []uint8{0}, Multipath: true, Lend: true, Rand: rand.New(rand.NewPCG(1, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
 		s.Uplink.Attach(0, s)
 		o.sites = append(o.sites, s)
 	}
@@ -62,12 +62,13 @@ func (o *overlay) step() {
 		s.Flush(o.now)
 		for _, f := range s.outbox {
 			if f.Sites() > 1 && f.Class() != wire.Control {
-				s.status[f.Site(1)].Released[f.Class()] += uint32(len(f.B))
+				s.status[f.Site(1)].Released[f.Class()] += uint32(f.Size())
 			}
 		}
 		frames, s.outbox = append(frames, s.outbox...), nil
 	}
-	for _, f := range frames {
+	for _, sent := range frames {
+		f := &wire.Frame{B: sent.Bytes(nil)}
 		if f.Validate() != nil {
 			o.t.Fatalf("an endpoint sent a malformed frame: %x", f.B)
 		}
@@ -82,7 +83,7 @@ func (o *overlay) step() {
 			}
 			o.deliver(from, to, p)
 		}
-		f.Release()
+		sent.Release()
 	}
 	for _, s := range o.sites {
 		if s.FromRelay(o.now, 0, s.status.Frame()); !o.now.Before(s.Deadline()) {

@@ -8,7 +8,10 @@ import (
 	"github.com/klauspost/cpuid/v2"
 )
 
-var useAVX2 = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
+var (
+	useAVX2   = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
+	useAVX512 = cpuid.CPU.Supports(cpuid.AVX512F)
+)
 
 // whole returns how many of n bytes a kernel that takes so many at a time can do.
 func whole(n, step int) int {
@@ -20,7 +23,11 @@ func whole(n, step int) int {
 
 func (l *laneSums) add(f32 []byte) {
 	done := whole(len(f32), 4*Lanes)
-	if done > 0 {
+	switch {
+	case done == 0:
+	case useAVX512:
+		addLanesAVX512(l, f32[:done])
+	default:
 		addLanesAVX2(l, f32[:done])
 	}
 	l.addPortable(f32[done:])
@@ -67,16 +74,20 @@ func (b *block) addFast(src []byte, t DType, factor int) bool {
 	return useAVX2
 }
 
-// storeFast is block.store, if it reports true. A NaN stays one: that of a sum of
-// bfloat16s has no bits in the half that rounding could carry from.
+// storeFast is block.store, if it reports true. It must not round as Narrow does, which
+// checks it: see Rounding.note. So F16, for which there is only one instruction, is left to Go.
 func (b *block) storeFast(dst []byte, t DType, divisor int) bool {
-	if !useAVX2 {
+	if !useAVX2 || t == F16 {
 		return false
 	}
 	if divisor > 1 {
 		divideAVX2(b, float32(divisor))
 	}
-	Narrow(dst, (*[4 * blockLen]byte)(unsafe.Pointer(b))[:], t)
+	if t == F32 {
+		copy(dst[:4*blockLen], (*[4 * blockLen]byte)(unsafe.Pointer(b))[:])
+	} else {
+		storeBF16AVX2(b, (*[2 * blockLen]byte)(dst))
+	}
 	return true
 }
 
@@ -117,3 +128,11 @@ func divideAVX2(b *block, by float32)
 
 //go:noescape
 func carriesAVX2(p []byte, mask, ones, signs uint64) bool
+
+// A NaN stays one: that of a sum of bfloat16s has no bits in the half that rounding could carry from.
+//
+//go:noescape
+func storeBF16AVX2(b *block, dst *[2 * blockLen]byte)
+
+//go:noescape
+func addLanesAVX512(l *laneSums, f32 []byte)

@@ -203,3 +203,65 @@ next:
 	SETNE  ret+48(FP)
 	VZEROUPPER
 	RET
+
+// Rounds the floats at an offset into the low halves of out: up from a half, and then back to even if it was a tie.
+#define ROUND_BF16(at, out) \
+	VPADDD   at(DI)(AX*2), Y0, out; \
+	VPSLLD   $16, out, Y2;          \
+	VPCMPEQD Y1, Y2, Y2;            \
+	VPSRLD   $31, Y2, Y2;           \
+	VPSRLD   $16, out, out;         \
+	VPANDN   out, Y2, out
+
+// func storeBF16AVX2(b *block, dst *[1024]byte)
+TEXT ·storeBF16AVX2(SB), NOSPLIT, $0-16
+	MOVQ     b+0(FP), DI
+	MOVQ     dst+8(FP), SI
+	VPCMPEQB Y0, Y0, Y0
+	VPSLLD   $31, Y0, Y0
+	VPSRLD   $16, Y0, Y0    // 0x8000
+	VPXOR    Y1, Y1, Y1
+	XORQ     AX, AX
+
+next:
+	ROUND_BF16(0, Y3)
+	ROUND_BF16(32, Y4)
+	VPACKUSDW Y4, Y3, Y3
+	VPERMQ    $0xd8, Y3, Y3
+	VMOVDQU   Y3, (SI)(AX*1)
+	ADDQ      $32, AX
+	CMPQ      AX, $1024
+	JB        next
+	VZEROUPPER
+	RET
+
+// func addLanesAVX512(l *laneSums, f32 []byte)
+TEXT ·addLanesAVX512(SB), NOSPLIT, $0-32
+	MOVQ         l+0(FP), DI
+	MOVQ         f32_base+8(FP), SI
+	MOVQ         f32_len+16(FP), CX
+	MOVQ         $0x7fffffffffffffff, AX
+	VPBROADCASTQ AX, Z9
+	VMOVUPD      0(DI), Z0
+	VMOVUPD      64(DI), Z1
+	VMOVUPD      128(DI), Z2
+	VMOVUPD      192(DI), Z3
+
+next:
+	VCVTPS2PD 0(SI), Z4
+	VCVTPS2PD 32(SI), Z5
+	VADDPD    Z4, Z0, Z0
+	VADDPD    Z5, Z1, Z1
+	VPANDQ    Z9, Z4, Z4
+	VPANDQ    Z9, Z5, Z5
+	VADDPD    Z4, Z2, Z2
+	VADDPD    Z5, Z3, Z3
+	ADDQ      $64, SI
+	SUBQ      $64, CX
+	JNZ       next
+	VMOVUPD   Z0, 0(DI)
+	VMOVUPD   Z1, 64(DI)
+	VMOVUPD   Z2, 128(DI)
+	VMOVUPD   Z3, 192(DI)
+	VZEROUPPER
+	RET

@@ -36,3 +36,9 @@ func TestSumsMatchTheirPortableTwin(t *testing.T) {
 		}
 	}
 }
+
+func TestLaneSumsWithoutAVX512(t *testing.T) {
+	defer func(had bool) { useAVX512 = had }(useAVX512)
+	useAVX512 = false
+	TestLaneSumsMatchTheirPortableTwin(t)
+}

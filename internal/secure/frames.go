@@ -1,7 +1,6 @@
 package secure
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/braid-net/braid/internal/gcm"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -23,10 +23,9 @@ import (
 // altered, lost, repeated or moved fails to open, and that ends the connection.
 const (
 	lengthSize     = 2
-	recordOverhead = lengthSize + 16
+	recordOverhead = lengthSize + gcm.TagSize
 
 	keyLabel = "EXPORTER-braid-frames"
-	keySize  = 16
 	// A key seals 2^epochBits records: at most 2^32 blocks, well within the 2^34.5 that RFC 8446 allows AES-GCM.
 	epochBits = 20
 
@@ -41,25 +40,18 @@ type records struct {
 	fromClient bool
 	number     uint64
 	aead       cipher.AEAD
-	nonce      [12]byte
+	nonce      [gcm.NonceSize]byte
 }
 
 // advance makes the nonce and the key those of the next record.
 func (r *records) advance(c *Conn) error {
 	if r.number%(1<<epochBits) == 0 {
 		context := binary.BigEndian.AppendUint64(wire.AppendBool(nil, r.fromClient), r.number>>epochBits)
-		key, err := c.Key(keyLabel, context, keySize)
+		key, err := c.Key(keyLabel, context, gcm.KeySize)
 		if err != nil {
 			return fmt.Errorf("export a key for frames: %w", err)
 		}
-		block, err := aes.NewCipher(key)
-		if err != nil {
-			return err
-		}
-		r.aead, err = cipher.NewGCM(block)
-		if err != nil {
-			return err
-		}
+		r.aead = gcm.New([gcm.KeySize]byte(key))
 	}
 	binary.BigEndian.PutUint64(r.nonce[4:], r.number)
 	r.number++

@@ -11,10 +11,11 @@
 package udp
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
+
+	"github.com/braid-net/braid/internal/gcm"
 	"time"
 
 	"github.com/braid-net/braid/internal/wire"
@@ -75,13 +76,7 @@ func (b *box) aead(number uint64) cipher.AEAD {
 	epoch := uint32(number >> epochBits)
 	c := &b.cached[epoch%2]
 	if c.aead == nil || c.epoch != epoch {
-		block, err := aes.NewCipher(b.keys(b.acks, epoch))
-		if err == nil {
-			c.aead, err = cipher.NewGCM(block)
-		}
-		if c.epoch = epoch; err != nil {
-			panic("udp: bad key: " + err.Error())
-		}
+		c.epoch, c.aead = epoch, gcm.New([gcm.KeySize]byte(b.keys(b.acks, epoch)))
 	}
 	binary.BigEndian.PutUint64(b.nonce[4:], number)
 	return c.aead

@@ -44,6 +44,10 @@ MIXED_SEEDS_FROM = 1000
 SUBSETS = {"subset-last": "seoul", "subset-first": "oregon", "subset-half": "virginia,frankfurt,seoul"}
 # With four hosts a site, its shards take this host 4 s each way: twice what the links allow.
 SLOW_HOST_MBPS = 1500
+CHUNK_BYTES = 56 << 10
+# What all of larkspur.json's hosts used for each GB of gradient at e57b9ff, at scale 1/10 on 32 idle cores of an AMD EPYC.
+# On another machine, time that commit alternately instead.
+FIRST_HOST_CPU_S = 45
 
 
 @dataclass
@@ -126,6 +130,12 @@ def flat_out():
     return scenario
 
 
+def one_endpoint():
+    """Between two sites, a host sends its whole gradient and receives as much."""
+    scenario = streams_only("one-endpoint", [("a", "b", 1, 0, 100_000)], 0, 0, 5)
+    return scenario | {"streams": [], "job": embedded("one-host")["job"] | {"steps": 5, "compute_s": 2}}
+
+
 def lone_small():
     scenario = embedded("larkspur")
     scenario["job"].update(bytes=64 << 10, rings=1, steps=15, compute_s=0.5)
@@ -199,6 +209,9 @@ def variants(seeds):
         "no-detour-direct": Variant(uplink_bound(), DIRECT),
         "one-stream": Variant(three_paths(), ["--hosts", "1"], full_rate=True),
         "one-relay": Variant(flat_out(), ONE_RELAY, full_rate=True, wrapper=LOOPBACK_1500),
+        "one-host": Variant(embedded("one-host"), ["--hosts", "1", "--relays", "4"], full_rate=True),
+        "four-hosts": Variant(embedded("one-host"), ["--hosts", "4", "--relays", "4"], full_rate=True),
+        "one-endpoint": Variant(one_endpoint(), ["--hosts", "1", "--relays", "4", "--unshaped"], full_rate=True),
         "small": Variant(lone_small(), full_rate=True),
         "relays-4": Variant(embedded("larkspur"), ["--scale", "25", "--hosts", "2", "--relays", "4"]),
         "relays-40": Variant(embedded("larkspur"), ["--scale", "25", "--hosts", "2", "--relays", "40"]),
@@ -359,6 +372,33 @@ def endpoint_memory(r):
     return r["peak_host_rss_bytes"] - 3 * shards, 2 * shards + 256e6
 
 
+def full_rate_targets():
+    def resent(r):
+        chunks = 2 * (r["sites"] - 1) * r["gradient_bytes"] / CHUNK_BYTES * len(r["steps"])
+        return 100 * sum(step["resent_chunks"] for step in r["steps"]) / chunks, 1
+
+    def gbit_each_way(r):
+        """Of the gradient. The first step, in which lanes find their rate, is not steady state."""
+        return 8e-9 * r["gradient_bytes"] / mean(step["sync_s"] for step in r["steps"][1:]), 20
+
+    return [
+        at_most("one-host", "one-host", "mean_s", 3),
+        against("one-host", "one-host", "four-hosts", 1.1),
+        Target("one-host", "one-host: % of chunks resent", "1", ["one-host"], resent),
+        Target("one-endpoint", "one-endpoint: Gbit/s each way", "20", ["one-endpoint"], gbit_each_way, at_least=True),
+        Target("one-endpoint", "one-endpoint: its memory", "2 x shards + 256 MB", ["one-endpoint"], endpoint_memory),
+    ]
+
+
+def host_cpu(variant, times):
+    """In steps only: between them the lab's hosts make and check gradients."""
+
+    def judge(r):
+        return mean(step["cpu_s"]["host"] for step in r["steps"]) / (r["gradient_bytes"] / 1e9), times * FIRST_HOST_CPU_S
+
+    return Target("host-cpu", f"{variant}: hosts' CPU-s per GB of gradient", f"{times} x {FIRST_HOST_CPU_S}", [variant], judge)
+
+
 def idle_relay(r):
     idle = [step["idle_cores"]["relay"] for step in r["steps"][1:] if "idle_cores" in step]
     return (100 * mean(idle), 2) if idle else None
@@ -471,6 +511,9 @@ def targets(seeds):
         overflow("no-detour", "no-detour", 3),
         at_most("one-stream", "one-stream", "mean_s", 20),
         *relay_costs(),
+        *full_rate_targets(),
+        host_cpu("larkspur-raw", 0.5),
+        host_cpu("larkspur", 0.8),
         Target("small", "small: median sync_s", "3 x longest round trip", ["small"], small_median),
         Target("larkspur", "larkspur: an endpoint's memory", "2 x shards + 256 MB", ["larkspur"], endpoint_memory),
         against("relays", "relays-40", "relays-4", 1.15),

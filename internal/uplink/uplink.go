@@ -23,6 +23,9 @@ const (
 	// QueueTime is the work that all clients together keep queued at a lane:
 	// enough to ride out their scheduling, little enough to choose paths late.
 	QueueTime = 25 * time.Millisecond
+	// maxQueue is less than that on a lane of over 2.7 Gbit/s. It is half of what a relay
+	// holds for a lane, because a compressed chunk takes a whole buffer there.
+	maxQueue = 8 << 20
 )
 
 // Port is one end of a LAN connection.
@@ -35,7 +38,7 @@ type Port interface {
 // Window returns the bytes of one class that one client may have queued at a
 // lane. A client with nothing queued may always send one chunk.
 func Window(l wire.LaneStatus) int {
-	return int(l.Rate*QueueTime.Seconds()) / max(int(l.Senders), 1)
+	return int(min(l.Rate*QueueTime.Seconds(), maxQueue)) / max(int(l.Senders), 1)
 }
 
 // Relay is one relay as its client sees it.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -89,9 +90,22 @@ func (t *trainer) gradientsOf(step int) *gradient.Step {
 func (t *trainer) prepare(step int) {
 	t.step, t.committed = step, false
 	t.gradients = t.gradientsOf(step)
-	for _, s := range t.shards {
-		t.gradients.Fill(s.src, s.ring, t.job.Rank())
+	rank := t.job.Rank()
+	t.eachShard(func(_ int, s shard) { t.gradients.Fill(s.src, s.ring, rank) })
+}
+
+// eachShard visits the shards, and large ones in parallel: one core takes half a minute over 3 GB.
+func (t *trainer) eachShard(visit func(i int, s shard)) {
+	const large = 64 << 20
+	var visiting sync.WaitGroup
+	for i, s := range t.shards {
+		if len(s.src) >= large {
+			visiting.Go(func() { visit(i, s) })
+		} else {
+			visit(i, s)
+		}
 	}
+	visiting.Wait()
 }
 
 // run tries the prepared step until it commits or ctx ends. The site enters the step at the time given.
@@ -202,13 +216,16 @@ func (t *trainer) check(check workload.Check, checked *workload.Checked) {
 	}
 	t.shareState()
 	checked.Wrong, t.wrong = append(checked.Wrong, t.wrong...), nil
-	checked.Digests = make(map[int]string, len(t.shards))
-	for _, s := range t.shards {
+	digests, errs := make([][sha256.Size]byte, len(t.shards)), make([]error, len(t.shards))
+	t.eachShard(func(i int, s shard) {
 		result := s.dst[t.step%2]
-		digest := sha256.Sum256(result)
-		checked.Digests[s.ring] = hex.EncodeToString(digest[:])
-		if err := t.gradients.Check(result, s.ring, check.Part, check.Parts); err != nil {
-			checked.Wrong = append(checked.Wrong, err.Error())
+		digests[i], errs[i] = sha256.Sum256(result), t.gradients.Check(result, s.ring, check.Part, check.Parts)
+	})
+	checked.Digests = make(map[int]string, len(t.shards))
+	for i, s := range t.shards {
+		checked.Digests[s.ring] = hex.EncodeToString(digests[i][:])
+		if errs[i] != nil {
+			checked.Wrong = append(checked.Wrong, errs[i].Error())
 		}
 	}
 }

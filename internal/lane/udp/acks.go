@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/braid-net/braid/internal/fifo"
@@ -153,36 +152,29 @@ func (s *Sender) resolve(p *packet, arrived bool) {
 	}
 	f.refs++ // through the repair
 	s.settle(p.shard)
+	if arrived {
+		f.add(p.shard.index)
+	}
 	switch {
 	case f.frame == nil:
-	case !arrived:
+	case f.complete():
+		s.held -= cap(f.frame.B)
+		f.frame.Release()
+		f.frame = nil
+	case f.pending == 0:
 		s.repair(f)
-	default:
-		if f.have |= 1 << p.shard.index; f.complete() {
-			s.held -= cap(f.frame.B)
-			f.release()
-		}
 	}
 	s.unref(f)
 }
 
-// repair sends a shard again, unless enough others are on their way. It goes
-// twice where a second loss is likely or costly: a second round trip is dearer than a packet.
+// repair sends more shards of a frame whose last round fell short. It sends some
+// to spare where more loss is likely or costly: a round trip is dearer than a packet.
 func (s *Sender) repair(f *outgoing) {
-	covered := f.have
-	for i, copies := range f.pending {
-		if copies > 0 {
-			covered |= 1 << i
-		}
+	margin := repairMargin
+	if f.urgent {
+		margin = urgentMargin
 	}
-	if bits.OnesCount64(covered) >= f.data {
-		return
-	}
-	index := bits.TrailingZeros64(^covered)
-	f.queue(&s.repairs, index)
-	if (f.urgent || s.rate.loss > 0.008) && !s.rate.overflowing() {
-		f.queue(&s.repairs, index)
-	}
+	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.loss, margin))
 }
 
 // Stirred reports whether Poll should be called now, after an acknowledgement.

@@ -3,7 +3,6 @@ package udp
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 	"testing"
 	"time"
 
@@ -150,23 +149,23 @@ func TestALostLastPacketIsRepairedInOneRoundTrip(t *testing.T) {
 
 func TestAnyEnoughShardsRebuildAFrame(t *testing.T) {
 	random := newLink(t, mbit, ms).rand
-	var scratch [maxShards][]byte
+	var rows equations
 	for range 300 {
-		size, parity := 1200+random.IntN(wire.MaxFrame-1200), 1+random.IntN(maxParity)
-		data := (size + 1167) / 1168
+		size := 1 + random.IntN(wire.MaxFrame)
+		data, parity := (size+1167)/1168, 1+random.IntN(1<<random.IntN(8))
 		sent := newBlock(wire.Alloc(size), data)
 		copy(sent.frame.B, noise)
-		sent.encode(parity, &scratch)
-		got := newBlock(wire.Alloc(size), data)
+		sent.pad()
+		got := assembly{block: newBlock(wire.Alloc(size), data)}
 		for _, i := range random.Perm(data + parity)[:data] {
-			copy(got.shard(i), sent.shard(i))
-			got.have |= 1 << i
+			got.put(i, sent.shard(i, make([]byte, maxPacket)))
 		}
-		if err := got.decode(&scratch); err != nil || !bytes.Equal(got.frame.B, noise[:size]) {
-			t.Fatalf("%d of %d+%d shards (%b) gave a wrong frame: %v", bits.OnesCount64(got.have), data, parity, got.have, err)
+		got.decode(&rows)
+		if !bytes.Equal(got.frame.B, noise[:size]) {
+			t.Fatalf("%d of %d+%d shards (%b) gave a wrong frame", got.count, data, parity, got.have)
 		}
 		clear(got.frame.B)
-		sent.release()
+		sent.frame.Release()
 		got.release()
 	}
 }

@@ -45,11 +45,11 @@ type Receiver struct {
 	last     *partial // the one that the last packet was for
 	spare    []*partial
 	swept    time.Time
-	shards   [maxShards][]byte
+	scratch  equations
 }
 
 type partial struct {
-	block
+	assembly
 	id    uint64
 	grown time.Time // when its last shard came
 }
@@ -95,8 +95,8 @@ func (r *Receiver) Receive(now time.Time, packet []byte) error {
 		r.pinged = r.pinged || index == shardPing
 		return nil
 	}
-	if data+maxParity > maxShards || index >= data+maxParity || length < data || len(payload) != (length+data-1)/data ||
-		data > 1 && (len(payload) > maxPacket || length <= minPacket-headerSize-tagSize) {
+	tooFinelyCut := data > maxData || (data > 1 && length <= minPacket-headerSize-tagSize)
+	if tooFinelyCut || length < data || len(payload) != (length+data-1)/data || len(payload) > maxPacket {
 		return ErrRejected
 	}
 	// IDs wrap on the wire: take the nearest to the newest.
@@ -117,18 +117,16 @@ func (r *Receiver) place(now time.Time, id uint64, length, index, data int, shar
 	if len(p.frame.B) != length || p.data != data {
 		return ErrRejected
 	}
-	copy(p.shard(index), shard)
+	p.put(index, shard)
 	p.grown = now
-	if p.have |= 1 << index; !p.complete() {
-		return nil
-	}
-	err := p.decode(&r.shards)
-	if r.frames.add(id); err == nil {
+	if p.complete() {
+		p.decode(&r.scratch)
+		r.frames.add(id)
 		r.deliver(p.frame)
 		p.frame = nil
+		r.end(p)
 	}
-	r.end(p)
-	return err
+	return nil
 }
 
 func (r *Receiver) begin(now time.Time, id uint64, length, data int) *partial {
@@ -154,7 +152,7 @@ func (r *Receiver) begin(now time.Time, id uint64, length, data int) *partial {
 	}
 	p := r.spare[len(r.spare)-1]
 	r.spare = r.spare[:len(r.spare)-1]
-	*p = partial{newBlock(frame, data), id, now}
+	*p = partial{assembly{block: newBlock(frame, data)}, id, now}
 	r.partials[id], r.newest = p, max(r.newest, id)
 	return p
 }

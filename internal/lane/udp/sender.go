@@ -62,7 +62,7 @@ type Sender struct {
 	advice   lane.Advice
 	reported time.Duration
 	deadline time.Duration
-	shards   [maxShards][]byte
+	scratch  [maxPacket]byte
 }
 
 // outgoing is a frame that has not been delivered.
@@ -70,8 +70,9 @@ type outgoing struct {
 	block
 	id      uint64
 	urgent  bool
-	pending [maxShards]uint8 // copies of each shard that are queued or in flight
-	refs    int              // the sum of pending, and one for Sender.frames
+	next    uint8 // the index of the next shard to send
+	pending int   // shards that are queued or in flight
+	refs    int   // pending, and one for Sender.frames
 }
 
 type shardOf struct {
@@ -220,24 +221,27 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, refs: 1}
 	s.frames.Push(f)
 	s.held += cap(frame.B)
-	queue, parity := &s.fresh, 0
+	queue, shards := &s.fresh, f.data
 	if frame.Class() == wire.Control {
 		queue = &s.control
 	}
-	if f.urgent = frame.Class() == wire.Control || frame.Has(wire.Urgent); f.urgent {
-		parity = parityFor(f.data, s.rate.loss)
+	f.urgent = frame.Class() == wire.Control || frame.Has(wire.Urgent)
+	if f.urgent {
+		shards = shardsFor(f.data, s.rate.loss, urgentMargin)
 	}
-	f.encode(parity, &s.shards)
-	for i := range f.data + parity {
-		f.queue(queue, i)
-	}
+	f.pad()
+	f.queue(queue, shards)
 	return true
 }
 
-func (f *outgoing) queue(q *fifo.Queue[shardOf], index int) {
-	f.pending[index]++
-	f.refs++
-	q.Push(shardOf{f, index})
+// queue adds the frame's next shards to q.
+func (f *outgoing) queue(q *fifo.Queue[shardOf], shards int) {
+	for range shards {
+		q.Push(shardOf{f, int(f.next)})
+		f.next++
+		f.pending++
+		f.refs++
+	}
 }
 
 // batch seals shards of one size from the front of a queue.
@@ -262,7 +266,7 @@ func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []b
 		number := s.record(q.Pop(), size, sentShard)
 		buf = binary.BigEndian.AppendUint32(s.out.appendPrefix(buf, number), uint32(f.id))
 		buf = append(binary.BigEndian.AppendUint16(buf, uint16(len(f.frame.B))), byte(index), byte(f.data))
-		buf = s.out.seal(buf, headerSize, number, f.shard(index))
+		buf = s.out.seal(buf, headerSize, number, f.shard(index, s.scratch[:]))
 	}
 	return buf, size
 }
@@ -318,7 +322,6 @@ func (s *Sender) returnAll(now time.Time) {
 		if frame := f.frame; frame != nil {
 			s.held -= cap(frame.B)
 			f.frame = nil
-			f.release()
 			s.source.Return(now, frame)
 		}
 		s.unref(f)
@@ -330,9 +333,9 @@ func (s *Sender) returnAll(now time.Time) {
 	}
 }
 
-// settle notes that one copy of a shard is no longer queued or in flight.
+// settle notes that a shard is no longer queued or in flight.
 func (s *Sender) settle(shard shardOf) {
-	shard.frame.pending[shard.index]--
+	shard.frame.pending--
 	s.unref(shard.frame)
 }
 

@@ -3,115 +3,153 @@ package udp
 import (
 	"math"
 	"math/bits"
-	"sync"
 
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/braid-net/braid/internal/wire"
 )
 
+// A frame is cut into at most maxData shards. The rest of the 256 indices are
+// parity, from a Cauchy matrix, so any shards give the frame back once there
+// are as many as it was cut into. Parity is computed when it is sent, and a
+// repair is always a shard that has not been sent before.
 const (
-	// A frame's shards, parity included, fit the bits of one word.
-	maxShards = 64
-	maxParity = 7
-	// parityRisk is the chance that an urgent frame may still need a round
-	// trip. A step's tail is some hundreds of frames, and any one delays it.
-	parityRisk = 0.001
+	maxData   = 64
+	maxShards = 256
 )
 
-// parityFor returns how many parity shards bring a frame within parityRisk.
-func parityFor(shards int, loss float64) int {
-	for parity := range maxParity {
-		n := shards + parity
-		term, safe := math.Pow(1-loss, float64(n)), 0.0
-		for lost := 0; lost <= parity; lost++ {
-			safe += term
-			term *= float64(n-lost) / float64(lost+1) * loss / (1 - loss)
-		}
-		if 1-safe <= parityRisk {
-			return parity
-		}
-	}
-	return maxParity
+// How far beyond the loss expected a round of shards provides, in standard deviations.
+const (
+	// A step's tail is some hundreds of frames, and any one that needs another
+	// round trip delays it. This leaves about one chance in a thousand.
+	urgentMargin = 3.0
+	// In mid-step other frames hide a round trip, but hardly a third one.
+	repairMargin = 1.5
+)
+
+// shardsFor returns how many shards to send so that need of them arrive, with a margin.
+func shardsFor(need int, loss, margin float64) int {
+	expected := float64(need) * loss
+	// Where few losses are expected, they have a longer tail than a normal distribution.
+	skew := min(margin*margin/10, 40*margin*expected)
+	spare := (expected + margin*math.Sqrt(expected)) / (1 - loss)
+	return min(need+int(math.Round(spare+skew)), maxShards/2)
 }
 
-var coders [maxShards][maxParity + 1]struct {
-	once sync.Once
-	reedsolomon.Encoder
-}
+var field reedsolomon.LowLevel
 
-// coder returns a code whose parity shards are the first few of the longest
-// code's, as a Cauchy matrix's are, so a receiver need not know how many were made.
-func coder(data, parity int) reedsolomon.Encoder {
-	c := &coders[data][parity]
-	c.once.Do(func() {
-		var err error
-		c.Encoder, err = reedsolomon.New(data, parity,
-			reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
-		if err != nil {
-			panic("udp: " + err.Error())
-		}
-	})
-	return c.Encoder
-}
+// weight returns what a data shard is multiplied by in a parity shard.
+func weight(parity, data int) byte { return reedsolomon.Inv(byte(parity ^ data)) }
 
-// block is a frame as shards, at either end. Any data of them give it back.
-// The parity of a frame of one shard is copies of it.
+// block is a frame as shards, at either end.
 type block struct {
-	frame  *wire.Frame
-	parity *wire.Frame // nil until there is any
-	data   int         // how many shards the frame is cut into
-	size   int         // of each
-	have   uint64      // the shards that have arrived
+	frame *wire.Frame
+	data  int                    // how many shards the frame is cut into
+	size  int                    // of each
+	have  [maxShards / 64]uint64 // the shards that have arrived
+	count int                    // how many they are
 }
 
 func newBlock(frame *wire.Frame, data int) block {
 	return block{frame: frame, data: data, size: (len(frame.B) + data - 1) / data}
 }
 
-func (b *block) complete() bool { return bits.OnesCount64(b.have) >= b.data }
+func (b *block) has(index int) bool { return b.have[index/64]>>(index%64)&1 != 0 }
 
-func (b *block) shard(i int) []byte {
-	switch {
-	case b.data == 1:
-		return b.frame.B
-	case i < b.data:
-		return b.frame.B[i*b.size : (i+1)*b.size] // the last may reach past the frame's length, within its buffer
-	case b.parity == nil:
-		b.parity = wire.Alloc(maxParity * b.size)
+func (b *block) add(index int) {
+	if !b.has(index) {
+		b.have[index/64] |= 1 << (index % 64)
+		b.count++
 	}
-	return b.parity.B[(i-b.data)*b.size:][:b.size]
 }
 
-// encode pads the last shard and computes parity. shards is scratch space.
-func (b *block) encode(parity int, shards *[maxShards][]byte) {
-	clear(b.frame.B[len(b.frame.B) : b.data*b.size])
-	if parity == 0 || b.data == 1 {
+func (b *block) complete() bool { return b.count >= b.data }
+
+// dataShard may reach past the frame's length, within its buffer.
+func (b *block) dataShard(index int) []byte { return b.frame.B[index*b.size : (index+1)*b.size] }
+
+// pad fills the last data shard with zeros.
+func (b *block) pad() { clear(b.frame.B[len(b.frame.B) : b.data*b.size]) }
+
+// shard returns any shard of a padded block. Parity is computed in scratch.
+func (b *block) shard(index int, scratch []byte) []byte {
+	if index < b.data {
+		return b.dataShard(index)
+	}
+	parity := scratch[:b.size]
+	field.GalMulSlice(weight(index, 0), b.dataShard(0), parity)
+	for i := 1; i < b.data; i++ {
+		field.GalMulSliceXor(weight(index, i), b.dataShard(i), parity)
+	}
+	return parity
+}
+
+// assembly is a block that is being received.
+type assembly struct {
+	block
+	parity  *wire.Frame   // the parity shards, in order of arrival; nil until there is one
+	indices [maxData]byte // theirs
+	spares  int           // how many they are
+}
+
+func (a *assembly) parityShard(n int) []byte { return a.parity.B[n*a.size : (n+1)*a.size] }
+
+// put copies in a shard of a block that is not yet complete.
+func (a *assembly) put(index int, shard []byte) {
+	if a.has(index) {
 		return
 	}
-	for i := range b.data + parity {
-		shards[i] = b.shard(i)
+	a.add(index)
+	if index < a.data {
+		copy(a.dataShard(index), shard)
+		return
 	}
-	if err := coder(b.data, parity).Encode(shards[:b.data+parity]); err != nil {
-		panic("udp: " + err.Error())
+	if a.parity == nil {
+		a.parity = wire.Alloc(a.data * a.size)
 	}
+	copy(a.parityShard(a.spares), shard)
+	a.indices[a.spares] = byte(index)
+	a.spares++
 }
 
-// decode fills in the missing data shards of a complete block.
-func (b *block) decode(shards *[maxShards][]byte) error {
-	if b.data == 1 || bits.TrailingZeros64(^b.have) >= b.data {
-		return nil
-	}
-	for i := range b.data + maxParity {
-		if shards[i] = b.shard(i); b.have>>i&1 == 0 {
-			shards[i] = shards[i][:0:b.size] // empty with room, so that it is rebuilt in place
+// equations holds, for each parity shard, the weights of the data shards that are missing.
+type equations [maxData][maxData]byte
+
+// decode fills in the missing data shards of a complete block. It solves only
+// for those, so its cost follows the loss and not the size of the frame.
+func (a *assembly) decode(rows *equations) {
+	n := a.spares
+	for row := range n {
+		unknowns := rows[row][:0]
+		for i := range a.data {
+			if w := weight(int(a.indices[row]), i); a.has(i) {
+				field.GalMulSliceXor(w, a.dataShard(i), a.parityShard(row))
+			} else {
+				unknowns = append(unknowns, w)
+			}
 		}
 	}
-	return coder(b.data, maxParity).ReconstructData(shards[:b.data+maxParity])
+	// Every square part of a Cauchy matrix has an inverse, so no pivot is zero.
+	for pivot := range n {
+		scale := reedsolomon.Inv(rows[pivot][pivot])
+		field.GalMulSlice(scale, rows[pivot][:], rows[pivot][:])
+		field.GalMulSlice(scale, a.parityShard(pivot), a.parityShard(pivot))
+		for row := range n {
+			if w := rows[row][pivot]; row != pivot {
+				field.GalMulSliceXor(w, rows[pivot][:], rows[row][:])
+				field.GalMulSliceXor(w, a.parityShard(pivot), a.parityShard(row))
+			}
+		}
+	}
+	missing := ^a.have[0]
+	for row := range n {
+		copy(a.dataShard(bits.TrailingZeros64(missing)), a.parityShard(row))
+		missing &= missing - 1
+	}
 }
 
-func (b *block) release() {
-	b.frame.Release()
-	b.parity.Release()
-	b.frame, b.parity = nil, nil
+func (a *assembly) release() {
+	a.frame.Release()
+	a.parity.Release()
+	a.frame, a.parity = nil, nil
 }

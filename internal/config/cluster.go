@@ -65,7 +65,9 @@ type Controller struct {
 type Cap struct {
 	From string  `yaml:"from"`
 	To   string  `yaml:"to"`
-	Mbps float64 `yaml:"mbps"`
+	Mbps float64 `yaml:"mbps,omitempty"`
+	// Share is how much of the link to take while other tenants fill it; 0 for only what is spare.
+	Share *float64 `yaml:"share,omitempty"`
 }
 
 // LoadCluster reads and checks a cluster file.

@@ -20,15 +20,20 @@ func (c *Cluster) HostCounts() []int {
 	return counts
 }
 
-// CapsFrom returns the limit on each link out of a site, in bytes a second; 0 for none.
-func (c *Cluster) CapsFrom(site mesh.Site) []float64 {
-	caps := make([]float64, mesh.MaxSites)
+// PoliciesFrom returns what is allowed on each link out of a site.
+func (c *Cluster) PoliciesFrom(site mesh.Site) []mesh.Policy {
+	policies := make([]mesh.Policy, mesh.MaxSites)
 	for _, limit := range c.Caps {
-		if to, ok := c.SiteID(limit.To); ok && limit.From == c.Site(site).Name {
-			caps[to] = BytesPerSecond(limit.Mbps)
+		to, ok := c.SiteID(limit.To)
+		if !ok || limit.From != c.Site(site).Name {
+			continue
+		}
+		policies[to].Cap = BytesPerSecond(limit.Mbps)
+		if limit.Share != nil {
+			policies[to].Share = max(*limit.Share, mesh.SpareShare)
 		}
 	}
-	return caps
+	return policies
 }
 
 // BytesPerSecond converts from the cluster file's unit of rate.

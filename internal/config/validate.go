@@ -112,8 +112,12 @@ func (c *Cluster) validateCaps() error {
 		if limit.From == limit.To {
 			return fmt.Errorf("caps[%d].to: %q is the same as from; name two different sites", i, limit.To)
 		}
-		if err := checkMbps(limit.Mbps); err != nil {
+		onlyShare := limit.Share != nil && limit.Mbps == 0
+		if err := checkMbps(limit.Mbps); err != nil && !onlyShare {
 			return fmt.Errorf("caps[%d].mbps: %w", i, err)
+		}
+		if share := limit.Share; share != nil && !(*share >= 0 && *share <= mesh.MaxShare) {
+			return fmt.Errorf("caps[%d].share: %v is out of range; use 0 (only what is spare) to %v", i, *share, mesh.MaxShare)
 		}
 		link := [2]string{limit.From, limit.To}
 		if capped[link] {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -39,17 +40,24 @@ type State struct {
 	Up       bool
 	Full     bool          // there is a queue on the link
 	RTT      time.Duration // with no queue
+	Trip     time.Duration // the least round trip of the last second or two, queues included; 0 to go by RTT
+	Unsteady bool          // the round trips of that time differ widely, so a queue is part of them
+	Lag      time.Duration // what jitter, and other tenants' queue and overflow, add to a frame's way
 	Queue    time.Duration // on the link, one way
 	Loss     float64       // share of packets lost at random
-	Capacity float64       // this lane's share of the link; 0 until measured
+	Capacity float64       // what this lane gets when it pushes; 0 until measured
+	Whole    float64       // what it would get without the link's other tenants; 0 if there are none
 	Rate     float64       // delivered just now
 }
 
 // Advice is what the trunk as a whole knows. Each counter asks for its action
 // once, by changing.
 type Advice struct {
-	Cap    float64 // the operator's limit on this lane, in bytes a second; 0 for none
-	Share  float64 // the trunk's capacity divided by its width; 0 if unknown
-	Shares uint32  // adopt Share as the lane's capacity
-	Probes uint32  // measure the link, if it is idle
+	mesh.Policy               // the operator's, with the cap divided among the lanes
+	Clock       time.Duration // the site's, as the time since 1970
+
+	Capacity  float64 // the trunk's, divided by its width; 0 if unknown
+	Shared    bool    // other tenants fill the link
+	Adoptions uint32  // adopt those two
+	Probes    uint32  // measure the link, if it is idle
 }

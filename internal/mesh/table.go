@@ -28,15 +28,37 @@ type Link struct {
 	Full  bool          // the lanes see a queue on the link, so Rate is all there is
 	Width uint8         // lanes that carry its traffic; the rest stand by
 	RTT   time.Duration // with no queue
-	Wait  time.Duration // how long a chunk now waits at the relay
-	Loss  float64       // share of packets lost at random
+	// Lag is what jitter, and other tenants' queue and overflow, add to a chunk's way over a busy link.
+	Lag  time.Duration
+	Wait time.Duration // how long a chunk now waits at the relay
+	Loss float64       // share of packets lost at random
 	// Capacity is the chunk bytes a second that the link carried when last
 	// full or probed. It does not fall merely because the link is underfed.
 	Capacity float64
+	Whole    float64 // what it would carry without its other tenants; 0 unless they fill it
 	Rate     float64 // chunk bytes a second delivered just now
 
 	Inbound Mishaps // seen lately in the other direction, which only this end can tell
 }
+
+// Shared reports whether other tenants fill the link, so that Capacity is Braid's share of it.
+func (l Link) Shared() bool { return l.Whole > 0 }
+
+// Policy is what the operator allows Braid on one link. The zero value is the default.
+type Policy struct {
+	Cap   float64 // in bytes a second; 0 for none
+	Share float64 // to take of a link that others fill; 0 for DefaultShare
+}
+
+const (
+	// DefaultShare is about half, once headers and repairs are paid for.
+	DefaultShare = 0.55
+	// SpareShare stands for "only what is spare". A lane that claimed nothing at
+	// all could never tell a rival's queue from a route that has grown longer.
+	SpareShare = 0.03
+	// MaxShare leaves the other tenants enough for a lane to tell that they are there.
+	MaxShare = 0.75
+)
 
 // Work is the bytes that endpoints know they must send and have not sent.
 type Work struct {

@@ -66,7 +66,7 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	c := node.Cluster
 	r.cluster.Store(c)
 	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: c.Width(), Relays: c.RelayIDs(r.site),
-		LaneRate: config.BytesPerSecond(c.LaneMbps), Caps: c.CapsFrom(r.site)}, time.Now())
+		LaneRate: config.BytesPerSecond(c.LaneMbps), Policies: c.PoliciesFrom(r.site)}, time.Now())
 	r.core.Revision = c.Revision
 	r.driver = drive.New(r.core, nil)
 	r.draining, r.drain = context.WithCancel(context.Background())
@@ -102,7 +102,7 @@ func (r *Relay) Run(stop context.Context) {
 		r.node.Watch(ctx, r.log, func(c *config.Cluster) {
 			r.driver.Do(func(time.Time) {
 				r.core.Widen(c.Width())
-				r.core.Reconfigure(c.RelayIDs(r.site), c.CapsFrom(r.site))
+				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site))
 				r.core.Revision = c.Revision
 			})
 			r.cluster.Store(c) // only now is there room for those that it lets in

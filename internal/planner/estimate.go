@@ -89,7 +89,7 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 				e.capacity[l] = follow(e.capacity[l], link.Capacity, gain)
 			}
 			if link.Up && link.RTT > 0 {
-				e.delay[l] = follow(e.delay[l], min(link.RTT.Seconds()/2, maxDelay), gain)
+				e.delay[l] = follow(e.delay[l], min((link.RTT/2+link.Lag).Seconds(), maxDelay), gain)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ func (o *Outlet) checkAiling(now time.Time) {
 // carrying reports whether the lane has enough traffic for its loss to be up to date.
 func (o *Outlet) carrying() bool { return o.active && o.state.Rate > o.state.Capacity/4 }
 
+// trip returns the round trip to compare with siblings'. Other tenants' queue is in all of them alike.
+func (o *Outlet) trip() time.Duration { return cmp.Or(o.state.Trip, o.state.RTT) }
+
 // understudy returns the sibling whose lane would take this one's traffic, or nil.
 func (o *Outlet) understudy() *uplink.Relay {
 	for _, sibling := range o.relay.siblings.Trunk(o.to, func(s *uplink.Relay) bool { return s.Alive() && s.Lane(o.to).Up }) {
@@ -66,7 +70,11 @@ func (r *Relay) compareLanes(now time.Time) {
 			o.comparison = checkup.Lane{}
 		case o.state.Up: // a bad lane goes down now and then, and comes back no better
 			theirs := other.Lane(o.to)
-			o.comparison.Compare(now, checkup.LaneReading{RTT: o.state.RTT, Loss: o.state.Loss, Carrying: o.carrying()},
+			own := o.trip()
+			if o.state.Unsteady { // a queue that comes and goes is the link's, whichever lane happened to meet it
+				own = min(own, theirs.RTT)
+			}
+			o.comparison.Compare(now, checkup.LaneReading{RTT: own, Loss: o.state.Loss, Carrying: o.carrying()},
 				checkup.LaneReading{RTT: theirs.RTT, Loss: theirs.Loss, Carrying: theirs.Carrying})
 			working++
 		}

@@ -102,12 +102,13 @@ func (r *Relay) leadSite(now time.Time) {
 		s.written[r.cfg.Site] = now.Add(-secludedAge)
 	}
 	r.forgetDamagedRows()
+	s.clock.lead()
 	table := r.Table(now)
 	if next := r.lead.prober.run(now, table, r.cfg.Site, r.lead.peak, r.lead.probes); !next.IsZero() {
 		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))
 		r.tickBy(next)
 	}
-	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Probes: r.lead.probes, Table: table})
+	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Probes: r.lead.probes, Clock: s.clock.read(now), Table: table})
 	r.publishView(now, s.scratch, allSiblings)
 	if s.busy {
 		s.reported = now
@@ -189,25 +190,10 @@ func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Li
 		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}
 	}
 	active := lanes[:min(max(int(last.Width), 1), len(lanes))]
-	trunk := mesh.Link{Up: true, RTT: active[0].RTT}
-	full := 0
-	for _, l := range active {
-		if l.Full {
-			full++
-		}
-		trunk.RTT = min(trunk.RTT, l.RTT)
-		trunk.Wait += l.Wait / time.Duration(len(active))
-		trunk.Loss += l.Loss / float64(len(active))
-		trunk.Capacity += l.Capacity
-	}
-	// A queue on the link delays every lane. A few of many are only on busy machines.
-	trunk.Full = 2*full >= len(active)
+	trunk := r.outlets[to].trunk.Sum(active)
 	for _, l := range lanes {
 		trunk.Rate += l.Rate
 		trunk.Inbound |= l.Inbound
-	}
-	if bound := r.outlets[to].proof.bound(); len(active) > 1 && bound > 0 {
-		trunk.Capacity = min(trunk.Capacity, bound)
 	}
 	settling := settleTime
 	if !r.site.busy {

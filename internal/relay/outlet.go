@@ -7,6 +7,7 @@ import (
 	"github.com/braid-net/braid/internal/checkup"
 	"github.com/braid-net/braid/internal/fifo"
 	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/lane/rate"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
 	"github.com/braid-net/braid/internal/wire"
@@ -47,7 +48,7 @@ type Outlet struct {
 	active   bool      // this is one of the lanes that carry it
 	probe    uint8     // the lead's counter, as last seen
 	probeAt  time.Time // zero if none is due
-	proof    proof
+	trunk    rate.Trunk
 	sent     meter
 
 	partner       uint8 // the far relay
@@ -87,7 +88,7 @@ func (o *Outlet) status() wire.LaneStatus {
 	// All hosts may begin on an idle lane in the same instant, each taking the window it was last told.
 	senders := cmp.Or(o.senders, len(o.relay.hosts))
 	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.rate(), Wait: o.wait(),
-		Carrying: o.carrying(), RTT: o.state.RTT, Loss: o.state.Loss}
+		Carrying: o.carrying(), RTT: o.trip(), Loss: o.state.Loss}
 }
 
 // beats reports whether a frame should take this lane rather than a sibling's.
@@ -199,8 +200,9 @@ func (o *Outlet) Return(now time.Time, f *wire.Frame) { o.relay.forward(now, f) 
 // Report implements lane.Source.
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
-	if o.state = s; o.adopting {
-		o.state.Capacity, o.adopting = o.advice.Share, false
+	o.state = s
+	if o.adopting {
+		o.state.Capacity, o.adopting = o.advice.Capacity, false
 	}
 	if changed {
 		o.relay.lanesChanged(now)
@@ -210,28 +212,12 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 			o.relay.forward(now, o.pop(now, class))
 		}
 	}
-	o.advice.Cap = 0
-	if caps := o.relay.cfg.Caps; int(o.to) < len(caps) {
-		o.advice.Cap = caps[o.to] / float64(o.width)
+	if policies := o.relay.cfg.Policies; int(o.to) < len(policies) {
+		o.advice.Policy = policies[o.to]
+		o.advice.Cap /= float64(o.width)
 	}
-	if share := o.believable(); share > 0 && (o.advice.Cap == 0 || share < o.advice.Cap) {
-		o.advice.Cap = share
-	}
+	o.advice.Clock = o.relay.site.clock.read(now)
 	return o.advice
-}
-
-// believable returns the most that the lane should take its share to be, or 0 for no limit.
-// A bound below lane.MinRate comes of a damaged figure, and what the lane sent under it
-// would take minutes to pay for, though it were lifted.
-func (o *Outlet) believable() float64 {
-	share := o.proof.bound() / float64(o.width)
-	switch {
-	case o.width == 1, share < lane.MinRate:
-		return 0
-	case o.relay.site.busy || o.queued > 0:
-		return loadedSlack * share
-	}
-	return share
 }
 
 // delivering returns the lane's rate. The lane itself times only its bursts,
@@ -241,6 +227,21 @@ func (o *Outlet) delivering(now time.Time) float64 {
 		return sent
 	}
 	return o.state.Rate
+}
+
+// meter measures the rate at which a counter of bytes grows.
+type meter struct {
+	at    time.Time
+	bytes uint64
+	rate  float64
+}
+
+func (m *meter) read(now time.Time, bytes uint64) float64 {
+	const shortest = 30 * time.Millisecond
+	if elapsed := now.Sub(m.at); elapsed >= shortest {
+		*m = meter{now, bytes, float64(bytes-m.bytes) / elapsed.Seconds()}
+	}
+	return m.rate
 }
 
 // probeStagger spaces the probes of a site's trunks, so that each measures its
@@ -256,16 +257,16 @@ func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 	r, width := o.relay, max(int(trunk.Width), 1)
 	wasActive, resized := o.active, width != o.width
 	o.width, o.active = width, false
-	o.proof.observe(now, trunk)
+	o.trunk.Observe(now, trunk)
 	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || s.Alive() && s.Lane(o.to).Up }
 	for n, s := range r.siblings.Trunk(o.to, carries) {
 		o.active = o.active || n < width && s.ID == r.cfg.ID
 	}
 	// A lane that stands by knows nothing of the link, and must be ready to take over.
 	if trunk.Capacity >= leastCredible && (!wasActive || resized || o.state.Capacity == 0) {
-		o.advice.Share = trunk.Capacity / float64(width)
-		o.advice.Shares++
-		o.state.Capacity, o.adopting = o.advice.Share, true
+		o.advice.Capacity, o.advice.Shared = trunk.Capacity/float64(width), trunk.Shared()
+		o.advice.Adoptions++
+		o.state.Capacity, o.adopting = o.advice.Capacity, true
 		if o.active {
 			o.wake()
 		}

@@ -27,14 +27,14 @@ const (
 	idleTick = 250 * time.Millisecond
 )
 
-// Config is what a relay is told. Of it, Reconfigure can change Relays and Caps, and Widen Sites.
+// Config is what a relay is told. Of it, Reconfigure can change Relays and Policies, and Widen Sites.
 type Config struct {
 	Site     mesh.Site
 	ID       uint8
 	Sites    int
-	Relays   []uint8   // of this site, this one included
-	LaneRate float64   // bytes a second that one lane should carry before its trunk widens
-	Caps     []float64 // by far site: the operator's limit in bytes a second, or 0. May be nil
+	Relays   []uint8       // of this site, this one included
+	LaneRate float64       // bytes a second that one lane should carry before its trunk widens
+	Policies []mesh.Policy // by far site; may be nil
 }
 
 // Drop is a reason for not forwarding a frame.
@@ -110,9 +110,9 @@ func (r *Relay) newOutlet(to mesh.Site) *Outlet {
 	return &Outlet{relay: r, to: to, wake: func() {}, width: 1}
 }
 
-// Reconfigure changes the site's relays and the links' caps.
-func (r *Relay) Reconfigure(relays []uint8, caps []float64) {
-	r.cfg.Relays, r.cfg.Caps = relays, caps
+// Reconfigure changes the site's relays and the links' policies.
+func (r *Relay) Reconfigure(relays []uint8, policies []mesh.Policy) {
+	r.cfg.Relays, r.cfg.Policies = relays, policies
 	r.siblings.SetRelays(relays)
 }
 

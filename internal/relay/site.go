@@ -40,6 +40,7 @@ type siteState struct {
 	viewed   time.Time // when the lead's last view came
 	busy     bool      // some site has work
 	urgent   bool      // report now
+	clock    siteClock
 	scratch  []byte
 }
 
@@ -158,6 +159,7 @@ func (r *Relay) takeView(now time.Time, from uint8, body []byte) error {
 		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
 	}
 	r.site.viewed = now
+	r.site.clock.follow(now, view.Clock)
 	copy(r.lead.probes, view.Probes) // so that taking the lead asks for no probe
 	// As the lead passes from a sick relay and back, two may each rely on the other.
 	// A view can go round only by passing to a lower ID, so there it stops.
@@ -251,8 +253,8 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 	row := mesh.NewRow(r.cfg.Sites)
 	for to, o := range r.outlets {
 		s := o.state
-		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait() + s.Queue,
-			Loss: s.Loss, Capacity: s.Capacity, Rate: o.delivering(now)}
+		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Lag: s.Lag, Wait: o.wait() + s.Queue,
+			Loss: s.Loss, Capacity: s.Capacity, Whole: s.Whole, Rate: o.delivering(now)}
 		if now.Sub(o.mishapAt) < mishapLife {
 			row.Links[to].Inbound = o.mishaps
 		}

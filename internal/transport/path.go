@@ -62,8 +62,8 @@ func (p *path) survey(table mesh.Table, hosts int) {
 		if l.Capacity == 0 {
 			l.Capacity = assumedRate
 		}
-		p.rtt += l.RTT
-		p.delay += l.RTT/2 + l.Wait
+		p.rtt += l.RTT + 2*l.Lag
+		p.delay += l.RTT/2 + l.Lag + l.Wait
 		p.backlog += seconds(float64(row.Work.To[p.sites[i]].Total()) / l.Capacity)
 		p.capacity = min(p.capacity, l.Capacity)
 	}

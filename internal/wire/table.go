@@ -13,13 +13,16 @@ const maxJobs = 16
 
 // View is what a lead relay tells its site.
 type View struct {
-	Probes []uint8 // by far site: a change asks the trunk's lanes to measure it, all at once
+	Probes []uint8       // by far site: a change asks the trunk's lanes to measure it, all at once
+	Clock  time.Duration // the lead's, as the time since 1970: lanes pulse by it
 	Table  mesh.Table
 }
 
 // AppendView appends v.
 func AppendView(b []byte, v View) []byte {
-	b = appendSealed(b, v.Probes, func(b, probes []byte) []byte { return append(append(b, byte(len(probes))), probes...) })
+	b = appendSealed(b, v, func(b []byte, v View) []byte {
+		return binary.BigEndian.AppendUint64(append(append(b, byte(len(v.Probes))), v.Probes...), uint64(v.Clock))
+	})
 	return AppendTable(b, v.Table)
 }
 
@@ -29,8 +32,10 @@ func TableOfView(view []byte) []byte { return view[len(firstBlock(view)):] }
 // DecodeView decodes a view, padded to at least the given number of sites.
 func DecodeView(body []byte, sites int) (View, error) {
 	r := NewReader(body)
-	probes, _ := readSealed(&r, func(r *Reader) []uint8 { return list(r, r.width(), r.U8) })
-	v := View{Probes: probes, Table: readTable(&r, sites)}
+	v, _ := readSealed(&r, func(r *Reader) View {
+		return View{Probes: list(r, r.width(), r.U8), Clock: time.Duration(r.U64())}
+	})
+	v.Table = readTable(&r, sites)
 	v.Probes = mesh.Pad(v.Probes, len(v.Table))
 	return v, r.Err()
 }
@@ -77,8 +82,8 @@ func appendRowFields(b []byte, row mesh.Row) []byte {
 	b = append(b, byte(len(row.Links)))
 	for _, l := range row.Links {
 		b = append(AppendBool(AppendBool(b, l.Up), l.Full), l.Width, byte(l.Inbound))
-		b = AppendDuration(AppendDuration(b, l.RTT), l.Wait)
-		b = AppendAmount(AppendAmount(AppendAmount(b, l.Loss), l.Capacity), l.Rate)
+		b = AppendDuration(AppendDuration(AppendDuration(b, l.RTT), l.Lag), l.Wait)
+		b = AppendAmount(AppendAmount(AppendAmount(AppendAmount(b, l.Loss), l.Capacity), l.Whole), l.Rate)
 	}
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
 	b = append(append(b, byte(len(row.Sick))), row.Sick...)
@@ -103,8 +108,9 @@ func readRow(r *Reader) mesh.Row {
 func readRowFields(r *Reader) mesh.Row {
 	var row mesh.Row
 	row.Links = list(r, r.width(), func() mesh.Link {
-		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Mishaps(r.U8()), RTT: r.Duration(), Wait: r.Duration(),
-			Loss: min(r.Amount(), 1), Capacity: r.Amount(), Rate: r.Amount()}
+		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Mishaps(r.U8()),
+			RTT: r.Duration(), Lag: r.Duration(), Wait: r.Duration(),
+			Loss: min(r.Amount(), 1), Capacity: r.Amount(), Whole: r.Amount(), Rate: r.Amount()}
 	})
 	relays := int(r.U16())
 	r.Require(relays <= mesh.MaxRelays)

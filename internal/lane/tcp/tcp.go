@@ -107,8 +107,8 @@ func (l *Lane) report(now time.Time) {
 		s.Capacity = min(s.Capacity, l.advice.Cap)
 	}
 	advice := l.source.Report(now, *s)
-	if advice.Shares != l.advice.Shares {
-		s.Capacity = advice.Share
+	if advice.Adoptions != l.advice.Adoptions {
+		s.Capacity = advice.Capacity
 	}
 	l.advice = advice
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/fifo"
+	"github.com/braid-net/braid/internal/lane/rate"
 )
 
 const (
@@ -45,11 +46,9 @@ type packet struct {
 	shard    shardOf
 	at       time.Duration
 	total    uint64
-	starved  uint32
-	pacing   float32
+	stamp    rate.Stamp
 	size     uint16
 	why      purpose
-	probing  bool
 	resolved bool
 }
 
@@ -64,9 +63,11 @@ func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	if why <= sentPadding {
 		s.awaited++
 	}
-	s.rate.inFlight += size
-	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, starved: s.starved,
-		pacing: float32(s.rate.pacing(s.now)), size: uint16(size), why: why, probing: s.padding > 0 || why == sentPing && s.now < s.rate.probeUntil})
+	s.rate.InFlight += size
+	stamp := s.rate.Stamp(s.now)
+	stamp.Starved = s.starved
+	stamp.Probing = s.rate.Padding() > 0 || (why == sentPing && s.rate.EndsProbe(s.now))
+	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, stamp: stamp, size: uint16(size), why: why})
 	return s.first + uint64(s.sent.Len()) - 1
 }
 
@@ -77,7 +78,7 @@ func (s *Sender) forget() {
 			s.settle(p.shard)
 		}
 	}
-	s.rate.inFlight, s.awaited = 0, 0
+	s.rate.InFlight, s.awaited = 0, 0
 }
 
 // Receive takes an acknowledgement, which it borrows and overwrites.
@@ -103,8 +104,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	newest := *s.sent.At(int(a.newest - s.first))
 	if a.newest > s.newest {
 		s.newest = a.newest
-		s.rate.observe(s.now, mark{sent: newest.at, arrived: a.arrived, sentBytes: newest.total, arrivedBytes: a.bytes,
-			starved: newest.starved, pacing: float64(newest.pacing), probing: newest.probing})
+		s.rate.Observe(s.now, rate.Mark{Stamp: newest.stamp, Sent: newest.at, Arrived: a.arrived, SentBytes: newest.total, ArrivedBytes: a.bytes})
 	}
 	overtaken := newest.at
 	if s.now-s.reordered < reorderMemory {
@@ -135,16 +135,13 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 
 func (s *Sender) resolve(p *packet, arrived bool) {
 	p.resolved = true
-	s.rate.inFlight -= int(p.size)
+	s.rate.InFlight -= int(p.size)
 	s.mtu.watchForChoking(s.now, int(p.size), arrived, p.why == sentProbe)
 	if arrived || p.at > s.revived {
 		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
 	}
 	if p.why <= sentPadding {
 		s.awaited--
-	}
-	if p.why != sentProbe && p.at > s.revived {
-		s.rate.count(arrived)
 	}
 	f := p.shard.frame
 	if f == nil {
@@ -174,7 +171,7 @@ func (s *Sender) repair(f *outgoing) {
 	if f.urgent {
 		margin = urgentMargin
 	}
-	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.loss, margin))
+	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.Loss(), margin))
 }
 
 // Stirred reports whether Poll should be called now, after an acknowledgement.

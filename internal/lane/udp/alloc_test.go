@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -20,8 +21,10 @@ func (c chunks) Next(_ time.Time, controlOnly bool) *wire.Frame {
 	}
 	return wire.With(wire.Header{Kind: wire.KindPacket, Class: wire.Bulk, Flags: c.flags}, noise[:wire.ChunkSize])
 }
-func (chunks) Return(_ time.Time, f *wire.Frame)        { f.Release() }
-func (chunks) Report(time.Time, lane.State) lane.Advice { return lane.Advice{Cap: 500 * mbit} }
+func (chunks) Return(_ time.Time, f *wire.Frame) { f.Release() }
+func (chunks) Report(time.Time, lane.State) lane.Advice {
+	return lane.Advice{Policy: mesh.Policy{Cap: 500 * mbit}}
+}
 
 // The race detector makes pools forget, so this file is built without it.
 func TestSendingAndReceivingAllocateNothing(t *testing.T) {

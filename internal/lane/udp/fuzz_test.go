@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lane/rate"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func FuzzSender(f *testing.F) {
 		}
 		lane.offer(100)
 		l.run(time.Second)
-		if s := lane.state; math.IsNaN(s.Capacity+s.Rate+s.Loss) || s.Capacity > maxRate || s.Loss < 0 || s.Loss >= 1 || s.RTT < 0 {
+		if s := lane.state; math.IsNaN(s.Capacity+s.Rate+s.Loss) || s.Capacity > rate.Max || s.Loss < 0 || s.Loss >= 1 || s.RTT < 0 {
 			t.Fatalf("it reports %+v", s)
 		}
 		if lane.sender.Close(lane.now()); lane.sender.held != 0 {

@@ -12,6 +12,9 @@ import (
 	"github.com/braid-net/braid/internal/rawio"
 )
 
+// timerGrain is the shortest wait that the runtime's timers keep well.
+const timerGrain = 2 * time.Millisecond
+
 // Lane is a Sender on a socket of its own. It is a lane.Lane.
 type Lane struct {
 	conn   *net.UDPConn
@@ -59,13 +62,18 @@ func (l *Lane) Run(ctx context.Context) {
 			l.sender.Wake()
 		}
 		batch, size := l.sender.Poll(time.Now(), buf)
-		deadline := l.sender.Deadline()
+		deadline, precise := l.sender.Deadline(), l.sender.Precise()
 		l.mu.Unlock()
 		if woken = false; len(batch) > 0 {
 			out.write(batch, size) // a packet that cannot be written is lost, like any other
 			continue
 		}
-		timer.Reset(time.Until(deadline))
+		wait := time.Until(deadline)
+		if precise && wait < timerGrain {
+			nap(wait)
+			continue
+		}
+		timer.Reset(wait)
 		select {
 		case <-l.wake:
 			woken = true

@@ -209,6 +209,7 @@ type flow struct {
 	advice   lane.Advice
 	state    lane.State
 	downs    int
+	skew     time.Duration // of its site's clock
 
 	sizes   []int // of the frames made
 	arrived []int // how often each has
@@ -329,6 +330,7 @@ func (f *flow) Report(_ time.Time, s lane.State) lane.Advice {
 		f.downs++
 	}
 	f.state = s
+	f.advice.Clock = f.link.now + f.skew
 	return f.advice
 }
 

@@ -92,3 +92,9 @@ func (w *batchWriter) write(batch []byte, size int) {
 	}
 	writeEach(w.socket, batch, size)
 }
+
+// nap sleeps in the kernel, whose timers are finer than the runtime's. It may wake early.
+func nap(d time.Duration) {
+	length := unix.NsecToTimespec(int64(max(d, 0)))
+	_ = unix.Nanosleep(&length, nil)
+}

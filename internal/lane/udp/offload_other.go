@@ -23,3 +23,5 @@ type batchWriter struct{ socket *rawio.Socket }
 func newBatchWriter(socket *rawio.Socket) *batchWriter { return &batchWriter{socket} }
 
 func (w *batchWriter) write(batch []byte, size int) { writeEach(w.socket, batch, size) }
+
+func nap(d time.Duration) { time.Sleep(d) }

@@ -1,7 +1,6 @@
 // Package udp is the paced lane. It cuts each frame into equal shards, one a
-// packet, and repairs loss over its own hop: by sending shards again, and for
-// urgent frames by adding Reed-Solomon parity beforehand (shard.go). It sets its
-// rate from the link's queueing delay, so that random loss does not slow it (rate.go).
+// packet, and repairs loss over its own hop with Reed-Solomon parity: afterwards,
+// and for urgent frames also beforehand (shard.go). Package rate sets its pace.
 //
 // Sender and Receiver are state machines, not safe for concurrent use. Lane and
 // Server put them on sockets.

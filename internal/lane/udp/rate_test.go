@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -85,11 +86,11 @@ func TestFollowsCapacityDownAndUp(t *testing.T) {
 	})
 }
 
-func TestBacksOffForAnotherTenant(t *testing.T) {
+func TestTakesOnlyWhatIsSpareIfToldTo(t *testing.T) {
 	eachRTT(t, func(t *testing.T, rtt time.Duration) {
 		l := newLink(t, 100*mbit, rtt)
 		l.loss = 0.005
-		busyLane(l)
+		busyLane(l).advice.Share = mesh.SpareShare
 		for _, share := range []float64{0.5, 0.8, 0} {
 			l.tenant = share * l.rate
 			l.run(3 * time.Second)

@@ -59,7 +59,7 @@ func (r *rerouted) Report(_ time.Time, s lane.State) lane.Advice {
 		r.failures++
 	}
 	r.state = s
-	return lane.Advice{}
+	return lane.Advice{Clock: time.Duration(r.now.UnixNano())}
 }
 
 func (r *rerouted) carry(way *[]inTransit, at time.Time, packet []byte) {

@@ -7,6 +7,7 @@ import (
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/fifo"
 	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/lane/rate"
 	"github.com/braid-net/braid/internal/wire"
 )
 
@@ -14,10 +15,6 @@ const (
 	// MaxBatch is the most bytes that the kernel takes in one offloaded write, and maxSegments the most packets.
 	MaxBatch    = 65000
 	maxSegments = 64
-	// A batch is burstTime of the lane's rate: large enough to be cheap, and small beside the link's queue.
-	burstTime    = 3 * time.Millisecond
-	minBurst     = 6 * 1500
-	longestBurst = 20 * time.Millisecond // on a link so slow that minBurst would take longer
 	// catchUp is how much lateness of its own timer the sender makes up for.
 	catchUp = 10 * time.Millisecond
 	// Control frames ignore the pace, until the lane is this far ahead of it.
@@ -30,8 +27,10 @@ const (
 	downPing = 100 * time.Millisecond
 	idlePing = 400 * time.Millisecond
 	// silence is how long overdue an acknowledgement must be for the lane to be down.
-	silence    = 250 * time.Millisecond
-	reportTime = 10 * time.Millisecond
+	silence = 250 * time.Millisecond
+	// On a slow link it is longer, by the time that silentBytes take.
+	silentBytes = 24 * 1500
+	reportTime  = 10 * time.Millisecond
 )
 
 // Sender is the sending end of a lane.
@@ -48,14 +47,13 @@ type Sender struct {
 	spare                   []*outgoing
 
 	history
-	rate rateControl
+	rate rate.Control
 	mtu  mtuSearch
 
 	up       bool
 	drained  bool          // there was nothing to send when the pace last allowed it
 	pace     time.Duration // when the next batch may go
 	unfed    time.Duration // when that last ended: such time is not made up for
-	padding  int           // bytes of the probe that are still to go
 	lastSent time.Duration
 	lastData time.Duration
 	lastPing time.Duration
@@ -85,11 +83,14 @@ func NewSender(id uint32, keys Keys, source lane.Source, now time.Time) *Sender 
 	// Starting well after zero makes every zero time long ago.
 	epoch := now.Add(-time.Hour)
 	return &Sender{out: box{id: id, keys: keys}, in: box{id: id, keys: keys, acks: true}, source: source,
-		epoch: epoch, history: history{first: 1}, rate: newRateControl(epoch), mtu: mtuSearch{size: minPacket}}
+		epoch: epoch, history: history{first: 1}, rate: rate.New(), mtu: mtuSearch{size: minPacket}}
 }
 
 // Deadline returns when Poll is next due, if neither a frame nor an acknowledgement comes first.
 func (s *Sender) Deadline() time.Time { return s.epoch.Add(s.deadline) }
+
+// Precise reports whether the deadline should be met to a fraction of a millisecond.
+func (s *Sender) Precise() bool { return s.deadline == s.pace && s.rate.Crowded() }
 
 // Wake says that the source may have new advice.
 func (s *Sender) Wake() {
@@ -111,19 +112,27 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 		s.report(now)
 	}
 	if batch, size = s.next(now, buf[:0]); len(batch) > 0 {
-		wire := len(batch) / size * (size + ipOverhead)
-		s.pace = max(s.pace, s.now-catchUp, s.unfed) + time.Duration(float64(wire)/s.rate.pacing(s.now)*float64(time.Second))
+		s.charge(len(batch) / size * (size + ipOverhead))
 		s.lastSent, s.deadline = s.now, s.now
 	}
 	return batch, size
+}
+
+// charge moves the pace on by a batch that has just gone.
+func (s *Sender) charge(bytes int) {
+	takes := time.Duration(float64(bytes) / s.rate.Pacing(s.now) * float64(time.Second))
+	s.pace = max(s.pace, s.now-catchUp, s.unfed) + takes
 }
 
 func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 	s.deadline = s.pingAt()
 	if s.up {
 		s.deadline = min(s.deadline, s.downAt()+1)
-		if s.rate.timeFor(minProbe) > time.Second && s.beginProbe() {
+		if s.rate.Crawling() && s.rate.BeginProbe(s.now) {
 			s.pace = s.now // at such a rate control frames alone may keep the lane in debt for good
+		}
+		if s.awaited > 0 && s.rate.NewSlot(s.lastSent, s.now) {
+			return s.ping(buf)
 		}
 		if s.pace-s.now < controlDebt {
 			for s.control.Len() < maxSegments && s.pull(now, true) {
@@ -132,7 +141,7 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 				return batch, size
 			}
 		}
-		if size := s.mtu.probe(s.now, s.rate.rtt); size > 0 {
+		if size := s.mtu.probe(s.now, s.rate.RTT()); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
 		}
 		if batch, size := s.paced(now, buf); len(batch) > 0 {
@@ -142,23 +151,12 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 	if s.now < s.pingAt() {
 		return nil, 0
 	}
-	s.lastPing = s.now
-	return s.filler(buf, shardPing, s.mtu.pingSize(), sentPing), s.mtu.pingSize()
+	return s.ping(buf)
 }
 
-// beginProbe reports whether a probe was due, and has begun.
-func (s *Sender) beginProbe() bool {
-	if s.now >= s.rate.boostUntil && s.rate.boost > maxBoost {
-		s.padding = 0 // one packet at the slumped rate would outlast the whole probe
-	}
-	if s.now >= s.rate.probeUntil+firstRest {
-		s.padding = 0 // a probe that was crowded out must not bar the next
-	}
-	if s.padding > 0 {
-		return false
-	}
-	s.padding = s.rate.probe(s.now) // frames go in place of padding, as far as there are any
-	return s.padding > 0
+func (s *Sender) ping(buf []byte) ([]byte, int) {
+	s.lastPing = s.now
+	return s.filler(buf, shardPing, s.mtu.pingSize(), sentPing), s.mtu.pingSize()
 }
 
 // paced returns repairs, new shards or a probe's padding, if the pace allows.
@@ -167,14 +165,14 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.deadline = min(s.deadline, s.pace)
 		return nil, 0
 	}
-	if s.rate.inFlight > s.rate.window() {
+	if s.rate.InFlight > s.rate.Window()+2*MaxBatch {
 		return nil, 0
 	}
 	if s.drained {
 		s.drained, s.unfed = false, s.now
 	}
-	s.beginProbe()
-	burst := min(max(int(s.rate.pacing(s.now)*burstTime.Seconds()), min(minBurst, int(s.rate.capacity*longestBurst.Seconds())), s.mtu.size), MaxBatch)
+	s.rate.BeginProbe(s.now)
+	burst := min(max(s.rate.Batch(s.now), s.mtu.size), MaxBatch)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
 	}
@@ -182,22 +180,23 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		if s.control.Len() > 0 {
 			return s.batch(buf, &s.control, MaxBatch)
 		}
-		if s.now-s.lastData > idleTime {
-			s.rate.open(s.now)
+		if s.now-s.lastData > rate.IdleTime {
+			s.rate.Open(s.now)
 		}
 		s.lastData = s.now
 		if batch, size := s.batch(buf, &s.fresh, burst); len(batch) > 0 {
-			s.padding -= len(batch)
+			s.rate.Spend(len(batch))
 			return batch, size
 		}
 	}
-	if s.padding <= 0 {
+	if s.rate.Padding() == 0 {
 		s.starved, s.drained = s.starved+1, true
 		s.deadline = min(s.deadline, s.pingAt())
 		return nil, 0
 	}
-	for size := s.mtu.size; s.padding > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; s.padding -= size {
+	for size := s.mtu.size; s.rate.Padding() > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; {
 		buf = s.filler(buf, shardPadding, size, sentPadding)
+		s.rate.Spend(size)
 	}
 	return buf, s.mtu.size
 }
@@ -227,7 +226,7 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	}
 	f.urgent = frame.Class() == wire.Control || frame.Has(wire.Urgent)
 	if f.urgent {
-		shards = shardsFor(f.data, s.rate.loss, urgentMargin)
+		shards = shardsFor(f.data, s.rate.Loss(), urgentMargin)
 	}
 	f.pad()
 	f.queue(queue, shards)
@@ -281,7 +280,7 @@ func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
 }
 
 func (s *Sender) pingAt() time.Duration {
-	every := max(busyPing, s.rate.timeFor(minPacket))
+	every := max(busyPing, s.rate.TimeFor(minPacket))
 	switch {
 	case !s.up:
 		return s.lastPing + downPing
@@ -290,7 +289,7 @@ func (s *Sender) pingAt() time.Duration {
 	case s.awaited > 0:
 		return s.lastSent + every
 	case s.sent.Len() > 0:
-		return max(s.lastSent+every, s.sent.At(0).at+s.rate.rtt+every)
+		return max(s.lastSent+every, s.sent.At(0).at+s.rate.RTT()+every)
 	}
 	return drive.NextBeat(s.epoch.Add(s.lastSent+busyPing), idlePing).Sub(s.epoch)
 }
@@ -300,7 +299,7 @@ func (s *Sender) downAt() time.Duration {
 	if s.sent.Len() == 0 {
 		return s.now + time.Hour
 	}
-	return max(s.acked, s.sent.At(0).at+s.rate.rtt) + silence + s.rate.queue + s.rate.timeFor(4*minBurst)
+	return max(s.acked, s.sent.At(0).at+s.rate.RoundTrip()) + silence + s.rate.Queue() + s.rate.TimeFor(silentBytes)
 }
 
 // fail marks the lane as down, and gives its frames back.
@@ -347,17 +346,16 @@ func (s *Sender) unref(f *outgoing) {
 
 func (s *Sender) report(now time.Time) {
 	s.reported = s.now
-	// What frames get of each packet, and of the packets that the link does not lose.
-	yield := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead) * (1 - s.rate.loss)
-	state := s.rate.state(s.now, yield)
+	payload := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
+	state := s.rate.State(s.now, payload)
 	state.Up = s.up
 	advice := s.source.Report(now, state)
-	if advice.Shares != s.advice.Shares {
-		s.rate.adopt(advice.Share / yield)
+	s.rate.Follow(s.now, advice)
+	if advice.Adoptions != s.advice.Adoptions {
+		s.rate.Adopt(advice.Capacity/s.rate.Yield(payload), advice.Shared)
 	}
 	if advice.Probes != s.advice.Probes {
-		s.rate.askProbe(s.now)
+		s.rate.AskProbe(s.now)
 	}
-	s.rate.limit, s.advice = advice.Cap, advice
-	s.rate.set(s.rate.capacity)
+	s.advice = advice
 }

@@ -24,7 +24,7 @@ const (
 	// round trip delays it. This leaves about one chance in a thousand.
 	urgentMargin = 3.0
 	// In mid-step other frames hide a round trip, but hardly a third one.
-	repairMargin = 1.5
+	repairMargin = 1.25
 )
 
 // shardsFor returns how many shards to send so that need of them arrive, with a margin.

@@ -65,7 +65,7 @@ func TestALaneAtTheLeastRateFindsItsLinkAgain(t *testing.T) {
 					}
 				}
 				ask(6)
-				f.advice.Share, f.advice.Shares = 1e-37, 1
+				f.advice.Capacity, f.advice.Adoptions = 1e-37, 1
 				if ask(40); f.state.Capacity < l.best(l.rate)/4 {
 					t.Errorf("after 14 s it reports %+v", f.state)
 				}

@@ -1,0 +1,74 @@
+package rate
+
+import "time"
+
+// A lane that is always busy never sees its link empty, and cannot tell a queue
+// from a route that has grown longer. So now and then it halves its rate. It does
+// so by the clock, as all others do, or they would fill the gap.
+const (
+	drainGain = 0.5
+	drainTime = 125 * time.Millisecond
+	// It does so in each basePeriod; but in each doubtPeriod while the queue
+	// stays over its target by doubtQueue, with no rival to explain it.
+	doubtPeriod = time.Second
+	doubtQueue  = 3 * time.Millisecond
+	// A delay is the path's if it moves by less than flatQueue in flatTime of a drain.
+	flatQueue  = 2500 * time.Microsecond
+	leastHeard = 0.4
+	flatTime   = 45 * time.Millisecond
+)
+
+type drain struct {
+	busySince    time.Duration
+	settledAt    time.Duration // when the queue was last near its target, or explained
+	overflowedAt time.Duration
+	capacity     float64 // at settledAt
+
+	// The samples in a row whose delay has not moved:
+	level       journey // the zero value is none
+	queue, flat time.Duration
+}
+
+func (c *Control) draining(now time.Duration) bool {
+	d, clock := &c.drain, now+c.clock
+	switch {
+	case now-c.sampled > time.Second:
+		return false
+	case c.sampled-d.settledAt > doubtPeriod/2:
+		return clock%doubtPeriod < drainTime
+	}
+	return now-d.busySince > basePeriod && clock%basePeriod < drainTime
+}
+
+// learnPath raises the base if a drain finds a delay that does not fall.
+func (c *Control) learnPath(now time.Duration, s *sample) {
+	d, jitter := &c.drain, c.delay.jitter()
+	if c.loss.overflowing {
+		d.overflowedAt = now
+	}
+	// A queue that overflows stays as it is, too.
+	brimming := now-d.overflowedAt < doubtPeriod
+	if brimming || c.share.answered() || c.delay.queue < targetQueue+doubtQueue+jitter {
+		d.settledAt, d.capacity = now, c.capacity
+	}
+	// A lane that is a small part of its link cannot move the queue visibly.
+	faint := c.share.on && c.share.delivered < leastHeard*c.share.whole
+	if brimming || faint || !s.from.draining || !s.to.draining {
+		d.level = journey{}
+		return
+	}
+	this := journey{now - s.to.Sent, s.leastDelay}
+	if d.level.rtt == 0 || (c.delay.queue-d.queue).Abs() > flatQueue+jitter/4 {
+		d.level, d.queue, d.flat = this, c.delay.queue, 0
+		return
+	}
+	d.level, d.flat = d.level.least(this), d.flat+s.sendSpan()
+	if d.flat < flatTime {
+		return
+	}
+	c.delay.base.rtt = d.level.rtt
+	if d.level.delay > c.delay.base.delay+flatQueue+jitter {
+		c.delay.base, c.delay.lately, c.delay.queue = d.level, d.level, 0
+		c.setCapacity(max(c.capacity, d.capacity))
+	}
+}

@@ -1,0 +1,124 @@
+package rate
+
+import "time"
+
+const (
+	// A probe, or the opening of a burst, is probeTime at probeGain times the
+	// capacity: the queue that this builds measures the link in one round trip.
+	// Under jitter a probe is longer, by probeSmoothing times the jitter.
+	probeTime      = 12 * time.Millisecond
+	probeSmoothing = 3
+	probeGain      = 2
+	// The gain is firstGain until anything is known, and up to slumpGain after a slump.
+	firstGain  = 3
+	slumpGain  = 6
+	leastProbe = 24 * 1500
+	// A probe that finds a quarter more is followed by another, up to maxProbes in a row.
+	probeGrowth = 1.25
+	maxProbes   = 10
+	// On a very slow link probes are rare: at first firstRest apart, and at most restRatio times their length.
+	firstRest = 4 * time.Second
+	restRatio = 8
+	// A ping follows a probe within probeTail, and belongs to it.
+	probeTail = 12 * time.Millisecond
+	// A lane that has slumped below this share of its peak probes as soon as it meets no queue.
+	slumpShare = 0.75
+)
+
+// probe is the state of measuring a link by a burst.
+type probe struct {
+	boost      float64 // the gain until boostUntil
+	boostUntil time.Duration
+	padding    int // bytes of the probe that are still to go
+
+	asked   time.Duration // 0 if none is due
+	allowed int           // in this series
+	sent    int           // ever
+	rested  time.Duration // what the last one had to wait, after the one before
+	until   time.Duration // when its ping has gone
+}
+
+// Open begins a burst after idleness.
+func (c *Control) Open(now time.Duration) {
+	c.calmSince, c.yielding = 0, yielding{}
+	if !c.share.on && c.rest.occupied() {
+		c.share.begin(c.capacity)
+	}
+	c.rest, c.squeeze = rest{}, squeeze{}
+	if c.share.on {
+		c.setCapacity(c.share.aim * c.share.whole)
+		c.share.doubt()
+		return
+	}
+	c.probe.boost, c.probe.boostUntil = probeGain, now+probeTime
+}
+
+// AskProbe asks for the link to be measured, if it is not full.
+func (c *Control) AskProbe(now time.Duration) { c.probe.allowed, c.probe.asked = maxProbes, now }
+
+// Padding returns how many bytes of a probe are still to go. Frames go in their place, as far as there are any.
+func (c *Control) Padding() int { return c.probe.padding }
+
+// Spend takes bytes that have been sent off the probe.
+func (c *Control) Spend(bytes int) { c.probe.padding = max(c.probe.padding-bytes, 0) }
+
+// EndsProbe reports whether a ping that is sent now belongs to a probe.
+func (c *Control) EndsProbe(now time.Duration) bool { return now < c.probe.until }
+
+// Crawling reports whether the lane believes its link so slow that control frames alone may fill it.
+func (c *Control) Crawling() bool { return c.TimeFor(leastProbe) > time.Second }
+
+// BeginProbe begins a probe if one is due, and reports whether it did.
+func (c *Control) BeginProbe(now time.Duration) bool {
+	p := &c.probe
+	// One packet at the slumped rate would outlast a fast probe, and one that was crowded out must not bar the next.
+	if (now >= p.boostUntil && p.boost > slumpGain) || now >= p.until+firstRest {
+		p.padding = 0
+	}
+	due := p.asked != 0 && now-p.asked <= IdleTime && p.allowed > 0 && p.padding == 0
+	inSeries := p.allowed < maxProbes
+	if !due || (now-c.fullAt < IdleTime/2 && !inSeries) || c.share.on {
+		return false
+	}
+	// On a very slow link even the smallest probe is long, and must be rare. But only
+	// a probe will show that the link is no longer slow, so they become rare by degrees.
+	rest := min(restRatio*(c.TimeFor(leastProbe)-4*probeTime), max(2*p.rested, firstRest))
+	if c.measured && now-p.until < rest {
+		return false
+	}
+	p.boost = c.probeBoost()
+	c.measured = c.measured || p.sent > maxProbes // a guess is better than no figure at all
+	rate := c.limited(c.capacity * p.boost)
+	length := probeTime + scale(probeSmoothing*c.delay.jitter(), probeGain/p.boost)
+	p.padding = max(int(rate*length.Seconds()), leastProbe)
+	p.boostUntil = now + scale(time.Second, float64(p.padding)/rate)
+	p.until, p.rested, p.asked = p.boostUntil+probeTail, rest, 0
+	p.sent++
+	p.allowed--
+	return true
+}
+
+func (c *Control) probeBoost() float64 {
+	switch {
+	case !c.measured:
+		return firstGain
+	case c.probe.allowed == maxProbes && c.capacity >= c.peak/2:
+		return probeGain
+	}
+	// A link that has slumped most often comes right back. The smallest probe costs the same at any speed.
+	most := max(slumpGain, float64(c.TimeFor(leastProbe))/float64(probeTime))
+	return min(max(c.peak/c.capacity, probeGain), most)
+}
+
+// followProbe asks for another probe, if a sample suggests that there is more to find.
+func (c *Control) followProbe(now time.Duration, s *sample, full bool, before float64) {
+	slumped := c.capacity < slumpShare*c.peak && c.room == 2*targetQueue
+	switch {
+	case s.to.Probing && (!full || c.Crowded()) && c.capacity > probeGrowth*before:
+		c.probe.asked = now
+	case s.to.Probing:
+		c.measured = true
+	case slumped && c.calmSince != 0 && c.calmSince < now && now > c.probe.until+c.RTT():
+		c.AskProbe(now)
+	}
+}

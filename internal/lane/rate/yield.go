@@ -1,0 +1,114 @@
+package rate
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// A queue is another's if it has not answered, by a third, to rivalWithheld
+	// and to a round trip and patience of giving way. Another Braid makes room in that time.
+	rivalWithheld = 2 * targetQueue
+	patience      = 100 * time.Millisecond
+	// At a gain above easedGain, other lanes may take up what this one leaves, and the queue stay as it is.
+	easedGain = 0.8
+
+	// A lane is being squeezed if its capacity falls to squeezeShare or less in each of
+	// squeezePeriods in a row, with no long queue. A link that shrinks does so at once.
+	squeezePeriod  = 700 * time.Millisecond
+	squeezePeriods = 2
+	squeezeShare   = 0.92
+
+	// A link is occupied if restSightings of the last eight looks, restSpacing apart, found a long queue.
+	restSightings = 3
+	restSpacing   = 100 * time.Millisecond
+)
+
+// yielding is a time in which the lane has been giving way to a queue or to overflow.
+type yielding struct {
+	since    time.Duration // 0 if there is none
+	capacity float64       // at its start
+
+	// Since the queue last answered:
+	from     time.Duration // on the sender's clock; 0 until giving way can have shown
+	queue    time.Duration
+	withheld time.Duration
+}
+
+// giveWay follows the lane's attempt to shorten the queue. If that fails, the queue may be a rival's.
+func (c *Control) giveWay(now time.Duration, s *sample, before float64) {
+	y, queue, lossy := &c.yielding, c.delay.queue, c.loss.run.samples > 0
+	switch {
+	case c.collapsed(s), c.queueGain() >= 1 && !lossy:
+		*y = yielding{}
+	case y.since == 0:
+		*y = yielding{since: now, capacity: before}
+	case s.from.Sent < y.since:
+	case y.from == 0, !lossy && queue < y.queue-max(y.withheld/3, flatQueue):
+		y.from, y.queue, y.withheld = s.to.Sent, queue, 0
+	case s.to.gain <= easedGain || c.loss.overflowing:
+		y.withheld += s.withheld()
+		waited := s.to.Sent-y.from > c.feedbackTime()+patience
+		measurable := y.capacity >= leastClaim
+		if waited && measurable && (c.loss.overflowing || (y.withheld > rivalWithheld && now > c.share.ownUntil)) {
+			c.setCapacity(y.capacity)
+			c.share.begin(c.capacity)
+			*y = yielding{}
+		}
+	}
+}
+
+// squeeze follows the capacity of a lane that keeps its queue short only by giving up more and more,
+// as it does beside a few flows that grow slowly.
+type squeeze struct {
+	since        time.Duration // of this period; 0 if there is none
+	sum, samples float64       // of the capacity, in this period
+	first, last  float64       // its mean in the period before the fall, and in the last one
+	falls        int
+}
+
+func (c *Control) followSqueeze(s *sample) {
+	q := &c.squeeze
+	switch {
+	case s.starved() || c.longQueue():
+		*q = squeeze{}
+		return
+	case q.since == 0:
+		q.since = s.from.Sent
+	}
+	q.sum += c.capacity
+	q.samples++
+	if s.to.Sent-q.since < squeezePeriod {
+		return
+	}
+	mean := q.sum / q.samples
+	if mean > squeezeShare*q.last {
+		q.first, q.falls = mean, -1
+	}
+	*q = squeeze{first: q.first, last: mean, falls: q.falls + 1}
+	if q.falls >= squeezePeriods && s.to.Sent > c.share.ownUntil {
+		c.share.begin(q.first)
+		*q = squeeze{}
+	}
+}
+
+// rest is what a lane with no work has seen of its link's queue.
+type rest struct {
+	long   uint8 // a bit for each of the last looks
+	looked time.Duration
+}
+
+// occupied reports whether someone keeps a longer queue there than any Braid would.
+func (r *rest) occupied() bool { return bits.OnesCount8(r.long) >= restSightings }
+
+func (c *Control) observeRest(now time.Duration, m Mark) {
+	r := &c.rest
+	if m.Probing || now-c.sampled < IdleTime || m.Sent-r.looked < restSpacing {
+		return
+	}
+	r.looked = m.Sent
+	r.long <<= 1
+	if c.delay.queueOf(m.delay()) > c.target()*3/2+2*c.delay.jitter() {
+		r.long |= 1
+	}
+}

@@ -92,6 +92,7 @@ type Examiner struct {
 	padding    int // chunks
 	first      time.Duration
 	peak       float64
+	stalledAt  time.Time // when its own timers were last late
 	ticked     time.Time
 }
 
@@ -120,6 +121,8 @@ func (e *Examiner) Patients() []*Patient { return e.patients }
 // Clear reports whether the examiner's own network is keeping up.
 func (e *Examiner) Clear() bool { return e.first < clearWithin }
 
+func (e *Examiner) crowded(now time.Time) bool { return now.Sub(e.stalledAt) < crowdedMemory }
+
 // Deadline returns when Tick is next due.
 func (e *Examiner) Deadline() time.Time { return e.next }
 
@@ -136,6 +139,9 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	elapsed := min(now.Sub(e.ticked), restEvery)
 	e.ticked = now
 	e.peak = max(e.peak*math.Exp(-elapsed.Seconds()/peakLife.Seconds()), own.Vitals.Rate)
+	if own.Vitals.Stall >= crowdedStall {
+		e.stalledAt = now
+	}
 	doubtful := own.Sick
 	for _, p := range e.patients {
 		e.judgeOverdue(now, p)
@@ -229,7 +235,7 @@ func (e *Examiner) RelayAnswered(now time.Time, id uint8, answer wire.Checkup) b
 		p.timed(now, now.Sub(r.sent)-r.first)
 	}
 	if int32(r.number-p.judged) > 0 {
-		p.judge(r, now.Sub(r.sent) > p.allowed(r, e.peak))
+		p.judge(r, now.Sub(r.sent) > p.allowed(r, e.peak), e.crowded(now))
 	}
 	return p.doubtful(now)
 }
@@ -244,7 +250,7 @@ func (e *Examiner) judgeOverdue(now time.Time, p *Patient) {
 		case r == nil: // nobody answered, so the trouble is at this end
 			p.late, p.slow, p.judged = 0, 0, p.judged+1
 		case r.answered && now.Sub(r.sent) > p.allowed(r, e.peak):
-			p.judge(r, true)
+			p.judge(r, true, e.crowded(now))
 		default:
 			return
 		}

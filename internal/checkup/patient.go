@@ -20,6 +20,11 @@ const (
 	smallWeight, paddedWeight = 1.0 / 12, 1.0 / 4
 	accusedShare              = 0.5
 	doubtfulShare             = 0.06 // just under one late answer
+	// Where the examiner's own timers have lately been crowdedStall late, any machine may be
+	// stopped for a quarter of a second by chance, and it takes crowdedPatience times as many.
+	crowdedStall    = 5 * time.Millisecond
+	crowdedMemory   = 5 * time.Second
+	crowdedPatience = 3
 	// Loss counts from accusedLoss, at lossRatio times the examiner's own. A LAN that
 	// is merely full loses less than that, or loses it at every relay.
 	accusedLoss = 0.003
@@ -90,11 +95,14 @@ func (p *Patient) allowed(r *round, peak float64) time.Duration {
 	return yardstick + lateBy
 }
 
-func (p *Patient) judge(r *round, late bool) {
+func (p *Patient) judge(r *round, late, crowded bool) {
 	p.judged = r.number
 	share, weight := &p.late, smallWeight
 	if r.padded {
 		share, weight, p.failedPadded = &p.slow, paddedWeight, late
+	}
+	if crowded && !r.padded {
+		weight /= crowdedPatience
 	}
 	*share -= weight * *share
 	if late {

@@ -85,7 +85,8 @@ func (c *Control) Observe(now time.Duration, m Mark) {
 		return
 	}
 	s.extend(m)
-	if !m.Probing && c.slotOf(m.Sent) != c.slotOf(s.from.Sent) && s.enough() {
+	turned := c.slotOf(m.Sent) != c.slotOf(s.from.Sent) && s.sendSpan() >= slot/2
+	if turned && !m.Probing && s.enough() {
 		c.learn(now)
 		c.sample = newSample(m, false)
 	}

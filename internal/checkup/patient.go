@@ -101,7 +101,7 @@ func (p *Patient) judge(r *round, late, crowded bool) {
 	if r.padded {
 		share, weight, p.failedPadded = &p.slow, paddedWeight, late
 	}
-	if crowded && !r.padded {
+	if crowded {
 		weight /= crowdedPatience
 	}
 	*share -= weight * *share

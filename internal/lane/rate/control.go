@@ -16,7 +16,7 @@ const (
 	noQueue = 5 * time.Millisecond
 	// ownQueue is what each lane keeps queued on top of that, in bytes, so that
 	// lanes on one link drift towards equal parts.
-	ownQueue        = 4 << 10
+	ownQueue        = 6 << 10
 	longestOwnQueue = 200 * time.Millisecond
 	// A link that overflows before the target gets half of the queue that it did
 	// hold, and no less than leastRoom. The target then doubles every roomDoubling.

@@ -57,7 +57,7 @@ const (
 	// all could never tell a rival's queue from a route that has grown longer.
 	SpareShare = 0.03
 	// MaxShare leaves the other tenants enough for a lane to tell that they are there.
-	MaxShare = 0.75
+	MaxShare = 0.7
 )
 
 // Work is the bytes that endpoints know they must send and have not sent.

@@ -40,6 +40,8 @@ const (
 	calmGain = 1.1
 	calmRise = 0.2
 	calmMost = 1.5
+	// Beyond its share, a lane takes what others leave only slowly. They are likely to want it back.
+	sharedGain = 1.02
 	// overflowGain empties a queue that is too short to show as delay.
 	overflowGain = 0.92
 
@@ -163,7 +165,9 @@ func (c *Control) gain(now time.Duration) float64 {
 		gain = min(gain, overflowGain)
 	case !c.measured && c.empty():
 		gain = mostGain
-	case c.calmSince != 0 && !c.share.on:
+	case c.share.on:
+		gain = min(gain, sharedGain)
+	case c.calmSince != 0:
 		trips := float64(now-c.calmSince) / float64(c.feedbackTime())
 		haste := min(calmGain+calmRise*trips, calmMost) - 1
 		// A link with little room gives no warning before it overflows.

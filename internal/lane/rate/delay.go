@@ -58,7 +58,8 @@ func (d *delay) observe(now time.Duration, last, m Mark, service time.Duration) 
 		d.measureJitter(last, m, service)
 	}
 	d.base, d.lately = d.base.least(this), d.lately.least(this)
-	d.roundTrip += (this.rtt - d.roundTrip) / roundTripMemory
+	// One acknowledgement that waited out a pause must not count for much.
+	d.roundTrip += (min(this.rtt, 2*d.roundTrip+IdleTime) - d.roundTrip) / roundTripMemory
 	if now-d.tripsAt > tripPeriod {
 		d.trips, d.tripsAt = [2]spread{{this.rtt, this.rtt}, d.trips[0]}, now
 	}

@@ -9,8 +9,9 @@ const (
 	drainGain = 0.5
 	drainTime = 125 * time.Millisecond
 	// It does so in each basePeriod; but in each doubtPeriod while the queue
-	// stays over its target by doubtQueue, with no rival to explain it.
+	// stays over its target by doubtQueue, until a rival has explained it for doubtTime.
 	doubtPeriod = time.Second
+	doubtTime   = 4 * time.Second
 	doubtQueue  = 3 * time.Millisecond
 	// A delay is the path's if it moves by less than flatQueue in flatTime of a drain.
 	flatQueue  = 2500 * time.Microsecond
@@ -48,7 +49,8 @@ func (c *Control) learnPath(now time.Duration, s *sample) {
 	}
 	// A queue that overflows stays as it is, too.
 	brimming := now-d.overflowedAt < doubtPeriod
-	if brimming || c.share.answered() || c.delay.queue < targetQueue+doubtQueue+jitter {
+	explained := c.share.on && c.share.age > doubtTime
+	if brimming || explained || c.delay.queue < targetQueue+doubtQueue+jitter {
 		d.settledAt, d.capacity = now, c.capacity
 	}
 	// A lane that is a small part of its link cannot move the queue visibly.

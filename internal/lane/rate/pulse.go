@@ -8,9 +8,11 @@ const (
 	pulseDepth = 0.5
 
 	// A lane that hears pulses move the queue by heardSwing, over hearingMemory, joins in for joinTime.
-	heardSwing    = 2500 * time.Microsecond
+	heardSwing = 2 * time.Millisecond
+	// They must explain heardLikeness of all its movement.
+	heardLikeness = 0.07
 	hearingMemory = 500 * time.Millisecond
-	joinTime      = 2 * time.Second
+	joinTime      = 3 * time.Second
 )
 
 func (c *Control) slotOf(t time.Duration) int64 { return int64((t + c.clock) / slot) }
@@ -49,6 +51,7 @@ func (c *Control) NewSlot(before, now time.Duration) bool {
 type hearing struct {
 	delay          time.Duration // the mean
 	moved, weights float64       // decaying sums: of the delay times the expected shape, and of that shape squared
+	power          float64       // and of the delay squared
 	joinUntil      time.Duration
 }
 
@@ -66,8 +69,12 @@ func (c *Control) listen(now time.Duration, m Mark) {
 	keep := 1 - weight(gap, hearingMemory)
 	h.moved = keep*h.moved + shape*float64(excess)*gap.Seconds()
 	h.weights = keep*h.weights + shape*shape*gap.Seconds()
+	h.power = keep*h.power + square(float64(excess))*gap.Seconds()
 	h.delay += scale(m.delay()-h.delay, weight(gap, 2*pulseTime))
-	if time.Duration(h.moved/h.weights) > heardSwing+c.delay.jitter() && !c.empty() {
+	swing, likeness := time.Duration(h.moved/h.weights), square(h.moved)/(h.weights*h.power)
+	// Pulses would overflow a short queue, and mean nothing on a very slow link.
+	bearable := c.room == 2*targetQueue && c.capacity > leastClaim/2
+	if swing > heardSwing && likeness > heardLikeness && !c.empty() && bearable {
 		h.joinUntil = now + joinTime
 	}
 }

@@ -21,7 +21,7 @@ const (
 	leastDelivered = 0.3
 
 	// A link is Braid's own again once Braid has ownShare of it, over enoughPulses.
-	ownShare     = 0.85
+	ownShare     = 0.8
 	enoughPulses = 10
 	// It then stays so for ownMemory, while the lanes find their parts of it.
 	ownMemory = 8 * time.Second
@@ -45,13 +45,14 @@ type share struct {
 	on       bool
 	whole    float64 // this lane's part of the link, were it all Braid's
 
+	age time.Duration // of sending, since it began
+
 	steps, answers float64 // decaying sums: of the steps in rate, and of how the overload answered
 	pulses         int
 	delivered      float64       // the rate that arrived during those pulses
 	overload       float64       // lately: rate sent over rate arrived
 	vacant         time.Duration // of sending, since a pulse last met a queue
 	lag            time.Duration // what the others' queue and the repair of overflow add to a frame's way
-	lowOverload    float64       // the same, in low slots that begin a pulse
 	half           half          // the last slot
 }
 
@@ -65,7 +66,7 @@ type half struct {
 
 // begin claims a share that is believed to come to the given rate.
 func (h *share) begin(rate float64) {
-	*h = share{aim: h.aim, on: true, whole: rate / h.aim, overload: 1, lowOverload: 1}
+	*h = share{aim: h.aim, on: true, whole: rate / h.aim, overload: 1}
 	h.doubt()
 }
 
@@ -75,9 +76,6 @@ func (h *share) doubt() {
 	h.steps = priorPulses * 2 * pulseDepth * h.delivered
 	h.answers, h.pulses = h.steps/h.whole, 0
 }
-
-// answered reports whether the lane shares a link whose queue is real: its low pulses shorten it.
-func (h *share) answered() bool { return h.on && h.lowOverload < 1-pulseDepth/4 }
 
 // claim returns the least rate to send at.
 func (h *share) claim() float64 {
@@ -111,6 +109,7 @@ func (c *Control) learnShare(now time.Duration, s *sample) {
 	h.lag += scale(lag-h.lag, weight(s.sendSpan(), shareMemory))
 	c.learnWhole(s)
 	h.whole = min(h.whole, h.whole*c.capacity/(leastDelivered*h.claim()))
+	h.age += s.sendSpan()
 	h.vacant += s.sendSpan()
 	if !c.empty() || c.loss.overflowing {
 		h.vacant = 0
@@ -142,9 +141,6 @@ func (c *Control) learnWhole(s *sample) {
 		return
 	}
 	h.overload += (min(this.overload, maxRatio) - h.overload) * weight(s.sendSpan(), recentMemory+jitterSmoothing*c.delay.jitter())
-	if this.slot%2 == 0 && this.pulse < 0 {
-		h.lowOverload += (min(this.overload, 1) - h.lowOverload) * weight(2*pulseTime, shareMemory)
-	}
 	if this.slot%2 == 0 || first.slot != this.slot-1 || first.pulse*this.pulse == 0 {
 		return
 	}

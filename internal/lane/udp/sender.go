@@ -299,7 +299,9 @@ func (s *Sender) downAt() time.Duration {
 	if s.sent.Len() == 0 {
 		return s.now + time.Hour
 	}
-	return max(s.acked, s.sent.At(0).at+s.rate.RoundTrip()) + silence + s.rate.Queue() + s.rate.TimeFor(silentBytes)
+	// Whatever was last measured, a lane to a dead relay must go down.
+	trip, queue := min(s.rate.RoundTrip(), packetLife/2), min(s.rate.Queue(), packetLife/2)
+	return max(s.acked, s.sent.At(0).at+trip) + silence + queue + s.rate.TimeFor(silentBytes)
 }
 
 // fail marks the lane as down, and gives its frames back.

@@ -24,6 +24,17 @@ func TestAStalledReceiverIsNotTakenForACollapsedLink(t *testing.T) {
 	})
 }
 
+func TestALaneGoesDownThoughItsLastAnswersTookAMinute(t *testing.T) {
+	l := newLink(t, 40*mbit, 30*ms)
+	f := busyLane(l)
+	l.stalled = l.now + time.Minute
+	l.run(time.Minute + 16*ms)
+	l.loss = 1
+	if l.run(2 * time.Second); f.state.Up {
+		t.Errorf("two seconds after the cut it reports %+v", f.state)
+	}
+}
+
 func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
 	eachRTT(t, func(t *testing.T, rtt time.Duration) {
 		l := newLink(t, 40*mbit, rtt)

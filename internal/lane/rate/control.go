@@ -14,10 +14,11 @@ const (
 	targetQueue = 15 * time.Millisecond
 	// Less than noQueue may be the lane's own batch, or a busy machine.
 	noQueue = 5 * time.Millisecond
-	// ownQueue is what each lane keeps queued on top of that, in bytes, so that
-	// lanes on one link drift towards equal parts.
-	ownQueue        = 6 << 10
-	longestOwnQueue = 200 * time.Millisecond
+	// On top of that each lane keeps its own queue: what ownRate comes to in a round trip, and at least
+	// leastOwn bytes. Slow lanes then bear a longer delay than fast ones, so all drift towards equal parts.
+	ownRate    = 70e3
+	leastOwn   = 4 << 10
+	longestOwn = 200 * time.Millisecond
 	// A link that overflows before the target gets half of the queue that it did
 	// hold, and no less than leastRoom. The target then doubles every roomDoubling.
 	leastRoom    = time.Millisecond
@@ -194,7 +195,8 @@ func (c *Control) unqueuedTrip() time.Duration {
 }
 
 func (c *Control) target() time.Duration {
-	return c.room/2 + c.delay.jitter()/3 + min(c.TimeFor(ownQueue), longestOwnQueue)
+	own := max(int(ownRate*c.RTT().Seconds()), leastOwn)
+	return c.room/2 + c.delay.jitter()/3 + min(c.TimeFor(own), longestOwn)
 }
 
 // empty reports whether the last samples met no queue to speak of.

@@ -14,7 +14,9 @@ const (
 	doubtTime   = 4 * time.Second
 	doubtQueue  = 3 * time.Millisecond
 	// A delay is the path's if it moves by less than flatQueue in flatTime of a drain.
-	flatQueue  = 2500 * time.Microsecond
+	flatQueue = 2500 * time.Microsecond
+	// A lane that has given way for easedTime, and lost nothing to overflow, keeps no queue.
+	easedTime  = 2 * time.Second
 	leastHeard = 0.4
 	flatTime   = 45 * time.Millisecond
 )
@@ -22,8 +24,13 @@ const (
 type drain struct {
 	busySince    time.Duration
 	settledAt    time.Duration // when the queue was last near its target, or explained
+	deceivedAt   time.Duration // when a drain last showed that the base had included a queue
+	base         time.Duration // before that drain
 	overflowedAt time.Duration
 	capacity     float64 // at settledAt
+
+	easedSince time.Duration // the lane has sent well below the capacity
+	eased      journey       // the quickest, in the later half of that time
 
 	// The samples in a row whose delay has not moved:
 	level       journey // the zero value is none
@@ -35,7 +42,7 @@ func (c *Control) draining(now time.Duration) bool {
 	switch {
 	case now-c.sampled > time.Second:
 		return false
-	case c.sampled-d.settledAt > doubtPeriod/2:
+	case c.sampled-d.settledAt > doubtPeriod/2, now-d.deceivedAt < doubtPeriod:
 		return clock%doubtPeriod < drainTime
 	}
 	return now-d.busySince > basePeriod && clock%basePeriod < drainTime
@@ -53,6 +60,12 @@ func (c *Control) learnPath(now time.Duration, s *sample) {
 	if brimming || explained || c.delay.queue < targetQueue+doubtQueue+jitter {
 		d.settledAt, d.capacity = now, c.capacity
 	}
+	if !s.to.draining {
+		if d.base-c.delay.base.delay > noQueue+jitter && s.from.draining {
+			d.deceivedAt = now
+		}
+		d.base = c.delay.base.delay
+	}
 	// A lane that is a small part of its link cannot move the queue visibly.
 	faint := c.share.on && c.share.delivered < leastHeard*c.share.whole
 	if brimming || faint || !s.from.draining || !s.to.draining {
@@ -65,12 +78,37 @@ func (c *Control) learnPath(now time.Duration, s *sample) {
 		return
 	}
 	d.level, d.flat = d.level.least(this), d.flat+s.sendSpan()
-	if d.flat < flatTime {
+	if d.flat >= flatTime {
+		c.raiseBase(d.level)
+	}
+}
+
+// followEasing takes every packet's journey. After a large rise in delay the lane
+// sends too little for a drain to give samples, but is draining all the time.
+func (c *Control) followEasing(now time.Duration, m Mark) {
+	d := &c.drain
+	if m.gain > easedGain || c.loss.overflowing || c.share.on {
+		d.easedSince, d.eased = m.Sent, journey{}
 		return
 	}
-	c.delay.base.rtt = d.level.rtt
-	if d.level.delay > c.delay.base.delay+flatQueue+jitter {
-		c.delay.base, c.delay.lately, c.delay.queue = d.level, d.level, 0
-		c.setCapacity(max(c.capacity, d.capacity))
+	elapsed := m.Sent - d.easedSince
+	if elapsed > easedTime/2 {
+		d.eased = d.eased.least(journey{now - m.Sent, m.delay()})
+	}
+	if elapsed < easedTime {
+		return
+	}
+	if _, unsteady := c.delay.recentTrip(); !unsteady {
+		c.raiseBase(d.eased)
+	}
+	d.easedSince, d.eased = m.Sent, journey{}
+}
+
+// raiseBase takes a journey that met no queue. What the lane gave up for the rest of its delay, it takes back.
+func (c *Control) raiseBase(to journey) {
+	c.delay.base.rtt = to.rtt
+	if to.delay > c.delay.base.delay+flatQueue+c.delay.jitter() {
+		c.delay.base, c.delay.lately, c.delay.queue = to, to, 0
+		c.setCapacity(max(c.capacity, c.drain.capacity))
 	}
 }

@@ -77,6 +77,7 @@ func (c *Control) Observe(now time.Duration, m Mark) {
 	c.delay.observe(now, s.to, m, c.TimeFor(int(m.SentBytes-s.to.SentBytes)))
 	c.observeRest(now, m)
 	c.listen(now, m)
+	c.followEasing(now, m)
 	stalled := c.noteStall(m)
 	if stalled || c.beginsBurst(m) {
 		c.learn(now)

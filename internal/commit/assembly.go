@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/plant"
 )
 
 // assembly is what one delegate knows, at one moment, of the members in the present round.
@@ -88,7 +89,8 @@ func (a *assembly) allVoted() bool {
 
 // unanimous reports whether the step may commit: every member has voted, with one digest.
 func (a *assembly) unanimous() bool {
-	return len(a.members) >= a.minSites && a.allVoted() && !a.divergence().exists()
+	enough := len(a.members) >= a.minSites || plant.On(plant.TwoMemberships)
+	return enough && a.allVoted() && !a.divergence().exists()
 }
 
 // divergence blames the site with the rarest digest, once all have voted.

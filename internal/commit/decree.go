@@ -44,7 +44,7 @@ func (d *decree) agree(a *assembly, plan agenda) (next record, chosen bool) {
 			return candidate.value, true
 		}
 	}
-	// The bug counts a majority among those who are to stay, so both sides of a partition have one.
+	// The planted bug needs no majority to leave sites out, so both sides of a partition go on.
 	if plant.On(plant.TwoMemberships) && a.opened() {
 		unheard := a.members[slices.Index(a.sites.Sites(), a.self)].unheard
 		if unheard != 0 {

@@ -13,8 +13,12 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos/sample"
 )
 
-// After one step in so many, a host closes the elastic job and joins it again.
-const leaveOneIn = 40
+const (
+	// In one step of so many, a site closes the elastic job and joins it again.
+	leaveOneIn = 30
+	// lingerTime lets the others finish their sums before a site leaves in the middle of a step.
+	lingerTime = 150 * time.Millisecond
+)
 
 // elasticTrainer is one host's part in the elastic job. Its state is a hash of every commit that it has applied.
 type elasticTrainer struct {
@@ -23,6 +27,7 @@ type elasticTrainer struct {
 	job     *braid.Job
 	groups  map[int]*braid.Group
 	history uint64
+	whole   bool // its last commit was among all the sites
 }
 
 func (c *client) trainElastic(ctx context.Context, spec record.Job) {
@@ -88,7 +93,13 @@ func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
 	for i, op := range a.entered.Ops {
 		ops = append(ops, start(ctx, step, t.groups[op.Group], op.Call, a.dst[i], a.src[i]))
 	}
+	// One site at a time, and only from a whole job of three or more, so that it is never left with no state.
+	sites, turn := t.spec.Sites(), commits/leaveOneIn
+	leave = t.whole && len(sites) > 2 && commits%leaveOneIn == leaveOneIn/6 && sites[turn%uint64(len(sites))] == t.self.Site
 	switch {
+	case leave && turn%2 == 0: // with its input in every sum, and no vote
+		time.Sleep(lingerTime)
+		return true, nil
 	case a.entered.Abort:
 		step.Abort("drawn from the seed")
 	case random.IntN(8) == 0: // once a result has been seen, a change of members must abort the step
@@ -113,11 +124,8 @@ func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
 	end.Ops = t.buffersOf(a, end.Outcome == record.Committed)
 	t.add(end)
 	time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond)
-
-	// One site at a time, and only from a whole job of three or more, so that it is never left with no state.
-	sites := t.spec.Sites()
-	whole := len(sites) > 2 && slices.Equal(end.Members, sites)
-	return whole && commits%leaveOneIn == leaveOneIn-1 && sites[commits/leaveOneIn%uint64(len(sites))] == t.self.Site, err
+	t.whole = slices.Equal(end.Members, sites)
+	return leave, err
 }
 
 func (t *elasticTrainer) prepare(number, commits uint64) *attempt {

@@ -237,8 +237,9 @@ func (e *Elastic) Settled() bool {
 		return !slices.ContainsFunc(e.post.contacts(), untold)
 	}
 	behind := func(c *contact) bool {
-		n := c.last
-		return n != nil && !e.post.outwaited(c) && n.standing.seat != 0 && n.record.job == e.record.job && n.record.view < e.record.view
+		// One that cannot hear this host's new incarnation still needs telling, so any notice shows that it is there.
+		n, there := c.last, e.post.now.Sub(c.lastAt) < e.cfg.Patience
+		return n != nil && there && n.standing.seat != 0 && n.record.job == e.record.job && n.record.view < e.record.view
 	}
 	return e.standing.seat == 0 && !slices.ContainsFunc(e.post.contacts(), behind)
 }

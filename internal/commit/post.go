@@ -40,8 +40,9 @@ type contact struct {
 	host                 mesh.Host
 	incarnation          uint64 // zero if unknown
 	generation, sequence uint64
-	latest               *notice   // nil unless written for this incarnation, under the same settings
-	last                 *notice   // whoever it was written for
+	latest               *notice // nil unless written for this incarnation, under the same settings
+	last                 *notice // whoever it was written for
+	lastAt               time.Time
 	heard                time.Time // or when it became a contact
 	sent                 time.Time // zero when a notice is owed
 }
@@ -157,7 +158,7 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 		c.sent = time.Time{}
 	}
 	c.incarnation, c.generation, c.sequence = n.incarnation, n.generation, n.sequence
-	c.latest, c.last = nil, n
+	c.latest, c.last, c.lastAt = nil, n, p.now
 	if n.echo != p.incarnation {
 		return c, false
 	}

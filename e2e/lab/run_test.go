@@ -156,3 +156,17 @@ func TestStepThatCannotCommitFailsTheRun(t *testing.T) {
 		t.Errorf("got %+v", last)
 	}
 }
+
+func TestAnElasticJobGoesOnWithoutASiteAndTakesItBack(t *testing.T) {
+	t.Parallel()
+	sc := triangle()
+	sc.Job.Steps, sc.Job.ComputeS, sc.Job.MinSites, sc.Job.StateBytes = 16, 1.5, 2, 2*sc.Job.Bytes
+	sc.Faults = []scenario.Fault{{Step: 1, Do: scenario.Kill, Targets: []string{"site/a"}, ForS: 4}}
+	var outcomes []workload.Outcome
+	for _, step := range verify(t, flagsFor(t, sc)...).Steps {
+		outcomes = append(outcomes, step.Outcomes["a"])
+	}
+	if !slices.Contains(outcomes, workload.Excluded) || outcomes[len(outcomes)-1] != workload.Committed {
+		t.Errorf("a's outcomes were %v", outcomes)
+	}
+}

@@ -182,3 +182,18 @@ func TestAFailedRelayExcludesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteIsAdmittedBeforeOneHostHasItInItsClusterFile(t *testing.T) {
+	s := begin(t, cluster(3, 1, 2))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	laggard := s.hostAt[0][1].process
+	laggard.run(func() { laggard.host.core.SetHosts([]int{2, 2}) })
+	restart()
+	s.until("the site is a member", func() bool { return j.trainers[laggard.machine].elastic.Members() == s.everySite() })
+	s.wait(3 * time.Second)
+	laggard.run(func() { laggard.host.core.SetHosts(s.hosts) })
+	s.commitsAmong(j, s.everySite())
+	s.end()
+}

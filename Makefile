@@ -68,7 +68,7 @@ bench: build venv ## Measure against the targets, run the peers, and draw the ch
 	$(if $(BENCH),,$(MAKE) peers)
 	$(PYTHON) bench/run.py $(BENCH)
 
-bench-torch: build bench-deps ## Time the main job from PyTorch against the same from Go (a quarter of an hour)
+bench-torch: build venv ## Time the main job under DDP and HSDP against Go and Gloo (a quarter of an hour)
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/versus_go.py
 
 loss-curves: build venv ## Train a small language model with every codec, and draw its losses (ten minutes on six cores)

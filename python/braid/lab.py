@@ -60,21 +60,26 @@ class Lab:
         command: Sequence[object],
         ranks: Mapping[str, Sequence[int]],
         others: Mapping[str, Any] | None = None,
+        gpu: bool = False,
         **popen: Any,
     ) -> list[subprocess.Popen[str]]:
         """Start a PyTorch world, with the variables that torchrun sets. ``ranks`` lists, by site, each rank's host.
 
-        ``others`` holds more of Popen's arguments, for all ranks but the first.
+        ``others`` holds more of Popen's arguments, for all ranks but the first. The ranks see no GPU,
+        unless ``gpu`` lets them share this machine's.
         """
         places = [(site, host) for site, hosts in ranks.items() for host in hosts]
         with socket.create_server(("127.0.0.1", 0)) as server:
             port = server.getsockname()[1]
         common = {"WORLD_SIZE": len(places), "MASTER_ADDR": self.env(*places[0])["BRAID_LAB_ADDR"], "MASTER_PORT": port}
         unshaped = common["MASTER_ADDR"].startswith("127.")
-        common |= {"OMP_NUM_THREADS": 1, "GLOO_SOCKET_IFNAME": "lo" if unshaped else "wan"}
+        interface = "lo" if unshaped else "wan"
+        common |= {"OMP_NUM_THREADS": 1, "GLOO_SOCKET_IFNAME": interface, "NCCL_SOCKET_IFNAME": interface}
         programs = []
         for rank, place in enumerate(places):
             env = {"RANK": rank, "LOCAL_RANK": places[:rank].count(place), "LOCAL_WORLD_SIZE": places.count(place)}
+            # NCCL refuses two ranks on one GPU unless it takes them for two machines.
+            env |= {"NCCL_HOSTID": f"rank-{rank}"} if gpu else {"CUDA_VISIBLE_DEVICES": ""}
             programs.append(self.start(*place, command, common | env, **popen, **((others or {}) if rank else {})))
         return programs
 

@@ -62,6 +62,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--iterations", type=int, default=40)
     parser.add_argument("--ranks", type=int, default=2, help="at each site")
+    parser.add_argument("--gpu", action="store_true", help="let the ranks share this machine's GPUs")
     parser.add_argument("--plot", type=Path, default=Path("out/example.png"))
     args = parser.parse_args()
 
@@ -72,7 +73,7 @@ def main():
         print(f"now with HSDP across {', '.join(lab.sites)}\niteration   HSDP's loss   one process's   seconds")
         options = [f"--iterations={args.iterations}", f"--shards={args.ranks}", f"--abort-at={args.iterations // 2}"]
         command = [sys.executable, Path(__file__).with_name("train_hsdp.py"), *options]
-        ranks = lab.start_world(command, dict.fromkeys(lab.sites, [0] * args.ranks), stdout=subprocess.PIPE)
+        ranks = lab.start_world(command, dict.fromkeys(lab.sites, [0] * args.ranks), gpu=args.gpu, stdout=subprocess.PIPE)
         records, kills = [], []
         for i, line in zip(range(args.iterations), ranks[0].stdout):
             records.append(json.loads(line))

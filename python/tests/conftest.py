@@ -100,7 +100,7 @@ def run_ranks(lab, arguments, layout, patience=PATIENT, env=lambda rank: {}):
     """Run a script of this folder as a PyTorch world, adding RANK and WORLD to its arguments."""
     places = [(site, host) for site, hosts in layout.items() for host in hosts]
     command = [sys.executable, Path(__file__).with_name(arguments[0]), *arguments[1:]]
-    common = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    common = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", "PYTHONFAULTHANDLER": "1"}
     ranks = [
         subprocess.Popen(map(str, [*command, r, len(places)]), env=common | env(r) | lab.env(*place))
         for r, place in enumerate(places)

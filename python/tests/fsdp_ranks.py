@@ -16,6 +16,7 @@ import torch.distributed.checkpoint as checkpoint
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import CPUOffloadPolicy, MixedPrecisionPolicy, fully_shard
+from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 
 import braid
@@ -55,8 +56,12 @@ def backward(model, seed, ranks=(RANK,)):
     model(inputs[list(ranks)]).float().square().mean().backward()
 
 
-def whole(tensor):
-    return tensor.to(DEVICE).full_tensor() if hasattr(tensor, "full_tensor") else tensor
+def own_shards(tensor, whole):
+    """This rank's shard of each. Gathering the first instead would crash Gloo on a GPU."""
+    if not isinstance(tensor, DTensor):
+        return tensor, whole
+    rows = -(-len(whole) // SHARDS)
+    return tensor.to_local().to(DEVICE), whole[RANK % SHARDS * rows :][:rows]
 
 
 def check(model, seeds, factor=1, tolerance=1e-5):
@@ -64,7 +69,8 @@ def check(model, seeds, factor=1, tolerance=1e-5):
     for seed in seeds:
         backward(alone, seed, range(WORLD))
     for got, want in zip(model.parameters(), alone.parameters()):
-        torch.testing.assert_close(whole(got.grad) / factor, want.grad, atol=tolerance, rtol=tolerance)
+        got, want = own_shards(got.grad, want.grad)
+        torch.testing.assert_close(got / factor, want, atol=tolerance, rtol=tolerance)
 
 
 def spoil_next_step(sync):
@@ -203,7 +209,7 @@ def checkpoints():
     checkpoint.save(saved, checkpoint_id=folder)
     loaded = {name: torch.zeros_like(tensor) for name, tensor in saved.items()}
     checkpoint.load(loaded, checkpoint_id=folder)
-    assert all(torch.equal(whole(loaded[name]), tensor) for name, tensor in new_model().state_dict().items())
+    assert all(torch.equal(*own_shards(loaded[name], tensor)) for name, tensor in new_model().state_dict().items())
 
 
 def ddp():

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from conftest import PATIENT, PYTHON, seats
+from conftest import PATIENT, PYTHON, each, seats
 
 SLOW = 5 * PATIENT  # these packages take long to import
 
@@ -33,11 +33,14 @@ def test_streaming_diloco(lab):
     train(lab, "train_diloco.py", ["--syncs=6", "--delay=3"], seats(1))
 
 
-@pytest.mark.parametrize("method", ["diloco", "localsgd", "ddp"])
-def test_torchft(lab, method):
-    records = train(lab, "train_torchft.py", [method, "--steps=4", "--abort-at=2"], seats(1))
-    iterations_for_a_step = 1 if method == "ddp" else 4
-    assert len(records) == 5 * iterations_for_a_step, "one step aborts, and no other"
+def test_torchft(lab):
+    iterations_for_a_step = {"diloco": 4, "localsgd": 4, "ddp": 1}
+
+    def run(method):
+        records = train(lab, "train_torchft.py", [method, "--steps=4", "--abort-at=2"], seats(1))
+        assert len(records) == 5 * iterations_for_a_step[method], f"{method}: one step aborts, and no other"
+
+    each(run, iterations_for_a_step)
 
 
 @pytest.mark.parametrize(
@@ -46,6 +49,6 @@ def test_torchft(lab, method):
     ids=["huggingface", "torchtitan"],
 )
 def test_the_loss_is_the_same_as_on_gloo(lab, script, layout):
-    on_braid = train(lab, script, ["--steps=5"], layout)
-    on_gloo = train(lab, script, ["--steps=5", "--backend=gloo"], {"east": sum(layout.values(), [])})
+    runs = [(["--backend=braid"], layout), (["--backend=gloo"], {"north": sum(layout.values(), [])})]
+    on_braid, on_gloo = each(lambda run: train(lab, script, ["--steps=5", *run[0]], run[1]), runs)
     assert [record["loss"] for record in on_braid] == pytest.approx([record["loss"] for record in on_gloo], abs=1e-3)

@@ -122,7 +122,7 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 	together, transit := wire.Alloc(len(batch)), time.Duration(0)
 	together.B = together.B[:0]
 	for ; len(batch) > 0; batch = batch[size:] {
-		if w.illDrops(p.machine, to.machine) || w.chance(l.loss) || l.overflows(w.now) {
+		if w.illDrops(p.machine, to.machine) || w.loses(l) || l.overflows(w.now) {
 			continue
 		}
 		transit = l.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay

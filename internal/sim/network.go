@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/weather"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/secure"
 )
@@ -14,11 +15,11 @@ type linkSpec struct {
 	capacity float64 // bytes a second
 	delay    time.Duration
 	queue    time.Duration // the longest wait, beyond which packets are dropped
-	weather
+	mishaps
 }
 
-// weather is what befalls packets, each as a share of them.
-type weather struct {
+// mishaps is what befalls packets, each as a share of them.
+type mishaps struct {
 	loss, duplicate, reorder, corrupt float64
 }
 
@@ -31,6 +32,11 @@ type link struct {
 	free    time.Duration // when its queue will be empty
 	shared  []*link       // the two sites' uplinks, where they are limits too
 	carried int           // bytes
+
+	jitter    weather.Jitter
+	bursts    weather.Bursts
+	burstLoss float64 // the part of loss that comes as those
+
 	// foresee, if set, gives the capacity that a packet will meet at the head of the queue.
 	foresee func(at time.Duration) float64
 }
@@ -87,7 +93,7 @@ func (l *link) occupy(now time.Duration, size int) time.Duration {
 	for _, uplink := range l.shared {
 		queued = max(queued, uplink.occupy(now, size)) // queues in a row drain at the pace of the slowest
 	}
-	return queued + l.delay
+	return l.jitter.Release(now+queued) - now + l.delay
 }
 
 // disorder returns what a packet is held back by: usually nothing, and now and

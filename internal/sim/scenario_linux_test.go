@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"slices"
 	"testing"
@@ -11,7 +12,8 @@ import (
 )
 
 var (
-	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, at scale 1/10 with 4 relays and 4 hosts a site")
+	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, with 4 relays and 4 hosts a site")
+	scenarioScale = flag.Float64("shrink", 10, "divide its capacities and sizes by this")
 	scenarioStart = flag.Float64("start", 0, "seconds into the scenario's traces at which to begin")
 	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
@@ -28,13 +30,17 @@ func TestScenario(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sc := full.Scale(10)
+	sc := full.Scale(*scenarioScale)
 	cfg := cluster(len(sc.Sites), 4, 4)
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, *scenarioStart) }
 	s := begin(t, cfg)
 	s.addUplinks(sc)
+	s.addWeather(sc)
 	job := s.joinBulk()
 	s.wait(2 * time.Second)
+	if len(sc.Tenants) > 0 {
+		s.wait(3 * time.Second) // they have five to settle
+	}
 
 	began := s.now
 	clock := func() float64 { return *scenarioStart + (s.now - began).Seconds() }
@@ -113,7 +119,7 @@ func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
 	l := sc.Links[i]
 	mbps, _ := l.Mbps.At(at, sc.PeriodS)
 	return linkSpec{capacity: mbps * bytesPerMbit, delay: scenario.Milliseconds(l.RTTMs / 2),
-		queue: scenario.Milliseconds(scenario.DefaultQueueMs * l.Mbps.Peak() / max(mbps, 1)), weather: weather{loss: l.LossPct / 100}}
+		queue: scenario.Milliseconds(cmp.Or(l.QueueMs, scenario.DefaultQueueMs) * l.Mbps.Peak() / max(mbps, 1)), mishaps: mishaps{loss: l.LossPct / 100}}
 }
 
 func (s *script) addUplinks(sc *scenario.Scenario) {
@@ -127,5 +133,22 @@ func (s *script) addUplinks(sc *scenario.Scenario) {
 			s.links[site][far].shared = append(s.links[site][far].shared, out)
 			s.links[far][site].shared = append(s.links[far][site].shared, in)
 		}
+	}
+}
+
+// addWeather gives the links their jitter, bursts and tenants.
+func (s *script) addWeather(sc *scenario.Scenario) {
+	ends := func(fromName, toName string) (from, to int) {
+		from, _ = sc.SiteIndex(fromName)
+		to, _ = sc.SiteIndex(toName)
+		return from, to
+	}
+	for _, l := range sc.Links {
+		from, to := ends(l.From, l.To)
+		s.links[from][to].roughen(scenario.Milliseconds(l.JitterMs), scenario.Milliseconds(l.LossBurstMs), s.rand)
+	}
+	for _, tenant := range sc.Tenants {
+		from, to := ends(tenant.From, tenant.To)
+		s.addTenant(from, to, tenant.TCP, tenant.Flows, s.rand)
 	}
 }

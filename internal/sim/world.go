@@ -6,6 +6,7 @@
 //
 //	world.go, process.go   the event queue; processes that pause and die
 //	network.go             links with capacity, a queue, delay and faults
+//	tenant.go              jitter, bursts of loss and other tenants' TCP on those links
 //	lan.go, pairing.go     connections within a site, and between partners
 //	lane.go, coarse.go     lanes, packet by packet or frame by frame
 //	node.go, fault.go      the three roles, and what can be done to them

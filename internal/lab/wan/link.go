@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/weather"
 )
 
 // link is one direction of a site pair.
@@ -18,8 +19,8 @@ type link struct {
 
 	// These are guarded by the sending site's sendMu.
 	queue  *queue
-	jitter jitter
-	bursts bursts
+	jitter weather.Jitter
+	bursts weather.Bursts
 
 	conditions   atomic.Pointer[conditions]
 	byCluster    [MaxClusters]atomic.Uint64 // the parts of own.carried
@@ -50,8 +51,8 @@ type conditions struct {
 func newLink(spec scenario.Link, periodS float64, seeds *rand.Rand) *link {
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
 	l := &link{spec: spec, queue: newQueue(spec.Mbps, periodS, spec.QueueMs)}
-	l.jitter = jitter{most: scenario.Milliseconds(spec.JitterMs), random: newRandom()}
-	l.bursts = newBursts(spec, newRandom())
+	l.jitter = weather.NewJitter(scenario.Milliseconds(spec.JitterMs), newRandom())
+	l.bursts = weather.NewBursts(scenario.Milliseconds(spec.LossBurstMs), spec.LossPct/100, newRandom())
 	l.publishLocked()
 	return l
 }

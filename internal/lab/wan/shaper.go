@@ -122,11 +122,11 @@ func (s *shaper) cross(l *link, f flight) {
 			lost += size
 		case accepted:
 			carried += size
-			inBurst := l.bursts.advance(sent)
+			inBurst := l.bursts.Advance(sent)
 			if inBurst || s.happens(c.loss) {
 				lost += size
 			} else {
-				s.impair(c, &run, i, l.jitter.release(sent)+delay)
+				s.impair(c, &run, i, l.jitter.Release(sent)+delay)
 			}
 		}
 	}

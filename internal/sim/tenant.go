@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/rival"
+	"github.com/braid-net/braid/internal/lab/weather"
+)
+
+// roughen gives a link jitter, and makes its usual loss come as outages of a mean length. Either may be 0.
+func (l *link) roughen(jitter, outage time.Duration, r *rand.Rand) {
+	l.jitter = weather.NewJitter(jitter, r)
+	l.bursts, l.burstLoss = weather.NewBursts(outage, l.usual.loss, r), 0
+	if outage > 0 {
+		l.burstLoss = l.usual.loss
+	}
+}
+
+// loses decides the fate of a packet that is sent now. A storm's loss comes on top of the outages.
+func (w *world) loses(l *link) bool {
+	inOutage := l.bursts.Advance(w.now + l.backlog(w.now))
+	return inOutage || w.chance(l.loss-l.burstLoss)
+}
+
+// tenantPath is a link as another tenant's TCP has it.
+type tenantPath struct {
+	world     *world
+	out, back *link
+}
+
+func (p tenantPath) Now() time.Duration               { return p.world.now }
+func (p tenantPath) After(d time.Duration, do func()) { p.world.after(d, do) }
+
+func (p tenantPath) Carry() (roundTrip time.Duration, lost bool) {
+	w, l := p.world, p.out
+	if l.cut || l.capacity == 0 || w.loses(l) || l.overflows(w.now) {
+		return 0, true
+	}
+	l.carried -= rival.PacketSize // which counts only Braid's
+	return l.occupy(w.now, rival.PacketSize) + p.back.delay + p.back.backlog(w.now), false
+}
+
+// addTenant starts flows that share a link's queue until the run ends.
+func (w *world) addTenant(from, to int, tcp string, flows int, r *rand.Rand) []*rival.Flow {
+	var started []*rival.Flow
+	for range flows {
+		started = append(started, rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from]}, r))
+	}
+	return started
+}

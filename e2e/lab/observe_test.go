@@ -15,7 +15,10 @@ import (
 	"github.com/braid-net/braid/internal/watch"
 )
 
-var metricName = regexp.MustCompile(`braid_\w+`)
+var (
+	metricName  = regexp.MustCompile(`braid_\w+`)
+	legendLabel = regexp.MustCompile(`{{(\w+)}}`)
+)
 
 func need(t *testing.T, programs ...string) {
 	t.Helper()
@@ -144,18 +147,56 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 	}
 	l.background("a", "prometheus", "--config.file="+filepath.Join(dir, "prometheus.yml"),
 		"--storage.tsdb.path="+filepath.Join(dir, "data"), "--web.listen-address=127.0.0.1:9090")
-	awaitValue := func(query string, want int) {
-		t.Helper()
-		eventually(t, fmt.Sprint(query, " is ", want), func() bool {
-			output, _ := l.try("exec", "a", "--", "promtool", "query", "instant", "http://127.0.0.1:9090", query)
-			return strings.Contains(output, fmt.Sprintf("=> %d @", want))
-		})
+	l.awaitQuery("sum(braid_ready)", fmt.Sprint(len(targets)))
+	l.awaitQuery("sum(braid_link_up)", "6")
+
+	relay := l.do(t, "fault", "kill", "relay/c/1") // so that there is a diagnosis to draw
+	for _, query := range dashboardQueries(t) {
+		l.awaitQuery(query, `[0-9.e+-]+`) // which NaN is not
 	}
-	awaitValue("sum(braid_ready)", len(targets))
-	awaitValue("sum(braid_link_up)", 6)
+	l.do(t, "undo", relay)
 
 	l.do(t, "fault", "kill", "controller")
-	awaitValue(`count(ALERTS{alertname="BraidNoController"})`, 3)
+	l.awaitQuery(`count(ALERTS{alertname="BraidNoController"})`, "3")
 	mustContain(t, l.get("relay/b/0", "/readyz"), "ready\nwarning: no controller", "200")
-	l.finish("controller")
+	l.finish("controller", "relay/c/1")
+}
+
+// awaitQuery waits until the Prometheus at site a answers with a value that matches a pattern.
+func (l *loaded) awaitQuery(query, value string) {
+	l.t.Helper()
+	answer := regexp.MustCompile("=> " + value + " @")
+	eventually(l.t, query+" is "+value, func() bool {
+		output, _ := l.try("exec", "a", "--", "promtool", "query", "instant", "http://127.0.0.1:9090", query)
+		return answer.MatchString(output)
+	})
+}
+
+// dashboardQueries returns every query of the Grafana dashboard, as Grafana would send it.
+// Each is kept to the series that have the labels which its legend shows.
+func dashboardQueries(t *testing.T) (queries []string) {
+	t.Helper()
+	var dashboard struct {
+		Panels []struct {
+			Targets []struct{ Expr, LegendFormat string }
+		}
+	}
+	text, err := os.ReadFile("../../deploy/prometheus/dashboard.json")
+	if err == nil {
+		err = json.Unmarshal(text, &dashboard)
+	}
+	if err != nil || len(dashboard.Panels) == 0 {
+		t.Fatalf("the dashboard has no panels: %v", err)
+	}
+	variables := strings.NewReplacer("$__rate_interval", "1m", "$__range", "1h")
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			query := variables.Replace(target.Expr)
+			for _, label := range legendLabel.FindAllStringSubmatch(target.LegendFormat, -1) {
+				query = fmt.Sprintf("(%s) unless on (%s) vector(0)", query, label[1])
+			}
+			queries = append(queries, query)
+		}
+	}
+	return queries
 }

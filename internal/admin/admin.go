@@ -43,9 +43,9 @@ func Serve(node *config.Node, log *slog.Logger, source Source) (stop func(), err
 	}
 	listener, err := net.Listen("tcp", node.Admin)
 	if err != nil {
-		return nil, fmt.Errorf("%v: admin: %w", node.Identity, err)
+		return nil, fmt.Errorf("%v: admin: %w; stop whatever has that port, or give this node another admin address", node.Identity, err)
 	}
-	stopServing, stopLogging := ServeOn(listener, handler(node, source)), logProblems(log, source)
+	stopServing, stopLogging := ServeOn(listener, node.Admin, handler(node, source)), logProblems(log, source)
 	return func() { stopServing(); stopLogging() }, nil
 }
 
@@ -54,9 +54,10 @@ func logProblems(log *slog.Logger, source Source) (stop func()) {
 	return drive.Every(time.Second, func() { problems.Update(log, source.Health().Problems) })
 }
 
-// ServeOn serves h until stop is called, which closes the listener.
-func ServeOn(listener net.Listener, h http.Handler) (stop func()) {
-	server := &http.Server{Handler: h, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
+// ServeOn serves h until stop is called, which closes the listener. addr is
+// what the listener was asked to bind: if it holds a name, requests may use that name.
+func ServeOn(listener net.Listener, addr string, h http.Handler) (stop func()) {
+	server := &http.Server{Handler: refuseStrangeNames(h, addr), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

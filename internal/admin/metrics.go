@@ -42,12 +42,19 @@ func (m *Metrics) Counter(name, help string, value float64, labels ...string) {
 }
 
 func (m *Metrics) add(name, kind, help string, value float64, labels []string) {
-	b, known := m.families[name]
-	if !known {
+	m.declare(name, kind, help)
+	m.sample(name, "", value, labels)
+}
+
+func (m *Metrics) declare(name, kind, help string) {
+	if m.families[name] == nil {
 		m.names = append(m.names, name)
-		b = fmt.Appendf(b, "# HELP %s %s\n# TYPE %s %s\n", name, help, name, kind)
+		m.families[name] = fmt.Appendf(nil, "# HELP %s %s\n# TYPE %s %s\n", name, help, name, kind)
 	}
-	b = append(b, name...)
+}
+
+func (m *Metrics) sample(name, suffix string, value float64, labels []string) {
+	b := append(m.families[name], name+suffix...)
 	separator := '{'
 	for pair := range slices.Chunk(slices.Concat(m.labels, labels), 2) {
 		b, separator = fmt.Appendf(b, "%c%s=%q", separator, pair[0], pair[1]), ','

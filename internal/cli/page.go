@@ -23,7 +23,7 @@ func newPageCommand() *cobra.Command {
 				return fmt.Errorf("--listen: %w", err)
 			}
 			var observer watch.Observer
-			defer admin.ServeOn(listener, observer.Page())()
+			defer admin.ServeOn(listener, addr, observer.Page())()
 			fmt.Fprintf(q.OutOrStdout(), "watch it at http://%s/\n", listener.Addr())
 			observer.Run(q.Context(), watcher.Look)
 			return nil

@@ -36,7 +36,7 @@ func servePage(c *cluster.Cluster, addr string, observer *watch.Observer, displa
 	ctx, cancel := context.WithCancel(context.Background())
 	var observing sync.WaitGroup
 	observing.Go(func() { observer.Run(ctx, watcher.Look) })
-	stopServing := admin.ServeOn(listener, observer.Page())
+	stopServing := admin.ServeOn(listener, addr, observer.Page())
 	display.line("watch it at http://%s/", listener.Addr())
 	return func() {
 		stopServing()

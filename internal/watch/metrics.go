@@ -31,10 +31,10 @@ func (o *Observer) Metrics(m *admin.Metrics) {
 		m.Gauge("link_loss_ratio", "The share of the link's packets lost at random.", l.LossPct/100, link...)
 	}
 	o.mu.Lock()
-	count, total := o.stepCount, o.stepTime
+	count, times := o.stepCount, o.syncTimes
 	o.mu.Unlock()
 	m.Counter("steps", "Busy periods of collectives.", float64(count))
-	m.Counter("sync_seconds", "The steps' sync times, summed.", total.Seconds())
+	m.Histogram("sync", "The steps' sync times.", times)
 	if n := len(snap.Steps); n > 0 {
 		m.Gauge("last_step_sync_seconds", "The last step's sync time.", snap.Steps[n-1].SyncS)
 		m.Gauge("last_step_floor_seconds", "The least that the links allowed the last step; 0 if unknown.", snap.Steps[n-1].FloorS)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/admin"
 	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/uplink"
@@ -46,7 +47,7 @@ type Observer struct {
 	current   *stepInProgress
 	steps     []Step
 	stepCount int
-	stepTime  time.Duration
+	syncTimes admin.Durations
 	exact     bool // steps come from RecordStep
 	estimate  Step // of the last step, if so
 }

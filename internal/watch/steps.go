@@ -161,7 +161,7 @@ func (p *stepInProgress) finish(s Sight) Step {
 func (o *Observer) addStep(step Step) {
 	step.Number = o.stepCount
 	o.stepCount++
-	o.stepTime += step.ended().Sub(step.Began)
+	o.syncTimes.Add(step.ended().Sub(step.Began))
 	o.steps = last(append(o.steps, step), maxSteps)
 }
 

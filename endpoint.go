@@ -20,6 +20,7 @@
 package braid
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"fmt"
@@ -64,10 +65,16 @@ type Endpoint struct {
 // Option changes how [Open] sets an endpoint up.
 type Option func(*options)
 
-type options struct{ log *slog.Logger }
+type options struct {
+	log   *slog.Logger
+	admin string
+}
 
 // WithLogger sends the endpoint's log somewhere other than [slog.Default].
 func WithLogger(log *slog.Logger) Option { return func(o *options) { o.log = log } }
+
+// WithAdmin serves health and metrics on an address such as ":9400", whatever the node file says.
+func WithAdmin(addr string) Option { return func(o *options) { o.admin = addr } }
 
 // Open starts the endpoint that a host's node file describes. It returns at
 // once, and connects to the site's relays in the background.
@@ -83,6 +90,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	if node.Role != pki.Host {
 		return nil, fmt.Errorf("%s is the file of %v: an endpoint needs a host's", nodeFile, node.Identity)
 	}
+	node.Admin = cmp.Or(o.admin, node.Admin)
 	var seed [32]byte
 	crand.Read(seed[:])
 	c, site := node.Cluster, node.SiteID()

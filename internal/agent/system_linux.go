@@ -64,7 +64,7 @@ func mapShared(fd int) ([]byte, error) {
 	}
 	memory, err := unix.Mmap(fd, 0, int(stat.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, fmt.Errorf("map a segment of %d bytes: %w", stat.Size, err)
+		return nil, fmt.Errorf("map a segment of %d bytes: %w; raise the agent's limit on memory or address space (ulimit -v)", stat.Size, err)
 	}
 	return memory, nil
 }

@@ -52,7 +52,7 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 			if err != nil {
 				return err
 			}
-			endpoint, err := openAlone(node, nodeFile)
+			endpoint, err := openAlone(cmd.Context(), node, nodeFile)
 			if err != nil {
 				return err
 			}

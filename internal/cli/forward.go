@@ -43,7 +43,7 @@ where braid agent runs, use the node file alone, and the agent serves it.`,
 			if err != nil {
 				return err
 			}
-			endpoint, err := openAlone(node, nodeFile)
+			endpoint, err := openAlone(cmd.Context(), node, nodeFile)
 			if err != nil {
 				return err
 			}

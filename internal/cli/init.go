@@ -31,7 +31,7 @@ refreshes every copy of that file. It never overwrites a key.`,
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), `Cluster %s is in %s (sites: %d, nodes: %d).
-Copy each node's folder to its machine, and there run one of
+Send each site its folders with braid export, and on each machine run one of
   braid relay|agent|controller --config FOLDER/node.yaml
 Keep %s secret and backed up; no node needs it.
 `, cluster.Name, dir, len(cluster.Sites), len(cluster.Nodes()), filepath.Join(dir, "ca"))

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -65,7 +64,6 @@ picks any node. These variables are set:
 	})
 }
 
-// runOnNode does not return if the program fails: it exits as a shell would.
 func runOnNode(ctx context.Context, node cluster.NodeInfo, argv []string) error {
 	program := exec.Command(argv[0], argv[1:]...)
 	program.Stdin, program.Stdout, program.Stderr = os.Stdin, os.Stdout, os.Stderr
@@ -74,14 +72,8 @@ func runOnNode(ctx context.Context, node cluster.NodeInfo, argv []string) error 
 		return fmt.Errorf("run %s on %s: %w", argv[0], node.Name, err)
 	}
 	defer context.AfterFunc(ctx, func() { _ = program.Process.Signal(syscall.SIGTERM) })()
-	err := program.Wait()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
-			os.Exit(128 + int(status.Signal()))
-		}
-		os.Exit(exit.ExitCode())
-	}
-	return err
+	_ = program.Wait() // its state says all
+	return statusOf(program.ProcessState)
 }
 
 func newLabFaultCommand() *cobra.Command {

@@ -6,6 +6,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -24,6 +25,7 @@ func subcommands() []*cobra.Command {
 		newBenchCommand(),
 		newForwardCommand(),
 		newInitCommand(),
+		newExportCommand(),
 		newRelayCommand(),
 		newControllerCommand(),
 		newStatusCommand(),
@@ -42,7 +44,11 @@ func Main() int {
 	defer stop()
 	// The first signal asks for a clean stop; a second one kills.
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	err := newRootCommand().ExecuteContext(ctx)
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		return int(status)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "braid:", err)
 		return 1
 	}

@@ -78,7 +78,7 @@ func folderName(id pki.Identity) string {
 func LoadNode(path string) (*Node, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read node file: %w; braid init writes one for each node", err)
+		return nil, fmt.Errorf("read node file: %w; braid init writes one for each node of the cluster file, and braid export sends it to its site. If this host's number is too high, raise the site's hosts first", err)
 	}
 	settings, err := parseNode(data)
 	if err != nil {
@@ -163,11 +163,10 @@ func (n *Node) loadRevocations() error {
 func (n *Node) loadCertificate() error {
 	cert, certErr := os.ReadFile(n.path(certificateName))
 	key, keyErr := os.ReadFile(n.path(keyName))
-	err := cmp.Or(certErr, keyErr)
-	if err == nil {
-		err = n.Credentials.SetCertificate(cert, key)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return fmt.Errorf("%w; copy this node's folder again, with braid export, and let the user that runs it read it", err)
 	}
-	if err != nil {
+	if err := n.Credentials.SetCertificate(cert, key); err != nil {
 		return fmt.Errorf("%s: %w; copy this node's folder again, after braid cert renew if it expired or braid cert issue if it was revoked",
 			n.path(certificateName), err)
 	}

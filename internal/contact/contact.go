@@ -58,7 +58,7 @@ func (b *Book) Note(now time.Time, peer pki.Identity, err error) {
 	wasLogged, mustLog := b.update(now, peer, err)
 	switch {
 	case mustLog:
-		b.log.Warn("cannot connect with a peer; still trying", "peer", peer.String(), "error", err)
+		b.log.Warn("cannot connect with a peer; still trying", "peer", peer.String(), "error", err, "fix", secure.Remedy(err))
 	case wasLogged && err == nil:
 		b.log.Info("connected with a peer again", "peer", peer.String())
 	}

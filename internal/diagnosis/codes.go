@@ -21,6 +21,7 @@ const (
 	UDPBlocked  mesh.Code = "udp_blocked"
 	JobStalled  mesh.Code = "job_stalled"
 	RelaySick   mesh.Code = "relay_sick"
+	HostTaken   mesh.Code = "host_taken"
 	HostSlow    mesh.Code = "host_slow"
 )
 
@@ -44,5 +45,6 @@ var catalogue = map[mesh.Code]advice{
 	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
 	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
 	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},
+	HostTaken:        {Error, "stop one of them, or give it a host number that is free"},
 	HostSlow:         {Warning, "every step waits for it; check its network card, cable and other traffic"},
 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/pki"
@@ -83,25 +81,8 @@ func judge(site string, failures []error) Finding {
 }
 
 func remedy(err error) string {
-	_, version := errors.AsType[*secure.VersionError](err)
-	_, name := errors.AsType[*net.DNSError](err)
-	dial, _ := errors.AsType[*net.OpError](err)
-	_, file := errors.AsType[*secure.FileError](err)
-	switch {
-	case file:
-		return "give both nodes the cluster.yaml that braid init last wrote, and restart one whose site ids were wrong"
-	case version:
-		return "upgrade the older node"
-	case name:
-		return "correct the relay's address in the cluster file"
-	case errors.Is(err, errNotRunning), errors.Is(err, syscall.ECONNREFUSED):
-		return "start braid relay there, or correct its address in the cluster file"
-	case dial != nil && dial.Op == "dial":
-		return "check that the machine is up, and open the relay's port in its firewall for TCP and UDP"
-	case errors.Is(err, context.DeadlineExceeded):
-		return "the port is open but nothing answers, even to the smallest packets: see whether that relay is paused or stuck"
-	case strings.Contains(err.Error(), "certificate"):
-		return "check both clocks and braid cert show, and that both folders came from the same braid init"
+	if errors.Is(err, errNotRunning) {
+		return "start braid relay here"
 	}
-	return "read that relay's log, at --log-level debug if need be"
+	return secure.Remedy(err)
 }

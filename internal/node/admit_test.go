@@ -93,7 +93,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 		node    *config.Node
 		allowed int
 	}{
-		{load("host-a-0"), local},
+		{load("host-a-0"), local | 1<<secure.Claim},
 		{load("relay-a-0"), local},
 		{load("controller-a-0"), local},
 		{load("operator-a-0"), local},
@@ -103,7 +103,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 		{load("host-a-1"), 0},      // not in the relay's cluster file
 		{issue(t)("relay-b-0"), 0}, // another authority's
 	} {
-		for purpose := range secure.Watch + 2 {
+		for purpose := range secure.Claim + 2 {
 			conn, err := dial(t, c.node, addr, gateway, purpose)
 			if err == nil {
 				conn.Close()

@@ -57,11 +57,11 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	r := &Relay{node: node, site: node.SiteID(), log: log, book: contact.NewBook(node, log)}
 	var err error
 	if r.listener, err = secure.Listen(node.Listen); err != nil {
-		return nil, fmt.Errorf("%v: %w", node.Identity, err)
+		return nil, cannotBind(node, err)
 	}
 	if r.packets, err = udp.Listen(r.listener.Addr().String()); err != nil {
 		r.listener.Close()
-		return nil, fmt.Errorf("%v: %w", node.Identity, err)
+		return nil, cannotBind(node, err)
 	}
 	c := node.Cluster
 	r.cluster.Store(c)
@@ -71,6 +71,10 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	r.driver = drive.New(r.core, nil)
 	r.draining, r.drain = context.WithCancel(context.Background())
 	return r, nil
+}
+
+func cannotBind(node *config.Node, err error) error {
+	return fmt.Errorf("%v: %w; stop whatever has that port, or correct this relay's addr or listen in the cluster file", node.Identity, err)
 }
 
 // Inspect calls f with the relay's state machine locked.
@@ -187,6 +191,8 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 		return secure.ErrUnlisted
 	case (purpose == secure.Attach || purpose == secure.Watch) && local:
 		return nil
+	case purpose == secure.Claim && local && peer.Role == pki.Host:
+		return r.checkVacant(uint16(peer.ID))
 	case (purpose == secure.Pair || purpose == secure.Carry) && !local && peer.Role == pki.Relay:
 		if r.draining.Err() != nil {
 			return errors.New("it is draining")
@@ -196,7 +202,19 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 	return fmt.Errorf("%v may not open a connection of kind %d here", peer, purpose)
 }
 
+func (r *Relay) checkVacant(host uint16) error {
+	now := r.driver.Lock()
+	defer r.driver.Unlock()
+	if r.core.Running(now, host) {
+		return secure.ErrTaken
+	}
+	return nil
+}
+
 func (r *Relay) serve(conn *secure.Conn) error {
+	if conn.Purpose == secure.Claim {
+		return nil // being let in was the answer
+	}
 	if conn.Purpose == secure.Attach || conn.Purpose == secure.Watch {
 		return r.serveClient(conn)
 	}

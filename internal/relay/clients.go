@@ -32,6 +32,7 @@ type Client struct {
 	id       uint16
 	port     uplink.Port
 	accounts []account // by next site
+	attached time.Time
 	told     time.Time // of the last status
 	owed     bool      // it has spoken, or been given credit, since
 	sending  bool      // it may be among some lane's senders
@@ -60,7 +61,7 @@ type account struct {
 
 // Attach adds a client. A host's new connection takes its traffic from any old one.
 func (r *Relay) Attach(now time.Time, role Role, id uint16, port uplink.Port) *Client {
-	c := &Client{role: role, id: id, port: port, accounts: make([]account, r.cfg.Sites)}
+	c := &Client{role: role, id: id, port: port, attached: now, accounts: make([]account, r.cfg.Sites)}
 	r.clients = append(r.clients, c)
 	if role == Host {
 		r.hosts[id] = c
@@ -105,6 +106,7 @@ func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
 	r.owe(now, c)
 	switch {
 	case f.Kind() == wire.KindWork:
+		r.noticeTwin(now, c)
 		r.absorbed(now, f, r.takeWork(now, c, f.Body()))
 	case f.Kind() == wire.KindReport:
 		r.absorbed(now, f, r.takeReport(now, c, f.Body()))

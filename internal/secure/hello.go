@@ -28,6 +28,12 @@ const unlisted = "unlisted"
 // ErrUnlisted is for an admit function to return if the peer is not in the cluster file.
 var ErrUnlisted = errors.New(unlisted)
 
+// taken is the refusal of a Claim.
+const taken = "taken"
+
+// ErrTaken is for an admit function to return if the host that makes a Claim is running already.
+var ErrTaken = errors.New(taken)
+
 // FileError means that two nodes' cluster files disagree in a way that matters.
 type FileError struct {
 	Peer          pki.Identity
@@ -112,6 +118,8 @@ func (c *Conn) greet(node *config.Node) error {
 	switch theirs.refusal {
 	case "":
 		return nil
+	case taken:
+		return ErrTaken
 	case unlisted:
 		return &FileError{Peer: c.Peer, Ours: ours.revision, Theirs: theirs.revision, InTheirs: fmt.Sprint(node.Identity, " is not listed")}
 	}

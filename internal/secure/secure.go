@@ -37,6 +37,8 @@ const (
 	// Watch is like Attach, but only to look. Any node may, without displacing
 	// the process that runs under its name.
 	Watch
+	// Claim asks a relay whether a host may start. It fails with ErrTaken if that host is running already.
+	Claim
 )
 
 // VersionError means that two nodes share no version of the protocol.

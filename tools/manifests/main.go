@@ -1,15 +1,18 @@
 // Command manifests decodes Kubernetes manifests from standard input into the
-// API's own types. It catches the misspelt or misplaced field that helm lint
-// lets through, and needs no cluster.
+// API's own types, and the Prometheus operator's. It catches the misspelt or
+// misplaced field that helm lint lets through, and needs no cluster. It
+// prints each manifest as a line of JSON.
 package main
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 
+	monitoring "github.com/prometheus-operator/prometheus-operator/pkg/apis/monitoring/v1"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/apimachinery/pkg/util/yaml"
 	"k8s.io/client-go/kubernetes/scheme"
@@ -23,19 +26,25 @@ func main() {
 }
 
 func check(in io.Reader) error {
+	if err := monitoring.AddToScheme(scheme.Scheme); err != nil {
+		return err
+	}
 	decoder := serializer.NewCodecFactory(scheme.Scheme, serializer.EnableStrict).UniversalDeserializer()
 	documents := yaml.NewYAMLReader(bufio.NewReader(in))
-	for count := 0; ; count++ {
+	for count := 1; ; count++ {
 		document, err := documents.Read()
-		if errors.Is(err, io.EOF) && count > 0 {
-			fmt.Println(count, "manifests decode strictly")
+		if errors.Is(err, io.EOF) && count > 1 {
 			return nil
 		}
 		if err == nil {
 			_, _, err = decoder.Decode(document, nil, nil)
 		}
-		if err != nil {
-			return fmt.Errorf("manifest %d: %w", count+1, err)
+		if err == nil {
+			document, err = yaml.ToJSON(document)
 		}
+		if err != nil {
+			return fmt.Errorf("manifest %d: %w", count, err)
+		}
+		fmt.Printf("%s\n", bytes.TrimSpace(document))
 	}
 }

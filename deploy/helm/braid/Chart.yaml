@@ -1,7 +1,7 @@
 apiVersion: v2
 name: braid
-description: One site's Braid relays, and optionally the cluster's controller
+description: One site's Braid relays and the cluster's controller, or its part of a training run
 type: application
 version: 0.1.0
-# A Service with one port for both TCP and UDP is stable from 1.26.
-kubeVersion: ">=1.26.0-0"
+# Sidecars that end with their Job are on by default from 1.29.
+kubeVersion: ">=1.29.0-0"

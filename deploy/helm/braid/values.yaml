@@ -1,10 +1,10 @@
-# One release for each site. deploy/README.md says how to make the Secrets.
+# Each site has one release for its relays, and one for each training run: see docs/launching.md.
 
 # The site's name in the cluster file. Required.
 site: ""
 
-# No image is published: build deploy/Dockerfile and push it to your registry.
-image: braid:latest
+# No image is published: run `make image`, and push it to your registry.
+image: braid:0.1.0
 imagePullSecrets: []
 
 # The port that each relay binds, and the port of each node's admin address.
@@ -13,13 +13,11 @@ imagePullSecrets: []
 port: 7400
 adminPort: 9400
 
-# One entry for each of the site's relays in the cluster file. The annotations
-# go on the relay's Service, typically to fix its public address.
-relays:
-  - id: 0
-    annotations: {}
-
+# How many relays the site has in the cluster file, with ids from 0. 0 in a training run's release.
+relays: 1
 serviceType: LoadBalancer
+# For the relays' Services, by id, typically to fix their public addresses: {"0": {key: value}}
+serviceAnnotations: {}
 
 # Set at the one site that the cluster file names as the controller's.
 controller: false
@@ -32,5 +30,35 @@ relayResources:
 controllerResources:
   requests: {cpu: 500m, memory: 256Mi}
 
+# Where relays and the controller may run.
 nodeSelector: {}
 tolerations: []
+
+# These need the Prometheus operator's custom resources. Enable them in the relays' release.
+monitoring:
+  enabled: false
+  labels: {} # by which your Prometheus selects monitors and rules
+
+training:
+  # How many pods, each a host of the cluster file. 0 for no training.
+  hosts: 0
+  firstHost: 0
+  # An image with PyTorch and Braid's wheel, and what to run in it. torchrun
+  # finds its site's other pods by itself: [torchrun, --nproc-per-node=8, train.py]
+  image: ""
+  command: []
+  env: []
+  resources: {}
+  volumes: []
+  volumeMounts: []
+  nodeSelector: {}
+  tolerations: []
+  # The trainer and its agent must be one user.
+  user: 65532
+  # The most that one pod's ranks send in a step, which sets the agent's request for memory.
+  stepMiB: 512
+  agentCPU: "1"
+  # The size of /dev/shm, for NCCL and data loaders. It counts against the trainer's memory.
+  shm: 8Gi
+  # How often a pod that fails is started again.
+  backoffLimit: 6

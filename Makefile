@@ -1,5 +1,9 @@
 # The Python that has the pinned packages: see the target venv.
 PYTHON ?= $(CURDIR)/.venv/bin/python
+# The version that the next release will have.
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml)
+# What builds the image: podman, buildah or docker.
+ENGINE ?= podman
 # How long each fuzz target runs.
 FUZZTIME ?= 10s
 # Arguments of bench/run.py, such as BENCH="--runs 1 --steps 3 herd".
@@ -12,13 +16,23 @@ FIRST ?= 1
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000
 
-.PHONY: help build demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-11s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
 
 build: ## Write bin/braid
 	CGO_ENABLED=0 go build -o bin/braid ./cmd/braid
+
+dist: venv ## Write a release to dist/: wheels and archives for amd64 and arm64, and their checksums
+	scripts/dist.sh
+
+image: build ## Build the image braid:VERSION from the static binary, with ENGINE
+	$(ENGINE) build -f deploy/Dockerfile -t braid:$(VERSION) .
+
+deploy-check: build venv ## Check the systemd units, the image and the Helm chart, as far as one machine can (as root)
+	@scripts/install.sh buildah
+	deploy/check.sh
 
 demo: build ## Run the main job on direct paths and then on Braid's (about a minute)
 	@scripts/demo.sh bin/braid
@@ -89,7 +103,7 @@ pins: venv ## Write python/requirements.txt, after a change to requirements.in
 		python/requirements.in --output-file python/requirements.txt
 
 test-deps: venv
-	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium curl
+	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium curl slurm-wlm munge
 
 bench-deps: venv
 	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev

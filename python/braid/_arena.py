@@ -11,11 +11,13 @@ from typing import Callable
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _memory
 from ._connection import Connection
 from ._threads import uninterrupted
 
 _SMALLEST_SEGMENT = 64 << 20  # pages cost nothing until they are touched
 _ALIGNMENT = 64
+_UNCHECKED_GROWTH = 8 << 20  # asking how much memory is left takes as long as copying a megabyte
 _MAP_TIMEOUT = 60.0
 
 
@@ -49,12 +51,19 @@ class Segments:
         try:
             os.ftruncate(fd, size)
             fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-            memory = mmap.mmap(fd, size)
+            memory = _map(fd, size)
             self._connection.call("map", _MAP_TIMEOUT, fd)
         finally:
             os.close(fd)
         self._count += 1
         return Span(self._count - 1, 0, np.frombuffer(memory, np.uint8))
+
+
+def _map(fd: int, size: int) -> mmap.mmap:
+    try:
+        return mmap.mmap(fd, size)
+    except OSError as e:
+        raise _memory.too_little(size, e.strerror) from None
 
 
 class Arena:
@@ -64,11 +73,13 @@ class Arena:
         self._new_segment = new_segment
         self._segments: list[Span] = []
         self._used: list[int] = []
+        self._checked = 0  # the most bytes taken at once that there was found to be room for
 
     @uninterrupted
     def take(self, size: int) -> Span:
         if size == 0:
             return EMPTY
+        self._check_room(sum(self._used) + size)
         for i, segment in enumerate(self._segments):
             start = self._used[i]
             if start + size <= segment.bytes.size:
@@ -78,6 +89,11 @@ class Arena:
         self._segments.append(self._new_segment(max(size, so_far, _SMALLEST_SEGMENT)))
         self._used.append(0)
         return self.take(size)
+
+    def _check_room(self, total: int) -> None:
+        if total > self._checked + _UNCHECKED_GROWTH:
+            _memory.require(total - self._checked)
+            self._checked = total
 
     def reset(self) -> None:
         self._used = [0] * len(self._segments)

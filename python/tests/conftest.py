@@ -84,11 +84,11 @@ def each(function, items):
     return results
 
 
-def eventually(condition, patience=PATIENT):
+def eventually(condition, patience=PATIENT, pause=0.05):
     deadline = time.monotonic() + patience
     while not condition():
         assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
+        time.sleep(pause)
 
 
 def seats(hosts, ranks_per_host=1):

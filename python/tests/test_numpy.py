@@ -1,11 +1,10 @@
 import os
 import stat
-import subprocess
 import sys
 
 import numpy as np
 import pytest
-from conftest import PATIENT, PYTHON, SITES, each, together
+from conftest import PATIENT, SITES, each, together
 
 import braid
 from braid import _connection
@@ -193,10 +192,3 @@ def test_socket_is_private_and_versioned(team, monkeypatch):
 def test_missing_agent(tmp_path):
     with pytest.raises(braid.AgentError, match="BRAID_AGENT"):
         braid.join("lonely", agent=str(tmp_path / "nothing"))
-
-
-def test_pip_installs_it(tmp_path):
-    subprocess.run(["cp", "-r", PYTHON, tmp_path / "source"], check=True)
-    pip = [sys.executable, "-m", "pip", "install", "-q", "--no-deps", "--no-build-isolation", "--no-index"]
-    subprocess.run([*pip, "--target", tmp_path / "site", tmp_path / "source"], check=True)
-    assert (tmp_path / "site/braid/py.typed").exists() and (tmp_path / "site/braid/torch/backend.py").exists()

@@ -2,9 +2,12 @@
 
 import getpass
 import os
+import re
+import signal
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 from conftest import PYTHON, eventually
@@ -35,7 +38,7 @@ PartitionName=all Nodes=ALL Default=YES
 
 
 class Slurm:
-    """The daemons are the lab's programs, so they run in its namespaces and end with it."""
+    """The daemons are the lab's programs, so they run in its namespaces."""
 
     def __init__(self, lab, site, folder):
         self.lab, self.site, self.folder = lab, site, folder
@@ -49,6 +52,7 @@ class Slurm:
         self.env = {"SLURM_CONF": folder / "slurm.conf", "PATH": ":".join(map(str, path))}
         self.env |= {"BRAID_SITE": site, "BRAID_KEYS": folder / "keys", "GLOO_SOCKET_IFNAME": "wan", "OMP_NUM_THREADS": 1}
 
+        self._namespaces = [os.open(lab.nodes()[f"host/{site}/{host}"]["handle"], os.O_RDONLY) for host in range(HOSTS)]
         self._start_munge()
         self._start(0, "slurmctld", "-D")
         for host in range(HOSTS):
@@ -56,6 +60,8 @@ class Slurm:
         store = Path(lab.env(site)["BRAID_CONFIG"]).parents[1]
         keys = subprocess.check_output([lab.binary, "export", site, "host", "--dir", store])
         subprocess.run(["tar", "x", "-C", folder / "keys"], input=keys, check=True)
+        for file in folder.glob("keys/*/node.yaml"):  # the lab ties each host's admin address to one machine
+            file.write_text(re.sub("admin: .*", 'admin: ":9400"', file.read_text()))
 
     def _start_munge(self):
         key, sock = self.folder / "munge.key", self.folder / "munge.sock"
@@ -87,12 +93,20 @@ class Slurm:
     def state(self, job):
         return self.run("squeue", "--noheader", "--states=all", f"--jobs={job}", "--format=%T")
 
+    def machines(self, job):
+        return self.run("squeue", "--noheader", f"--jobs={job}", "--format=%N")
+
     def finish(self, job):
         """Wait for a job to end, and return how it did."""
         eventually(lambda: self.state(job) in ("COMPLETED", "FAILED", "CANCELLED"), patience=300, pause=0.5)
         return self.state(job)
 
-    def cancel_all(self):
-        """Slurm's jobs would outlive its daemons."""
-        self.run("scancel", "--partition=all")
-        eventually(lambda: not self.run("squeue", "--noheader"), pause=0.5)
+    def close(self):
+        """Kill all that runs on the site's hosts. Slurm's jobs would outlive its daemons, and the lab."""
+        ours = {os.fstat(namespace).st_ino for namespace in self._namespaces}
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):  # it has ended, or is another user's
+                if (process / "ns/net").stat().st_ino in ours:
+                    os.kill(int(process.name), signal.SIGKILL)
+        for namespace in self._namespaces:
+            os.close(namespace)

@@ -2,11 +2,12 @@
 
 import re
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
 import pytest
-from conftest import each
+from conftest import eventually
 from slurm import Slurm
 
 from braid.lab import Lab
@@ -24,7 +25,8 @@ def sites(triangle):
         try:
             yield clusters
         finally:
-            each(Slurm.cancel_all, clusters)
+            for cluster in clusters:
+                cluster.close()
             for file in sorted(Path(folder).glob("*/*.out")) + sorted(Path(folder).glob("*/daemons.log")):
                 print(file, file.read_text(), sep="\n")  # which pytest shows after a failure
 
@@ -50,3 +52,49 @@ def test_a_node_with_no_key_ends_the_job_and_says_why(sites):
     job = east.submit(2, "--no-python", "sleep", 600, BRAID_FIRST_HOST=1)
     assert east.finish(job) == "FAILED"
     assert re.search("host-east-2.*braid export", east.output(job))
+
+
+def steps_in(output):
+    """By step, the weights' hash and the sites that took part."""
+    return {int(step): (weights, sites) for step, weights, sites in re.findall(r"step (\d+): .* weights (\w+), with (.*)\n", output)}
+
+
+def test_a_requeued_job_rejoins_from_another_machine(sites, tmp_path):
+    east, west = sites
+    lab, everyone = east.lab, "east west north"
+    arguments = ["-m", "braid.example", "--job=elastic", "--sites=east,west,north", "--min-sites=2", "--steps=100000", "--pause=0.2"]
+    jobs = {site: site.submit(1, *arguments) for site in sites}
+    # Two sites cannot outvote a lost one, so there is a third, which needs no Slurm.
+    agent = [lab.binary, "agent", "--config", lab.env("north")["BRAID_CONFIG"], "--"]
+    alone = {"RANK": 0, "WORLD_SIZE": 1, "LOCAL_RANK": 0, "LOCAL_WORLD_SIZE": 1, "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": 29500}
+    with open(tmp_path / "north.out", "w") as log:
+        north = lab.start("north", 0, [*agent, sys.executable, *arguments], alone | {"OMP_NUM_THREADS": 1}, stdout=log)
+
+    def await_step(site, members, after):
+        def found():
+            return [step for step, (_, names) in steps_in(site.output(jobs[site])).items() if names == members and step > after]
+
+        eventually(found, patience=300, pause=0.2)
+        return found()[0]
+
+    await_step(west, everyone, after=3)
+    machine = west.machines(jobs[west])
+    west.run("scontrol", "update", f"NodeName={machine}", "State=drain", "Reason=test")
+    west.run("scontrol", "requeue", jobs[west])
+    eventually(lambda: west.state(jobs[west]) == "PENDING", pause=0.5)
+    without = await_step(east, "east north", after=max(steps_in(west.output(jobs[west]))))
+    west.run("scontrol", "update", f"JobId={jobs[west]}", "StartTime=now")
+    back = await_step(west, everyone, after=without)
+    await_step(east, everyone, after=back + 3)
+    assert west.machines(jobs[west]) != machine
+    west.run("scontrol", "update", f"NodeName={machine}", "State=resume")
+    north.terminate()
+    for site, job in jobs.items():
+        site.run("scancel", job)
+
+    outputs = [site.output(job) for site, job in jobs.items()] + [(tmp_path / "north.out").read_text()]
+    agreed = {}
+    for output in outputs:
+        for step, outcome in steps_in(output).items():
+            assert agreed.setdefault(step, outcome) == outcome, f"the sites differ at step {step}"
+    assert len({weights for weights, _ in agreed.values()}) == len(agreed)

@@ -34,6 +34,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
 - [undo.md](undo.md): one undo for every collective, signals, and what makes a step in PyTorch
 - [certificates.md](certificates.md), [watching.md](watching.md): for operators
+- [shipping.md](shipping.md): the wheel, Slurm and Kubernetes
+- [host-keys.md](host-keys.md): hosts' identities when a scheduler picks the machines
 - [diagnoses.md](diagnoses.md): naming the machine or setting at fault
 - [site-ids.md](site-ids.md): permanent site IDs, and a cluster that changes while it runs
 - [emulator.md](emulator.md), [floor.md](floor.md), [checking-results.md](checking-results.md): the lab

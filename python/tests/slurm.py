@@ -14,6 +14,8 @@ from conftest import PYTHON, eventually
 
 SCRIPT = PYTHON.parent / "deploy/slurm/train.sbatch"
 HOSTS = 2
+# The lab has no DNS to wait for, and a machine's name says nothing of its address.
+TORCH_IN_LAB = {"RES_OPTIONS": "attempts:0", "GLOO_SOCKET_IFNAME": "wan", "OMP_NUM_THREADS": 1}
 
 SETTINGS = """
 ClusterName={site}
@@ -50,7 +52,7 @@ class Slurm:
         (folder / "slurm.conf").write_text(settings)
         path = [Path(lab.binary).parent, Path(sys.executable).parent, os.environ["PATH"], "/usr/sbin"]
         self.env = {"SLURM_CONF": folder / "slurm.conf", "PATH": ":".join(map(str, path))}
-        self.env |= {"BRAID_SITE": site, "BRAID_KEYS": folder / "keys", "GLOO_SOCKET_IFNAME": "wan", "OMP_NUM_THREADS": 1}
+        self.env |= {"BRAID_SITE": site, "BRAID_KEYS": folder / "keys"} | TORCH_IN_LAB
 
         self._namespaces = [os.open(lab.nodes()[f"host/{site}/{host}"]["handle"], os.O_RDONLY) for host in range(HOSTS)]
         self._start_munge()

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from conftest import eventually
-from slurm import Slurm
+from slurm import TORCH_IN_LAB, Slurm
 
 from braid.lab import Lab
 
@@ -68,7 +68,7 @@ def test_a_requeued_job_rejoins_from_another_machine(sites, tmp_path):
     agent = [lab.binary, "agent", "--config", lab.env("north")["BRAID_CONFIG"], "--"]
     alone = {"RANK": 0, "WORLD_SIZE": 1, "LOCAL_RANK": 0, "LOCAL_WORLD_SIZE": 1, "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": 29500}
     with open(tmp_path / "north.out", "w") as log:
-        north = lab.start("north", 0, [*agent, sys.executable, *arguments], alone | {"OMP_NUM_THREADS": 1}, stdout=log)
+        north = lab.start("north", 0, [*agent, sys.executable, *arguments], alone | TORCH_IN_LAB, stdout=log)
 
     def await_step(site, members, after):
         def found():

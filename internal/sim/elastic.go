@@ -23,6 +23,7 @@ type elasticJob struct {
 	training
 	listed    int // the sites after these have yet to join
 	stateSize int
+	steady    bool    // for a script: every host computes for exactly as long
 	observes  float64 // the share of steps in which a host uses a result before the commit
 
 	posts    [][]*machine // by site and place: who is to run it now

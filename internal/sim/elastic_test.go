@@ -197,3 +197,25 @@ func TestASiteIsAdmittedBeforeOneHostHasItInItsClusterFile(t *testing.T) {
 	s.commitsAmong(j, s.everySite())
 	s.end()
 }
+
+// Each result reaches it later than a step takes, so it begins every step after that has committed.
+func TestAFarSiteThatComputesAsLongAsTheMembersIsAdmitted(t *testing.T) {
+	cfg := cluster(3, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay = time.Millisecond
+		if from == 2 || to == 2 {
+			spec.delay = 90 * time.Millisecond
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	j := s.trainElastic(2, 1000, 3*time.Second)
+	j.steady = true
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	restart()
+	s.commitsAmong(j, s.everySite())
+	s.end()
+}

@@ -141,6 +141,9 @@ func (t *elasticTrainer) catchUp() {
 		}
 	}
 	t.job.tally.Fetches++
+	if t.job.steady {
+		t.compute()
+	}
 	t.task.wake()
 }
 
@@ -229,13 +232,24 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 			t.elastic.ShareState(group, t.elastic.Applied(), collective.NewBlob(state))
 		}
 	}
-	if t.elastic.Applied() == t.core.Ledger().Commits() {
-		t.resting = true
-		t.after(w.between(j.compute/2, j.compute), func() {
-			t.resting = false
-			t.task.wake()
-		})
+	t.compute()
+}
+
+// compute rests before a step, unless the others have already committed that.
+func (t *elasticTrainer) compute() {
+	j := t.job
+	if t.elastic.Applied() < t.core.Ledger().Commits() {
+		return
 	}
+	rest := t.world.between(j.compute/2, j.compute)
+	if j.steady {
+		rest = j.compute
+	}
+	t.resting = true
+	t.after(rest, func() {
+		t.resting = false
+		t.task.wake()
+	})
 }
 
 func (a *elasticAttempt) checkBuffers(committed bool) {

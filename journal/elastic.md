@@ -57,4 +57,7 @@ It found no wrong result or split, and these hangs:
 - A site that left counted as settled at once, since a new incarnation has heard nobody. Its own hosts were then never told.
 - Two sites that were admitted together, as the last old member left, each waited for the other to have the missing result.
 - Notices repeated every 50 ms for as long as a vote was pending, and filled a lane whose rate had fallen to 3.8 kB/s. They now slow down after half a second.
+- A delegate that left stopped waiting for a host that could be heard but could not hear it, though that host had yet to be told.
+- A far site that computed as long as the members began each step just after it had committed, and so was never admitted. It now asks for a
+  seat as soon as it has had to wait for a result.
 - If every founder restarts and none has been told of a later site, they found a second job. That is a limit, and is in the promises.

@@ -28,6 +28,7 @@ type catchUp struct {
 	loaded  bool   // the caller has been given that state
 	fetched uint64 // the commits whose results have been asked for
 	ahead   uint64
+	awaited bool // the caller asked for the step that it replays next before its results had come
 
 	downloads []*download // in the order of need
 	byName    map[blobName]*download

@@ -21,6 +21,7 @@ func (c *catchUp) nextStep(now time.Time) *Step {
 	}
 	blobs, ok := c.take(false, c.elastic.applied+1)
 	if !ok {
+		c.awaited = true
 		return nil
 	}
 	s := newStep(j, 0, 0, now)
@@ -59,4 +60,10 @@ func (s *Step) endReplay(now time.Time) {
 		}
 	}
 	s.end(commit.Outcome{Committed: true})
+	// A caller that had to wait for results is as level as replaying can make it. Were it
+	// to ask for a seat only as it begins a step, a far site would always be a moment too late.
+	if e := s.job.elastic; e.catchUp != nil && e.catchUp.awaited && !e.seen.member {
+		s.job.now, e.catchUp.awaited = now, false
+		e.ledger.Ready(now, e.applied)
+	}
 }

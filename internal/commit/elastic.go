@@ -49,7 +49,7 @@ type standing struct {
 	// Of one that holds no seat.
 	learning bool   // it is fetching the state, or has it
 	wants    uint64 // the least record.kept that is of use to it
-	ready    bool   // it has the state, and its caller is waiting for the step that follows
+	ready    bool   // it asks for a seat, and has the state after
 	applied  uint64 // so many commits
 }
 

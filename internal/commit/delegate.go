@@ -179,10 +179,11 @@ func (d *delegate) found() (first record, chosen bool) {
 	var seats []Seat
 	var proposals []uint64
 	job := e.post.settings
-	for _, hosts := range e.cfg.Hosts {
+	d.site.listed = d.founders()
+	for _, site := range d.site.listed.Sites() {
 		offer := d.site.offer
-		if hosts[0].Site != e.cfg.Self.Site {
-			c := e.post.speaker(hosts[0].Site)
+		if site != e.cfg.Self.Site {
+			c := e.post.speaker(site)
 			if c == nil || c.latest.record.exists() {
 				return record{}, false
 			}
@@ -198,6 +199,19 @@ func (d *delegate) found() (first record, chosen bool) {
 		return record{}, false
 	}
 	return record{job: d.site.founding, round: 1}.reseated(0, seats), true
+}
+
+// founders returns the sites that this one lists, and any more that those do. One
+// that restarts may have been given a longer list, and the two would never agree.
+func (d *delegate) founders() mesh.SiteSet {
+	var listed, theirs mesh.SiteSet
+	for _, hosts := range d.host.cfg.Hosts {
+		listed = listed.With(hosts[0].Site)
+		if c := d.host.post.speaker(hosts[0].Site); c != nil {
+			theirs |= c.latest.listed
+		}
+	}
+	return listed | theirs
 }
 
 // hopeless reports whether so many members have restarted that no quorum is left, and no site knows of a later round.

@@ -36,8 +36,9 @@ type news struct {
 	share    share // in the record's round
 
 	// Between delegates only.
-	offer    Seat   // the one that it asks for, once all its hosts are there
-	founding uint64 // the job that it would found
+	offer    Seat         // the one that it asks for, once all its hosts are there
+	founding uint64       // the job that it would found
+	listed   mesh.SiteSet // the sites that it would found it with
 	stage    stage
 	unheard  mesh.SiteSet // the members that have used up its patience
 	acceptor recordAcceptor
@@ -60,7 +61,7 @@ func (n *news) append(b []byte) []byte {
 	b = appendNumbers(b, bit(n.share.opened), bit(n.share.voted), bit(n.share.expired))
 	b = appendFault(appendIDs(b, n.share.digest[0], n.share.digest[1]), n.share.complaint)
 	b = appendIDs(appendSeat(b, n.offer), n.founding)
-	b = appendNumbers(b, uint64(n.stage), uint64(n.unheard), uint64(n.acceptor.promised), uint64(n.acceptor.accepted))
+	b = appendNumbers(b, uint64(n.listed), uint64(n.stage), uint64(n.unheard), uint64(n.acceptor.promised), uint64(n.acceptor.accepted))
 	return appendRecord(b, &n.acceptor.value)
 }
 
@@ -81,7 +82,7 @@ func decodeNotice(b []byte) (*notice, error) {
 	n.failure, n.record = failure(d.number(uint64(misconfigured))), d.record()
 	n.standing = standing{d.id(), health(d.number(uint64(resigned))), d.flag(), d.number(maxCounter), d.flag(), d.number(maxCounter)}
 	n.share = share{d.flag(), d.flag(), d.flag(), Digest{d.id(), d.id()}, d.fault()}
-	n.offer, n.founding = d.seat(), d.id()
+	n.offer, n.founding, n.listed = d.seat(), d.id(), d.positions()
 	n.stage, n.unheard = stage(d.number(uint64(finished))), d.positions()
 	n.acceptor = recordAcceptor{ballot(d.number(maxCounter)), ballot(d.number(maxCounter)), d.record()}
 

@@ -61,4 +61,5 @@ It found no wrong result or split, and these hangs:
 - A far site that computed as long as the members began each step just after it had committed, and so was never admitted. It now asks for a
   seat as soon as it has had to wait for a result.
 - A founder that restarted with a longer list of sites never agreed with the others on a founding. Each now waits for every site that any of its own lists.
+- A site whose fetch had failed asked for a newer state, from a job that had too few sites to commit one.
 - If every founder restarts and none has been told of a later site, they found a second job. That is a limit, and is in the promises.

@@ -86,6 +86,10 @@ func (c *catchUp) startOver(now time.Time, least uint64) {
 	c.elastic.job.Notify()
 }
 
+// newer returns the least commits of a state to ask for, now that this one has failed. A job
+// that has too few sites commits nothing until this one is back, so then the same must do.
+func (c *catchUp) newer() uint64 { return min(c.commits+1, c.elastic.ledger.Commits()) }
+
 func (c *catchUp) want(state bool, commits uint64) {
 	for _, group := range c.groups {
 		d := &download{name: blobName{state, commits, group}, offers: map[mesh.Site]blobDigest{}}
@@ -147,7 +151,7 @@ func (c *catchUp) inquire(now time.Time) {
 		if d.done() {
 			c.finish(now, d)
 		} else if c.stuck(d, peers) {
-			c.startOver(now, c.commits+1)
+			c.startOver(now, c.newer())
 		}
 		if !c.started {
 			return
@@ -233,7 +237,7 @@ func (c *catchUp) deliver(now time.Time, from mesh.Host, t transfer) {
 // finish verifies a blob whose last piece has come.
 func (c *catchUp) finish(now time.Time, d *download) {
 	if !d.intact() {
-		c.startOver(now, c.commits+1)
+		c.startOver(now, c.newer())
 		return
 	}
 	c.downloads = slices.DeleteFunc(c.downloads, func(other *download) bool { return other == d })

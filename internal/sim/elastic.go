@@ -303,6 +303,7 @@ func RunElastic(seed uint64, log io.Writer) (Result, error) {
 	j := w.randomElasticJob()
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	w.randomFaults(length)
+	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
 	for range oneOf(w.rand, 1, 2, 4) {
 		w.strike(w.between(time.Second, length-1), w.between(0, length/2), oneOf(w.rand,
 			w.crashSite, w.crashHost, w.splitSites, w.splitSites, j.leavePolitely, j.useSpare))

@@ -43,6 +43,7 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
 	w.randomFaults(length)
 	w.randomIllness(length)
+	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
 	return w.play(length)
 }
 

@@ -42,10 +42,32 @@ func (p tenantPath) Carry() (roundTrip time.Duration, lost bool) {
 }
 
 // addTenant starts flows that share a link's queue until the run ends.
-func (w *world) addTenant(from, to int, tcp string, flows int, r *rand.Rand) []*rival.Flow {
-	var started []*rival.Flow
+func (w *world) addTenant(from, to int, tcp string, flows int, r *rand.Rand) {
 	for range flows {
-		started = append(started, rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from]}, r))
+		rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from]}, r)
 	}
-	return started
+}
+
+// randomCrowding gives some links of one run in three jitter, bursts of loss or
+// tenants, which stay to the end. It draws from r, so a seed's other draws are not moved.
+func (w *world) randomCrowding(r *rand.Rand) {
+	if r.IntN(3) > 0 {
+		return
+	}
+	for from, links := range w.links {
+		for to, l := range links {
+			if l.capacity == 0 {
+				continue
+			}
+			jitter, outage := oneOf[time.Duration](r, 0, 5, 40)*time.Millisecond, oneOf[time.Duration](r, 0, 5, 40)*time.Millisecond
+			l.roughen(jitter, outage, r)
+			w.logf("link %d>%d has %v of jitter, and outages of %v", from, to, jitter, outage)
+			// About one link a run: a tenant's packets cost more than all the rest. Coarse lanes do not compete.
+			if !w.coarse && r.IntN(len(links)*(len(links)-1)) == 0 {
+				tcp, flows := oneOf(r, "bbr", "cubic"), oneOf(r, 1, 4)
+				w.addTenant(from, to, tcp, flows, r)
+				w.logf("link %d>%d has %d flows of %s", from, to, flows, tcp)
+			}
+		}
+	}
 }

@@ -35,7 +35,25 @@ func drawCluster(seed uint64, lanes string) (*record.Setup, *scenario.Scenario) 
 	setup.Elastic = &record.Job{Name: "elastic", Hosts: setup.Hosts(), Schedule: "auto", Codec: "lossless", MinSites: len(names)/2 + 1,
 		Patience: time.Second, MaxBytes: 256 << 10}
 	drawCodecs(rand.New(rand.NewPCG(seed, 3)), setup.Jobs)
+	drawCrowding(rand.New(rand.NewPCG(seed, 4)), network)
 	return setup, network
+}
+
+// drawCrowding gives every other run jitter, bursts of loss, and other tenants' TCP on two links.
+func drawCrowding(random *rand.Rand, network *scenario.Scenario) {
+	const crowdedLinks = 2
+	if random.IntN(2) == 0 {
+		return
+	}
+	for i := range network.Links {
+		l := &network.Links[i]
+		l.JitterMs, l.LossBurstMs = pick(random, 0., 5, 40), pick(random, 0., 5, 40)
+	}
+	for _, i := range random.Perm(len(network.Links))[:crowdedLinks] {
+		l := network.Links[i]
+		network.Tenants = append(network.Tenants,
+			scenario.Tenant{From: l.From, To: l.To, TCP: pick(random, scenario.BBR, scenario.Cubic), Flows: pick(random, 1, 4)})
+	}
 }
 
 func drawLink(random *rand.Rand, from, to string, rttMs float64) scenario.Link {

@@ -102,6 +102,9 @@ type bulkJob struct {
 	cores []*collective.Job
 	codec codec.Codec
 	dtype tensor.DType
+	// backward is the time over which a step's groups become ready, one after another.
+	backward time.Duration
+	summed   time.Duration // when the last result came
 }
 
 func (s *script) joinBulk() *bulkJob {
@@ -123,8 +126,8 @@ func (s *script) joinBulk() *bulkJob {
 	return b
 }
 
-// step all-reduces size bytes a site, and returns how long until the last host knew it committed.
-// Every group's buffers are a prefix of the largest's.
+// step all-reduces size bytes a site, and returns how long after the last group was ready the
+// last host knew it committed. Every group's buffers are a prefix of the largest's.
 func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 	sizes := scenario.Sizes(int64(size), groups, skew, int64(b.dtype.Size()))
 	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()), codec: b.codec,
@@ -134,7 +137,7 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 		dst[rank] = make([]byte, op.spec.Size)
 	}
 	largest := slices.Index(sizes, slices.Max(sizes))
-	start, steps := b.now, make([]*collective.Step, len(b.hosts))
+	start, steps := b.now+b.backward, make([]*collective.Step, len(b.hosts))
 	for i, p := range b.hosts {
 		p.run(func() {
 			steps[i] = b.cores[i].Begin(p.now())
@@ -145,9 +148,11 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 				if b.codec.Lossy() && group != largest { // groups then round differently
 					result = make([]byte, spec.Size)
 				}
-				steps[i].Submit(p.now(), uint32(group), spec, result, op.input(int(p.site))[:spec.Size], func() {})
+				p.once(b.backward*time.Duration(group+1)/time.Duration(groups), func() {
+					steps[i].Submit(p.now(), uint32(group), spec, result, op.input(int(p.site))[:spec.Size], func() { b.summed = b.now })
+				})
 			}
-			steps[i].Seal(p.now())
+			p.once(b.backward, func() { steps[i].Seal(p.now()) })
 		})
 	}
 	b.until("the step commits", func() bool {
@@ -164,6 +169,15 @@ func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 		b.expect(op.right(rank, dst[rank]), "site %d has a wrong result", rank)
 	}
 	return b.now - start
+}
+
+// once is after, but does at once what is due at once.
+func (p *process) once(d time.Duration, do func()) {
+	if d == 0 {
+		do()
+	} else {
+		p.after(d, do)
+	}
 }
 
 // TestScaleColdAndIdle runs production UDP lanes.

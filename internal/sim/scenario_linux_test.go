@@ -16,6 +16,7 @@ var (
 	scenarioScale = flag.Float64("shrink", 10, "divide its capacities and sizes by this")
 	scenarioStart = flag.Float64("start", 0, "seconds into the scenario's traces at which to begin")
 	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
+	scenarioShare = flag.Float64("shrunk", 1, "send this share of the job's bytes; 0.85 stands for lossless f32, since the values here would shrink far more")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
 )
 
@@ -37,6 +38,7 @@ func TestScenario(t *testing.T) {
 	s.addUplinks(sc)
 	s.addWeather(sc)
 	job := s.joinBulk()
+	job.backward = scenario.Seconds(sc.Job.BackwardS)
 	s.wait(2 * time.Second)
 	if len(sc.Tenants) > 0 {
 		s.wait(3 * time.Second) // they have five to settle
@@ -70,10 +72,11 @@ func TestScenario(t *testing.T) {
 		}
 	}
 	for step := range *scaleSteps {
-		least := floor.Seconds(full, floor.Trees, clock())
+		least := floor.Seconds(full, floor.Trees, clock()+sc.Job.BackwardS)
 		s.sicken(sc, step)
-		took := job.step(int(sc.Job.Bytes), sc.Job.Rings, sc.Job.Skew)
-		t.Logf("step %d: sync %.2f s, floor %.2f s, %d resent so far; named: %q", step, took.Seconds(), least, s.stats().Resent, s.named())
+		took := job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
+		t.Logf("step %d: sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q",
+			step, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named())
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}

@@ -256,8 +256,12 @@ const leastCredible = 1000
 func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 	r, width := o.relay, max(int(trunk.Width), 1)
 	wasActive, resized := o.active, width != o.width
+	// The row that widens a trunk has the capacity that the narrower one found. Without
+	// it, a fast link would be bounded by what one lane found before its last probe.
+	measured := trunk
+	measured.Width = uint8(o.width)
+	o.trunk.Observe(now, measured)
 	o.width, o.active = width, false
-	o.trunk.Observe(now, trunk)
 	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || s.Alive() && s.Lane(o.to).Up }
 	for n, s := range r.siblings.Trunk(o.to, carries) {
 		o.active = o.active || n < width && s.ID == r.cfg.ID

@@ -17,3 +17,14 @@ func TestALaneAdoptsNoCapacityThatNoneCouldHaveMeasured(t *testing.T) {
 		t.Errorf("it adopted %v of a slow link", o.advice.Capacity)
 	}
 }
+
+func TestAWidenedTrunkIsBelievedForWhatOneLaneFound(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	o := New(Config{Sites: 2, Relays: []uint8{0, 1}, LaneRate: 60e6}, now).outlets[1]
+	o.follow(now, mesh.Link{Up: true, Width: 1, Capacity: 5e6}, 0)
+	o.follow(now, mesh.Link{Up: true, Width: 2, Capacity: 120e6}, 0)
+	half := mesh.Link{Up: true, Capacity: 60e6}
+	if got := o.trunk.Sum([]mesh.Link{half, half}).Capacity; got != 120e6 {
+		t.Errorf("two lanes of 60 MB/s come to %v", got)
+	}
+}

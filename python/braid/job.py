@@ -104,7 +104,10 @@ def join(
     try:
         reply = connection.call("join", timeout, job=spec, local_rank=local_rank)
     except TimeoutError:
-        raise TimeoutError(f"not every rank at every site joined job {name!r} within {timeout:g} s") from None
+        raise TimeoutError(
+            f"not every rank at every site joined job {name!r} within {timeout:g} s: start it on each of its hosts "
+            "(all the cluster's, unless `hosts` lists them), and run `braid status` to see who cannot be reached"
+        ) from None
     except BaseException:
         connection.close()
         raise

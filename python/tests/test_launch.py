@@ -1,5 +1,6 @@
 """Installing and starting: what works, and that each mistake's error names its fix."""
 
+import os
 import resource
 import signal
 import subprocess
@@ -53,15 +54,28 @@ def test_the_agent_outlives_its_command_and_exits_as_it_does(bare_lab):
     assert not socket.parent.exists()
 
 
+def await_status(lab, words):
+    eventually(lambda: words in lab.start("east", 0, [lab.binary, "status", "--json"], **PIPES).communicate()[0], pause=0.2)
+
+
 def test_a_taken_host_number(bare_lab):
-    holder = start_agent(bare_lab, "echo running; exec sleep 600")
-    await_line(holder, "running")
-    status = [bare_lab.binary, "status", "--json"]
-    eventually(lambda: '"hosts_up":1' in bare_lab.start("east", 0, status, **PIPES).communicate()[0])
+    holder = start_agent(bare_lab, "exec sleep 600")
+    await_status(bare_lab, '"hosts_up":1')
     output = failure_of(start_agent(bare_lab, "true", machine=1))
     assert "host-east-0 is taken" in output and "a host number that is free" in output
     holder.terminate()
     assert start_agent(bare_lab, "true", machine=1).wait(PATIENT) == 0
+
+
+def test_a_frozen_host_can_be_replaced_and_is_named_if_it_wakes(bare_lab):
+    first = int(await_line(start_agent(bare_lab, "echo agent $PPID; exec sleep 600"), "agent ").split()[1])
+    await_status(bare_lab, '"hosts_up":1')
+    os.kill(first, signal.SIGSTOP)
+    try:
+        await_line(start_agent(bare_lab, "echo running; exec sleep 600", machine=1), "running")
+    finally:
+        os.kill(first, signal.SIGCONT)
+    await_status(bare_lab, "host_taken")
 
 
 def test_missing_keys(bare_lab):

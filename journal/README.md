@@ -33,6 +33,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 **Around it**
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
 - [undo.md](undo.md): one undo for every collective, signals, and what makes a step in PyTorch
+- [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs
+- [backend.md](backend.md): every call of PyTorch's, unequal sites, and PyTorch's own tests
 - [certificates.md](certificates.md), [watching.md](watching.md): for operators
 - [shipping.md](shipping.md): the wheel, Slurm and Kubernetes
 - [host-keys.md](host-keys.md): hosts' identities when a scheduler picks the machines

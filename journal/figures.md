@@ -79,7 +79,7 @@ One run of each, with the main job's command and `--steps 4 --compute 2`:
 
 Where no detour helps (`make bench BENCH=no-detour`, one run), multipath took 5.47 s and direct paths 5.43 s; the limit is 5.70 s.
 
-From PyTorch (`python/benchmarks/versus_go.py --compute 4`; one run of 12 steps, **4 s gaps**), one tensor took 2.86 s and DDP's
+[hsdp.md](hsdp.md) has real DDP and HSDP. Before those, from PyTorch (`python/benchmarks/versus_go.py --compute 4`; one run of 12 steps, **4 s gaps**), one tensor took 2.86 s and DDP's
 buckets 2.78 s, against Go's 2.83 s: 1.01 x and 0.98 x, where the limit is 1.15 x.
 
 ## Streams

@@ -117,3 +117,22 @@ func TestARestartedHostFetchesTheLastResult(t *testing.T) {
 	})
 	wantASumToCommit(t, members)
 }
+
+func TestASealedStepCommitsWhileItsHostComputes(t *testing.T) {
+	t.Parallel()
+	const count = 50001
+	members := joinAll(t, shared.endpoints, jobConfig(t, 3, 0))
+	busy, err := members[0].Begin(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := garbage(4 * count)
+	busy.AllReduce(t.Context(), members[0].group, result, gradient(braid.F32, 0, count), braid.F32, braid.Sum)
+	busy.Seal()
+	wantCommitted(t, step(t, members[1:], func(rank int, s *braid.Step, g *braid.Group) {
+		s.AllReduce(t.Context(), g, garbage(4*count), gradient(braid.F32, rank+1, count), braid.F32, braid.Sum)
+	}))
+	if err := busy.Commit(t.Context()); err != nil || !bytes.Equal(result, reduced(braid.F32, braid.Sum, 3, count)) {
+		t.Errorf("the host that waited last has a wrong sum, or %v", err)
+	}
+}

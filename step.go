@@ -185,14 +185,19 @@ func (s *Step) checkBuffers(spec collective.Spec, dst, src []byte) error {
 	return spec.Check(s.job.Rank(), len(s.job.sites), len(dst), len(src))
 }
 
-// Abort asks for the step to abort, naming this site. Once this host has called
-// Commit and holds its results, the step may commit all the same; [Step.Commit] says.
+// Abort asks for the step to abort, naming this site. Once this host has sealed
+// the step and holds its results, the step may commit all the same; [Step.Commit] says.
 func (s *Step) Abort(reason string) {
 	s.job.endpoint.driver.Do(func(now time.Time) { s.core.Abort(now, reason) })
 }
 
-// Commit says that this host has no more operations for the step, and waits for
-// its outcome. Nil means committed. Otherwise the error is an [*AbortedError], an
+// Seal says that this host has no more operations for the step, and returns at once. The
+// step then finishes and commits while the caller computes. [Step.Commit] gives the
+// outcome, and the buffers are borrowed until it has.
+func (s *Step) Seal() { s.job.endpoint.driver.Do(s.core.Seal) }
+
+// Commit seals the step, and waits for its outcome.
+// Nil means committed. Otherwise the error is an [*AbortedError], an
 // [*InDoubtError], or [ErrJobLost] or [net.ErrClosed] for a job that has ended.
 // In an elastic job it may be [ErrExcluded].
 //
@@ -200,7 +205,7 @@ func (s *Step) Abort(reason string) {
 // for the decision, before it reports the step as in doubt. They are the step's:
 // what an [Op.Wait] has spent of them is not spent again.
 func (s *Step) Commit(ctx context.Context) error {
-	s.job.endpoint.driver.Do(s.core.Seal)
+	s.Seal()
 	return s.conclude(ctx)
 }
 

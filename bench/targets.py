@@ -187,6 +187,7 @@ def real_network_variants(seeds):
 def codec_variants():
     larkspur, random = embedded("larkspur"), ["--values", "random"]
     found = {"larkspur-random": Variant(larkspur, random), "larkspur-random-raw": Variant(larkspur, random, raw=True)}
+    found["overlap"] = Variant(embedded("overlap"))
     for name, (flags, _) in CODECS.items():
         found |= {name: Variant(larkspur, flags), f"{name}-unchecked": Variant(larkspur, flags, wrapper=UNCHECKED)}
     return found
@@ -470,7 +471,8 @@ def codec_targets():
     found = [against("codecs", "larkspur-random", "larkspur-random-raw", 1.02)]
     for name, (_, limit) in CODECS.items():
         found += [at_most("codecs", name, "mean_s", limit), against("codecs", name, f"{name}-unchecked", 1.03)]
-    for name in (*CODECS, "larkspur-random"):
+    found.append(at_most("codecs", "overlap", "mean_s", 0.6))
+    for name in (*CODECS, "larkspur-random", "overlap"):
         found.append(Target("codecs", f"{name}: worst_s", "mean + 1 s", [name], lambda r: (r["worst_s"], r["mean_s"] + 1)))
     return found + [cpu_per_gb(name, role) for name in ("larkspur-raw", *CODECS, "larkspur-random") for role in ("host", "relay")]
 

@@ -192,3 +192,14 @@ def test_socket_is_private_and_versioned(team, monkeypatch):
 def test_missing_agent(tmp_path):
     with pytest.raises(braid.AgentError, match="BRAID_AGENT"):
         braid.join("lonely", agent=str(tmp_path / "nothing"))
+
+
+def test_a_sealed_step_commits_while_its_rank_computes(team):
+    busy, *others = team.join()
+    step = busy.step()
+    handle = step.all_reduce(data(0, 1001))
+    step.seal()
+    totals = each(lambda job: job.all_reduce(data(job.rank, 1001)), others)
+    step.commit()
+    for total in [handle.wait(), *totals]:
+        assert np.array_equal(total, sum(data(rank, 1001) for rank in range(3)))

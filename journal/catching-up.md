@@ -29,6 +29,12 @@ Only the last was built.
 - A site is admitted when it has applied what had committed half a second to a second ago. Demanding that it be level would keep it out of a fast job for ever,
   since its news is a round trip old. It still votes only once it has replayed the rest.
 
+## What it costs the others
+
+In `exodus.json` the state takes 5 to 7 s and arrives between two steps, so it costs nothing. With one second between steps, in virtual time and at 1/30,
+the step that shared the links with it took 4.62 s, about 0.55 s more than usual. The next, in which the site was a member but had one result still to
+fetch, took about 1.2 s more. Sending a result to such a site while it is being summed would save that, and has not been built.
+
 ## Limits
 
 A caller that computes while it replays gains only the sync time in each step. At Larkspur a site that needs 8 s for the state would take about

@@ -34,6 +34,22 @@ These were rejected by argument, before any was built.
 | Decide members in a protocol beside the steps | Two majorities, which a partition can make disagree about one step. |
 | Let a minority go on once the majority is known to have restarted | That majority may have left it out and admitted others first. The job is lost instead, and says so. |
 
+## What a loss costs
+
+The step takes the time until the fault, the patience, one round trip and a whole sum again. With a patience of 2 s that came to 7.2 to 8.0 s on
+`exodus.json`, where 8 are allowed. We had guessed that a failed relay silences a host for a second; in the simulator, at 180 ms round trips, none does for
+0.8 s. So the default is 1.5 s. A ballot also begins as soon as a member falls quiet, and a job whose members have no plan yet, or whose
+controller has gone with its site, improvises its trees.
+
+| `exodus.json` | steps that lose a site (limit 8 s) | other steps over 1.5 x floor + 0.5 s | steps until a member again |
+| --- | --- | --- | --- |
+| virtual time; 1/10, 4 relays, 4 hosts, uncompressed | 6.73, 7.34, 5.64, 6.20 s | one of 12: step 10 took 4.34 s, and 3.69 are allowed | 2 |
+| real processes on a crowded machine; 1/50, patience 2 s | 7.17, 7.56, 5.76, 6.57 s | one of 12: step 7 took 4.89 s, and 4.31 are allowed | 2 |
+
+Step 10 is the first with Oregon back, and we blamed its lanes. But two links out of its neighbours collapse then: with no fault at all,
+a step at that moment of the traces takes 3.73 s. Two more runs with real processes verified every step that they took, but other work kept four to six
+times as many threads runnable as there were cores, and single steps took up to 20 s. No run has been made on an idle machine.
+
 ## How it was checked
 
 **The model** (`elastic.pml`) came first. It lets a leader propose any roster one site away, with or without a commit. Its three planted bugs are each found within 12,000 states.

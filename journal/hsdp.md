@@ -45,7 +45,7 @@ On one H200 with PyTorch 2.11, at 93255e4 (`python/benchmarks/gpu.py`, 1 GB, tak
 
 `python/tests/test_cuda.py` ran there too, with all ranks sharing the one GPU. Five of its six passed: the order of streams, the drawn programs
 with Gloo and with NCCL in the site, and DDP and FSDP2 with NCCL. In the sixth, FSDP2 with Gloo in the site, a rank died of a segmentation fault.
-I suspect the test's own `full_tensor()` over Gloo, and it now compares shards instead, but that has not run again. NCCL ran over sockets, never over NVLink.
+I suspect the test's own `full_tensor()` over Gloo, and it now compares shards instead, but that has not run again, nor has the examples' `--gpu`. NCCL ran over sockets, never over NVLink.
 
 ## Against Go and Gloo
 

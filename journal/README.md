@@ -40,6 +40,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [host-keys.md](host-keys.md): hosts' identities when a scheduler picks the machines
 - [diagnoses.md](diagnoses.md): naming the machine or setting at fault
 - [site-ids.md](site-ids.md): permanent site IDs, and a cluster that changes while it runs
+- [upgrades.md](upgrades.md): one encoding that can grow, and which protocol is in force
 - [emulator.md](emulator.md), [floor.md](floor.md), [checking-results.md](checking-results.md): the lab
 
 **Bugs, by what found them**

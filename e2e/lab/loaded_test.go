@@ -180,6 +180,19 @@ func (l *loaded) finish(stopped ...string) *lab.Report {
 			l.t.Errorf("%s stopped or restarted", node.Name)
 		}
 	}
+	report := l.end()
+	for _, step := range report.Steps {
+		if !step.Verified || len(step.Aborts) > 0 {
+			l.t.Errorf("step %d: verified %v, aborts %q, problems %q", step.Step, step.Verified, step.Aborts, step.Problems)
+		}
+	}
+	l.t.Logf("%d steps, mean %.2f s, worst %.2f s, %d chunks resent", len(report.Steps), report.MeanS, report.WorstS, report.Resent)
+	return report
+}
+
+// end interrupts the lab, and returns its report.
+func (l *loaded) end() *lab.Report {
+	l.t.Helper()
 	if err := l.Process.Signal(syscall.SIGINT); err != nil {
 		l.t.Fatal(err)
 	}
@@ -192,11 +205,5 @@ func (l *loaded) finish(stopped ...string) *lab.Report {
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	for _, step := range report.Steps {
-		if !step.Verified || len(step.Aborts) > 0 {
-			l.t.Errorf("step %d: verified %v, aborts %q, problems %q", step.Step, step.Verified, step.Aborts, step.Problems)
-		}
-	}
-	l.t.Logf("%d steps, mean %.2f s, worst %.2f s, %d chunks resent", len(report.Steps), report.MeanS, report.WorstS, report.Resent)
 	return report
 }

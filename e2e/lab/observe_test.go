@@ -9,9 +9,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/watch"
 )
 
@@ -199,4 +201,29 @@ func dashboardQueries(t *testing.T) (queries []string) {
 		}
 	}
 	return queries
+}
+
+func TestASharedLinkIsShownWithItsShare(t *testing.T) {
+	t.Parallel()
+	sc := triangle()
+	sc.Job.Bytes *= 10
+	for i := range sc.Links {
+		sc.Links[i].Mbps, sc.Links[i].LossPct, sc.Links[i].QueueMs = scenario.Trace{{Mbps: 60}}, 0, 100
+	}
+	sc.Tenants = []scenario.Tenant{{From: "a", To: "b", TCP: scenario.Cubic, Flows: 4}}
+	l := startLoadedOn(t, sc, "--paths", "direct")
+	const link = `.*from="a",to="b"`
+	eventually(t, "the page shows the link as shared", func() bool {
+		return slices.ContainsFunc(l.state().Links, func(k watch.Link) bool { return k.From == "a" && k.To == "b" && k.Shared && k.Share < 1 })
+	})
+	eventually(t, "the metrics do", func() bool {
+		return l.metric("controller", "braid_link_shared"+link) == 1 && l.metric("controller", "braid_link_share_ratio"+link) < 1
+	})
+	for _, command := range [][]string{{"status"}, {"paths", "a", "b"}} {
+		eventually(t, "braid "+command[0]+" does", func() bool {
+			output, _ := l.braidOn("a", command...)
+			return strings.Contains(output, "% ours")
+		})
+	}
+	l.finish()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,9 +35,9 @@ func newPathsCommand() *cobra.Command {
 				}
 			}
 			err = q.print(result, func(w io.Writer) {
-				fmt.Fprintln(w, "PATH\tSHARE\tRTT\tNARROWEST LINK")
+				fmt.Fprintln(w, "PATH\tSHARE\tRTT\tNARROWEST LINK\tSHARED LINKS")
 				for _, p := range result.Paths {
-					fmt.Fprintf(w, "%s\t%.0f%%\t%.1f ms\t%.0f Mbit/s\n", arrows(p.Sites), 100*p.Share, p.RTTMs, p.CapacityMbps)
+					fmt.Fprintf(w, "%s\t%.0f%%\t%.1f ms\t%.0f Mbit/s\t%s\n", arrows(p.Sites), 100*p.Share, p.RTTMs, p.CapacityMbps, sharedLinks(p))
 				}
 				if !result.Planned {
 					fmt.Fprintln(w, "No route is planned for this pair now, so streams start on the shortest working path.")
@@ -49,4 +50,16 @@ func newPathsCommand() *cobra.Command {
 			return err
 		})
 	}).withJSON()
+}
+
+// sharedLinks says where other tenants fill a path.
+func sharedLinks(p watch.Path) string {
+	if len(p.Shared) == 0 {
+		return "none"
+	}
+	var links []string
+	for _, l := range p.Shared {
+		links = append(links, fmt.Sprintf("%s > %s: %.0f%% ours", l.From, l.To, 100*l.Share))
+	}
+	return strings.Join(links, ", ")
 }

@@ -94,7 +94,7 @@ func arrows(sites []string) string { return strings.Join(sites, " > ") }
 func newStatusCommand() *cobra.Command {
 	return newInquiry(&cobra.Command{
 		Use:   "status",
-		Short: "Show every site and link; fail if anything is down",
+		Short: "Show every site, link and build; fail if anything is down",
 		Args:  cobra.NoArgs,
 	}, func(q *inquiry, _ []string) error {
 		return q.look(func(_ *watch.Watcher, sight watch.Sight) error {
@@ -132,7 +132,15 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 		state := "up"
 		if !l.Up {
 			state = "DOWN"
+		} else if l.Shared {
+			state = fmt.Sprintf("up, shared: %.0f%% ours", 100*l.Share)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%.0f\t%.0f\t%.1f ms\t%.1f%%\t%d\n", l.From, l.To, state, l.RateMbps, l.CapacityMbps, l.RTTMs, l.LossPct, l.Lanes)
+	}
+	fmt.Fprint(w, "\nSITE\tBUILD\tPROTOCOL\tNODES\n")
+	for _, s := range snap.Sites {
+		for _, b := range s.Builds {
+			fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", s.Name, b.Release, b.Protocol, b.Nodes())
+		}
 	}
 }

@@ -3,33 +3,22 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// version may be set when building, with
-// -ldflags "-X github.com/braid-net/braid/internal/cli.version=v1.2.3".
-var version string
+	"github.com/braid-net/braid/internal/release"
+	"github.com/braid-net/braid/internal/wire"
+)
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
-		Short: "Print this binary's version",
+		Short: "Print this binary's release and protocol; braid status shows every node's",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "braid %s %s %s/%s\n", buildVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "braid %s protocol %d (speaks %d to %d) %s %s/%s\n",
+				release.Name(), wire.Newest, wire.Oldest, wire.Newest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}
-}
-
-func buildVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

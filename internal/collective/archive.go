@@ -155,13 +155,13 @@ func (e *Elastic) answer(now time.Time, to mesh.Host, ask transfer) {
 	if !ok {
 		if !e.expects(ask.name) {
 			reply.kind = transferLack
-			t.Post(now, to, transport.TypeTransfer, reply.appendHead(nil), nil)
+			t.Post(now, to, transport.TypeTransfer, reply.appendHead(nil, t.Protocol(to)), nil)
 		}
 		return
 	}
 	reply.kind, reply.digest = transferHave, blobDigest{len(blob.data), blob.hash}
 	if ask.count == 0 {
-		t.Post(now, to, transport.TypeTransfer, reply.appendHead(nil), nil)
+		t.Post(now, to, transport.TypeTransfer, reply.appendHead(nil, t.Protocol(to)), nil)
 	}
 	reply.kind = transferPiece
 	for i := ask.first; i < min(ask.first+ask.count, reply.digest.pieces()) && len(a.uploads) < maxUploads; i++ {
@@ -169,7 +169,7 @@ func (e *Elastic) answer(now time.Time, to mesh.Host, ask transfer) {
 		u := &upload{archive: a}
 		// Bulk traffic takes the planned paths, and yields to the steps' chunks.
 		u.Message = transport.Message{To: to, Type: transport.TypeTransfer, Class: wire.Bulk, Mode: transport.Planned,
-			Head: reply.appendHead(nil), Body: pieceOf(blob.data, i), Owner: u}
+			Head: reply.appendHead(nil, t.Protocol(to)), Body: pieceOf(blob.data, i), Owner: u}
 		a.uploads[u] = true
 		t.Send(now, &u.Message)
 	}

@@ -203,7 +203,7 @@ func (c *catchUp) ask(now time.Time, site mesh.Site, t transfer) {
 	for _, seat := range c.elastic.ledger.Seats() {
 		to := seat.Hosts[int(t.name.group)%len(seat.Hosts)]
 		if seat.Site() == site && j.engine.knows(to) {
-			j.engine.transport.Post(now, to, transport.TypeTransfer, t.appendHead(nil), nil)
+			j.engine.transport.Post(now, to, transport.TypeTransfer, t.appendHead(nil, j.engine.transport.Protocol(to)), nil)
 		}
 	}
 }

@@ -78,7 +78,8 @@ func (f *Fetch) askNext(now time.Time) {
 	f.withdraw()
 	m := message{kind: kindFetch, job: j.id, opName: f.name, spec: Spec{Size: len(f.dst)}}
 	f.heard = now
-	f.request = &transport.Message{To: j.Member(f.name.group, f.peer), Type: transport.TypeCollective, Head: m.appendHead(nil), Lasting: true}
+	to := j.Member(f.name.group, f.peer)
+	f.request = &transport.Message{To: to, Type: transport.TypeCollective, Head: m.appendHead(nil, j.engine.transport.Protocol(to)), Lasting: true}
 	j.engine.transport.Send(now, f.request)
 }
 

@@ -134,7 +134,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
-		Incarnation: e.rand.Uint64(), Generation: e.joins,
+		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
 		Send: func(to mesh.Host, msg []byte) {
 			if e.knows(to) {
 				e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg)

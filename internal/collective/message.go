@@ -17,7 +17,7 @@ const (
 	kindFetched            // one chunk of it: its offset, then its bytes
 	kindMissing            // the peer does not have it
 
-	headSize = 58
+	headSize = wire.MessageOverhead + 58
 	maxSize  = 1 << 46
 )
 
@@ -44,12 +44,13 @@ type message struct {
 	frame *wire.Frame // that holds body
 }
 
-func (m *message) appendHead(b []byte) []byte {
+func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
 	be := binary.BigEndian
+	b, draft := p.Begin(b)
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
-	return wire.AppendBool(b, m.strained)
+	return draft.End(wire.AppendBool(b, m.strained))
 }
 
 func (s Spec) append(b []byte) []byte {
@@ -58,9 +59,12 @@ func (s Spec) append(b []byte) []byte {
 
 func decodeMessage(payload []byte) (message, error) {
 	r := wire.NewReader(payload)
+	outside := r.Enter()
 	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
 		spec:  Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
-		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), strained: r.Bool(), body: r.Rest()}
+		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), strained: r.Bool()}
+	r.Leave(outside)
+	m.body = r.Rest()
 	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

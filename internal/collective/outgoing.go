@@ -29,6 +29,7 @@ type outgoing struct {
 	step       *Step
 	held       *held // may be nil
 	head       [headSize + codec.MaxHead]byte
+	size       int // of its chunk
 	prev, next *outgoing
 }
 
@@ -46,7 +47,8 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	s.unacked, m.job, m.strained = out, s.job.id, s.job.saysStrained(now)
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
-	out.Head, out.Body = append(m.appendHead(out.head[:0]), prefix...), m.body
+	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
+	out.Head, out.Body, out.size = append(head, prefix...), m.body, len(prefix)+len(m.body)
 	s.job.engine.transport.Send(now, &out.Message)
 	return out
 }
@@ -85,7 +87,7 @@ func (s *Step) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 // Sending implements transport.Owner.
 func (out *outgoing) Sending(time.Time) {
 	if s := out.step; out.Class != wire.Control {
-		*s.backlog(out.To.Site, out.Mode) -= uint64(len(out.Head) - headSize + len(out.Body))
+		*s.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		out.Urgent = s.nearlyDone()
 	}
 }

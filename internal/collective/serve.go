@@ -87,7 +87,7 @@ func (s *serving) fill(now time.Time) {
 		}
 		m := s.request
 		m.kind = kindFetched
-		head := binary.BigEndian.AppendUint64(m.appendHead(nil), uint64(s.op.pieces[s.next].offset))
+		head := binary.BigEndian.AppendUint64(m.appendHead(nil, s.job.engine.transport.Protocol(s.to)), uint64(s.op.pieces[s.next].offset))
 		c := &servedChunk{serving: s, piece: s.next, buffer: buffer}
 		c.Message = transport.Message{To: s.to, Type: transport.TypeCollective, Class: wire.Collective, Head: head, Body: buffer.B, Owner: c}
 		s.unacked[c.piece] = c
@@ -117,7 +117,7 @@ func (s *serving) read(i int) *wire.Frame {
 func (s *serving) giveUp(now time.Time) {
 	m := s.request
 	m.kind = kindMissing
-	s.job.engine.transport.Post(now, s.to, transport.TypeCollective, m.appendHead(nil), nil)
+	s.job.engine.transport.Post(now, s.to, transport.TypeCollective, m.appendHead(nil, s.job.engine.transport.Protocol(s.to)), nil)
 	s.stop()
 }
 

@@ -40,19 +40,23 @@ func pieceOf(data []byte, i int) []byte {
 	return data[i*wire.ChunkSize : min((i+1)*wire.ChunkSize, len(data))]
 }
 
-func (t *transfer) appendHead(b []byte) []byte {
+func (t *transfer) appendHead(b []byte, p wire.Protocol) []byte {
 	be := binary.BigEndian
+	b, draft := p.Begin(b)
 	b = be.AppendUint64(append(b, t.kind), t.job)
 	b = be.AppendUint32(be.AppendUint64(wire.AppendBool(b, t.name.state), t.name.commits), t.name.group)
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(b, uint64(t.digest.size)), t.digest.hash.Hi), t.digest.hash.Lo)
-	return be.AppendUint32(be.AppendUint32(b, uint32(t.first)), uint32(t.count))
+	return draft.End(be.AppendUint32(be.AppendUint32(b, uint32(t.first)), uint32(t.count)))
 }
 
 func decodeTransfer(payload []byte) (transfer, error) {
 	r := wire.NewReader(payload)
+	outside := r.Enter()
 	t := transfer{kind: r.U8(), job: r.U64(), name: blobName{r.Bool(), r.U64(), r.U32()},
 		digest: blobDigest{int(r.U64()), xxh3.Uint128{Hi: r.U64(), Lo: r.U64()}},
-		first:  int(r.U32()), count: int(r.U32()), body: r.Rest()}
+		first:  int(r.U32()), count: int(r.U32())}
+	r.Leave(outside)
+	t.body = r.Rest()
 	r.Require(t.kind >= transferAsk && t.kind <= transferPiece && t.digest.size >= 0 && t.digest.size <= maxBlob)
 	return t, r.Err()
 }

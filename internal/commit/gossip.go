@@ -264,6 +264,6 @@ func (m *Member) send(to mesh.Host, e envelope, report []byte) {
 	m.sequence++
 	e.settings, e.incarnation = m.settings, m.cfg.Incarnation
 	e.generation, e.sequence = m.cfg.Generation, m.sequence
-	m.wire = append(e.append(m.wire[:0]), report...)
+	m.wire = append(e.append(m.wire[:0], m.cfg.protocolWith(to)), report...)
 	m.cfg.Send(to, m.wire)
 }

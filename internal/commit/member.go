@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
 )
 
 // DefaultPatience stands in for a Config.Patience of zero.
@@ -23,6 +24,15 @@ type Config struct {
 	// Send may lose, reorder and duplicate messages. It borrows msg, and must
 	// not call the Member.
 	Send func(to mesh.Host, msg []byte)
+	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
+	Protocol func(mesh.Host) wire.Protocol
+}
+
+func (c *Config) protocolWith(h mesh.Host) wire.Protocol {
+	if c.Protocol == nil {
+		return wire.Oldest
+	}
+	return c.Protocol(h)
 }
 
 // Member is one host's state in one job. Goroutines may not share it. Any method

@@ -1,26 +1,25 @@
 package commit
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
 )
 
+// The first field tells the two kinds of job apart, so that neither reads the other's messages.
 const (
-	// MaxMessage bounds the bytes in a message. With no abort to report, one
-	// takes about 150, and 16 more for each site.
-	MaxMessage = 3600
-
-	wireVersion = 3
-	maxCounter  = 1 << 62 // on steps and ballots, so that adding to them cannot wrap
+	kindMessage = iota + 1
+	kindNotice
 )
+
+const maxCounter = 1 << 62 // on steps and ballots, so that adding to them cannot wrap
 
 var errMalformed = errors.New("malformed commit message")
 
-// message is the only kind there is: an envelope, then a report. Fields go in
-// the order declared. Identifiers take eight bytes, little-endian, and other
-// numbers are varints.
+// message is the only kind there is: an envelope, then a report, each a message of
+// package wire. A report is written once for all who get it. With no abort to
+// report, the two take about 150 bytes, and 16 more for each site.
 type message struct {
 	envelope
 	report
@@ -80,47 +79,50 @@ func (f failure) err() error {
 	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings}[f]
 }
 
-func (e *envelope) append(b []byte) []byte {
-	b = append(b, wireVersion)
-	b = appendIDs(b, e.settings, e.incarnation, e.echo)
-	b = appendNumbers(b, e.generation, e.sequence, bit(e.answer), bit(e.admitted))
-	return appendFault(b, e.suspect)
+func (e *envelope) append(b []byte, p wire.Protocol) []byte {
+	b, draft := p.Begin(b)
+	b = wire.AppendU64s(append(b, kindMessage), e.settings, e.incarnation, e.echo)
+	b = wire.AppendNumbers(b, e.generation, e.sequence, bit(e.answer), bit(e.admitted))
+	return draft.End(appendFault(b, e.suspect))
 }
 
 func (r *report) append(b []byte) []byte {
-	b = appendNumbers(b, uint64(r.failure), bit(r.veteran))
+	b, draft := wire.Newest.Begin(b)
+	b = wire.AppendNumbers(b, uint64(r.failure), bit(r.veteran))
 	b = appendLedger(appendView(b, r.view), &r.ledger)
-	b = appendIDs(appendNumbers(b, bit(r.ready)), r.roster, r.proposal)
-	b = appendNumbers(appendView(b, r.offered), r.floor)
-	b = appendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
-	b = appendIDs(b, r.digest[0], r.digest[1])
-	b = appendFault(appendNumbers(b, bit(r.expired)), r.complaint)
-	b = appendNumbers(b, uint64(r.missed), uint64(r.voters), uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
-	return appendFault(b, r.acceptor.value)
+	b = wire.AppendU64s(wire.AppendNumbers(b, bit(r.ready)), r.roster, r.proposal)
+	b = wire.AppendNumbers(appendView(b, r.offered), r.floor)
+	b = wire.AppendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
+	b = wire.AppendU64s(b, r.digest[0], r.digest[1])
+	b = appendFault(wire.AppendNumbers(b, bit(r.expired)), r.complaint)
+	b = wire.AppendNumbers(b, uint64(r.missed), uint64(r.voters), uint64(r.acceptor.promised), uint64(r.acceptor.accepted))
+	return draft.End(appendFault(b, r.acceptor.value))
 }
 
 // decode parses a message. The result does not refer to b.
 func decode(b []byte) (*message, error) {
-	if len(b) == 0 || len(b) > MaxMessage || b[0] != wireVersion {
-		return nil, errMalformed
-	}
-	d, m := decoder{rest: b[1:]}, new(message)
-	m.settings, m.incarnation, m.echo = d.id(), d.id(), d.id()
-	m.generation, m.sequence = d.number(1<<64-1), d.number(maxCounter)
+	d, m := decoder{wire.NewReader(b)}, new(message)
+	outside := d.Enter()
+	d.Require(d.U8() == kindMessage)
+	m.settings, m.incarnation, m.echo = d.U64(), d.U64(), d.U64()
+	m.generation, m.sequence = d.Number(1<<64-1), d.Number(maxCounter)
 	m.answer, m.admitted, m.suspect = d.flag(), d.flag(), d.fault()
+	d.Leave(outside)
 
-	m.failure, m.veteran = failure(d.number(uint64(misconfigured))), d.flag()
+	outside = d.Enter()
+	m.failure, m.veteran = failure(d.Number(uint64(misconfigured))), d.flag()
 	m.view, m.ledger = d.view(), d.ledger()
 	l := &m.ledger
-	m.ready, m.roster, m.proposal = d.flag(), d.id(), d.id()
-	m.offered, m.floor = d.view(), d.number(maxCounter)
-	m.gone, m.spentAt = d.positions(), d.number(maxCounter)
-	m.opened, m.stage, m.voted = d.flag(), stage(d.number(uint64(finished))), d.flag()
-	m.digest = Digest{d.id(), d.id()}
+	m.ready, m.roster, m.proposal = d.flag(), d.U64(), d.U64()
+	m.offered, m.floor = d.view(), d.Number(maxCounter)
+	m.gone, m.spentAt = d.positions(), d.Number(maxCounter)
+	m.opened, m.stage, m.voted = d.flag(), stage(d.Number(uint64(finished))), d.flag()
+	m.digest = Digest{d.U64(), d.U64()}
 	m.expired, m.complaint, m.missed, m.voters = d.flag(), d.fault(), d.positions(), d.positions()
-	m.acceptor = acceptor{ballot(d.number(maxCounter)), ballot(d.number(maxCounter)), d.fault()}
+	m.acceptor = acceptor{ballot(d.Number(maxCounter)), ballot(d.Number(maxCounter)), d.fault()}
+	d.Leave(outside)
 
-	if d.bad || len(d.rest) > 0 || m.incarnation == 0 || m.view.first > l.next || !l.valid() || !m.acceptor.valid() {
+	if d.bad() || m.incarnation == 0 || m.view.first > l.next || !l.valid() || !m.acceptor.valid() {
 		return nil, errMalformed
 	}
 	return m, nil
@@ -146,32 +148,18 @@ func bit(set bool) uint64 {
 	return 0
 }
 
-func appendIDs(b []byte, ids ...uint64) []byte {
-	for _, id := range ids {
-		b = binary.LittleEndian.AppendUint64(b, id)
-	}
-	return b
-}
-
-func appendNumbers(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
-	}
-	return b
-}
-
 func appendView(b []byte, v view) []byte {
-	b = appendNumbers(appendIDs(b, v.id), v.first, uint64(len(v.seats)))
+	b = wire.AppendNumbers(wire.AppendU64s(b, v.id), v.first, uint64(len(v.seats)))
 	for _, s := range v.seats {
-		b = appendIDs(b, s.delegate, s.roster)
+		b = wire.AppendU64s(b, s.delegate, s.roster)
 	}
 	return b
 }
 
 func appendLedger(b []byte, l *ledger) []byte {
-	b = appendNumbers(b, l.next, l.commits, l.since, l.closedAt, uint64(len(l.runs)))
+	b = wire.AppendNumbers(b, l.next, l.commits, l.since, l.closedAt, uint64(len(l.runs)))
 	for _, run := range l.runs {
-		b = appendFault(appendNumbers(b, run.from), run.fault)
+		b = appendFault(wire.AppendNumbers(b, run.from), run.fault)
 	}
 	return b
 }
@@ -180,64 +168,40 @@ func appendFault(b []byte, f Fault) []byte {
 	if b = append(b, byte(f.Cause)); !f.exists() {
 		return b
 	}
-	return append(appendNumbers(b, uint64(f.Site), uint64(len(f.Detail))), f.Detail...)
+	return append(wire.AppendNumbers(b, uint64(f.Site), uint64(len(f.Detail))), f.Detail...)
 }
 
-// decoder reads fields in turn. One that is missing or out of range reads as
-// zero and sets bad.
-type decoder struct {
-	rest []byte
-	bad  bool
-}
+// decoder adds this package's fields to those that a wire.Reader knows.
+type decoder struct{ wire.Reader }
 
-func (d *decoder) take(n int) []byte {
-	if len(d.rest) < n {
-		d.bad = true
-		return make([]byte, n)
-	}
-	b := d.rest[:n]
-	d.rest = d.rest[n:]
-	return b
-}
+func (d *decoder) bad() bool  { return d.Err() != nil }
+func (d *decoder) flag() bool { return d.Number(1) == 1 }
 
-func (d *decoder) id() uint64 { return binary.LittleEndian.Uint64(d.take(8)) }
-func (d *decoder) flag() bool { return d.number(1) == 1 }
-
-func (d *decoder) positions() mesh.SiteSet { return mesh.SiteSet(d.number(1<<mesh.MaxSites - 1)) }
-
-func (d *decoder) number(limit uint64) uint64 {
-	v, n := binary.Uvarint(d.rest)
-	if n <= 0 || v > limit {
-		d.bad = true
-		return 0
-	}
-	d.rest = d.rest[n:]
-	return v
-}
+func (d *decoder) positions() mesh.SiteSet { return mesh.SiteSet(d.Number(1<<mesh.MaxSites - 1)) }
 
 func (d *decoder) view() view {
-	v := view{id: d.id(), first: d.number(maxCounter)}
-	v.seats = make([]seat, d.number(mesh.MaxSites))
+	v := view{id: d.U64(), first: d.Number(maxCounter)}
+	v.seats = make([]seat, d.Number(mesh.MaxSites))
 	for i := range v.seats {
-		v.seats[i] = seat{d.id(), d.id()}
+		v.seats[i] = seat{d.U64(), d.U64()}
 	}
 	return v
 }
 
 func (d *decoder) ledger() ledger {
-	l := ledger{next: d.number(maxCounter), commits: d.number(maxCounter), since: d.number(maxCounter), closedAt: d.number(maxCounter)}
-	l.runs = make([]run, d.number(maxRuns))
+	l := ledger{next: d.Number(maxCounter), commits: d.Number(maxCounter), since: d.Number(maxCounter), closedAt: d.Number(maxCounter)}
+	l.runs = make([]run, d.Number(maxRuns))
 	for i := range l.runs {
-		l.runs[i] = run{d.number(maxCounter), d.fault()}
+		l.runs[i] = run{d.Number(maxCounter), d.fault()}
 	}
 	return l
 }
 
 func (d *decoder) fault() Fault {
-	cause := Cause(d.number(uint64(lastCause)))
+	cause := Cause(d.Number(uint64(lastCause)))
 	if cause == 0 {
 		return Fault{}
 	}
-	site := mesh.Site(d.number(mesh.MaxSites - 1))
-	return Fault{site, cause, string(d.take(int(d.number(MaxDetail))))}
+	site := mesh.Site(d.Number(mesh.MaxSites - 1))
+	return Fault{site, cause, string(d.Bytes(int(d.Number(MaxDetail))))}
 }

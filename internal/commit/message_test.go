@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
 )
 
-func encode(m *message) []byte { return m.report.append(m.envelope.append(nil)) }
+func encode(m *message) []byte { return m.report.append(m.envelope.append(nil, wire.Newest)) }
 
 // largest returns a message with every field set, and as long as it can be.
 func largest() *message {

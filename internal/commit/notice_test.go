@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/wire"
 )
 
 func sampleNotice() *notice {
@@ -25,7 +26,7 @@ func sampleNotice() *notice {
 	}
 }
 
-func (n *notice) encode() []byte { return n.news.append(n.address.append(nil)) }
+func (n *notice) encode() []byte { return n.news.append(n.address.append(nil, wire.Newest)) }
 
 func TestANoticeSurvivesItsEncoding(t *testing.T) {
 	want := sampleNotice()

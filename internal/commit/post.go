@@ -231,6 +231,6 @@ func (p *post) send(to mesh.Host, a address, news []byte) {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
 	a.place, a.replaces, a.leaving = p.place, p.replaces, p.leaving
-	p.wire = append(a.append(p.wire[:0]), news...)
+	p.wire = append(a.append(p.wire[:0], p.cfg.protocolWith(to)), news...)
 	p.cfg.Send(to, p.wire)
 }

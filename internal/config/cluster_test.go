@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/braid-net/braid/internal/mesh"
 	"github.com/braid-net/braid/internal/pki"
 )
 
@@ -100,6 +101,10 @@ func TestErrorsNameFileFieldAndFix(t *testing.T) {
 		{"caps:", "paths: all\ncaps:", "paths:", "multi or direct"},
 		{"caps:", "lane_mbps: .nan\ncaps:", "lane_mbps:", "above 0"},
 		{"to: west", "to: east", "caps[0].to", "two different sites"},
+		{"mbps: 100", "share: 0.71", "caps[0].share", "0 (only what is spare) to 0.7"},
+		{"mbps: 100", "share: -0.1", "caps[0].share", "out of range"},
+		{"mbps: 100", "share: .nan", "caps[0].share", "out of range"},
+		{"mbps: 100", "mbps: -1, share: 0.5", "caps[0].mbps", "above 0"},
 		{"mbps: 100", "mbps: 0", "caps[0].mbps", "above 0"},
 		{"100}", "100}, {from: east, to: west, mbps: 5}", "caps[1]", "keep one"},
 	} {
@@ -167,4 +172,18 @@ func TestSitesKeepTheirIDsThroughEveryEdition(t *testing.T) {
 	}
 	renumbered := &Cluster{Name: "test", Sites: []Site{{ID: new(9), Name: "a", Relays: []Relay{{Addr: "a:1"}}}}}
 	wantError(t, Init(renumbered, dir), "always been site 0")
+}
+
+func TestAShareBecomesTheLinksPolicy(t *testing.T) {
+	for setting, want := range map[string]mesh.Policy{
+		"mbps: 8":             {Cap: 1e6},
+		"share: 0.3":          {Share: 0.3},
+		"share: 0":            {Share: mesh.SpareShare},
+		"mbps: 8, share: 0.7": {Cap: 1e6, Share: 0.7},
+	} {
+		c := must(parseCluster("cluster.yaml", []byte(strings.Replace(twoSites, "mbps: 100", setting, 1))))
+		if got, back := c.PoliciesFrom(0)[1], c.PoliciesFrom(1)[0]; got != want || back != (mesh.Policy{}) {
+			t.Errorf("%s gives %+v, and the other way %+v", setting, got, back)
+		}
+	}
 }

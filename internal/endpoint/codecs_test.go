@@ -21,7 +21,7 @@ import (
 // The first bytes of a collective's chunks, and the length of its header.
 const (
 	partialSum, result = 3, 4
-	collectiveHead     = 58
+	collectiveHead     = wire.MessageOverhead + 58
 )
 
 // summing is three sites that sum the same gradients in every step.
@@ -91,7 +91,7 @@ func TestABitFlippedInAHostAbortsTheStep(t *testing.T) {
 			t.Run(fmt.Sprint(c, where), func(t *testing.T) {
 				s, culprit := newSumming(t, collective.JobConfig{Codec: c}, where.kind, 6<<10), -1
 				s.tamper = func(p *wire.Packet) {
-					if p.Type == uint8(transport.TypeCollective) && p.Payload[0] == where.chunk && culprit < 0 {
+					if p.Type == uint8(transport.TypeCollective) && p.Payload[wire.MessageOverhead] == where.chunk && culprit < 0 {
 						culprit = slices.IndexFunc(s.sites, func(at *site) bool { return at.last[0].From == p.From || at.last[1].From == p.From })
 						p.Payload[len(p.Payload)/2] ^= 1
 					}
@@ -150,7 +150,7 @@ func TestAnAbortLeavesNoTraceInTheResidual(t *testing.T) {
 func (s *summing) travelled() float64 {
 	sent := 0
 	s.tamper = func(p *wire.Packet) {
-		if p.Type == uint8(transport.TypeCollective) && (p.Payload[0] == partialSum || p.Payload[0] == result) {
+		if p.Type == uint8(transport.TypeCollective) && (p.Payload[wire.MessageOverhead] == partialSum || p.Payload[wire.MessageOverhead] == result) {
 			sent += len(p.Payload) - collectiveHead
 		}
 	}

@@ -2,7 +2,6 @@ package endpoint_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"io"
 	"runtime"
 	"testing"
@@ -103,7 +102,8 @@ func TestAPeerThatBreaksStreamsAndNeverAcknowledgesCostsBoundedMemory(t *testing
 	const kindOpen, kindData = 1, 5
 	victim, id := o.sites[1], uint64(1)
 	message := func(kind byte, id, number uint64) []byte {
-		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kind}, id), number)
+		b, draft := wire.Newest.Begin(nil)
+		return draft.End(wire.AppendU64s(append(b, kind), id, number))
 	}
 	wantPlateau(t, o, func() {
 		for range 150000 {
@@ -137,7 +137,7 @@ func TestFetchingOneResultOverAndOverCostsBoundedMemory(t *testing.T) {
 	o.until(time.Second, "fetching", func() bool { done, err := fetch.Result(); return done && err == nil })
 	wantPlateau(t, o, func() {
 		for range 50 {
-			request[16]++ // the view, which means nothing in a request
+			request[wire.MessageOverhead+16]++ // the view, which means nothing in a request
 			o.forge(0, 1, transport.TypeCollective, request)
 		}
 	})

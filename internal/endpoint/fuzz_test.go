@@ -35,7 +35,7 @@ func tampering(script []byte, chosen func(transport.Type) bool) func(*wire.Packe
 
 func addScripts(f *testing.F) {
 	f.Add([]byte{})
-	for _, at := range []byte{0, 8, 16, 24, 33, 34, 44, 48, 56, 57, 60, 255} {
+	for _, at := range []byte{0, 1, 2, 3, 8, 11, 19, 27, 36, 37, 47, 51, 59, 60, 63, 255} {
 		f.Add([]byte{2, at, 1, 3, at, 2, 9, at, 0x80})
 	}
 }
@@ -145,7 +145,7 @@ func FuzzFromRelay(f *testing.F) {
 	row.Work.AddJob(mesh.JobWork{Sites: 0b111, Outstanding: 1 << 20})
 	f.Add(wire.With(wire.Header{Kind: wire.KindView}, wire.AppendView(nil, wire.View{Probes: make([]uint8, 3), Table: mesh.Table{row, row, row}})).B,
 		wire.With(wire.Header{Kind: wire.KindPlan}, wire.AppendPlan(nil, treePlan(1e6), 0)).B)
-	f.Add(wire.Status{{}, {Up: true}, {}}.Frame().B, wire.With(wire.Header{Kind: wire.KindBounce, Route: []mesh.Site{1, 0}}, make([]byte, 8)).B)
+	f.Add(wire.Status{{}, {Up: true}, {}}.Frame(wire.Newest).B, wire.With(wire.Header{Kind: wire.KindBounce, Route: []mesh.Site{1, 0}}, make([]byte, 8)).B)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		o := newOverlay(t, 3)
 		operate(o, func() {

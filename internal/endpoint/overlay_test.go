@@ -36,6 +36,8 @@ type site struct {
 	last   map[mesh.Site]wire.Packet // sent to each other site
 }
 
+func (*site) Protocol() wire.Protocol { return wire.Newest }
+
 func (s *site) Send(f *wire.Frame) bool {
 	s.outbox = append(s.outbox, f)
 	return true
@@ -86,7 +88,7 @@ func (o *overlay) step() {
 		sent.Release()
 	}
 	for _, s := range o.sites {
-		if s.FromRelay(o.now, 0, s.status.Frame()); !o.now.Before(s.Deadline()) {
+		if s.FromRelay(o.now, 0, s.status.Frame(wire.Newest)); !o.now.Before(s.Deadline()) {
 			s.Tick(o.now)
 		}
 	}

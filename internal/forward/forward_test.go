@@ -29,8 +29,8 @@ func TestAllows(t *testing.T) {
 }
 
 func FuzzText(f *testing.F) {
-	f.Add([]byte("\x02\x09store:443GET /"))
-	f.Add([]byte("\x02\xffshort"))
+	f.Add([]byte("\x00\x0b\x01\x09store:443GET /"))
+	f.Add([]byte("\x00\x07\x01\xffshort"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := bytes.NewReader(data)
 		text, err := readText(r)
@@ -39,7 +39,9 @@ func FuzzText(f *testing.F) {
 		}
 		var again bytes.Buffer
 		writeText(&again, text)
-		if consumed := data[:len(data)-r.Len()]; !bytes.Equal(again.Bytes(), consumed) {
+		// A newer protocol's message may go on after the text.
+		consumed, size := data[:len(data)-r.Len()], int(data[0])<<8|int(data[1])
+		if len(consumed) != 2+size || !bytes.HasPrefix(consumed[3:], again.Bytes()[3:]) {
 			t.Errorf("read %q from %q", text, consumed)
 		}
 	})

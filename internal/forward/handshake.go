@@ -1,18 +1,17 @@
 package forward
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io"
+
+	"github.com/braid-net/braid/internal/wire"
 )
 
-// Before any data, each side sends one text: a version byte, a length byte, and
-// that many bytes. The near side's is the destination. The far side's is its
-// reason to refuse, or empty once it has connected.
-const (
-	version = 2
-	maxText = 255
-)
+// Before any data, each side sends a message of package wire with one text. The near
+// side's is the destination. The far side's is its reason to refuse, or empty once it has connected.
+// maxMessage leaves room for what later protocols add.
+const maxMessage = 1 << 10
 
 func ask(stream io.ReadWriter, destination string) error {
 	if err := writeText(stream, destination); err != nil {
@@ -26,20 +25,15 @@ func ask(stream io.ReadWriter, destination string) error {
 }
 
 func writeText(w io.Writer, text string) error {
-	text = text[:min(len(text), maxText)]
-	_, err := w.Write(append([]byte{version, byte(len(text))}, text...))
+	b, draft := wire.Newest.Begin(nil)
+	_, err := w.Write(draft.End(wire.AppendText(b, text)))
 	return err
 }
 
-func readText(r io.Reader) (string, error) {
-	var header [2]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return "", err
-	}
-	if header[0] != version {
-		return "", fmt.Errorf("the other host speaks forwarding version %d, and this one %d", header[0], version)
-	}
-	text := make([]byte, header[1])
-	_, err := io.ReadFull(r, text)
-	return string(text), err
+func readText(from io.Reader) (string, error) {
+	r, err := wire.ReadMessage(from, maxMessage)
+	outside := r.Enter()
+	text := string(r.Bytes(int(r.U8())))
+	r.Leave(outside)
+	return text, cmp.Or(err, r.Err())
 }

@@ -49,6 +49,9 @@ func NewPort(conn *secure.Conn) *Port {
 	return &Port{conn: conn, wake: drive.NewSignal()}
 }
 
+// Protocol implements uplink.Port.
+func (p *Port) Protocol() wire.Protocol { return p.conn.Protocol }
+
 // Send implements uplink.Port.
 func (p *Port) Send(f *wire.Frame) bool {
 	p.mu.Lock()

@@ -93,12 +93,13 @@ func (w *Work) Add(other Work) {
 	}
 	w.Lags = MergeLags(w.Lags, other.Lags...)
 	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
+	w.Builds = MergeBuilds(w.Builds, other.Builds)
 }
 
 // AtRest returns w without its bytes. They are soon out of date, but the rest must
 // last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
 func (w Work) AtRest() Work {
-	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision}
+	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds}
 	for _, j := range w.Jobs {
 		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites})
 	}

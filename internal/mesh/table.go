@@ -44,6 +44,14 @@ type Link struct {
 // Shared reports whether other tenants fill the link, so that Capacity is Braid's share of it.
 func (l Link) Shared() bool { return l.Whole > 0 }
 
+// Share returns the part of the link that Braid gets when it pushes.
+func (l Link) Share() float64 {
+	if !l.Shared() {
+		return 1
+	}
+	return min(l.Capacity/l.Whole, 1)
+}
+
 // Policy is what the operator allows Braid on one link. The zero value is the default.
 type Policy struct {
 	Cap   float64 // in bytes a second; 0 for none
@@ -68,7 +76,8 @@ type Work struct {
 
 	// Diagnoses go with the work because both are gathered from every node into the site's row.
 	Diagnoses []Diagnosis
-	Revision  uint32 // likewise: the newest cluster file that any of them has
+	Revision  uint32  // likewise: the newest cluster file that any of them has
+	Builds    []Build // and what each of them runs
 }
 
 // Backlog is the work bound for one site.

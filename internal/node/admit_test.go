@@ -120,7 +120,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 
 func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
 	load, log := issue(t), make(logLines, 1)
-	const future = wire.Version + 1
+	const future = byte(wire.Newest) + 1
 	far := load("relay-b-0")
 
 	conn, err := tls.Dial("tcp", runGateway(t, load("relay-a-0"), log), far.Credentials.Client(gateway))
@@ -131,7 +131,7 @@ func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if answer, _ := io.ReadAll(conn); string(answer) != string([]byte{wire.OldestVersion, wire.Version}) {
+	if answer, _ := io.ReadAll(conn); string(answer) != string([]byte{byte(wire.Oldest), byte(wire.Newest)}) {
 		t.Errorf("the relay answered %v", answer)
 	}
 	if line := <-log; !strings.Contains(line, "relay-b-0 speaks wire protocol") || !strings.Contains(line, "upgrade") {

@@ -22,8 +22,27 @@ import (
 )
 
 // Both ends of the connection that pairs two relays. The one that is called
-// answers with the lane's ID and whether it is secluded, and after that sends
-// one byte whenever the latter changes.
+// sends a greeting, and another whenever that changes.
+type greeting struct {
+	laneID   uint32
+	secluded bool
+}
+
+// maxGreeting leaves room for what later protocols add.
+const maxGreeting = 1 << 10
+
+func (g greeting) encode(p wire.Protocol) []byte {
+	b, draft := p.Begin(nil)
+	return draft.End(wire.AppendBool(binary.BigEndian.AppendUint32(b, g.laneID), g.secluded))
+}
+
+func readGreeting(from io.Reader) (greeting, error) {
+	r, err := wire.ReadMessage(from, maxGreeting)
+	outside := r.Enter()
+	g := greeting{r.U32() & udp.MaxLaneID, r.Bool()}
+	r.Leave(outside)
+	return g, cmp.Or(err, r.Err())
+}
 
 // call is a partner.Call on a real connection.
 type call struct {
@@ -41,13 +60,13 @@ type call struct {
 // run passes on what the far relay says, until it dies or drains.
 func (c *call) run() {
 	defer c.tell(news{call: c, ended: true})
-	secluded, err := c.greet()
+	heard, err := c.greet()
 	if err != nil {
 		return
 	}
 	defer c.conn.Guard(c.ctx, c.relay.node.Credentials)()
-	for ; err == nil; secluded, err = c.conn.ReadByte() {
-		c.tell(news{call: c, secluded: secluded != 0})
+	for ; err == nil; heard, err = readGreeting(c.conn) {
+		c.tell(news{call: c, secluded: heard.secluded})
 	}
 }
 
@@ -67,21 +86,22 @@ func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, 
 	return conn, err
 }
 
-func (c *call) greet() (secluded byte, err error) {
+func (c *call) greet() (greeting, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, secure.HandshakeTime)
 	defer cancel()
 	conn, err := c.dial(ctx, secure.Pair)
 	if err != nil {
-		return 0, err
+		return greeting{}, err
 	}
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	var answer [5]byte
-	if _, err := io.ReadFull(conn, answer[:]); !keep() || err != nil {
+	first, err := readGreeting(conn)
+	kept := keep()
+	if !kept || err != nil {
 		conn.Close()
-		return 0, cmp.Or(err, ctx.Err())
+		return greeting{}, cmp.Or(err, ctx.Err())
 	}
-	c.conn, c.laneID = conn, binary.BigEndian.Uint32(answer[:])&udp.MaxLaneID
-	return answer[4], nil
+	c.conn, c.laneID = conn, first.laneID
+	return first, nil
 }
 
 // answerCall is the far end of a call, until the caller goes.
@@ -92,12 +112,11 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 		gone <- err
 	}()
 	var greeter partner.Greeter
-	prefix := binary.BigEndian.AppendUint32(nil, laneID)
-	for ; ; prefix = nil {
+	for {
 		var secluded bool
 		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
 		if greeter.MustTell(secluded) {
-			if _, err := conn.Write(wire.AppendBool(prefix, secluded)); err != nil {
+			if _, err := conn.Write(greeting{laneID, secluded}.encode(conn.Protocol)); err != nil {
 				conn.Close()
 			}
 		}
@@ -141,7 +160,7 @@ func (c *call) newLane() (lane.Lane, error) {
 	var preferred *udp.Lane
 	fallback, err := lane.NewFallback(c.pairing, func(source lane.Source) (_ lane.Lane, err error) {
 		addr := c.conn.Socket().RemoteAddr().(*net.TCPAddr)
-		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.laneID, laneKeys(c.conn), source)
+		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.laneID, c.conn.Protocol, laneKeys(c.conn), source)
 		return preferred, err
 	}, overTCP)
 	if err != nil {

@@ -230,7 +230,7 @@ func (r *Relay) serve(conn *secure.Conn) error {
 		return tcp.Serve(conn, deliver)
 	}
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
-	id, remove := r.packets.Add(laneKeys(conn), deliver)
+	id, remove := r.packets.Add(conn.Protocol, laneKeys(conn), deliver)
 	defer remove()
 	defer r.followMishaps(from, id)()
 	return r.answerCall(conn, id)

@@ -180,7 +180,7 @@ func (r *Relay) tell(now time.Time, c *Client) {
 	if c.gone {
 		return
 	}
-	if h := &r.health; c.edition != h.edition && send(c, wire.With(wire.Header{Kind: wire.KindAccused}, h.accused)) {
+	if h := &r.health; c.edition != h.edition && send(c, wire.Accused(c.port.Protocol(), h.accused)) {
 		c.edition = h.edition
 	}
 	for to, o := range r.outlets {
@@ -188,7 +188,7 @@ func (r *Relay) tell(now time.Time, c *Client) {
 		r.status[to].Released = c.accounts[to].released
 		c.accounts[to].untold = 0
 	}
-	c.told, c.owed = now, !send(c, r.status.Frame())
+	c.told, c.owed = now, !send(c, r.status.Frame(c.port.Protocol()))
 }
 
 // send gives f, which may be nil, to a client if it has room.

@@ -122,12 +122,14 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 		r.sendPlan(now, c)
 		r.site.urgent = true
 	}
+	builds := work.Builds
 	switch c.role { // only hosts have work, and a watcher reports only to be sent tables
 	case Controller:
 		work = mesh.Work{Diagnoses: work.Diagnoses, Revision: work.Revision}
 	case Watcher:
 		work = mesh.Work{}
 	}
+	work.Builds = c.claim(builds)
 	if !work.SameJobs(c.work) {
 		r.hurry(now)
 	}
@@ -141,6 +143,18 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 		r.tickBy(now)
 	}
 	return nil
+}
+
+// claim puts a client's name to the build that it reports. A watcher is no node.
+func (c *Client) claim(reported []mesh.Build) []mesh.Build {
+	if len(reported) == 0 || c.role == Watcher {
+		return nil
+	}
+	build := mesh.Build{Release: reported[0].Release, Protocol: reported[0].Protocol, Controller: c.role == Controller}
+	if c.role == Host {
+		build.Hosts.Add(c.id)
+	}
+	return []mesh.Build{build}
 }
 
 // hurry makes the next report or view go out at once.
@@ -260,6 +274,8 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 		}
 	}
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
+	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
+	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))
 	for _, c := range r.clients {
 		if now.Sub(c.workAt) < workLife {
 			row.Work.Add(c.work)

@@ -12,7 +12,7 @@ import (
 func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 	r := newRig(t)
 	report := func(c *Client) {
-		r.FromClient(r.now, c, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, mesh.NewWork(sites))))
+		r.FromClient(r.now, c, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, wire.Newest, mesh.NewWork(sites))))
 	}
 	named := func() bool {
 		return slices.ContainsFunc(r.Findings.Standing(r.now), func(d mesh.Diagnosis) bool { return d.Code == diagnosis.HostTaken })

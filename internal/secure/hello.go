@@ -12,7 +12,7 @@ import (
 	"github.com/braid-net/braid/internal/wire"
 )
 
-// hello is what each end says after its versions. Its size comes first (2).
+// hello is what each end says after its protocols: a message, and then one of padding.
 type hello struct {
 	revision uint32
 	sites    mesh.Numbering
@@ -55,32 +55,30 @@ func helloOf(c *config.Cluster) hello { return hello{revision: c.Revision, sites
 // append pads the hello to a whole segment of the connection. So a handshake
 // proves that large packets cross both ways, before anything depends on them.
 func (h hello) append(b []byte, segment int) []byte {
-	body := binary.BigEndian.AppendUint32(nil, h.revision)
+	b, draft := wire.Newest.Begin(b)
+	b = binary.BigEndian.AppendUint32(b, h.revision)
 	for _, name := range h.sites {
-		body = wire.AppendText(body, name)
+		b = wire.AppendText(b, name)
 	}
-	body = mesh.Pad(wire.AppendText(body, h.refusal), min(segment, maxHello))
-	return append(binary.BigEndian.AppendUint16(b, uint16(len(body))), body...)
+	b, padding := wire.Newest.Begin(draft.End(wire.AppendText(b, h.refusal)))
+	return padding.End(mesh.Pad(b, min(segment, maxHello)))
 }
 
 func readHello(from io.Reader) (h hello, err error) {
-	var size uint16
-	if err := binary.Read(from, binary.BigEndian, &size); err != nil {
+	r, err := wire.ReadMessage(from, maxHello)
+	if err != nil {
 		return h, err
 	}
-	if size > maxHello {
-		return h, wire.ErrMalformed
-	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(from, body); err != nil {
+	if _, err := wire.ReadMessage(from, maxHello); err != nil {
 		return h, err
 	}
-	r := wire.NewReader(body)
+	outside := r.Enter()
 	h.revision = r.U32()
 	for id := range h.sites {
 		h.sites[id] = r.Text()
 	}
 	h.refusal = r.Text()
+	r.Leave(outside)
 	return h, r.Err()
 }
 
@@ -98,7 +96,7 @@ func (h hello) contradiction(peer pki.Identity, theirs hello) error {
 // greet is the client's half of the exchange.
 func (c *Conn) greet(node *config.Node) error {
 	ours := helloOf(node.Latest())
-	if _, err := c.tls.Write(ours.append([]byte{wire.OldestVersion, wire.Version, byte(c.Purpose)}, segmentOf(c.Socket()))); err != nil {
+	if _, err := c.tls.Write(ours.append([]byte{byte(wire.Oldest), byte(wire.Newest), byte(c.Purpose)}, segmentOf(c.Socket()))); err != nil {
 		return err
 	}
 	var versions [2]byte
@@ -136,7 +134,7 @@ func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error
 		return err
 	}
 	c.Purpose = Purpose(start[2])
-	versions := []byte{wire.OldestVersion, wire.Version}
+	versions := []byte{byte(wire.Oldest), byte(wire.Newest)}
 	if mismatch := c.agree(start[0], start[1]); mismatch != nil {
 		_, _ = c.tls.Write(versions) // the mismatch is the better error
 		return mismatch

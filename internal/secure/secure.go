@@ -49,13 +49,15 @@ type VersionError struct {
 
 func (e *VersionError) Error() string {
 	return fmt.Sprintf("%v speaks wire protocol %d to %d and this node %d to %d: upgrade the older, one release at a time",
-		e.Peer, e.Least, e.Most, wire.OldestVersion, wire.Version)
+		e.Peer, e.Least, e.Most, wire.Oldest, wire.Newest)
 }
 
 // Conn is an open connection. One goroutine may read it while another writes.
 type Conn struct {
 	Peer    pki.Identity
 	Purpose Purpose
+	// Protocol is the newest that both ends speak.
+	Protocol wire.Protocol
 	// Narrowed is the limit on segments, if the first choice of one hung.
 	Narrowed int
 
@@ -100,9 +102,11 @@ func (c *Conn) handshake(ctx context.Context, exchange func() error) error {
 }
 
 func (c *Conn) agree(least, most uint8) error {
-	if least > wire.Version || most < wire.OldestVersion {
+	p, ok := wire.Agree(wire.Protocol(least), wire.Protocol(most))
+	if !ok {
 		return &VersionError{c.Peer, least, most}
 	}
+	c.Protocol = p
 	return nil
 }
 

@@ -53,6 +53,8 @@ func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 	return p
 }
 
+func (*pipe) Protocol() wire.Protocol { return wire.Newest }
+
 // Send implements uplink.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
 	w := p.from.world

@@ -10,7 +10,6 @@
 package stream
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -40,7 +39,7 @@ const (
 	kindReset
 	kindResume // the reader has caught up, so the chunks that were refused are worth sending again
 
-	headSize = 17
+	headSize = wire.MessageOverhead + 17
 )
 
 const (
@@ -153,12 +152,13 @@ func (m *Mux) add(now time.Time, peer mesh.Host, port uint16) *Stream {
 	return s
 }
 
-func head(b []byte, kind byte, id, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, kind), id), number)
+func (m *Mux) head(b []byte, to mesh.Host, kind byte, id, number uint64) []byte {
+	b, draft := m.transport.Protocol(to).Begin(b)
+	return draft.End(wire.AppendU64s(append(b, kind), id, number))
 }
 
 func (m *Mux) control(now time.Time, to mesh.Host, kind byte, id, number uint64) *transport.Message {
-	msg := &transport.Message{To: to, Type: transport.TypeStream, Head: head(make([]byte, 0, headSize), kind, id, number)}
+	msg := &transport.Message{To: to, Type: transport.TypeStream, Head: m.head(make([]byte, 0, headSize), to, kind, id, number)}
 	m.transport.Send(now, msg)
 	return msg
 }
@@ -166,13 +166,15 @@ func (m *Mux) control(now time.Time, to mesh.Host, kind byte, id, number uint64)
 // turnAway answers a message that belongs to no stream. The answer keeps no
 // state here, so that a flood of such messages costs no memory.
 func (m *Mux) turnAway(now time.Time, to mesh.Host, kind byte, id uint64) {
-	m.transport.Post(now, to, transport.TypeStream, head(nil, kind, id, 0), nil)
+	m.transport.Post(now, to, transport.TypeStream, m.head(nil, to, kind, id, 0), nil)
 }
 
 // Deliver implements transport.Handler.
 func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) transport.Verdict {
 	r := wire.NewReader(payload)
+	outside := r.Enter()
 	kind, id, number := r.U8(), r.U64(), r.U64()
+	r.Leave(outside)
 	if r.Err() != nil || kind < kindOpen || kind > kindResume {
 		return transport.Invalid
 	}

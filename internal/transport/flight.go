@@ -89,7 +89,14 @@ func (t *Transport) land(f *flight) bool {
 }
 
 func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
-	for r := wire.NewReader(payload); r.Len() >= ackSize; {
+	r := wire.NewReader(payload)
+	outside := r.Enter()
+	count := int(r.U8())
+	r.Leave(outside)
+	if r.Err() != nil || r.Len() < count*ackSize {
+		return Invalid
+	}
+	for range count {
 		number, wait, refused := r.U64(), r.Duration(), r.Bool()
 		f := t.flights[number]
 		if f == nil || f.message.peer != p {
@@ -118,9 +125,9 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 
 // bounced hears that a relay gave up on a flight.
 func (t *Transport) bounced(now time.Time, body []byte) {
-	r := wire.NewReader(body)
-	f := t.flights[r.U64()]
-	if f == nil || f.landed {
+	number, err := wire.DecodeBounce(body)
+	f := t.flights[number]
+	if err != nil || f == nil || f.landed {
 		return
 	}
 	f.path.congested(now)

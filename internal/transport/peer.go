@@ -34,7 +34,8 @@ type peer struct {
 	incarnation uint64 // 0 until known
 	epoch       uint32 // counts its restarts
 	challenge   uint64
-	confirmed   bool // it knows our incarnation too
+	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
+	confirmed   bool          // it knows our incarnation too
 	stalled     bool
 	heard       time.Time
 	greeted     time.Time
@@ -51,11 +52,14 @@ func (p *peer) ready() bool { return p.confirmed && !p.stalled }
 func (t *Transport) peer(h mesh.Host) *peer {
 	p := t.peers[h]
 	if p == nil {
-		p = &peer{host: h, challenge: t.cfg.Rand.Uint64() | 1}
+		p = &peer{host: h, protocol: wire.Oldest, challenge: t.cfg.Rand.Uint64() | 1}
 		t.peers[h] = p
 	}
 	return p
 }
+
+// Protocol returns the one to write in for a host.
+func (t *Transport) Protocol(h mesh.Host) wire.Protocol { return t.peer(h).protocol }
 
 // Watch opens a session with a host ahead of need, and makes sure that its
 // restart is noticed even if nothing is sent.
@@ -88,18 +92,23 @@ func (t *Transport) greet(now time.Time, p *peer) {
 }
 
 func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
-	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.challenge), echo)
-	t.post(now, p, typeHello, wire.AppendBool(b, ask), nil)
+	b, draft := wire.Newest.Begin(nil)
+	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
+	t.post(now, p, typeHello, draft.End(append(b, byte(wire.Oldest), byte(wire.Newest))), nil)
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	r := wire.NewReader(pkt.Payload)
+	outside := r.Enter()
 	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
-	if r.Err() != nil {
+	protocol, agreed := wire.Agree(wire.Protocol(r.U8()), wire.Protocol(r.U8()))
+	r.Leave(outside)
+	if r.Err() != nil || !agreed {
 		return Invalid
 	}
 	adopted := echo == p.challenge && pkt.From != p.incarnation
 	if adopted {
+		p.protocol = protocol
 		t.adopt(now, p, pkt.From)
 	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
@@ -167,7 +176,9 @@ func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time
 
 func (t *Transport) sendAcks(now time.Time, p *peer) {
 	if len(p.acks) > 0 {
-		t.post(now, p, typeAck, p.acks, nil)
+		var room [wire.MessageOverhead + 1]byte
+		head, draft := p.protocol.Begin(room[:0])
+		t.post(now, p, typeAck, draft.End(append(head, byte(len(p.acks)/ackSize))), p.acks)
 		p.acks = p.acks[:0]
 	}
 }

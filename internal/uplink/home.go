@@ -111,7 +111,8 @@ func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 	c.home, c.reported, c.busy = home, now, busy
 	w := work()
 	w.Diagnoses, w.Revision = c.Findings.Standing(now), c.Revision
-	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, w)))
+	w.Builds = []mesh.Build{wire.OwnBuild()}
+	home.Send(now, wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, home.protocol, w)))
 }
 
 // Diagnoses returns what the client has found wrong, and what its site says of it.

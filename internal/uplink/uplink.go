@@ -33,6 +33,8 @@ type Port interface {
 	// Send queues f and keeps it, or returns false if the queue is full.
 	// It never blocks and never calls back.
 	Send(f *wire.Frame) bool
+	// Protocol returns the one that the two ends have agreed on.
+	Protocol() wire.Protocol
 }
 
 // Window returns the bytes of one class that one client may have queued at a
@@ -43,13 +45,14 @@ func Window(l wire.LaneStatus) int {
 
 // Relay is one relay as its client sees it.
 type Relay struct {
-	ID     uint8
-	port   Port // nil while not connected
-	alive  bool
-	heard  time.Time
-	asked  time.Time // of the oldest frame sent since heard; zero if none
-	status wire.Status
-	sent   [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
+	ID       uint8
+	port     Port          // nil while not connected
+	protocol wire.Protocol // of its last port
+	alive    bool
+	heard    time.Time
+	asked    time.Time // of the oldest frame sent since heard; zero if none
+	status   wire.Status
+	sent     [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
 
 	accuses []uint8
 	sick    bool
@@ -167,6 +170,9 @@ func (s *Set) Changes() uint64 { return s.changes }
 func (s *Set) Attach(id uint8, port Port) {
 	if r := s.Relay(id); r != nil {
 		r.port, r.asked = port, time.Time{}
+		if port != nil {
+			r.protocol = port.Protocol()
+		}
 		clear(r.status)
 		clear(r.sent)
 		s.SetAccused(r, nil)
@@ -191,7 +197,9 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 	r.heard, r.asked = now, time.Time{}
 	s.setAlive(r, true)
 	if f.Kind() == wire.KindAccused {
-		s.SetAccused(r, f.Body()[:min(len(f.Body()), mesh.MaxRelays)])
+		accused, err := wire.DecodeAccused(f.Body())
+		s.SetAccused(r, accused[:min(len(accused), mesh.MaxRelays)])
+		return err
 	}
 	if f.Kind() != wire.KindStatus {
 		return nil

@@ -32,13 +32,14 @@ type Snapshot struct {
 
 // Site is one site. Unless it is reachable, nothing is known of its nodes.
 type Site struct {
-	Name         string `json:"name"`
-	Reachable    bool   `json:"reachable"`
-	Relays       []int  `json:"relays"`
-	RelaysDown   []int  `json:"relays_down"`
-	Hosts        int    `json:"hosts"`
-	HostsUp      int    `json:"hosts_up"`
-	BacklogBytes uint64 `json:"backlog_bytes"`
+	Name         string  `json:"name"`
+	Reachable    bool    `json:"reachable"`
+	Relays       []int   `json:"relays"`
+	RelaysDown   []int   `json:"relays_down"`
+	Hosts        int     `json:"hosts"`
+	HostsUp      int     `json:"hosts_up"`
+	BacklogBytes uint64  `json:"backlog_bytes"`
+	Builds       []Build `json:"builds"`
 }
 
 // Link is one direction of a trunk. Links that have never worked are left out.
@@ -53,6 +54,8 @@ type Link struct {
 	RTTMs        float64 `json:"rtt_ms"`
 	WaitMs       float64 `json:"wait_ms"`
 	LossPct      float64 `json:"loss_pct"`
+	Shared       bool    `json:"shared"` // other tenants fill it, and the capacity is only Braid's part
+	Share        float64 `json:"share"`  // that part; 1 if it is not shared
 }
 
 // Route is how one site pair's streams and rings are split.
@@ -65,10 +68,18 @@ type Route struct {
 
 // Path is one way through the network.
 type Path struct {
-	Sites        []string `json:"sites"` // both ends included
-	Share        float64  `json:"share"`
-	RTTMs        float64  `json:"rtt_ms"`
-	CapacityMbps float64  `json:"capacity_mbps"` // of its narrowest link
+	Sites        []string     `json:"sites"` // both ends included
+	Share        float64      `json:"share"`
+	RTTMs        float64      `json:"rtt_ms"`
+	CapacityMbps float64      `json:"capacity_mbps"` // of its narrowest link
+	Shared       []SharedLink `json:"shared,omitempty"`
+}
+
+// SharedLink is a link that other tenants fill, and Braid's share of it.
+type SharedLink struct {
+	From  string  `json:"from"`
+	To    string  `json:"to"`
+	Share float64 `json:"share"`
 }
 
 // Tree is the way of one share of an all-reduce. Edges are from and to.
@@ -90,7 +101,8 @@ func (s Sight) Snapshot() Snapshot {
 		snap.Sites = append(snap.Sites, s.site(from))
 		for to := range s.Cluster.AllSites() {
 			if l := s.Table[from].Links[to]; s.known(from, to) {
-				link := Link{From: s.name(from), To: s.name(to), Up: s.up(from, to), CapacityMbps: mbps(l.Capacity), RTTMs: milliseconds(l.RTT)}
+				link := Link{From: s.name(from), To: s.name(to), Up: s.up(from, to), CapacityMbps: mbps(l.Capacity), RTTMs: milliseconds(l.RTT),
+					Shared: l.Shared(), Share: l.Share()}
 				if link.Up {
 					link.Full, link.Lanes, link.RateMbps, link.WaitMs, link.LossPct = l.Full, int(l.Width), mbps(l.Rate), milliseconds(l.Wait), 100*l.Loss
 				}
@@ -117,6 +129,7 @@ func (s Sight) site(id mesh.Site) Site {
 	if !site.Reachable {
 		return site
 	}
+	site.Builds = buildsOf(s.Table[id])
 	for host := range uint16(listed.Hosts) {
 		if s.Table[id].Hosts.Has(host) {
 			site.HostsUp++
@@ -164,6 +177,9 @@ func (s Sight) path(sites []mesh.Site, share float64) (path Path, works bool) {
 		l := s.Table[sites[i]].Links[to]
 		if path.RTTMs += milliseconds(l.RTT); i == 0 || mbps(l.Capacity) < path.CapacityMbps {
 			path.CapacityMbps = mbps(l.Capacity)
+		}
+		if l.Shared() {
+			path.Shared = append(path.Shared, SharedLink{s.name(sites[i]), s.name(to), l.Share()})
 		}
 		works = works && s.up(sites[i], to)
 	}

@@ -22,36 +22,54 @@ type Vitals struct {
 	Rate  float64       // bytes a second that it forwards
 }
 
-const checkupSize = 16
+const checkupSize = MessageOverhead + 14
 
 func (c Checkup) append(b []byte) []byte {
+	b, draft := Newest.Begin(b)
 	b = AppendBool(AppendBool(binary.BigEndian.AppendUint32(b, c.Round), c.Last), c.Answer)
-	return AppendAmount(AppendAmount(AppendDuration(b, c.Vitals.Stall), c.Vitals.Loss), c.Vitals.Rate)
+	return draft.End(AppendAmount(AppendAmount(AppendDuration(b, c.Vitals.Stall), c.Vitals.Loss), c.Vitals.Rate))
 }
 
 // Frame encodes the checkup, followed by padding zeros.
 func (c Checkup) Frame(padding int) *Frame {
 	f := New(Header{Kind: KindCheckup}, checkupSize+padding)
 	f.B = c.append(f.B)
-	end := len(f.B)
-	f.B = f.B[:end+padding]
-	clear(f.B[end:]) // the buffer has held someone's data
+	f.B = append(f.B, make([]byte, padding)...)
 	return f
 }
 
 // Answered returns the answer to the checkup that came in f.
 func (c Checkup) Answered(f *Frame, v Vitals) *Frame {
 	c.Answer, c.Vitals = true, v
-	return c.Frame(min(len(f.Body())-checkupSize, ChunkSize))
+	r := NewReader(f.Body())
+	r.Bytes(int(r.U16()))
+	return c.Frame(min(r.Len(), ChunkSize))
 }
 
 // DecodeCheckup ignores the padding.
 func DecodeCheckup(body []byte) (Checkup, error) {
 	r := NewReader(body)
+	outside := r.Enter()
 	c := Checkup{Round: r.U32(), Last: r.Bool(), Answer: r.Bool(),
 		Vitals: Vitals{Stall: r.Duration(), Loss: min(r.Amount(), 1), Rate: r.Amount()}}
-	r.Rest()
+	r.Leave(outside)
 	return c, r.Err()
+}
+
+// Accused returns the frame in which a relay names the siblings that it finds ill.
+func Accused(p Protocol, relays []uint8) *Frame {
+	b, draft := p.Begin(nil)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(relays))), relays...)
+	return With(Header{Kind: KindAccused}, draft.End(b))
+}
+
+// DecodeAccused returns a list that aliases body.
+func DecodeAccused(body []byte) ([]uint8, error) {
+	r := NewReader(body)
+	outside := r.Enter()
+	relays := r.Bytes(int(r.U16()))
+	r.Leave(outside)
+	return relays, r.Err()
 }
 
 func appendLags(b []byte, lags []mesh.Lag) []byte {

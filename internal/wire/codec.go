@@ -11,9 +11,10 @@ import (
 // Reader decodes fields in order. After the first bad field every read gives
 // zero, so a decoder checks Err once, at its end.
 type Reader struct {
-	rest    []byte
-	bad     bool
-	damaged bool // what was bad was a seal
+	rest     []byte
+	protocol Protocol // of the message that it is in
+	bad      bool
+	damaged  bool // what was bad was a seal
 }
 
 // NewReader returns a reader that borrows b.
@@ -43,6 +44,26 @@ func (r *Reader) U32() uint32 { return binary.BigEndian.Uint32(r.take(4)) }
 // U64 reads eight bytes.
 func (r *Reader) U64() uint64 { return binary.BigEndian.Uint64(r.take(8)) }
 
+// Number reads what AppendNumbers wrote, which must not be above limit.
+func (r *Reader) Number(limit uint64) uint64 {
+	v, size := binary.Uvarint(r.rest)
+	r.Require(size > 0 && v <= limit)
+	if r.bad {
+		return 0
+	}
+	r.take(size)
+	return v
+}
+
+// Bytes returns the next n bytes, without copying; none if there are not so many.
+func (r *Reader) Bytes(n int) []byte {
+	b := r.take(n)
+	if r.bad {
+		return nil
+	}
+	return b
+}
+
 // Bool reads one byte.
 func (r *Reader) Bool() bool { return r.U8() != 0 }
 
@@ -51,7 +72,7 @@ func (r *Reader) Duration() time.Duration { return time.Duration(r.U16()) * wait
 
 // Amount reads what AppendAmount wrote: always finite, and never negative.
 func (r *Reader) Amount() float64 {
-	v := float64(math.Float32frombits(r.U32()))
+	v := float64(math.Float32frombits(uint32(r.U16())<<16 | uint32(r.U8())<<8))
 	r.Require(v >= 0 && v <= maxAmount)
 	if r.bad {
 		return 0
@@ -98,7 +119,6 @@ func (r *Reader) Rest() []byte {
 func (r *Reader) Require(ok bool) { r.bad = r.bad || !ok }
 
 // Err returns ErrCheck if a seal was bad, and ErrMalformed if a field was.
-// Bytes left over are allowed, so that a later version can add fields.
 func (r *Reader) Err() error {
 	if r.damaged {
 		return ErrCheck
@@ -124,18 +144,36 @@ func list[T any](r *Reader, n int, item func() T) []T {
 // maxAmount keeps sums of amounts far from overflowing a uint64.
 const maxAmount = 1 << 50
 
-// AppendAmount appends a rate or a size, to the precision of a float32.
+// AppendAmount appends a rate or a size, as a float32 rounded to its first three bytes.
+// That is exact up to 65,536, and with a fourth byte the largest view would not fit a frame.
 func AppendAmount[T float64 | uint64](b []byte, amount T) []byte {
 	v := float64(amount)
 	if !(v > 0) {
 		v = 0
 	}
-	return binary.BigEndian.AppendUint32(b, math.Float32bits(float32(min(v, maxAmount))))
+	bits := math.Float32bits(float32(min(v, maxAmount))) + 1<<7
+	return append(b, byte(bits>>24), byte(bits>>16), byte(bits>>8))
 }
 
 // AppendDuration appends d in tenths of a millisecond, up to 6.5 s.
 func AppendDuration(b []byte, d time.Duration) []byte {
 	return binary.BigEndian.AppendUint16(b, uint16(min(max(d/waitUnit, 0), math.MaxUint16)))
+}
+
+// AppendNumbers appends each in as few bytes as it needs, seven bits to a byte, lowest first.
+func AppendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// AppendU64s appends each in eight bytes.
+func AppendU64s(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = binary.BigEndian.AppendUint64(b, v)
+	}
+	return b
 }
 
 // AppendBool appends one byte.

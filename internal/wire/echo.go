@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/braid-net/braid/internal/mesh"
@@ -9,13 +8,20 @@ import (
 
 // Echo returns a frame that the route's last site answers, along the same sites.
 func Echo(route []mesh.Site, number uint64) *Frame {
-	return With(Header{Kind: KindEcho, Route: route}, binary.BigEndian.AppendUint64([]byte{0}, number))
+	return echo(route, number, false)
+}
+
+func echo(route []mesh.Site, number uint64, answer bool) *Frame {
+	b, draft := Newest.Begin(nil)
+	return With(Header{Kind: KindEcho, Route: route}, draft.End(AppendU64s(AppendBool(b, answer), number)))
 }
 
 // DecodeEcho decodes an echo or its answer.
 func DecodeEcho(body []byte) (number uint64, answer bool, err error) {
 	r := NewReader(body)
+	outside := r.Enter()
 	answer, number = r.Bool(), r.U64()
+	r.Leave(outside)
 	return number, answer, r.Err()
 }
 
@@ -26,7 +32,6 @@ func (f *Frame) AnswerEcho() *Frame {
 		back[i] = f.Site(i)
 	}
 	slices.Reverse(back)
-	answer := With(Header{Kind: KindEcho, Route: back}, f.Body()[:9])
-	answer.Body()[0] = 1
-	return answer
+	number, _, _ := DecodeEcho(f.Body())
+	return echo(back, number, true)
 }

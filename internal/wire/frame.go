@@ -13,12 +13,6 @@ import (
 	"github.com/braid-net/braid/internal/mesh"
 )
 
-// The versions of the wire protocol that this build speaks.
-const (
-	OldestVersion = 5
-	Version       = 5
-)
-
 const (
 	// MaxFrame is the largest frame, so that its length fits 16 bits.
 	MaxFrame = 1<<16 - 1
@@ -48,7 +42,7 @@ const (
 	KindReport                  // relay to lead: a mesh.Row of its own lanes
 	KindView                    // lead to relay to client: a View
 	KindCheckup                 // relay to sibling or host, and back: a Checkup
-	KindAccused                 // relay to client: the siblings that it finds ill, a byte each
+	KindAccused                 // relay to client: the siblings that it finds ill
 )
 
 // Class is a frame's priority in every queue.
@@ -250,5 +244,16 @@ func (f *Frame) Bounce() *Frame {
 		back[i] = f.Site(i)
 	}
 	slices.Reverse(back)
-	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: back}, f.Body()[offNumber:offNumber+8])
+	notice, draft := Newest.Begin(nil)
+	notice = draft.End(append(notice, f.Body()[offNumber:offNumber+8]...))
+	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: back}, notice)
+}
+
+// DecodeBounce returns the number of the packet that was given up.
+func DecodeBounce(body []byte) (number uint64, err error) {
+	r := NewReader(body)
+	outside := r.Enter()
+	number = r.U64()
+	r.Leave(outside)
+	return number, r.Err()
 }

@@ -11,11 +11,11 @@ import (
 // AppendPlan appends p, which was published age ago. A plan that was decoded
 // is passed on as its author sealed it.
 func AppendPlan(b []byte, p *mesh.Plan, age time.Duration) []byte {
-	b = appendSealed(b, age, AppendDuration)
+	b = appendSealed(b, Newest, age, AppendDuration)
 	if p.Sealed != nil {
 		return append(b, p.Sealed...)
 	}
-	return appendSealed(b, p, appendPlanFields)
+	return appendSealed(b, Newest, p, appendPlanFields)
 }
 
 func appendPlanFields(b []byte, p *mesh.Plan) []byte {

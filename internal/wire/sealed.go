@@ -7,24 +7,21 @@ import (
 
 // Work, reports, tables, views and plans are each a series of sealed blocks:
 //
-//	size (2) | that many bytes of fields | CRC-32C of both (4)
+//	a message | its CRC-32C (4)
 //
 // Lanes and TLS protect one hop, but not a relay's memory. So a block is sealed
 // by its author, and relays pass it on as it came. Were they to encode it again,
 // they would put a good seal on whatever they had damaged. An age changes at
 // each relay, so it has a block to itself.
-const (
-	sizeBytes = 2
-	sealBytes = 4
-)
+const sealBytes = 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // appendSealed appends a block of what appendFields appends.
-func appendSealed[T any](b []byte, value T, appendFields func([]byte, T) []byte) []byte {
+func appendSealed[T any](b []byte, p Protocol, value T, appendFields func([]byte, T) []byte) []byte {
 	start := len(b)
-	b = appendFields(append(b, 0, 0), value)
-	binary.BigEndian.PutUint16(b[start:], uint16(len(b)-start-sizeBytes))
+	b, draft := p.Begin(b)
+	b = draft.End(appendFields(b, value))
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
 }
 
@@ -38,10 +35,10 @@ func readSealed[T any](r *Reader, readFields func(*Reader) T) (value T, block []
 		r.bad, r.damaged = true, true
 		return value, nil
 	}
-	r.take(len(block))
-	fields := NewReader(block[sizeBytes : len(block)-sealBytes])
-	value = readFields(&fields)
-	r.Require(!fields.bad)
+	outside := r.Enter()
+	value = readFields(r)
+	r.Leave(outside)
+	r.take(sealBytes)
 	return value, block
 }
 

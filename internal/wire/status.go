@@ -27,12 +27,13 @@ type LaneStatus struct {
 	Released [Classes]uint32
 }
 
-const laneStatusSize = 17 + 4*(Classes-1)
+const laneStatusSize = 15 + 4*(Classes-1)
 
 // Frame encodes the status.
-func (s Status) Frame() *Frame {
-	f := New(Header{Kind: KindStatus}, 1+len(s)*laneStatusSize)
-	f.B = append(f.B, byte(len(s)))
+func (s Status) Frame(p Protocol) *Frame {
+	f := New(Header{Kind: KindStatus}, MessageOverhead+1+len(s)*laneStatusSize)
+	b, draft := p.Begin(f.B)
+	f.B = append(b, byte(len(s)))
 	for _, l := range s {
 		f.B = binary.BigEndian.AppendUint16(AppendBool(AppendBool(f.B, l.Up), l.Ailing), l.Senders)
 		f.B = AppendDuration(AppendAmount(f.B, l.Rate), l.Wait)
@@ -41,12 +42,14 @@ func (s Status) Frame() *Frame {
 			f.B = binary.BigEndian.AppendUint32(f.B, n)
 		}
 	}
+	f.B = draft.End(f.B)
 	return f
 }
 
 // Decode fills s, which it lengthens if need be. After an error s holds nonsense.
 func (s *Status) Decode(body []byte) error {
 	r := NewReader(body)
+	outside := r.Enter()
 	width := r.width()
 	*s = mesh.Pad(*s, width)
 	clear((*s)[width:])
@@ -55,5 +58,6 @@ func (s *Status) Decode(body []byte) error {
 			Carrying: r.Bool(), RTT: r.Duration(), Loss: r.Amount(),
 			Released: [Classes]uint32{Collective: r.U32(), Bulk: r.U32()}}
 	}
+	r.Leave(outside)
 	return r.Err()
 }

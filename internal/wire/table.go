@@ -20,7 +20,7 @@ type View struct {
 
 // AppendView appends v.
 func AppendView(b []byte, v View) []byte {
-	b = appendSealed(b, v, func(b []byte, v View) []byte {
+	b = appendSealed(b, Newest, v, func(b []byte, v View) []byte {
 		return binary.BigEndian.AppendUint64(append(append(b, byte(len(v.Probes))), v.Probes...), uint64(v.Clock))
 	})
 	return AppendTable(b, v.Table)
@@ -42,7 +42,7 @@ func DecodeView(body []byte, sites int) (View, error) {
 
 // AppendTable appends t.
 func AppendTable(b []byte, t mesh.Table) []byte {
-	b = appendSealed(b, byte(len(t)), func(b []byte, rows byte) []byte { return append(b, rows) })
+	b = appendSealed(b, Newest, byte(len(t)), func(b []byte, rows byte) []byte { return append(b, rows) })
 	for _, row := range t {
 		b = AppendRow(b, row)
 	}
@@ -64,16 +64,16 @@ func readTable(r *Reader, sites int) mesh.Table {
 // AppendRow appends row, which has a link and a backlog for every site. A row
 // that was decoded is passed on as its author sealed it, with only its age changed.
 func AppendRow(b []byte, row mesh.Row) []byte {
-	b = appendSealed(b, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond), binary.BigEndian.AppendUint32)
+	b = appendSealed(b, Newest, uint32(min(max(row.Age, 0), mesh.NeverHeard)/time.Microsecond), binary.BigEndian.AppendUint32)
 	if row.Sealed != nil {
 		return append(b, row.Sealed...)
 	}
-	return appendSealed(b, row, appendRowFields)
+	return appendSealed(b, Newest, row, appendRowFields)
 }
 
 // rowShare is the size of a row's fields at which a view would just fit a frame.
 func rowShare(sites int) int {
-	const headers, seals = 128, 16
+	const headers, seals = 128, 20
 	return (MaxFrame-headers)/max(sites, 1) - seals
 }
 
@@ -87,8 +87,9 @@ func appendRowFields(b []byte, row mesh.Row) []byte {
 	}
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
 	b = append(append(b, byte(len(row.Sick))), row.Sick...)
-	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Hosts))), row.Hosts...)
-	return appendWorkFields(b, row.Work, limit)
+	b = appendHostSet(b, row.Hosts)
+	b, work := Newest.Begin(b) // a message of its own, so that both can grow
+	return work.End(appendWorkFields(b, row.Work, limit))
 }
 
 // DecodeRow decodes one row, padded to at least the given number of sites.
@@ -116,19 +117,19 @@ func readRowFields(r *Reader) mesh.Row {
 	r.Require(relays <= mesh.MaxRelays)
 	row.Relays = list(r, relays, r.U8)
 	row.Sick = list(r, int(r.U8()), r.U8)
-	hosts := int(r.U16())
-	r.Require(hosts <= mesh.MaxHosts/8)
-	row.Hosts = list(r, hosts, r.U8)
+	row.Hosts = readHostSet(r)
+	outside := r.Enter()
 	row.Work = readWorkFields(r)
+	r.Leave(outside)
 	return row
 }
 
 // AppendWork appends w, which has a backlog for every site.
-func AppendWork(b []byte, w mesh.Work) []byte {
-	return appendSealed(b, w, func(b []byte, w mesh.Work) []byte { return appendWorkFields(b, w, len(b)+rowShare(len(w.To))) })
+func AppendWork(b []byte, p Protocol, w mesh.Work) []byte {
+	return appendSealed(b, p, w, func(b []byte, w mesh.Work) []byte { return appendWorkFields(b, w, len(b)+rowShare(len(w.To))) })
 }
 
-// appendWorkFields leaves out the diagnoses that would make b longer than limit.
+// appendWorkFields leaves out the diagnoses and builds that would make b longer than limit.
 func appendWorkFields(b []byte, w mesh.Work, limit int) []byte {
 	b = append(binary.BigEndian.AppendUint32(b, w.Revision), byte(len(w.To)))
 	for _, to := range w.To {
@@ -139,7 +140,8 @@ func appendWorkFields(b []byte, w mesh.Work, limit int) []byte {
 	for _, j := range jobs {
 		b = AppendAmount(AppendAmount(binary.BigEndian.AppendUint32(b, uint32(j.Sites)), j.Unassigned), j.Outstanding)
 	}
-	return appendDiagnoses(appendLags(b, w.Lags), w.Diagnoses, limit)
+	b = appendDiagnoses(appendLags(b, w.Lags), w.Diagnoses, limit)
+	return appendBuilds(b, w.Builds, limit)
 }
 
 // DecodeWork decodes an endpoint's report, padded to at least the given number of sites.
@@ -162,6 +164,7 @@ func readWorkFields(r *Reader) mesh.Work {
 	})
 	w.Lags = readLags(r)
 	w.Diagnoses = readDiagnoses(r)
+	w.Builds = readBuilds(r)
 	return w
 }
 

@@ -21,6 +21,7 @@ func sampleRow() mesh.Row {
 	row.Work.To[2] = mesh.Backlog{Stream: 1, Routed: 2, Tree: 1 << 32}
 	row.Work.AddJob(mesh.JobWork{Sites: 0b101, Unassigned: 5, Outstanding: 6})
 	row.Work.Revision = 7
+	row.Work.Builds = []mesh.Build{{Release: "v0.1.0", Protocol: 1, Relays: mesh.HostSet{0x81}, Hosts: mesh.HostSet{0, 2}, Controller: true}}
 	row.Work.Diagnoses = []mesh.Diagnosis{{Code: "code", Subject: mesh.RelaySubject(1, 7), Detail: "is ill", Sites: 0b101}}
 	return row
 }
@@ -89,9 +90,11 @@ func appending[T any](to func([]byte, T) []byte) func(T) []byte {
 	return func(v T) []byte { return to(nil, v) }
 }
 
+func encodeWork(w mesh.Work) []byte { return AppendWork(nil, Newest, w) }
+
 func sampleTable() mesh.Table { return mesh.Table{sampleRow(), mesh.NewRow(testSites), sampleRow()} }
 
-func FuzzWork(f *testing.F)  { fuzzCodec(f, sampleRow().Work, appending(AppendWork), DecodeWork) }
+func FuzzWork(f *testing.F)  { fuzzCodec(f, sampleRow().Work, encodeWork, DecodeWork) }
 func FuzzRow(f *testing.F)   { fuzzCodec(f, sampleRow(), appending(AppendRow), DecodeRow) }
 func FuzzTable(f *testing.F) { fuzzCodec(f, sampleTable(), appending(AppendTable), DecodeTable) }
 
@@ -111,7 +114,7 @@ func FuzzCheckup(f *testing.F) {
 
 func FuzzStatus(f *testing.F) {
 	sample := Status{{}, {Up: true, Senders: 3, Rate: 1 << 20, Wait: time.Millisecond, Released: [Classes]uint32{Collective: 4, Bulk: 5}}, {}}
-	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame().Body() },
+	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame(Newest).Body() },
 		func(body []byte, sites int) (Status, error) {
 			s := make(Status, sites)
 			err := s.Decode(body)
@@ -263,7 +266,7 @@ func TestNoFlippedBitGivesAWrongViewPlanOrReport(t *testing.T) {
 	wantNoFlipDecodes(t, AppendView(nil, View{Probes: []uint8{1, 2, 3}, Table: sampleTable()}), DecodeView)
 	wantNoFlipDecodes(t, AppendPlan(nil, samplePlan(), time.Second), decodePlanAlone)
 	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), DecodeRow)
-	wantNoFlipDecodes(t, AppendWork(nil, sampleRow().Work), DecodeWork)
+	wantNoFlipDecodes(t, AppendWork(nil, Newest, sampleRow().Work), DecodeWork)
 }
 
 func wantNoFlipDecodes[T any](t *testing.T, whole []byte, decode func(body []byte, sites int) (T, error)) {

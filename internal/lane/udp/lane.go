@@ -10,6 +10,7 @@ import (
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/rawio"
+	"github.com/braid-net/braid/internal/wire"
 )
 
 // timerGrain is the shortest wait that the runtime's timers keep well.
@@ -27,7 +28,7 @@ type Lane struct {
 }
 
 // Dial returns the lane to a Server that has given it an ID. The caller must then call Run.
-func Dial(to *net.UDPAddr, id uint32, keys Keys, source lane.Source) (*Lane, error) {
+func Dial(to *net.UDPAddr, id uint32, p wire.Protocol, keys Keys, source lane.Source) (*Lane, error) {
 	conn, err := net.DialUDP("udp", nil, to)
 	if err != nil {
 		return nil, err
@@ -38,7 +39,7 @@ func Dial(to *net.UDPAddr, id uint32, keys Keys, source lane.Source) (*Lane, err
 		return nil, err
 	}
 	tune(conn, false)
-	return &Lane{conn: conn, socket: socket, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, keys, source, time.Now())}, nil
+	return &Lane{conn: conn, socket: socket, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, p, keys, source, time.Now())}, nil
 }
 
 // Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.

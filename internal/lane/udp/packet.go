@@ -6,7 +6,7 @@
 // Server put them on sockets.
 //
 // Packets are sealed with AES-GCM, under keys exported from the TLS connection
-// that paired the two relays. The nonce is the packet's number.
+// that paired the two relays. The nonce is the protocol and the packet's number.
 package udp
 
 import (
@@ -61,10 +61,11 @@ func LaneID(packet []byte) (id uint32, ok bool) {
 
 // box seals or opens the packets of one direction.
 type box struct {
-	id     uint32
-	keys   Keys
-	acks   bool
-	cached [2]struct {
+	id       uint32
+	protocol wire.Protocol // the lane's, from the connection that paired it
+	keys     Keys
+	acks     bool
+	cached   [2]struct {
 		epoch uint32
 		aead  cipher.AEAD
 	}
@@ -77,6 +78,7 @@ func (b *box) aead(number uint64) cipher.AEAD {
 	if c.aead == nil || c.epoch != epoch {
 		c.epoch, c.aead = epoch, gcm.New([gcm.KeySize]byte(b.keys(b.acks, epoch)))
 	}
+	b.nonce[3] = byte(b.protocol) // a data packet does not say its protocol, and must not be read by another
 	binary.BigEndian.PutUint64(b.nonce[4:], number)
 	return c.aead
 }
@@ -139,13 +141,18 @@ type ack struct {
 
 const (
 	maxAckWords = 32
+	// maxAckMessage leaves room for what later protocols add.
+	maxAckMessage = 128
 	// MaxAck is the size of the largest acknowledgement.
-	MaxAck = prefixSize + 28 + 8*maxAckWords + tagSize
+	MaxAck = prefixSize + maxAckMessage + 8*maxAckWords + tagSize
 )
 
 func decodeAck(payload []byte) (ack, error) {
 	r := wire.NewReader(payload)
-	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), bytes: r.U64(), late: r.U32(), words: r.Rest()}
+	outside := r.Enter()
+	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), bytes: r.U64(), late: r.U32()}
+	r.Leave(outside)
+	a.words = r.Rest()
 	return a, r.Err()
 }
 

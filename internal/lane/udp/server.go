@@ -52,13 +52,13 @@ func (s *Server) Addr() *net.UDPAddr { return s.conns[0].LocalAddr().(*net.UDPAd
 func (s *Server) Rejected() uint64 { return s.rejected.Load() }
 
 // Add admits a lane until remove is called, and returns the ID that its packets must bear.
-func (s *Server) Add(keys Keys, deliver func(*wire.Frame)) (id uint32, remove func()) {
+func (s *Server) Add(p wire.Protocol, keys Keys, deliver func(*wire.Frame)) (id uint32, remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id = rand.N[uint32](MaxLaneID); s.lanes[id] != nil; {
 		id = (id + 1) % MaxLaneID
 	}
-	s.lanes[id] = &incoming{receiver: NewReceiver(id, keys, deliver, time.Now())}
+	s.lanes[id] = &incoming{receiver: NewReceiver(id, p, keys, deliver, time.Now())}
 	return id, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()

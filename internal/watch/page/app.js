@@ -68,7 +68,8 @@ function links(state) {
     return h("td.link", {title: `${link.from} → ${link.to}: ${link.lanes} lanes, ${number(link.wait_ms)} ms of queue`},
       h("b", number(link.rate_mbps)), h("span.faint", ` of ${number(link.capacity_mbps)}`),
       h("div.bar", h(`i.${isFull(link) ? "warn" : ""}`, {style: {width: percent(use(link))}})),
-      h("small", `${number(link.rtt_ms)} ms · ${link.loss_pct.toFixed(1)}%`));
+      h("small", `${number(link.rtt_ms)} ms · ${link.loss_pct.toFixed(1)}%`),
+      link.shared && h("small.shared", `shared · ${percent(link.share)} ours`));
   };
   document.getElementById("links").style.setProperty("--sites", state.sites.length);
   fill("links", h("tr", h("th", "from \\ to"), state.sites.map(site => h("th", site.name))),

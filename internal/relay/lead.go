@@ -115,10 +115,7 @@ func (r *Relay) leadSite(now time.Time) {
 	}
 	for to, l := range table[r.cfg.Site].Links {
 		if l.Up {
-			h := wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}
-			if f := wire.With(h, wire.TableOfView(s.scratch)); f != nil {
-				r.forward(now, f)
-			}
+			r.gossip(now, mesh.Site(to), l.Capacity, wire.TableOfView(s.scratch))
 		}
 	}
 }

@@ -48,6 +48,7 @@ type Outlet struct {
 	active   bool      // this is one of the lanes that carry it
 	probe    uint8     // the lead's counter, as last seen
 	probeAt  time.Time // zero if none is due
+	gossip   gossipBudget
 	trunk    rate.Trunk
 	sent     meter
 

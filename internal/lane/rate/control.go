@@ -82,7 +82,6 @@ type Control struct {
 	delay    delay
 	loss     loss
 	hearing  hearing
-	delivery deliveryRate
 	drain    drain
 	yielding yielding
 	squeeze  squeeze
@@ -150,9 +149,6 @@ func (c *Control) Stamp(now time.Duration) Stamp {
 
 // steady returns the rate, pulses aside.
 func (c *Control) steady(now time.Duration) float64 {
-	if byDeliveryRate {
-		return c.capacity * c.cycleGain(now)
-	}
 	if c.draining(now) {
 		return c.capacity * min(c.gain(now), drainGain)
 	}
@@ -229,10 +225,6 @@ func (c *Control) learn(now time.Duration) {
 	c.sampled = now
 	c.delay.measureQueue(s)
 	c.loss.observe(s, c.longQueue(), c.pressing(s))
-	if byDeliveryRate && !s.to.Probing {
-		c.learnDeliveryRate(s)
-		return
-	}
 	before := c.capacity
 	full := c.learnCapacity(s)
 	c.learnRoom(s)
@@ -329,9 +321,6 @@ func (c *Control) TimeFor(bytes int) time.Duration {
 
 // Window bounds the bytes in flight, for when acknowledgements stop.
 func (c *Control) Window() int {
-	if byDeliveryRate {
-		return int(2 * c.capacity * (c.RTT() + 2*c.delay.jitter()).Seconds())
-	}
 	trip := c.delay.roundTrip
 	if !c.share.on {
 		trip = c.unqueuedTrip() // a collapsed link's queue must not earn it more

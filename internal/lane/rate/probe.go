@@ -41,7 +41,7 @@ type probe struct {
 // Open begins a burst after idleness.
 func (c *Control) Open(now time.Duration) {
 	c.calmSince, c.yielding = 0, yielding{}
-	if !byDeliveryRate && !c.share.on && c.rest.occupied() {
+	if !c.share.on && c.rest.occupied() {
 		c.share.begin(c.capacity)
 	}
 	c.rest, c.squeeze = rest{}, squeeze{}

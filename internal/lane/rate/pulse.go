@@ -32,7 +32,7 @@ func pulseOf(slot int64) int8 {
 // pulse returns 1 or -1 in a high or a low slot, and 0 if the lane is not pulsing.
 func (c *Control) pulse(now time.Duration) int8 {
 	pulsing := c.share.on || now < c.hearing.joinUntil
-	if !pulsing || byDeliveryRate || c.draining(now) {
+	if !pulsing || c.draining(now) {
 		return 0
 	}
 	return pulseOf(c.slotOf(now))

@@ -11,7 +11,7 @@ import (
 const (
 	// targetQueue is the delay that a busy lane keeps on its link. It hides the
 	// sender's timers, and shows at once any change in capacity.
-	targetQueue = 15 * time.Millisecond
+	targetQueue = 12 * time.Millisecond
 	// Less than noQueue may be the lane's own batch, or a busy machine.
 	noQueue = 5 * time.Millisecond
 	// On top of that each lane keeps its own queue: what ownRate comes to in a round trip, and at least
@@ -136,7 +136,7 @@ func (c *Control) Crowded() bool { return c.share.on || c.loss.overflowing || c.
 func (c *Control) Batch(now time.Duration) int {
 	rate := c.limited(c.steady(now))
 	if c.Crowded() || c.pulse(now) != 0 {
-		return int(rate * crowdedBatch.Seconds())
+		return int(rate * max(c.share.batch, crowdedBatch).Seconds())
 	}
 	return int(max(rate*batchTime.Seconds(), min(leastSample, rate*longestBatch.Seconds())))
 }

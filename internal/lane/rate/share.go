@@ -17,6 +17,9 @@ const (
 	// Where overflow is worse than fairOverload, the lane sends more to make up for it, by up to maxMakeUp.
 	fairOverload = 1.25
 	maxMakeUp    = 1.4
+	// Batches are sized, up to longestCrowded, so that low slots lose fairLoss.
+	fairLoss       = 0.05
+	longestCrowded = 2 * crowdedBatch
 	// If less than leastDelivered of the lane's share arrives, the link has shrunk.
 	leastDelivered = 0.3
 
@@ -53,6 +56,7 @@ type share struct {
 	overload       float64       // lately: rate sent over rate arrived
 	vacant         time.Duration // of sending, since a pulse last met a queue
 	lag            time.Duration // what the others' queue and the repair of overflow add to a frame's way
+	batch          time.Duration // of the rate, sent at once; no less than crowdedBatch
 	half           half          // the last slot
 }
 
@@ -87,6 +91,13 @@ func (h *share) claim() float64 {
 		return due
 	}
 	return due * min(max(h.overload/fairOverload, 1), maxMakeUp)
+}
+
+// fitBatch takes the overflow of a low slot. A full queue favours the smallest
+// batches. If the lane's are far smaller than its rivals', it loses nothing until it
+// has the whole link, which then seems larger than it is; if far larger, it loses everything.
+func (h *share) fitBatch(lost float64) {
+	h.batch = min(max(scale(h.batch, 1+fairLoss-lost), crowdedBatch), longestCrowded)
 }
 
 // expected returns the rate that will arrive if the lane pushes, given what last arrived when it did.
@@ -139,6 +150,9 @@ func (c *Control) learnWhole(s *sample) {
 	if s.sendSpan() > pulseTime {
 		h.half.pulse = 0
 		return
+	}
+	if this.pulse < 0 {
+		h.fitBatch(s.lost() - c.loss.random)
 	}
 	h.overload += (min(this.overload, maxRatio) - h.overload) * weight(s.sendSpan(), recentMemory+jitterSmoothing*c.delay.jitter())
 	if this.slot%2 == 0 || first.slot != this.slot-1 || first.pulse*this.pulse == 0 {

@@ -8,7 +8,7 @@ import (
 const (
 	// A queue is another's if it has not answered, by a third, to rivalWithheld
 	// and to a round trip and patience of giving way. Another Braid makes room in that time.
-	rivalWithheld = 2 * targetQueue
+	rivalWithheld = 30 * time.Millisecond
 	patience      = 100 * time.Millisecond
 	// At a gain above easedGain, other lanes may take up what this one leaves, and the queue stay as it is.
 	easedGain = 0.8

@@ -21,6 +21,9 @@ const (
 	restRatio = 8
 	// A ping follows a probe within probeTail, and belongs to it.
 	probeTail = 12 * time.Millisecond
+	// A shared link is probed by pulsing for sharedProbe, and only below sharedSlump of its peak.
+	sharedProbe = 6 * pulseTime
+	sharedSlump = 0.3
 	// A lane that has slumped below this share of its peak probes as soon as it meets no queue.
 	slumpShare = 0.75
 )
@@ -47,7 +50,7 @@ func (c *Control) Open(now time.Duration) {
 	c.rest, c.squeeze = rest{}, squeeze{}
 	if c.share.on {
 		c.setCapacity(c.share.aim * c.share.whole)
-		c.share.doubt()
+		c.share.doubt(restedPulses)
 		return
 	}
 	c.probe.boost, c.probe.boostUntil = probeGain, now+probeTime
@@ -62,9 +65,6 @@ func (c *Control) Padding() int { return c.probe.padding }
 // Spend takes bytes that have been sent off the probe.
 func (c *Control) Spend(bytes int) { c.probe.padding = max(c.probe.padding-bytes, 0) }
 
-// EndsProbe reports whether a ping that is sent now belongs to a probe.
-func (c *Control) EndsProbe(now time.Duration) bool { return now < c.probe.until }
-
 // Crawling reports whether the lane believes its link so slow that control frames alone may fill it.
 func (c *Control) Crawling() bool { return c.TimeFor(leastProbe) > time.Second }
 
@@ -77,7 +77,10 @@ func (c *Control) BeginProbe(now time.Duration) bool {
 	}
 	due := p.asked != 0 && now-p.asked <= IdleTime && p.allowed > 0 && p.padding == 0
 	inSeries := p.allowed < maxProbes
-	if !due || (now-c.fullAt < IdleTime/2 && !inSeries) || c.share.on {
+	if due && c.share.on {
+		return c.beginPulses(now)
+	}
+	if !due || (now-c.fullAt < IdleTime/2 && !inSeries) {
 		return false
 	}
 	// On a very slow link even the smallest probe is long, and must be rare. But only
@@ -96,6 +99,23 @@ func (c *Control) BeginProbe(now time.Duration) bool {
 	p.sent++
 	p.allowed--
 	return true
+}
+
+// beginPulses probes a shared link. The plan feeds a link only what it is believed
+// to carry, so a share that has slumped may never be given enough to pulse with.
+func (c *Control) beginPulses(now time.Duration) bool {
+	p := &c.probe
+	p.asked = 0
+	if c.share.claim() > sharedSlump*c.peak {
+		return false
+	}
+	p.padding, p.until = int(c.share.claim()*sharedProbe.Seconds()), now
+	return true
+}
+
+// Probing reports whether a packet that is sent now belongs to a burst that is measured as a whole.
+func (c *Control) Probing(now time.Duration, ping bool) bool {
+	return !c.share.on && (c.probe.padding > 0 || (ping && now < c.probe.until))
 }
 
 func (c *Control) probeBoost() float64 {

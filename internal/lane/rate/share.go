@@ -8,10 +8,12 @@ import (
 
 const (
 	// Answers are averaged over shareMemory, and for longer by shareSmoothing times the jitter.
-	shareMemory    = time.Second
+	shareMemory    = 1500 * time.Millisecond
 	shareSmoothing = 100
 	// What was believed of the whole link counts as priorPulses answers.
 	priorPulses = 3
+	// After a rest it counts as restedPulses. The first answers of a step are the least sure.
+	restedPulses = 8
 	// wholeGrowth is the most that the whole link is believed to grow in a round trip.
 	wholeGrowth = 0.6
 	// Where overflow is worse than fairOverload, the lane sends more to make up for it, by up to maxMakeUp.
@@ -19,7 +21,7 @@ const (
 	maxMakeUp    = 1.4
 	// Batches are sized, up to longestCrowded, so that low slots lose fairLoss.
 	fairLoss       = 0.05
-	longestCrowded = 2 * crowdedBatch
+	longestCrowded = 500 * time.Microsecond
 	// If less than leastDelivered of the lane's share arrives, the link has shrunk.
 	leastDelivered = 0.3
 
@@ -71,13 +73,13 @@ type half struct {
 // begin claims a share that is believed to come to the given rate.
 func (h *share) begin(rate float64) {
 	*h = share{aim: h.aim, on: true, whole: rate / h.aim, overload: 1}
-	h.doubt()
+	h.doubt(priorPulses)
 }
 
-// doubt lets new answers outweigh all the old ones, as after a rest.
-func (h *share) doubt() {
+// doubt makes all that is believed of the link worth only so many answers.
+func (h *share) doubt(worth float64) {
 	h.delivered = h.aim * h.whole
-	h.steps = priorPulses * 2 * pulseDepth * h.delivered
+	h.steps = worth * 2 * pulseDepth * h.delivered
 	h.answers, h.pulses = h.steps/h.whole, 0
 }
 

@@ -66,7 +66,7 @@ func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	s.rate.InFlight += size
 	stamp := s.rate.Stamp(s.now)
 	stamp.Starved = s.starved
-	stamp.Probing = s.rate.Padding() > 0 || (why == sentPing && s.rate.EndsProbe(s.now))
+	stamp.Probing = s.rate.Probing(s.now, why == sentPing)
 	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, stamp: stamp, size: uint16(size), why: why})
 	return s.first + uint64(s.sent.Len()) - 1
 }

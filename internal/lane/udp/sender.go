@@ -225,8 +225,11 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 		queue = &s.control
 	}
 	f.urgent = frame.Class() == wire.Control || frame.Has(wire.Urgent)
-	if f.urgent {
+	switch {
+	case f.urgent:
 		shards = shardsFor(f.data, s.rate.Loss(), urgentMargin)
+	case s.rate.Crowded(): // nearly every frame would need the parity anyway, a round trip later
+		shards = shardsFor(f.data, s.rate.Loss(), 0)
 	}
 	f.pad()
 	f.queue(queue, shards)

@@ -253,8 +253,7 @@ func (c *Control) collapsed(s *sample) bool { return s.lost() > outageLoss && c.
 
 // pressing reports whether the lane was pushing against what may be a limit, so that its loss may be its own doing.
 func (c *Control) pressing(s *sample) bool {
-	const wavering = 1.02 // as the gain does about its target
-	return (c.room < targetQueue && s.from.gain >= 1) || (!c.empty() && s.from.gain > wavering)
+	return s.from.gain >= 1 && (c.room < targetQueue || !c.empty())
 }
 
 // learnRoom follows how long a queue the link can hold. A policer holds none.

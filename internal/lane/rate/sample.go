@@ -14,7 +14,7 @@ const (
 	leastSpan = 4 * time.Millisecond
 	// A lane that sends less than sparseShare of its capacity for pauseTime has paused.
 	sparseShare = 0.2
-	pauseTime   = 6 * time.Millisecond
+	pauseTime   = slot
 	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
 	stallTime = 40 * time.Millisecond
 )

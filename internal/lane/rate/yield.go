@@ -14,10 +14,11 @@ const (
 	easedGain = 0.8
 
 	// A lane is being squeezed if its capacity falls to squeezeShare or less in each of
-	// squeezePeriods in a row, with no long queue. A link that shrinks does so at once.
-	squeezePeriod  = 700 * time.Millisecond
-	squeezePeriods = 2
-	squeezeShare   = 0.92
+	// squeezePeriods in a row, with no queue over squeezeQueue. A link that shrinks does so at once.
+	squeezePeriod  = 400 * time.Millisecond
+	squeezePeriods = 3
+	squeezeShare   = 0.96
+	squeezeQueue   = 4 * targetQueue
 
 	// A link is occupied if restSightings of the last eight looks, restSpacing apart, found a long queue.
 	restSightings = 3
@@ -70,7 +71,7 @@ type squeeze struct {
 func (c *Control) followSqueeze(s *sample) {
 	q := &c.squeeze
 	switch {
-	case s.starved() || c.longQueue():
+	case s.starved() || c.delay.queue > squeezeQueue:
 		*q = squeeze{}
 		return
 	case q.since == 0:

@@ -176,6 +176,9 @@ func (c *Control) learnWhole(s *sample) {
 	h.steps, h.answers = keep*h.steps+step, keep*h.answers+answer
 	h.pulses++
 	h.delivered += (arriving - h.delivered) * max(1-keep, 1/float64(h.pulses+priorPulses))
-	most := h.whole * (1 + wholeGrowth*weight(pulseTime, c.RTT()))
+	most := h.whole
+	if h.age > c.RTT()+hearingMemory || c.loss.overflowing { // other Braids have had time to join in
+		most *= 1 + wholeGrowth*weight(pulseTime, c.RTT())
+	}
 	h.whole = max(h.steps/max(h.answers, h.steps/most), lane.MinRate)
 }

@@ -64,7 +64,7 @@ func (c *Control) giveWay(now time.Duration, s *sample, before float64) {
 type squeeze struct {
 	since        time.Duration // of this period; 0 if there is none
 	sum, samples float64       // of the capacity, in this period
-	first, last  float64       // its mean in the period before the fall, and in the last one
+	last         float64       // its mean in the last one
 	falls        int
 }
 
@@ -84,11 +84,11 @@ func (c *Control) followSqueeze(s *sample) {
 	}
 	mean := q.sum / q.samples
 	if mean > squeezeShare*q.last {
-		q.first, q.falls = mean, -1
+		q.falls = -1
 	}
-	*q = squeeze{first: q.first, last: mean, falls: q.falls + 1}
+	*q = squeeze{last: mean, falls: q.falls + 1}
 	if q.falls >= squeezePeriods && s.to.Sent > c.share.ownUntil {
-		c.share.begin(q.first)
+		c.share.begin(c.capacity)
 		*q = squeeze{}
 	}
 }

@@ -266,6 +266,8 @@ func (c *Control) learnRoom(s *sample) {
 		c.passed += (c.arriving - c.passed) * weight(s.sendSpan(), recentMemory)
 	case c.loss.overflowing && !c.share.on && c.arriving > asMuch*c.passed:
 		c.room = min(c.room, max(c.delay.queue, 2*leastRoom))
+	case c.loss.lossy && s.from.pulse > 0 && !c.longQueue():
+		c.hearing.joinUntil = 0 // the queue is too short to hold a pulse
 	}
 }
 

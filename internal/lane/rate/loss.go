@@ -97,7 +97,7 @@ func (l *loss) observePulse(s *sample) {
 // served returns how many of a sample's bytes the link spent time on. Packets
 // lost by chance took their turn; those lost to overflow did not.
 func (l *loss) served(s *sample) float64 {
-	if !l.overflowing {
+	if !l.overflowing && s.from.pulse == 0 { // pulses overflow only by turns
 		return s.sent()
 	}
 	return l.passed(s)

@@ -28,6 +28,8 @@ const (
 	// A link is Braid's own again once Braid has ownShare of it, over enoughPulses.
 	ownShare     = 0.8
 	enoughPulses = 10
+	// So it is after quietTime with no long queue: whoever else is there gives way, as another Braid does.
+	quietTime = 3 * time.Second
 	// It then stays so for ownMemory, while the lanes find their parts of it.
 	ownMemory = 8 * time.Second
 	// It is vacant if even high pulses meet no queue for longer than TCP pauses to measure its path.
@@ -57,6 +59,7 @@ type share struct {
 	delivered      float64       // the rate that arrived during those pulses
 	overload       float64       // lately: rate sent over rate arrived
 	vacant         time.Duration // of sending, since a pulse last met a queue
+	quiet          time.Duration // of sending, since the last long queue or overflow
 	lag            time.Duration // what the others' queue and the repair of overflow add to a frame's way
 	batch          time.Duration // of the rate, sent at once; no less than crowdedBatch
 	half           half          // the last slot
@@ -123,13 +126,17 @@ func (c *Control) learnShare(now time.Duration, s *sample) {
 	c.learnWhole(s)
 	h.whole = min(h.whole, h.whole*c.capacity/(leastDelivered*h.claim()))
 	h.age += s.sendSpan()
+	h.quiet += s.sendSpan()
+	if c.longQueue() || c.loss.run.samples > 1 {
+		h.quiet = 0
+	}
 	h.vacant += s.sendSpan()
 	if !c.empty() || c.loss.overflowing {
 		h.vacant = 0
 	}
 	c.room = 2 * targetQueue // the overflow was not the lane's own
-	own := h.pulses >= enoughPulses && h.delivered > ownShare*h.whole
-	if own && !c.empty() {
+	own := h.quiet > quietTime || (h.pulses >= enoughPulses && h.delivered > ownShare*h.whole)
+	if own && !c.empty() && h.quiet <= quietTime {
 		h.ownUntil = now + ownMemory
 	}
 	if own || h.vacant > vacantTime || h.claim() < leastClaim {

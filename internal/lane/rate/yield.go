@@ -17,7 +17,7 @@ const (
 	// squeezePeriods in a row, with no queue over squeezeQueue. A link that shrinks does so at once.
 	squeezePeriod  = 400 * time.Millisecond
 	squeezePeriods = 3
-	squeezeShare   = 0.96
+	squeezeShare   = 0.94
 	squeezeQueue   = 4 * targetQueue
 
 	// A link is occupied if restSightings of the last eight looks, restSpacing apart, found a long queue.

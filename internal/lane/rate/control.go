@@ -282,8 +282,8 @@ func (c *Control) learnCapacity(s *sample) (full bool) {
 	span := max(s.span(), scale(time.Second, served/(fastest*max(s.sending(), c.capacity)))-2*jitter)
 	memory := capacityMemory + jitterSmoothing*jitter
 	switch {
-	case c.collapsed(s):
-		memory = 1
+	case c.collapsed(s) && s.span() > 4*slot: // for a slot or two, it may be only bad luck at a full queue
+		memory = 0
 	case c.share.on:
 		memory += recentMemory / 2
 	case s.opening:

@@ -10,7 +10,7 @@ const (
 	// A lane that hears pulses move the queue by heardSwing, over hearingMemory, joins in for joinTime.
 	heardSwing = 2 * time.Millisecond
 	// They must explain heardLikeness of all its movement.
-	heardLikeness = 0.07
+	heardLikeness = 0.05
 	hearingMemory = 500 * time.Millisecond
 	joinTime      = 3 * time.Second
 )

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/mesh"
 )
 
 const (
@@ -73,9 +74,9 @@ type half struct {
 	idle              bool // the link had nothing to send
 }
 
-// begin claims a share that is believed to come to the given rate.
+// begin claims a share of a link on which the lane had the given rate, which is taken to be about half.
 func (h *share) begin(rate float64) {
-	*h = share{aim: h.aim, on: true, whole: rate / h.aim, overload: 1}
+	*h = share{aim: h.aim, on: true, whole: rate / max(h.aim, mesh.DefaultShare), overload: 1}
 	h.doubt(priorPulses)
 }
 
@@ -116,7 +117,8 @@ func (c *Control) learnShare(now time.Duration, s *sample) {
 	if now > c.delay.heldUntil+basePeriod*2 {
 		c.delay.heldUntil = now + tenantMemory
 	}
-	if s.from.pulse != 0 && c.empty() {
+	// A lane that is still a tiny part of its link cannot move a rival's overflow either.
+	if s.from.pulse != 0 && c.empty() && h.age > shareMemory/2 {
 		c.loss.observePulse(s)
 	}
 	// At lossOfARound, nearly every frame needs a second round.
@@ -178,7 +180,7 @@ func (c *Control) learnWhole(s *sample) {
 		// were larger. But nobody else is filling it either.
 		answer = step / arriving
 	}
-	memory := shareMemory + shareSmoothing*c.delay.jitter()
+	memory := min(shareMemory, h.age/2+priorPulses*pulseTime) + shareSmoothing*c.delay.jitter()
 	keep := 1 - weight(pulseTime, memory)
 	h.steps, h.answers = keep*h.steps+step, keep*h.answers+answer
 	h.pulses++

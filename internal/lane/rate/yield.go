@@ -52,8 +52,8 @@ func (c *Control) giveWay(now time.Duration, s *sample, before float64) {
 		waited := s.to.Sent-y.from > c.feedbackTime()+patience
 		measurable := y.capacity >= leastClaim
 		if waited && measurable && (c.loss.overflowing || (y.withheld > rivalWithheld && now > c.share.ownUntil)) {
-			c.setCapacity(y.capacity)
-			c.share.begin(c.capacity)
+			c.share.begin(y.capacity)
+			c.setCapacity(max(c.capacity, c.share.claim()))
 			*y = yielding{}
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	noQueue = 5 * time.Millisecond
 	// On top of that each lane keeps its own queue: what ownRate comes to in a round trip, and at least
 	// leastOwn bytes. Slow lanes then bear a longer delay than fast ones, so all drift towards equal parts.
-	ownRate    = 90e3
+	ownRate    = 110e3
 	leastOwn   = 4 << 10
 	longestOwn = 200 * time.Millisecond
 	// A link that overflows before the target gets half of the queue that it did

@@ -40,3 +40,7 @@ fetch, took about 1.2 s more. Sending a result to such a site while it is being 
 A caller that computes while it replays gains only the sync time in each step. At Larkspur a site that needs 8 s for the state would take about
 three more steps to draw level, and the step after its admission would wait for it to fetch one result. The lab does not show this: its hosts
 compute nothing, so a site that has the state by the next step takes part in it.
+
+**One failure is open.** At 11e2b87, `go test ./internal/sim -run TestElasticSeeds -seed 7924` has a site two lossy hops from members that commit 14 steps a second.
+It replays about 5 a second, and never gets in. Nothing wrong is committed. We suspect that each commit's results are asked about one by one, of every member,
+in messages that are not resent, and that one lost request holds up the rest for 2 s. Asking for runs of commits, reliably, is the next thing to try.

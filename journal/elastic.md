@@ -45,6 +45,7 @@ controller has gone with its site, improvises its trees.
 | --- | --- | --- | --- |
 | virtual time; 1/10, 4 relays, 4 hosts, uncompressed | 6.73, 7.34, 5.64, 6.20 s | one of 12: step 10 took 4.34 s, and 3.69 are allowed | 2 |
 | real processes on a crowded machine; 1/50, patience 2 s | 7.17, 7.56, 5.76, 6.57 s | one of 12: step 7 took 4.89 s, and 4.31 are allowed | 2 |
+| the same, with 1.5 s; 1/50 | 7.62, 6.18, 5.53, 5.90 s | step 0 took 5.68 s, and 3.35 are allowed | 2 |
 
 Step 10 is the first with Oregon back, and we blamed its lanes. But two links out of its neighbours collapse then: with no fault at all,
 a step at that moment of the traces takes 3.73 s. Two more runs with real processes verified every step that they took, but other work kept four to six

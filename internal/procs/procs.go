@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/drive"
@@ -30,7 +31,18 @@ const (
 
 // Follow adjusts GOMAXPROCS until ctx ends, never above its value at the call.
 // It does nothing if the environment sets GOMAXPROCS.
-func Follow(ctx context.Context) {
+func Follow(ctx context.Context) { follow(ctx, new(napper)) }
+
+// FollowInRounds is Follow for a host, which can also bear a little delay to save CPU: see nap.go.
+func FollowInRounds(ctx context.Context) {
+	naps := &napper{wake: make(chan struct{}, 1)}
+	var napping sync.WaitGroup
+	napping.Go(func() { naps.run(ctx) })
+	follow(ctx, naps)
+	napping.Wait()
+}
+
+func follow(ctx context.Context, naps *napper) {
 	used, ok := cpuTime()
 	if !ok || os.Getenv("GOMAXPROCS") != "" {
 		return
@@ -50,6 +62,7 @@ func Follow(ctx context.Context) {
 		if was := g.procs; g.observe(load) != was {
 			runtime.GOMAXPROCS(g.procs)
 		}
+		naps.want(g.procs == 1 && load > napLoad)
 		if load < idleLoad && g.procs == 1 {
 			timer.Reset(drive.NextBeat(now.Add(period), idlePeriod).Sub(now))
 		} else {

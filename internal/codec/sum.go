@@ -135,7 +135,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	if !rounded {
 		w.encodeExactly(&c, to.room, values, to.Slice)
 	}
-	if c.Borrowed && !alone && !to.root() { // it is the worker's memory
+	if c.Borrowed && !alone && !to.root() { // it is the worker's memory, unless it is in room already
 		c.Payload, c.Borrowed = to.room[:copy(to.room, values)], false
 	}
 
@@ -164,6 +164,9 @@ func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift ui
 	case all.alone(to):
 		return s.Own, 0, rounding
 	default:
+		if to.Codec == Raw { // it will travel as it is
+			exact = to.room[:len(exact)]
+		}
 		shift, rounding = tensor.Partial(exact, list, s.Type)
 	}
 	plantInSum(exact, s.Slice)

@@ -33,10 +33,7 @@ func CheckOf(data []byte, t DType) Check {
 	if t == F32 {
 		l.add(data)
 	} else {
-		var wide [4 * blockLen]byte
-		for ; len(data) > 0; data = data[min(2*blockLen, len(data)):] {
-			l.add(Widen(wide[:], data[:min(2*blockLen, len(data))], t))
-		}
+		l.addNarrow(data, t)
 	}
 	c := Check{Sums: l.sums}
 	for _, magnitude := range l.magnitudes {
@@ -46,6 +43,15 @@ func CheckOf(data []byte, t DType) Check {
 		return Check{Magnitude: math.Inf(1)}
 	}
 	return c
+}
+
+// addNarrow adds elements of 16 bits.
+func (l *laneSums) addNarrow(data []byte, t DType) {
+	data = data[l.addNarrowFast(data, t):]
+	for ; len(data) > 0; data = data[min(2*blockLen, len(data)):] {
+		var wide [4 * blockLen]byte
+		l.add(Widen(wide[:], data[:min(2*blockLen, len(data))], t))
+	}
 }
 
 func (l *laneSums) addPortable(f32 []byte) {
@@ -85,11 +91,10 @@ func (r *Rounding) note(b *block, t DType) {
 		return
 	}
 	var narrow [2 * blockLen]byte
-	var wide [4 * blockLen]byte
 	sums := (*[4 * blockLen]byte)(unsafe.Pointer(b))[:] // every processor that Braid runs on is little-endian
 	r.before.add(sums)
 	Narrow(narrow[:], sums, t)
-	r.after.add(Widen(wide[:], narrow[:], t))
+	r.after.addNarrow(narrow[:], t)
 }
 
 func (r *Rounding) lost(lane int) float64 { return r.before.sums[lane] - r.after.sums[lane] }

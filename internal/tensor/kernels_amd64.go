@@ -33,6 +33,16 @@ func (l *laneSums) add(f32 []byte) {
 	l.addPortable(f32[done:])
 }
 
+// addNarrowFast does what it can of addNarrow, and returns how many bytes that was.
+func (l *laneSums) addNarrowFast(data []byte, t DType) (done int) {
+	done = whole(len(data), 2*Lanes)
+	if done == 0 || t != BF16 || !useAVX512 {
+		return 0
+	}
+	addLanesBF16AVX512(l, data[:done])
+	return done
+}
+
 // widenFast does what it can of Widen, and returns how many bytes of src that was.
 func widenFast(f32, src []byte, t DType) (done int) {
 	done = whole(len(src), 16)
@@ -136,3 +146,6 @@ func storeBF16AVX2(b *block, dst *[2 * blockLen]byte)
 
 //go:noescape
 func addLanesAVX512(l *laneSums, f32 []byte)
+
+//go:noescape
+func addLanesBF16AVX512(l *laneSums, bf16 []byte)

@@ -2,6 +2,9 @@
 
 #include "textflag.h"
 
+// A check is the first to read an input. The processor's own prefetching stops at the end of each page.
+#define AHEAD 3072
+
 // Adds four floats to their sums, and their absolute values to their magnitudes.
 #define ADD_LANES(at, sums, magnitudes) \
 	VCVTPS2PD at(SI), Y8;     \
@@ -248,6 +251,7 @@ TEXT ·addLanesAVX512(SB), NOSPLIT, $0-32
 	VMOVUPD      192(DI), Z3
 
 next:
+	PREFETCHT0 AHEAD(SI)
 	VCVTPS2PD 0(SI), Z4
 	VCVTPS2PD 32(SI), Z5
 	VADDPD    Z4, Z0, Z0
@@ -263,5 +267,41 @@ next:
 	VMOVUPD   Z1, 64(DI)
 	VMOVUPD   Z2, 128(DI)
 	VMOVUPD   Z3, 192(DI)
+	VZEROUPPER
+	RET
+
+// func addLanesBF16AVX512(l *laneSums, bf16 []byte)
+TEXT ·addLanesBF16AVX512(SB), NOSPLIT, $0-32
+	MOVQ         l+0(FP), DI
+	MOVQ         bf16_base+8(FP), SI
+	MOVQ         bf16_len+16(FP), CX
+	MOVQ         $0x7fffffffffffffff, AX
+	VPBROADCASTQ AX, Z9
+	VMOVUPD      0(DI), Z0
+	VMOVUPD      64(DI), Z1
+	VMOVUPD      128(DI), Z2
+	VMOVUPD      192(DI), Z3
+
+next:
+	PREFETCHT0 AHEAD(SI)
+	VPMOVZXWD  0(SI), Y4
+	VPMOVZXWD  16(SI), Y5
+	VPSLLD     $16, Y4, Y4
+	VPSLLD     $16, Y5, Y5
+	VCVTPS2PD  Y4, Z4
+	VCVTPS2PD  Y5, Z5
+	VADDPD     Z4, Z0, Z0
+	VADDPD     Z5, Z1, Z1
+	VPANDQ     Z9, Z4, Z4
+	VPANDQ     Z9, Z5, Z5
+	VADDPD     Z4, Z2, Z2
+	VADDPD     Z5, Z3, Z3
+	ADDQ       $32, SI
+	SUBQ       $32, CX
+	JNZ        next
+	VMOVUPD    Z0, 0(DI)
+	VMOVUPD    Z1, 64(DI)
+	VMOVUPD    Z2, 128(DI)
+	VMOVUPD    Z3, 192(DI)
 	VZEROUPPER
 	RET

@@ -42,3 +42,17 @@ func TestLaneSumsWithoutAVX512(t *testing.T) {
 	useAVX512 = false
 	TestLaneSumsMatchTheirPortableTwin(t)
 }
+
+func TestChecksOfBF16MatchTheirPortableTwin(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for elements := range 2*blockLen + 40 {
+		var got, want laneSums
+		data, wide := bell(r, BF16, elements), make([]byte, 4*elements)
+		got.addNarrow(data, BF16)
+		widenPortable(wide, data, BF16)
+		want.addPortable(wide)
+		if got != want {
+			t.Fatalf("%d elements differ", elements)
+		}
+	}
+}

@@ -13,3 +13,5 @@ func (b *block) addFast([]byte, DType, int) bool { return false }
 func (b *block) storeFast([]byte, DType, int) bool { return false }
 
 func carriesFast(_ []byte, _, _, _ uint64) (found bool, done int) { return false, 0 }
+
+func (l *laneSums) addNarrowFast([]byte, DType) (done int) { return 0 }

@@ -55,7 +55,7 @@ The agent also serves the "forward" section of the node file: see braid forward.
 }
 
 func (o agentOptions) run(ctx context.Context, argv []string) error {
-	go procs.FollowInRounds(ctx)
+	go procs.TuneHost(ctx)
 	node, err := loadHost(o.nodeFile)
 	if err != nil {
 		return err

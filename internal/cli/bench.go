@@ -34,7 +34,7 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
   braid bench --config node.yaml -b 0 --streams oregon:tokyo:100:500M:1.1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			go procs.FollowInRounds(cmd.Context())
+			go procs.TuneHost(cmd.Context())
 			if opts.MinBytes, err = bench.ParseSize(minBytes); err != nil {
 				return fmt.Errorf("-b: %w", err)
 			}

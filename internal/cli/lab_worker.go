@@ -16,7 +16,7 @@ func newLabWorkerCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			go procs.FollowInRounds(cmd.Context())
+			go procs.TuneHost(cmd.Context())
 			return worker.Run(cmd.Context(), args[0], args[1], slog.Default())
 		},
 	}

@@ -33,8 +33,9 @@ const (
 // It does nothing if the environment sets GOMAXPROCS.
 func Follow(ctx context.Context) { follow(ctx, new(napper)) }
 
-// FollowInRounds is Follow for a host, which can also bear a little delay to save CPU: see nap.go.
-func FollowInRounds(ctx context.Context) {
+// TuneHost is Follow for a host. It also saves CPU at the price of a little delay (nap.go), and bounds garbage (garbage.go).
+func TuneHost(ctx context.Context) {
+	defer limitGarbage()()
 	naps := &napper{wake: make(chan struct{}, 1)}
 	var napping sync.WaitGroup
 	napping.Go(func() { naps.run(ctx) })

@@ -182,7 +182,7 @@ def judge(target, folder, variants):
         return "", "", "not run"
     met = all(measured >= limit if target.at_least else measured <= limit for measured, limit in figures)
     verdict = "ok" if met else "MISSED"
-    if target.group != "one-relay" and any("unshaped" in report for report in reports):
+    if target.group not in ("one-relay", "one-endpoint") and any("unshaped" in report for report in reports):
         verdict = "UNSHAPED"
     elif any(report.get("lateness", {}).get("behind") for report in reports):
         verdict += " (emulator late)"

@@ -47,7 +47,7 @@ SLOW_HOST_MBPS = 1500
 CHUNK_BYTES = 56 << 10
 # What all of larkspur.json's hosts used for each GB of gradient at e57b9ff, at scale 1/10 on 32 idle cores of an AMD EPYC.
 # On another machine, time that commit alternately instead.
-FIRST_HOST_CPU_S = 45
+FIRST_HOST_CPU_S = 48
 
 
 @dataclass

@@ -24,6 +24,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [averages.md](averages.md): partial sums that cannot overflow
 - [compression.md](compression.md), [rounding.md](rounding.md): fewer bytes, without loss and with
 - [check-of-the-sum.md](check-of-the-sum.md): catching a wrong adder, codec or memory
+- [parallel-host.md](parallel-host.md): a host's workers, copies, CPU and memory
 - [commit.md](commit.md): all or nothing, with no disk
 - [elastic.md](elastic.md), [catching-up.md](catching-up.md): going on without a site, and taking it back
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans

@@ -53,7 +53,7 @@ So a small, fast lab looked closer (`a849b56`): three sites of two relays and tw
 60 relay faults, and a heap sample every 4 kB. At steps 252, 809, 1,533 and 2,884 one host's live heap was 6,160, 6,144,
 6,092 and 6,097 kB, and another's 5,221, 5,212, 5,186 and 5,111. The largest host's resident memory was 30.0, 30.4, 30.7 and
 30.4 MB by quarter. Nothing in a host grows with committed steps, streams or relay faults; no step aborted. The soak's
-creep was not reproduced. That it is the high-water mark of pooled frames is a guess. The controller's resident memory rose
+creep was not reproduced. It has since been [explained](parallel-host.md#the-memory-that-crept). The controller's resident memory rose
 from 20.7 to 21.4 MB, and it was not profiled.
 
 ## Changes to fault tests, reviewed

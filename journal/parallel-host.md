@@ -92,7 +92,7 @@ A host uses about 4 CPU-seconds for each GB that it sends and receives, spread o
 We have not found why the links came to carry so much more; most of the chunks that are resent then arrive twice.
 
 On unshaped links every drop was of a chunk whose host had 24 MB waiting at a relay. So we tried stamping that wait on the chunks, and
-letting a direct path's window yield to it (@HASH@; the second column has it, but for the 4.07). It did not reduce resends by much (3,100 a step for 3,600, unshaped), and four
+letting a direct path's window yield to it (d3229ff; the second column has it, but for the 4.07). It did not reduce resends by much (3,100 a step for 3,600, unshaped), and four
 hosts took 4.47 s with it and 4.07 without, so it was removed. What stays is that a lane's credit is at most 8 MB, since 25 ms of a fast lane was more than a relay holds.
 
 ## The memory that crept

@@ -21,8 +21,6 @@ const (
 	portLimit    = 24 << 20
 	processLimit = 64 << 20
 	controlLimit = 8 << 20
-	// A host with more than crowded waiting for it is not keeping up, and its senders are told.
-	crowded = portLimit / 6
 )
 
 var processMemory atomic.Int64
@@ -67,11 +65,7 @@ func (p *Port) Send(f *wire.Frame) bool {
 	if p.closed || p.memory[q] >= limit {
 		return false
 	}
-	now := time.Now()
-	if q == 1 && p.memory[q] > crowded && f.Arrived() {
-		f.AddWait(now.Sub(p.queues[q].At(0).since)) // its acknowledgement carries that back
-	}
-	p.queues[q].Push(queued{f, now})
+	p.queues[q].Push(queued{f, time.Now()})
 	p.memory[q] += weight(f)
 	processMemory.Add(int64(cap(f.B)))
 	p.wake.Raise()

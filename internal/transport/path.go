@@ -50,7 +50,6 @@ type path struct {
 	window   float64
 	limited  time.Time // when the window last held a message back
 	cut      time.Time
-	crowded  time.Time     // when a direct path last had chunks wait for the far host
 	smooth   time.Duration // round trip from sending to acknowledgement
 	jitter   time.Duration
 }
@@ -115,17 +114,9 @@ func (p *path) delivered(now time.Time, size int, rtt, wait time.Duration) {
 	p.jitter += ((rtt - p.smooth).Abs() - p.jitter) / 8
 	p.smooth += (rtt - p.smooth) / 8
 
-	// On a direct path, only a far host that cannot keep up makes chunks wait. The window has been
-	// no limit until then, and growing quickly again would overflow that host's relays within a round trip.
-	if len(p.sites) == 2 && wait >= calmWait {
-		if now.Sub(p.crowded) > windowLife {
-			p.window = min(p.window, max(float64(p.inFlight), minWindow))
-		}
-		p.crowded = now
-	}
 	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
 	perRoundTrip := (p.rate*transitWait.Seconds() - queued) / 2
-	if wait < calmWait && now.Sub(p.crowded) > windowLife {
+	if wait < calmWait {
 		perRoundTrip = max(perRoundTrip, p.window/2)
 	}
 	if perRoundTrip < 0 || now.Sub(p.limited) < p.smooth && now.Sub(p.cut) > p.smooth {

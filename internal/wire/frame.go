@@ -221,7 +221,7 @@ func (f *Frame) Dest() mesh.Host {
 	return mesh.Host{Site: f.Site(f.Sites() - 1), ID: binary.BigEndian.Uint16(f.B[offDest:])}
 }
 
-// Wait returns how long the frame has queued at third sites, and for a host that is not keeping up.
+// Wait returns how long the frame has queued at third sites.
 func (f *Frame) Wait() time.Duration {
 	return time.Duration(binary.BigEndian.Uint16(f.B[offWait:])) * waitUnit
 }

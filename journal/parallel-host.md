@@ -72,7 +72,7 @@ Scale 1/10, 4 relays and 4 hosts a site, 3 steps a run, timed alternately on an 
 | the same, held to one processor | 34.4 | | 2.78 |
 | rounds of 4 ms; and held to one processor | 34.8; 30.6 | | 2.75; 2.72 |
 
-Against the e57b9ff run just before each, that is **0.66 x raw, which misses 0.5**, and 0.81 x lossless, at the limit of 0.8. They are single runs. Longer
+Against e57b9ff's median that is **0.70 x raw, which misses 0.5**, and 0.75 x lossless, within 0.8; against its run just before each, 0.66 and 0.81. They are single runs. Longer
 rounds gained too little to pay for their delay. What rounds cost in sync time is within the spread of these runs, and deserves more of them.
 
 ## Full rate

@@ -2,8 +2,10 @@ package braid_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -91,4 +93,38 @@ func TestAnElasticJobRefusesAnOperationWhoseShapeDependsOnItsMembers(t *testing.
 	wantAborted(t, step(t, members, func(_ int, s *braid.Step, g *braid.Group) {
 		s.AllGather(t.Context(), g, make([]byte, 8), make([]byte, 4))
 	}), "an elastic job has none")
+}
+
+// What a site's rounding loses of an average is kept in units of the members' weights. Fed back
+// once the heaviest has gone, it would count hundreds of times over.
+func TestErrorFeedbackDoesNotOutliveTheMembersThatItWasWeighedAmong(t *testing.T) {
+	t.Parallel()
+	const count = 100_000
+	cfg := elasticConfig(t, 3, 2)
+	cfg.Codec, cfg.ErrorFeedback = braid.Int8, true
+	cfg.Weights = map[string]int{siteNames[0]: 999, siteNames[1]: 1000, siteNames[2]: 1000}
+	members := joinAll(t, shared.endpoints, cfg)
+	// Every site has the same input, so that is also the average.
+	src := make([]byte, 4*count)
+	for i := range count {
+		binary.LittleEndian.PutUint32(src[4*i:], math.Float32bits(float32(math.Sin(float64(i)))))
+	}
+	average := func(members []member) {
+		each(len(members), func(site int) {
+			s, dst := must(members[site].Begin(t.Context())), garbage(len(src))
+			s.AllReduce(t.Context(), members[site].group, dst, src, braid.F32, braid.Average)
+			err := s.Commit(t.Context())
+			var worst float64
+			for i := range count {
+				got := math.Float32frombits(binary.LittleEndian.Uint32(dst[4*i:]))
+				worst = max(worst, math.Abs(float64(got)-math.Sin(float64(i))))
+			}
+			if bound := 2 * (math.Pow(1+1.0/250, 3) - 1); err != nil || !(worst <= bound) {
+				t.Errorf("among %v the average is off by %.3g, and the bound is %.3g: %v", s.Members(), worst, bound, err)
+			}
+		})
+	}
+	average(members)
+	members[0].Close()
+	average(members[1:])
 }

@@ -173,6 +173,8 @@ func (j *Job) setMembers(hosts [][]mesh.Host, weights []int) {
 	}
 	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.engine.transport.Self().Site)
 	j.weights = newWeights(weights, len(j.sites))
+	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
+	clear(j.residuals)
 	j.chooser, j.ownMix, j.standIn, j.improvised = chooser{}, nil, nil, time.Time{}
 }
 

@@ -125,6 +125,7 @@ func (j *Job) behindLocked() bool {
 // The first steps after that may be ones that the members have already committed. Run them as any
 // other: they give the members' results, and do not read this site's inputs. Once the site is
 // level with the members, it is one of them. If it falls too far behind, it is excluded again.
+// It is also behind again if it aborts one of those steps, which has committed all the same.
 //
 // A host that calls this while it is a member gives up its site's place, as with [Job.Withdraw].
 func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {

@@ -2,12 +2,14 @@ package braid_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,4 +129,50 @@ func TestErrorFeedbackDoesNotOutliveTheMembersThatItWasWeighedAmong(t *testing.T
 	average(members)
 	members[0].Close()
 	average(members[1:])
+}
+
+// A caller that aborts an unsealed step applies nothing, and may not look at the outcome, as when a
+// Python block raises. A replayed step has committed all the same, and the site's state would lack it for ever.
+func TestASiteThatAbortsAReplayedStepMustCatchUpAgain(t *testing.T) {
+	t.Parallel()
+	t.Run("and ignores the outcome", func(t *testing.T) { abortAReplay(t, true) })
+	t.Run("and never asks for it", func(t *testing.T) { abortAReplay(t, false) })
+}
+
+func abortAReplay(t *testing.T, commit bool) {
+	members := joinAll(t, shared.endpoints, elasticConfig(t, 2, 2))
+	late := join(shared.endpoints[2], elasticConfig(t, 3, 2))
+	defer late.Close()
+	barrier := func(m member) *braid.Step {
+		s := must(m.Begin(t.Context()))
+		s.Barrier(t.Context(), m.group)
+		return s
+	}
+	var caughtUp atomic.Bool
+	go func() {
+		_, err := late.CatchUp(t.Context())
+		caughtUp.Store(err == nil)
+	}()
+	for last := false; !last; {
+		last = caughtUp.Load() // so that one more step commits after the state
+		each(2, func(site int) {
+			if err := barrier(members[site]).Commit(t.Context()); err != nil {
+				t.Error(err)
+			}
+			members[site].group.ShareState([]byte("state"))
+		})
+	}
+	s := barrier(late)
+	if !s.Replayed() {
+		t.Fatal("the step is not a replay")
+	}
+	s.Abort("the caller has failed")
+	if commit {
+		_ = s.Commit(t.Context())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := late.Begin(ctx); !errors.Is(err, braid.ErrExcluded) {
+		t.Errorf("it began the next step, with %v", err)
+	}
 }

@@ -42,7 +42,7 @@ func (e *Elastic) CatchUp(now time.Time, groups []uint32) {
 	if e.catchUp == nil || e.catchUp.loaded || !slices.Equal(groups, e.catchUp.groups) {
 		e.fallBehind(now)
 		e.catchUp = &catchUp{elastic: e, groups: groups}
-		e.catchUp.startOver(now, 0)
+		e.catchUp.startOver(now, e.leastState)
 	}
 	e.job.settle(now)
 }

@@ -21,6 +21,8 @@ type Elastic struct {
 	applied uint64
 	archive archive
 	catchUp *catchUp // until this host, a member again, has replayed all that it missed
+	// leastState is the fewest commits that a state must include to be worth fetching.
+	leastState uint64
 }
 
 // membership is what an Elastic has last acted on.

@@ -240,6 +240,9 @@ func (j *Job) Ledger() Ledger { return j.ledger }
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {
+	if s := j.step; s != nil && s.replay != nil && s.request.Cause != 0 {
+		s.Seal(now) // no other site will end it
+	}
 	if j.elastic != nil && j.step == nil {
 		j.now = now
 		replayed, lagging := j.elastic.begin(now)

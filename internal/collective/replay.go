@@ -25,7 +25,7 @@ func (c *catchUp) nextStep(now time.Time) *Step {
 		return nil
 	}
 	s := newStep(j, 0, 0, now)
-	s.replay = blobs
+	s.replay, s.replaysCommit = blobs, c.elastic.applied+1
 	size := 1
 	for group, blob := range blobs {
 		r := wire.NewReader(blob)
@@ -43,7 +43,7 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 	r := wire.NewReader(s.replay[o.name.group])
 	asked, size, rest := r.U64(), r.U64(), r.Rest()
 	if r.Err() != nil || asked != o.asked.hash() || size != uint64(len(o.dst)) || len(rest) < len(o.dst) {
-		s.job.elastic.fallBehind(now)
+		s.failReplay(now)
 		return
 	}
 	s.replay[o.name.group] = rest[copy(o.dst, rest):]
@@ -51,15 +51,25 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 	o.end()
 }
 
+// failReplay gives up the caller's state. The next must include this step, or the caller might fail at it for ever.
+func (s *Step) failReplay(now time.Time) {
+	s.job.elastic.leastState = s.replaysCommit
+	s.job.elastic.fallBehind(now)
+}
+
 // endReplay commits the step, if the caller has taken all its results.
 func (s *Step) endReplay(now time.Time) {
 	for _, rest := range s.replay {
 		if len(rest) > 0 {
-			s.job.elastic.fallBehind(now)
+			s.failReplay(now)
 			return
 		}
 	}
 	s.end(commit.Outcome{Committed: true})
+	if s.request.Cause != 0 { // the caller takes it for aborted, and may never look at the outcome
+		s.failReplay(now)
+		return
+	}
 	// A caller that had to wait for results is as level as replaying can make it. Were it
 	// to ask for a seat only as it begins a step, a far site would always be a moment too late.
 	if e := s.job.elastic; e.catchUp != nil && e.catchUp.awaited && !e.seen.member {

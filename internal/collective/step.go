@@ -25,6 +25,8 @@ type Step struct {
 	pending int // operations without their whole result
 	digest  commit.Digest
 
+	replaysCommit uint64 // how many commits there were with it, if it is replayed
+
 	sealed, voted bool
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers

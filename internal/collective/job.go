@@ -76,10 +76,11 @@ type Job struct {
 	standIn    *mesh.Packing // see standInPacking
 	guessed    time.Time
 
-	chooser chooser
-	turn    int // the root of the next slice of a ring
-	seen    progress
-	stale   map[[3]uint32]message // only for plant.StaleChunk
+	chooser  chooser
+	diverted diversions
+	turn     int // the root of the next slice of a ring
+	seen     progress
+	stale    map[[3]uint32]message // only for plant.StaleChunk
 
 	shrinkage      shrinkage
 	rawUntil       time.Time // see strain.go

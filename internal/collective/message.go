@@ -36,7 +36,7 @@ type message struct {
 	spec     Spec
 	slice    uint32
 	trees    uint32       // a hash of the slice's trees, as the sender has them
-	ranks    mesh.SiteSet // whose inputs are in a partial sum
+	ranks    mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
 	strained bool         // the sender is, or has heard as a leader that a member is: see strain.go
 	body     []byte       // of a partial sum or a result: a chunk of package codec
 

@@ -13,6 +13,7 @@ import (
 type parcel struct {
 	codec.Chunk
 	frame *wire.Frame
+	held  *held // has the frame instead, once the chunk has been sent
 }
 
 func (p *parcel) size() int { return len(p.Head()) + len(p.Payload) }
@@ -53,26 +54,19 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	return out
 }
 
-// sendChunk sends one chunk to some ranks, and takes its frame if the payload lies there.
-func (o *Op) sendChunk(now time.Time, ranks mesh.SiteSet, m message, p *parcel, how transport.Message) {
-	s, sl := o.step, &o.slices[m.slice]
-	var shared *held
-	if !p.Borrowed && ranks != 0 {
-		shared, p.frame = &held{frame: p.frame}, nil
+// sendChunk sends a chunk to a rank, and takes its frame if the payload lies there.
+// The caller takes off the backlog what was expected in its place.
+func (s *Step) sendChunk(now time.Time, rank int, m message, p *parcel, how transport.Message) {
+	if !p.Borrowed && p.held == nil {
+		p.held, p.frame = &held{frame: p.frame}, nil
+	}
+	if how.Class != wire.Control {
+		*s.backlog(s.job.sites[rank], how.Mode) += uint64(p.size())
 	}
 	m.body = p.Payload
-	for rank, site := range s.job.sites {
-		if !ranks.Has(mesh.Site(rank)) {
-			continue
-		}
-		if how.Class != wire.Control {
-			backlog := s.backlog(site, how.Mode)
-			*backlog = *backlog - uint64(sl.expected) + uint64(p.size())
-		}
-		s.sendWith(now, rank, m, p.Head(), how).held = shared
-		if shared != nil {
-			shared.borrowers++
-		}
+	s.sendWith(now, rank, m, p.Head(), how).held = p.held
+	if p.held != nil {
+		p.held.borrowers++
 	}
 }
 

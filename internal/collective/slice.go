@@ -19,9 +19,10 @@ type slice struct {
 	trees    *trees // nil until assigned
 	modes    modes
 	priority int64
-	expected int       // the bytes of each of its chunks, as the backlog has them until they are encoded
-	partials []arrival // by sender, until summed
-	result   *arrival  // if it came before the trees
+	onward   mesh.SiteSet // this member, and those that it is to pass the result on to
+	expected int          // the bytes of each of its chunks, as the backlog has them until they are encoded
+	partials []arrival    // by sender, until summed
+	result   *arrival     // if it came before the trees
 	// Its tasks have been made, and so will not be again.
 	summed, finished bool
 }
@@ -79,6 +80,7 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 func (o *Op) setTrees(now time.Time, i int, t *trees, how modes) {
 	s, j, sl := o.step, o.step.job, &o.slices[i]
 	sl.trees, sl.modes, sl.priority = t, how, int64(now.Sub(s.begun))
+	sl.onward = everyRank(len(j.sites)) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
 	if o.spec.reduces() && t.root != j.rank {
 		*s.backlog(j.sites[t.reduce[j.rank]], how.reduce) += uint64(sl.expected)
@@ -131,12 +133,13 @@ func (o *Op) advance(now time.Time, i int) {
 // takeResult has a result decoded into dst and passed on. It takes over the frame.
 func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 	j, sl := o.step.job, &o.slices[i]
-	if in.trees != sl.trees.hash || !sl.trees.spreadsTo(in.from, j.rank) || sl.finished {
+	strangers := in.ranks &^ everyRank(len(j.sites))
+	if in.trees != sl.trees.hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
 		o.broken(now, in.from, i, "a result came by another tree")
 		in.frame.Release()
 		return
 	}
-	sl.finished = true
+	sl.finished, sl.onward = true, in.ranks
 	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
 	_, t.dst = o.result(i)
 	t.inputs = append(t.inputs, *in)
@@ -210,20 +213,27 @@ func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh
 	return children, ranks, true
 }
 
-// spread passes a result that is now in dst down its tree, if it has one.
+// spread passes on a result that is now in dst, if others are to have it.
 func (o *Op) spread(now time.Time, i int, out *parcel) {
-	j, sl := o.step.job, &o.slices[i]
-	var children mesh.SiteSet
 	if o.spec.spreads() {
-		j.shrinkage.note(sl.size, out.size())
-		for rank := range j.sites {
-			if sl.trees.spreadsTo(j.rank, rank) {
-				children = children.With(mesh.Site(rank))
-			}
+		o.passOn(now, i, out)
+	}
+	o.recordResult(i, out.Hash)
+}
+
+func (o *Op) passOn(now time.Time, i int, out *parcel) {
+	s, j, sl := o.step, o.step.job, &o.slices[i]
+	j.shrinkage.note(sl.size, out.size())
+	onward, down := o.divide(now, sl), o.chunk(kindResult, i)
+	for rank, site := range j.sites {
+		if sl.trees.spreadsTo(j.rank, rank) {
+			*s.backlog(site, sl.modes.spread) -= uint64(sl.expected)
+		}
+		if onward[rank] != 0 {
+			down.ranks = onward[rank]
+			s.sendChunk(now, rank, down, out, sl.carriage(sl.modes.spread, spreadLater))
 		}
 	}
-	o.sendChunk(now, children, o.chunk(kindResult, i), out, sl.carriage(sl.modes.spread, spreadLater))
-	o.recordResult(i, out.Hash)
 }
 
 func (o *Op) chunk(kind uint8, i int) message {

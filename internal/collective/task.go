@@ -210,6 +210,8 @@ func (t *Task) sendOn(now time.Time) {
 		j.shrinkage.note(sl.size, t.out.size())
 		up := o.chunk(kindPartial, i)
 		up.ranks = t.ranks
-		o.sendChunk(now, mesh.SetOf(sl.trees.reduce[j.rank]), up, &t.out, sl.carriage(sl.modes.reduce, 0))
+		parent := int(sl.trees.reduce[j.rank])
+		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
+		o.step.sendChunk(now, parent, up, &t.out, sl.carriage(sl.modes.reduce, 0))
 	}
 }

@@ -187,3 +187,12 @@ func (t *Transport) Queued(to mesh.Site) int {
 	}
 	return bytes
 }
+
+// Wait returns how long the collectives' chunks that are queued for a site's own link will take to leave.
+func (t *Transport) Wait(to mesh.Site) time.Duration {
+	bytes := 0
+	for _, q := range t.routes[to].queues[wire.Collective] {
+		bytes += q.bytes
+	}
+	return seconds(float64(bytes) / max(t.Uplink.Share(to), 1))
+}

@@ -136,7 +136,8 @@ func (o *Op) assign(now time.Time, upTo int) {
 			chosen, m.body = append(chosen, t), t.append(m.body)
 		}
 		for rank := 1; rank < len(j.sites); rank++ {
-			s.send(now, rank, m, transport.Message{Class: wire.Control})
+			// It is small, and until it comes the member sends nothing on any link.
+			s.send(now, rank, m, transport.Message{Class: wire.Control, Twice: true})
 		}
 		for i, t := range chosen {
 			o.setTrees(now, first+i, t, how)

@@ -156,6 +156,10 @@ func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
 		avoid, _ = t.Uplink.First(way.sites, wire.Control, nil)
 		way = r.other(turn / 2)
 	}
+	t.postBy(now, way, avoid, p, typ, head, body)
+}
+
+func (t *Transport) postBy(now time.Time, way *path, avoid *uplink.Relay, p *peer, typ Type, head, body []byte) {
 	if relay, _ := t.Uplink.First(way.sites, wire.Control, avoid); relay != nil {
 		relay.Send(now, wire.Seal(
 			wire.Header{Source: t.cfg.Self.ID, Dest: p.host.ID, Route: way.sites},

@@ -133,6 +133,22 @@ func TestParityRepairsWithoutARoundTrip(t *testing.T) {
 	}
 }
 
+func TestSmallUrgentFramesShareTheirParity(t *testing.T) {
+	const frames, size = 2000, 7000
+	l := newLink(t, 200*mbit, 100*ms)
+	l.loss = 0.01
+	f := l.addFlow()
+	f.offer(frames)
+	l.run(10 * time.Second)
+	f.flags, f.size = wire.Urgent, func() int { return size }
+	f.offer(frames)
+	sent := l.run(3 * time.Second).offered
+	f.wantAll(2 * frames)
+	if sent > 1.2*frames*size {
+		t.Errorf("%d bytes of frames cost %d", frames*size, sent)
+	}
+}
+
 func TestALostLastPacketIsRepairedInOneRoundTrip(t *testing.T) {
 	const rtt = 30 * ms
 	l := newLink(t, 100*mbit, rtt)

@@ -122,7 +122,7 @@ func (r *Receiver) place(now time.Time, id uint64, length, index, data int, shar
 	if p.complete() {
 		p.decode(&r.scratch)
 		r.frames.add(id)
-		r.deliver(p.frame)
+		unbundle(p.frame, r.deliver)
 		p.frame = nil
 		r.end(p)
 	}

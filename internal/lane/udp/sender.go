@@ -210,6 +210,23 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	if frame == nil {
 		return false
 	}
+	if bundles(frame) {
+		whole, other := s.bundle(now, frame)
+		s.cut(whole, &s.fresh, true)
+		frame = other
+	}
+	switch {
+	case frame == nil:
+	case frame.Class() == wire.Control:
+		s.cut(frame, &s.control, true)
+	default:
+		s.cut(frame, &s.fresh, frame.Has(wire.Urgent))
+	}
+	return true
+}
+
+// cut takes over a frame or a bundle, and queues its first round of shards.
+func (s *Sender) cut(frame *wire.Frame, queue *fifo.Queue[shardOf], urgent bool) {
 	if len(s.spare) == 0 {
 		s.spare = append(s.spare, new(outgoing))
 	}
@@ -217,14 +234,10 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	s.spare = s.spare[:len(s.spare)-1]
 	room := s.mtu.size - headerSize - tagSize
 	s.lastFrame++
-	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, refs: 1}
+	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, refs: 1}
 	s.frames.Push(f)
 	s.held += cap(frame.B)
-	queue, shards := &s.fresh, f.data
-	if frame.Class() == wire.Control {
-		queue = &s.control
-	}
-	f.urgent = frame.Class() == wire.Control || frame.Has(wire.Urgent)
+	shards := f.data
 	switch {
 	case f.urgent:
 		shards = shardsFor(f.data, s.rate.Loss(), urgentMargin)
@@ -233,7 +246,6 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 	}
 	f.pad()
 	f.queue(queue, shards)
-	return true
 }
 
 // queue adds the frame's next shards to q.
@@ -326,7 +338,7 @@ func (s *Sender) returnAll(now time.Time) {
 		if frame := f.frame; frame != nil {
 			s.held -= cap(frame.B)
 			f.frame = nil
-			s.source.Return(now, frame)
+			unbundle(frame, func(each *wire.Frame) { s.source.Return(now, each) })
 		}
 		s.unref(f)
 	}

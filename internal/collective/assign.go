@@ -13,11 +13,9 @@ import (
 
 const (
 	// lookahead is how much work a leader keeps assigned beyond twice the delay of
-	// a slice from leaf to leaf. Less starves the links; more commits
-	// slices to a plan that has yet to learn the step's capacities.
-	lookahead = 200 * time.Millisecond
-	// tailTime before a step's end, a lost packet's round trip would delay it.
-	tailTime = 700 * time.Millisecond
+	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
+	// starve all the others; more commits slices to a plan that will be out of date.
+	lookahead = 450 * time.Millisecond
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
@@ -116,11 +114,18 @@ func (s *Step) assign(now time.Time) {
 	}
 }
 
-// nearlyDone reports whether the step's last chunks are on their way.
-func (s *Step) nearlyDone() bool {
+// atTail reports whether a lost packet's round trip would now delay the step: what is
+// left is no more than the last window, and the time that it takes to cross its trees.
+func (s *Step) atTail() bool {
+	k := s.job.packing()
+	return k == nil || s.endsWithin(3*k.Latency+lookahead)
+}
+
+// endsWithin reports whether the links can bring this host's missing results in that time.
+func (s *Step) endsWithin(span time.Duration) bool {
 	j := s.job
 	k := j.packing()
-	return k == nil || float64(j.travelling(s.missing)) <= k.Rate*tailTime.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+	return k == nil || float64(j.travelling(s.missing)) <= k.Rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
 }
 
 // assign chooses the trees of the slices before upTo, and tells every member.

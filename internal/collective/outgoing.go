@@ -82,7 +82,7 @@ func (s *Step) backlog(site mesh.Site, mode transport.Mode) *uint64 {
 func (out *outgoing) Sending(time.Time) {
 	if s := out.step; out.Class != wire.Control {
 		*s.backlog(out.To.Site, out.Mode) -= uint64(out.size)
-		out.Urgent = s.nearlyDone()
+		out.Urgent = s.atTail()
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 // and the host is idle, and so adds little to the wait.
 
 const (
+	// reviewTime is how long before the step's end it starts.
+	reviewTime = 700 * time.Millisecond
 	// reviewBatch slices are hashed by one task: about 100 µs.
 	reviewBatch = 16
 	// Until the last result has come there are few such tasks at once, so that they hold up no sum.
@@ -48,7 +50,7 @@ func (s *Step) reviewIsDue() bool {
 	case s.pending == 0:
 		return true
 	}
-	return len(s.unreviewed) >= reviewBatch && s.reviewing < earlyReviews && s.nearlyDone()
+	return len(s.unreviewed) >= reviewBatch && s.reviewing < earlyReviews && s.endsWithin(reviewTime)
 }
 
 // hashAgain leaves in t.review only the slices from the first that has changed.

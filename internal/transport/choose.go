@@ -12,6 +12,8 @@ const (
 	// detourMargin is what an unplanned detour must save. It costs two links
 	// for one, and what is known of the second is a tenth of a second old.
 	detourMargin = 100 * time.Millisecond
+	// A tree's edge has no other planned path, and the whole step waits for its last chunk.
+	edgeMargin = 40 * time.Millisecond
 	// A message that has failed this often stops trusting the table, and tries every way in turn.
 	distrustAfter  = 2
 	desperateAfter = 2 * distrustAfter
@@ -110,7 +112,11 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 		return nil, nil
 	}
 	rate := min(t.Uplink.Share(r.shortest.sites[1]), r.shortest.capacity)
-	latest := r.shortest.delay + seconds(t.waiting(r.to, q)/max(rate, 1)) - detourMargin
+	margin := detourMargin
+	if q.messages[0].Mode == Edge {
+		margin = edgeMargin
+	}
+	latest := r.shortest.delay + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
 	for _, p := range r.detours {
 		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest {
 			if relay := t.room(now, p, q.messages[0]); relay != nil {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/rival"
+	"github.com/braid-net/braid/internal/lab/weather"
 	"github.com/braid-net/braid/internal/lane"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -42,6 +44,10 @@ type link struct {
 
 	loss, duplicate, reorder, corrupt float64 // chances, each way
 
+	wander weather.Jitter // on the way out
+	bursts weather.Bursts // likewise
+	rivals []*rival.Flow
+
 	t      *testing.T
 	rand   *rand.Rand
 	now    time.Duration
@@ -64,6 +70,7 @@ type tally struct {
 	offered, overflow           int // the lanes' bytes
 	tenantOffered, tenantPassed int
 	delivered                   int // of frames
+	rivals                      int // the bytes that they got through
 	queued                      time.Duration
 	packets                     int
 }
@@ -165,7 +172,9 @@ func (l *link) forward(packet []byte, receive func([]byte)) {
 	if !l.policed(size) {
 		if leaves, ok := l.enqueue(l.now, size); ok {
 			l.tally.queued, l.tally.packets = l.tally.queued+leaves-l.now, l.tally.packets+1
-			l.propagate(leaves, packet, receive)
+			if !l.bursts.Advance(leaves) {
+				l.propagate(l.wander.Release(leaves), packet, receive)
+			}
 			return
 		}
 	}
@@ -264,7 +273,11 @@ func (f *flow) poll() {
 		return
 	}
 	f.alarm = due
-	l.at(due+time.Duration(l.rand.Float64()*float64(l.jitter)), func() {
+	lateness := l.jitter
+	if f.sender.Precise() {
+		lateness /= 10
+	}
+	l.at(due+time.Duration(l.rand.Float64()*float64(lateness)), func() {
 		if due == f.alarm {
 			f.poll()
 		}

@@ -204,13 +204,13 @@ func (t *Transport) tickFlights(now time.Time) {
 		for _, p := range r.paths {
 			for range p.flights.Len() {
 				f := *p.flights.At(0)
-				if !f.landed && (now.Sub(f.sent) < p.timeout() || now.Before(t.graceUntil)) {
+				if !f.landed && (now.Sub(f.sent) < p.timeout(f.message) || now.Before(t.graceUntil)) {
 					break
 				}
 				p.flights.Pop()
 				switch {
 				case f.landed:
-				case now.Sub(f.sent) < p.timeout()+t.slowEnds(f):
+				case now.Sub(f.sent) < p.timeout(f.message)+t.slowEnds(f):
 					p.flights.Push(f)
 				default:
 					t.timedOut(now, f)

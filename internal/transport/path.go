@@ -22,6 +22,8 @@ const (
 	windowLife = time.Second
 	// assumedRate stands in for a link's capacity until it has been measured.
 	assumedRate = 2.5e6
+	// controlAhead is a packet, which is the least that a control message may wait for.
+	controlAhead = 1500
 )
 
 // path is one chain of sites, as this endpoint uses it.
@@ -133,9 +135,15 @@ func (p *path) congested(now time.Time) {
 
 // timeout returns how long a message may go unacknowledged. Lanes repair loss
 // by themselves, which takes a second round trip, so there is time for that.
-func (p *path) timeout() time.Duration {
+func (p *path) timeout(m *Message) time.Duration {
 	const allowance = 200 * time.Millisecond
-	sending := seconds(4 * wire.ChunkSize / p.capacity) // which matters only on a very slow link
+	// The time to send matters only on a very slow link. A control message waits for no
+	// chunk, and there a lost one would otherwise hold up its stream for a minute.
+	ahead := wire.ChunkSize
+	if m.Class == wire.Control {
+		ahead = max(m.size, controlAhead)
+	}
+	sending := seconds(4 * float64(ahead) / p.capacity)
 	queues := min(p.delay-p.rtt/2, 300*time.Millisecond)
 	return min(max(p.smooth+4*p.jitter, 2*(p.rtt+queues)+allowance), 5*time.Second) + sending
 }

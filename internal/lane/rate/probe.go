@@ -130,6 +130,16 @@ func (c *Control) probeBoost() float64 {
 	return min(max(c.peak/c.capacity, probeGain), most)
 }
 
+// followCrawl asks for a probe now and then, while a busy lane is too slow to pulse. Such a lane
+// cannot tell a slow link from a rival's queue, and the slowest never complete a sample. Either
+// would stay for good where a storm has left it.
+func (c *Control) followCrawl(now time.Duration, m Mark) {
+	busy := m.Starved == c.sample.to.Starved && !m.Probing
+	if busy && c.capacity < leastClaim && c.peak > leastClaim && now > c.probe.until+firstRest {
+		c.probe.allowed, c.probe.asked = maxProbes-1, now // as part of a series, it goes though the link is full
+	}
+}
+
 // followProbe asks for another probe, if a sample suggests that there is more to find.
 func (c *Control) followProbe(now time.Duration, s *sample, full bool, before float64) {
 	slumped := c.capacity < slumpShare*c.peak && c.room == 2*targetQueue

@@ -78,6 +78,7 @@ func (c *Control) Observe(now time.Duration, m Mark) {
 	c.observeRest(now, m)
 	c.listen(now, m)
 	c.followEasing(now, m)
+	c.followCrawl(now, m)
 	stalled := c.noteStall(m)
 	if stalled || c.beginsBurst(m) {
 		c.learn(now)

@@ -91,3 +91,19 @@ throughput on a route that had grown by 20 ms. It is three, which is a narrow ma
 On real processes (`larkspur.json` at 1/10, ring, five steps) the changes show no clear effect. Four
 pairs of runs had means of 4.29, 5.44, 15.50 and 4.07 s before, and 4.80, 4.88, 4.39 and 4.18 s after.
 The machine was overloaded for most of them; the last pair was the calmest.
+
+## What rivals in virtual time found
+
+`internal/lab/rival` imitates BBR and CUBIC packet by packet. Plain traffic at 55% of a link gets 31-46% beside them in its first
+second and 37-55% in its third; beside the kernel's it got 29-47% and 40-55%. With them, tests and simulator seeds found three traps,
+all of a lane that starts, or is left by a storm, far below its share.
+
+| Trap | Before | Now |
+| --- | --- | --- |
+| Too slow to pulse, a lane could never claim; under 12 kB/s it never even completed a sample | 0-1% of the link for good, even of an empty one; two of 2,500 elastic seeds hung | a probe every 8 s; about 60% after the storm |
+| At a full queue a slow lane's samples are lossy by turns, and each clean one ended its giving way | 2% beside four BBR flows, in 2 of 8 runs | 45% |
+| A lane born beside CUBIC takes the standing queue for its path, and is squeezed too slowly to notice | 10-35% after 8 s, in 7 of 8 runs | mostly 44-57%; 24% and 29% in 2 runs of 32 |
+
+Claiming the least measurable rate outright, in place of the probe, was tried and floods a link that really is that slow.
+A wrong guess: a share of 0.34 beside BBR came from the test's timers, which were ten times coarser than a lane's naps.
+The slow squeeze takes 5 s of unbroken sending to notice, so shorter steps do not gain from it.

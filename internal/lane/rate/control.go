@@ -85,6 +85,7 @@ type Control struct {
 	drain    drain
 	yielding yielding
 	squeeze  squeeze
+	creep    squeeze
 	rest     rest
 	share    share
 	probe    probe
@@ -244,7 +245,10 @@ func (c *Control) learn(now time.Duration) {
 		c.learnShare(now, s)
 	} else if !s.to.Probing {
 		c.giveWay(now, s, before)
-		c.followSqueeze(s)
+		c.followSqueeze(s, &c.squeeze, squeezePeriod, squeezePeriods)
+		if c.share.wanted() {
+			c.followSqueeze(s, &c.creep, creepPeriod, creepPeriods)
+		}
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	// On a very slow link probes are rare: at first firstRest apart, and at most restRatio times their length.
 	firstRest = 4 * time.Second
 	restRatio = 8
+	// crawlRest is between the probes of a busy lane that has fallen too low to pulse.
+	crawlRest = 2 * firstRest
 	// A ping follows a probe within probeTail, and belongs to it.
 	probeTail = 12 * time.Millisecond
 	// A shared link is probed by pulsing for sharedProbe, and only below sharedSlump of its peak.
@@ -39,6 +41,8 @@ type probe struct {
 	sent    int           // ever
 	rested  time.Duration // what the last one had to wait, after the one before
 	until   time.Duration // when its ping has gone
+
+	forCrawl, afterCrawl bool // whether followCrawl asked for the next one, and for the last
 }
 
 // Open begins a burst after idleness.
@@ -47,7 +51,7 @@ func (c *Control) Open(now time.Duration) {
 	if !c.share.on && c.rest.occupied() {
 		c.share.begin(c.capacity)
 	}
-	c.rest, c.squeeze = rest{}, squeeze{}
+	c.rest, c.squeeze, c.creep = rest{}, squeeze{}, squeeze{}
 	if c.share.on {
 		c.setCapacity(c.share.aim * c.share.whole)
 		c.share.doubt(restedPulses)
@@ -86,9 +90,13 @@ func (c *Control) BeginProbe(now time.Duration) bool {
 	// On a very slow link even the smallest probe is long, and must be rare. But only
 	// a probe will show that the link is no longer slow, so they become rare by degrees.
 	rest := min(restRatio*(c.TimeFor(leastProbe)-4*probeTime), max(2*p.rested, firstRest))
+	if p.forCrawl || p.afterCrawl { // the lane's own must not bar the one that finds an idle link restored
+		rest = 0
+	}
 	if c.measured && now-p.until < rest {
 		return false
 	}
+	p.afterCrawl, p.forCrawl = p.forCrawl, false
 	p.boost = c.probeBoost()
 	c.measured = c.measured || p.sent > maxProbes // a guess is better than no figure at all
 	rate := c.limited(c.capacity * p.boost)
@@ -135,8 +143,9 @@ func (c *Control) probeBoost() float64 {
 // would stay for good where a storm has left it.
 func (c *Control) followCrawl(now time.Duration, m Mark) {
 	busy := m.Starved == c.sample.to.Starved && !m.Probing
-	if busy && c.capacity < leastClaim && c.peak > leastClaim && now > c.probe.until+firstRest {
+	if busy && c.capacity < leastClaim && c.peak > leastClaim && now > c.probe.until+crawlRest {
 		c.probe.allowed, c.probe.asked = maxProbes-1, now // as part of a series, it goes though the link is full
+		c.probe.forCrawl = true
 	}
 }
 

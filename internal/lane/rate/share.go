@@ -87,6 +87,9 @@ func (h *share) doubt(worth float64) {
 	h.answers, h.pulses = h.steps/h.whole, 0
 }
 
+// wanted reports whether the operator allows more than what is spare.
+func (h *share) wanted() bool { return h.aim > mesh.SpareShare }
+
 // claim returns the least rate to send at.
 func (h *share) claim() float64 {
 	if !h.on {

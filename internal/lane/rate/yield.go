@@ -12,6 +12,8 @@ const (
 	patience      = 100 * time.Millisecond
 	// At a gain above easedGain, other lanes may take up what this one leaves, and the queue stay as it is.
 	easedGain = 0.8
+	// Below sunkShare of its peak, a lane's losses are not its own doing.
+	sunkShare = 0.25
 
 	// A lane is being squeezed if its capacity falls to squeezeShare or less in each of
 	// squeezePeriods in a row, with no queue over squeezeQueue. A link that shrinks does so at once.
@@ -19,6 +21,9 @@ const (
 	squeezePeriods = 3
 	squeezeShare   = 0.94
 	squeezeQueue   = 4 * targetQueue
+	// CUBIC near its last peak grows far more slowly than that, and is watched for over longer periods.
+	creepPeriod  = 4 * squeezePeriod
+	creepPeriods = 2
 
 	// A link is occupied if restSightings of the last eight looks, restSpacing apart, found a long queue.
 	restSightings = 3
@@ -38,7 +43,12 @@ type yielding struct {
 
 // giveWay follows the lane's attempt to shorten the queue. If that fails, the queue may be a rival's.
 func (c *Control) giveWay(now time.Duration, s *sample, before float64) {
-	y, queue, lossy := &c.yielding, c.delay.queue, c.loss.run.samples > 0
+	// At a full queue a slow lane's samples are lossy only by turns. Were each clean one
+	// to end the attempt, the lane would sink until it is too slow to claim anything.
+	// Loss alone may be a policer's, so there must also be a queue, or a fall far below any limit that it has met.
+	sinking := c.share.wanted() && (c.delay.queue > 2*targetQueue || c.capacity < sunkShare*c.peak)
+	overflowing := c.loss.overflowing || (sinking && c.loss.recent > c.loss.random+2*heavyLoss)
+	y, queue, lossy := &c.yielding, c.delay.queue, overflowing || c.loss.run.samples > 0
 	switch {
 	case c.collapsed(s), c.queueGain() >= 1 && !lossy:
 		*y = yielding{}
@@ -47,11 +57,11 @@ func (c *Control) giveWay(now time.Duration, s *sample, before float64) {
 	case s.from.Sent < y.since:
 	case y.from == 0, !lossy && queue < y.queue-max(y.withheld/3, flatQueue):
 		y.from, y.queue, y.withheld = s.to.Sent, queue, 0
-	case s.to.gain <= easedGain || c.loss.overflowing:
+	case s.to.gain <= easedGain || overflowing:
 		y.withheld += s.withheld()
 		waited := s.to.Sent-y.from > c.feedbackTime()+patience
 		measurable := y.capacity >= leastClaim
-		if waited && measurable && (c.loss.overflowing || (y.withheld > rivalWithheld && now > c.share.ownUntil)) {
+		if waited && measurable && (overflowing || (y.withheld > rivalWithheld && now > c.share.ownUntil)) {
 			c.share.begin(y.capacity)
 			c.setCapacity(max(c.capacity, c.share.claim()))
 			*y = yielding{}
@@ -68,8 +78,7 @@ type squeeze struct {
 	falls        int
 }
 
-func (c *Control) followSqueeze(s *sample) {
-	q := &c.squeeze
+func (c *Control) followSqueeze(s *sample, q *squeeze, period time.Duration, periods int) {
 	switch {
 	case s.starved() || c.delay.queue > squeezeQueue:
 		*q = squeeze{}
@@ -79,7 +88,7 @@ func (c *Control) followSqueeze(s *sample) {
 	}
 	q.sum += c.capacity
 	q.samples++
-	if s.to.Sent-q.since < squeezePeriod {
+	if s.to.Sent-q.since < period {
 		return
 	}
 	mean := q.sum / q.samples
@@ -87,7 +96,7 @@ func (c *Control) followSqueeze(s *sample) {
 		q.falls = -1
 	}
 	*q = squeeze{last: mean, falls: q.falls + 1}
-	if q.falls >= squeezePeriods && s.to.Sent > c.share.ownUntil {
+	if q.falls >= periods && s.to.Sent > c.share.ownUntil {
 		c.share.begin(c.capacity)
 		*q = squeeze{}
 	}

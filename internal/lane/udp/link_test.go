@@ -273,11 +273,7 @@ func (f *flow) poll() {
 		return
 	}
 	f.alarm = due
-	lateness := l.jitter
-	if f.sender.Precise() {
-		lateness /= 10
-	}
-	l.at(due+time.Duration(l.rand.Float64()*float64(lateness)), func() {
+	l.at(due+time.Duration(l.rand.Float64()*float64(l.jitter)), func() {
 		if due == f.alarm {
 			f.poll()
 		}

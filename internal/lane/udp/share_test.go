@@ -47,7 +47,7 @@ func eachCrowd(t *testing.T, crowds []crowd, test func(t *testing.T, l *link)) {
 		t.Run(c.String(), func(t *testing.T) {
 			t.Parallel()
 			l := newLink(t, 100*mbit, 100*ms)
-			l.buffer = c.buffer
+			l.buffer, l.jitter = c.buffer, ms/10 // on a crowded link, a lane naps for its pace: see Sender.Precise
 			for range c.flows {
 				l.rivals = append(l.rivals, rival.Start(c.tcp, l, l.rand))
 			}
@@ -183,5 +183,17 @@ func TestTakesAboutHalfOfARoughLink(t *testing.T) {
 		l.roughen()
 		busyTrunk(l, 1, 0)
 		wantShares(t, l, l.run(20*time.Second), 0.3, 0.75, 0.2)
+	})
+}
+
+// A lane that has been pushed too low to pulse must not take that for all that the link has.
+func TestTakesItsShareAgainAfterAStorm(t *testing.T) {
+	eachCrowd(t, crowds, func(t *testing.T, l *link) {
+		busyTrunk(l, 1, 0)
+		l.rate, l.loss = l.rate/100, 0.5
+		l.run(5 * time.Second)
+		l.rate, l.loss = 16*mbit, 0.001
+		l.run(25 * time.Second)
+		wantShares(t, l, l.run(10*time.Second), 0.25, 1, 0)
 	})
 }

@@ -112,7 +112,10 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 	stopRaising := drive.Every(contact.Period, func() {
 		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Uplink.Findings, e.core.Uplink.Table.Revision()) })
 	})
+	choice := new(lan.Choice)
+	e.driver.Do(func(now time.Time) { e.core.Uplink.Choose(now, uint16(node.ID), choice.Set) })
 	relays := lan.Dial(e.closed, node, book, lan.Handler{
+		Choice:  choice,
 		Attach:  func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
 		Receive: e.receive,
 	})

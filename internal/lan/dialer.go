@@ -29,9 +29,10 @@ type Handler struct {
 	Receive func(relay uint8, f *wire.Frame)    // keeps the frame
 	Watch   bool                                // attach only to look: see secure.Watch
 	Dialer  secure.Dialer                       // may be nil
+	Choice  *Choice                             // nil for every relay
 }
 
-// Dialer keeps a node connected to every relay of its site but itself.
+// Dialer keeps a node connected to the relays of its site that it has chosen, but never itself.
 type Dialer struct {
 	node    *config.Node
 	handler Handler
@@ -43,6 +44,9 @@ type Dialer struct {
 
 // Dial starts connecting to the relays of node.Cluster, until ctx ends.
 func Dial(ctx context.Context, node *config.Node, book *contact.Book, h Handler) *Dialer {
+	if h.Choice == nil {
+		h.Choice = new(Choice)
+	}
 	d := &Dialer{node: node, handler: h, book: book, ctx: ctx, running: make(map[config.Relay]func())}
 	d.Follow(node.Cluster)
 	return d
@@ -69,13 +73,23 @@ func (d *Dialer) Follow(c *config.Cluster) {
 		d.running[r] = func() { cancel(); <-done }
 		d.wg.Go(func() {
 			defer close(done)
-			d.keep(ctx, id, r.LAN)
+			d.keepWhileWanted(ctx, id, r.LAN)
 		})
 	}
 }
 
 // Wait returns when every connection has ended, after the context has.
 func (d *Dialer) Wait() { d.wg.Wait() }
+
+func (d *Dialer) keepWhileWanted(ctx context.Context, relay pki.Identity, addr string) {
+	for ctx.Err() == nil {
+		wanted, until := d.handler.Choice.watch(ctx, uint8(relay.ID))
+		if wanted {
+			d.keep(until, relay, addr)
+		}
+		<-until.Done()
+	}
+}
 
 func (d *Dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
 	call := secure.Call{From: d.node, To: relay, Addr: addr, Purpose: secure.Attach, Dialer: d.handler.Dialer}

@@ -38,6 +38,7 @@ type Client struct {
 	sending  bool      // it may be among some lane's senders
 	gone     bool
 	edition  uint32 // of the accusations that it has been told
+	roll     uint32 // likewise of the hosts, for a sibling
 
 	lag        mesh.Lag // a host's
 	ownLag     mesh.Lag // as it last reported
@@ -65,6 +66,12 @@ func (r *Relay) Attach(now time.Time, role Role, id uint16, port uplink.Port) *C
 	r.clients = append(r.clients, c)
 	if role == Host {
 		r.hosts[id] = c
+		r.roll++
+		for _, other := range r.clients {
+			if other.role == Sibling {
+				r.owe(now, other)
+			}
+		}
 	}
 	r.tell(now, c)
 	return c
@@ -78,6 +85,10 @@ func (r *Relay) Detach(c *Client) {
 		return
 	}
 	delete(r.hosts, c.id)
+	r.roll++
+	for _, other := range r.clients {
+		other.owed = other.owed || other.role == Sibling
+	}
 	for _, other := range r.clients { // the newest that is left under its name
 		if other.role == Host && other.id == c.id {
 			r.hosts[c.id] = other
@@ -183,12 +194,22 @@ func (r *Relay) tell(now time.Time, c *Client) {
 	if h := &r.health; c.edition != h.edition && send(c, wire.Accused(c.port.Protocol(), h.accused)) {
 		c.edition = h.edition
 	}
+	if c.role == Sibling && c.roll != r.roll && send(c, wire.Hosts(c.port.Protocol(), r.attachedHosts())) {
+		c.roll = r.roll
+	}
 	for to, o := range r.outlets {
 		r.status[to] = o.status()
 		r.status[to].Released = c.accounts[to].released
 		c.accounts[to].untold = 0
 	}
 	c.told, c.owed = now, !send(c, r.status.Frame(c.port.Protocol()))
+}
+
+func (r *Relay) attachedHosts() (hosts mesh.HostSet) {
+	for id := range r.hosts {
+		hosts.Add(id)
+	}
+	return hosts
 }
 
 // send gives f, which may be nil, to a client if it has room.

@@ -75,6 +75,7 @@ type Relay struct {
 	outlets  []*Outlet
 	clients  []*Client // in order of arrival
 	hosts    map[uint16]*Client
+	roll     uint32      // counts changes to hosts
 	siblings *uplink.Set // its own entry stands for its own lanes, and is never alive
 	status   wire.Status // scratch
 	stats    Stats
@@ -192,10 +193,10 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 	case host != nil:
 		r.drop(now, f, HostFull)
 	default:
-		// A relay that has just started hears from other sites before its own hosts find it.
-		// It cannot tell which siblings have the host, so it tries them in no fixed pattern.
+		// This relay is not in the host's circle, or has only just started. A sibling may
+		// not know yet that it has lost the host, so they are tried in no fixed pattern.
 		r.scatter = r.scatter*1664525 + 1013904223
-		if sibling := r.siblings.Nth(int(r.scatter >> 16)); sibling != nil && !f.Has(wire.Passed) {
+		if sibling := r.siblings.NthWith(int(r.scatter>>16), f.Dest().ID); sibling != nil && !f.Has(wire.Passed) {
 			r.pass(now, sibling, f)
 		} else {
 			r.drop(now, f, NoHost)

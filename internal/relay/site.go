@@ -203,7 +203,7 @@ func (r *Relay) publishView(now time.Time, view []byte, to audience) {
 			r.sendPlan(now, c)
 		}
 		if relies(now, c, to) && send(c, wire.With(wire.Header{Kind: wire.KindView}, view)) && c.role == Sibling {
-			c.owed = c.owed && r.stats.Queued > 0 // the view answers its report
+			c.owed = c.owed && (r.stats.Queued > 0 || c.roll != r.roll) // the view answers its report
 		}
 	}
 }

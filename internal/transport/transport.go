@@ -196,6 +196,7 @@ func (t *Transport) Hosts() []int { return t.cfg.Hosts }
 func (t *Transport) SetHosts(hosts []int) {
 	t.cfg.Hosts = mesh.Pad(hosts, len(t.routes))
 	t.Uplink.Widen(len(hosts))
+	t.Uplink.SetBlock(uplink.Block(t.cfg.Hosts[t.cfg.Self.Site], len(t.Uplink.Relays())))
 	for to := len(t.routes); to < len(hosts); to++ {
 		t.routes = append(t.routes, &route{to: mesh.Site(to), stale: true})
 	}

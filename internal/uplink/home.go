@@ -30,6 +30,7 @@ type Client struct {
 	agreed   time.Time // when the home last seemed well informed
 	reported time.Time
 	busy     bool
+	circle   circle
 }
 
 // NewClient returns the uplink of a site's place'th client.

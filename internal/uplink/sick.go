@@ -32,10 +32,20 @@ func (s *Set) SetAccused(by *Relay, accused []uint8) {
 	s.weighAccusations()
 }
 
+func (s *Set) setReportedSick(ids []uint8) {
+	if !slices.Equal(ids, s.reported) {
+		s.reported = slices.Clone(ids)
+		s.weighAccusations()
+	}
+}
+
 // weighAccusations takes only the word of relays that are not accused themselves.
 // So a bad cable between two condemns neither, and some relay is always left.
 func (s *Set) weighAccusations() {
 	var doubted, condemned [mesh.MaxRelays]bool
+	for _, id := range s.reported {
+		doubted[id], condemned[id] = true, true
+	}
 	witnesses := slices.DeleteFunc(slices.Clone(s.relays), func(r *Relay) bool {
 		return len(r.accuses) == 0 || (!r.alive && r != s.self)
 	})

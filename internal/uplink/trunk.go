@@ -31,13 +31,27 @@ func (s *Set) Trunk(to mesh.Site, carries func(*Relay) bool) iter.Seq2[int, *Rel
 	}
 }
 
-// active returns the relays that carry the trunk's traffic now.
+// active returns the relays that carry the trunk's traffic now, as far as this node is
+// attached to them. If that is none, it returns the first that stands by.
 func (s *Set) active(to mesh.Site, avoid *Relay) iter.Seq[*Relay] {
 	return func(yield func(*Relay) bool) {
-		for n, r := range s.Trunk(to, func(r *Relay) bool { return r != avoid && r.carries(to) }) {
-			if !yield(r) || n+1 >= s.widths[to] {
+		usable := func(r *Relay) bool { return r != avoid && r.carries(to) }
+		found := false
+		for n, r := range s.Trunk(to, func(r *Relay) bool { return usable(r) || (r.presumed && !r.alive) }) {
+			if usable(r) && !yield(r) {
 				return
 			}
+			found = found || usable(r)
+			if n+1 >= s.widths[to] {
+				break
+			}
+		}
+		if found {
+			return
+		}
+		for _, r := range s.Trunk(to, usable) {
+			yield(r)
+			return
 		}
 	}
 }
@@ -85,7 +99,11 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, r
 // dislike returns a factor from 1 to 1.5, fixed for this node and relay. Every host
 // hears the same of each lane, and would otherwise choose the same one of many equals.
 func (s *Set) dislike(r *Relay) float64 {
-	x := s.taste * (uint32(r.ID) + 1) * 0x9e3779b9
-	x = (x ^ x>>15) * 0x85ebca6b
-	return 1 + float64(x)/(1<<33)
+	return 1 + float64(mix(s.taste, uint32(r.ID)+1))/(1<<33)
+}
+
+// mix hashes two numbers, neither of them 0, into its high bits.
+func mix(a, b uint32) uint32 {
+	x := a * b * 0x9e3779b9
+	return (x ^ x>>15) * 0x85ebca6b
 }

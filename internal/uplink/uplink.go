@@ -56,6 +56,13 @@ type Relay struct {
 
 	accuses []uint8
 	sick    bool
+	hosts   mesh.HostSet // those attached to it, which only a sibling is told
+
+	// A host's circle.
+	spared      bool // no connection is wanted
+	presumed    bool // it is not attached, and the lead's word is taken that its lanes work
+	neededAt    time.Time
+	wantedSince time.Time
 }
 
 // Alive reports whether the relay is answering.
@@ -100,8 +107,10 @@ type Set struct {
 	widths  []int    // by far site
 	taste   uint32   // see dislike
 	changes uint64
-	checked time.Time
-	scratch wire.Status
+	// reported is those that the lead calls sick, for a host that does not hear every accuser.
+	reported []uint8
+	checked  time.Time
+	scratch  wire.Status
 }
 
 // New returns the set of the given relays, none of them connected.
@@ -169,7 +178,7 @@ func (s *Set) Changes() uint64 { return s.changes }
 // Attach records a new connection to a relay, or with a nil port its end.
 func (s *Set) Attach(id uint8, port Port) {
 	if r := s.Relay(id); r != nil {
-		r.port, r.asked = port, time.Time{}
+		r.port, r.asked, r.hosts = port, time.Time{}, nil
 		if port != nil {
 			r.protocol = port.Protocol()
 		}
@@ -199,6 +208,11 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 	if f.Kind() == wire.KindAccused {
 		accused, err := wire.DecodeAccused(f.Body())
 		s.SetAccused(r, accused[:min(len(accused), mesh.MaxRelays)])
+		return err
+	}
+	if f.Kind() == wire.KindHosts {
+		hosts, err := wire.DecodeHosts(f.Body())
+		r.hosts = append(r.hosts[:0], hosts...)
 		return err
 	}
 	if f.Kind() != wire.KindStatus {
@@ -258,13 +272,23 @@ func (r *Relay) overdue(now time.Time, patience time.Duration) bool {
 
 // Nth returns the first live relay from position n of the list on, or nil.
 // It returns a sick one only if there is no other.
-func (s *Set) Nth(n int) (lastResort *Relay) {
+func (s *Set) Nth(n int) *Relay { return s.next(n, (*Relay).Alive) }
+
+// NthWith is Nth among the relays to which a host is attached.
+func (s *Set) NthWith(n int, host uint16) *Relay {
+	return s.next(n, func(r *Relay) bool { return r.alive && r.hosts.Has(host) })
+}
+
+func (s *Set) next(n int, fits func(*Relay) bool) (lastResort *Relay) {
 	for i := range s.relays {
 		r := s.relays[(n+i)%len(s.relays)]
-		if r.alive && !r.sick {
+		if !fits(r) {
+			continue
+		}
+		if !r.sick {
 			return r
 		}
-		if r.alive && lastResort == nil {
+		if lastResort == nil {
 			lastResort = r
 		}
 	}

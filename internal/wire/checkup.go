@@ -57,14 +57,24 @@ func DecodeCheckup(body []byte) (Checkup, error) {
 }
 
 // Accused returns the frame in which a relay names the siblings that it finds ill.
-func Accused(p Protocol, relays []uint8) *Frame {
-	b, draft := p.Begin(nil)
-	b = append(binary.BigEndian.AppendUint16(b, uint16(len(relays))), relays...)
-	return With(Header{Kind: KindAccused}, draft.End(b))
-}
+func Accused(p Protocol, relays []uint8) *Frame { return listFrame(p, KindAccused, relays) }
 
 // DecodeAccused returns a list that aliases body.
-func DecodeAccused(body []byte) ([]uint8, error) {
+func DecodeAccused(body []byte) ([]uint8, error) { return decodeList(body) }
+
+// Hosts returns a frame that tells a sibling which hosts are attached.
+func Hosts(p Protocol, hosts mesh.HostSet) *Frame { return listFrame(p, KindHosts, hosts) }
+
+// DecodeHosts returns a set that aliases body.
+func DecodeHosts(body []byte) (mesh.HostSet, error) { return decodeList(body) }
+
+func listFrame(p Protocol, kind Kind, list []byte) *Frame {
+	b, draft := p.Begin(nil)
+	b = append(binary.BigEndian.AppendUint16(b, uint16(len(list))), list...)
+	return With(Header{Kind: kind}, draft.End(b))
+}
+
+func decodeList(body []byte) ([]uint8, error) {
 	r := NewReader(body)
 	outside := r.Enter()
 	relays := r.Bytes(int(r.U16()))

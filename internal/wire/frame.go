@@ -43,6 +43,7 @@ const (
 	KindView                    // lead to relay to client: a View
 	KindCheckup                 // relay to sibling or host, and back: a Checkup
 	KindAccused                 // relay to client: the siblings that it finds ill
+	KindHosts                   // relay to sibling: the hosts that are attached to it
 )
 
 // Class is a frame's priority in every queue.
@@ -164,7 +165,7 @@ func With(h Header, body []byte) *Frame {
 // A valid route visits no site twice, so no frame can circle.
 func (f *Frame) Validate() error {
 	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
-		f.Kind() < KindPacket || f.Kind() > KindAccused || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
+		f.Kind() < KindPacket || f.Kind() > KindHosts || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
 	}
 	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan) {

@@ -111,20 +111,44 @@ type attachment struct {
 	attach  func(relay uint8, port uplink.Port)
 	receive func(relay uint8, f *wire.Frame)
 	wait    time.Duration
+	spared  bool   // the node wants no connection
+	engaged bool   // it is connected, or will try again
+	hangUp  func() // nil until it has connected
 }
 
-// attachAll connects a process to every relay of its site but itself.
-func (p *process) attachAll(attach func(uint8, uplink.Port), receive func(uint8, *wire.Frame)) {
+// want is lan.Choice.Set.
+func (a *attachment) want(wanted bool) {
+	a.spared = !wanted
+	a.after(0, func() {
+		switch {
+		case a.spared && a.hangUp != nil:
+			a.hangUp()
+		case !a.spared && !a.engaged:
+			a.wait = firstRetry
+			a.connect()
+		}
+	})
+}
+
+// attachAll connects a process to every relay of its site but itself, and returns the attachments in order.
+func (p *process) attachAll(attach func(uint8, uplink.Port), receive func(uint8, *wire.Frame)) (all []*attachment) {
 	for _, m := range p.world.relayAt[p.site] {
 		if m != p.machine {
-			(&attachment{p, m, attach, receive, firstRetry}).connect()
+			a := &attachment{process: p, target: m, attach: attach, receive: receive, wait: firstRetry}
+			a.connect()
+			all = append(all, a)
 		}
 	}
+	return all
 }
 
 func (a *attachment) connect() {
+	a.engaged = !a.spared
+	if a.spared {
+		return
+	}
 	a.dial(a.target, func(far *process) {
-		if far == nil || far.dead {
+		if far == nil || far.dead || a.spared {
 			a.retry()
 			return
 		}
@@ -171,6 +195,7 @@ func (a *attachment) serve(far *process) {
 			a.retry()
 		}
 	}
+	a.hangUp = hangUp
 	a.onKill = append(a.onKill, closeUp)
 	a.onDark = append(a.onDark, func() { far.after(uplink.Heartbeat+userTimeout, detach) })
 	far.onKill = append(far.onKill, func() { a.after(2*lanDelay, hangUp) })

@@ -130,12 +130,16 @@ func (p *process) startHost(relays []uint8) {
 			t.do()
 		}
 	}
-	p.attachAll(core.Uplink.Attach, func(id uint8, f *wire.Frame) {
+	attachments := p.attachAll(core.Uplink.Attach, func(id uint8, f *wire.Frame) {
 		if w.hooks.toHost != nil {
 			w.hooks.toHost(p, f)
 		}
 		core.FromRelay(p.now(), id, f)
 	})
+	if w.block > 0 {
+		core.Uplink.SetBlock(w.block)
+	}
+	core.Uplink.Choose(p.now(), uint16(p.id), func(id uint8, wanted bool) { attachments[id].want(wanted) })
 	for _, f := range w.flows {
 		f.hostStarted(p)
 	}

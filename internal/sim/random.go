@@ -35,7 +35,22 @@ type Result struct {
 // enough of the cluster, and demands that all the work ends. The error is the
 // first broken promise. log, which may be nil, gets the story.
 func Run(seed uint64, log io.Writer) (Result, error) {
-	w := newWorld(seed, randomConfig(rand.New(rand.NewPCG(seed, 1))))
+	return run(seed, randomConfig(rand.New(rand.NewPCG(seed, 1))), log)
+}
+
+// RunCircles is Run in sites so large that each host attaches to only some of the relays.
+func RunCircles(seed uint64, log io.Writer) (Result, error) {
+	r := rand.New(rand.NewPCG(seed, 3))
+	cfg := randomConfig(r)
+	cfg.block, cfg.laneRate = oneOf(r, 2, 3), oneOf(r, 0.25e6, 1e6, 60e6)
+	for site := range cfg.relays {
+		cfg.relays[site] = oneOf(r, 4, 6, 6, 9)
+	}
+	return run(seed, cfg, log)
+}
+
+func run(seed uint64, cfg config, log io.Writer) (Result, error) {
+	w := newWorld(seed, cfg)
 	w.log = log
 	w.logf("relays %v, hosts %v, controller at %d, coarse %v, direct %v, memory %d", w.relays, w.hosts, w.controller, w.coarse, w.direct, w.memory)
 	length := oneOf[time.Duration](w.rand, 3, 4, 6, 12) * time.Second

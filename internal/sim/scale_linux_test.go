@@ -234,6 +234,7 @@ func (s *script) takeSteps() {
 		s.t.Logf("step %d: %.2f s; %.2f s at the planned rate; commit messages: %d within sites, %d between; %d resent",
 			step, took.Seconds(), float64(size)/rate, local, wide, s.stats().Resent-before.Resent)
 		report(fmt.Sprint("step ", step))
+		s.t.Logf("step %d: a host is attached to %.1f relays", step, s.meanAttached())
 	}
 }
 

@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -62,7 +63,7 @@ func neighbour(on netlink.Link, ip net.IP, mac net.HardwareAddr) *netlink.Neigh 
 
 // addWAN gives the namespace, which the caller is in, its address and its way
 // to all nodes that no LAN route covers.
-func (ns *namespace) addWAN(addr netip.Addr, queues int) error {
+func (ns *namespace) addWAN(addr netip.Addr, queues, mtu int) error {
 	for range queues {
 		queue, err := openTUN(queues > 1)
 		if err != nil {
@@ -78,7 +79,7 @@ func (ns *namespace) addWAN(addr netip.Addr, queues int) error {
 	if err == nil {
 		err = errors.Join(
 			h.LinkSetUp(loopback),
-			h.LinkSetMTU(ns.wan, linkMTU),
+			h.LinkSetMTU(ns.wan, cmp.Or(mtu, linkMTU)),
 			h.LinkSetTxQLen(ns.wan, tunRing),
 			h.AddrAdd(ns.wan, &netlink.Addr{IPNet: &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(8, 32)}}),
 			h.LinkSetUp(ns.wan),

@@ -78,7 +78,7 @@ func prepareHub(*namespace) error {
 func (m *machine) attach(nd *Node) (*namespace, error) {
 	ns, err := m.newNamespace(func(ns *namespace) error {
 		tuneTCP()
-		if err := ns.addWAN(nd.addr, len(nd.site.shapers)); err != nil || !nd.onLAN() {
+		if err := ns.addWAN(nd.addr, len(nd.site.shapers), nd.network.options.MTU); err != nil || !nd.onLAN() {
 			return err
 		}
 		return ns.addLAN(nd.addr)

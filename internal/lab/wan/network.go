@@ -29,6 +29,10 @@ type Options struct {
 	Seed uint64
 	// BlockUDP makes the links drop all UDP, as some firewalls do.
 	BlockUDP bool
+	// MTU is the largest IP packet between sites; 0 for 1,500 bytes.
+	MTU int
+	// FlowMbps, if not 0, is the most that one pair of ports may send over a link.
+	FlowMbps float64
 	// Unshaped asks for plain loopback.
 	Unshaped bool
 	// ThreadsPerSite share the work on a site's packets, flow by flow. The default

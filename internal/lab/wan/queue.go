@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// linkMTU is the largest IP packet between sites.
+	// linkMTU is the largest IP packet between sites, unless Options.MTU says otherwise.
 	linkMTU = 1500
 	// bytesPerMbit converts Mbit/s to bytes a second.
 	bytesPerMbit = 125e3

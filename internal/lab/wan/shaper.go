@@ -109,6 +109,9 @@ func (s *shaper) cross(l *link, f flight) {
 		if c.cut || size > c.mtu {
 			fate = outage
 		}
+		if limit := s.network.options.FlowMbps; limit > 0 && fate == accepted && !l.flows.charge(sent, &f.packet, size, limit) {
+			fate = overflowed
+		}
 		if fate == accepted && s.site.uplink != nil {
 			sent, fate = s.site.uplink.admit(sent, zero, size)
 		}

@@ -1,0 +1,31 @@
+package wan
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// flowBurst is how much of its rate a capped flow may send at once.
+const flowBurst = 10 * time.Millisecond
+
+// flowKey is a flow's two addresses and two ports.
+type flowKey struct {
+	from, to, ports uint32
+}
+
+// flowCaps polices each flow of a link, as clouds do. It holds when each one's debt will be paid.
+type flowCaps map[flowKey]time.Duration
+
+// charge counts a segment of p against its flow, or returns false if that is over its cap.
+func (caps flowCaps) charge(now time.Duration, p *packet, bytes int, mbps float64) bool {
+	if !p.hasTransportHeader() {
+		return true
+	}
+	key := flowKey{p.source(), p.destination(), binary.BigEndian.Uint32(p.frame[virtioLen+p.ipLen:])}
+	paid := max(caps[key], now)
+	if paid-now > flowBurst {
+		return false
+	}
+	caps[key] = paid + time.Duration(float64(bytes)/(mbps*bytesPerMbit)*float64(time.Second))
+	return true
+}

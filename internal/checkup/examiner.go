@@ -27,8 +27,10 @@ import (
 const (
 	// Patients is how many siblings each relay examines, so that the cost does not grow with the site.
 	Patients = 3
-	// Rounds come every closeEvery while there is traffic or doubt, and otherwise every restEvery.
+	// Rounds come every closeEvery while there is doubt, which one late answer raises; every busyEvery while there
+	// is traffic; and otherwise every restEvery. At closeEvery they are a third of a busy relay's writes to its LAN.
 	closeEvery = 25 * time.Millisecond
+	busyEvery  = 100 * time.Millisecond
 	restEvery  = time.Second
 	// A padded round finds a slow network, and gives a lossy one packets to lose.
 	// While a sick relay passes them they double, to maxPadding chunks.
@@ -152,17 +154,20 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 		p.review(now, elapsed, own.Vitals)
 		doubtful = doubtful || p.doubtful(now)
 	}
-	closely := own.Busy || doubtful || own.Resending
+	closely, every := own.Busy || doubtful || own.Resending, busyEvery
+	if doubtful || own.Resending {
+		every = closeEvery
+	}
 	last := e.round(e.latest)
 	if closely && last != nil {
-		e.next = last.sent.Add(closeEvery)
+		e.next = last.sent.Add(every)
 	}
 	if now.Before(e.next) {
 		return Question{}, false
 	}
 	e.next = drive.NextBeat(now, restEvery)
 	if closely {
-		e.next = now.Add(closeEvery)
+		e.next = now.Add(every)
 	}
 	e.latest++
 	q.round = e.latest

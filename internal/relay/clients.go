@@ -180,7 +180,7 @@ func (r *Relay) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
 	a.released[f.Class()] += uint32(len(f.B))
 	a.queued -= len(f.B)
 	a.untold += len(f.B)
-	if a.untold >= uplink.Window(o.status())/4 {
+	if a.untold >= uplink.Window(o.status())/2 {
 		r.tell(now, c)
 	} else {
 		r.owe(now, c)

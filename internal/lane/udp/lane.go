@@ -16,12 +16,14 @@ import (
 // timerGrain is the shortest wait that the runtime's timers keep well.
 const timerGrain = 2 * time.Millisecond
 
-// Lane is a Sender on a socket of its own. It is a lane.Lane.
+// Lane is a Sender on sockets of its own. It is a lane.Lane.
 type Lane struct {
-	conn   *net.UDPConn
-	socket *rawio.Socket
-	wake   drive.Signal // from the source
-	acked  drive.Signal
+	to      *net.UDPAddr
+	flows   []*outbound // only Run uses them
+	turn    int
+	readers sync.WaitGroup
+	wake    drive.Signal // from the source
+	acked   drive.Signal
 
 	mu     sync.Mutex // before the source's lock
 	sender *Sender
@@ -29,17 +31,11 @@ type Lane struct {
 
 // Dial returns the lane to a Server that has given it an ID. The caller must then call Run.
 func Dial(to *net.UDPAddr, id uint32, p wire.Protocol, keys Keys, source lane.Source) (*Lane, error) {
-	conn, err := net.DialUDP("udp", nil, to)
+	first, err := dialFlow(to)
 	if err != nil {
 		return nil, err
 	}
-	socket, err := rawio.New(conn)
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
-	tune(conn, false)
-	return &Lane{conn: conn, socket: socket, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, p, keys, source, time.Now())}, nil
+	return &Lane{to: to, flows: []*outbound{first}, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, p, keys, source, time.Now())}, nil
 }
 
 // Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.
@@ -54,24 +50,26 @@ func (l *Lane) Wake() { l.wake.Raise() }
 
 // Run implements lane.Lane.
 func (l *Lane) Run(ctx context.Context) {
-	var reader sync.WaitGroup
-	reader.Go(l.readAcks)
-	out, buf, timer := newBatchWriter(l.socket), make([]byte, MaxBatch), time.NewTimer(0)
+	first := l.flows[0].socket
+	l.readers.Go(func() { l.readAcks(first) })
+	napper := newNapper()
+	defer napper.close()
+	buf, timer := make([]byte, MaxBatch), time.NewTimer(0)
 	for woken := false; ctx.Err() == nil; {
 		l.mu.Lock()
 		if woken {
 			l.sender.Wake()
 		}
 		batch, size := l.sender.Poll(time.Now(), buf)
-		deadline, precise := l.sender.Deadline(), l.sender.Precise()
+		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.capacity)
 		l.mu.Unlock()
 		if woken = false; len(batch) > 0 {
-			out.write(batch, size) // a packet that cannot be written is lost, like any other
+			l.nextFlow(flows).out.write(batch, size) // a packet that cannot be written is lost, like any other
 			continue
 		}
 		wait := time.Until(deadline)
 		if precise && wait < timerGrain {
-			nap(wait)
+			napper.nap(wait)
 			continue
 		}
 		timer.Reset(wait)
@@ -83,14 +81,16 @@ func (l *Lane) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	l.conn.Close()
-	reader.Wait()
+	for _, f := range l.flows {
+		f.conn.Close()
+	}
+	l.readers.Wait()
 	l.sender.Close(time.Now())
 }
 
-func (l *Lane) readAcks() {
+func (l *Lane) readAcks(socket *rawio.Socket) {
 	for buf := make([]byte, MaxAck); ; {
-		n, _, err := l.socket.ReadMessage(buf, nil, nil)
+		n, _, err := socket.ReadMessage(buf, nil, nil)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

@@ -9,6 +9,8 @@ const (
 	// minPacket crosses any IPv6 path, and any IPv4 path worth using.
 	minPacket = 1200
 	maxPacket = 8952
+	// Larger sizes are tried only once leastJumbo has crossed: a very slow link would take seconds over them.
+	leastJumbo = 8452
 	// The search is repeated, in case the path has changed.
 	searchEvery  = 5 * time.Minute
 	searchRounds = 3
@@ -26,8 +28,9 @@ const (
 	chokedTime    = time.Second
 )
 
-// packetSizes are the UDP payloads of common paths: tunnels, IPv6, Ethernet and jumbo frames.
-var packetSizes = [...]int{1252, 1352, 1392, 1432, 1452, 1472, maxPacket}
+// packetSizes are the UDP payloads of common paths: tunnels, IPv6, Ethernet, and
+// jumbo frames of 8,500 bytes (between a cloud's regions), 8,896 and 9,000.
+var packetSizes = [...]int{1252, 1352, 1392, 1432, 1452, 1472, leastJumbo, 8848, maxPacket}
 
 // mtuSearch finds the largest packet that the path carries by trying them, as
 // in RFC 8899. It needs no ICMP.
@@ -65,8 +68,10 @@ func (m *mtuSearch) probe(now, rtt time.Duration) int {
 		return 0
 	}
 	for m.next < len(packetSizes) {
-		if m.next++; packetSizes[m.next-1] > m.size {
-			return packetSizes[m.next-1]
+		size := packetSizes[m.next]
+		m.next++
+		if size > m.size && (size <= leastJumbo || m.size >= leastJumbo) {
+			return size
 		}
 	}
 	if m.next, m.round, m.due = 0, m.round+1, now+2*rtt; m.round%searchRounds == 0 {

@@ -27,6 +27,24 @@ func sharePort(_, _ string, raw syscall.RawConn) error {
 	return err
 }
 
+// dealByLane has the kernel choose among a port's sockets by a packet's lane. By default it goes
+// by the source port, and one lane's flows would overtake each other in different sockets.
+func dealByLane(conns []*net.UDPConn) {
+	const lastByteOfID = 2
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: lastByteOfID},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(len(conns))},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	raw, err := conns[0].SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) { // a refusal costs only speed
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+}
+
 // tune sets what the kernel allows. Whatever it refuses costs only speed.
 func tune(conn *net.UDPConn, receiving bool) {
 	raw, err := conn.SyscallConn()
@@ -91,10 +109,4 @@ func (w *batchWriter) write(batch []byte, size int) {
 		w.control = nil
 	}
 	writeEach(w.socket, batch, size)
-}
-
-// nap sleeps in the kernel, whose timers are finer than the runtime's. It may wake early.
-func nap(d time.Duration) {
-	length := unix.NsecToTimespec(int64(max(d, 0)))
-	_ = unix.Nanosleep(&length, nil)
 }

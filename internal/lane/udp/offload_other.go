@@ -14,6 +14,8 @@ const maxSockets = 1
 
 func sharePort(string, string, syscall.RawConn) error { return nil }
 
+func dealByLane([]*net.UDPConn) {}
+
 func tune(conn *net.UDPConn, _ bool) { _ = conn.SetReadBuffer(4 << 20) }
 
 func describe(_ []byte, n int, now time.Time) (size int, arrived time.Time) { return max(n, 1), now }
@@ -24,4 +26,8 @@ func newBatchWriter(socket *rawio.Socket) *batchWriter { return &batchWriter{soc
 
 func (w *batchWriter) write(batch []byte, size int) { writeEach(w.socket, batch, size) }
 
-func nap(d time.Duration) { time.Sleep(d) }
+type napper struct{}
+
+func newNapper() napper            { return napper{} }
+func (napper) nap(d time.Duration) { time.Sleep(d) }
+func (napper) close()              {}

@@ -59,6 +59,7 @@ type Sender struct {
 	lastPing time.Duration
 	advice   lane.Advice
 	reported time.Duration
+	capacity float64 // as then reported
 	deadline time.Duration
 	scratch  [maxPacket]byte
 }
@@ -365,7 +366,7 @@ func (s *Sender) report(now time.Time) {
 	s.reported = s.now
 	payload := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	state := s.rate.State(s.now, payload)
-	state.Up = s.up
+	state.Up, s.capacity = s.up, state.Capacity
 	advice := s.source.Report(now, state)
 	s.rate.Follow(s.now, advice)
 	if advice.Adoptions != s.advice.Adoptions {

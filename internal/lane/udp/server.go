@@ -31,7 +31,7 @@ type incoming struct {
 // Listen binds a port. The caller must then call Run.
 func Listen(addr string) (*Server, error) {
 	s := &Server{lanes: make(map[uint32]*incoming)}
-	// The kernel deals lanes to sockets by their source port, so that they are opened in parallel.
+	// The kernel deals lanes to sockets, so that they are opened in parallel.
 	for range min(runtime.NumCPU(), maxSockets) {
 		conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", addr)
 		if err != nil {
@@ -42,6 +42,7 @@ func Listen(addr string) (*Server, error) {
 		tune(conn.(*net.UDPConn), true)
 		addr = conn.LocalAddr().String()
 	}
+	dealByLane(s.conns)
 	return s, nil
 }
 

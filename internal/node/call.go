@@ -160,7 +160,7 @@ func (c *call) newLane() (lane.Lane, error) {
 	var preferred *udp.Lane
 	fallback, err := lane.NewFallback(c.pairing, func(source lane.Source) (_ lane.Lane, err error) {
 		addr := c.conn.Socket().RemoteAddr().(*net.TCPAddr)
-		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.laneID, c.conn.Protocol, laneKeys(c.conn), source)
+		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.conn.PathMTU(), c.laneID, c.conn.Protocol, laneKeys(c.conn), source)
 		return preferred, err
 	}, overTCP)
 	if err != nil {

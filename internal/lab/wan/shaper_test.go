@@ -255,3 +255,13 @@ func FuzzPacket(f *testing.F) {
 		}
 	})
 }
+
+func TestAFlowIsHeldToItsCap(t *testing.T) {
+	r := newRig(t, pair(1000, 2, 0), Options{FlowMbps: 12}) // a segment each millisecond
+	for at := range 1000 {
+		r.send(time.Duration(at)*time.Millisecond, 3)
+	}
+	if got := len(r.runUntil(time.Hour)); got < 1000 || got > 1020 {
+		t.Errorf("%d segments of 3000 arrived in a second, want about 1000", got)
+	}
+}

@@ -187,10 +187,23 @@ func TestAnyEnoughShardsRebuildAFrame(t *testing.T) {
 }
 
 func TestFindsThePathsMTU(t *testing.T) {
-	for mtu, want := range map[int]int{1200: 1200, 1400: 1392, 1472: 1472, 8472: leastJumbo, 8868: 8848, 9000: maxPacket} {
+	for mtu, want := range map[int]int{1200: 1200, 1400: 1392, 1472: 1472, 9000: maxPacket} {
 		l := newLink(t, 100*mbit, 50*ms)
 		l.mtu, l.loss = mtu, 0.02
 		f := l.addFlow()
+		l.run(2 * time.Second)
+		if got := f.sender.mtu.size; got != want {
+			t.Errorf("on a path that carries %d bytes it sends %d, want %d", mtu, got, want)
+		}
+	}
+}
+
+func TestFindsJumboFramesOfLessThan9000Bytes(t *testing.T) {
+	for mtu, want := range map[int]int{1472: 1472, 8472: 8452, 8868: 8848, 9000: maxPacket} {
+		l := newLink(t, 100*mbit, 50*ms)
+		l.mtu = mtu
+		f := l.addFlow()
+		f.sender.jumbo = true
 		l.run(2 * time.Second)
 		if got := f.sender.mtu.size; got != want {
 			t.Errorf("on a path that carries %d bytes it sends %d, want %d", mtu, got, want)

@@ -29,13 +29,16 @@ type Lane struct {
 	sender *Sender
 }
 
-// Dial returns the lane to a Server that has given it an ID. The caller must then call Run.
-func Dial(to *net.UDPAddr, id uint32, p wire.Protocol, keys Keys, source lane.Source) (*Lane, error) {
+// Dial returns the lane to a Server that has given it an ID. mtu is what the kernel
+// believes of the path, or 0. The caller must then call Run.
+func Dial(to *net.UDPAddr, mtu int, id uint32, p wire.Protocol, keys Keys, source lane.Source) (*Lane, error) {
 	first, err := dialFlow(to)
 	if err != nil {
 		return nil, err
 	}
-	return &Lane{to: to, flows: []*outbound{first}, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: NewSender(id, p, keys, source, time.Now())}, nil
+	sender := NewSender(id, p, keys, source, time.Now())
+	sender.jumbo = mtu > ethernetPacket+ipOverhead
+	return &Lane{to: to, flows: []*outbound{first}, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}, nil
 }
 
 // Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.

@@ -9,8 +9,9 @@ const (
 	// minPacket crosses any IPv6 path, and any IPv4 path worth using.
 	minPacket = 1200
 	maxPacket = 8952
-	// Larger sizes are tried only once leastJumbo has crossed: a very slow link would take seconds over them.
-	leastJumbo = 8452
+	// Sizes between ethernetPacket and maxPacket are tried only from a machine that has
+	// jumbo frames. Elsewhere they cannot cross, and cost a very slow link seconds.
+	ethernetPacket = 1472
 	// The search is repeated, in case the path has changed.
 	searchEvery  = 5 * time.Minute
 	searchRounds = 3
@@ -30,7 +31,7 @@ const (
 
 // packetSizes are the UDP payloads of common paths: tunnels, IPv6, Ethernet, and
 // jumbo frames of 8,500 bytes (between a cloud's regions), 8,896 and 9,000.
-var packetSizes = [...]int{1252, 1352, 1392, 1432, 1452, 1472, leastJumbo, 8848, maxPacket}
+var packetSizes = [...]int{1252, 1352, 1392, 1432, 1452, ethernetPacket, 8452, 8848, maxPacket}
 
 // mtuSearch finds the largest packet that the path carries by trying them, as
 // in RFC 8899. It needs no ICMP.
@@ -55,7 +56,7 @@ type mtuSearch struct {
 }
 
 // probe returns the size of a packet to try now, or 0.
-func (m *mtuSearch) probe(now, rtt time.Duration) int {
+func (m *mtuSearch) probe(now, rtt time.Duration, jumbo bool) int {
 	if m.doubted > 0 && now >= m.retry {
 		m.retry = now + doubtEvery
 		return m.size
@@ -70,7 +71,7 @@ func (m *mtuSearch) probe(now, rtt time.Duration) int {
 	for m.next < len(packetSizes) {
 		size := packetSizes[m.next]
 		m.next++
-		if size > m.size && (size <= leastJumbo || m.size >= leastJumbo) {
+		if size > m.size && (jumbo || size <= ethernetPacket || size == maxPacket) {
 			return size
 		}
 	}

@@ -47,8 +47,9 @@ type Sender struct {
 	spare                   []*outgoing
 
 	history
-	rate rate.Control
-	mtu  mtuSearch
+	rate  rate.Control
+	mtu   mtuSearch
+	jumbo bool // this machine's own network carries jumbo frames
 
 	up       bool
 	drained  bool          // there was nothing to send when the pace last allowed it
@@ -142,7 +143,7 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 				return batch, size
 			}
 		}
-		if size := s.mtu.probe(s.now, s.rate.RTT()); size > 0 {
+		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
 		}
 		if batch, size := s.paced(now, buf); len(batch) > 0 {

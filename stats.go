@@ -15,7 +15,7 @@ type Stats struct {
 	Rejected   uint64 // frames that failed a check
 
 	Streams int  // open
-	Relays  int  // attached and answering
+	Relays  int  // attached and answering; in a large site a host attaches to only some
 	Planned bool // a live controller's plan is in force
 }
 

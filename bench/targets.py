@@ -16,6 +16,7 @@ SCENARIOS = Path(__file__).resolve().parent.parent / "scenarios"
 RING = ["--schedule", "ring"]
 DIRECT = ["--paths", "direct"]
 ONE_RELAY = ["--relays", "1", "--hosts", "4", "--unshaped", "--paths", "direct"]
+ONE_LANE = ["--relays", "1", "--hosts", "4"]
 # Loopback's own MTU would let lanes use jumbo packets.
 LOOPBACK_1500 = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "sh"]
 # Runs the lab from a build that can switch the check of the sum off, in place of the usual binary.
@@ -48,6 +49,7 @@ CHUNK_BYTES = 56 << 10
 # What all of larkspur.json's hosts used for each GB of gradient at e57b9ff, at scale 1/10 on 32 idle cores of an AMD EPYC.
 # On another machine, time that commit alternately instead.
 FIRST_HOST_CPU_S = 48
+FIRST_RELAY_CPU_S = 74  # the same of its relays
 
 
 @dataclass
@@ -130,6 +132,11 @@ def flat_out():
     return scenario
 
 
+def one_lane():
+    """With one relay a site, one lane carries a link of 10 Gbit/s."""
+    return streams_only("one-lane", [("a", "b", 20, 0.1, 10_000)], 16, 2_000_000_000, 4)
+
+
 def one_endpoint():
     """Between two sites, a host sends its whole gradient and receives as much."""
     scenario = streams_only("one-endpoint", [("a", "b", 1, 0, 100_000)], 0, 0, 5)
@@ -210,6 +217,10 @@ def variants(seeds):
         "no-detour-direct": Variant(uplink_bound(), DIRECT),
         "one-stream": Variant(three_paths(), ["--hosts", "1"], full_rate=True),
         "one-relay": Variant(flat_out(), ONE_RELAY, full_rate=True, wrapper=LOOPBACK_1500),
+        "one-lane": Variant(one_lane(), ONE_LANE, full_rate=True),
+        "one-lane-capped": Variant(one_lane(), ONE_LANE + ["--flow-mbps", "3000"], full_rate=True),
+        "one-lane-jumbo": Variant(one_lane(), ONE_LANE + ["--mtu", "8500"], full_rate=True),
+        "circles": Variant(embedded("larkspur"), ["--scale", "100", "--hosts", "64", "--relays", "40", "--lane-mbps", "5"]),
         "one-host": Variant(embedded("one-host"), ["--hosts", "1", "--relays", "4"], full_rate=True),
         "four-hosts": Variant(embedded("one-host"), ["--hosts", "4", "--relays", "4"], full_rate=True),
         "one-endpoint": Variant(one_endpoint(), ["--hosts", "1", "--relays", "4", "--unshaped"], full_rate=True),
@@ -391,13 +402,27 @@ def full_rate_targets():
     ]
 
 
-def host_cpu(variant, times):
+def role_cpu(role, variant, times, first):
     """In steps only: between them the lab's hosts make and check gradients."""
 
     def judge(r):
-        return mean(step["cpu_s"]["host"] for step in r["steps"]) / (r["gradient_bytes"] / 1e9), times * FIRST_HOST_CPU_S
+        return mean(step["cpu_s"][role] for step in r["steps"]) / (r["gradient_bytes"] / 1e9), times * first
 
-    return Target("host-cpu", f"{variant}: hosts' CPU-s per GB of gradient", f"{times} x {FIRST_HOST_CPU_S}", [variant], judge)
+    return Target(f"{role}-cpu", f"{variant}: {role}s' CPU-s per GB of gradient", f"{times} x {first}", [variant], judge)
+
+
+def lane_targets():
+    def compared(variant, what, times, figure):
+        def steady(r):
+            return mean(map(figure, r["steps"][1:]))
+
+        return Target("one-lane", f"{variant}: {what}", f"{times} x one-lane", [variant, "one-lane"],
+                      lambda r, plain: (steady(r), times * steady(plain)))
+
+    return [
+        compared("one-lane-capped", "streams_s", 1.15, lambda step: step["streams_s"]),
+        compared("one-lane-jumbo", "relays' CPU-s", 0.9, lambda step: step["cpu_s"]["relay"]),
+    ]
 
 
 def idle_relay(r):
@@ -514,12 +539,16 @@ def targets(seeds):
         at_most("one-stream", "one-stream", "mean_s", 20),
         *relay_costs(),
         *full_rate_targets(),
-        host_cpu("larkspur-raw", 0.5),
-        host_cpu("larkspur", 0.8),
+        *lane_targets(),
+        role_cpu("host", "larkspur-raw", 0.5, FIRST_HOST_CPU_S),
+        role_cpu("host", "larkspur", 0.8, FIRST_HOST_CPU_S),
+        role_cpu("relay", "larkspur", 0.5, FIRST_RELAY_CPU_S),
+        role_cpu("relay", "crowded", math.inf, FIRST_RELAY_CPU_S),
         Target("small", "small: median sync_s", "3 x longest round trip", ["small"], small_median),
         Target("larkspur", "larkspur: an endpoint's memory", "2 x shards + 256 MB", ["larkspur"], endpoint_memory),
         against("relays", "relays-40", "relays-4", 1.15),
         Target("relays", "relays-40: busiest idle relay, % of a core", "2", ["relays-40"], idle_relay),
+        Target("circles", "circles: busiest idle relay, % of a core", "2", ["circles"], idle_relay),
         plan_time(6, 50),
         plan_time(12, 200),
         *(against("greedy", name, f"{name}-greedy", 1) for name in ("herd", "herd-swing")),

@@ -8,6 +8,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [baseline.md](baseline.md): the first whole version
 - [peers.md](peers.md): Gloo and Open MPI on the same links
 - [cpu.md](cpu.md): CPU, and the figures at full rate
+- [relay-cpu.md](relay-cpu.md): what a relay spends, several flows in a lane, and jumbo frames
+- [circles.md](circles.md): hosts that attach to only some relays
 - [full-size.md](full-size.md): up to 625 processes on 337 virtual machines
 - [scale-simulated.md](scale-simulated.md): 1,000 nodes in the simulator
 

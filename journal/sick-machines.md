@@ -13,7 +13,7 @@ about 3 s, the step in which a fault began and the next took 12.2 and 3.5 s (5% 
 
 ## How it works
 
-- **The question.** Each relay asks its next three siblings and one host the same thing at once: every 25 ms under load, and every second, with a
+- **The question.** Each relay asks its next three siblings and one host the same thing at once: every 25 ms while any is in doubt, every 100 ms under load ([why](relay-cpu.md)), and every second, with a
   chunk of padding, at rest. An answer is late if it takes 20 ms more than twice the quickest. A relay that is ill itself hears all of them late, and accuses nobody.
 - **Loss and starvation** are measured by the relay itself, from TCP's resends and its own timers, and come with its answers.
 - **The verdict** is each node's own sum of the accusations, counting only relays that are not accused. It needs no lead, who may be the patient.

@@ -60,7 +60,7 @@ func newNodeCommand(use, short string, run func(*cobra.Command, *config.Node) er
 			if err != nil {
 				return err
 			}
-			go procs.Follow(cmd.Context())
+			go procs.TuneRelay(cmd.Context())
 			return run(cmd, n)
 		},
 	}

@@ -7,12 +7,14 @@ import (
 	"time"
 )
 
-// A host under a light load is woken for every chunk, credit and acknowledgement, and on a
+// A host or a relay under a light load is woken for every chunk, credit and acknowledgement, and on a
 // virtual machine waking costs more than the work. So while it has one processor it works
 // in rounds, as a network card holds back its interrupts: it does all that has come, and then naps.
 const (
-	// round is the most that a nap delays anything. Relays keep 25 ms of a host's chunks queued.
-	round = 2 * time.Millisecond
+	// A round is the most that a nap delays anything. Relays keep 25 ms of a host's chunks queued.
+	hostRound = 2 * time.Millisecond
+	// A relay's work comes in smaller pieces. Its round is still well under what makes a checkup late.
+	relayRound = 4 * time.Millisecond
 	// Below napLoad cores there is little to gather, and a lone small operation should not wait.
 	napLoad = 0.08
 	// A goroutine that yields and is back within nobodyRan found nobody else with work to do.
@@ -23,13 +25,20 @@ const (
 
 // napper works in rounds while it is wanted.
 type napper struct {
+	round  time.Duration
 	wanted atomic.Bool
 	wake   chan struct{}
 }
 
+// hurried is set by Hurry, and cleared whenever the load is read.
+var hurried atomic.Bool
+
+// Hurry stops the naps for a moment, for work that must be done on time.
+func Hurry() { hurried.Store(true) }
+
 func (n *napper) want(wanted bool) {
-	was := n.wanted.Swap(wanted)
-	if wanted && !was {
+	n.wanted.Store(wanted)
+	if wanted {
 		select {
 		case n.wake <- struct{}{}:
 		default:
@@ -44,11 +53,13 @@ func (n *napper) run(ctx context.Context) {
 			return
 		case <-n.wake:
 		}
-		for n.wanted.Load() && ctx.Err() == nil {
+		for n.wanted.Load() && !hurried.Load() && ctx.Err() == nil {
 			began := time.Now()
 			time.Sleep(lookTime)
 			yieldUntilIdle()
-			holdProcessor(round - time.Since(began))
+			if !hurried.Load() {
+				holdProcessor(n.round - time.Since(began))
+			}
 		}
 	}
 }

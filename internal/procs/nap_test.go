@@ -11,7 +11,7 @@ import (
 func TestNapsLetOthersRunAndThenEnd(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	ctx, cancel := context.WithCancel(t.Context())
-	naps := &napper{wake: make(chan struct{}, 1)}
+	naps := &napper{round: hostRound, wake: make(chan struct{}, 1)}
 	var napping sync.WaitGroup
 	napping.Go(func() { naps.run(ctx) })
 	for i := range 50 {

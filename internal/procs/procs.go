@@ -36,7 +36,14 @@ func Follow(ctx context.Context) { follow(ctx, new(napper)) }
 // TuneHost is Follow for a host. It also saves CPU at the price of a little delay (nap.go), and bounds garbage (garbage.go).
 func TuneHost(ctx context.Context) {
 	defer limitGarbage()()
-	naps := &napper{wake: make(chan struct{}, 1)}
+	followInRounds(ctx, hostRound)
+}
+
+// TuneRelay is Follow for a relay. It too saves CPU at the price of a little delay.
+func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound) }
+
+func followInRounds(ctx context.Context, round time.Duration) {
+	naps := &napper{round: round, wake: make(chan struct{}, 1)}
 	var napping sync.WaitGroup
 	napping.Go(func() { naps.run(ctx) })
 	follow(ctx, naps)
@@ -63,7 +70,8 @@ func follow(ctx context.Context, naps *napper) {
 		if was := g.procs; g.observe(load) != was {
 			runtime.GOMAXPROCS(g.procs)
 		}
-		naps.want(g.procs == 1 && load > napLoad)
+		calm := !hurried.Swap(false)
+		naps.want(calm && g.procs == 1 && load > napLoad)
 		if load < idleLoad && g.procs == 1 {
 			timer.Reset(drive.NextBeat(now.Add(period), idlePeriod).Sub(now))
 		} else {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/braid-net/braid/internal/drive"
 	"github.com/braid-net/braid/internal/lane"
+	"github.com/braid-net/braid/internal/procs"
 	"github.com/braid-net/braid/internal/rawio"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -72,6 +73,7 @@ func (l *Lane) Run(ctx context.Context) {
 		}
 		wait := time.Until(deadline)
 		if precise && wait < timerGrain {
+			procs.Hurry()
 			napper.nap(wait)
 			continue
 		}

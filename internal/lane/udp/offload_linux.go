@@ -68,6 +68,17 @@ func tune(conn *net.UDPConn, receiving bool) {
 	})
 }
 
+// cramped reports whether a socket's buffer, as by Linux's default, is too small for what arrives in a few milliseconds.
+func cramped(conn *net.UDPConn) bool {
+	const enough = 2 << 20
+	size := 0
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
+	}
+	return size < enough
+}
+
 // describe returns the size of the packets that the kernel has joined into one
 // read of n bytes, and when it received them.
 func describe(control []byte, n int, now time.Time) (size int, arrived time.Time) {

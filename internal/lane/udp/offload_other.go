@@ -16,6 +16,8 @@ func sharePort(string, string, syscall.RawConn) error { return nil }
 
 func dealByLane([]*net.UDPConn) {}
 
+func cramped(*net.UDPConn) bool { return false }
+
 func tune(conn *net.UDPConn, _ bool) { _ = conn.SetReadBuffer(4 << 20) }
 
 func describe(_ []byte, n int, now time.Time) (size int, arrived time.Time) { return max(n, 1), now }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/procs"
 	"github.com/braid-net/braid/internal/rawio"
 	"github.com/braid-net/braid/internal/wire"
 )
@@ -90,11 +91,15 @@ func (s *Server) read(conn *net.UDPConn) {
 		return // it has been closed
 	}
 	var from rawio.Peer
+	small := cramped(conn)
 	buf, control, ack := make([]byte, 1<<16), make([]byte, 128), make([]byte, 0, MaxAck)
 	for {
 		n, controlSize, err := socket.ReadMessage(buf, control, &from)
 		if errors.Is(err, net.ErrClosed) {
 			return
+		}
+		if small {
+			procs.Hurry()
 		}
 		if err == nil {
 			now := time.Now()

@@ -30,8 +30,9 @@ Clouds cap one flow at 3 to 5 Gbit/s. A lane opens another socket for each 1.5 G
 It remains one lane, with one rate, so nothing else knows. Slower lanes keep to one flow, since two may take different routes. The receiver has the kernel deal packets to
 sockets by lane and not by port, or the flows would overtake each other there. Flows over routes of different lengths have not been tried, and TCP lanes still have one connection.
 
-`braid lab --flow-mbps` polices each flow, and `make bench BENCH=one-lane` compares.
+`braid lab --flow-mbps` polices each flow, and `make bench BENCH=one-lane` compares. It has run only on an overloaded machine, with two hosts a site. Under a cap of 3 Gbit/s, 2 GB took
+6.8, 4.9 and 4.6 s, where one flow needs 5.3; beside it with no cap, 5.0, 6.1 and 3.9 s. An earlier run under a cap of 2 Gbit/s, at a higher load, took **28, 12 and 19 s**, and we do not know why.
 
 ## Jumbo frames
 
-Lanes already found an MTU of 9,000, but fell back to 1,500 on the 8,500 or 8,896 that clouds offer. They now try those, from machines whose own network has jumbo frames. `braid lab --mtu` sets the links'.
+Lanes already found an MTU of 9,000, but fell back to 1,500 on the 8,500 or 8,896 that clouds offer. They now try those, from machines whose own network has jumbo frames. `braid lab --mtu` sets the links'. At 8,500, `one-lane` ran and was verified; the saving has not been timed on an idle machine.

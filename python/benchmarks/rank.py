@@ -19,6 +19,7 @@ from torch.nn.parallel import DistributedDataParallel
 import braid.torch
 
 LAYERS = 32
+RELATIVE_ERROR, ABSOLUTE_ERROR = 1e-5, 1e-30
 FORWARD_SHARE = 1 / 3  # of an iteration's compute, as in a transformer
 
 
@@ -77,24 +78,27 @@ class Trainer:
     def __init__(self, args):
         self.args = args
         self.gradients = torch.zeros(LAYERS, args.bytes // 4 // LAYERS // args.shards * args.shards)
-        self.common = torch.zeros_like(self.gradients)
+        self.row, self.want, self.error = torch.zeros(3, self.gradients.shape[1])
+        self.sizes = torch.zeros(LAYERS, 1)
         self.model = wrapped(Model(self.gradients), args)
         self.draw = torch.Generator().manual_seed(0)
 
     def prepare(self):
         # Layers share their draws, which no codec can see: it works on one slice at a time.
-        row = torch.empty(self.common.shape[1])
-        row = row.normal_(generator=self.draw) * torch.empty_like(row).log_normal_(-8, 0.8, generator=self.draw)
-        torch.mul(row, 1 + torch.rand(LAYERS, 1, generator=self.draw), out=self.common)
-        torch.mul(self.common, (self.args.rank + 1) / ((self.args.world + 1) / 2), out=self.gradients)
+        self.row.normal_(generator=self.draw).mul_(self.want.normal_(-8, 0.8, generator=self.draw).exp_())
+        self.sizes.uniform_(1, 2, generator=self.draw)
+        torch.mul(self.row, self.sizes * (self.args.rank + 1) / ((self.args.world + 1) / 2), out=self.gradients)
         self.model.zero_grad(set_to_none=self.args.mode == "hsdp")
 
     def check(self):
-        for parameter, want in zip(self.model.parameters(), self.common, strict=True):
-            got = parameter.grad
+        """It works in place, because allclose() takes so long that the next pass would begin late."""
+        for parameter, size in zip(self.model.parameters(), self.sizes, strict=True):
+            got, row = parameter.grad, self.row
             if self.args.mode == "hsdp":
-                got, want = got.to_local(), want.chunk(self.args.shards)[self.args.rank % self.args.shards]
-            if not torch.allclose(got, want, rtol=1e-5, atol=1e-30):
+                got, row = got.to_local(), row.chunk(self.args.shards)[self.args.rank % self.args.shards]
+            want = torch.mul(row, size, out=self.want[: len(row)])
+            error = torch.sub(got, want, out=self.error[: len(row)]).abs_()
+            if not error.sub_(want.abs_(), alpha=RELATIVE_ERROR).max() <= ABSOLUTE_ERROR:
                 raise SystemExit("wrong result")
 
     def backward_at(self, start):

@@ -35,7 +35,8 @@ def run_torch(flags, args, mode, backend, starts=()):
     with Lab("--agents" if backend == "braid" else "--network-only", *flags) as lab, tempfile.TemporaryDirectory() as scratch:
         sizes = [RANKS, int(GRADIENT_BYTES / args.scale), args.iterations, BUCKET_MIB / args.scale, args.compute]
         moments = [lab.ready_at + start for start in starts]
-        command = [sys.executable, Path(__file__).with_name("rank.py"), mode, backend, Path(scratch, "store")]
+        script = Path(__file__).with_name("rank.py")
+        command = ["nice", "-n", args.nice, sys.executable, script, mode, backend, Path(scratch, "store")]
         layout = dict.fromkeys(lab.sites, range(RANKS))
         ranks = lab.start_world([*command, *sizes, *moments], layout, stdout=subprocess.PIPE)
         while any(rank.poll() is None for rank in ranks):
@@ -61,7 +62,8 @@ def show(name, seconds, note=""):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scale", type=float, default=30, help="every rank holds all the gradient, so 10 needs 50 GB")
+    parser.add_argument("--scale", type=float, default=10, help="every rank holds all the gradient, so 10 needs 40 GB")
+    parser.add_argument("--nice", type=int, default=0, help="how far the ranks give way to the relays and agents")
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--gap", type=float, default=3, help="seconds between steps")
     parser.add_argument("--start-at", type=float, default=40, help="seconds into the traces: time to load PyTorch")
@@ -86,7 +88,8 @@ def main():
             passes, iterations = run_torch(flags, args, mode, "braid", [step["start_s"] for step in steps])
             ratios.append(statistics.mean(passes) / statistics.mean(go))
             show(f"waiting, {mode}", passes, f"{ratios[-1]:.3f} x Go")
-            show(f"iteration, {mode} on Braid", iterations)
+            if iterations:
+                show(f"iteration, {mode} on Braid", iterations)
     if "gloo" in args.backends:
         for mode in args.modes:
             show(f"iteration, {mode} on Gloo", run_torch(flags, args, mode, "gloo")[1])

@@ -8,7 +8,7 @@ A tensor is cut into one shard for each group.
 from __future__ import annotations
 
 import os
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from typing import Any, Callable, Sequence
 
@@ -54,6 +54,25 @@ def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.P
     return group
 
 
+class Landing:
+    """Where one thread receives tensors. Each is good until the thread asks for the next.
+
+    On the CPU it is always the same memory, as the kernel must clear and map new pages one by one.
+    For a GPU, PyTorch's allocator already keeps them.
+    """
+
+    def __init__(self) -> None:
+        self._bytes = torch.empty(0, dtype=torch.uint8, device="cpu")
+
+    def take(self, like: Tensor, elements: int) -> Tensor:
+        size = elements * like.element_size()
+        if like.is_cuda or size == 0:
+            return like.new_empty(elements)
+        if size > len(self._bytes):
+            self._bytes = self._bytes.new_empty(size)
+        return self._bytes[:size].view(like.dtype)
+
+
 @dataclass(frozen=True)
 class Channel:
     """A process group of a site's ranks, for one thread. All must make the same calls in the same order.
@@ -70,6 +89,7 @@ class Channel:
     nccl: bool
     shards: int
     teams: int = 1
+    landing: Landing = field(default_factory=Landing)
 
     @property
     def rank(self) -> int:
@@ -105,11 +125,11 @@ class Channel:
         return fold(parts.view(self.size, shares[self.rank]), op).split([lengths[i] for i in self.mine])
 
     def all_gather(self, mine: Sequence[Tensor], lengths: list[int]) -> Tensor:
-        """Lay all the shards end to end, given this rank's."""
+        """Lay all the shards end to end, given this rank's. The result is good until the next call."""
         flat = mine[0] if len(mine) == 1 else torch.cat(list(mine))
         if self.size == 1:
             return flat
-        gathered = self._swap(flat.repeat(self.size), [flat.numel()] * self.size, self._shares(lengths))
+        gathered = self._spread(flat, self._shares(lengths))
         if self.shards == self.size:
             return gathered
         order = self._by_rank()
@@ -151,8 +171,25 @@ class Channel:
             return by_rank
 
         flat = self._placed(flat)
-        result = flat.new_empty(sum(received))
+        result = self.landing.take(flat, sum(received))
         self.group.alltoall_base(raw(result), raw(flat), in_bytes(received), in_bytes(sent)).wait()
+        return result
+
+    def _spread(self, flat: Tensor, received: list[int]) -> Tensor:
+        """Send one tensor to all of the team, and receive so many elements from each."""
+        flat = self._placed(flat)
+        if flat.is_cuda:  # NCCL's sends would wait for each other, and copies cost a GPU next to nothing
+            return self._swap(flat.repeat(self.size), [flat.numel()] * self.size, received)
+        result = self.landing.take(flat, sum(received))
+        parts, works = result.split(received), []
+        for member, part in enumerate(parts):
+            if member != self.rank:
+                peer = self.group.rank() + (member - self.rank) * self.teams
+                works += [self.group.recv([raw(part)], peer, 0)] if len(part) else []
+                works += [self.group.send([raw(flat)], peer, 0)] if len(flat) else []
+        parts[self.rank].copy_(flat)
+        for work in works:
+            work.wait()
         return result
 
     def _placed(self, tensor: Tensor) -> Tensor:

@@ -19,6 +19,7 @@ import torch.distributed as dist
 from .._arrays import Reduction
 from . import _collectives
 from ._calls import reduction_in
+from ._site import Channel
 from .backend import BraidProcessGroup
 from .sync import Sync
 
@@ -52,6 +53,8 @@ def hsdp(model: torch.nn.Module, sync: Sync | None = None) -> Sync:
         teams = [sync.count_teams(mesh.numel()) for mesh in meshes]
     for layer, count in zip(layers, teams):
         layer.post_backward = _PostBackward(layer, sync, count)
+        if _scatters_on_gloo(layer):
+            layer._reduce_scatter_comm = _ReduceScatter(layer._reduce_scatter_comm)
     return sync
 
 
@@ -96,6 +99,28 @@ def _count_teams(mesh: Tensor, ranks: list[int], group: BraidProcessGroup) -> in
                 f"{layout.by_site}: number the ranks site by site, and shard over a number that divides every site's"
             )
     return teams
+
+
+def _scatters_on_gloo(layer: Any) -> bool:
+    """Whether the layer is on the CPU, and its reduce-scatter is the one that PyTorch chose."""
+    from torch.distributed.fsdp._fully_shard._fsdp_collectives import DefaultReduceScatter
+
+    group = getattr(layer.mesh_info, "shard_process_group", None)
+    on_gloo = layer.device.type == "cpu" and group is not None and not isinstance(group, BraidProcessGroup)
+    return on_gloo and type(layer._reduce_scatter_comm) is DefaultReduceScatter
+
+
+class _ReduceScatter:
+    """FSDP2's reduce-scatter inside a site. Gloo's own is an all-reduce of a copy, and so moves twice the bytes."""
+
+    def __init__(self, default: Any) -> None:
+        self.allocate = default.allocate
+
+    def __call__(self, output_tensor: Tensor, input_tensor: Tensor, group: Any, op: Any) -> None:
+        # A new one each time: after a signal on this thread, Gloo may still be writing to the last one's memory.
+        channel = Channel(group, nccl=False, shards=group.size())
+        (share,) = channel.reduce_scatter(input_tensor, reduction_in(op))
+        output_tensor.copy_(share)
 
 
 class _NoAllReduce(dist.ProcessGroup):

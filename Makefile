@@ -15,6 +15,8 @@ SEEDS ?= 100000
 FIRST ?= 1
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000
+# How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
+PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
 
 .PHONY: help build dist image deploy-check demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
 
@@ -61,7 +63,7 @@ soak: build test-deps ## Run 300 steps with relay faults, and look for leaks (tw
 	$(PYTHON) e2e/soak/soak.py
 
 python: build test-deps ## Test the Python package
-	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile
 
 programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo, under aborts and signals
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_programs.py \

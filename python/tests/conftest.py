@@ -19,6 +19,10 @@ SITES = ["east", "west", "north"]
 UNEQUAL = {"east": [1, 0, 1], "west": [0], "north": [1, 1]}  # the host of each rank
 PATIENT = 120  # seconds: only a hang takes this long
 
+# PyTorch would start a thread for each core, and they spin while they wait for each other. On a busy
+# machine, a small reference model then took 1,000 s of CPU. It reads this when a test first imports it.
+os.environ["OMP_NUM_THREADS"] = "1"
+
 
 def pytest_addoption(parser):
     parser.addoption("--programs", type=int, default=200, help="how many programs test_programs.py draws")

@@ -29,7 +29,7 @@ Fill = Callable[[Bytes, Sequence[tuple[int, int]]], Iterator[None]]
 _MOST_PIECES = 8
 _SMALLEST_PIECE = 4 << 20
 
-_ABORT_TIMEOUT = 10.0  # an abort needs two wide-area delays
+_ABORT_TIMEOUT = 10.0  # for which an exception is held up; an abort needs two wide-area delays
 GRACE = 60.0  # how long past a request's own timeout a live agent may take
 
 
@@ -199,9 +199,9 @@ class Step:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
         self._ask(self._job.timeout)
 
-    def request_abort(self, reason: str) -> None:
+    def request_abort(self, reason: str, timeout: float = math.inf) -> None:
         """Ask for an abort without waiting for it, unless the step is sealed. commit() gives the outcome."""
-        self._ask(min(self._job.timeout, _ABORT_TIMEOUT), abort=reason[:200] or "no reason given")
+        self._ask(min(self._job.timeout, timeout), abort=reason[:200] or "no reason given")
 
     def commit(self) -> None:
         """Return once the step has committed everywhere, or raise AbortedError or InDoubtError."""
@@ -230,7 +230,8 @@ class Step:
             self.commit()
         elif self._verdict is None and not self._error:
             try:
-                self.abort(repr(error))
+                self.request_abort(repr(error), _ABORT_TIMEOUT)
+                self.commit()
             except BraidError:
                 pass  # the block's own exception says more; the job remembers a doubt
 

@@ -1,6 +1,7 @@
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -106,6 +107,16 @@ def test_a_cut_off_site_is_in_doubt_until_it_reconnects(lab, team):
         assert outcome.result() is False
     assert all((gradient == 1).all() for gradient in gradients)
     assert all((total == 3).all() for total in each(until_committed, jobs))
+
+
+def test_an_abort_is_not_in_doubt_before_the_timeout(lab, team, monkeypatch):
+    monkeypatch.setattr(braid.step, "_ABORT_TIMEOUT", 0.1)
+    *_, job = team.join()
+    lab.fault("isolate", "site/north")
+    job.timeout, began = 5, time.monotonic()
+    with pytest.raises(braid.InDoubtError):
+        job.step().abort("no")
+    assert time.monotonic() - began >= job.timeout
 
 
 def test_a_timeout_blames_the_site_that_never_came(team):

@@ -56,7 +56,7 @@ e2e: test-deps ## Run real processes on emulated links
 chaos: build ## Check every promise under hundreds of random faults (minutes)
 	bin/braid lab chaos --runs 20 --parallel 4 --min-steps 2000 --min-faults 500
 
-audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a new seed (five minutes)
+audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a new seed (seven minutes)
 	$(PYTHON) e2e/audit/audit.py $(AUDIT)
 
 soak: build test-deps ## Run 300 steps with relay faults, and look for leaks (twenty minutes)

@@ -28,7 +28,8 @@ def scenario(draw):
     ]  # fmt: skip
     sites = [{"name": site, "relays": RELAYS, "hosts": 4} for site in work.SITES]
     job = {"bytes": 1024, "dtype": "f32", "rings": 4, "steps": 1, "compute_s": 1}  # lab up ignores it
-    return {"name": "audit", "about": "Four sites for the audit.", "period_s": 60, "sites": sites, "links": links, "job": job}
+    tenants = [{"from": a, "to": b, "tcp": kind, "flows": 2} for (a, b), kind in zip(draw.sample(LINKS, 2), ("bbr", "cubic"))]
+    return {"name": "audit", "about": "Four sites for the audit.", "period_s": 60, "sites": sites, "links": links, "tenants": tenants, "job": job}
 
 
 class Cluster:
@@ -64,6 +65,7 @@ class Cluster:
             "tcp": [sys.executable, HERE / "tcp.py", record],
             "sync": [sys.executable, HERE / "rank.py", record, "sync", str(number)],
             "backend": [sys.executable, HERE / "rank.py", record, self.jobs[-1], str(2 * work.SITES.index(site) + host)],
+            **{codec: [sys.executable, HERE / "member.py", record, codec] for codec in work.MIN_SITES},
         }[role]
 
     def start(self, name):
@@ -80,6 +82,7 @@ class Cluster:
         names = [("agent", *host, 0) for host in hosts]
         names += [(role, site, HOST_OF.get(role, 2), 0) for role in ("forward", "go", "tcp") for site in work.SITES]
         names += [(role, *host, number) for role, number in (("sync", 0), ("sync", 1), ("backend", 0)) for host in hosts]
+        names += [(codec, *host, 0) for codec in work.MIN_SITES for host in hosts]
         for name in names:
             self.start(name)
 
@@ -102,7 +105,7 @@ class Cluster:
 
     def crashed(self):
         """Return what has ended by itself. Ranks put their own ends in the record."""
-        ended = [name for name, (wrapper, _) in self.programs.items() if name[0] not in ("sync", "backend") and wrapper.poll() is not None]
+        ended = [name for name, (wrapper, _) in self.programs.items() if name[0] not in ("sync", "backend", *work.MIN_SITES) and wrapper.poll() is not None]
         return ended + ["lab"] * (self.up.poll() is not None)
 
     def forwarded_bytes(self, site):

@@ -4,6 +4,7 @@ import signal
 import time
 
 import judge
+import members
 import work
 from cluster import HOST_OF, LINKS, RELAYS
 
@@ -48,6 +49,14 @@ class Episodes:
             self.record("crashed", name=name)
         if not met:
             raise Hung
+        self.demand_members(since, work.SITES)
+
+    def demand_members(self, since, sites):
+        """Wait until each of these sites has taken part in a new step of every elastic job."""
+        met = self.wait(lambda events: not members.debts(events, since, sites))
+        self.record("demand_members", since=since, sites=sites)
+        if not met:
+            raise Hung
 
     def note(self, undo, **fields):
         self.count += 1
@@ -74,13 +83,14 @@ class Episodes:
                 self.fault(self.draw.choice(dos or ("kill", "pause", "isolate")), f"relay/{site}/{relay}")
 
     def kill(self, role, jobs, also=()):
-        """Kill a program amid relay faults. It and the other roles named, on its host, start again on healing."""
+        """Kill a program amid relay faults. It and the other roles named, on its host, start again on healing. Returns its site."""
         self.relays(1)
         name = (role, self.site(), HOST_OF.get(role, self.draw.randrange(2)), self.draw.randrange(2) if role == "sync" else 0)
         names = [name, *(other for other in self.cluster.programs if other[0] in also and other[1:3] == name[1:3])]
         self.note(lambda: self.cluster.restart(names * (role != "backend")), do="kill", victim=role, at=name[1], host=name[2], hurts=jobs)
         self.cluster.signal(name, signal.SIGKILL)
         time.sleep(self.draw.uniform(0.5, 3))
+        return name[1]
 
     def relaunch_backend(self):
         """Once the survivors have been told, launch the backend's world again under a new name."""
@@ -155,6 +165,18 @@ class Episodes:
         self.fault("kill", "controller")
         self.demand()
 
+    def episode_elastic_jobs_lose_a_site(self):
+        away, *others = self.draw.sample(work.SITES, 4)
+        self.relays(2)
+        self.fault("isolate", f"site/{away}")
+        self.demand_members(time.time(), others)
+
+    def episode_elastic_ranks_killed(self):
+        for codec in work.MIN_SITES:
+            away = self.kill(codec, [])
+            self.demand_members(time.time(), [site for site in work.SITES if site != away])
+            self.heal()
+
     # Faults that stop someone. They are lifted on a timer.
 
     def episode_every_relay_of_a_site_killed(self):
@@ -182,7 +204,7 @@ class Episodes:
         time.sleep(self.draw.uniform(2, 6))
 
     def episode_programs_paused(self):
-        for role in ("agent", "sync", "backend", "forward", "go"):
+        for role in ("agent", "sync", "backend", "forward", "go", *work.MIN_SITES):
             name = self.draw.choice([name for name in self.cluster.programs if name[0] == role])
             self.note(lambda name=name: self.cluster.signal(name, signal.SIGCONT), do="pause", targets=name)
             self.cluster.signal(name, signal.SIGSTOP)
@@ -196,7 +218,7 @@ class Episodes:
         self.relaunch_backend()
 
     def episode_agent_killed(self):
-        self.kill("agent", self.cluster.jobs[1:], also=["sync"])
+        self.kill("agent", self.cluster.jobs[1:], also=["sync", *work.MIN_SITES])
         self.relaunch_backend()
 
     def episode_forwarder_and_go_host_killed(self):

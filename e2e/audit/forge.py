@@ -1,6 +1,7 @@
 """Show that every rule can fail: spoil a clean record in one way at a time, and judge it again."""
 
 import judge
+import work
 
 
 def edit(test, change):
@@ -24,6 +25,11 @@ def like(event, **fields):
 
 def shortened(read):
     return {"count": read["count"] - 1, "sha": judge.true_prefix(read["stream"], read["way"], read["count"] - 1)[0]}
+
+
+def with_other_inputs(job):
+    """The lightest site's inputs are the easiest to miss under a codec's bound."""
+    return lambda events: [{**e, "nonce": 1} if like("sent", job=job, iteration=3, site="north")(e) else e for e in events]
 
 
 SYNC_COMMIT = like("end", job="sync", outcome="committed")
@@ -50,6 +56,12 @@ FORGERIES = [
     ("progress", drop(like("closed", carrier="forward", site="east"))),
     ("new_streams_go_direct", edit(like("unplanned"), lambda e: {"direct": e["sent"] / 2})),
     ("controller_resumes", edit(like("status"), lambda e: {"controller": "absent"})),
+    ("one_membership", edit(like("got", outcome="committed"), lambda e: {"members": e["members"][1:]})),
+    ("one_membership", edit(lambda e: like("got", job="int8")(e) and len(e.get("members", ())) == 4, lambda e: {"outcome": "excluded"})),
+    *(("members_results", with_other_inputs(job)) for job in work.MIN_SITES),
+    ("one_state", edit(like("sent"), lambda e: {"state": "0"})),
+    ("members_abort_for_a_cause", edit(like("got"), lambda e: {"why": "the check of the sum failed"})),
+    ("most_sites_go_on", drop(like("got", site="east"))),
 ]
 
 

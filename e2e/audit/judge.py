@@ -5,6 +5,7 @@ import functools
 import hashlib
 import itertools
 
+import members
 import numpy as np
 import work
 
@@ -63,7 +64,7 @@ def true_prefix(stream, way, count):
     return hashlib.sha256(data[:count]).hexdigest(), len(data)
 
 
-class Judge:
+class Judge(members.Rules):
     """Each method named in RULES yields that rule's violations, as (what is wrong, the event that shows it)."""
 
     def __init__(self, events):
@@ -184,7 +185,7 @@ class Judge:
                 yield f"only {sorted(told)} were told that it is lost", {"job": job}
 
     def inputs_intact(self):
-        for e in self.of["end"]:
+        for e in self.of["end"] + self.of["got"]:
             if not e.get("intact", True):
                 yield "an input was changed", e
 
@@ -269,6 +270,7 @@ RULES = [
     "exact_streams", "streams_end", "streams_fail_for_a_cause", "exact_results", "one_outcome", "inputs_intact",
     "majority_decides", "lost_by_all_or_none", "new_streams_go_direct",
     "aborts_have_a_cause", "right_exceptions", "deaths_are_seen", "catching_up", "progress", "controller_resumes",
+    "one_membership", "members_results", "one_state", "members_abort_for_a_cause", "most_sites_go_on",
 ]  # fmt: skip
 
 
@@ -281,6 +283,10 @@ def verdict(events):
         aborts = {(e["job"], e["step"]) for e in ends if e["outcome"] == "aborted" and "step" in e}
         count = {name: sum(kind_of(e["job"]) == kind for e in of[name]) for name in ("doubt", "fetched", "raised")}
         print(f"job {kind}: {len(commits)} steps committed and {len(aborts)} aborted; ranks' events: {count}")
+    for job, ends in grouped(of["got"], lambda e: e["job"]).items():
+        sizes = collections.Counter(len(same[0]["members"]) for key, same in judge.commits.items() if key[0] == job)
+        outcomes = collections.Counter(e["outcome"] for e in ends)
+        print(f"job {job}: steps committed, by number of members: {dict(sizes)}; ranks' outcomes: {dict(outcomes)}")
     for carrier, reads in grouped(of["read"], lambda e: e["carrier"]).items():
         streams, cut = len({e["stream"] for e in reads}), sum(not e["clean"] for e in reads)
         print(f"{carrier}: {streams} streams, {sum(e['count'] for e in reads) / 1e6:.0f} MB read, {cut} reads cut short")

@@ -13,6 +13,8 @@ PATIENCE = 12  # seconds; also how long a client waits for a step before it asks
 HANG = 60  # seconds after which progress that is owed counts as a hang, as in docs/promises.md
 DDP_ELEMENTS = 50_000
 FLOATS = 2  # which of a step's three all-reduces is of floats; the others are of small whole numbers
+MIN_SITES = {"lossless": 2, "int8": 3, "int4": 2}  # of each elastic job, which is named after its codec
+WEIGHTS = dict(zip(SITES, (1, 2, 3, 7)))
 
 
 def words(nonce, count):
@@ -30,6 +32,16 @@ def operand(job, iteration, op, nonce):
     if op == FLOATS:
         return (h.view(np.int32) >> 8).astype(np.float32) / np.float32(1 << 20)
     return (h % 8 + 1).astype(np.float32) * np.where(h & 256, np.float32(-1), np.float32(1))
+
+
+def member_operands(iteration, nonce):
+    """Return what a rank of an elastic job sums, and what it averages."""
+    return [operand("member", iteration, op, nonce) for op in (0, FLOATS)]
+
+
+def padded(state):
+    """Return a state at the size in which it is shared: many chunks, all different."""
+    return state + words(int.from_bytes(state[:4], "little"), 100_000).tobytes()
 
 
 def sample(values):

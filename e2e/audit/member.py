@@ -1,0 +1,78 @@
+"""A NumPy rank of an elastic job with weights, which is named after its codec. It records what it sent and got back.
+
+Its state is a digest of every result so far, so a site that replays a step wrongly, or not at all, differs for ever.
+"""
+
+import contextlib
+import hashlib
+import os
+import random
+import sys
+
+import braid
+import numpy as np
+import work
+
+
+def attempt(job, inputs):
+    """Take one step, and return how it ended."""
+    outs = [values.copy() for values in inputs]
+    try:
+        try:
+            with job.step() as step:
+                handles = [step.all_reduce(out, op, out=out) for out, op in zip(outs, ("sum", "avg"))]
+                if random.random() < 0.2:  # then a change of members must abort the step
+                    handles[0].wait()
+        except braid.InDoubtError:
+            return {"outcome": resolved(job), "resolved": True}, outs
+    except braid.ExcludedError:
+        return {"outcome": "excluded"}, outs
+    except braid.AbortedError as error:
+        return {"outcome": "aborted", "why": str(error)}, outs
+    return {"outcome": "committed"}, outs
+
+
+def resolved(job):
+    while True:
+        with contextlib.suppress(braid.InDoubtError):
+            return "committed" if job.resolve() else "aborted"
+
+
+def take_steps(job, record):
+    state = bytes(32)
+    while True:
+        if job.behind:
+            job.timeout = 10 * work.HANG
+            whole = job.catch_up().tobytes()
+            state = whole[:32]
+            record("caught_up", iteration=job.commits, intact=whole == work.padded(state))
+        job.timeout = work.PATIENCE
+        iteration, nonce = job.commits, random.getrandbits(32)
+        inputs = work.member_operands(iteration, nonce)
+        record("sent", iteration=iteration, nonce=nonce, state=state.hex())
+        end, outs = attempt(job, inputs)
+        if end["outcome"] == "committed":
+            state = hashlib.sha256(state + b"".join(out.tobytes() for out in outs)).digest()
+            end |= {"members": sorted(job.members), "results": [work.summary(out) for out in outs]}
+        else:
+            end["intact"] = all(map(np.array_equal, outs, inputs))
+        record("got", iteration=iteration, nonce=nonce, **end)
+        if job.state_wanted:
+            job.share_state(np.frombuffer(work.padded(state), np.uint8))
+
+
+def main(directory, codec):
+    site, host = os.environ["BRAID_SITE"], int(os.environ["BRAID_HOST"])
+    record = work.Record(directory, job=codec, site=site, host=host, seat=str(host))
+    record("start")
+    hosts = {site: [0, 1] for site in work.SITES}
+    try:
+        job = braid.join(codec, hosts=hosts, codec=codec, weights=work.WEIGHTS, min_sites=work.MIN_SITES[codec])
+        take_steps(job, record)
+    except Exception as error:
+        record("raised", kind=type(error).__name__, why=str(error))
+        raise
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,111 @@
+"""The judge's rules for the elastic jobs, which also hold weights and codecs to their bounds."""
+
+import collections
+import functools
+
+import numpy as np
+import work
+
+UNIT = 2.0**-24  # of rounding, in f32
+STEPS = {"int8": 254, "int4": 14}
+BLOCK = 32  # elements that share a scale
+LEAST_ROUNDED = 4096  # bytes
+CAUSES = [": regrouped", ": too few sites", "past the timeout"]
+
+
+def debts(events, since, sites=work.SITES):
+    """Return the ranks at these sites whose input has been in no step begun after since."""
+    owing = {(job, site, seat) for job in work.MIN_SITES for site in sites for seat in "01"}
+    sent = {e["nonce"] for e in events if e["event"] == "sent" and e["t"] >= since}
+    paid = [e for e in events if e["event"] == "got" and e["nonce"] in sent and e["site"] in e.get("members", ())]
+    return owing - {(e["job"], e["site"], e["seat"]) for e in paid}
+
+
+def bound(codec, terms, exact):
+    """Return how far each element of the terms' sum may be off, by docs/promises.md."""
+    n = len(terms)
+    if codec not in STEPS or 4 * terms.shape[1] < LEAST_ROUNDED:
+        return (not exact) * (n + 1) * UNIT / (1 - (n + 1) * UNIT) * np.abs(terms).sum(axis=0)
+    one_sided = np.maximum(terms.clip(min=0).sum(axis=0), -terms.clip(max=0).sum(axis=0))
+    peaks = np.maximum.reduceat(one_sided, range(0, len(one_sided), BLOCK)).repeat(BLOCK)[: len(one_sided)]
+    return ((1 + 1 / STEPS[codec] + 2.0**-20 + 2 * UNIT) ** n - 1) * peaks
+
+
+@functools.cache
+def truth(codec, iteration, nonces):
+    """Return a step's sum and average, given (site, nonce) for each member: the hash if it is owed, samples and bounds."""
+    inputs = [work.member_operands(iteration, nonce) for _, nonce in nonces]
+    weights = np.array([[work.WEIGHTS[site]] for site, _ in nonces])
+    wholes, floats = (np.array(operands, np.float64) for operands in zip(*inputs))
+    expected = []
+    for terms, exact in ((wholes, True), (floats * weights / weights.sum(), False)):
+        total, slack = terms.sum(axis=0), bound(codec, terms, exact)
+        sha = None if slack.any() else work.summary(total.astype(np.float32))["sha"]
+        expected.append((sha, work.sample(total), work.sample(slack)))
+    return expected
+
+
+class Rules:
+    """A part of Judge."""
+
+    @functools.cached_property
+    def commits(self):
+        """By job and iteration, every rank's word that it committed, the earliest first."""
+        commits = collections.defaultdict(list)
+        for e in self.of["got"]:
+            if e["outcome"] == "committed":
+                commits[e["job"], e["iteration"]].append(e)
+        return dict(commits)
+
+    @functools.cached_property
+    def counted(self):
+        """By job, iteration, site and seat, the nonce of a member's last attempt before anyone knew of the commit."""
+        counted = {}
+        for e in self.of["sent"]:
+            for first in self.commits.get((e["job"], e["iteration"]), [])[:1]:
+                if e["t"] < first["t"] and e["site"] in first["members"]:
+                    counted[e["job"], e["iteration"], e["site"], e["seat"]] = e["nonce"]
+        return counted
+
+    def one_membership(self):
+        for (job, iteration), ends in self.commits.items():
+            members = ends[0]["members"]
+            if any(e["members"] != members for e in ends):
+                yield "sites disagree on who took part", ends[0]
+            if len(members) < work.MIN_SITES[job]:
+                yield "too few sites committed", ends[0]
+            if any((job, iteration, site, seat) not in self.counted for site in members for seat in "01"):
+                yield "a member's host had not begun the step", ends[0]
+        for e in self.of["got"]:
+            if e["outcome"] != "committed" and self.counted.get((e["job"], e["iteration"], e["site"], e["seat"])) == e["nonce"]:
+                yield "the step committed with this input", e
+
+    def members_results(self):
+        for (job, iteration), ends in self.commits.items():
+            for e in ends:
+                peer = next(other for other in ends if other["seat"] == e["seat"])
+                if e["results"] != peer["results"]:
+                    yield "the bits differ between sites", e
+                nonces = tuple((site, self.counted.get((job, iteration, site, e["seat"]), 0)) for site in ends[0]["members"])
+                for got, (sha, sample, slack) in zip(e["results"], truth(job, iteration, nonces)):
+                    if sha not in (None, got["sha"]) or not np.all(np.abs(got["sample"] - sample) <= slack):
+                        yield "a result is not that of the members' inputs, within the codec's bound", e
+
+    def one_state(self):
+        states = {}
+        for e in self.of["sent"]:
+            if states.setdefault((e["job"], e["iteration"], e["seat"]), e["state"]) != e["state"]:
+                yield "sites began a step from different states", e
+        for e in self.of["caught_up"]:
+            if not e["intact"]:
+                yield "the state was damaged", e
+
+    def members_abort_for_a_cause(self):
+        for e in self.of["got"]:
+            if "why" in e and not any(cause in e["why"] for cause in CAUSES):
+                yield "no member asked for this abort, and neither a change of members nor a deadline explains it", e
+
+    def most_sites_go_on(self):
+        for e in self.of["demand_members"]:
+            if owing := debts([x for x in self.events if x["t"] <= min(e["t"], e["since"] + work.HANG)], e["since"], e["sites"]):
+                yield f"nothing from {sorted(owing)}", e

@@ -94,6 +94,9 @@ func (s *step) begin(last error) error {
 		}
 		s.reportDoubt(doubt)
 		lib, err = j.lib.Begin(j.ctx)
+		if err == nil && lib.Replayed() {
+			j.lib.Withdraw() // it would commit, though the ranks have been told that its operations failed
+		}
 	}
 	if err != nil {
 		return err

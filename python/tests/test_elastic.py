@@ -5,13 +5,14 @@ import os
 import subprocess
 import sys
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import elastic_ranks
 import numpy as np
 import pytest
 import torch
-from conftest import SITES, each, eventually, together
+from conftest import PATIENT, SITES, each, eventually, together
 
 import braid
 
@@ -54,6 +55,25 @@ def test_a_step_is_finished_without_a_site_that_is_cut_off(lab, team):
                 return job.commits
 
     assert len(set(each(carry_on, [east, west, north]))) == 1
+
+
+def test_a_site_that_is_in_doubt_while_it_catches_up_starts_again(lab, team):
+    east, *members = team.join(min_sites=2, patience=PATIENT)
+    each(add, [east, *members])
+    with ThreadPoolExecutor() as pool:
+        state = pool.submit(east.catch_up)
+        while not state.done():
+            each(add_and_share, members)
+    cut = lab.fault("isolate", "site/east")
+    each(add, members)
+    east.timeout = 3
+    with pytest.raises(braid.InDoubtError):
+        while True:  # it may have fetched some results already
+            add(east)
+    lab.undo(cut)
+    with pytest.raises(braid.ExcludedError):
+        east.resolve(PATIENT)
+    assert east.behind
 
 
 def test_a_result_that_was_seen_is_not_replaced(team):

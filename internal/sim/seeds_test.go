@@ -14,7 +14,7 @@ import (
 
 var (
 	oneSeed   = flag.Uint64("seed", 0, "replay this seed alone, and tell its story")
-	seedCount = flag.Uint64("seeds", 1000, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", 1350, "how many seeds to run") // a job in four is lossy, which leaves 1,000 seeds of exact ones
 	firstSeed = flag.Uint64("first", 1, "the first of them")
 )
 

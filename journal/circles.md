@@ -35,4 +35,5 @@ Files and idle CPU are from two labs of two sites, side by side on an overloaded
 
 **Relays still attach to every sibling.** A chunk that crosses a site must reach any lane in one hop, and the cost grows only with the relays: 78 connections each at 40, and 510 at 256.
 
-The seeds of `TestCircleSeeds` give sites of four to nine relays circles, and then draw the usual faults and illnesses.
+The seeds of `TestCircleSeeds` give sites of four to nine relays circles, and then draw the usual faults and illnesses. Seed 158 found an older hang. A host's hellos took a good relay
+and a sick, useless one in turn, and its answer to the peer always fell on the sick one's turn. An answer now also takes the way of the last hello.

@@ -12,6 +12,8 @@ import (
 
 const (
 	helloEvery = 200 * time.Millisecond
+	// usualHellos may go unanswered before other ways are tried.
+	usualHellos = 2
 	// keepAlive is how long a watched peer may be quiet before it is asked
 	// whether it is still the same process.
 	keepAlive = 3 * time.Second
@@ -94,7 +96,13 @@ func (t *Transport) greet(now time.Time, p *peer) {
 func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
 	b, draft := wire.Newest.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
-	t.post(now, p, typeHello, draft.End(append(b, byte(wire.Oldest), byte(wire.Newest))), nil)
+	b = draft.End(append(b, byte(wire.Oldest), byte(wire.Newest)))
+	t.post(now, p, typeHello, b, nil)
+	// An answer also takes the way of the last greeting. If every second way is dead, the peer
+	// hears only the greetings that take the others, and the next way is then always a dead one.
+	if echo != 0 && p.unanswered > usualHellos {
+		t.postInTurn(now, p, p.unanswered-1, typeHello, b, nil)
+	}
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
@@ -146,13 +154,18 @@ func (t *Transport) heard(now time.Time, p *peer) {
 // post sends a control packet that is not acknowledged. If the peer is not
 // answering it tries other ways in turn, in case the usual one fails silently.
 func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
+	t.postInTurn(now, p, p.unanswered, typ, head, body)
+}
+
+// postInTurn takes the way that follows so many unanswered hellos.
+func (t *Transport) postInTurn(now time.Time, p *peer, unanswered int, typ Type, head, body []byte) {
 	r := t.route(now, p.host.Site)
 	way := r.shortest
 	if way == nil {
 		return
 	}
 	var avoid *uplink.Relay
-	if turn := p.unanswered - 2; turn > 0 && turn%2 == 1 {
+	if turn := unanswered - usualHellos; turn > 0 && turn%2 == 1 {
 		avoid, _ = t.Uplink.First(way.sites, wire.Control, nil)
 		way = r.other(turn / 2)
 	}

@@ -19,6 +19,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [back-pressure.md](back-pressure.md): queues, path choice, head-of-line blocking
 - [sick-machines.md](sick-machines.md): relays and hosts that are alive, and ill
 - [schedule.md](schedule.md): who picks a slice's tree, and when
+- [delay.md](delay.md): the delay of a step, and results that choose their own way
 - [planner.md](planner.md): packing trees and routing without herding
 - [no-controller.md](no-controller.md): trees when the controller is dead
 - [subsets.md](subsets.md): trees for a job on some of the sites

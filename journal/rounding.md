@@ -52,4 +52,4 @@ int4 sends for about 0.3 s and takes 1.06 s; the commit is 0.15 s of it. These a
 
 We kept the third, which leaves long steps as they were. On real processes it took int8 from 1.37 to 1.33 s and int4 from 1.09 to 1.06 s, in one run each.
 Both still miss their limits, by 2% and 1%. Two things are left: every chunk of so short a step is urgent, and parity and headers on a frame of six packets make
-426 MB of chunks into about 600 MB; and some 150 chunks a step are sent again, for a reason that we have not found.
+426 MB of chunks into about 600 MB; and some 150 chunks a step are sent again, for a reason that we had not found. [delay.md](delay.md) takes up both.

@@ -27,7 +27,7 @@ sites in its sum, so that a bug here aborts the step. The cost is one delay at t
 | everything at once, on one swinging step (against 2.93 s) | 3.23 s |
 
 It is flat from 0.3 s to 0.7 s. On eight generated networks, with longer trees, counting the delay twice took
-the mean from 1.54 to 1.51 times the floor. The window is now twice the delay plus 0.2 s.
+the mean from 1.54 to 1.51 times the floor. The window became twice the delay plus 0.2 s, and [later more](delay.md).
 
 ## The order on a link
 

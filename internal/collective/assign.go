@@ -15,7 +15,7 @@ const (
 	// lookahead is how much work a leader keeps assigned beyond twice the delay of
 	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
 	// starve all the others; more commits slices to a plan that will be out of date.
-	lookahead = 450 * time.Millisecond
+	lookahead = 300 * time.Millisecond
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond

@@ -62,3 +62,13 @@ Both columns have the bug mended. Real runs are on an idle machine at 1/10, one 
 | overlap | 0.47 | 0.50 | | 0.54 | 0.6 |
 
 With results kept to their trees, gusty took 4.35 s against 4.24, and rough 3.26 against 3.22.
+
+a6a08bc assigned 0.45 s ahead, and probed links that a backward pass uses only lightly (1922465). Both cost the ordinary day, so both were taken back:
+
+| virtual | gusty | rough | the main job | overlap |
+| --- | --- | --- | --- | --- |
+| a6a08bc | 4.27 | 3.13 | 2.42 | 0.50 |
+| 0.3 s ahead | | 3.20 | 2.37 | 0.50 |
+| **and no probes of lightly used links** | 4.31 | | 2.35 | 0.47 |
+
+Probably a probe's queue meets the last slices. A link that is half used, or has slumped, is still probed. The last row has not been run on real processes.

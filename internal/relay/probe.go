@@ -15,8 +15,6 @@ const (
 	probeEvery          = 700 * time.Millisecond
 	blindProbeEvery     = 4 * time.Second // with no rhythm to go by
 	newTrunkProbes      = 4
-	// A link that carries less than this share of its capacity is not worth a probe in mid-step.
-	littleUsed = 0.1
 	// A gap shorter than this is a pause within a step.
 	minGap = time.Second
 )
@@ -57,9 +55,8 @@ func (p *prober) run(now time.Time, table mesh.Table, site mesh.Site, peak []flo
 		p.widths[to] = l.Width
 		// The plan starves a link that has collapsed, so only a probe will see it recover.
 		slumped := busy && l.Capacity < peak[to]/2
-		// Nor is one ever full that the plan feeds just as much as it is thought to carry,
-		// or that carries a gradient as slowly as a backward pass makes it.
-		if l.Full || l.Rate < littleUsed*l.Capacity {
+		// Nor is one ever full that the plan feeds just as much as it is thought to carry.
+		if l.Full || l.Rate < l.Capacity/2 {
 			p.settled[to] = now
 		}
 		untested := now.Sub(p.settled[to]) > probeEvery

@@ -43,6 +43,9 @@ type probe struct {
 	until   time.Duration // when its ping has gone
 
 	forCrawl, afterCrawl bool // whether followCrawl asked for the next one, and for the last
+	// wasFast says that the link has delivered enough to pulse with. The peak may be only the
+	// first guess, and on a link that has always been slow those probes would just overflow.
+	wasFast bool
 }
 
 // Open begins a burst after idleness.
@@ -143,7 +146,8 @@ func (c *Control) probeBoost() float64 {
 // would stay for good where a storm has left it.
 func (c *Control) followCrawl(now time.Duration, m Mark) {
 	busy := m.Starved == c.sample.to.Starved && !m.Probing
-	if busy && c.capacity < leastClaim && c.peak > leastClaim && now > c.probe.until+crawlRest {
+	c.probe.wasFast = c.probe.wasFast || c.arriving > leastClaim
+	if busy && c.capacity < leastClaim && c.probe.wasFast && c.peak > leastClaim && now > c.probe.until+crawlRest {
 		c.probe.allowed, c.probe.asked = maxProbes-1, now // as part of a series, it goes though the link is full
 		c.probe.forCrawl = true
 	}

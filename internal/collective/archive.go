@@ -47,13 +47,20 @@ type archive struct {
 	steps   map[uint64][]byte // by commits: the head of each group's results
 	bytes   struct{ state, results int }
 	full    bool // it has outgrown its bound, and holds nothing
-	uploads map[*upload]bool
+	uploads map[uploadName]*upload
 }
 
 // upload is a piece of a blob, until it is acknowledged.
 type upload struct {
 	transport.Message
 	archive *archive
+	name    uploadName
+}
+
+type uploadName struct {
+	to    mesh.Host
+	blob  blobName
+	piece int
 }
 
 // StateWanted reports whether a site is waiting for a group's state as it is now.
@@ -78,7 +85,7 @@ func (a *archive) follow(e *Elastic) {
 	case !wanted || !e.seen.member:
 		a.clear(e)
 	case !a.active || (a.full && commits != a.commits):
-		*a = archive{active: true, commits: commits, blobs: map[blobName]Blob{}, steps: map[uint64][]byte{}, uploads: map[*upload]bool{}}
+		*a = archive{active: true, commits: commits, blobs: map[blobName]Blob{}, steps: map[uint64][]byte{}, uploads: map[uploadName]*upload{}}
 	case commits != a.commits:
 		a.commits = commits
 		a.drop(func(name blobName) bool { return name.state })
@@ -86,7 +93,7 @@ func (a *archive) follow(e *Elastic) {
 }
 
 func (a *archive) clear(e *Elastic) {
-	for u := range a.uploads {
+	for _, u := range a.uploads {
 		e.job.engine.transport.Cancel(&u.Message)
 	}
 	*a = archive{}
@@ -166,21 +173,24 @@ func (e *Elastic) answer(now time.Time, to mesh.Host, ask transfer) {
 	reply.kind = transferPiece
 	for i := ask.first; i < min(ask.first+ask.count, reply.digest.pieces()) && len(a.uploads) < maxUploads; i++ {
 		reply.first = i
-		u := &upload{archive: a}
+		u := &upload{archive: a, name: uploadName{to, ask.name, i}}
+		if a.uploads[u.name] != nil {
+			continue // it is late because the way is crowded, and a second copy would make that worse
+		}
 		// Bulk traffic takes the planned paths, and yields to the steps' chunks.
 		u.Message = transport.Message{To: to, Type: transport.TypeTransfer, Class: wire.Bulk, Mode: transport.Planned,
 			Head: reply.appendHead(nil, t.Protocol(to)), Body: pieceOf(blob.data, i), Owner: u}
-		a.uploads[u] = true
+		a.uploads[u.name] = u
 		t.Send(now, &u.Message)
 	}
 }
 
 // forget stops sending to a host that has restarted.
 func (a *archive) forget(e *Elastic, h mesh.Host) {
-	for u := range a.uploads {
+	for _, u := range a.uploads {
 		if u.To == h {
 			e.job.engine.transport.Cancel(&u.Message)
-			delete(a.uploads, u)
+			delete(a.uploads, u.name)
 		}
 	}
 }
@@ -189,7 +199,11 @@ func (a *archive) forget(e *Elastic, h mesh.Host) {
 func (*upload) Sending(time.Time) {}
 
 // Acked implements transport.Owner.
-func (u *upload) Acked(time.Time) { delete(u.archive.uploads, u) }
+func (u *upload) Acked(time.Time) {
+	if u.archive.uploads[u.name] == u {
+		delete(u.archive.uploads, u.name)
+	}
+}
 
 // A group's results in a step are the step's number and members, and then for each
 // operation a hash of what was asked, and the size and bytes of what came of it.

@@ -156,7 +156,7 @@ func (c *catchUp) inquire(now time.Time) {
 		if !c.started {
 			return
 		}
-		if d.done() || now.Sub(d.inquired) < inquireEvery {
+		if d.underway() || now.Sub(d.inquired) < inquireEvery {
 			continue
 		}
 		d.inquired = now
@@ -210,6 +210,9 @@ func (c *catchUp) ask(now time.Time, site mesh.Site, t transfer) {
 
 func (c *catchUp) deliver(now time.Time, from mesh.Host, t transfer) {
 	d, s := c.byName[t.name], &c.sources[from.Site]
+	if t.kind == transferPiece {
+		s.heard = now // even if it is a copy: what the member still owes may be waiting behind it
+	}
 	if d == nil || d.done() {
 		return
 	}
@@ -224,8 +227,9 @@ func (c *catchUp) deliver(now time.Time, from mesh.Host, t transfer) {
 		d.lacking = d.lacking.With(from.Site)
 		s.owes -= d.takeBack(from.Site)
 	case transferPiece:
-		if d.store(from.Site, t) {
-			s.owes, s.sofar, s.heard = s.owes-1, s.sofar+1, now
+		if debtor, owed := d.store(t); owed {
+			c.sources[debtor].owes--
+			s.sofar++
 		}
 	}
 	if d.done() {

@@ -33,7 +33,7 @@ type download struct {
 	chosen  bool
 	digest  blobDigest
 	data    []byte
-	unasked []int             // pieces, ascending unless some were taken back
+	unasked []int             // pieces, ascending
 	asked   map[int]mesh.Site // by piece
 	missing int
 }
@@ -54,6 +54,9 @@ func (s *source) room(now time.Time) int {
 }
 
 func (d *download) done() bool { return d.chosen && d.missing == 0 }
+
+// underway reports whether every piece has come or been asked for.
+func (d *download) underway() bool { return d.chosen && len(d.unasked) == 0 }
 
 // choose settles on the digest that most members offer, once most of them agree or all have had
 // time to answer. Members' states are the same unless the caller has let them drift, or one is damaged.
@@ -112,16 +115,22 @@ func (d *download) takeBack(site mesh.Site) (count int) {
 	return count
 }
 
-// store keeps a piece that its sender still owes, and reports whether it did.
-func (d *download) store(site mesh.Site, t transfer) bool {
-	of, asked := d.asked[t.first]
-	if !asked || of != site || t.digest != d.digest || len(t.body) != len(pieceOf(d.data, t.first)) {
-		return false
+// store keeps a piece that is missing, and returns the member that owed it, if one did. It need
+// not be the sender: on a crowded link pieces come after they have been taken back.
+func (d *download) store(t transfer) (debtor mesh.Site, owed bool) {
+	debtor, owed = d.asked[t.first]
+	place, unasked := slices.BinarySearch(d.unasked, t.first)
+	missing := owed || unasked
+	if !missing || t.digest != d.digest || len(t.body) != len(pieceOf(d.data, t.first)) {
+		return 0, false
+	}
+	if unasked {
+		d.unasked = slices.Delete(d.unasked, place, place+1)
 	}
 	delete(d.asked, t.first)
 	copy(pieceOf(d.data, t.first), t.body)
 	d.missing--
-	return true
+	return debtor, owed
 }
 
 // intact reports whether the pieces add up to what the members described.

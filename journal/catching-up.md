@@ -2,7 +2,8 @@
 
 A site that comes back fetches one copy of the state, and then the results of every step that has committed since. Its caller replays those
 steps through its ordinary loop, and the site is admitted when it is nearly level. We chose this because it is the only option in which
-the members never wait for the state, however large it is and however short their steps.
+the members never wait for the state, however large it is and however short their steps. They do wait for a site that replays too slowly to gain on them,
+since nothing else would ever let it in.
 
 ## The problem
 
@@ -41,6 +42,26 @@ A caller that computes while it replays gains only the sync time in each step. A
 three more steps to draw level, and the step after its admission would wait for it to fetch one result. The lab does not show this: its hosts
 compute nothing, so a site that has the state by the next step takes part in it.
 
-**One failure is open.** At 11e2b87, `go test ./internal/sim -run TestElasticSeeds -seed 7924` has a site two lossy hops from members that commit 14 steps a second.
-It replays about 5 a second, and never gets in. Nothing wrong is committed. We suspect that each commit's results are asked about one by one, of every member,
-in messages that are not resent, and that one lost request holds up the rest for 2 s. Asking for runs of commits, reliably, is the next thing to try.
+## A site that does not gain
+
+At 11e2b87, `go test ./internal/sim -run TestElasticSeeds -seed 7924` had three sites behind one link of 1 MB/s, and members that committed 14 steps a second.
+They replayed about 5 a second, and never got in. Nothing wrong was committed.
+
+We guessed that a lost request held up the rest for 2 s. The trace showed a crowded link instead. Its relay dropped 47,000 frames, and members sent 2,500 pieces
+45,000 times. A member that seemed silent had its pieces asked for again while the first copies were still on their way, and those were thrown away when they came.
+
+But no way of fetching helps a site whose links carry fewer results than the members make. As a member it would slow the job to its own pace; outside, it cannot. So we made two changes.
+
+- **Waste less.** A missing piece is taken from whoever sends it, a member queues no second copy of a piece, and nobody is asked about a blob that is already underway.
+- **Admit a site that is outrun.** If over 3 s and eight commits it replays some steps, but fewer than 1.1 for each commit, it is admitted as if it were level.
+  The next step waits for its vote, so the job stands still and the links are the site's alone. This needed no new message. A site that replays nothing is not admitted, since the wait might never end.
+
+| Time until the site is a member | Before | Waste less | Admit | Both |
+| --- | --- | --- | --- | --- |
+| Links of 150 kB/s (`TestASiteThatCannotKeepUpIsAdmitted`) | over 60 s | over 60 s | over 60 s | 51 s |
+| Links of 600 kB/s that lose 2%, two hosts a site | over 60 s | over 60 s | 17 s | 17 s |
+
+Those runs judged over 4 s. With 3 s the first takes 41 s. Seed 7924 passes at 11e2b87 with the admission alone, and with both. Wasting less changes that run before its trouble begins, so the seed says nothing about it.
+
+The price is one long step: as long as the site needs for all that committed since the state was kept. In the scripted test that is most of the 41 s.
+Slowing every step a little would spread the same wait more evenly, and has not been built. Requests are still not resent, so a lost one still costs 2 s.

@@ -69,7 +69,7 @@ func level(applicants []applicant, commits uint64) (seats []Seat) {
 
 func (d *delegate) agenda(a *assembly) agenda {
 	r, applicants := *a.record, d.applicants()
-	near, abreast := level(applicants, d.pace.earlier), level(applicants, r.steps.commits)
+	near, abreast := d.admissible(applicants), level(applicants, r.steps.commits)
 	fault := a.complaint()
 	if !fault.exists() {
 		fault = d.stall(a, len(abreast))

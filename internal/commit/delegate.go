@@ -15,6 +15,7 @@ type delegate struct {
 	begunAt  time.Time // when it learnt of this round
 	decree   decree
 	pace     pace
+	chases   map[uint64]chase // by the id of the seat on offer
 }
 
 func (d *delegate) beginRound() {
@@ -32,6 +33,7 @@ func (d *delegate) work() (next record, chosen bool) {
 		return d.found()
 	}
 	d.pace.note(e.post.now, e.Commits())
+	d.followChases()
 	a := d.assembly()
 	if e.standing.seat != 0 {
 		if d.openedAt.IsZero() && a.opened() {

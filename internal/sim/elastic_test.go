@@ -219,3 +219,25 @@ func TestAFarSiteThatComputesAsLongAsTheMembersIsAdmitted(t *testing.T) {
 	s.commitsAmong(j, s.everySite())
 	s.end()
 }
+
+// Its links carry fewer results than the members make, so no way of fetching them would let it gain.
+func TestASiteThatCannotKeepUpIsAdmitted(t *testing.T) {
+	cfg := cluster(3, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay, spec.capacity = time.Millisecond, 4e6
+		if from == 2 || to == 2 {
+			spec.delay, spec.capacity = 90*time.Millisecond, 150e3
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	j := s.trainElastic(2, 1000, 50*time.Millisecond)
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	restart()
+	took := s.commitsAmong(j, s.everySite())
+	s.expect(j.tally.Fetches == 1 && j.tally.Aborts == 0, "after %v: %+v", took, j.tally)
+	s.end()
+}

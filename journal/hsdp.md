@@ -45,7 +45,8 @@ On one H200 with PyTorch 2.11, at 93255e4 (`python/benchmarks/gpu.py`, 1 GB, tak
 
 `python/tests/test_cuda.py` ran there too, with all ranks sharing the one GPU. Five of its six passed: the order of streams, the drawn programs
 with Gloo and with NCCL in the site, and DDP and FSDP2 with NCCL. In the sixth, FSDP2 with Gloo in the site, a rank died of a segmentation fault.
-I suspect the test's own `full_tensor()` over Gloo, and it now compares shards instead, but that has not run again, nor has the examples' `--gpu`. NCCL ran over sockets, never over NVLink.
+I suspect the test's own `full_tensor()`: the gather that it uses is known to crash Gloo on CUDA tensors without Braid
+([pytorch#152645](https://github.com/pytorch/pytorch/issues/152645)). The test now compares shards instead, but that has not run again, nor has the examples' `--gpu`. NCCL ran over sockets, never over NVLink.
 
 ## Against Go and Gloo
 
@@ -60,9 +61,45 @@ same moment of the traces as Go's step, so it includes the work inside a site th
 | iteration at 1/30, on Gloo (2, on a busy machine) | | 156 | 143 |
 | iteration at 1/10, on Braid (1) | | 5.5 | 6.7 |
 
-**At 1/10 the limit of 1.15 x is missed.** Every rank then holds 300 MB, and all 24 reduce it within their sites over Gloo, on the cores that also run the relays and the
-emulator. The likely cause is that CPU, as the links' time is the same at both scales; it was not profiled. Those passes also fell behind their moments, by up to 7 s.
-The earlier benchmark gave each rank only its shard, and so had no such work. Gloo here is as PyTorch sets it up; [tuned by hand](peers.md), its all-reduce takes 15 s.
+Gloo here is as PyTorch sets it up; [tuned by hand](peers.md), its all-reduce takes 15 s.
+
+### Where the time goes at 1/10
+
+**At 1/10 the limit of 1.15 x is still missed, by less.** Every rank then holds 300 MB, and all 24 reduce it within their sites over Gloo, on the cores that also run the relays and the
+emulator. These are one rank's CPU-seconds in a pass, at two sites of four ranks on a busy machine, in the last two of four passes:
+
+| | DDP before | after | HSDP before | after |
+| --- | --- | --- | --- | --- |
+| Gloo's threads: TCP inside the site | 0.55 | 0.38 | 0.72 | 0.33 |
+| the sender: adding, copying in, the undo's copy | 0.23 | 0.19 | 0.09 | 0.10 |
+| the receiver: gathering, writing the outputs | 0.16 | 0.15 | 0.09 | 0.08 |
+| the caller: mostly PyTorch's own copies | 0.12 | 0.12 | 0.38 | 0.42 |
+| **the pass** | **1.07** | **0.83** | **1.28** | **0.93** |
+| between passes: drawing and checking | 1.2 | 0.4 | 1.2 | 0.7 |
+
+- A site's exchanges on the CPU landed in new memory each time, for 14,000 to 32,000 page faults a pass. Each thread now keeps its own, as large as its largest call, and there are about 3,000.
+- A result was repeated once for each neighbour before it was sent. It is now sent from where it lies.
+- FSDP2's reduce-scatter on Gloo is an all-reduce of a copy. On the CPU `hsdp()` puts the site's own in its place, with half the bytes.
+- The benchmark's `allclose` cost more than the pass, and passes fell up to 7 s behind their moments, so they met another network. It checks the same bound in place, and none is late.
+
+I had suspected the undo's copy. It is only a part of the sender's 0.2 s, and stays as it was. At 39f8abe, five steps, one run each on an otherwise idle 32-core virtual machine:
+
+| seconds at 1/10 | Go | DDP | HSDP |
+| --- | --- | --- | --- |
+| waiting | 2.61 | 3.52 (**1.35 x**) | 3.10 (**1.19 x**) |
+| waiting, with the ranks at `--nice 15` | | 3.10 (**1.19 x**) | 2.91 (**1.11 x**) |
+| iteration (1) | | 4.7 | 5.4 |
+
+Go's step keeps 10 to 17 cores busy, and a pass begins with about 27, so the ranks take cores from relays that would really have machines of their own. `--nice` tests that, and
+recovers part of the gap. It is not the default, since it also puts the agents before their ranks. Two cautions: the machine's own host was busy during Go's run and the first of DDP (99 s
+of waiting for a core, against 1 to 23 s in the others), and the lanes' rate control was replaced after 08e5e9e, so not all the change from 1.59 x is due to the list above.
+Shared memory between a site's ranks would remove the TCP, but these ranks stand for separate hosts. With GPUs, NCCL does this work instead.
+
+## The tests' own time
+
+`make python` took 1,230 s of its tests' time on a busy machine, and 4,500 CPU-seconds. Half of that CPU was two tests of elastic training, whose small reference model ran on 32 threads that
+spun waiting for each other. With one thread they take 76 and 141 CPU-seconds, not 1,072 and 1,116. Files now run side by side, one for every four cores, and in turn on fewer than eight. Three
+at a time took 454 s on that machine, before the threads were changed. The longest file is `test_examples.py`, at 308 s.
 
 ## The example
 

@@ -83,4 +83,4 @@ on a machine with a load of 60 to 80 on 32 cores:
 | 16 | 0.41 and 0.39 ms | 3.8 and 1.9 ms |
 | 79 MB | 76 and 60 ms | 62 and 55 ms |
 
-Passing a call between threads costs a few milliseconds there, beside a commit of tens or hundreds. `make bench-torch` has not been run again.
+Passing a call between threads costs a few milliseconds there, beside a commit of tens or hundreds. [A later profile](hsdp.md#where-the-time-goes-at-110) has the cost in a whole pass.

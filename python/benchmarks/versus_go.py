@@ -62,7 +62,7 @@ def show(name, seconds, note=""):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scale", type=float, default=10, help="every rank holds all the gradient, so 10 needs 40 GB")
+    parser.add_argument("--scale", type=float, default=10, help="every rank holds all the gradient, so 10 needs about 45 GB")
     parser.add_argument("--nice", type=int, default=0, help="how far the ranks give way to the relays and agents")
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--gap", type=float, default=3, help="seconds between steps")

@@ -190,7 +190,6 @@ def test_training_that_loses_and_regains_sites_ends_the_same_everywhere(lab, tmp
         assert story.setdefault(line["iteration"], (line["members"], line["digest"])) == (line["members"], line["digest"])
 
     # One process, given the batches of each iteration's members, comes to the same model.
-    torch.set_num_threads(1)  # on a busy machine its threads spin for minutes, waiting for each other
     model = elastic_ranks.new_model(0)
     optimizer, schedule = elastic_ranks.new_optimizer(model)
     for iteration in range(len(story)):

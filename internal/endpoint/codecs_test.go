@@ -205,7 +205,7 @@ func TestAHostThatIsShortOfCPUHasItsJobSendRaw(t *testing.T) {
 		t.Errorf("with a slow host, the links carried %.3f of the raw bytes", share)
 	}
 	slow.Clock = func() time.Time { return s.now }
-	for end := s.now.Add(5 * time.Second); s.now.Before(end); {
+	for end := s.now.Add(3 * time.Second); s.now.Before(end); {
 		s.step()
 	}
 	if share := s.travelled(); share > 0.86 {

@@ -54,7 +54,7 @@ e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...
 
 chaos: build ## Check every promise under hundreds of random faults (minutes)
-	bin/braid lab chaos --runs 20 --parallel 4 --min-steps 2000 --min-faults 500
+	bin/braid lab chaos --runs 30 --parallel 4 --min-steps 2000 --min-faults 500
 
 audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a new seed (seven minutes)
 	$(PYTHON) e2e/audit/audit.py $(AUDIT)

@@ -52,3 +52,4 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 - [final-check.md](final-check.md): the promises checked afresh, and the soak
+- [second-round-check.md](second-round-check.md): an independent check of codecs, weights and elastic jobs

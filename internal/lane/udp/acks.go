@@ -37,6 +37,7 @@ type history struct {
 	lastAck   uint64 // the highest acknowledgement's own number
 	newest    uint64 // the highest packet acknowledged
 	acked     time.Duration
+	stalls    int // of this machine, since the last acknowledgement
 	late      uint32
 	reordered time.Duration
 	revived   time.Duration // when the lane last came up; what an outage lost says nothing of the link
@@ -92,7 +93,8 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	if err != nil || number <= s.lastAck || a.newest >= s.first+uint64(s.sent.Len()) {
 		return ErrRejected
 	}
-	if s.lastAck, s.acked = number, s.now; a.late != s.late {
+	s.lastAck, s.acked, s.stalls = number, s.now, 0
+	if a.late != s.late {
 		s.late, s.reordered = a.late, s.now
 	}
 	if a.newest < s.first {

@@ -31,6 +31,9 @@ const (
 	// On a slow link it is longer, by the time that silentBytes take.
 	silentBytes = 24 * 1500
 	reportTime  = 10 * time.Millisecond
+	// Silence is blamed on this machine's own stalls only so many times in a row.
+	// One that is always stalling would otherwise never find that its link is cut.
+	maxStalls = 4
 )
 
 // Sender is the sending end of a lane.
@@ -104,8 +107,10 @@ func (s *Sender) Wake() {
 // Poll writes the next batch of packets into buf, which has room for MaxBatch
 // bytes. They all have the size given. Call it until the batch is empty.
 func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
-	if s.now = now.Sub(s.epoch); s.now-s.deadline > silence/4 {
+	s.now = now.Sub(s.epoch)
+	if s.now-s.deadline > silence/4 && s.stalls < maxStalls {
 		s.acked = s.now // this machine has stalled, and the acknowledgements are waiting to be read
+		s.stalls++
 	}
 	if s.up && s.now > s.downAt() {
 		s.fail(now)

@@ -35,6 +35,26 @@ func TestALaneGoesDownThoughItsLastAnswersTookAMinute(t *testing.T) {
 	}
 }
 
+func TestALaneGoesDownThoughItsMachineKeepsStalling(t *testing.T) {
+	l := newLink(t, 40*mbit, 30*ms)
+	f := l.addFlow()
+	l.run(2 * time.Second)
+	l.jitter = time.Hour // so that it runs only when woken
+	stutter := func() {
+		for range 15 {
+			l.run(200 * ms)
+			f.wake()
+		}
+	}
+	if stutter(); f.downs > 0 {
+		t.Fatalf("it went down %d times on a working link", f.downs)
+	}
+	l.loss = 1
+	if stutter(); f.state.Up {
+		t.Errorf("three seconds after the cut it reports %+v", f.state)
+	}
+}
+
 func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
 	eachRTT(t, func(t *testing.T, rtt time.Duration) {
 		l := newLink(t, 40*mbit, rtt)

@@ -51,6 +51,15 @@ queue and lost its pings, so it kept going down and giving back half-sent chunks
 timeout. All of these now scale with the capacity. `TestVerySlowLinksStillAdvance` goes down to 10 kB/s; nothing slower has been tried.
 A fourth cause hid behind a doubled time limit: see [eased-tests.md](eased-tests.md).
 
+## Two ways for a lane to be up and useless
+
+- **A relay that kept stalling never found its link cut** (69198, 89502). A sender whose timer was late blamed the silence on
+  itself, every time. On a machine stopped for 0.95 of the time the lane stayed up for good, and the
+  controller's plans went into it. Only four stalls in a row are now excused.
+- **Tries of the MTU took a whole lane** (3664). A packet of 1,472 bytes was found lost after the lane had shrunk to a smaller size.
+  Only one as large could end that doubt, so the lane tried its own size every 25 ms for ever. That is 55 kB/s, and with control
+  frames it left no room for chunks on a lane that believed in 80. The loss of a packet above the present size is now ignored.
+
 ## Mistakes in the simulator itself
 
 - **The judge was wrong once** (5818). A job's past ends with the last host that took part in it. The judge took "took

@@ -241,6 +241,18 @@ func TestSurvivesAShrinkingMTU(t *testing.T) {
 	}
 }
 
+func TestALossFromBeforeTheMTUShrankCausesNoMoreTries(t *testing.T) {
+	l := newLink(t, 50*mbit, 50*ms)
+	l.mtu = 1400
+	f := l.addFlow()
+	l.run(2 * time.Second)
+	f.sender.mtu.observe(f.sender.now, ethernetPacket, false, false)
+	l.run(time.Second)
+	if sent := l.run(time.Second).offered; sent > 2*l.mtu {
+		t.Errorf("at rest it sends %d bytes a second: %+v", sent, f.sender.mtu)
+	}
+}
+
 func TestALaneIsDownWhileOnlySmallPacketsCross(t *testing.T) {
 	l := newLink(t, 50*mbit, 50*ms)
 	f := l.addFlow()

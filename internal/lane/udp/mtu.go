@@ -98,6 +98,8 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 		if size == m.size && m.doubted > 0 {
 			m.lost++
 		}
+	case size > m.size:
+		// It was sent before the path shrank. No try of the present size could end a doubt of it.
 	case size > minPacket:
 		if m.doubted == 0 {
 			m.retry = now + doubtTime

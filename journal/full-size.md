@@ -158,7 +158,7 @@ On 121 machines the table showed idle links at two to seven times their capacity
 found the whole link. The sum widened the trunk, and the new lanes did the same. A step then began far too fast, with the wrong
 mix of trees. The shaper made it plain, but the fault was Braid's: the sum is only right for lanes that measure at the same moment behind one queue.
 
-Now a trunk of several lanes is believed only a little above what it has carried for 400 ms (`internal/relay/proof.go`).
+Now a trunk of several lanes is believed only a little above what it has carried for 400 ms (`internal/lane/rate/trunk.go`).
 
 | Four steps | Mean sync, s | Frames refused as congested | GB on the links (24.0 needed) | Largest relay, MB |
 | --- | --- | --- | --- | --- |
@@ -186,6 +186,12 @@ What had filled the trunk in its slump went on bounding it. Now a trunk that car
 | after, two runs | 6, 6 | 23, 24 | 100, 104 | 99, 103 |
 
 With 625 processes, a link held at 6% through the start and the first step was full in the next step, 2 s after it came back. Its trunk was already 27 lanes wide, so that was an easier case.
+
+## Again, in the second round
+
+625 processes on 156 machines of 8 cores, with 9,000-byte packets, on 31c63eb: four steps of 3 GB took 15.75, 14.30, 16.76 and 14.12 s, and every answer was right.
+That is twice the 7 s above, but on under half the machines, and iperf3 got only 1.0 to 1.8 Gbit/s out of each. Several trunks also stayed at one lane.
+The old code was not run there, so we cannot say how much is the machines' doing and how much is ours.
 
 ## Wrong guesses
 

@@ -44,6 +44,9 @@ Reed-Solomon parity to bring the chance of a repair to 0.1%.
 
 Control frames always get it, which for one packet means a copy. Resending stays as the way for everything else.
 
+Since the second round the code is rateless (`udp/shard.go`): any parity packet stands in for any lost one, and more can be made at any time.
+A link that others fill loses packets all the time, so there every chunk gets parity ([rate-control.md](rate-control.md)).
+
 ## A busy machine is not a busy link
 
 Under CPU contention single steps took 9 to 36 s, and the table showed every capacity ten times too low. A

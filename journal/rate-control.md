@@ -1,59 +1,75 @@
 # A UDP lane's rate control
 
-The lane sends at the rate at which its packets have been arriving, a little faster or slower to hold
-15 ms of queue on the link (`rate.go`). Loss with no queue is random, unless sending less cures it
-(`loss.go`). The delay with no queue, the floor, is the least seen, and rises only on proof (`floor.go`,
-`reroute.go`).
+## The problem
 
-All numbers here are from `go test -v ./internal/lane/udp`: the production sender and receiver on a
-link in virtual time, with 100 ms of buffer and up to 1 ms of timer jitter. Ranges are over round
-trips of 30, 100 and 180 ms. Throughput is a share of what headers and random loss leave.
+The first design held 15 ms of queue over the least delay. So it gave way to anyone who kept a longer queue, and took jitter for one. A step that
+took 2.4 s alone took 18 s beside one BBR flow and 147 s beside four. We had never seen that, because our scenarios drew tenants as a capacity trace.
+It also judged capacity in five places. So the lab got kernel TCP tenants, jitter and bursts first, and then all five became `internal/lane/rate`.
 
-## What the first design already did
+## The model
 
-| Case | Throughput | Queue |
+A link is one queue, served in order. A lane sends at the rate at which its packets arrive, a little faster or slower to keep 12 ms of queue beyond the jitter.
+If the queue stays long though the lane gives way, it is someone else's. Such a queue serves everyone in proportion to what they offer, so
+(rate sent) / (rate arrived) is (all that is offered) / (the whole link). The lane steps its rate by half, up and down for 25 ms each, sooner than a rival can react,
+and the change in that ratio gives the size of the whole link. It then sends no less than its share of that: 0.55, or `caps[].share`.
+All lanes pulse by the clock, so each measures the share of them all, and a trunk takes half however many lanes it has. The planner is given the rate that a lane will get once it pushes.
+
+## The race
+
+The other design was a model of delivery rate, as in BBR: the highest recent rate, probed in cycles, with a bound on bytes in flight. It is commit 347495d.
+Mean sync time in seconds, uncompressed, on 8-core virtual machines. These are **single runs of 3 to 8 steps with short gaps**, at scale 1/20 or less, so none counts as FORMAT.md asks.
+
+| Scenario | First design | Delivery rate | Share (chosen) | Limit |
+| --- | --- | --- | --- | --- |
+| one link, alone | 2.4 | 2.47 | 2.42 | |
+| 30 ms of jitter | 6.6 | 2.75 | 2.6 to 2.7 | |
+| beside 1, 4 or 8 BBR flows | 18 (one), 147 (four) | 4.4 to 6.0 | 3.8 to 4.3 | 6.5 |
+| beside CUBIC | 16 (four) | 4.1 to 5.3 (four) | 3.0 to 4.8 (one or four) | 6.5 |
+| `crowded.json` | 20 | 5.31 | 4.06 to 4.75 | 4.1 |
+| `rough.json` | 4.7 | 3.37 | 2.94 to 3.22 | 3.12 |
+| the same with 40 ms of jitter and bursts | | | 3.33 | 3.7 |
+| `gusty.json` | 4.5 | 5.26 | 4.45 to 4.48 | 3.95 |
+| `larkspur.json`; its overflow | 2.7 | 3.28; 1.4% | 2.66 to 2.80; 0.1 to 0.4% | 3% more; 1% |
+| four clusters on one link: overflow | | 28.6% | 2 to 3.6% | 5% |
+
+The first design's column is from a separate emulator. Delivery rate is simpler and needs no clocks. But it has no notion of a share for an operator to set, it is slower
+on the main job, and four of it overflow a link. Of four clusters the smallest had 0.18 to 0.23 of the link (0.20 is asked); of two, 0.40 to 0.53 (0.40).
+
+### On real machines
+
+One link of 200 Mbit/s and 100 ms, 50 MB a step, where half the link allows 4.0 s. Every answer was right.
+
+| Beside | Four steps, s | The tenants' Mbit/s: before, in steps, between |
 | --- | --- | --- |
-| No loss; 2% loss; 10% loss | 100%; 98%; 92% | 15 to 18 ms |
-| The first 3 s after 22 idle seconds, with the capacity unchanged; half as much again | 96 to 98%; 94 to 98% | 16 to 32 ms |
-| The 2 s after the capacity doubles; grows tenfold | 83 to 96%; 47 to 86% | |
+| 1 BBR | 4.20, 3.71, 3.71, 3.84 | 193, 74, 137 |
+| 4 BBR | 5.20, 4.87, 4.92, 4.50 | 185, 97, 176 |
+| 8 BBR | 5.59, 4.94, 5.38, 5.24 | not recorded |
+| 1 CUBIC | 4.69, 4.39, 3.72, 3.83 | 192, 87, 124 |
+| 4 CUBIC | 4.06, 4.36, 4.21, 4.39 | 192, 91, 124 |
 
-What is missing at 10% is the price of sending each repair twice. When the capacity falls to a fifth,
-11 to 31% of the next two seconds' bytes overflow: the lane cannot know for a round trip and a full queue.
+## Wrong guesses
 
-## What it got wrong
+- **That only the rate mattered.** Beside four BBR flows a step still took 127 s. A full queue has room for one packet at a time, so of a 3 ms batch 60 to 80% was lost.
+  Batches of 250 to 500 µs brought it to about 4 s. They cost about twice the CPU, so they are used only on a shared link.
+- **That a late sender should not catch up,** for the same reason. Limiting that gave 6.7 s.
+- **A regular beat.** TCP repeats a round trip later whatever gap it was left, and on some links filled the pulses in exactly. Their order is now random, and drawn from the clock.
+- **Learning overflow as random loss** earned the lane a higher rate, and ran away to over 70% of overflow.
+- **A lane that does not pulse looks like a tenant** to one that does: Jain's index among forty lanes fell to 0.1 to 0.4. A trial period before each claim did not cure it.
+  Listening for others' pulses in the queue, and joining in, did.
+- **That resending would do on a shared link.** Overflow is the steady state there, so such links get parity on everything: `crowded.json` went from 6.0 to 4.7 s.
 
-"Before" is the parent of 16170e4.
+## What falls short
 
-| Case | Before | After |
-| --- | --- | --- |
-| A policer | 17 to 22% overflow, 98% throughput | 0.2 to 0.6%, 95 to 97% |
-| A queue of 5 ms | 11 to 13% overflow, 93 to 97% | 0.1 to 0.4%, 93 to 97% |
-| A queue of 12 ms | 6 to 13% overflow, 91 to 99% | 0.1 to 0.4%, 97% |
-| Another tenant takes 80% | a queue of 17 to 92 ms | 18 to 25 ms |
-| Clocks 500 ppm apart, for two minutes | a queue of 83 ms | 21 ms |
-| 40 lanes start together | a queue of 38 to 98 ms, up to 14% overflow, Jain's index 0.20 to 0.67 | 20 to 22 ms, none, 0.82 to 1.00 |
-| 40 lanes join one by one | | 20 to 40 ms, none, 0.95 to 1.00 |
+- `gusty.json` misses its limit, and `crowded.json` and `rough.json` are on either side of theirs. [figures.md](figures.md) has the later runs on an idle machine.
+- Tenants keep 0.33 to 0.50 of the link in steps, but one CUBIC flow in a 20 ms queue keeps only 0.11 to 0.34.
+- Between steps Braid sends only probes, yet one BBR flow gets back only 0.3 to 0.8 of its rate, since it takes the step's loss for a policer. CUBIC in queues of 20 and 50 ms
+  gets back 0.3 to 0.77. The 90% that is asked holds in deep queues, and for most sets of several BBR flows.
+- Gloo was timed in four cases only. It takes 3.0 s alone, 2.9 s with jitter, 5.4 s beside one BBR flow, and 3.1 s beside four CUBIC flows, where it is faster than Braid.
+- The ten generated scenarios that mix everything were not run.
+- Jain's index among forty lanes varies from 0.4 to 1.0 between seeds, with the link full.
+- A site's lanes take their clock from its lead. Two clusters on one link need clocks within a few milliseconds, or each takes the other for a tenant.
 
-**No memory of a limit without a queue.** The lane cut its rate, saw no queue, and sped up again at
-once; and it counted mild overflow as random loss, which earned it a higher rate still. Now a limit
-that it hits twice at the same rate is a ceiling, tested by a margin that grows as a cube. Two hits
-alone were not enough: two like bursts of loss made a false ceiling, and throughput fell to 52%. So
-a hit counts only if as much got through as before, which is true of a limit and not of a burst.
-
-**Queues taken for the floor.** A lane that is a small part of its link cannot shorten the queue by
-slowing a little, and concluded that the route had grown. Each such mistake added 15 ms. Now it first
-halves its rate for 160 ms, and looks whether the delay is still falling.
-
-That check made things far worse at first. Forty lanes that overload a link keep its queue full even at
-half their rates; all took that for the floor, then took the overflow for random loss, and delivered
-2% of the link with 99.7% overflow. Hence: the floor never rises during heavy loss, heavy loss cuts the
-rate by a quarter at least, and loss above 25% must outlast eight cuts to be believed random.
-
-**A floor never seen.** A lane that joins a busy link, or whose clock drifts, is wrong about the floor
-until the queue empties. Checking when the round trip looked too long left 48 ms of queue under drift,
-and did nothing for latecomers (81 to 96 ms on the two shorter links). Now lanes that have been busy
-for 5 s all halve their rates at the same moment, every tenth second of the wall clock. It costs about
-0.6% of a long transfer, and nothing in steps shorter than 5 s.
+The next section's figures are the first design's. Its rule carried over.
 
 ## A stall is not a collapse
 
@@ -80,17 +96,6 @@ On `larkspur.json`, in virtual time, both changes together gave 2.74 s against 2
 
 The same search over thirteen other faults found nothing like it. The slowest recoveries were 1.2 s after all of a site's relays restart,
 and several seconds after most links fall to a hundredth, when their queues hold 4 s.
-
-## Still imperfect
-
-A lane that is yielding to slower ones can still mistake their queue for a longer route, and take
-most of the link until the next routine check. The link stays full. Allowing for two, three or four
-times the lane's own queue before it wonders gave: Jain's index 0.21 in one case; no failure; and 37%
-throughput on a route that had grown by 20 ms. It is three, which is a narrow margin.
-
-On real processes (`larkspur.json` at 1/10, ring, five steps) the changes show no clear effect. Four
-pairs of runs had means of 4.29, 5.44, 15.50 and 4.07 s before, and 4.80, 4.88, 4.39 and 4.18 s after.
-The machine was overloaded for most of them; the last pair was the calmest.
 
 ## What rivals in virtual time found
 

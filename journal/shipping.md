@@ -44,6 +44,11 @@ help and no guarantee, since the trainer and the agent allocate too. The test us
 The admin server answers only for an IP address or a name that it knows. Guarding just the page would have left `/metrics` and `/readyz`, which show the same things.
 The cost is that a Prometheus which scrapes by some other DNS name needs `BRAID_ADMIN_NAMES`; the refusal says so.
 
+## On real machines
+
+The guide was followed from the wheel on three machines, in 57 s, and all three sites ended with the same weights. They had no GPUs.
+The Kubernetes chart and the dashboard have not been run on a real Kubernetes or Grafana.
+
 ## The histogram
 
 Buckets are a quarter apart from 0.5 s to 25 s, since with the usual doubling a step that went from 2.1 s to 3.9 s would not move any quantile.

@@ -61,6 +61,23 @@ about 3 s, the step in which a fault began and the next took 12.2 and 3.5 s (5% 
 On real processes at scale 1/20, with 6 s between steps on a machine with a load near 40, the twelve steps took 2.65 to 4.12 s, where the worst had been 13.0 s.
 That machine was too busy to show differences of 0.3 s: `make bench BENCH="sick slow-host"` needs an idle one.
 
+### On real machines
+
+Two clusters of three sites, each with three relays and two hosts on machines of their own; links of 300 Mbit/s, 120 MB a step. Each fault lasted 14 s, and the host's 22 s.
+One run, on 31c63eb; every answer was right. `braid status` was asked once a second.
+
+| Fault | Healthy steps, s | Steps during it, s | Named after |
+| --- | --- | --- | --- |
+| a relay loses 1% | 2.22 to 2.29 | 2.22 to 2.30 | 5.0 s |
+| a lead loses 5% | | 2.26 to 2.41 | 4.6 s |
+| a relay at 10 Mbit/s | | 2.29 to 2.34 | 4.3 s |
+| a relay 300 ms late | 2.51 to 2.70 | 2.56 to 2.90 | 4.0 s |
+| a lead starved of CPU | | 2.56 to 2.82 | 4.9 s |
+| a host at 130 Mbit/s, which allows it 3.7 s | | 3.68, 5.31, 4.74, 3.85 | 5.9 s |
+
+Each warning named the right machine, and ended within 7 s of its fault. But once, 2 s after the starving ended, `status` also called two healthy relays of another site down, for one answer.
+We have not found why. The rows about cluster files, MTU, subsets and blocked UDP were not repeated there.
+
 ## A slow host
 
 Senders resent into it because a chunk that waits in a relay's queue for it looks lost. Each LAN port now knows the age of its oldest chunk, the table carries that, and

@@ -128,6 +128,8 @@ func (c *catchUp) advance(now time.Time) {
 	for site, s := range c.sources {
 		if s.owes > 0 && now.Sub(s.heard) >= sourcePatience {
 			c.giveUpOn(mesh.Site(site))
+		} else if s.owes > 0 {
+			c.forgetLostRequests(mesh.Site(site))
 		}
 	}
 	c.inquire(now)
@@ -143,6 +145,16 @@ func (c *catchUp) giveUpOn(site mesh.Site) {
 	c.sources[site] = source{}
 }
 
+// forgetLostRequests frees the room that they hold. Otherwise a member that
+// has missed eight, and answers the rest, is asked for one piece a round trip.
+func (c *catchUp) forgetLostRequests(site mesh.Site) {
+	s := &c.sources[site]
+	lost := func(r request) bool { return r.of == site && s.answered.Sub(r.at) > lostAfter }
+	for _, d := range c.downloads {
+		s.owes -= d.unask(lost)
+	}
+}
+
 // inquire finds out who has each blob, and keeps those who do busy.
 func (c *catchUp) inquire(now time.Time) {
 	peers := c.peers()
@@ -156,8 +168,11 @@ func (c *catchUp) inquire(now time.Time) {
 		if !c.started {
 			return
 		}
-		if d.underway() || now.Sub(d.inquired) < inquireEvery {
+		if !d.inquiryDue(now) {
 			continue
+		}
+		if !d.inquired.IsZero() {
+			d.repeats++
 		}
 		d.inquired = now
 		for _, site := range (peers &^ d.lacking).Sites() {
@@ -190,7 +205,7 @@ func (c *catchUp) keepBusy(now time.Time, site mesh.Site) {
 				s.heard = now
 			}
 			ask := transfer{name: d.name}
-			ask.first, ask.count = d.takeRun(site)
+			ask.first, ask.count = d.takeRun(now, site)
 			s.owes += ask.count
 			c.ask(now, site, ask)
 		}
@@ -221,15 +236,19 @@ func (c *catchUp) deliver(now time.Time, from mesh.Host, t transfer) {
 		if len(d.offers) == 0 {
 			d.offered = now
 		}
-		d.offers[from.Site] = t.digest
+		d.offers[from.Site], d.repeats = t.digest, 0
 		d.choose(now, c.peers())
 	case transferLack:
 		d.lacking = d.lacking.With(from.Site)
 		s.owes -= d.takeBack(from.Site)
 	case transferPiece:
-		if debtor, owed := d.store(t); owed {
-			c.sources[debtor].owes--
+		r, owed := d.store(t)
+		if owed {
+			c.sources[r.of].owes--
 			s.sofar++
+		}
+		if owed && r.of == from.Site && r.at.After(s.answered) {
+			s.answered = r.at
 		}
 	}
 	if d.done() {

@@ -11,7 +11,8 @@ import (
 
 const (
 	// inquireEvery is how often members that have not described a blob are asked again.
-	inquireEvery = 300 * time.Millisecond
+	inquireEvery  = 300 * time.Millisecond
+	mostDoublings = 3 // of that, to about sourcePatience
 	// A member is kept busy with as many pieces as it sent in the last sourceWindow, which
 	// is a few round trips. So a fast one is asked for more, and none holds up the end for long.
 	sourceWindow = 600 * time.Millisecond
@@ -19,12 +20,15 @@ const (
 	askPieces    = 8 // in one message
 	// sourcePatience is how long a member may send nothing before others are asked instead.
 	sourcePatience = 2 * time.Second
+	// A request is taken for lost once the member has answered one that was made lostAfter later.
+	lostAfter = sourceWindow
 )
 
 // download is a blob on its way from all the members that have it.
 type download struct {
 	name     blobName
 	inquired time.Time
+	repeats  int // of the inquiry, since a member last described the blob
 	offers   map[mesh.Site]blobDigest
 	offered  time.Time // when the first came
 	lacking  mesh.SiteSet
@@ -33,15 +37,22 @@ type download struct {
 	chosen  bool
 	digest  blobDigest
 	data    []byte
-	unasked []int             // pieces, ascending
-	asked   map[int]mesh.Site // by piece
+	unasked []int           // pieces, ascending
+	asked   map[int]request // by piece
 	missing int
+}
+
+// request says whom a piece was asked of, and when.
+type request struct {
+	of mesh.Site
+	at time.Time
 }
 
 // source is one member, as the sender of all this host's downloads.
 type source struct {
 	owes           int // pieces
 	heard          time.Time
+	answered       time.Time // when the newest request that it has answered was made
 	window         time.Time // when the present one began
 	earlier, sofar int       // pieces that came in the last window, and in this
 }
@@ -57,6 +68,16 @@ func (d *download) done() bool { return d.chosen && d.missing == 0 }
 
 // underway reports whether every piece has come or been asked for.
 func (d *download) underway() bool { return d.chosen && len(d.unasked) == 0 }
+
+// inquiryDue reports whether members should be asked about the blob. Many results are wanted at once, and
+// on a slow link questions about them all would keep out the answers, so those are repeated ever more rarely.
+func (d *download) inquiryDue(now time.Time) bool {
+	wait := inquireEvery
+	if !d.name.state {
+		wait <<= min(d.repeats, mostDoublings)
+	}
+	return !d.underway() && now.Sub(d.inquired) >= wait
+}
 
 // choose settles on the digest that most members offer, once most of them agree or all have had
 // time to answer. Members' states are the same unless the caller has let them drift, or one is damaged.
@@ -77,7 +98,7 @@ func (d *download) choose(now time.Time, members mesh.SiteSet) {
 		return
 	}
 	d.chosen, d.missing, d.data = true, d.digest.pieces(), make([]byte, d.digest.size)
-	d.asked = map[int]mesh.Site{}
+	d.asked = map[int]request{}
 	for i := range d.missing {
 		d.unasked = append(d.unasked, i)
 	}
@@ -90,10 +111,10 @@ func (d *download) servedBy(site mesh.Site) bool {
 }
 
 // takeRun marks the next few pieces in a row as asked of a member.
-func (d *download) takeRun(site mesh.Site) (first, count int) {
+func (d *download) takeRun(now time.Time, site mesh.Site) (first, count int) {
 	first = d.unasked[0]
 	for count < min(askPieces, len(d.unasked)) && d.unasked[count] == first+count {
-		d.asked[first+count] = site
+		d.asked[first+count] = request{site, now}
 		count++
 	}
 	d.unasked = d.unasked[count:]
@@ -104,25 +125,32 @@ func (d *download) takeRun(site mesh.Site) (first, count int) {
 // The member must describe the blob again before it is asked for more.
 func (d *download) takeBack(site mesh.Site) (count int) {
 	delete(d.offers, site)
-	for i, of := range d.asked {
-		if of == site {
+	return d.unask(func(r request) bool { return r.of == site })
+}
+
+// unask forgets some requests, so that their pieces are asked for again, and returns how many pieces that is.
+func (d *download) unask(match func(request) bool) (count int) {
+	for i, r := range d.asked {
+		if match(r) {
 			delete(d.asked, i)
 			d.unasked = append(d.unasked, i)
 			count++
 		}
 	}
-	slices.Sort(d.unasked)
+	if count > 0 {
+		slices.Sort(d.unasked)
+	}
 	return count
 }
 
-// store keeps a piece that is missing, and returns the member that owed it, if one did. It need
-// not be the sender: on a crowded link pieces come after they have been taken back.
-func (d *download) store(t transfer) (debtor mesh.Site, owed bool) {
-	debtor, owed = d.asked[t.first]
+// store keeps a piece that is missing, and returns the request for it, if one is open. That need
+// not be to the sender: on a crowded link pieces come after they have been taken back.
+func (d *download) store(t transfer) (r request, owed bool) {
+	r, owed = d.asked[t.first]
 	place, unasked := slices.BinarySearch(d.unasked, t.first)
 	missing := owed || unasked
 	if !missing || t.digest != d.digest || len(t.body) != len(pieceOf(d.data, t.first)) {
-		return 0, false
+		return request{}, false
 	}
 	if unasked {
 		d.unasked = slices.Delete(d.unasked, place, place+1)
@@ -130,7 +158,7 @@ func (d *download) store(t transfer) (debtor mesh.Site, owed bool) {
 	delete(d.asked, t.first)
 	copy(pieceOf(d.data, t.first), t.body)
 	d.missing--
-	return debtor, owed
+	return r, owed
 }
 
 // intact reports whether the pieces add up to what the members described.

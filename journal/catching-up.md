@@ -47,7 +47,7 @@ compute nothing, so a site that has the state by the next step takes part in it.
 At 11e2b87, `go test ./internal/sim -run TestElasticSeeds -seed 7924` had three sites behind one link of 1 MB/s, and members that committed 14 steps a second.
 They replayed about 5 a second, and never got in. Nothing wrong was committed.
 
-We guessed that a lost request held up the rest for 2 s. The trace showed a crowded link instead. Its relay dropped 47,000 frames, and members sent 2,500 pieces
+We guessed that a lost request held up the rest for 2 s. That was part of it (see below), but the trace first showed a crowded link. Its relay dropped 47,000 frames, and members sent 2,500 pieces
 45,000 times. A member that seemed silent had its pieces asked for again while the first copies were still on their way, and those were thrown away when they came.
 
 But no way of fetching helps a site whose links carry fewer results than the members make. As a member it would slow the job to its own pace; outside, it cannot. So we made two changes.
@@ -64,4 +64,22 @@ But no way of fetching helps a site whose links carry fewer results than the mem
 Those runs judged over 4 s. With 3 s the first takes 41 s. Seed 7924 passes at 11e2b87 with the admission alone, and with both. Wasting less changes that run before its trouble begins, so the seed says nothing about it.
 
 The price is one long step: as long as the site needs for all that committed since the state was kept. In the scripted test that is most of the 41 s.
-Slowing every step a little would spread the same wait more evenly, and has not been built. Requests are still not resent, so a lost one still costs 2 s.
+Slowing every step a little would spread the same wait more evenly, and has not been built.
+
+## Talk that keeps out the results
+
+Of 100,000 seeds at 31c63eb, six more had a lone member, and a second site that could not get back. We traced two. In 51477 a tenant filled the link, and in 82450 the lane's
+rate fell as low as 4 kB/s. Control messages go first and left no room for pieces. In 51477 the site replayed nothing for half a minute, so it was not admitted as outrun.
+`TestTalkLeavesASlowLinkRoomForResults` shows the same on a plain link of 80 kB/s, and led to three changes.
+
+- **Lost requests are noticed.** They held their room for as long as the member answered others. With eight lost, it was asked for one piece a round trip: five a second.
+  A request now counts as lost once one that was made 0.6 s later has been answered.
+- **Inquiries about results are repeated ever more rarely**, up to 2.4 s apart. There were 192 every 0.3 s.
+- **News to and from a site that is catching up** goes at most ten times a second, and not with every step. On a fast link this delays admission by about half a second.
+
+| Changes | None | Lost requests | And inquiries | Or news | Inquiries and news alone | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| Time until the site is a member | over 60 s | over 60 s | 37 s | 47 s | 59 s | 17 s |
+
+**What is still open.** With that job, of dozens of steps a second, the site needs 49 s on a link of 50 kB/s, and is not in after 60 s at 30 kB/s or less. Asking about runs of commits
+would cut the talk further. Why the lane's rate fell so far in 82450 is not known.

@@ -201,11 +201,28 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 	recent := p.now.Sub(last.changed) < idleRepeat
 	for _, c := range to {
 		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
-		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
+		fresh := changed
+		if p.acrossCatchUp(c, n) {
+			urgent, fresh = false, changed && p.now.Sub(c.sent) >= catchUpGap
+		}
+		if fresh || p.now.Sub(c.sent) >= p.interval(urgent) {
 			c.sent, a.echo = p.now, c.incarnation
 			p.send(c.host, a, last.news)
 		}
 	}
+}
+
+// catchUpGap is the least time between two pieces of news to or from a site that is catching up. No step
+// waits for those, and with many steps a second they would leave a slow link no room for the results.
+const catchUpGap = 100 * time.Millisecond
+
+// acrossCatchUp reports whether a contact is at another site, and one of the two has no seat and is catching up.
+func (p *post) acrossCatchUp(c *contact, own *news) bool {
+	if c.host.Site == p.cfg.Self.Site || c.latest == nil {
+		return false
+	}
+	seated := own.record.sites()
+	return (own.standing.learning && !seated.Has(p.cfg.Self.Site)) || (c.latest.standing.learning && !seated.Has(c.host.Site))
 }
 
 // askAround asks the other members' delegates for their records, now and then.

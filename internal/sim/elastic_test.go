@@ -241,3 +241,22 @@ func TestASiteThatCannotKeepUpIsAdmitted(t *testing.T) {
 	s.expect(j.tally.Fetches == 1 && j.tally.Aborts == 0, "after %v: %+v", took, j.tally)
 	s.end()
 }
+
+// News of every step, and questions about every result, go ahead of the results and would fill these links.
+func TestTalkLeavesASlowLinkRoomForResults(t *testing.T) {
+	cfg := cluster(2, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay, spec.capacity = 90*time.Millisecond, 80e3
+		return spec
+	}
+	s := begin(t, cfg)
+	work := training{groups: 3, compute: 30 * time.Millisecond, work: func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 64}}
+	}}
+	job := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1}, MinSites: 1}
+	j := s.addElasticJob(job, work, 1, 1000)
+	s.commitsAmong(j, s.everySite())
+	s.end()
+}

@@ -81,5 +81,7 @@ rate fell as low as 4 kB/s. Control messages go first and left no room for piece
 | --- | --- | --- | --- | --- | --- | --- |
 | Time until the site is a member | over 60 s | over 60 s | 37 s | 47 s | 59 s | 17 s |
 
+All seven seeds pass at 31c63eb with these changes. That is weak evidence, since the changes move a run from its first seconds; the scripted tests are the proof.
+
 **What is still open.** With that job, of dozens of steps a second, the site needs 49 s on a link of 50 kB/s, and is not in after 60 s at 30 kB/s or less. Asking about runs of commits
 would cut the talk further. Why the lane's rate fell so far in 82450 is not known.

@@ -75,7 +75,7 @@ One run, on 31c63eb; every answer was right. `braid status` was asked once a sec
 | a lead starved of CPU | | 2.56 to 2.82 | 4.9 s |
 | a host at 130 Mbit/s, which allows it 3.7 s | | 3.68, 5.31, 4.74, 3.85 | 5.9 s |
 
-Each warning named the right machine, and ended within 7 s of its fault. But once, 2 s after the starving ended, `status` also called two healthy relays of another site down, for one answer.
+Each warning named the right machine, and ended within 8 s of its fault. But once, 2 s after the starving ended, `status` also called two healthy relays of another site down, for one answer.
 We have not found why. The rows about cluster files, MTU, subsets and blocked UDP were not repeated there.
 
 ## A slow host

@@ -60,6 +60,16 @@ A fourth cause hid behind a doubled time limit: see [eased-tests.md](eased-tests
   Only one as large could end that doubt, so the lane tried its own size every 25 ms for ever. That is 55 kB/s, and with control
   frames it left no room for chunks on a lane that believed in 80. The loss of a packet above the present size is now ignored.
 
+## A lane that fell too low to claim its share
+
+With no fault at all, a step aborted because one site could not be heard (73693 on `31c63eb`). Four CUBIC flows filled a
+1 MB/s link. The lane gave way in each burst, each burst ended before it could judge the queue to be a rival's, and the
+next began the attempt again from a lower rate: 994, 242, 52, and at last 4 kB/s. An attempt that began under 120 kB/s, the
+least at which a lane can pulse, could never end in a claim, and probes into a full queue found less than that. Now a lane
+that has fallen so low keeps its attempt across a pause, and claims 240 kB/s if the overflow goes on however little it
+sends. `TestDoesNotStayFallenBesideRivals` went from 0.00 of the link to 0.07. That is enough to be heard, and far
+from half: beside CUBIC on a link of 1 MB/s and 4 ms, a lane still gets 0.04 to 0.07.
+
 ## Mistakes in the simulator itself
 
 - **The judge was wrong once** (5818). A job's past ends with the last host that took part in it. The judge took "took

@@ -50,7 +50,12 @@ type probe struct {
 
 // Open begins a burst after idleness.
 func (c *Control) Open(now time.Duration) {
-	c.calmSince, c.yielding = 0, yielding{}
+	c.calmSince = 0
+	// A lane whose bursts are each too brief to judge a rival by sinks in every one. Once
+	// it has fallen its samples are seconds apart, and to begin the attempt again would silence it for too long.
+	if !c.fallen() {
+		c.yielding = yielding{}
+	}
 	if !c.share.on && c.rest.occupied() {
 		c.share.begin(c.capacity)
 	}
@@ -141,13 +146,18 @@ func (c *Control) probeBoost() float64 {
 	return min(max(c.peak/c.capacity, probeGain), most)
 }
 
+// fallen reports whether the lane is too slow to pulse, though it lately was not.
+func (c *Control) fallen() bool {
+	return c.capacity < leastClaim && c.probe.wasFast && c.peak > leastClaim
+}
+
 // followCrawl asks for a probe now and then, while a busy lane is too slow to pulse. Such a lane
 // cannot tell a slow link from a rival's queue, and the slowest never complete a sample. Either
 // would stay for good where a storm has left it.
 func (c *Control) followCrawl(now time.Duration, m Mark) {
 	busy := m.Starved == c.sample.to.Starved && !m.Probing
 	c.probe.wasFast = c.probe.wasFast || c.arriving > leastClaim
-	if busy && c.capacity < leastClaim && c.probe.wasFast && c.peak > leastClaim && now > c.probe.until+crawlRest {
+	if busy && c.fallen() && now > c.probe.until+crawlRest {
 		c.probe.allowed, c.probe.asked = maxProbes-1, now // as part of a series, it goes though the link is full
 		c.probe.forCrawl = true
 	}

@@ -14,6 +14,9 @@ const (
 	easedGain = 0.8
 	// Below sunkShare of its peak, a lane's losses are not its own doing.
 	sunkShare = 0.25
+	// A lane that has fallen too low to pulse, and meets overflow however little it sends, claims fallenClaim.
+	// Its probes cannot lift it: beside a full queue they lose so much that they too may find less than leastClaim.
+	fallenClaim = 2 * leastClaim
 
 	// A lane is being squeezed if its capacity falls to squeezeShare or less in each of
 	// squeezePeriods in a row, with no queue over squeezeQueue. A link that shrinks does so at once.
@@ -60,9 +63,13 @@ func (c *Control) giveWay(now time.Duration, s *sample, before float64) {
 	case s.to.gain <= easedGain || overflowing:
 		y.withheld += s.withheld()
 		waited := s.to.Sent-y.from > c.feedbackTime()+patience
-		measurable := y.capacity >= leastClaim
+		due := y.capacity
+		if due < leastClaim && overflowing && c.fallen() {
+			due = min(c.peak, fallenClaim)
+		}
+		measurable := due >= leastClaim
 		if waited && measurable && (overflowing || (y.withheld > rivalWithheld && now > c.share.ownUntil)) {
-			c.share.begin(y.capacity)
+			c.share.begin(due)
 			c.setCapacity(max(c.capacity, c.share.claim()))
 			*y = yielding{}
 		}

@@ -197,3 +197,24 @@ func TestTakesItsShareAgainAfterAStorm(t *testing.T) {
 		wantShares(t, l, l.run(10*time.Second), 0.25, 1, 0)
 	})
 }
+
+// Beside rivals that overflow a short queue, a lane with brief bursts falls too low to pulse before it
+// has judged them. It once stayed there, with too little even for its hosts to be heard.
+func TestDoesNotStayFallenBesideRivals(t *testing.T) {
+	const enoughToBeHeard = 0.03 // 30 kB/s
+	l := newLink(t, 8*mbit, 4*ms)
+	l.buffer = 10 * ms
+	for range 4 {
+		l.rivals = append(l.rivals, rival.Start("cubic", l, l.rand))
+	}
+	f := l.addFlow()
+	f.size = func() int { return 1000 }
+	l.run(2 * time.Second)
+	for range 20 {
+		f.offer(20)
+		l.run(600 * ms)
+	}
+	f.offer(endless)
+	l.run(3 * time.Second)
+	wantShares(t, l, l.run(10*time.Second), enoughToBeHeard, 0.75, 0.2)
+}

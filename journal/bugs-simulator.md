@@ -70,6 +70,12 @@ that has fallen so low keeps its attempt across a pause, and claims 240 kB/s if 
 sends. `TestDoesNotStayFallenBesideRivals` went from 0.00 of the link to 0.07. That is enough to be heard, and far
 from half: beside CUBIC on a link of 1 MB/s and 4 ms, a lane still gets 0.04 to 0.07.
 
+Elastic seed 46154 had that cause and a second: a state of 120 bytes did not cross a link in 50 s. Beside four BBR flows the
+lane lost 40% of its packets, so each control frame went five or six times, and the members' notices to the absent site
+used up the lane's share. Control frames now get only a chunk's parity once they are running a shared lane into debt
+(`TestControlFramesLeaveRoomOnACrowdedLossyLink`: no chunks before). Doing so on every lane that overflows broke
+`TestVerySlowLinksStillAdvance` at 10 kB/s. **Control frames still go first without limit**, so enough of them can keep chunks off a lane.
+
 ## Mistakes in the simulator itself
 
 - **The judge was wrong once** (5818). A job's past ends with the last host that took part in it. The judge took "took

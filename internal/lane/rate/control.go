@@ -130,6 +130,9 @@ func (c *Control) Pacing(now time.Duration) float64 {
 	return c.limited(c.steady(now) * (1 + pulseDepth*float64(c.pulse(now))))
 }
 
+// Shared reports whether the lane is claiming a share of a link that others fill.
+func (c *Control) Shared() bool { return c.share.on }
+
 // Crowded reports whether the link's queue may be full.
 func (c *Control) Crowded() bool { return c.share.on || c.loss.overflowing || c.rest.occupied() }
 

@@ -245,8 +245,11 @@ func (s *Sender) cut(frame *wire.Frame, queue *fifo.Queue[shardOf], urgent bool)
 	s.frames.Push(f)
 	s.held += cap(frame.B)
 	shards := f.data
+	// At a shared link's loss, urgency sends a control frame five or six times. Once control
+	// frames are running the lane into debt, those copies would keep every chunk off it for good.
+	swamped := s.rate.Shared() && s.pace-s.now > controlDebt/2
 	switch {
-	case f.urgent:
+	case f.urgent && !swamped:
 		shards = shardsFor(f.data, s.rate.Loss(), urgentMargin)
 	case s.rate.Crowded(): // nearly every frame would need the parity anyway, a round trip later
 		shards = shardsFor(f.data, s.rate.Loss(), 0)

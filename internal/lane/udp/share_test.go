@@ -218,3 +218,27 @@ func TestDoesNotStayFallenBesideRivals(t *testing.T) {
 	l.run(3 * time.Second)
 	wantShares(t, l, l.run(10*time.Second), enoughToBeHeard, 0.75, 0.2)
 }
+
+// The control frames are a tenth of the link. With all the parity that urgency asks for, they took the lane's whole share.
+func TestControlFramesLeaveRoomOnACrowdedLossyLink(t *testing.T) {
+	const every, chunk = 25 * ms, 1000
+	l := newLink(t, 8*mbit, 20*ms)
+	l.buffer, l.loss = 50*ms, 0.25
+	for range 4 {
+		l.rivals = append(l.rivals, rival.Start("bbr", l, l.rand))
+	}
+	f := l.addFlow()
+	f.size = func() int { return chunk }
+	l.run(2 * time.Second)
+	f.offer(endless)
+	l.run(8 * time.Second)
+	before := f.backlog
+	for range 10 * time.Second / every {
+		f.chatter++
+		f.wake()
+		l.run(every)
+	}
+	if chunks := before - f.backlog; chunks < 100 || f.chatter > 0 {
+		t.Errorf("%d chunks were sent, and %d control frames are waiting", chunks, f.chatter)
+	}
+}

@@ -22,6 +22,7 @@ PLANTS = {
     "lost-chunk": "exact_streams",
     "unchecked-bit-flip": "exact_streams",
     "no-quorum": "one_outcome",
+    "excluded-input": "members_results",
     "wrong-tree": "aborts_have_a_cause",
 }
 
@@ -38,6 +39,9 @@ def run(out, options):
             if options.plant == "no-quorum":
                 episodes.demand()
                 episodes.episode_site_cut_off_before_it_votes()
+            elif options.plant == "excluded-input":
+                episodes.demand()
+                episodes.episode_elastic_ranks_killed()
             elif options.plant:  # these need no more to show themselves
                 episodes.demand()
                 episodes.episode_relays_killed()

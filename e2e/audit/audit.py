@@ -41,7 +41,7 @@ def run(out, options):
                 episodes.episode_site_cut_off_before_it_votes()
             elif options.plant == "excluded-input":
                 episodes.demand()
-                episodes.episode_elastic_ranks_killed()
+                episodes.episode_elastic_ranks_killed_before_they_vote()
             elif options.plant:  # these need no more to show themselves
                 episodes.demand()
                 episodes.episode_relays_killed()

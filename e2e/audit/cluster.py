@@ -99,9 +99,9 @@ class Cluster:
             self.programs[name][0].wait()
             self.start(name)
 
-    def hold_file(self, site):
-        """While this exists, the site's Go client withholds its vote."""
-        return self.out / "record" / f"hold-{site}"
+    def hold_file(self, *who):
+        """While this exists, a vote is withheld: by a site's Go client, or by the elastic rank of a job, site and host."""
+        return self.out / "record" / "-".join(map(str, ("hold", *who)))
 
     def crashed(self):
         """Return what has ended by itself. Ranks put their own ends in the record."""

@@ -177,6 +177,20 @@ class Episodes:
             self.demand_members(time.time(), [site for site in work.SITES if site != away])
             self.heal()
 
+    def episode_elastic_ranks_killed_before_they_vote(self):
+        """The others have voted for sums that hold the victim's inputs. Kills at drawn moments can miss that."""
+        for codec in work.MIN_SITES:
+            away, host, since = self.site(), self.draw.randrange(2), time.time()
+            name, hold_file = (codec, away, host, 0), self.cluster.hold_file(codec, away, host)
+            hold_file.touch()
+            self.wait(lambda events, since=since: any(e["event"] == "held_back" and e["t"] > since for e in events))
+            time.sleep(2)  # for the others' votes
+            self.note(lambda name=name: self.cluster.restart([name]), do="kill", victim=codec, at=away, host=host, hurts=[])
+            self.cluster.signal(name, signal.SIGKILL)
+            hold_file.unlink()
+            self.demand_members(time.time(), [site for site in work.SITES if site != away])
+            self.heal()
+
     # Faults that stop someone. They are lifted on a timer.
 
     def episode_every_relay_of_a_site_killed(self):

@@ -7,6 +7,7 @@ import contextlib
 import hashlib
 import os
 import random
+import signal
 import sys
 
 import braid
@@ -14,8 +15,8 @@ import numpy as np
 import work
 
 
-def attempt(job, inputs):
-    """Take one step, and return how it ended."""
+def attempt(job, inputs, record, hold_file):
+    """Take one step, and return how it ended. If the file exists, give the inputs but never the vote."""
     outs = [values.copy() for values in inputs]
     try:
         try:
@@ -23,6 +24,8 @@ def attempt(job, inputs):
                 handles = [step.all_reduce(out, op, out=out) for out, op in zip(outs, ("sum", "avg"))]
                 if random.random() < 0.2:  # then a change of members must abort the step
                     handles[0].wait()
+                if os.path.exists(hold_file):
+                    withhold(handles, record)
         except braid.InDoubtError:
             return {"outcome": resolved(job), "resolved": True}, outs
     except braid.ExcludedError:
@@ -32,13 +35,21 @@ def attempt(job, inputs):
     return {"outcome": "committed"}, outs
 
 
+def withhold(handles, record):
+    """Wait until the sums hold this rank's inputs, and then to be killed."""
+    for handle in handles:
+        handle.wait()
+    record("held_back")
+    signal.pause()
+
+
 def resolved(job):
     while True:
         with contextlib.suppress(braid.InDoubtError):
             return "committed" if job.resolve() else "aborted"
 
 
-def take_steps(job, record):
+def take_steps(job, record, hold_file):
     state = bytes(32)
     while True:
         if job.behind:
@@ -50,7 +61,7 @@ def take_steps(job, record):
         iteration, nonce = job.commits, random.getrandbits(32)
         inputs = work.member_operands(iteration, nonce)
         record("sent", iteration=iteration, nonce=nonce, state=state.hex())
-        end, outs = attempt(job, inputs)
+        end, outs = attempt(job, inputs, record, hold_file)
         if end["outcome"] == "committed":
             state = hashlib.sha256(state + b"".join(out.tobytes() for out in outs)).digest()
             end |= {"members": sorted(job.members), "results": [work.summary(out) for out in outs]}
@@ -68,7 +79,7 @@ def main(directory, codec):
     hosts = {site: [0, 1] for site in work.SITES}
     try:
         job = braid.join(codec, hosts=hosts, codec=codec, weights=work.WEIGHTS, min_sites=work.MIN_SITES[codec])
-        take_steps(job, record)
+        take_steps(job, record, f"{directory}/hold-{codec}-{site}-{host}")
     except Exception as error:
         record("raised", kind=type(error).__name__, why=str(error))
         raise

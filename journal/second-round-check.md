@@ -43,7 +43,7 @@ records, the re-routing of results, or the elastic job's Paxos. The assembly ker
 
 All on a machine of 32 cores with a load of 35 to 165.
 
-Each audit had 93 faults, BBR and CUBIC tenants on two links, and UDP lanes.
+Each of these audits had 93 faults, BBR and CUBIC tenants on two links, and UDP lanes.
 
 | Seed | Build | Steps committed | Of them elastic | Streams | Verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -53,8 +53,19 @@ Each audit had 93 faults, BBR and CUBIC tenants on two links, and UDP lanes.
 
 The simulator passed 1,350 seeds of each kind, and chaos passed seeds 21 to 30: 304 faults and 5,650 steps.
 
-The audit did **not** catch the planted bug `excluded-input` in the one run that we tried. That bug strikes only if a site goes after others have voted and before
-it has, and three kills at drawn moments may never have done so; we did not confirm that. So the audit does not offer it, and only forged records show that its elastic rules can fail.
+The audit did **not** catch the planted bug `excluded-input` in its first try, on seed 925606, and the option was removed. A second reader
+restored it, and traced the bug's branch. It strikes only at a host that has voted when another site goes, so kills at drawn moments set it off by chance:
+
+| Episode | Seeds | Kills | Set it off | Then committed | Judged wrong |
+| --- | --- | --- | --- | --- | --- |
+| Ranks killed at drawn moments | 28695, 925606, 1, 2 | 12 | 10 | 9 | 9 |
+| Ranks killed after the others have voted | 202816, 925606 | 6 | 6 | 6 | 6 |
+
+So the rules see the bug, under each codec, and the episode was at fault. The first try had no trace, and a seed does not fix the timing. But two of its three jobs
+aborted a step, and the third was `lossless`, whose sums are judged by their hash. Every audit now has both episodes, and the planted run uses the second.
+One more episode changes what each seed draws. Seed 345859 had it, on `ec6f0d5`: 96 faults, 2,724 steps and 19,962 streams kept all 20 rules, and 27 of 27 forged records were caught.
+
+The audit accepts any exclusion of a site, and any elastic abort that says *regrouped*, *too few sites* or *past the timeout*, without asking which fault explains it.
 
 An earlier audit, seed 535160, broke `progress`, and slow imports of PyTorch were blamed. Its record bears that out. The eight relaunched ranks
 reached their first line 33 to 55 s into the 60, and the last left 5 s for a start that had taken 10 s earlier in the run. Meanwhile the other two jobs
@@ -65,8 +76,8 @@ committed 80 and 90 steps. So that run shows no hang, and does not show that thi
 | Change | Verdict |
 | --- | --- |
 | `double-add` and `unchecked-bit-flip` switch the check of the sum off; `stale-chunk` swaps a whole chunk | Sound. The check would otherwise abort the step before the judge saw a wrong result. Five new bugs demand that it does |
-| A quarter of the simulator's jobs are lossy, and judged by a bound | **Looser**: as many seeds drew fewer exact jobs. It now runs 1,350 seeds for 1,000 |
-| About a third of chaos's three jobs are lossy | **Looser** likewise, though a fourth, elastic job is exact. `make chaos` now runs 30 seeds for 20 |
+| A quarter of the simulator's jobs are lossy, and judged by a bound | **Looser**: as many seeds drew fewer exact jobs. It now runs 1,350 seeds for 1,000. The share is 27%, so that is as many exact jobs as 990 drew |
+| About a third of chaos's three jobs are lossy | **Looser** likewise, though a fourth, elastic job is exact. `make chaos` now runs 30 seeds for 20, with the same least totals of steps and faults |
 | Drawn programs and `torch_ranks.py` | Stricter: each seed draws its old program and a second, and each layout has as many seeds. One check that `send` is refused no longer applies |
 | `run_ranks` and its limit | Stricter: 120 s is now for all ranks and several cases, where it was for each |
 | `TestAHostThatIsShortOfCPUHasItsJobSendRaw` waits 5 s for 3 | Its thresholds never changed. The wait was **looser** for no need: it passes at 3 s, which is restored |

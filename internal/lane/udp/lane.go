@@ -90,6 +90,8 @@ func (l *Lane) Run(ctx context.Context) {
 		f.conn.Close()
 	}
 	l.readers.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.sender.Close(time.Now())
 }
 

@@ -104,6 +104,7 @@ func verify(t *testing.T, flags ...string) *lab.Report {
 type running struct {
 	*exec.Cmd
 	name string
+	page string // the live page's URL, if it has been printed
 }
 
 var labsStarted atomic.Int32
@@ -125,10 +126,14 @@ func start(t *testing.T, words string, args ...string) running {
 		_ = cmd.Process.Signal(syscall.SIGTERM) // the test may have ended it
 		_ = cmd.Wait()
 	})
+	page := ""
 	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if url, ok := strings.CutPrefix(lines.Text(), "watch it at "); ok {
+			page = strings.TrimSuffix(url, "/")
+		}
 		if t.Log(lines.Text()); strings.Contains(lines.Text(), words) {
 			go io.Copy(io.Discard, output) // or a long run would fill the pipe
-			return running{cmd, name}
+			return running{cmd, name, page}
 		}
 	}
 	t.Fatalf("the lab ended without saying %q", words)

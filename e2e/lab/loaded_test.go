@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -30,7 +29,6 @@ type loaded struct {
 	running
 	t      *testing.T
 	first  cluster.Description
-	page   string
 	report string
 }
 
@@ -41,14 +39,9 @@ func startLoaded(t *testing.T, flags ...string) *loaded {
 
 func startLoadedOn(t *testing.T, sc *scenario.Scenario, flags ...string) *loaded {
 	t.Helper()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	free.Close()
-	l := &loaded{t: t, page: "http://" + free.Addr().String(), report: filepath.Join(t.TempDir(), "report.json")}
+	l := &loaded{t: t, report: filepath.Join(t.TempDir(), "report.json")}
 	l.running = start(t, "ready in", slices.Concat(flagsFor(t, sc),
-		[]string{"--steps", "100000", "--values", "mixed", "--page", free.Addr().String(), "--report", l.report}, flags)...)
+		[]string{"--steps", "100000", "--values", "mixed", "--page", "127.0.0.1:0", "--report", l.report}, flags)...)
 	if l.first = l.describe(t); l.first.Unshaped != "" {
 		t.Skip("nodes have no machines of their own: ", l.first.Unshaped)
 	}

@@ -4,6 +4,43 @@ A run counts ([FORMAT.md](../scenarios/FORMAT.md)) at scale 1/10 with 4 relays a
 and gaps, and a limit must hold in each of three runs. Every departure from that is stated. [cpu.md](cpu.md) has the
 figures at full rate, the small step, memory, plan time and 40 relays; [planner.md](planner.md) has the distance from the optimum.
 
+## The second round
+
+**None of these counts in full:** each has fewer steps, shorter gaps or a smaller scale than the format asks. Every step that ran was verified.
+
+The main job, timed alternately on an idle 32-core machine: scale 1/10, the file's 22 s gaps, but **4 steps** a run, where the floor is 1.81 s.
+
+| figure | e57b9ff | 3a4d943, lossless | limit |
+| --- | --- | --- | --- |
+| mean sync, s | 2.81, 2.70, 2.69 | **2.38, 2.46, 2.45** | 2.5; the aim of 2.3 is missed |
+| worst step, s | 3.08, 2.96, 2.91 | 2.47, 2.62, 2.60 | |
+| GB on the links | 13.76, 13.78, 13.75 | 12.14, 12.31, 12.27 | |
+| overflow, % | 0.20, 0.23, 0.15 | 0.11, 0.13, 0.13 | 1 |
+| relays' CPU, s | 137, 121, 122 | 100, 95, 93 | |
+| hosts' CPU, s, the lab's own work included | 124, 80, 81 | 96, 90, 90 | |
+
+Over all 12 steps, on 8-core virtual machines at scale 1/40 with 2 hosts a site and 8 s gaps (0531749), the means were **2.58, 2.59 and 2.64 s**, where the floor is 1.89 s.
+So a full run may well be a little over the limit. `sick.json` took 2.55, 2.51 and 2.56 s there, and no step of it was more than 0.28 s slower than the same step without faults.
+
+Ten generated scenarios with tenants, jitter and bursts, on the same machines: one run each, uncompressed, 6 steps with 4 s gaps. The limit is 1.7 x floor + 0.7 s.
+
+| seed | sites | mean, s | worst, s | limit, s | |
+| --- | --- | --- | --- | --- | --- |
+| 7001 | 5 | 3.29 | 3.67 | 3.56 | met |
+| 7002 | 6 | 5.61 | 6.50 | 6.45 | met |
+| 7003 | 5 | 4.18 | 4.98 | 4.97 | met |
+| 7004 | 12 | | | | **did not start** in 3 minutes; the emulator was 30 ms late |
+| 7005 | 4 | 6.17 | 9.18 | 7.67 | met |
+| 7006 | 10 | 6.78 | 8.64 | 3.71 | **missed** |
+| 7007 | 11 | 9.31 | 14.36 | 4.07 | **missed** |
+| 7008 | 3 | 4.85 | 10.84 | 5.53 | met |
+| 7009 | 3 | 4.09 | 5.47 | 5.48 | met |
+| 7010 | 3 | 5.72 | 8.07 | 7.53 | met |
+
+The three that failed are the three largest, which eight cores may not be able to emulate. We have not shown that.
+
+The rest of this file is the first round's.
+
 ## The main job
 
 `braid lab --scenario larkspur --scale 10 --relays 4 --hosts 4 --seed N`, for N from 1 to 3 (or `make bench BENCH=larkspur`):

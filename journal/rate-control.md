@@ -65,7 +65,7 @@ One link of 200 Mbit/s and 100 ms, 50 MB a step, where half the link allows 4.0 
 - Between steps Braid sends only probes, yet one BBR flow gets back only 0.3 to 0.8 of its rate, since it takes the step's loss for a policer. CUBIC in queues of 20 and 50 ms
   gets back 0.3 to 0.77. The 90% that is asked holds in deep queues, and for most sets of several BBR flows.
 - Gloo was timed in four cases only. It takes 3.0 s alone, 2.9 s with jitter, 5.4 s beside one BBR flow, and 3.1 s beside four CUBIC flows, where it is faster than Braid.
-- The ten generated scenarios that mix everything were not run.
+- Of ten generated scenarios that mix everything, seven met their limit ([figures.md](figures.md)).
 - Jain's index among forty lanes varies from 0.4 to 1.0 between seeds, with the link full.
 - A site's lanes take their clock from its lead. Two clusters on one link need clocks within a few milliseconds, or each takes the other for a tenant.
 

@@ -55,6 +55,7 @@ func (s *script) killSite(site mesh.Site) (restart func()) {
 
 // The first site leads the slices and the ballots, and has the controller.
 func TestNoSiteIsSpecial(t *testing.T) {
+	t.Parallel()
 	for site := range mesh.Site(4) {
 		s := begin(t, cluster(4, 1, 2))
 		j := s.trainElastic(3, 1000, 10*time.Millisecond)
@@ -68,6 +69,7 @@ func TestNoSiteIsSpecial(t *testing.T) {
 }
 
 func TestTheMajorityFollowsTheMembers(t *testing.T) {
+	t.Parallel()
 	s := begin(t, cluster(6, 1, 1))
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
 	var restarts []func()
@@ -101,6 +103,7 @@ func TestTwoHalvesBothWait(t *testing.T) {
 }
 
 func TestAMinorityIsCutOffAtEveryMomentOfAStep(t *testing.T) {
+	t.Parallel()
 	for after := time.Duration(0); after < 300*time.Millisecond; after += 10 * time.Millisecond {
 		s := begin(t, cluster(3, 1, 2))
 		j := s.trainElastic(1, 1000, time.Millisecond)
@@ -151,6 +154,7 @@ func TestTheOthersTrainWhileASiteFetchesFromThemAll(t *testing.T) {
 }
 
 func TestAStateThatMostMembersDoNotShareIsNotTaken(t *testing.T) {
+	t.Parallel()
 	for odd := range mesh.Site(3) {
 		s := begin(t, cluster(4, 1, 1))
 		j := s.trainElastic(3, 200<<10, 50*time.Millisecond)
@@ -163,6 +167,7 @@ func TestAStateThatMostMembersDoNotShareIsNotTaken(t *testing.T) {
 
 // The default patience must outlast the time that a host takes to get round its relay.
 func TestAFailedRelayExcludesNobody(t *testing.T) {
+	t.Parallel()
 	for _, fail := range []func(*world, *machine){(*world).kill, (*world).powerOff, (*world).pause,
 		func(w *world, m *machine) { w.isolate(m, true, false) }, func(w *world, m *machine) { w.isolate(m, false, true) }} {
 		for relay := range 2 {

@@ -45,6 +45,7 @@ func TestRelaySleepsThroughStepsThenSendsWhatItHeld(t *testing.T) {
 }
 
 func TestOnlyPathCrossesOtherSites(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []int{4, 6, 12} {
 		t.Run(fmt.Sprint(sites, " sites"), func(t *testing.T) {
 			cfg := cluster(sites, 1, 0)
@@ -115,6 +116,7 @@ func TestFaultyRelayAltersNothing(t *testing.T) {
 }
 
 func TestControllerIsOptional(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*script, *machine){
 		"killed":  func(s *script, m *machine) { s.kill(m) },
 		"paused":  func(s *script, m *machine) { s.pause(m) },
@@ -203,6 +205,7 @@ func TestStalledReadersFillEveryPool(t *testing.T) {
 
 // A link works however slow it is, even where one chunk takes seconds and one batch of packets fills its queue.
 func TestVerySlowLinksStillAdvance(t *testing.T) {
+	t.Parallel()
 	for _, sites := range []int{2, 6} {
 		for _, capacity := range []float64{10e3, 30e3, 100e3} {
 			t.Run(fmt.Sprintf("%d sites at %.0f B/s", sites, capacity), func(t *testing.T) {

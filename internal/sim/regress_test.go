@@ -126,6 +126,7 @@ func TestHostReachesOneRelayOfThree(t *testing.T) {
 // The packets that waited for a sleeping relay once passed for a link of 9 kB/s,
 // which then had its traffic back.
 func TestWakingRelayStallsNothing(t *testing.T) {
+	t.Parallel()
 	for i := range 12 {
 		sleep := time.Duration(i+1) * 400 * time.Millisecond
 		s := begin(t, cluster(4, 2, 1))

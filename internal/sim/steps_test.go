@@ -36,6 +36,7 @@ func (r *record) knownEverywhere(j *job) bool {
 // TestPartitionSweptAcrossCommit cuts off each site in turn, at each of a step's
 // commit messages in turn. The job's judge sees to it that no outcome is split.
 func TestPartitionSweptAcrossCommit(t *testing.T) {
+	t.Parallel()
 	for minority := range mesh.Site(3) {
 		t.Run(fmt.Sprint("site ", minority), func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +108,7 @@ func eachVictim(t *testing.T, test func(s *script, j *job, victim *machine)) {
 }
 
 func TestHostKilledBeforeItsSiteVotes(t *testing.T) {
+	t.Parallel()
 	eachVictim(t, func(s *script, j *job, victim *machine) {
 		s.until("the victim begins step 1", func() bool { return j.record(1).attempts[victim] != nil })
 		s.wait(30 * time.Millisecond)
@@ -128,6 +130,7 @@ func TestHostKilledBeforeItsSiteVotes(t *testing.T) {
 }
 
 func TestHostKilledAfterItsVote(t *testing.T) {
+	t.Parallel()
 	eachVictim(t, func(s *script, j *job, victim *machine) {
 		// It dies as the outcome is about to reach it.
 		s.hooks.toHost = func(p *process, f *wire.Frame) {
@@ -151,6 +154,7 @@ func TestHostKilledAfterItsVote(t *testing.T) {
 // A restarted host refuses the chunks of a step that it has forgotten, for as
 // long as other sites' absence keeps that step open.
 func TestRefusedChunksStarveNoStream(t *testing.T) {
+	t.Parallel()
 	cfg := cluster(4, 1, 1)
 	cfg.link = func(int, int) linkSpec {
 		return linkSpec{capacity: 3e6, delay: 15 * time.Millisecond, queue: 100 * time.Millisecond}

@@ -39,6 +39,7 @@ func (s *script) expectTrees(j *job, size int) {
 }
 
 func TestAJobOnSomeSitesHasTreesInEveryStep(t *testing.T) {
+	t.Parallel()
 	const size = 2 << 20
 	s := begin(t, cluster(5, 3, 1))
 	j := s.trainFirst(size, training{compute: 5 * time.Second})
@@ -49,6 +50,7 @@ func TestAJobOnSomeSitesHasTreesInEveryStep(t *testing.T) {
 }
 
 func TestAStepTakesUpAPlanThatComesLate(t *testing.T) {
+	t.Parallel()
 	const size = 16 << 20
 	s := begin(t, cluster(4, 1, 1))
 	controller := s.controllers[0]
@@ -62,6 +64,7 @@ func TestAStepTakesUpAPlanThatComesLate(t *testing.T) {
 }
 
 func TestOnlyAJobThatDoesNotMoveIsStalled(t *testing.T) {
+	t.Parallel()
 	s := begin(t, cluster(4, 1, 1))
 	stalled := func() (blamed []mesh.Site) {
 		for _, row := range s.hostAt[0][0].process.host.core.Uplink.Table {

@@ -39,6 +39,7 @@ func TestRelaysWithSkewedClocksPulseTogether(t *testing.T) {
 }
 
 func TestATrunkOfRelaysTakesHalfBesideTenants(t *testing.T) {
+	t.Parallel()
 	const capacity = 12.5e6
 	cfg := cluster(2, 4, 2)
 	cfg.laneRate = capacity / 8

@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/commit"
 	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/plant"
 )
 
 // Elastic is what a job has if its members can change. The job's sites, ranks and
@@ -136,9 +135,6 @@ func (e *Elastic) reseat(now time.Time) {
 		return
 	}
 	again := s.suspend()
-	if plant.On(plant.ExcludedInput) {
-		again = nil // those who kept their results would never join in, and a hang would hide the bug
-	}
 	e.takeSeats(now)
 	if !e.seen.member {
 		return // the job has failed

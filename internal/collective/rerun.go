@@ -31,7 +31,9 @@ func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
 // seen a result, from which it may have made another input or changed its state.
 func (s *Step) suspend() (again []Op) {
 	used := func(o *Op) bool { return o.complete && o.observed }
-	if !s.detached && !slices.ContainsFunc(s.ops, used) {
+	// With this bug, those who kept their results would never join in, and the hang would hide it.
+	alone := plant.On(plant.ExcludedInput)
+	if !s.detached && !alone && !slices.ContainsFunc(s.ops, used) {
 		again = make([]Op, len(s.ops))
 		for i, o := range s.ops {
 			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, done: o.done, observed: o.observed}

@@ -22,7 +22,17 @@ The main job, timed alternately on an idle 32-core machine: scale 1/10, the file
 Over all 12 steps, on 8-core virtual machines at scale 1/40 with 2 hosts a site and 8 s gaps (0531749), the means were **2.58, 2.59 and 2.64 s**, where the floor is 1.89 s.
 So a full run may well be a little over the limit. `sick.json` took 2.55, 2.51 and 2.56 s there, and no step of it was more than 0.28 s slower than the same step without faults.
 
-Ten generated scenarios with tenants, jitter and bursts, on the same machines: one run each, uncompressed, 6 steps with 4 s gaps. The limit is 1.7 x floor + 0.7 s.
+**Uncompressed, the main job has become 9% slower,** where 3% is allowed. Timed alternately, 5 steps with 2 s gaps: 2.73, 2.70 and 2.69 s on e57b9ff, and 2.94, 2.95 and 2.91 s on 8fa3380.
+Step 3 is 0.6 to 0.8 s slower in every run, and the others 0.1 s on average. It falls at 14 s in the capacity traces, and sends 2 to 3% more. We have not found the cause.
+
+Also on the idle machine, on d9cd615, uncompressed, 4 steps with 2 s gaps:
+
+| scenario | mean, s | worst, s | overflow, % | limit, s |
+| --- | --- | --- | --- | --- |
+| crowded, at 1/20 | 3.94, **4.13, 4.15** | 4.56, 4.54, 4.54 | 14.3, 13.5, 14.5 | 4.11 |
+| rough | **3.14, 3.56, 3.20** | 3.71, 5.30, 3.48 | 1.4, 2.3, 2.9 | 3.13 |
+
+Ten generated scenarios with tenants, jitter and bursts, on the 8-core machines: one run each, uncompressed, 6 steps with 4 s gaps. The limit is 1.7 x floor + 0.7 s.
 
 | seed | sites | mean, s | worst, s | limit, s | |
 | --- | --- | --- | --- | --- | --- |
@@ -37,7 +47,9 @@ Ten generated scenarios with tenants, jitter and bursts, on the same machines: o
 | 7009 | 3 | 4.09 | 5.47 | 5.48 | met |
 | 7010 | 3 | 5.72 | 8.07 | 7.53 | met |
 
-The three that failed are the three largest, which eight cores may not be able to emulate. We have not shown that.
+The three that failed are the three largest. On a busy 32-core machine 7004 did start, and took 8.09 s against a limit of 4.42, so it may not be the emulator alone.
+
+The soak (0531749, eight cores) verified 300 of 300 steps with no abort and no growth, but **fails**: one of its 31 incidents was a false alarm, of an MTU black hole.
 
 The rest of this file is the first round's.
 

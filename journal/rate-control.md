@@ -60,6 +60,7 @@ One link of 200 Mbit/s and 100 ms, 50 MB a step, where half the link allows 4.0 
 
 ## What falls short
 
+- On an idle machine, uncompressed `larkspur.json` is 9% slower than with the first design, most of it in one step of five. The race's short runs had hidden that.
 - `gusty.json` misses its limit, and `crowded.json` and `rough.json` are on either side of theirs. [figures.md](figures.md) has the later runs on an idle machine.
 - Tenants keep 0.33 to 0.50 of the link in steps, but one CUBIC flow in a 20 ms queue keeps only 0.11 to 0.34.
 - Between steps Braid sends only probes, yet one BBR flow gets back only 0.3 to 0.8 of its rate, since it takes the step's loss for a policer. CUBIC in queues of 20 and 50 ms

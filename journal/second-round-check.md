@@ -88,3 +88,13 @@ committed 80 and 90 steps. So that run shows no hang, and does not show that thi
 
 With `int4` and four or more sites, the simulator's bound is larger than one site's input, so it would miss a lost term there. It
 still demands the same bits everywhere. `make sim` keeps its 100,000 seeds of each kind.
+
+## After the last fixes
+
+On 4d71315, run by an independent check: the audit (seed 969422; 96 faults, 2,718 steps, 19,288 streams, UDP lanes) kept all 20 rules. Chaos passed seeds 1 to 30,
+and the simulator 100,130 ordinary seeds. Of 100,130 elastic seeds **three fail**, none with a wrong answer. In 64093 and 66174 a site is excluded at 1.2 s though nothing has failed,
+and in 89095 a returning site has not caught up after 60 s.
+
+Chaos once missed the planted bug `excluded-input`, because the bug hung the job before it could give a wrong sum. Members that have not voted now abort when it is planted.
+The test is unchanged, and still needs a site to go at the right moment. On idle machines it caught the bug in 5 runs of 5 before, in 10 of 10 with a first form of
+the change that could still hang, and in the one run of the present form, which did not hang.

@@ -81,7 +81,8 @@ func measure(ctx context.Context, sc *scenario.Scenario, p peer) (r result, err 
 		}
 		j.ring, r.Order = append(j.ring, node), append(r.Order, sc.Sites[site].Name)
 	}
-	if r.Steps, err = j.run(ctx, sc.Job, network, shares); err != nil {
+	r.Steps, err = j.run(ctx, sc.Job, network, shares)
+	if err != nil {
 		return r, errors.Join(context.Cause(ctx), err)
 	}
 

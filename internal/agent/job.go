@@ -106,7 +106,8 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 			return err
 		}
 	}
-	if j.groups, err = groupsOf(j.self, endpoint.Sites(), j.spec); err != nil {
+	j.groups, err = groupsOf(j.self, endpoint.Sites(), j.spec)
+	if err != nil {
 		return err
 	}
 	j.lib, err = endpoint.Join(j.ctx, cfg)

@@ -185,7 +185,8 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if j.joinErr != nil {
 		return reply{}, j.joinErr
 	}
-	if r.group, err = j.lib.Group(j.groups[index]); err != nil {
+	r.group, err = j.lib.Group(j.groups[index])
+	if err != nil {
 		return reply{}, err
 	}
 	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.lib.Commits(),

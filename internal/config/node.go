@@ -85,7 +85,8 @@ func LoadNode(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	n := &Node{Identity: settings.identity(), Listen: settings.Listen, Admin: settings.Admin, folder: filepath.Dir(path)}
-	if n.Cluster, err = loadPublished(n.path(clusterName)); err != nil {
+	n.Cluster, err = loadPublished(n.path(clusterName))
+	if err != nil {
 		return nil, err
 	}
 	if !n.Cluster.Has(n.Identity) {

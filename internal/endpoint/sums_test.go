@@ -78,7 +78,8 @@ func TestAnAverageCountsEachSiteByItsWeight(t *testing.T) {
 
 		cfg.Weights = []int{collective.MaxWeight, 7, 1000}
 		for dtype, marks := range landmarks {
-			if spec.Type = dtype; dtype != tensor.F32 && schedule == collective.Auto { // where no rounding comes between
+			spec.Type = dtype
+			if dtype != tensor.F32 && schedule == collective.Auto { // where no rounding comes between
 				wantReduced(t, cfg, spec, [3]uint32{marks.largest, marks.largest, marks.largest}, marks.largest)
 			}
 		}

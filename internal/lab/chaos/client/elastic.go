@@ -41,7 +41,8 @@ func (c *client) trainElastic(ctx context.Context, spec record.Job) {
 
 // run joins the job, and returns nil when it has left on purpose.
 func (t *elasticTrainer) run(ctx context.Context) (err error) {
-	if t.job, t.groups, err = t.joinJob(ctx, &t.spec); err != nil {
+	t.job, t.groups, err = t.joinJob(ctx, &t.spec)
+	if err != nil {
 		return err
 	}
 	for {

@@ -53,7 +53,8 @@ func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job,
 	for _, host := range spec.Hosts {
 		config.Hosts[host.Site] = append(config.Hosts[host.Site], host.N)
 	}
-	if config.Schedule, err = braid.ParseSchedule(spec.Schedule); err != nil {
+	config.Schedule, err = braid.ParseSchedule(spec.Schedule)
+	if err != nil {
 		return nil, nil, err
 	}
 	config.Codec, err = braid.ParseCodec(spec.Codec)
@@ -75,7 +76,8 @@ func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job,
 }
 
 func (t *trainer) join(ctx context.Context) (err error) {
-	if t.job, t.groups, err = t.joinJob(ctx, &t.spec); err != nil {
+	t.job, t.groups, err = t.joinJob(ctx, &t.spec)
+	if err != nil {
 		return err
 	}
 	commits := t.job.Commits()

@@ -178,6 +178,8 @@ func (l *Lane) next(ctx context.Context, control bool) *wire.Frame {
 		f := l.source.Next(now, control)
 		if !control {
 			sleep(ctx, l.charge(now, f))
+		} else if f != nil {
+			l.charge(now, f) // control never waits, but it uses the link, so data waits for it
 		}
 		if f != nil {
 			wake.Raise() // there may be more, for another connection

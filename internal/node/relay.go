@@ -56,7 +56,8 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	}
 	r := &Relay{node: node, site: node.SiteID(), log: log, book: contact.NewBook(node, log)}
 	var err error
-	if r.listener, err = secure.Listen(node.Listen); err != nil {
+	r.listener, err = secure.Listen(node.Listen)
+	if err != nil {
 		return nil, cannotBind(node, err)
 	}
 	if r.packets, err = udp.Listen(r.listener.Addr().String()); err != nil {

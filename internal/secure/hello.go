@@ -130,7 +130,8 @@ func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error
 	if _, err := io.ReadFull(c.tls, start[:]); err != nil {
 		return err
 	}
-	if c.Peer, err = pki.Peer(c.tls.ConnectionState()); err != nil {
+	c.Peer, err = pki.Peer(c.tls.ConnectionState())
+	if err != nil {
 		return err
 	}
 	c.Purpose = Purpose(start[2])

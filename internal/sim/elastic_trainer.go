@@ -46,7 +46,8 @@ func newElasticTrainer(j *elasticJob, p *process) *elasticTrainer {
 	t := &elasticTrainer{process: p, job: j, place: slices.Index(j.posts[p.site], p.machine)}
 	t.task = task{host: p.host, do: t.work}
 	var err error
-	if t.core, err = p.host.core.Collectives.Join(p.now(), j.configFor(p.machine)); err != nil {
+	t.core, err = p.host.core.Collectives.Join(p.now(), j.configFor(p.machine))
+	if err != nil {
 		panic(err)
 	}
 	for group := t.place; group < j.groups; group += len(j.posts[p.site]) {

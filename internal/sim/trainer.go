@@ -60,7 +60,8 @@ func newTrainer(j *job, p *process) *trainer {
 	t := &trainer{process: p, job: j}
 	t.task = task{host: p.host, do: t.work}
 	var err error
-	if t.core, err = p.host.core.Collectives.Join(p.now(), j.cfg); err != nil {
+	t.core, err = p.host.core.Collectives.Join(p.now(), j.cfg)
+	if err != nil {
 		panic(err)
 	}
 	t.core.Notify = t.task.wake

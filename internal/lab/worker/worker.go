@@ -133,7 +133,8 @@ func (w *worker) join(ctx context.Context, work *workload.Workload) error {
 	w.streamer.Store(s)
 	w.backward = work.Backward
 	if len(work.Shards) > 0 {
-		if w.trainer, err = newTrainer(ctx, w.endpoint, work, w.log); err != nil {
+		w.trainer, err = newTrainer(ctx, w.endpoint, work, w.log)
+		if err != nil {
 			return err
 		}
 		if w.trainer.admitted != nil {

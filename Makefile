@@ -48,7 +48,7 @@ unit: test-deps ## Run the Go tests, the simulator and the model check among the
 	go test ./...
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
-	go test -count=1 -v -timeout 0 ./internal/sim -run 'Test(Elastic|Circle)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Circle)?Seeds' -seeds $(SEEDS) -first $(FIRST)
 
 e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...

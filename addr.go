@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Addr is a port on a host of the overlay, written "tokyo/3:9000". It is a [net.Addr].

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/braid-net/braid/internal/admin"
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/sys/admin"
 )
 
 func (e *Endpoint) health() admin.Health {

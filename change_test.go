@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/node"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/run/node"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 func TestARunningEndpointWorksWithASiteThatIsAddedLater(t *testing.T) {

@@ -3,7 +3,7 @@ package braid
 import (
 	"fmt"
 
-	"github.com/braid-net/braid/internal/codec"
+	"github.com/braid-net/braid/internal/host/codec"
 )
 
 // Codec says how a job's values travel between sites. With any of them all sites

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/braid-net/braid"
-	labgradient "github.com/braid-net/braid/internal/lab/gradient"
+	labgradient "github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 func TestEveryCodecGivesEverySiteTheSameBitsWithinItsBound(t *testing.T) {

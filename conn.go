@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/braid-net/braid/internal/stream"
+	"github.com/braid-net/braid/internal/host/stream"
 )
 
 // Errors of streams. Test for them with [errors.Is].

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/collective"
-	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func (cfg *JobConfig) checkElastic() error {

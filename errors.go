@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/braid-net/braid/internal/collective"
-	"github.com/braid-net/braid/internal/commit"
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/commit"
 )
 
 // Errors of jobs. Test for them with [errors.Is].

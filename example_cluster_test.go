@@ -8,9 +8,9 @@ import (
 	"os"
 	"sync"
 
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/node"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/run/node"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // exampleCluster is a relay for each site, on loopback, and one host's node file.

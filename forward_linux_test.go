@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/forward"
+	"github.com/braid-net/braid/internal/run/forward"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // These tests play every short script of moves by a client and a server, both

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/braid-net/braid/internal/drive"
-	"github.com/braid-net/braid/internal/endpoint"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/transport"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/host/endpoint"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // patchCable stands for the relays between endpoints. It has no sockets,

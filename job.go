@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/codec"
-	"github.com/braid-net/braid/internal/collective"
-	"github.com/braid-net/braid/internal/commit"
-	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Schedule says how a job's all-reduces use the links.

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"unsafe"
 
-	"github.com/braid-net/braid/internal/collective"
+	"github.com/braid-net/braid/internal/host/collective"
 )
 
 // loans records the memory that a step's operations have borrowed. Sites agree on

@@ -13,9 +13,9 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/node"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/run/node"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 var (

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/collective"
-	"github.com/braid-net/braid/internal/tensor"
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/tensor"
 )
 
 // DType is the type of a tensor's elements, which are little-endian. Each host

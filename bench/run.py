@@ -59,7 +59,7 @@ def parse_arguments():
 
 def run_planner():
     """Returns the slowest plan under any load, by number of sites."""
-    command = ["go", "test", "./internal/planner", "-run=^$", "-bench=^BenchmarkPlan$/^(6|12)$", "-benchtime=30x", "-cpu=1"]
+    command = ["go", "test", "./internal/control/planner", "-run=^$", "-bench=^BenchmarkPlan$/^(6|12)$", "-benchtime=30x", "-cpu=1"]
     worst = {}
     for sites, ms in re.findall(r"Plan/(\d+)/.* ([\d.]+) worst-ms", subprocess.check_output(command, cwd=ROOT, text=True)):
         worst[sites] = max(worst.get(sites, 0), float(ms))

@@ -1,6 +1,6 @@
 # Bugs that the simulator found
 
-`internal/sim` was written when the core was an hour old and had no tests. No seed has produced a wrong byte, a
+`internal/lab/sim` was written when the core was an hour old and had no tests. No seed has produced a wrong byte, a
 wrong sum or a split outcome. Every bug but one was of progress: a hang, a leak or waste. Seed numbers are those of the
 day; a change to the system changes what a seed does, so most bugs have a scripted test as well.
 

@@ -44,7 +44,7 @@ compute nothing, so a site that has the state by the next step takes part in it.
 
 ## A site that does not gain
 
-At 11e2b87, `go test ./internal/sim -run TestElasticSeeds -seed 7924` had three sites behind one link of 1 MB/s, and members that committed 14 steps a second.
+At 11e2b87, `go test ./internal/lab/sim -run TestElasticSeeds -seed 7924` had three sites behind one link of 1 MB/s, and members that committed 14 steps a second.
 They replayed about 5 a second, and never got in. Nothing wrong was committed.
 
 We guessed that a lost request held up the rest for 2 s. That was part of it (see below), but the trace first showed a crowded link. Its relay dropped 47,000 frames, and members sent 2,500 pieces

@@ -41,7 +41,7 @@ that it has.
 from a late one. Streams are read into buffers that are already resident and compared afterwards,
 which costs memory equal to a step's streams at each end.
 
-**Can it fail?** The tests of `internal/lab/gradient` plant a double add, a lost input, another shard's
+**Can it fail?** The tests of `internal/run/bench/gradient` plant a double add, a lost input, another shard's
 and another step's result, and one flipped bit at every position.
 The rounding bound hides no lost or doubled chunk: each of 200 chunks of 64 elements, planted alone, is caught in every type with 2 to 16 sites.
 With six sites, one site's missing input shows in all but 0.1% of f32 elements and in 93% of bf16's; with 16 sites, still in 41% of bf16's.

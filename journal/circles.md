@@ -1,7 +1,7 @@
 # Circles: a host attaches to only some relays
 
 In a site of at least 32 hosts and 16 relays, each host attaches to one relay in every few, its *circle*, and to whichever others it turns out to need
-(`internal/uplink/circle.go`). A relay then has 16 hosts, or a host 8 relays, whichever makes more connections. Before, every host attached to every
+(`internal/proto/uplink/circle.go`). A relay then has 16 hosts, or a host 8 relays, whichever makes more connections. Before, every host attached to every
 relay: 2,560 connections in a site of 64 and 40, and 360,000 in one of 1,400 and 256, whose circles make 11,200. Smaller sites work as they did.
 
 ## How
@@ -29,7 +29,7 @@ With disjoint groups of hosts and relays, nothing would move load away from the 
 | one stream of 1 GB from one of the 64 hosts, s | 2.10 | 2.04 |
 
 Files and idle CPU are from two labs of two sites, side by side on an overloaded machine. The times are simulated, one run each, by
-`go test ./internal/sim -v -timeout 0 -run ScaleBusy -sites 3 -lane 200 -gb 1.5 -packets -steps 5`. They show no loss and prove no gain: the simulator charges nothing for a connection.
+`go test ./internal/lab/sim -v -timeout 0 -run ScaleBusy -sites 3 -lane 200 -gb 1.5 -packets -steps 5`. They show no loss and prove no gain: the simulator charges nothing for a connection.
 
 **The busiest idle relay is still over 2%.** We had guessed that heartbeats to hosts were most of the cost. In a profile at rest, with 16 relays and 8 hosts, half was being woken and 13% all writes to the LAN.
 

@@ -8,7 +8,7 @@ never hang.
 
 ## The design
 
-`internal/commit` is a pure state machine; its package comment has the map.
+`internal/host/commit` is a pure state machine; its package comment has the map.
 
 - **State gossip, one message type.** Each member repeats its whole state to its neighbours: at once
   on a change, every 50-100 ms while something is pending, every 500 ms otherwise. Hosts talk to their

@@ -16,7 +16,7 @@ thread; a node hands every frame between goroutines. Four steps, 2 s apart, CPU 
 | following the load, two runs | 2.73, 2.88 | 92, 96 | 57, 59 |
 
 One processor is cheapest, but caps a relay at one core, and one host's memory peaked at 1.03 GB in that
-run against 0.28 GB in the others; we do not know why. So `internal/procs` starts at one, doubles when
+run against 0.28 GB in the others; we do not know why. So `internal/sys/procs` starts at one, doubles when
 80% busy over 25 ms, and shrinks after 300 ms of calm. That saves 36% of the CPU. The difference in sync
 time is within the spread of the runs. The command's roles do this; the library does not, and setting
 `GOMAXPROCS` turns it off.

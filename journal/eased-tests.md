@@ -61,7 +61,7 @@ It found two of the later changes looser than what they replaced, and one old ea
 
 | Change | Verdict |
 | --- | --- |
-| `ca372d1`, a job may begin anew at 10^9 | **Looser; now tightened.** The old test was right by the old promise (step 0). The promise changed, and the new judge allowed more than the new promise does. Two planted bugs that the old judge caught passed it: a skip for no reason, and a number used again beside a survivor that had restarted once before. `internal/commit/anew_test.go` catches both, and the system passes 40,000 seeds of it |
+| `ca372d1`, a job may begin anew at 10^9 | **Looser; now tightened.** The old test was right by the old promise (step 0). The promise changed, and the new judge allowed more than the new promise does. Two planted bugs that the old judge caught passed it: a skip for no reason, and a number used again beside a survivor that had restarted once before. `internal/host/commit/anew_test.go` catches both, and the system passes 40,000 seeds of it |
 | `a94edeb`, judging by who voted | The old test was wrong. Seed 5818 replays on that commit's parent: the process that it blamed started after the voter had died |
 | `fd958ef`, `ed3e8a0` | They only tighten. The simulator still asks only whether each host has *ever* restarted, not whether it has since the step |
 | `7920ad1`, `8781c12` | `--values mixed` has the old whole-number steps. But three lab tests, one with a fault beside it, had gone from comparing bits to a rounding bound. **Restored** |

@@ -64,7 +64,7 @@ Over two steps, the busiest relay of each site sent 1.2 to 1.6 times what its me
 
 **Left unfixed: a host whose own network is full makes it worse.** Its credit comes from the lanes, and says nothing of the way to them. Under BBR, 160 connections overflowed a machine's
 queue, and one such machine sent for 20 s, more than twice its share of bytes. We suspect chunks timing out on their way to a relay, but did not count them. Connections inside a site now leave BBR by
-themselves (`internal/lan/tune_linux.go`). On these machines only the system-wide setting was tried; in the lab it makes no difference (2.65, 2.68 and 2.72 s, against 2.68, 2.66 and 2.65).
+themselves (`internal/sys/lan/tune_linux.go`). On these machines only the system-wide setting was tried; in the lab it makes no difference (2.65, 2.68 and 2.72 s, against 2.68, 2.66 and 2.65).
 
 ### An idle relay: still over 2% on some machines
 
@@ -83,14 +83,14 @@ writes and 29% in being woken, so we cut wake-ups and left every timeout alone:
 
 - Reports at rest go just before the lead's view, which answers them all. In a large site, the first host and the trunks' first lanes are kept off the lead. In the lab
   (`braid lab --scale 100 --relays 40 --hosts 64 --compute 60`, on a busy machine) leads fell from 3.4-3.7% to 1.6-1.7%. The one lane of each narrow trunk stayed at 2.6%.
-- Timers, pings and heartbeats fall on one beat (`internal/drive/beat.go`).
+- Timers, pings and heartbeats fall on one beat (`internal/proto/drive/beat.go`).
 
 The rest is the design: 103 heartbeats every 2 s from each relay, and 39 views and reports twice a second at a lead. Making those rarer would slow the finding of failures at rest.
 
 ### 64 hosts at one lane
 
 Each host could queue a chunk at every lane, and all liked the same lane best. Now each has its own slight preference, and one window for a whole trunk. Two steps of 3 GB, with real lanes, by
-`go test ./internal/sim -v -timeout 0 -run ScaleBusy -sites 6 -packets -lane 200`:
+`go test ./internal/lab/sim -v -timeout 0 -run ScaleBusy -sites 6 -packets -lane 200`:
 
 | `lane_mbps` | Before: sync, s | Chunks sent again | After (`626ca05`) | Sent again |
 | --- | --- | --- | --- | --- |
@@ -158,7 +158,7 @@ On 121 machines the table showed idle links at two to seven times their capacity
 found the whole link. The sum widened the trunk, and the new lanes did the same. A step then began far too fast, with the wrong
 mix of trees. The shaper made it plain, but the fault was Braid's: the sum is only right for lanes that measure at the same moment behind one queue.
 
-Now a trunk of several lanes is believed only a little above what it has carried for 400 ms (`internal/lane/rate/trunk.go`).
+Now a trunk of several lanes is believed only a little above what it has carried for 400 ms (`internal/relay/lane/rate/trunk.go`).
 
 | Four steps | Mean sync, s | Frames refused as congested | GB on the links (24.0 needed) | Largest relay, MB |
 | --- | --- | --- | --- | --- |

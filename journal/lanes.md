@@ -1,7 +1,7 @@
 # Lanes: paced UDP, few of them, and parity at the tail
 
 Figures marked *virtual* are from the production code on simulated links
-(`go test ./internal/sim -run TestScenario -scenario larkspur -steps 3 -start S -v`), averaged over 12 steps
+(`go test ./internal/lab/sim -run TestScenario -scenario larkspur -steps 3 -start S -v`), averaged over 12 steps
 from four values of S. They repeat exactly, and came within 0.1 s of the lab. Differences under 0.03 s are noise.
 
 ## TCP or UDP

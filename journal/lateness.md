@@ -15,7 +15,7 @@ The old rules failed 126 of its 2,200 seeds, and the new rule fails none.
 ## The rule
 
 A promise to a ballot is made after the deadline, so what comes with it is fresh. It now also lists the votes that its sender holds.
-Of the sites whose vote nobody holds, the leader (`internal/commit/verdict.go`) names:
+Of the sites whose vote nobody holds, the leader (`internal/host/commit/verdict.go`) names:
 
 1. one that has not answered and that all who did have lost, as silent. The others may only lack its data;
 2. else the one furthest behind by its own word, as late, once all have answered or 1.5 s has passed;

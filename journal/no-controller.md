@@ -5,7 +5,7 @@ allowed. Run apart, the relay cost 0.01 s. The rest was the last plan, whose mix
 
 The table does not need the controller, so a job's first site still knows every link's capacity and backlog. Times are virtual:
 `larkspur.json`, eight runs of three steps, with the controller killed after each run's first step
-(`go test ./internal/sim -run TestScenario -scenario larkspur -steps 3 -start S -no-controller -v`).
+(`go test ./internal/lab/sim -run TestScenario -scenario larkspur -steps 3 -start S -no-controller -v`).
 
 | | mean, s | worst, s |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The planner
 
-Every number here comes from the tests and models in `internal/planner`, not from the lab.
+Every number here comes from the tests and models in `internal/control/planner`, not from the lab.
 
 ## One solver for routes and trees
 

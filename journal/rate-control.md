@@ -4,7 +4,7 @@
 
 The first design held 15 ms of queue over the least delay. So it gave way to anyone who kept a longer queue, and took jitter for one. A step that
 took 2.4 s alone took 18 s beside one BBR flow and 147 s beside four. We had never seen that, because our scenarios drew tenants as a capacity trace.
-It also judged capacity in five places. So the lab got kernel TCP tenants, jitter and bursts first, and then all five became `internal/lane/rate`.
+It also judged capacity in five places. So the lab got kernel TCP tenants, jitter and bursts first, and then all five became `internal/relay/lane/rate`.
 
 ## The model
 

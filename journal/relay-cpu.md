@@ -1,6 +1,6 @@
 # What a relay spends
 
-A relay under a modest load works in rounds of 4 ms, and is deaf to its sockets in between (`internal/procs/nap.go`), because being woken cost it more than the
+A relay under a modest load works in rounds of 4 ms, and is deaf to its sockets in between (`internal/sys/procs/nap.go`), because being woken cost it more than the
 bytes did. That brought its CPU to about 0.65 of `e57b9ff`'s, with no slower steps. **The aim was 0.5, and is missed.** A fast lane also takes turns on several source ports, so that a cloud's cap on one flow does not hold it.
 
 ## Where the time went

@@ -3,8 +3,8 @@
 How does each cost grow with relays, hosts, streams and sites? Measured up to 1,009 nodes and 30 GB a step:
 
 ```
-go test ./internal/sim -v -timeout 0 -run ScaleBusy -sites 12 -relays 40 -hosts 44 -gb 30 -steps 1   # 25 minutes, 16 GB
-go test ./internal/sim -v -run ScaleColdAndIdle -sites 12 -relays 40 -hosts 44
+go test ./internal/lab/sim -v -timeout 0 -run ScaleBusy -sites 12 -relays 40 -hosts 44 -gb 30 -steps 1   # 25 minutes, 16 GB
+go test ./internal/lab/sim -v -run ScaleColdAndIdle -sites 12 -relays 40 -hosts 44
 ```
 
 ## What was simulated

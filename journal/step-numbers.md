@@ -23,7 +23,7 @@ Only the last was built. The others lost by argument.
 | Skip whenever no first host has been a member | The skip is itself forgotten: two such views in a row both begin at 10^9. A survivor must hold the skip before its numbers are used |
 | A host skips if its first host restarts while it waits | It needs no new message. But a job whose first host is restarted while waiting for another site would begin at 10^9, with nothing forgotten |
 | Decide nothing in a view until every host has entered it | A view must still be able to end before then, which uses up a number that no caller may see. Numbers would have gaps after ordinary restarts |
-| **Each host notes the offer; a first host proposes only then** | Kept (`internal/commit/offer.go`) |
+| **Each host notes the offer; a first host proposes only then** | Kept (`internal/host/commit/offer.go`) |
 
 ## What it costs
 

@@ -20,7 +20,7 @@ class BuildCommand(BuildHookInterface):
             raise RuntimeError(f"Braid's wheel is for Linux on amd64 or arm64, not {system}/{processor}: set GOOS and GOARCH")
         self.scratch = tempfile.TemporaryDirectory()
         binary = Path(self.scratch.name, "braid")
-        stamp = f"-s -X github.com/braid-net/braid/internal/release.name=v{self.metadata.version}"
+        stamp = f"-s -X github.com/braid-net/braid/internal/proto/release.name=v{self.metadata.version}"
         build = ["go", "build", "-trimpath", "-buildvcs=false", "-ldflags", stamp, "-o", binary, "./cmd/braid"]
         subprocess.run(build, cwd=self.root, env=os.environ | {"CGO_ENABLED": "0"}, check=True)
 

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/braid-net/braid/internal/cli"
+	"github.com/braid-net/braid/internal/run/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -19,7 +19,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos"
 	"github.com/braid-net/braid/internal/lab/chaos/check"
 	"github.com/braid-net/braid/internal/lab/cluster"
-	"github.com/braid-net/braid/internal/plant"
+	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 func build(t *testing.T, tags ...string) string {

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/diagnosis"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // square adds to the triangle a site d, which is by far the best way from a to b.

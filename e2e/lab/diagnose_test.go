@@ -13,10 +13,10 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // problems returns what braid status finds from site a, and whether it succeeds.

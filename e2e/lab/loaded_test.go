@@ -17,11 +17,11 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab"
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/scenario"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // loaded is a lab that runs step after step while a test operates on it.

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
 )
 
 var (

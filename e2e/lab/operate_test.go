@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // metric adds up a node's samples whose lines match the pattern.

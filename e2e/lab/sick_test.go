@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 )
 
 // blamedOnly demands that no other machine or link was ever named.

@@ -15,9 +15,9 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
-	"github.com/braid-net/braid/internal/release"
-	"github.com/braid-net/braid/internal/watch"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/proto/release"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
@@ -48,7 +48,7 @@ func (r *Reader) Leave(o Outside) {
 
 func buildNext(t *testing.T) string {
 	t.Helper()
-	original, err := filepath.Abs("../../internal/wire/protocol.go")
+	original, err := filepath.Abs("../../internal/proto/wire/protocol.go")
 	check(t, err)
 	data, err := os.ReadFile(original)
 	check(t, err)
@@ -64,7 +64,7 @@ func buildNext(t *testing.T) string {
 	check(t, os.WriteFile(edited, []byte(source), 0o644))
 	check(t, os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, original, edited), 0o644))
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", next,
-		"-ldflags", "-X github.com/braid-net/braid/internal/release.name="+nextRelease, "../../cmd/braid").CombinedOutput()
+		"-ldflags", "-X github.com/braid-net/braid/internal/proto/release.name="+nextRelease, "../../cmd/braid").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/cluster"
-	"github.com/braid-net/braid/internal/pki"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // IdleOptions describes a lab that runs no work of its own.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/workload"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // scrapeLimit keeps a paused relay from stretching a compute gap by much.

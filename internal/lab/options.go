@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/codec"
-	"github.com/braid-net/braid/internal/config"
+	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/lab/cluster"
-	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // Setup describes a lab's cluster. Zero values take defaults, which for the

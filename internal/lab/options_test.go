@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 func TestEveryEmbeddedScenarioBecomesAWorkload(t *testing.T) {

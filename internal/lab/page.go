@@ -7,10 +7,10 @@ import (
 	"net"
 	"sync"
 
-	"github.com/braid-net/braid/internal/admin"
-	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab/cluster"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/sys/admin"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // servePage serves the live page on addr, outside the lab's network; "" serves

@@ -9,11 +9,11 @@ import (
 	"slices"
 
 	"github.com/braid-net/braid/internal/lab/floor"
-	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 // Report is what a run measured; docs/lab.md explains each field. Bytes are as

@@ -23,7 +23,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
 	"github.com/braid-net/braid/internal/lab/workload"
-	"github.com/braid-net/braid/internal/watch"
+	"github.com/braid-net/braid/internal/ops/watch"
 )
 
 const (

@@ -1,11 +1,11 @@
 package lab
 
 import (
-	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab/floor"
-	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // workloadOf is the part of a scenario that hosts may know.

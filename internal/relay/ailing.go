@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/checkup"
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/relay/checkup"
 )
 
 // A lane is ailing if its far end is sick, or it does worse than its siblings. Either

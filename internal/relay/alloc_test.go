@@ -5,7 +5,7 @@ package relay
 import (
 	"testing"
 
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // The race detector makes pools forget, so this file is built without it.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/checkup"
-	"github.com/braid-net/braid/internal/drive"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/uplink"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/checkup"
 )
 
 // Role is what a client's certificate allows it to do.

@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // echo answers an operator's ping, or hands the answer to those who watch. Each

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/proto/uplink"
 )
 
 func TestGossipTakesLittleOfASlowLink(t *testing.T) {

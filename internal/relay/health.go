@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/checkup"
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/uplink"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/checkup"
 )
 
 // cutOffAfter is longer than a site at rest leaves a relay alone.

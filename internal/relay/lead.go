@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/uplink"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // settleTime is how long lanes need to hear of a new width and report their new shares.

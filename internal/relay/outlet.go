@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/braid-net/braid/internal/checkup"
-	"github.com/braid-net/braid/internal/fifo"
-	"github.com/braid-net/braid/internal/lane"
-	"github.com/braid-net/braid/internal/lane/rate"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/uplink"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/checkup"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
 const (

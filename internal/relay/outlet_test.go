@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func TestALaneAdoptsNoCapacityThatNoneCouldHaveMeasured(t *testing.T) {

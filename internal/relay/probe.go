@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"github.com/braid-net/braid/internal/mesh"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // A probe costs about 25 ms of a link's capacity, and users pay for bytes. So

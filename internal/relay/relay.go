@@ -16,10 +16,10 @@ package relay
 import (
 	"time"
 
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/plant"
-	"github.com/braid-net/braid/internal/uplink"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lane"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/uplink"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
 )
 
 // HostLife is how long after its last report a host counts as running. A host that

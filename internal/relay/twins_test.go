@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/braid-net/braid/internal/diagnosis"
-	"github.com/braid-net/braid/internal/mesh"
-	"github.com/braid-net/braid/internal/wire"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {

@@ -1,6 +1,6 @@
 package relay
 
-import "github.com/braid-net/braid/internal/mesh"
+import "github.com/braid-net/braid/internal/proto/mesh"
 
 // Widen makes room for at least so many sites. The relay also does so by itself
 // when it reads of more, so that one whose cluster file is old can still lead

@@ -20,11 +20,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab/chaos/check"
 	"github.com/braid-net/braid/internal/lab/chaos/record"
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/wan"
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 const (

@@ -16,10 +16,10 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/braid-net/braid/internal/config"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // Options says what to run. Only Scenario is required.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // startSleepers starts a lab in which every node only sleeps.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // Undo ends a fault. Calls after the first do nothing.

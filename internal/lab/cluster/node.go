@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/wan"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // stopGrace is how long a process may take to leave cleanly, and write any

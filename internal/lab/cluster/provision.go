@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/braid-net/braid/internal/config"
-	"github.com/braid-net/braid/internal/pki"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
 )
 
 // Ports of a node that has a namespace to itself.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/lab/gradient"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 // admission is how a host's time outside an elastic job ended.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 const (

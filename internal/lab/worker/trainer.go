@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/lab/gradient"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 // fetchesAtOnce overlaps the round trips of a restarted host's fetches.

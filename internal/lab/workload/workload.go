@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/gradient"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 // Host names a training host.

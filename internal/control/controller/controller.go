@@ -1,0 +1,120 @@
+// Package controller publishes plans. It is a client of its own site's relays,
+// from which it gets the table and through which it reaches every other site.
+// It remembers nothing that matters, and is a state machine that is not safe
+// for concurrent use. Package planner does the thinking.
+package controller
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/control/planner"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// Period is the longest between two plans.
+	Period = 250 * time.Millisecond
+	// busyPeriod applies while there is work, when a step has only a few plans in which to adapt.
+	busyPeriod = 100 * time.Millisecond
+)
+
+// Config is what a controller is told.
+type Config struct {
+	Site   mesh.Site
+	Hosts  []int // how many each site has
+	Relays []uint8
+	Greedy bool // see planner.Config
+}
+
+// Controller is one controller.
+type Controller struct {
+	Uplink *uplink.Client
+
+	cfg      Config
+	planner  *planner.Planner
+	plan     mesh.HeldPlan
+	deadline time.Time
+	rejected uint64
+}
+
+// New returns a controller that knows nothing.
+func New(cfg Config, now time.Time) *Controller {
+	return &Controller{
+		Uplink: uplink.NewClient(cfg.Site, len(cfg.Hosts), cfg.Relays, 0),
+		cfg:    cfg,
+		planner: planner.New(planner.Config{Sites: len(cfg.Hosts), JobSites: sitesWith(cfg.Hosts),
+			Controller: uint64(now.UnixNano()), Greedy: cfg.Greedy}),
+		deadline: now,
+	}
+}
+
+func sitesWith(hosts []int) (sites mesh.SiteSet) {
+	for site, count := range hosts {
+		if count > 0 {
+			sites = sites.With(mesh.Site(site))
+		}
+	}
+	return sites
+}
+
+// SetHosts changes how many hosts each site has, and may add sites.
+func (c *Controller) SetHosts(hosts []int) {
+	c.cfg.Hosts = hosts
+	c.Uplink.Widen(len(hosts))
+}
+
+// Plan returns the last plan published.
+func (c *Controller) Plan() mesh.HeldPlan { return c.plan }
+
+// Rejected returns how many frames were malformed.
+func (c *Controller) Rejected() uint64 { return c.rejected }
+
+// FromRelay takes a frame from one of the site's relays.
+func (c *Controller) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
+	if c.Uplink.Receive(now, relay, f) != nil {
+		c.rejected++
+	}
+	f.Release()
+}
+
+// Deadline returns when Tick is next due.
+func (c *Controller) Deadline() time.Time { return c.deadline }
+
+// Tick publishes a plan, unless the controller has lost sight of the network.
+func (c *Controller) Tick(now time.Time) {
+	up := c.Uplink
+	up.Tick(now)
+	up.Report(now, false, func() mesh.Work { return mesh.NewWork(len(c.cfg.Hosts)) })
+	if c.deadline = now.Add(Period); up.Table.Busy() {
+		c.deadline = now.Add(busyPeriod)
+	}
+	if now.Sub(up.TableAt) > mesh.PlanLife {
+		return
+	}
+	c.planner.SetSites(len(up.Table), sitesWith(c.cfg.Hosts))
+	c.plan = mesh.HeldPlan{Plan: c.planner.Plan(now, up.Table), Published: now}
+	body := encode(*c.plan.Plan)
+	for to := range mesh.Site(len(up.Table)) {
+		route := up.PathTo(to)
+		if route == nil {
+			continue
+		}
+		relay, _ := up.First(route, wire.Control, nil)
+		if f := wire.With(wire.Header{Kind: wire.KindPlan, Route: route}, body); relay != nil && f != nil {
+			relay.Send(now, f)
+		}
+	}
+}
+
+// encode leaves out routes until the plan fits a frame; those pairs find their own detours.
+func encode(plan mesh.Plan) []byte {
+	for {
+		body := wire.AppendPlan(nil, &plan, 0)
+		if len(body) <= wire.MaxFrame-2*mesh.MaxSites || len(plan.Routes) == 0 {
+			return body
+		}
+		plan.Routes = plan.Routes[:len(plan.Routes)/2]
+	}
+}

@@ -1,0 +1,182 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/braid-net/braid/internal/control/planner/simplex"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// network is what the planner believes about the links at one moment. Sites
+// are ints here, and a link's index is from*sites + to. Times are in seconds.
+type network struct {
+	sites    int
+	up       []bool    // by link; the same in both directions
+	capacity []float64 // by link, positive; for a link that is down, a guess
+	delay    []float64 // by link: one way, with no queue
+	uplink   []float64 // what each site can send, then what each can receive; 0 for no limit
+}
+
+func (n *network) link(from, to int) int { return from*n.sites + to }
+
+// uplinksOf returns the two uplinks that a link's traffic passes through.
+func (n *network) uplinksOf(link int) [2]int {
+	return [2]int{link / n.sites, n.sites + link%n.sites}
+}
+
+// route is a chain of links.
+type route []int
+
+// along sums a quantity given by link over the route.
+func (r route) along(perLink []float64) (sum float64) {
+	for _, l := range r {
+		sum += perLink[l]
+	}
+	return sum
+}
+
+// narrowest returns the least of a quantity given by link over the route.
+func (r route) narrowest(perLink []float64) float64 {
+	least := math.Inf(1)
+	for _, l := range r {
+		least = min(least, perLink[l])
+	}
+	return least
+}
+
+// works reports whether every link of the route is up.
+func (n *network) works(r route) bool {
+	return !slices.ContainsFunc(r, func(l int) bool { return !n.up[l] })
+}
+
+// via lists the sites between a route's ends.
+func (n *network) via(r route) []mesh.Site {
+	var sites []mesh.Site
+	for _, l := range r[1:] {
+		sites = append(sites, mesh.Site(l/n.sites))
+	}
+	return sites
+}
+
+// shortest holds the cheapest routes from one site to all the others.
+type shortest struct {
+	sites    int
+	cost     [mesh.MaxSites]float64 // infinite if there is no route
+	previous [mesh.MaxSites]int8
+}
+
+// shortestFrom runs Dijkstra's algorithm over the links that are up. Costs are
+// by link and not negative.
+func (n *network) shortestFrom(from int, cost []float64) shortest {
+	s := shortest{sites: n.sites}
+	for v := range n.sites {
+		s.cost[v], s.previous[v] = math.Inf(1), -1
+	}
+	s.cost[from] = 0
+	var done mesh.SiteSet
+	for u := from; u >= 0; {
+		done = done.With(mesh.Site(u))
+		next, least := -1, math.Inf(1)
+		for v := range n.sites {
+			if done.Has(mesh.Site(v)) {
+				continue
+			}
+			if l := n.link(u, v); n.up[l] && s.cost[u]+cost[l] < s.cost[v] {
+				s.cost[v], s.previous[v] = s.cost[u]+cost[l], int8(u)
+			}
+			if s.cost[v] < least {
+				next, least = v, s.cost[v]
+			}
+		}
+		u = next
+	}
+	return s
+}
+
+func (s *shortest) reaches(to int) bool { return !math.IsInf(s.cost[to], 1) }
+
+// routeTo returns the cheapest route, or nil if there is none.
+func (s *shortest) routeTo(to int) route {
+	var r route
+	for ; s.previous[to] >= 0; to = int(s.previous[to]) {
+		r = append(r, int(s.previous[to])*s.sites+to)
+	}
+	slices.Reverse(r)
+	return r
+}
+
+// slowness is a cost by link under which cheap routes are short and wide.
+func (n *network) slowness() []float64 {
+	cost := make([]float64, len(n.capacity))
+	for l, c := range n.capacity {
+		cost[l] = 1 / c
+	}
+	return cost
+}
+
+// limits numbers the links and uplinks that a linear program must respect.
+type limits struct {
+	unit     float64   // bytes a second that count as one
+	capacity []float64 // by row, in units
+	rowsOf   [][]int   // by link: its own row, then its uplinks'; nil if it is left out
+}
+
+// limitsOf gives a row to each link that is in use, and to their uplinks.
+func (n *network) limitsOf(inUse []bool) limits {
+	lim := limits{rowsOf: make([][]int, len(inUse))}
+	for l, used := range inUse {
+		if used {
+			lim.rowsOf[l] = append(make([]int, 0, 3), len(lim.capacity))
+			lim.capacity = append(lim.capacity, n.capacity[l])
+			lim.unit += math.Log(n.capacity[l])
+		}
+	}
+	lim.unit = math.Exp(lim.unit / float64(max(1, len(lim.capacity))))
+	uplinkRow := make([]int, len(n.uplink))
+	for l, used := range inUse {
+		for _, u := range n.uplinksOf(l) {
+			if !used || n.uplink[u] == 0 {
+				continue
+			}
+			if uplinkRow[u] == 0 {
+				uplinkRow[u] = len(lim.capacity)
+				lim.capacity = append(lim.capacity, n.uplink[u])
+			}
+			lim.rowsOf[l] = append(lim.rowsOf[l], uplinkRow[u])
+		}
+	}
+	for row := range lim.capacity {
+		lim.capacity[row] /= lim.unit
+	}
+	return lim
+}
+
+// appendEntries appends what one unit sent along a route uses.
+func (lim *limits) appendEntries(entries []simplex.Entry, r route) []simplex.Entry {
+	for _, l := range r {
+		for _, row := range lim.rowsOf[l] {
+			entries = append(entries, simplex.Entry{Row: row, Coef: 1})
+		}
+	}
+	return entries
+}
+
+// addLoad adds an amount sent along a route to the load of each row it uses.
+func (lim *limits) addLoad(load []float64, r route, amount float64) {
+	for _, l := range r {
+		for _, row := range lim.rowsOf[l] {
+			load[row] += amount
+		}
+	}
+}
+
+// price returns what the solution would pay for one unit along a route.
+func (lim *limits) price(lp *simplex.Problem, r route) (sum float64) {
+	for _, l := range r {
+		for _, row := range lim.rowsOf[l] {
+			sum += lp.Price(row)
+		}
+	}
+	return sum
+}

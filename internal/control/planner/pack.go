@@ -1,0 +1,154 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/braid-net/braid/internal/control/planner/simplex"
+)
+
+const (
+	// heightCost is the share of its worth that a slice loses for each second
+	// between leaf and root, counting hopDelay for each hop's queue and repairs.
+	heightCost = 0.1
+	hopDelay   = 0.03
+	// packGap is the gain a byte below which a new tree is not worth a pivot.
+	packGap = 3e-3
+)
+
+// weighted is a tree with its rate, in any unit.
+type weighted struct {
+	half
+	weight float64
+}
+
+// packProgram finds the mix of trees that finishes a job's work soonest:
+//
+//	maximise    pace − Σ heightCost·height·tree
+//	subject to  each link and uplink:  Σ trees on it + committed·pace ≤ capacity
+//	            each root:             Σ its reduce trees ≤ Σ its spread trees
+//	            pace ≤ Σ reduce trees
+//
+// where committed is the bytes already bound for a link for each byte of work.
+// Trees are added as the prices of the links make them attractive.
+type packProgram struct {
+	graph      *jobGraph
+	lp         *simplex.Problem
+	trees      []half // by column
+	heightCost float64
+}
+
+// newPackProgram starts from the warm trees that the graph still holds.
+// committed is by row of the graph's limits, or nil.
+func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram {
+	p := &packProgram{graph: g, lp: simplex.New(append(slices.Clone(g.limits.capacity), make([]float64, g.nodes()+1)...))}
+	pace := []simplex.Entry{{Row: p.paceRow(), Coef: 1}}
+	for row, bytes := range committed {
+		pace = append(pace, simplex.Entry{Row: row, Coef: bytes})
+	}
+	p.lp.Add(1, pace)
+	p.trees = append(p.trees, half{}) // the pace's column
+
+	// However long the links, delay must never outweigh sending at all.
+	first := g.shallowest(reducing, 0)
+	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay)) * max(g.haste, 1)
+	for root := range g.nodes() {
+		for ph := range phases {
+			p.add(g.shallowest(ph, root))
+		}
+	}
+	for _, h := range warm {
+		if g.holds(&h) {
+			p.add(h)
+		}
+	}
+	return p
+}
+
+func (p *packProgram) rootRow(root int) int { return len(p.graph.limits.capacity) + root }
+func (p *packProgram) paceRow() int         { return p.rootRow(p.graph.nodes()) }
+
+func (p *packProgram) add(h half) {
+	g := p.graph
+	entries := make([]simplex.Entry, 0, g.nodes()+1)
+	for v := range g.nodes() {
+		entries = g.limits.appendEntries(entries, g.routes[g.edge(h.phase, v, int(h.parent[v]))])
+	}
+	if h.phase == reducing {
+		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: 1}, simplex.Entry{Row: p.paceRow(), Coef: -1})
+	} else {
+		entries = append(entries, simplex.Entry{Row: p.rootRow(h.root), Coef: -1})
+	}
+	p.lp.Add(-p.heightCost*g.height(&h, hopDelay), entries)
+	p.trees = append(p.trees, h)
+}
+
+// worth returns what the solution would pay for a tree that cost nothing.
+func (p *packProgram) worth(ph phase, root int) float64 {
+	if ph == reducing {
+		return p.lp.Price(p.paceRow()) - p.lp.Price(p.rootRow(root))
+	}
+	return p.lp.Price(p.rootRow(root))
+}
+
+// solve returns the best mix that the budget finds.
+func (p *packProgram) solve(budget *simplex.Budget) []weighted {
+	costs := newTreeCosts(p.graph.nodes())
+	for improving := true; improving && p.lp.Optimise(budget) && !budget.Spent(); {
+		p.lp.Retire(0.02)
+		improving = false
+		mix := p.mix()
+		for ph := range phases {
+			improving = p.addAttractive(ph, costs, mix, budget) || improving
+		}
+	}
+	return p.mix()
+}
+
+// addAttractive adds trees of one phase that would improve the mix, and
+// reports whether it found any. It searches from each root's cheapest tree by
+// link prices alone, and from the trees in use.
+func (p *packProgram) addAttractive(ph phase, costs *treeCosts, mix []weighted, budget *simplex.Budget) bool {
+	p.setCosts(ph, costs)
+	n, known := p.graph.nodes(), len(p.trees)
+	try := func(h half) {
+		if costs.improve(&h) < p.worth(ph, h.root)-packGap && !slices.Contains(p.trees[known:], h) {
+			p.add(h)
+		}
+		budget.Spend(50 * n * n)
+	}
+	for root := range n {
+		try(half{phase: ph, root: root, parent: costs.cheapest(root)})
+		budget.Spend(30 * n * n)
+	}
+	for _, w := range mix {
+		if w.phase == ph {
+			try(w.half)
+		}
+	}
+	return len(p.trees) > known
+}
+
+func (p *packProgram) setCosts(ph phase, costs *treeCosts) {
+	g := p.graph
+	for i := range costs.edge {
+		e := g.edge(ph, i/g.nodes(), i%g.nodes())
+		r := g.routes[e]
+		if r == nil {
+			costs.edge[i] = math.Inf(1)
+			continue
+		}
+		costs.edge[i] = g.limits.price(p.lp, r)
+		costs.depth[i] = p.heightCost * (g.delay[e] + hopDelay)
+	}
+}
+
+func (p *packProgram) mix() []weighted {
+	var mix []weighted
+	for col := 1; col < len(p.trees); col++ {
+		if weight := p.lp.Value(col); weight > 0 {
+			mix = append(mix, weighted{p.trees[col], weight})
+		}
+	}
+	return mix
+}

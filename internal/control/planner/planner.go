@@ -1,0 +1,151 @@
+// Package planner turns the table of measured links into a plan: routes for
+// streams and rings, and mixes of trees for all-reduce.
+//
+// It is a deterministic state machine. It reads no clock and bounds its work
+// by counting it, so the same tables at the same times give the same plans.
+// Whatever the table says, every path and tree in a plan is well formed.
+//
+// One call to Plan goes through these stages:
+//
+//	estimate.go, uplink.go   the table becomes a network of believed capacities
+//	packer.go                for each job's sites: trees (pack.go) and a ring (ring.go)
+//	demand.go                backlogs become a steady pattern of demand
+//	router.go                paths for that demand (flow.go), replaced only for a real gain
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/control/planner/simplex"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// maxPackings bounds the site sets that reports can make the planner work on.
+const maxPackings = 32
+
+// Config describes the cluster to a Planner.
+type Config struct {
+	Sites      int          // at most mesh.MaxSites
+	JobSites   mesh.SiteSet // the sites with hosts, which always have a packing
+	Controller uint64       // copied into every plan
+	// Greedy puts each pair wholly on the path with the most spare capacity.
+	// It herds, and exists only to be compared with.
+	Greedy bool
+}
+
+// Planner makes plans. It is not safe for concurrent use.
+type Planner struct {
+	config    Config
+	version   uint64
+	estimator *estimator
+	packers   []*packer // by ascending site set
+	demand    *demandTracker
+	router    router
+}
+
+// New returns a planner that knows nothing of the network yet.
+func New(config Config) *Planner {
+	config.Sites = min(max(config.Sites, 0), mesh.MaxSites)
+	config.JobSites &= allSites(config.Sites)
+	return &Planner{config: config, estimator: newEstimator(config.Sites), demand: newDemandTracker(config.Sites)}
+}
+
+// SetSites changes what Config said of the sites. A new number of them renumbers
+// the links, so the planner then starts afresh from the next table.
+func (p *Planner) SetSites(sites int, jobSites mesh.SiteSet) {
+	p.config.JobSites = jobSites & allSites(sites)
+	if sites != p.config.Sites {
+		p.config.Sites = sites
+		fresh := New(p.config)
+		fresh.version = p.version
+		*p = *fresh
+	}
+}
+
+// Plan returns the next plan, with a higher version than the last. It borrows
+// the table. Successive plans share memory and must not be modified.
+func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
+	rows := freshRows(table, p.config.Sites)
+	net := p.estimator.update(now, rows)
+	work := readWork(net, rows)
+	p.version++
+	plan := &mesh.Plan{Controller: p.config.Controller, Version: p.version}
+
+	jobs := p.jobs(rows)
+	p.keepPackers(jobs)
+	budget := planBudget(p.config.Sites)
+	for i, job := range jobs {
+		plan.Packings = append(plan.Packings, p.packers[i].plan(net, job, work, budget*3/4/simplex.Budget(len(jobs))))
+	}
+
+	demands := p.demand.update(now, work, p.rings(plan))
+	if p.config.Greedy {
+		plan.Routes = greedyRoutes(net, rows, demands)
+	} else {
+		plan.Routes = p.router.plan(net, demands, budget/4)
+	}
+	return plan
+}
+
+// planBudget is the most work that one plan may take. A unit takes under
+// a nanosecond; small clusters converge long before they have spent theirs.
+func planBudget(sites int) simplex.Budget {
+	if sites <= 6 {
+		return 40e6
+	}
+	return 170e6
+}
+
+// jobs lists the site sets that need a packing, in ascending order.
+func (p *Planner) jobs(rows mesh.Table) []mesh.JobWork {
+	var jobs []mesh.JobWork
+	if p.config.JobSites != 0 {
+		jobs = append(jobs, mesh.JobWork{Sites: p.config.JobSites})
+	}
+	for _, row := range rows {
+		for _, job := range row.Work.Jobs {
+			if job.Sites == 0 || job.Sites&^allSites(p.config.Sites) != 0 {
+				continue
+			}
+			i := slices.IndexFunc(jobs, func(j mesh.JobWork) bool { return j.Sites == job.Sites })
+			if i >= 0 {
+				jobs[i].Unassigned += job.Unassigned
+				jobs[i].Outstanding += job.Outstanding
+			} else if len(jobs) < maxPackings {
+				jobs = append(jobs, job)
+			}
+		}
+	}
+	slices.SortFunc(jobs, func(a, b mesh.JobWork) int { return cmp.Compare(a.Sites, b.Sites) })
+	return jobs
+}
+
+// keepPackers lines up one packer with each job, keeping those that are warm.
+func (p *Planner) keepPackers(jobs []mesh.JobWork) {
+	packers := make([]*packer, len(jobs))
+	for i, job := range jobs {
+		if old := slices.IndexFunc(p.packers, func(k *packer) bool { return k.sites == job.Sites }); old >= 0 {
+			packers[i] = p.packers[old]
+		} else {
+			packers[i] = &packer{sites: job.Sites}
+		}
+	}
+	p.packers = packers
+}
+
+// rings lists the plan's rings, that of the configured job sites first.
+func (p *Planner) rings(plan *mesh.Plan) [][]mesh.Site {
+	rings := [][]mesh.Site{nil}
+	for _, packing := range plan.Packings {
+		if packing.Sites == p.config.JobSites {
+			rings[0] = packing.Ring
+		} else {
+			rings = append(rings, packing.Ring)
+		}
+	}
+	return rings
+}
+
+func allSites(n int) mesh.SiteSet { return mesh.SiteSet(uint64(1)<<n - 1) }

@@ -1,0 +1,202 @@
+package lossless
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"flag"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/braid-net/braid/internal/run/bench/gradient"
+)
+
+var samplePath = flag.String("sample", "", "a file of real gradients in little-endian f32, to benchmark as well")
+
+const chunkSize = 56 << 10
+
+// sample is some data, and the most that its code may be as a share of it.
+type sample struct {
+	data []byte
+	f16  bool
+	most float64
+}
+
+func floats(n int, value func(i int) float64) (b []byte) {
+	for i := range n {
+		b = binary.LittleEndian.AppendUint32(b, math.Float32bits(float32(value(i))))
+	}
+	return b
+}
+
+func upperHalves(f32 []byte) (b []byte) {
+	for word := range slices.Chunk(f32, 4) {
+		b = append(b, word[2:]...)
+	}
+	return b
+}
+
+func samples(t testing.TB) map[string]sample {
+	const n = 8 * chunkSize / 4
+	r := rand.New(rand.NewPCG(1, 2))
+	lab := func(dtype string) []byte {
+		format, _ := gradient.ParseFormat(dtype)
+		b := make([]byte, 4*n)
+		gradient.NewStep(format, gradient.Floats, 6, 1, 0).Fill(b, 0, 0)
+		return b
+	}
+	bellTimes := func(scale func(i int) float64) []byte {
+		return floats(n, func(i int) float64 { return r.NormFloat64() * scale(i) })
+	}
+	oneIf := func(b bool) float64 { return map[bool]float64{true: 1}[b] }
+	random := make([]byte, 4*n)
+	rand.NewChaCha8([32]byte{}).Read(random)
+	all := map[string]sample{
+		"lab f32":  {data: lab("f32"), most: 0.86},
+		"lab bf16": {data: lab("bf16"), most: 0.715},
+		"lab f16":  {data: lab("f16"), f16: true, most: 0.91},
+		"random":   {data: random, most: 1},
+		"zeros":    {data: make([]byte, 4*n), most: 0.002},
+		"ones":     {data: floats(n, func(int) float64 { return 1 }), most: 0.001},
+		"low half zero": {data: floats(n, func(int) float64 {
+			return float64(math.Float32frombits(math.Float32bits(float32(r.NormFloat64())) &^ 0xffff))
+		}), most: 0.35},
+		"zero rows": {data: floats(n, func(i int) float64 { return math.Abs(r.NormFloat64()) * oneIf(i/768%4 == 0) }), most: 0.22},
+		"sparse":    {data: floats(n, func(int) float64 { return math.Abs(r.NormFloat64()) * oneIf(r.IntN(10) == 0) }), most: 0.23},
+		"outliers":  {data: bellTimes(func(int) float64 { return 1 + 1e9*oneIf(r.IntN(100) == 0) }), most: 0.85},
+		"layers":    {data: bellTimes(func(i int) float64 { return math.Ldexp(1, -9*(i/10000%5)) }), most: 0.86},
+		"rows":      {data: bellTimes(func(i int) float64 { return math.Ldexp(1, -(i / 256 * 7 % 12)) }), most: 0.89},
+		"wide":      {data: bellTimes(func(int) float64 { return math.Ldexp(1, -r.IntN(24)) }), most: 0.95},
+	}
+	if *samplePath != "" {
+		b, err := os.ReadFile(*samplePath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		all["real f32"], all["real bf16"] = sample{data: b, most: 0.86}, sample{data: upperHalves(b), most: 0.71}
+	}
+	return all
+}
+
+// roundTrip returns the length of src's code, or its own if it does not shrink.
+func roundTrip(t testing.TB, src []byte, f16 bool) int {
+	var c Coder
+	code := make([]byte, len(src)+Overhead)
+	n, ok := c.Encode(code, src, f16, len(src))
+	if !ok {
+		return len(src)
+	}
+	back := bytes.Repeat([]byte{0xa5}, len(src))
+	if err := new(Coder).Decode(back, code[:n]); err != nil || !bytes.Equal(back, src) {
+		t.Fatalf("%d bytes did not come back: %v", len(src), err)
+	}
+	return n
+}
+
+func TestEverySampleShrinksAndComesBack(t *testing.T) {
+	for name, s := range samples(t) {
+		coded := 0
+		for chunk := range slices.Chunk(s.data, chunkSize) {
+			coded += roundTrip(t, chunk, s.f16)
+			roundTrip(t, chunk[1:len(chunk)-coded%4099], !s.f16)
+		}
+		if ratio := float64(coded) / float64(len(s.data)); ratio > s.most {
+			t.Errorf("%s shrinks to %.3f, want at most %.3f", name, ratio, s.most)
+		}
+	}
+}
+
+// A plane whose sampled bytes are all alike, and whose others are random, makes the worst plans.
+func TestMisleadingSamplesStayWithinTheBuffer(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		src, period, values := make([]byte, r.IntN(3*sectionSize)), 1+r.IntN(12), 1+r.IntN(40)
+		for i := range src {
+			src[i] = byte(r.Uint32())
+			if i/4%period == 0 || i/4%127 == 0 {
+				src[i] = byte(2 * r.IntN(values))
+			}
+		}
+		roundTrip(t, src, r.IntN(2) == 0)
+	}
+}
+
+func TestKernelsMatchTheirPortableTwins(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	for range 500 {
+		src, values := make([]byte, groupSize*r.IntN(sectionLen/groupLen+1)), 1+r.IntN(256)
+		for i := range src {
+			src[i] = byte(r.IntN(values))
+		}
+		n := len(src) / 4
+		var fast, slow [4]plane
+		split(&fast, 0, src)
+		splitPortable(&slow, 0, src)
+		back, slowBack := make([]byte, len(src)), make([]byte, len(src))
+		merge(back, &slow, 0)
+		mergePortable(slowBack, &slow, 0)
+		if fast != slow || !bytes.Equal(back, src) || !bytes.Equal(slowBack, src) {
+			t.Fatal("the planes differ")
+		}
+		s := sieve{width: 1 + r.IntN(maxWidth)}
+		for code := 1; code < 1<<s.width; code++ {
+			s.symbols[code] = byte(r.IntN(values))
+		}
+		whole := slow[1]
+		codes, slowCodes := make([]byte, codesSize(n, s.width)), make([]byte, codesSize(n, s.width))
+		fallen := sift(codes, &fast[1], &s)
+		if siftPortable(slowCodes, &slow[1], &s) != fallen || !bytes.Equal(codes, slowCodes) || !bytes.Equal(fast[1][:fallen], slow[1][:fallen]) {
+			t.Fatalf("sieve %v sifts differently", s)
+		}
+		if unsift(&fast[0], codes, &fast[1], &s) != fallen || unsiftPortable(&slow[0], codes, &slow[1], &s) != fallen ||
+			!bytes.Equal(fast[0][:n], whole[:n]) || !bytes.Equal(slow[0][:n], whole[:n]) {
+			t.Fatalf("sieve %v does not unsift", s)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	const size = 1030
+	for _, s := range samples(f) {
+		code := make([]byte, size+Overhead)
+		n, _ := new(Coder).Encode(code, s.data[:size], s.f16, size)
+		f.Add(code[:n], uint16(size))
+	}
+	f.Fuzz(func(t *testing.T, code []byte, size uint16) {
+		dst := make([]byte, size)
+		if new(Coder).Decode(dst, code) == nil {
+			roundTrip(t, dst, size%2 == 0)
+		}
+		roundTrip(t, code, size%2 == 0)
+	})
+}
+
+func BenchmarkCode(b *testing.B) {
+	all := samples(b)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		s, c, buffer := all[name], new(Coder), make([]byte, chunkSize+Overhead)
+		chunks, codes, coded := slices.Collect(slices.Chunk(s.data, chunkSize)), [][]byte(nil), 0
+		for _, chunk := range chunks {
+			n, _ := c.Encode(buffer, chunk, s.f16, len(chunk))
+			codes = append(codes, bytes.Clone(buffer[:n]))
+			coded += cmp.Or(n, len(chunk))
+		}
+		measure := func(verb string, do func(i int)) {
+			b.Run(name+"/"+verb, func(b *testing.B) {
+				b.SetBytes(int64(len(s.data)))
+				for b.Loop() {
+					for i := range chunks {
+						do(i)
+					}
+				}
+				b.ReportMetric(float64(coded)/float64(len(s.data)), "ratio")
+			})
+		}
+		measure("encode", func(i int) { c.Encode(buffer, chunks[i], s.f16, len(chunks[i])) })
+		measure("decode", func(i int) { _ = c.Decode(buffer[:len(chunks[i])], codes[i]) })
+	}
+}

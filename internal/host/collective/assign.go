@@ -1,0 +1,212 @@
+package collective
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// lookahead is how much work a leader keeps assigned beyond twice the delay of
+	// a slice from leaf to leaf. With less, the slices that one stalled link holds up
+	// starve all the others; more commits slices to a plan that will be out of date.
+	lookahead = 300 * time.Millisecond
+	// Work is little if it is under littleBytes, or the links move it in littleTime.
+	littleBytes = 128 << 10
+	littleTime  = 10 * time.Millisecond
+	// assignBatches is how many messages a leader takes to refill its window.
+	assignBatches = 24
+	maxRun        = 64 // slices in one message
+	// mostAtOnce bounds what a leader assigns before it lets the news leave, and the
+	// workers begin. A window can be twenty thousand slices.
+	mostAtOnce = 8 << 20
+	// tableLag is how long the table may take to show that a step has begun.
+	tableLag = 200 * time.Millisecond
+)
+
+// modes says how a slice's chunks find their paths, up and down.
+type modes struct{ reduce, spread transport.Mode }
+
+// lead takes a new operation at its group's leader.
+func (s *Step) lead(now time.Time, o *Op) {
+	if o.spec.Kind != AllReduce {
+		o.assign(now, len(o.slices))
+		return
+	}
+	o.begunBy(now, 0)
+	s.waiting, s.unready = append(s.waiting, o), append(s.unready, o)
+	s.unassigned += o.spec.Size
+	s.outstanding += o.spec.Size
+}
+
+// packing returns the controller's trees for the job, or nil if it is not to use any.
+func (j *Job) packing() *mesh.Packing {
+	k := j.engine.transport.Uplink.Plan.Packing(j.set)
+	if !j.planned || k == nil || !slices.ContainsFunc(k.Trees, func(t mesh.Tree) bool { return t.Weight > 0 }) {
+		return j.standInPacking()
+	}
+	return k
+}
+
+// mix returns the packing to deal slices by: the controller's own, for as long as it lives.
+func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
+	up := j.engine.transport.Uplink
+	if up.Plan.Live(j.now) && k != j.standIn {
+		return k
+	}
+	if j.now.Sub(j.improvised) >= improviseEvery {
+		j.ownMix, j.improvised = improvise(k, up.Table), j.now
+	}
+	return j.ownMix
+}
+
+// share returns this host's part of its site's work, in a step that it leads.
+func (s *Step) share(now time.Time) float64 {
+	j := s.job
+	if now.Sub(s.begun) > tableLag {
+		own := j.travelling(s.outstanding)
+		for _, w := range j.engine.transport.Uplink.Table[j.sites[0]].Work.Jobs {
+			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
+				return float64(own) / float64(w.Outstanding)
+			}
+		}
+	}
+	return 1 / float64(len(j.cfg.Hosts[0]))
+}
+
+// assign gives trees to as many slices as keep the links busy.
+func (s *Step) assign(now time.Time) {
+	if len(s.waiting) == 0 {
+		return
+	}
+	j := s.job
+	room := s.unassigned + 1
+	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
+	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
+		rate, latency := s.pace(now)
+		onLinks := s.share(now) * rate * (2*latency + lookahead).Seconds()
+		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
+		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
+			if room = free; room < window/assignBatches {
+				return
+			}
+		}
+	}
+	if room > mostAtOnce {
+		room = mostAtOnce
+		j.engine.transport.TickBy(now)
+	}
+	for len(s.waiting) > 0 && room > 0 {
+		o := s.waiting[0]
+		upTo := o.assigned
+		for ; upTo < len(o.slices) && room > 0; upTo++ {
+			room -= o.slices[upTo].size
+			s.unassigned -= o.slices[upTo].size
+		}
+		if o.assign(now, upTo); upTo == len(o.slices) {
+			s.waiting = s.waiting[1:]
+		}
+	}
+}
+
+// atTail reports whether a lost packet's round trip would now delay the step: what is
+// left is no more than the last window, and the time that it takes to cross its trees.
+func (s *Step) atTail() bool {
+	k := s.job.packing()
+	return k == nil || s.endsWithin(3*k.Latency+lookahead)
+}
+
+// endsWithin reports whether the links can bring this host's missing results in that time.
+func (s *Step) endsWithin(span time.Duration) bool {
+	j := s.job
+	k := j.packing()
+	return k == nil || float64(j.travelling(s.missing)) <= k.Rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+}
+
+// assign chooses the trees of the slices before upTo, and tells every member.
+func (o *Op) assign(now time.Time, upTo int) {
+	s, j := o.step, o.step.job
+	choose, how := o.schedule()
+	for o.assigned < upTo {
+		first, chosen := o.assigned, []*trees(nil)
+		m := o.message(kindAssign, first)
+		m.body = []byte{byte(how.reduce), byte(how.spread)}
+		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
+			t := choose(o.slices[o.assigned].owner)
+			chosen, m.body = append(chosen, t), t.append(m.body)
+		}
+		for rank := 1; rank < len(j.sites); rank++ {
+			// It is small, and until it comes the member sends nothing on any link.
+			s.send(now, rank, m, transport.Message{Class: wire.Control, Twice: true})
+		}
+		for i, t := range chosen {
+			o.setTrees(now, first+i, t, how)
+		}
+	}
+}
+
+// schedule decides what kind of trees an operation's next slices get.
+func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
+	s, j := o.step, o.step.job
+	n, k, cfg := len(j.sites), j.packing(), j.cfg
+	little := littleBytes
+	how = modes{transport.Direct, transport.Direct}
+	if k != nil {
+		little = max(little, int(k.Rate*littleTime.Seconds())/len(cfg.Hosts[0]))
+		how = modes{transport.Planned, transport.Planned}
+	}
+	rooted := func(owner, otherwise int) int {
+		if owner == anyRoot {
+			return otherwise
+		}
+		return owner
+	}
+	inTurn := func() int { j.turn++; return j.turn % n }
+	ring := func(owner int) *trees { return chain(rooted(owner, inTurn()), s.ringOrder(k)) }
+	stars := func(owner int) *trees { return star(rooted(owner, inTurn()), n) }
+	switch {
+	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0:
+		centre := j.centre()
+		return func(owner int) *trees { return star(rooted(owner, centre), n) }, how
+	case o.spec.Kind == AllReduce && k != nil && cfg.Schedule != Ring:
+		// A star adds the same terms in the same order wherever its root is.
+		j.chooser.use(j.mix(k), j.sites, cfg.Reproducible)
+		if how.spread = transport.Edge; !cfg.Reproducible {
+			how.reduce = transport.Edge
+		}
+		slow := o.slowMember()
+		return func(int) *trees { return j.chooser.next().sparing(slow) }, how
+	case cfg.Reproducible && o.spec.reduces():
+		return stars, how
+	case o.spec.Kind == AllReduce, o.spec.Kind == Broadcast, cfg.Schedule == Ring:
+		return ring, how
+	}
+	return stars, how // as few bytes as the ring, in fewer hops
+}
+
+func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
+	j := o.step.job
+	r := wire.NewReader(m.body)
+	how := modes{transport.Mode(r.U8()), transport.Mode(r.U8())}
+	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes {
+		return transport.Invalid
+	}
+	for i := int(m.slice); r.Len() > 0; i++ {
+		t := readTrees(&r, len(j.sites))
+		if t == nil || i >= len(o.slices) || o.slices[i].owner != anyRoot && o.slices[i].owner != t.root {
+			return transport.Invalid
+		}
+		if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
+			t = star(t.root, len(j.sites))
+		}
+		if o.slices[i].trees == nil {
+			o.setTrees(now, i, t, how)
+		}
+	}
+	return transport.Used
+}

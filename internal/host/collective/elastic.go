@@ -1,0 +1,201 @@
+package collective
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Elastic is what a job has if its members can change. The job's sites, ranks and
+// trees are always those of the present members; this keeps them so.
+type Elastic struct {
+	job    *Job
+	ledger *commit.Elastic
+	seen   membership
+	usable bool // this host is a member, and its cluster file names all the others
+
+	// current says that the caller's state is the job's after applied commits.
+	current bool
+	applied uint64
+	archive archive
+	catchUp *catchUp // until this host, a member again, has replayed all that it missed
+	// leastState is the fewest commits that a state must include to be worth fetching.
+	leastState uint64
+}
+
+// membership is what an Elastic has last acted on.
+type membership struct {
+	view, next uint64
+	member     bool
+	known      bool
+	exclusions int
+}
+
+func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
+	ledger := commit.NewElastic(commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
+		Replaces: j.cfg.Replaces, Weight: j.listedWeight()}, now)
+	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
+}
+
+func (j *Job) listedWeight() int {
+	if j.cfg.Weights == nil {
+		return 1
+	}
+	return j.cfg.Weights[j.rank]
+}
+
+// Elastic returns nil unless the job has a MinSites.
+func (j *Job) Elastic() *Elastic { return j.elastic }
+
+// Founding tells this job from an earlier one of the same name.
+func (e *Elastic) Founding() uint64 { return e.ledger.Founding() }
+
+// Behind reports whether the caller must catch up before it begins a step.
+func (e *Elastic) Behind() bool { return !e.current }
+
+// Applied returns how many commits the caller's state is to include.
+func (e *Elastic) Applied() uint64 { return e.applied }
+
+// Members returns the sites that the next step would run among.
+func (e *Elastic) Members() mesh.SiteSet {
+	var set mesh.SiteSet
+	for _, seat := range e.ledger.Seats() {
+		set = set.With(seat.Site())
+	}
+	return set
+}
+
+func (e *Elastic) membership() membership {
+	view, member := e.ledger.View()
+	return membership{view, e.ledger.Next(), member, e.ledger.Knows(), e.ledger.Exclusions()}
+}
+
+// follow acts on whatever the ledger has decided. That may lead it to decide more.
+func (e *Elastic) follow(now time.Time) {
+	j := e.job
+	for e.seen != e.membership() {
+		was, is := e.seen, e.membership()
+		e.seen = is
+		j.endDecidedStep()
+		if is.exclusions != was.exclusions {
+			e.fallBehind(now)
+		}
+		if is.known && !was.known {
+			j.joined, e.current = true, is.member // a founder
+		}
+		if is.member && (!was.member || is.exclusions != was.exclusions) {
+			j.next = e.ledger.FirstStep()
+			if !e.current { // it was admitted on old news
+				e.ledger.Resign(now)
+			}
+		}
+		if is.view != was.view || is.member != was.member {
+			e.reseat(now)
+		}
+		e.archive.follow(e)
+		if e.catchUp != nil {
+			e.catchUp.advance(now)
+		}
+	}
+}
+
+// Withdraw gives up the site's seat, because the caller has lost its state.
+func (e *Elastic) Withdraw(now time.Time) {
+	e.job.now = now
+	e.fallBehind(now)
+	e.job.settle(now)
+}
+
+// fallBehind gives up the caller's state, and any step that it has open.
+func (e *Elastic) fallBehind(now time.Time) {
+	e.current, e.catchUp = false, nil
+	e.archive.clear(e)
+	e.ledger.Resign(now)
+	if s := e.job.step; s != nil {
+		s.excluded = true
+		s.end(commit.Outcome{})
+	}
+	e.job.Notify()
+}
+
+// reseat makes the job that of the present members, and runs an open step again among them.
+func (e *Elastic) reseat(now time.Time) {
+	j := e.job
+	s := j.step
+	if s == nil || s.replay != nil {
+		e.takeSeats(now)
+		return
+	}
+	if s.keepsExcludedInput() {
+		e.takeSeats(now)
+		s.view, s.members, s.voted = e.seen.view, j.set, false
+		s.advance(now)
+		return
+	}
+	again := s.suspend()
+	e.takeSeats(now)
+	if !e.seen.member {
+		return // the job has failed
+	}
+	s.resume(now, e.seen.view, again)
+}
+
+func (e *Elastic) takeSeats(now time.Time) {
+	j, seats := e.job, e.ledger.Seats()
+	e.usable = e.seen.member && !slices.ContainsFunc(seats, func(s commit.Seat) bool { return !j.engine.knows(s.Hosts...) })
+	if !e.usable {
+		return
+	}
+	var hosts [][]mesh.Host
+	var weights []int
+	for _, seat := range seats {
+		hosts, weights = append(hosts, seat.Hosts), append(weights, seat.Weight)
+	}
+	j.setMembers(hosts, weights)
+	for _, group := range j.groups {
+		j.Prepare(now, group)
+	}
+}
+
+func (e *Elastic) tick(now time.Time) {
+	if e.seen.member && !e.usable {
+		e.takeSeats(now) // the cluster file may have come
+		if e.usable {
+			e.job.Notify()
+		}
+	}
+	if e.catchUp != nil {
+		e.catchUp.advance(now)
+	}
+}
+
+// begin is Job.Begin for a host that is not level with the members. It reports
+// whether it is so, and then returns the next step to replay, if that has come.
+func (e *Elastic) begin(now time.Time) (s *Step, lagging bool) {
+	if !e.current {
+		return nil, true
+	}
+	if !e.seen.member {
+		e.ledger.Ready(now, e.applied)
+		e.job.settle(now)
+	}
+	e.skipCatchingUp()
+	if e.applied < e.ledger.Commits() && e.catchUp != nil {
+		return e.catchUp.nextStep(now), true
+	}
+	if !e.current || !e.usable {
+		return nil, true
+	}
+	e.catchUp = nil
+	return nil, false
+}
+
+// committed counts a step, whose results the caller is about to apply.
+func (e *Elastic) committed(s *Step) {
+	e.applied++
+	if s.replay == nil {
+		e.archive.add(e, s)
+	}
+}

@@ -1,0 +1,173 @@
+// Package collective runs all-reduce and its relatives among one host of each
+// site, in steps that commit or abort everywhere.
+//
+// An operation is cut into slices (spec.go). Each slice is summed up a tree to
+// its root, and the root's bits are spread down another (slice.go). A ring is
+// the case where both trees are chains. A group's first member, its leader,
+// gives each slice its trees, a little ahead of need (assign.go, trees.go), so
+// members agree whatever plans they have seen.
+//
+// Package codec does the adding, encoding and checking of a slice's bytes. Here it is
+// only decided how (coding.go, strain.go, feedback.go), and results are hashed once
+// more before the vote (review.go). All such work is left to tasks, which may run in
+// parallel (task.go).
+//
+// A contribution is named by view, step, group, operation, slice and sender,
+// and has one slot (outgoing.go sends it, and inbound.go finds its operation).
+// A slice is summed once, when its slots are full; so a duplicate has nowhere to
+// go. When a host holds all its results it votes, and package commit decides the
+// step (job.go, step.go).
+//
+// An elastic job's members change (elastic.go), and its open step is then run again
+// (rerun.go). A site that comes back fetches what the members keep for it (archive.go,
+// catchup.go, download.go), and replays the steps that it missed (replay.go).
+//
+// It is a state machine, and not safe for concurrent use.
+package collective
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// ErrJoined is returned for a job that this endpoint is already in.
+var ErrJoined = errors.New("this host has already joined a job of that name")
+
+// maxEarly bounds the memory held for operations that this host has not begun.
+const maxEarly = 96 << 20
+
+// Engine is all the jobs of one endpoint.
+type Engine struct {
+	// Clock, if set, times the work on slices, so that a host that is short of CPU can send them raw.
+	// Tasks call it, so with workers it must be safe for concurrent use.
+	Clock func() time.Time
+	// Processors returns how many tasks can run at once.
+	Processors func() int
+
+	transport  *transport.Transport
+	names      mesh.Numbering // for errors
+	rand       *rand.Rand
+	jobs       []*Job
+	joins      uint64
+	early      int
+	earlyLimit int
+	tasks      tasks
+	worker     *codec.Worker // for RunTasks
+	strain     strain
+}
+
+// New returns an engine, and makes it t's handler for collectives and commits.
+func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, Processors: func() int { return 1 }}
+	copy(e.names[:], siteNames)
+	t.Handle(transport.TypeCollective, e)
+	t.Handle(transport.TypeCommit, commits{e})
+	t.Handle(transport.TypeTransfer, transfers{e})
+	return e
+}
+
+// Learn takes the names of sites that have been added.
+func (e *Engine) Learn(names mesh.Numbering) { e.names.Learn(names) }
+
+func (e *Engine) job(id uint64) *Job {
+	if i := slices.IndexFunc(e.jobs, func(j *Job) bool { return j.id == id }); i >= 0 {
+		return e.jobs[i]
+	}
+	return nil
+}
+
+// knows reports whether the cluster file names these hosts.
+func (e *Engine) knows(hosts ...mesh.Host) bool {
+	counts := e.transport.Hosts()
+	return !slices.ContainsFunc(hosts, func(h mesh.Host) bool { return int(h.Site) >= len(counts) || int(h.ID) >= counts[h.Site] })
+}
+
+// Jobs returns the open jobs. The caller must not modify the list.
+func (e *Engine) Jobs() []*Job { return e.jobs }
+
+// Deliver implements transport.Handler.
+func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) transport.Verdict {
+	m, err := decodeMessage(payload)
+	if err != nil {
+		return transport.Invalid
+	}
+	j := e.job(m.job)
+	if j == nil {
+		return transport.Repeated // no step can open without this host, so the job has been closed
+	}
+	m.frame = f
+	defer j.settle(now)
+	return j.deliver(now, from, m)
+}
+
+// PeerRestarted implements transport.Handler.
+func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
+	for _, j := range e.jobs {
+		if j.elastic != nil {
+			j.elastic.archive.forget(j.elastic, h)
+		}
+		if j.elastic != nil || j.has(h) {
+			j.stopServing(func(s *serving) bool { return s.to == h })
+			j.ledger.PeerRestarted(now, h)
+			j.settle(now)
+		}
+	}
+}
+
+// commits passes the commit protocol's messages to their job.
+type commits struct{ *Engine }
+
+func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.Frame) transport.Verdict {
+	r := wire.NewReader(payload)
+	j := c.job(r.U64())
+	if j == nil {
+		return transport.Used
+	}
+	j.now = now
+	defer j.settle(now)
+	if j.ledger.Receive(now, from, r.Rest()) != nil {
+		return transport.Invalid
+	}
+	return transport.Used
+}
+
+func (commits) PeerRestarted(time.Time, mesh.Host) {}
+
+// Tick does all that is due. Jobs ask the transport for the ticks that they need.
+func (e *Engine) Tick(now time.Time) {
+	for _, j := range e.jobs {
+		j.tick(now)
+	}
+}
+
+// Busy reports whether any step has operations under way.
+func (e *Engine) Busy() bool {
+	return slices.ContainsFunc(e.jobs, func(j *Job) bool { return j.step != nil && j.step.busy() })
+}
+
+// AddWork adds what the jobs have yet to send.
+func (e *Engine) AddWork(w *mesh.Work) {
+	for _, j := range e.jobs {
+		work := mesh.JobWork{Sites: j.set}
+		if s := j.step; s != nil && !s.detached {
+			w.Add(s.unsent)
+			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
+		}
+		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {
+			w.AddJob(work)
+		}
+	}
+}
+
+// LimitMemory sets the most that Held may reach.
+func (e *Engine) LimitMemory(bytes int) { e.earlyLimit = bytes }
+
+// Held returns the memory held for operations that this host has not begun.
+func (e *Engine) Held() int { return e.early }

@@ -1,0 +1,365 @@
+package collective
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Schedule says how a job's slices get their trees.
+type Schedule uint8
+
+// Auto uses stars for little work and the controller's trees for more.
+const (
+	Auto Schedule = iota
+	Ring
+	Trees
+)
+
+// JobConfig must be the same at every host of a job.
+type JobConfig struct {
+	Name          string
+	Hosts         [][]mesh.Host             // by site, ascending; this host among them
+	Weights       []int                     // of each site in an average, from 1 to MaxWeight; nil for equal ones
+	Members       map[mesh.Site][]mesh.Host // by site, the host of each group, counting round; Hosts where it has none
+	Schedule      Schedule
+	Reproducible  bool
+	Codec         codec.Codec
+	ErrorFeedback bool
+	Patience      time.Duration
+	SliceSize     int         // a multiple of 64, at most DefaultSliceSize; 0 for that
+	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
+	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for
+}
+
+// Job is one host's part in a job.
+type Job struct {
+	// Notify is called when the job's hosts have gathered, a step is decided, a
+	// fetch ends or the job has failed. It must not call back.
+	Notify func()
+
+	engine  *Engine
+	cfg     JobConfig
+	id      uint64
+	sites   []mesh.Site // by rank
+	set     mesh.SiteSet
+	rank    int
+	weights weights
+	ledger  protocol
+	elastic *Elastic    // nil unless the members can change
+	local   []mesh.Host // this site's, as listed
+	groups  []uint32    // that have been prepared
+	now     time.Time   // for the ledger's sends
+
+	joined  bool
+	next    uint64 // the step that Begin hands out
+	step    *Step  // begun and not decided
+	last    *Step  // the last that committed
+	early   map[opName][]message
+	watched []mesh.Host
+	planned bool // a controller has been alive since the job began
+	created time.Time
+	stall   stallWatch
+
+	// Without a controller.
+	ownMix     *mesh.Packing // see improvise
+	improvised time.Time
+	ringPace   ringPace
+	standIn    *mesh.Packing // see standInPacking
+	guessed    time.Time
+
+	chooser  chooser
+	diverted diversions
+	turn     int // the root of the next slice of a ring
+	seen     progress
+	stale    map[[3]uint32]message // only for plant.StaleChunk
+
+	shrinkage      shrinkage
+	rawUntil       time.Time // see strain.go
+	strainReported time.Time
+	residuals      map[residualName]*residual
+
+	fetches []*Fetch
+	serving []*serving
+}
+
+// protocol is this host in the commit protocol: a commit.Member or a commit.Elastic.
+type protocol interface {
+	Ledger
+	View() (id uint64, ok bool)
+	Next() uint64
+	Skip(step uint64) uint64
+	Outcome(step uint64) (o commit.Outcome, decided bool)
+
+	Open(now time.Time, step uint64)
+	Vote(now time.Time, step uint64, digest commit.Digest)
+	Abort(now time.Time, step uint64, f commit.Fault)
+	Expire(now time.Time, step uint64)
+	Leave(now time.Time)
+
+	Receive(now time.Time, from mesh.Host, msg []byte) error
+	PeerRestarted(now time.Time, h mesh.Host)
+	Tick(now time.Time)
+	Deadline() time.Time
+}
+
+// progress is what Notify reports changes in.
+type progress struct {
+	view, next uint64
+	ok, failed bool
+	settled    bool
+}
+
+// Join enters a job. It is usable once Joined.
+func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
+	if cfg.SliceSize == 0 {
+		cfg.SliceSize = DefaultSliceSize
+	}
+	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, created: now, early: make(map[opName][]message)}
+	if e.job(j.id) != nil {
+		return nil, ErrJoined
+	}
+	self := e.transport.Self()
+	j.setMembers(cfg.Hosts, cfg.Weights)
+	j.local = j.dealtTo(j.rank)
+	j.residuals = make(map[residualName]*residual)
+	e.joins++
+	prefix := binary.BigEndian.AppendUint64(nil, j.id)
+	ledger := commit.Config{
+		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
+		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
+		Send: func(to mesh.Host, msg []byte) {
+			if e.knows(to) {
+				e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg)
+			}
+		},
+	}
+	if cfg.MinSites > 0 {
+		j.becomeElastic(now, ledger)
+	} else {
+		j.ledger = commit.New(ledger, now)
+	}
+	e.jobs = append(e.jobs, j)
+	e.transport.Uplink.ReportSoon() // so that the controller plans for these sites before the first step
+	e.transport.TickBy(now)
+	// Meet the likely peers now, so that the first step does not wait for it.
+	j.Prepare(now, uint32(slices.Index(cfg.Hosts[j.rank], self)))
+	j.settle(now)
+	return j, nil
+}
+
+// settings returns a hash of what all the job's hosts must have been given alike.
+func (j *Job) settings() uint64 {
+	cfg := j.cfg
+	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)
+	if cfg.MinSites == 0 {
+		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
+	}
+	return xxh3.HashString(alike)
+}
+
+// setMembers ranks the sites that take part, this one among them.
+func (j *Job) setMembers(hosts [][]mesh.Host, weights []int) {
+	j.cfg.Hosts, j.sites = hosts, nil
+	for _, site := range hosts {
+		j.sites = append(j.sites, site[0].Site)
+	}
+	j.set, j.rank = mesh.SetOf(j.sites...), slices.Index(j.sites, j.engine.transport.Self().Site)
+	j.weights = newWeights(weights, len(j.sites))
+	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
+	clear(j.residuals)
+	j.chooser, j.ownMix, j.standIn, j.improvised = chooser{}, nil, nil, time.Time{}
+}
+
+// takesPart reports whether this host is one of the job's members.
+func (j *Job) takesPart() bool { return j.elastic == nil || j.elastic.usable }
+
+// LocalMember returns the host of this site in a group.
+func (j *Job) LocalMember(group uint32) mesh.Host { return j.local[int(group)%len(j.local)] }
+
+// Member returns the host of a rank in a group.
+func (j *Job) Member(group uint32, rank int) mesh.Host {
+	hosts := j.dealtTo(rank)
+	return hosts[int(group)%len(hosts)]
+}
+
+// dealtTo returns the hosts that a site's groups go to in turn.
+func (j *Job) dealtTo(rank int) []mesh.Host {
+	if hosts := j.cfg.Members[j.sites[rank]]; len(hosts) > 0 {
+		return hosts
+	}
+	return j.cfg.Hosts[rank]
+}
+
+// Prepare opens sessions with a group's members.
+func (j *Job) Prepare(now time.Time, group uint32) {
+	if !slices.Contains(j.groups, group) {
+		j.groups = append(j.groups, group)
+	}
+	for rank := range j.sites {
+		if h := j.Member(group, rank); rank != j.rank && !slices.Contains(j.watched, h) {
+			j.watched = append(j.watched, h)
+			j.engine.transport.Watch(now, h)
+		}
+	}
+}
+
+func (j *Job) has(h mesh.Host) bool {
+	rank := slices.Index(j.sites, h.Site)
+	return rank >= 0 && slices.Contains(j.cfg.Hosts[rank], h)
+}
+
+// Sites returns the job's sites, by rank.
+func (j *Job) Sites() []mesh.Site { return j.sites }
+
+// Rank returns this site's rank.
+func (j *Job) Rank() int { return j.rank }
+
+// Joined reports whether every host has been present, and this one has caught up.
+func (j *Job) Joined() bool { return j.joined }
+
+// Ledger is the job's past, and whom it is waiting for.
+type Ledger interface {
+	Commits() uint64
+	LastCommit() (step uint64, ok bool)
+	Suspect(now time.Time) commit.Fault
+	Settled() bool
+	Err() error
+}
+
+// Ledger returns the job's ledger.
+func (j *Job) Ledger() Ledger { return j.ledger }
+
+// Begin returns the next step, which may already have aborted; or nil while the
+// last is undecided or a host is missing.
+func (j *Job) Begin(now time.Time) *Step {
+	if s := j.step; s != nil && s.replay != nil && s.request.Cause != 0 {
+		s.Seal(now) // no other site will end it
+	}
+	if j.elastic != nil && j.step == nil {
+		j.now = now
+		replayed, lagging := j.elastic.begin(now)
+		if lagging {
+			return replayed
+		}
+	}
+	view, ok := j.ledger.View()
+	j.next = j.ledger.Skip(j.next)
+	j.stall.blocked = !j.joined || j.step != nil || (j.next == j.ledger.Next() && !ok)
+	if j.stall.blocked {
+		return nil
+	}
+	s := newStep(j, view, j.next, now)
+	j.step, j.now = s, now
+	j.next++
+	if j.elastic == nil { // an elastic step opens with its first operation, so that until then a site joins at no cost
+		j.ledger.Open(now, s.number)
+	}
+	j.settle(now)
+	return s
+}
+
+// Leave begins to close the job: an open step aborts, and no new one forms.
+// Close should follow when the ledger is Settled, or has had its chance.
+func (j *Job) Leave(now time.Time) {
+	j.now = now
+	switch {
+	case j.step == nil:
+	case j.elastic == nil:
+		j.step.Abort(now, "the job was closed")
+	default:
+		j.step.Detach() // the others finish it without this site
+	}
+	j.ledger.Leave(now)
+	j.settle(now)
+}
+
+// Close forgets the job, and every buffer that it borrowed.
+func (j *Job) Close() {
+	e := j.engine
+	if j.step != nil {
+		j.step.Detach()
+	}
+	j.last = nil
+	clear(j.residuals)
+	if j.elastic != nil {
+		j.elastic.archive.clear(j.elastic)
+		j.elastic.catchUp = nil
+	}
+	j.dropEarly(func(opName) bool { return true })
+	j.stopServing(func(*serving) bool { return true })
+	for len(j.fetches) > 0 {
+		j.fetches[0].Cancel()
+	}
+	for _, h := range j.watched {
+		e.transport.Unwatch(h)
+	}
+	j.watched = nil
+	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
+}
+
+func (j *Job) tick(now time.Time) {
+	j.now = now
+	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
+	if !now.Before(j.ledger.Deadline()) {
+		j.ledger.Tick(now)
+	}
+	for _, f := range slices.Clone(j.fetches) {
+		f.tick(now)
+	}
+	if j.elastic != nil {
+		j.elastic.follow(now)
+		j.elastic.tick(now)
+	}
+	j.settle(now)
+	j.watchForStall(now)
+}
+
+// settle acts on whatever the last input has changed.
+func (j *Job) settle(now time.Time) {
+	j.now = now
+	j.followMembers(now) // first, or the step could vote among new members on what the old ones summed
+	if j.step != nil {
+		j.step.advance(now)
+	}
+	j.endDecidedStep()
+	j.followMembers(now)
+	j.engine.transport.TickBy(j.ledger.Deadline())
+	view, ok := j.ledger.View()
+	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.ledger.Settled()}
+	if latest == j.seen {
+		return
+	}
+	if j.seen = latest; ok && !j.joined {
+		j.joined, j.next = true, latest.next
+	}
+	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
+	j.Notify()
+}
+
+func (j *Job) followMembers(now time.Time) {
+	if j.elastic != nil {
+		j.elastic.follow(now)
+	}
+}
+
+// endDecidedStep ends the open step if the ledger has its outcome, and stops it if that never will.
+func (j *Job) endDecidedStep() {
+	s := j.step
+	if s == nil || s.replay != nil {
+		return
+	}
+	if outcome, decided := j.ledger.Outcome(s.number); decided {
+		s.end(outcome)
+	} else if j.ledger.Err() != nil {
+		s.Detach()
+	}
+}

@@ -1,0 +1,70 @@
+package collective
+
+import (
+	"encoding/binary"
+
+	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	kindBegun   = iota + 1 // member to leader: I have this operation
+	kindAssign             // leader to member: two transport modes, then the trees of the slices from this one on
+	kindPartial            // up a tree: the sum of the ranks named
+	kindResult             // down a tree
+	kindFetch              // a restarted host asks for a committed result
+	kindFetched            // one chunk of it: its offset, then its bytes
+	kindMissing            // the peer does not have it
+
+	headSize = wire.MessageOverhead + 58
+	maxSize  = 1 << 46
+)
+
+// opName names an operation within a job.
+type opName struct {
+	view, step   uint64
+	group, index uint32
+}
+
+// message is the one layout that all kinds share. Each carries the whole spec,
+// so that a disagreement is found by whichever arrives first.
+type message struct {
+	kind uint8
+	job  uint64
+	opName
+	spec     Spec
+	slice    uint32
+	trees    uint32       // a hash of the slice's trees, as the sender has them
+	ranks    mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
+	strained bool         // the sender is, or has heard as a leader that a member is: see strain.go
+	body     []byte       // of a partial sum or a result: a chunk of package codec
+
+	from  int         // rank; not on the wire
+	frame *wire.Frame // that holds body
+}
+
+func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
+	be := binary.BigEndian
+	b, draft := p.Begin(b)
+	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
+	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
+	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
+	return draft.End(wire.AppendBool(b, m.strained))
+}
+
+func (s Spec) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(wire.AppendBool(append(b, byte(s.Kind), byte(s.Type)), s.Average), s.Root), uint64(s.Size))
+}
+
+func decodeMessage(payload []byte) (message, error) {
+	r := wire.NewReader(payload)
+	outside := r.Enter()
+	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
+		spec:  Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
+		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), strained: r.Bool()}
+	r.Leave(outside)
+	m.body = r.Rest()
+	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	return m, r.Err()
+}

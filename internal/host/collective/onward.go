@@ -1,0 +1,124 @@
+package collective
+
+import (
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A slice gets its trees most of a second before its result is spread, and by then a link
+// may have shrunk. A sum must keep to its tree, because its parent waits for it. But a result
+// is the same bits from anyone, and costs one chunk for each member whichever way it goes.
+// So a result names the members that its receiver is to pass it on to, and each holder
+// divides those among its next hops afresh. Every member is named to just one holder.
+
+// These are in seconds.
+const (
+	// An edge replaces the planned one only if it saves a toll. The plan knows what a link is worth to
+	// the whole step, so the toll is high until this host's own queue for a planned hop passes longWait.
+	usualToll, pressedToll = 0.6, 0.05
+	longWait               = 0.15
+	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
+	unknownWait = 1.0
+	// divertedMemory is about how long the table takes to show what has been diverted.
+	divertedMemory = 0.2
+)
+
+// alike is how many sites are taken to divert just as this one does. They all
+// read the same table, and would otherwise all fall on its emptiest link.
+const alike = 3
+
+// diversions is the work that results have lately added to edges which were not planned for them.
+type diversions struct {
+	seconds []float64 // by edge
+	at      time.Time
+}
+
+func (d *diversions) fade(now time.Time, ranks int) {
+	const every = 5 * time.Millisecond
+	if len(d.seconds) != ranks*ranks {
+		d.seconds = make([]float64, ranks*ranks)
+	}
+	if now.Sub(d.at) < every {
+		return
+	}
+	left := math.Exp(-now.Sub(d.at).Seconds() / divertedMemory)
+	for edge := range d.seconds {
+		d.seconds[edge] *= left
+	}
+	d.at = now
+}
+
+// divide returns, for each next hop of a result that this member holds, the members that get it that way.
+// It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
+func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
+	j, n := o.step.job, len(o.step.job.sites)
+	j.diverted.fade(now, n)
+	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
+	toll, slow := j.toll(sl, others), o.slowMember()
+	var arrival [mesh.MaxSites]float64
+	var parent, hop [mesh.MaxSites]int
+	for rank := range n {
+		arrival[rank], parent[rank] = math.Inf(1), j.rank
+	}
+	arrival[j.rank] = 0
+	for newest := j.rank; others != 0; {
+		soonest := -1
+		for rank := range n {
+			if !others.Has(mesh.Site(rank)) {
+				continue
+			}
+			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.spreadsTo(newest, rank)
+			if !planned {
+				at += toll + j.diverted.seconds[newest*n+rank]
+			}
+			if at < arrival[rank] && (planned || newest != slow) {
+				arrival[rank], parent[rank] = at, newest
+			}
+			if soonest < 0 || arrival[rank] < arrival[soonest] {
+				soonest = rank
+			}
+		}
+		newest, others = soonest, others&^mesh.SetOf(mesh.Site(soonest))
+		hop[newest] = newest
+		if parent[newest] != j.rank {
+			hop[newest] = hop[parent[newest]]
+		}
+		onward[hop[newest]] = onward[hop[newest]].With(mesh.Site(newest))
+		j.noteEdge(sl, parent[newest], newest)
+	}
+	return onward
+}
+
+// toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
+func (j *Job) toll(sl *slice, others mesh.SiteSet) float64 {
+	if sl.modes.spread != transport.Edge {
+		return math.Inf(1)
+	}
+	for rank, site := range j.sites {
+		if others.Has(mesh.Site(rank)) && sl.trees.spreadsTo(j.rank, rank) && j.engine.transport.Wait(site).Seconds() > longWait {
+			return pressedToll
+		}
+	}
+	return usualToll
+}
+
+// crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
+func (j *Job) crossing(ready float64, from, to int) float64 {
+	table, a, b := j.engine.transport.Uplink.Table, j.sites[from], j.sites[to]
+	l := &table[a].Links[b]
+	if !table.Up(a, b) || l.Capacity == 0 {
+		return ready + unknownWait
+	}
+	return max(ready, float64(table[a].Work.To[b].Total())/l.Capacity) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
+}
+
+// noteEdge counts a result that is to cross an edge, if it was not planned to.
+func (j *Job) noteEdge(sl *slice, from, to int) {
+	if !sl.trees.spreadsTo(from, to) {
+		l := j.engine.transport.Uplink.Table[j.sites[from]].Links[j.sites[to]]
+		j.diverted.seconds[from*len(j.sites)+to] += alike * float64(sl.expected*len(j.cfg.Hosts[j.rank])) / capacityOf(l)
+	}
+}

@@ -1,0 +1,130 @@
+package collective
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Op is one operation at one member.
+type Op struct {
+	step     *Step
+	name     opName
+	asked    Spec // as submitted
+	spec     Spec // as the members run it
+	dst, src []byte
+	done     func()
+	slices   []slice
+	missing  int       // slices whose result this member needs and lacks
+	assigned int       // at the leader: the slices before this have their trees
+	pieces   []piece   // by slice; kept to serve a fetch
+	residual *residual // nil without error feedback
+	digest   commit.Digest
+	complete bool
+	observed bool // see Observe
+
+	// At the leader.
+	begun mesh.SiteSet // the ranks known to have it
+	ready time.Time    // since when all of them are
+}
+
+// Complete reports whether dst holds the whole result, provisional until the step commits.
+func (o *Op) Complete() bool { return o.complete }
+
+func (o *Op) start(now time.Time) {
+	s, j := o.step, o.step.job
+	o.slices = o.spec.cut(len(j.sites), j.cfg.SliceSize)
+	for i := range o.slices {
+		if sl := &o.slices[i]; o.spec.spreads() || sl.owner == j.rank {
+			o.missing++
+			s.missing += sl.size
+		}
+	}
+	o.pieces, o.residual = make([]piece, len(o.slices)), o.takeResidual()
+	s.pending++
+	if j.rank == 0 {
+		s.lead(now, o)
+	} else {
+		s.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
+	}
+}
+
+func (o *Op) message(kind uint8, slice int) message {
+	return message{kind: kind, opName: o.name, spec: o.spec, slice: uint32(slice)}
+}
+
+func (o *Op) deliver(now time.Time, m message) transport.Verdict {
+	if m.spec != o.spec {
+		o.step.disagree(now, m, o.spec.String())
+		return transport.Used
+	}
+	if int(m.slice) >= len(o.slices) {
+		return transport.Invalid
+	}
+	switch m.kind {
+	case kindBegun:
+		o.begunBy(now, m.from)
+		return transport.Used
+	case kindAssign:
+		return o.takeAssignment(now, m)
+	}
+	return o.takeChunk(now, m)
+}
+
+// broken aborts the step because members have not done the same thing with a
+// slice. That takes a bug; a visible failure is better than a wrong sum.
+func (o *Op) broken(now time.Time, rank, slice int, what string) {
+	o.step.fault(now, rank, commit.Diverged,
+		fmt.Sprintf("slice %d of operation %d of group %d: %s", slice, o.name.index, o.name.group, what))
+}
+
+func addHash(d *commit.Digest, h xxh3.Uint128) { d[0], d[1] = d[0]+h.Lo, d[1]+h.Hi }
+
+// recordResult notes that a slice's result is in dst.
+func (o *Op) recordResult(i int, hash xxh3.Uint128) {
+	s := o.step
+	o.reportStrain(s.job.now)
+	offset, result := o.result(i)
+	o.pieces[i] = piece{offset, len(result), hash}
+	s.unreviewed = append(s.unreviewed, finished{o, i})
+	if o.spec.spreads() { // otherwise each member's result is its own
+		addHash(&o.digest, hash)
+	}
+	s.missing -= len(result)
+	if s.job.rank == 0 && o.spec.Kind == AllReduce {
+		s.outstanding -= len(result)
+	}
+	if o.missing--; o.missing > 0 {
+		return
+	}
+	be := binary.BigEndian
+	summary := o.spec.append(be.AppendUint32(be.AppendUint32(nil, o.name.group), o.name.index))
+	addHash(&s.digest, xxh3.Hash128(be.AppendUint64(be.AppendUint64(summary, o.digest[0]), o.digest[1])))
+	o.complete = true
+	s.pending--
+	if o.announces() {
+		o.end()
+	}
+}
+
+func (o *Op) end() {
+	if o.done != nil {
+		o.done()
+		o.done = nil
+	}
+}
+
+func (o *Op) detach() {
+	for i := range o.slices {
+		o.slices[i].release()
+	}
+	o.slices, o.src = nil, nil
+	o.end()
+}

@@ -1,0 +1,108 @@
+package collective
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// parcel is an encoded chunk, and the frame that its payload may lie in.
+type parcel struct {
+	codec.Chunk
+	frame *wire.Frame
+	held  *held // has the frame instead, once the chunk has been sent
+}
+
+func (p *parcel) size() int { return len(p.Head()) + len(p.Payload) }
+
+// held is a frame that several messages borrow their bodies from.
+type held struct {
+	frame     *wire.Frame
+	borrowers int
+}
+
+// outgoing is a message of a step, until it is acknowledged.
+type outgoing struct {
+	transport.Message
+	step       *Step
+	held       *held // may be nil
+	head       [headSize + codec.MaxHead]byte
+	size       int // of its chunk
+	prev, next *outgoing
+}
+
+// send sends m to a rank of its group.
+func (s *Step) send(now time.Time, rank int, m message, how transport.Message) {
+	s.sendWith(now, rank, m, nil, how)
+}
+
+// sendWith is send for a body that comes in two parts: prefix, which is copied, and m's.
+func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how transport.Message) *outgoing {
+	out := &outgoing{Message: how, step: s, next: s.unacked}
+	if s.unacked != nil {
+		s.unacked.prev = out
+	}
+	s.unacked, m.job, m.strained = out, s.job.id, s.job.saysStrained(now)
+	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
+	out.Lasting = true // its view says which process it is for
+	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
+	out.Head, out.Body, out.size = append(head, prefix...), m.body, len(prefix)+len(m.body)
+	s.job.engine.transport.Send(now, &out.Message)
+	return out
+}
+
+// sendChunk sends a chunk to a rank, and takes its frame if the payload lies there.
+// The caller takes off the backlog what was expected in its place.
+func (s *Step) sendChunk(now time.Time, rank int, m message, p *parcel, how transport.Message) {
+	if !p.Borrowed && p.held == nil {
+		p.held, p.frame = &held{frame: p.frame}, nil
+	}
+	if how.Class != wire.Control {
+		*s.backlog(s.job.sites[rank], how.Mode) += uint64(p.size())
+	}
+	m.body = p.Payload
+	s.sendWith(now, rank, m, p.Head(), how).held = p.held
+	if p.held != nil {
+		p.held.borrowers++
+	}
+}
+
+// backlog returns the count of unsent bytes for a site and a mode.
+func (s *Step) backlog(site mesh.Site, mode transport.Mode) *uint64 {
+	if mode == transport.Planned && s.job.engine.transport.Multipath() {
+		return &s.unsent.To[site].Routed
+	}
+	return &s.unsent.To[site].Tree
+}
+
+// Sending implements transport.Owner.
+func (out *outgoing) Sending(time.Time) {
+	if s := out.step; out.Class != wire.Control {
+		*s.backlog(out.To.Site, out.Mode) -= uint64(out.size)
+		out.Urgent = s.atTail()
+	}
+}
+
+// Acked implements transport.Owner.
+func (out *outgoing) Acked(time.Time) { out.release() }
+
+func (out *outgoing) release() {
+	if out.prev != nil {
+		out.prev.next = out.next
+	} else {
+		out.step.unacked = out.next
+	}
+	if out.next != nil {
+		out.next.prev = out.prev
+	}
+	if h := out.held; h != nil {
+		h.borrowers--
+		if h.borrowers == 0 {
+			h.frame.Release()
+		}
+	}
+	out.held, out.prev, out.next = nil, nil, nil
+}

@@ -1,0 +1,115 @@
+package collective
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
+)
+
+// When an elastic job's members change, the open step starts again among the new
+// ones, from the inputs, which are intact. Nothing that was summed is kept, and the
+// new view names the chunks, so no input of a site that has left can find a slot.
+
+// Observe says that the caller will use the operation's result as soon as it has
+// one. Until then an elastic job keeps quiet about it, so that it can be replaced.
+func (o *Op) Observe() {
+	o.observed = true
+	if o.complete {
+		o.end()
+	}
+}
+
+// announces reports whether the operation's end is to be told before the step's.
+func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
+
+// suspend stops the step's work, and returns its operations as they were submitted.
+// It returns nil if they cannot be run again: the caller has its buffers back, or has
+// seen a result, from which it may have made another input or changed its state.
+func (s *Step) suspend() (again []Op) {
+	used := func(o *Op) bool { return o.complete && o.observed }
+	// With this bug, those who kept their results would never join in, and the hang would hide it.
+	alone := plant.On(plant.ExcludedInput)
+	if !s.detached && !alone && !slices.ContainsFunc(s.ops, used) {
+		again = make([]Op, len(s.ops))
+		for i, o := range s.ops {
+			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, done: o.done, observed: o.observed}
+			o.done = nil
+		}
+	}
+	s.Detach()
+	return again
+}
+
+// resume starts what suspend returned in a new view, or else asks for an abort.
+func (s *Step) resume(now time.Time, view uint64, again []Op) {
+	j := s.job
+	for i := range again {
+		*s.ops[i] = again[i]
+	}
+	if again == nil || !j.elastic.usable || s.abandoned {
+		for _, o := range s.ops {
+			o.detach()
+		}
+		s.repeatAbort(now)
+		return
+	}
+	fresh := newStep(j, view, s.number, now)
+	fresh.groups, fresh.ops, fresh.sealed = s.groups, s.ops, s.sealed
+	*s = *fresh
+	for _, o := range s.ops {
+		o.name.view = view
+		s.launch(now, o)
+	}
+	s.advance(now)
+}
+
+// repeatAbort asks the new members for the abort that the step needs.
+func (s *Step) repeatAbort(now time.Time) {
+	j := s.job
+	switch {
+	case s.request.Cause != 0:
+		j.ledger.Abort(now, s.number, s.request)
+	case s.abandoned:
+		j.ledger.Expire(now, s.number)
+	default:
+		site := j.engine.transport.Self().Site
+		if changed := s.members ^ j.elastic.Members(); changed != 0 {
+			site = changed.Sites()[0]
+		}
+		j.ledger.Abort(now, s.number, commit.Fault{Site: site, Cause: commit.Regrouped,
+			Detail: "the site left or joined after a result had been used"})
+	}
+}
+
+// rankRoot gives a broadcast the rank that its root, which an elastic job names by
+// site, has among the present members. It reports false if it has none.
+func (o *Op) rankRoot(now time.Time) bool {
+	s, j := o.step, o.step.job
+	if j.elastic == nil || o.spec.Kind != Broadcast {
+		return true
+	}
+	root := mesh.Site(o.asked.Root)
+	if !j.set.Has(root) {
+		detail := fmt.Sprintf("the root of operation %d of group %d is not a member", o.name.index, o.name.group)
+		j.ledger.Abort(now, s.number, commit.Fault{Site: root, Cause: commit.Regrouped, Detail: detail})
+		return false
+	}
+	o.spec.Root = uint8(slices.Index(j.sites, root))
+	return true
+}
+
+// keepsExcludedInput is the planted bug that does not run a finished step again.
+func (s *Step) keepsExcludedInput() bool {
+	return plant.On(plant.ExcludedInput) && s.voted && !s.detached
+}
+
+// skipCatchingUp is the planted bug that lets a new member vote before it has applied the last commits.
+func (e *Elastic) skipCatchingUp() {
+	if plant.On(plant.EarlyVote) && e.seen.member {
+		e.applied = e.ledger.Commits()
+	}
+}

@@ -1,0 +1,73 @@
+package collective
+
+import (
+	"errors"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/proto/plant"
+)
+
+// A result may lie in dst for seconds before its host votes, so each slice is hashed
+// again near the end of the step. That starts while the last chunks are on their way
+// and the host is idle, and so adds little to the wait.
+
+const (
+	// reviewTime is how long before the step's end it starts.
+	reviewTime = 700 * time.Millisecond
+	// reviewBatch slices are hashed by one task: about 100 µs.
+	reviewBatch = 16
+	// Until the last result has come there are few such tasks at once, so that they hold up no sum.
+	earlyReviews = 2
+)
+
+var errChanged = errors.New("a result changed in dst before the step could commit")
+
+// finished names a slice whose result is in dst.
+type finished struct {
+	op    *Op
+	slice int
+}
+
+// review has some results hashed again, or all that are left once the step has them all.
+func (s *Step) review() {
+	if plant.On(plant.Unchecked) {
+		s.unreviewed = nil
+	}
+	for s.reviewIsDue() {
+		count := min(len(s.unreviewed), reviewBatch)
+		t := s.unreviewed[0].op.newTask((*Task).hashAgain, (*Task).reviewed)
+		t.review, s.unreviewed = s.unreviewed[:count], s.unreviewed[count:]
+		s.reviewing++
+		t.queue()
+	}
+}
+
+func (s *Step) reviewIsDue() bool {
+	switch {
+	case !s.sealed || len(s.unreviewed) == 0:
+		return false
+	case s.pending == 0:
+		return true
+	}
+	return len(s.unreviewed) >= reviewBatch && s.reviewing < earlyReviews && s.endsWithin(reviewTime)
+}
+
+// hashAgain leaves in t.review only the slices from the first that has changed.
+func (t *Task) hashAgain(*codec.Worker) {
+	for ; len(t.review) > 0; t.review = t.review[1:] {
+		f := t.review[0]
+		p := f.op.pieces[f.slice]
+		if codec.Hash(f.slice, f.op.dst[p.offset:][:p.size]) != p.hash {
+			return
+		}
+	}
+}
+
+func (t *Task) reviewed(now time.Time) {
+	s := t.op.step
+	s.reviewing--
+	if len(t.review) > 0 {
+		t.review[0].op.damaged(now, s.job.rank, t.review[0].slice, errChanged)
+	}
+}

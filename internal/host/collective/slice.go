@@ -1,0 +1,267 @@
+package collective
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// slice is one piece of an operation, at one member.
+type slice struct {
+	owner        int // the rank that must be its root, or anyRoot
+	offset, size int
+
+	trees    *trees // nil until assigned
+	modes    modes
+	priority int64
+	onward   mesh.SiteSet // this member, and those that it is to pass the result on to
+	expected int          // the bytes of each of its chunks, as the backlog has them until they are encoded
+	partials []arrival    // by sender, until summed
+	result   *arrival     // if it came before the trees
+	// Its tasks have been made, and so will not be again.
+	summed, finished bool
+}
+
+// arrival is a chunk that has come.
+type arrival struct {
+	from  int
+	trees uint32
+	ranks mesh.SiteSet
+	body  []byte
+	frame *wire.Frame
+}
+
+func (m *message) arrival() arrival { return arrival{m.from, m.trees, m.ranks, m.body, m.frame} }
+
+func (sl *slice) release() {
+	for _, in := range sl.partials {
+		in.frame.Release()
+	}
+	if sl.result != nil {
+		sl.result.frame.Release()
+	}
+	sl.partials, sl.result = nil, nil
+}
+
+// spreadLater orders a link's queue: sums go before results, and then the oldest
+// slice first. The last chunks of a step are then those with least way to go.
+// It is finite so that a long step's results do not wait for all its sums.
+const spreadLater = time.Second
+
+// takeChunk puts a partial sum or a result in its slot, unless that has been filled.
+func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
+	sl := &o.slices[m.slice]
+	switch {
+	case len(m.body) > codec.MaxHead+sl.size, m.kind == kindPartial && !o.spec.reduces(), m.kind == kindResult && !o.spec.spreads():
+		return transport.Invalid
+	case m.kind == kindResult && (sl.finished || sl.result != nil):
+		return transport.Repeated
+	case m.kind == kindResult:
+		sl.result = new(m.arrival())
+	case sl.summed || sl.partials != nil && sl.partials[m.from].frame != nil:
+		return transport.Repeated
+	default:
+		if sl.partials == nil {
+			sl.partials = make([]arrival, len(o.step.job.sites))
+		}
+		o.plantStale(&m)
+		sl.partials[m.from] = m.arrival()
+	}
+	o.advance(now, int(m.slice))
+	return transport.Kept
+}
+
+// setTrees gives a slice its trees, and counts the chunks that this member now owes.
+func (o *Op) setTrees(now time.Time, i int, t *trees, how modes) {
+	s, j, sl := o.step, o.step.job, &o.slices[i]
+	sl.trees, sl.modes, sl.priority = t, how, int64(now.Sub(s.begun))
+	sl.onward = everyRank(len(j.sites)) // unless the result comes from another
+	sl.expected = j.travelling(sl.size)
+	if o.spec.reduces() && t.root != j.rank {
+		*s.backlog(j.sites[t.reduce[j.rank]], how.reduce) += uint64(sl.expected)
+	}
+	for rank, site := range j.sites {
+		if o.spec.spreads() && t.spreadsTo(j.rank, rank) {
+			*s.backlog(site, how.spread) += uint64(sl.expected)
+		}
+	}
+	if !o.spec.reduces() && t.root == j.rank {
+		o.originate(now, i)
+	}
+	o.advance(now, i)
+}
+
+// result returns where in dst a slice's result belongs.
+func (o *Op) result(i int) (offset int, result []byte) {
+	j, sl := o.step.job, &o.slices[i]
+	offset = sl.offset
+	if o.spec.Kind == ReduceScatter {
+		offset -= o.spec.part(j.rank, len(j.sites))
+	}
+	return offset, o.dst[offset:][:sl.size]
+}
+
+// originate spreads a slice of this member's own input.
+func (o *Op) originate(now time.Time, i int) {
+	offset, result := o.result(i)
+	o.slices[i].finished = true
+	t := o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
+	t.dst, t.sum.Own = result, o.src[offset%max(o.spec.Size, 1):][:len(result)]
+	t.queue()
+}
+
+// advance does whatever a slice now has the parts for.
+func (o *Op) advance(now time.Time, i int) {
+	sl := &o.slices[i]
+	if sl.trees == nil {
+		return
+	}
+	if o.spec.reduces() && !sl.summed {
+		o.sum(now, i)
+	}
+	if in := sl.result; in != nil {
+		sl.result = nil
+		o.takeResult(now, i, in)
+	}
+}
+
+// takeResult has a result decoded into dst and passed on. It takes over the frame.
+func (o *Op) takeResult(now time.Time, i int, in *arrival) {
+	j, sl := o.step.job, &o.slices[i]
+	strangers := in.ranks &^ everyRank(len(j.sites))
+	if in.trees != sl.trees.hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
+		o.broken(now, in.from, i, "a result came by another tree")
+		in.frame.Release()
+		return
+	}
+	sl.finished, sl.onward = true, in.ranks
+	t := o.sliceTask(now, i, (*Task).unpack, (*Task).sendOn)
+	_, t.dst = o.result(i)
+	t.inputs = append(t.inputs, *in)
+	t.queue()
+}
+
+// sum has this member's input added to its children's, once they have all come. The
+// order is always that of the ranks, whatever the order of arrival.
+func (o *Op) sum(now time.Time, i int) {
+	j, sl := o.step.job, &o.slices[i]
+	var room [mesh.MaxSites]int
+	children, ranks, ready := o.children(now, i, room[:0])
+	if !ready {
+		return
+	}
+	sl.summed = true
+	atRoot := sl.trees.root == j.rank
+	if atRoot && ranks != everyRank(len(j.sites)) {
+		o.broken(now, j.rank, i, "the sum lacks an input")
+		return
+	}
+	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
+	t.ranks, t.sum.Own, t.sum.Weight = ranks, o.src[sl.offset:][:sl.size], o.ownWeight()
+	t.sum.Residual, t.sum.NextResidual = o.residual.of(sl)
+	for _, child := range children {
+		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)
+		if child < j.rank {
+			t.sum.OwnAt++
+		}
+	}
+	sl.partials = nil
+	if atRoot {
+		o.makeTotal(t, i)
+	}
+	t.queue()
+}
+
+// makeTotal has a slice's last sum divided into dst.
+func (o *Op) makeTotal(t *Task, i int) {
+	o.slices[i].finished = true
+	_, t.dst = o.result(i)
+	t.run, t.divisor = (*Task).addToKeep, 1
+	if o.spec.spreads() {
+		t.run = (*Task).addTotal
+	}
+	if o.spec.Average {
+		t.divisor = o.step.job.weights.total
+	}
+}
+
+// children appends this member's children in a slice's tree, if all their partial
+// sums have come, and returns whose inputs the sum will then hold.
+func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh.SiteSet, ready bool) {
+	j, sl := o.step.job, &o.slices[i]
+	ranks = mesh.SetOf(mesh.Site(j.rank))
+	for rank := range j.sites {
+		child := rank != j.rank && int(sl.trees.reduce[rank]) == j.rank
+		if sl.partials == nil || sl.partials[rank].frame == nil {
+			if child {
+				return nil, 0, false
+			}
+			continue
+		}
+		m := &sl.partials[rank]
+		if !child || m.trees != sl.trees.hash || m.ranks&ranks != 0 {
+			o.broken(now, rank, i, "a partial sum came by another tree")
+			return nil, 0, false
+		}
+		children, ranks = append(children, rank), ranks|m.ranks
+	}
+	return children, ranks, true
+}
+
+// spread passes on a result that is now in dst, if others are to have it.
+func (o *Op) spread(now time.Time, i int, out *parcel) {
+	if o.spec.spreads() {
+		o.passOn(now, i, out)
+	}
+	o.recordResult(i, out.Hash)
+}
+
+func (o *Op) passOn(now time.Time, i int, out *parcel) {
+	s, j, sl := o.step, o.step.job, &o.slices[i]
+	j.shrinkage.note(sl.size, out.size())
+	onward, down := o.divide(now, sl), o.chunk(kindResult, i)
+	for rank, site := range j.sites {
+		if sl.trees.spreadsTo(j.rank, rank) {
+			*s.backlog(site, sl.modes.spread) -= uint64(sl.expected)
+		}
+		if onward[rank] != 0 {
+			down.ranks = onward[rank]
+			s.sendChunk(now, rank, down, out, sl.carriage(sl.modes.spread, spreadLater))
+		}
+	}
+}
+
+func (o *Op) chunk(kind uint8, i int) message {
+	m := o.message(kind, i)
+	m.trees = o.slices[i].trees.hash
+	return m
+}
+
+// carriage says how to carry a chunk of the slice that yields to others for a time.
+func (sl *slice) carriage(mode transport.Mode, yield time.Duration) transport.Message {
+	if sl.size == 0 {
+		return transport.Message{Class: wire.Control}
+	}
+	return transport.Message{Class: wire.Collective, Mode: mode, Priority: sl.priority + int64(yield)}
+}
+
+// plantStale is the planted bug that takes an earlier attempt's chunk for this one's.
+func (o *Op) plantStale(m *message) {
+	if j := o.step.job; plant.On(plant.StaleChunk) && m.slice == 0 {
+		key := [3]uint32{m.group, m.index, uint32(m.from)}
+		if j.stale == nil {
+			j.stale = make(map[[3]uint32]message)
+		}
+		m.body = slices.Clone(m.body)
+		old := j.stale[key]
+		j.stale[key] = *m
+		if old.spec == m.spec {
+			m.body = old.body
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package collective
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// stallTime is how long a job may wait with nothing moving before operators are
+// told. It is well above the pause that a dead relay or a cut link causes.
+const stallTime = 7 * time.Second
+
+// motion is what changes while a job gets anywhere, at this host or another.
+type motion struct {
+	commits uint64
+	missing int    // bytes of this host's results
+	backlog uint64 // bytes that the job's sites report
+}
+
+// stallWatch times how long a job has wanted to move, and has not.
+type stallWatch struct {
+	blocked bool // Begin had no step to give
+	last    motion
+	since   time.Time
+	checked time.Time
+}
+
+func (j *Job) motion() motion {
+	m := motion{commits: j.ledger.Commits()}
+	if j.step != nil {
+		m.missing = j.step.missing
+	}
+	table := j.engine.transport.Uplink.Table
+	for _, site := range j.sites {
+		for _, work := range table[site].Work.Jobs {
+			if work.Sites == j.set {
+				m.backlog += work.Outstanding
+			}
+		}
+	}
+	return m
+}
+
+// watchForStall raises a diagnosis while the caller has waited long for a step that does not advance.
+// A step that is open but has nothing under way is waiting for the caller, not the other way round.
+func (j *Job) watchForStall(now time.Time) {
+	const period = 250 * time.Millisecond
+	w := &j.stall
+	if now.Sub(w.checked) < period {
+		return
+	}
+	slept := now.Sub(w.checked) > stallTime/2
+	_, inView := j.ledger.View()
+	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending > 0)))
+	latest := j.motion()
+	if !waiting || slept || latest != w.last {
+		w.since = now
+	}
+	w.last, w.checked = latest, now
+	if waited := now.Sub(w.since); waited >= stallTime {
+		suspect := j.ledger.Suspect(now)
+		j.engine.transport.Uplink.Findings.RaiseUntil(now, now.Add(4*period), mesh.Diagnosis{Code: diagnosis.JobStalled, Subject: mesh.Subject{Site: suspect.Site},
+			Detail: fmt.Sprintf("has kept job %q stalled for %.0f s (%v)", j.cfg.Name, waited.Seconds(), suspect)})
+	}
+}

@@ -1,0 +1,238 @@
+package collective
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Step is one host's part in one step.
+type Step struct {
+	job     *Job
+	view    uint64
+	number  uint64
+	members mesh.SiteSet
+	replay  replay // if it has already committed, without this site
+	begun   time.Time
+	groups  map[uint32][]*Op
+	ops     []*Op
+	pending int // operations without their whole result
+	digest  commit.Digest
+
+	replaysCommit uint64 // how many commits there were with it, if it is replayed
+
+	sealed, voted bool
+	abandoned     bool // this host has asked for an abort
+	detached      bool // it no longer sends, or touches its buffers
+	decided       bool
+	excluded      bool // the job went on without this site
+	outcome       commit.Outcome
+	request       commit.Fault // the abort that the caller asked for
+
+	unacked    *outgoing // a list
+	unsent     mesh.Work
+	missing    int // bytes of results
+	unreviewed []finished
+	reviewing  int // tasks
+	lease      *lease
+	spoilt     bool // a check has failed here, so this host must not vote
+
+	// At a leader, of all-reduces only.
+	waiting     []*Op // with slices that have no trees yet
+	unready     []*Op // that some member may not have begun
+	ring        []int // its order, once chosen
+	unassigned  int
+	outstanding int
+}
+
+func newStep(j *Job, view, number uint64, now time.Time) *Step {
+	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32][]*Op),
+		lease: new(lease), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
+}
+
+// Number returns the step's place in the job, counting those that aborted.
+func (s *Step) Number() uint64 { return s.number }
+
+// Outcome returns how the step ended, once it has.
+func (s *Step) Outcome() (o commit.Outcome, decided bool) { return s.outcome, s.decided }
+
+// Excluded reports whether the step has ended because this site is no longer a member.
+func (s *Step) Excluded() bool { return s.excluded }
+
+// Replayed reports whether the step had committed before this host began it.
+func (s *Step) Replayed() bool { return s.replay != nil }
+
+// Members returns the sites whose inputs are in the step's results.
+func (s *Step) Members() mesh.SiteSet { return s.members }
+
+// Sealed reports whether Seal has been called.
+func (s *Step) Sealed() bool { return s.sealed }
+
+// Detached reports whether the step has stopped work and given its buffers back.
+func (s *Step) Detached() bool { return s.detached }
+
+func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || s.unacked != nil) }
+
+func (s *Step) op(name opName) *Op {
+	if ops := s.groups[name.group]; int(name.index) < len(ops) {
+		return ops[name.index]
+	}
+	return nil
+}
+
+// Submit starts an operation, whose spec has passed Check, in a step that is not
+// sealed. It borrows dst and src until the step is detached. done is called once,
+// when the operation has its result or never will; it must not call back.
+func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, done func()) *Op {
+	j := s.job
+	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(s.groups[group]))}, asked: spec, dst: dst, src: src, done: done}
+	if s.detached {
+		o.end()
+		return o
+	}
+	j.now = now
+	s.groups[group], s.ops = append(s.groups[group], o), append(s.ops, o)
+	if s.replay != nil {
+		s.replayOp(now, o)
+	} else {
+		s.launch(now, o)
+	}
+	j.settle(now)
+	return o
+}
+
+// launch starts an operation among the present members.
+func (s *Step) launch(now time.Time, o *Op) {
+	j := s.job
+	o.spec = o.asked
+	if !o.rankRoot(now) {
+		s.pending++ // so that the step never votes
+		return
+	}
+	o.start(now)
+	for _, m := range j.takeEarly(o.name) {
+		if o.deliver(now, m) != transport.Kept {
+			m.frame.Release()
+		}
+	}
+	if j.elastic != nil {
+		j.ledger.Open(now, s.number)
+	}
+}
+
+// Seal says that this host has no more operations. It votes once it has their results.
+func (s *Step) Seal(now time.Time) {
+	if s.sealed = true; s.detached {
+		return
+	}
+	if s.replay != nil {
+		s.endReplay(now)
+		s.job.settle(now)
+		return
+	}
+	names := slices.SortedFunc(maps.Keys(s.job.early), func(a, b opName) int {
+		return cmp.Or(cmp.Compare(a.step, b.step), cmp.Compare(a.group, b.group), cmp.Compare(a.index, b.index))
+	})
+	if len(names) > 0 && names[0].step == s.number {
+		s.lacks(now, s.job.early[names[0]][0])
+	}
+	s.job.settle(now)
+}
+
+// Abort asks for the step to abort, blaming this site.
+func (s *Step) Abort(now time.Time, reason string) {
+	if s.excluded { // the others are still in it
+		return
+	}
+	s.job.now, s.abandoned = now, true
+	s.request = commit.Fault{Site: s.job.engine.transport.Self().Site, Cause: commit.Requested, Detail: reason}
+	s.job.ledger.Abort(now, s.number, s.request)
+	s.job.settle(now)
+}
+
+// Expire asks for the step to abort, blaming whoever it is waiting for.
+func (s *Step) Expire(now time.Time) {
+	if s.excluded {
+		return
+	}
+	s.job.now, s.abandoned = now, true
+	s.job.ledger.Expire(now, s.number)
+	s.job.settle(now)
+}
+
+func (s *Step) fault(now time.Time, rank int, cause commit.Cause, detail string) {
+	s.job.now = now
+	s.job.ledger.Abort(now, s.number, commit.Fault{Site: s.job.sites[rank], Cause: cause, Detail: detail})
+}
+
+// disagree aborts the step because another member's operation is not this one's.
+// Of the two, the later rank is blamed, so that both ends name the same site.
+func (s *Step) disagree(now time.Time, m message, mine string) {
+	j := s.job
+	s.fault(now, max(m.from, j.rank), commit.Mismatch, fmt.Sprintf("operation %d of group %d: %s has %v, but %s has %s",
+		m.index, m.group, j.engine.names[j.sites[m.from]], m.spec, j.engine.names[j.sites[j.rank]], mine))
+}
+
+func (s *Step) lacks(now time.Time, m message) {
+	if !s.abandoned { // or else it is only that the caller stopped early
+		s.disagree(now, m, "no such operation")
+	}
+}
+
+// advance assigns what is due, and votes if it can.
+func (s *Step) advance(now time.Time) {
+	if s.detached || s.replay != nil {
+		return
+	}
+	s.assign(now)
+	s.review()
+	if s.sealed && s.pending == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
+		s.voted = true
+		s.job.ledger.Vote(now, s.number, s.digest)
+	}
+}
+
+// inPresentView reports whether the members are still those that the step ran among.
+func (s *Step) inPresentView() bool {
+	view, _ := s.job.ledger.View()
+	return s.job.elastic == nil || view == s.view
+}
+
+// Detach stops the step's work and gives its buffers back, whatever its outcome will be.
+// When it returns no worker and no port is touching them, and none will.
+func (s *Step) Detach() {
+	if s.detached {
+		return
+	}
+	s.detached, s.waiting, s.unreviewed = true, nil, nil
+	s.lease.end()
+	s.job.engine.tasks.dropEnded()
+	for s.unacked != nil {
+		s.job.engine.transport.Cancel(&s.unacked.Message)
+		s.unacked.release()
+	}
+	for _, o := range s.ops {
+		o.detach()
+	}
+}
+
+func (s *Step) end(outcome commit.Outcome) {
+	j := s.job
+	s.decided, s.outcome, j.step = true, outcome, nil
+	s.Detach()
+	if outcome.Committed {
+		s.advanceResiduals()
+		if j.elastic != nil {
+			j.elastic.committed(s)
+		} else {
+			j.last = s
+		}
+	}
+	j.Notify()
+}

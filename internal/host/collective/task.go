@@ -1,0 +1,217 @@
+package collective
+
+import (
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// The engine decides what is to be done to a slice's bytes, and leaves the doing to a task:
+//
+//	Engine.TakeTask    with the engine locked
+//	Task.Run           on any goroutine, beside any other task, with no lock
+//	Engine.FinishTask  with the engine locked, in any order
+//
+// No two tasks write the same bytes, because a slice is marked as summed or
+// finished when its task is made. Run reads nothing that the engine may change.
+
+// Task is work on bytes that a step is waiting for.
+type Task struct {
+	run    func(*Task, *codec.Worker)
+	finish func(*Task, time.Time)
+	op     *Op
+	lease  *lease
+	clock  func() time.Time // may be nil
+
+	sum     codec.Sum // how to treat the slice, and its terms if it has any
+	divisor int
+	dst     []byte       // the slice's place in the result
+	inputs  []arrival    // the task owns their frames
+	ranks   mesh.SiteSet // whose inputs a sum holds
+	review  []finished
+
+	out     parcel
+	err     error
+	culprit int // an index into inputs, or codec.Here
+	took    time.Duration
+}
+
+// lease is the tasks' right to touch one step's buffers.
+type lease struct {
+	mu    sync.RWMutex // a running task holds it for reading; after the engine's lock in the order
+	ended bool
+}
+
+// end returns when no task is running, and none will. It waits for at most one slice's work on each worker.
+func (l *lease) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = true
+}
+
+// Run does the work, unless the step has given its buffers back.
+func (t *Task) Run(w *codec.Worker) {
+	t.lease.mu.RLock()
+	defer t.lease.mu.RUnlock()
+	switch {
+	case t.lease.ended:
+	case t.clock == nil:
+		t.run(t, w)
+	default:
+		began := t.clock()
+		t.run(t, w)
+		t.took = t.clock().Sub(began)
+	}
+}
+
+// tasks are those that have not been taken.
+type tasks struct {
+	arrived fifo.Queue[*Task] // go first, since they hold frames and other sites wait for them
+	own     fifo.Queue[*Task] // need only the caller's buffers
+}
+
+var taskPool = sync.Pool{New: func() any { return new(Task) }}
+
+// newTask returns a task for the caller to fill in and then queue.
+func (o *Op) newTask(run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
+	t := taskPool.Get().(*Task)
+	t.run, t.finish, t.op, t.lease, t.culprit = run, finish, o, o.step.lease, codec.Here
+	return t
+}
+
+// sliceTask is newTask for the work on one slice, which is timed.
+func (o *Op) sliceTask(now time.Time, i int, run func(*Task, *codec.Worker), finish func(*Task, time.Time)) *Task {
+	t := o.newTask(run, finish)
+	t.sum.Slice, t.clock = o.coding(now, i), o.step.job.engine.Clock
+	return t
+}
+
+func (t *Task) queue() {
+	q := &t.op.step.job.engine.tasks
+	if len(t.inputs) > 0 {
+		q.arrived.Push(t)
+	} else {
+		q.own.Push(t)
+	}
+}
+
+// Tasks returns how many are waiting to be taken, and how many of those hold chunks that have arrived.
+func (e *Engine) Tasks() (all, arrived int) {
+	return e.tasks.arrived.Len() + e.tasks.own.Len(), e.tasks.arrived.Len()
+}
+
+// TakeTask returns the next task, or nil. The caller must run it and finish it.
+func (e *Engine) TakeTask() *Task {
+	switch {
+	case e.tasks.arrived.Len() > 0:
+		return e.tasks.arrived.Pop()
+	case e.tasks.own.Len() > 0:
+		return e.tasks.own.Pop()
+	}
+	return nil
+}
+
+// FinishTask acts on what a task has made, and keeps the task.
+func (e *Engine) FinishTask(now time.Time, t *Task) {
+	if !t.lease.ended { // only the engine writes it
+		j := t.op.step.job
+		j.now = now
+		j.noteWork(now, t.took)
+		t.finish(t, now)
+		j.settle(now)
+	}
+	t.release()
+}
+
+// dropEnded forgets the waiting tasks of steps that have stopped, so that nothing keeps their buffers alive.
+func (q *tasks) dropEnded() {
+	for _, queue := range [...]*fifo.Queue[*Task]{&q.arrived, &q.own} {
+		for range queue.Len() {
+			t := queue.Pop()
+			if t.lease.ended {
+				t.release()
+			} else {
+				queue.Push(t)
+			}
+		}
+	}
+}
+
+func (t *Task) release() {
+	t.out.frame.Release()
+	for _, in := range t.inputs {
+		in.frame.Release()
+	}
+	clear(t.inputs)
+	clear(t.sum.Partials)
+	*t = Task{inputs: t.inputs[:0], sum: codec.Sum{Partials: t.sum.Partials[:0]}}
+	taskPool.Put(t)
+}
+
+// RunTasks does every task at once, for a caller that has no workers.
+func (e *Engine) RunTasks(now time.Time) {
+	for t := e.TakeTask(); t != nil; t = e.TakeTask() {
+		if e.worker == nil {
+			e.worker = new(codec.Worker)
+		}
+		t.Run(e.worker)
+		e.FinishTask(now, t)
+	}
+}
+
+// room gives the task's chunk a frame to be encoded in. It is taken only now, so that a task that waits holds none.
+func (t *Task) room() []byte {
+	t.out.frame = wire.Alloc(len(t.sum.Own))
+	return t.out.frame.B
+}
+
+// pack hashes from src, so that the second look at dst checks this copy too.
+func (t *Task) pack(w *codec.Worker) {
+	t.out.Chunk = w.Pack(t.room(), t.sum.Own, t.sum.Slice)
+	copy(t.dst, t.sum.Own)
+}
+
+// unpack leaves a result as it came, to be passed on.
+func (t *Task) unpack(w *codec.Worker) {
+	in := &t.inputs[0]
+	t.out.Chunk, t.err = w.Unpack(t.dst, in.body, t.sum.Slice)
+	t.out.frame, in.frame, t.culprit = in.frame, nil, 0
+}
+
+func (t *Task) addPartial(w *codec.Worker) {
+	t.out.Chunk, t.culprit, t.err = w.Partial(t.room(), &t.sum)
+}
+
+func (t *Task) addTotal(w *codec.Worker) {
+	t.out.Chunk, t.culprit, t.err = w.Total(t.dst, t.room(), &t.sum, t.divisor)
+}
+
+// addToKeep is addTotal for a result that does not travel.
+func (t *Task) addToKeep(w *codec.Worker) {
+	t.out.Chunk, t.culprit, t.err = w.Total(t.dst, nil, &t.sum, t.divisor)
+}
+
+// sendOn sends a slice's chunk up or down its tree, unless a check has failed.
+func (t *Task) sendOn(now time.Time) {
+	o, i := t.op, t.sum.Number
+	j, sl := o.step.job, &o.slices[i]
+	switch {
+	case t.err != nil && t.culprit == codec.Here:
+		o.damaged(now, j.rank, i, t.err)
+	case t.err != nil:
+		o.damaged(now, t.inputs[t.culprit].from, i, t.err)
+	case t.ranks == 0 || sl.trees.root == j.rank:
+		o.spread(now, i, &t.out)
+	default:
+		j.shrinkage.note(sl.size, t.out.size())
+		up := o.chunk(kindPartial, i)
+		up.ranks = t.ranks
+		parent := int(sl.trees.reduce[j.rank])
+		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
+		o.step.sendChunk(now, parent, up, &t.out, sl.carriage(sl.modes.reduce, 0))
+	}
+}

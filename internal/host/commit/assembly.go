@@ -1,0 +1,154 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
+)
+
+// assembly is what one delegate knows, at one moment, of the members in the present round.
+type assembly struct {
+	now      time.Time
+	self     mesh.Site
+	record   *record
+	minSites int
+	members  []attendee // as record.seats
+
+	sites   mesh.SiteSet
+	audible mesh.SiteSet // heard lately, this one included
+	gone    mesh.SiteSet // whose delegates have restarted, and so will never speak in this round
+}
+
+// attendee is one member. Its news is empty unless it has spoken in this round.
+type attendee struct {
+	*news
+	seat    Seat
+	suspect Fault // its slowest host
+}
+
+var noNews news
+
+func (d *delegate) assembly() *assembly {
+	e := d.host
+	a := &assembly{now: e.post.now, self: e.cfg.Self.Site, record: &e.record, minSites: e.cfg.MinSites, sites: e.record.sites()}
+	for _, seat := range e.record.seats {
+		m := attendee{news: &noNews, seat: seat}
+		c := e.post.remote(seat.Hosts[0])
+		switch {
+		case seat.delegate == e.post.incarnation:
+			m.news, m.suspect = &d.site, d.localSuspect()
+			a.audible = a.audible.With(seat.Site())
+		case seat.Hosts[0] == e.cfg.Self, e.post.declaredDead(seat.Hosts[0]):
+			a.gone = a.gone.With(seat.Site())
+		case c == nil || c.latest == nil:
+		case c.incarnation != seat.delegate:
+			// This may be an incarnation from before the seated one, unless it knows of the seat.
+			if r := &c.latest.record; r.job == e.record.job && r.round >= seat.round {
+				a.gone = a.gone.With(seat.Site())
+			}
+		case c.latest.failure == healthy:
+			if e.post.hears(c) {
+				a.audible = a.audible.With(seat.Site())
+			}
+			if c.latest.record.round == e.record.round {
+				m.news, m.suspect = &c.latest.news, c.latest.suspect
+			}
+		}
+		a.members = append(a.members, m)
+	}
+	return a
+}
+
+// where returns the members of which something is true.
+func (a *assembly) where(match func(attendee) bool) mesh.SiteSet {
+	var set mesh.SiteSet
+	for _, m := range a.members {
+		if match(m) {
+			set = set.With(m.seat.Site())
+		}
+	}
+	return set
+}
+
+// quorum reports whether these members may decide: more than half may, and so may
+// exactly half if the rest have restarted, as in a job of fixed members.
+func (a *assembly) quorum(set mesh.SiteSet) bool {
+	n := a.sites.Len()
+	return 2*set.Len() > n || (2*set.Len() == n && set|a.gone == a.sites)
+}
+
+func (a *assembly) opened() bool {
+	return a.where(func(m attendee) bool { return m.share.opened }) != 0
+}
+
+func (a *assembly) allVoted() bool {
+	return a.where(func(m attendee) bool { return m.share.voted }) == a.sites
+}
+
+// unanimous reports whether the step may commit: every member has voted, with one digest.
+func (a *assembly) unanimous() bool {
+	enough := len(a.members) >= a.minSites || plant.On(plant.TwoMemberships)
+	return enough && a.allVoted() && !a.divergence().exists()
+}
+
+// divergence blames the site with the rarest digest, once all have voted.
+func (a *assembly) divergence() Fault {
+	if !a.allVoted() {
+		return Fault{}
+	}
+	var odd Fault
+	fewest := len(a.members) - 1
+	for _, m := range a.members {
+		alike := a.where(func(other attendee) bool { return other.share.digest == m.share.digest }).Len()
+		if alike <= fewest {
+			odd, fewest = Fault{m.seat.Site(), Diverged, "its results differ from another site's"}, alike
+		}
+	}
+	return odd
+}
+
+// complaint returns the best reason that any member has to abort.
+func (a *assembly) complaint() Fault {
+	f := a.divergence()
+	for _, m := range a.members {
+		f = f.or(m.share.complaint)
+	}
+	if slices.ContainsFunc(a.members, func(m attendee) bool { return m.share.expired }) {
+		f = f.or(a.suspect())
+	}
+	return f
+}
+
+// suspect returns the member that is furthest behind.
+func (a *assembly) suspect() Fault {
+	worst, suspect := finished, Fault{a.self, Late, "the sites have not agreed yet"}
+	for _, m := range a.members {
+		s, f := m.stage, m.suspect
+		if !a.audible.Has(m.seat.Site()) {
+			s, f = absent, Fault{}
+		}
+		if suspicion[s] > suspicion[worst] {
+			worst, suspect = s, f
+			if !f.exists() {
+				suspect = s.fault(m.seat.Hosts[0])
+			}
+		}
+	}
+	return suspect
+}
+
+// resigned returns the members that can take part in no more steps.
+func (a *assembly) resigned() mesh.SiteSet {
+	return a.gone | a.where(func(m attendee) bool { return m.standing.health == resigned })
+}
+
+// silent returns the members that lack a host, or that have used up the patience of a quorum.
+// One site's word is not enough: it may be the one that is cut off.
+func (a *assembly) silent() mesh.SiteSet {
+	return a.where(func(m attendee) bool {
+		accusers := a.where(func(other attendee) bool { return other.unheard.Has(m.seat.Site()) })
+		return m.standing.health == missingHost || a.quorum(accusers&a.audible)
+	})
+}

@@ -1,0 +1,376 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
+// about twice the time that traffic takes to get round a relay that has vanished.
+const DefaultElasticPatience = 1500 * time.Millisecond
+
+// ElasticConfig describes one host's part in an elastic job. Hosts lists the sites
+// that found the job, or that a later one asks for it; this site's are by place.
+type ElasticConfig struct {
+	Config
+	MinSites int
+	Weight   int // this site's
+	// Replaces lists the hosts of this site that have stopped for good, and that spares stand in for.
+	Replaces []mesh.Host
+}
+
+// Elastic is one host's state in a job whose members can change. It is used as a
+// Member is, and the methods that the two share mean the same.
+type Elastic struct {
+	cfg      ElasticConfig
+	record   record
+	failure  failure
+	standing standing
+	own      share // in this round
+	history  history
+	// decided is the first step whose outcome this host does not know. A member
+	// knows all; one that has lost its seat knows none from then on.
+	decided    uint64
+	exclusions int
+
+	post     *post
+	delegate *delegate // nil at a plain host
+	deadline time.Time
+}
+
+// standing is what a host, or a whole site, says of its place in the job.
+type standing struct {
+	seat   uint64 // the one it holds, or zero
+	health health
+
+	// Of one that holds no seat.
+	learning bool   // it is fetching the state, or has it
+	wants    uint64 // the least record.kept that is of use to it
+	ready    bool   // it asks for a seat, and has the state after
+	applied  uint64 // so many commits
+}
+
+// health says whether a member can take part in a step. A site's is the worst of its hosts'.
+type health uint8
+
+const (
+	fit         health = iota
+	missingHost        // which may yet come back
+	resigned           // for good: it is leaving, or has lost a host's state
+)
+
+// share is a host's or a site's part in the step of one round.
+type share struct {
+	opened, voted, expired bool
+	digest                 Digest
+	complaint              Fault
+}
+
+// NewElastic returns a host that knows nothing, as New does.
+func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
+	if cfg.Patience <= 0 {
+		cfg.Patience = DefaultElasticPatience
+	}
+	e := &Elastic{cfg: cfg, post: newPost(cfg, now), deadline: now}
+	if e.post.place == 0 {
+		e.delegate = &delegate{host: e}
+	}
+	return e
+}
+
+// Tick does whatever is due.
+func (e *Elastic) Tick(now time.Time) {
+	e.post.now = now
+	for e.delegate != nil && e.failure == healthy {
+		next, chosen := e.delegate.work()
+		if !chosen {
+			break
+		}
+		e.adopt(next)
+	}
+	busy := e.own.opened
+	if e.delegate == nil {
+		e.tellDelegate()
+	} else {
+		busy = e.delegate.gossip()
+	}
+	e.deadline = now.Add(e.post.interval(busy))
+}
+
+// Deadline returns when Tick is next due.
+func (e *Elastic) Deadline() time.Time { return e.deadline }
+
+// Knows reports whether this host has helped to found the job, or has heard of it.
+func (e *Elastic) Knows() bool { return e.record.exists() }
+
+// Founding tells this job from an earlier one of the same name.
+func (e *Elastic) Founding() uint64 { return e.record.job }
+
+// View identifies the present members. ok is true if this host is among them.
+func (e *Elastic) View() (id uint64, ok bool) {
+	return mix(e.record.job, e.record.view), e.standing.seat != 0 && e.failure == healthy
+}
+
+// Seats returns the members, by ascending site. The caller must not modify them.
+func (e *Elastic) Seats() []Seat { return e.record.seats }
+
+// FirstStep returns the step with which this site, a member, was admitted.
+func (e *Elastic) FirstStep() uint64 {
+	seat, _ := e.record.seatOf(e.cfg.Self.Site)
+	return seat.step
+}
+
+// Exclusions counts the times that this host has lost its seat.
+func (e *Elastic) Exclusions() int { return e.exclusions }
+
+// Kept returns the number of commits after which members are to keep the state, if they are.
+func (e *Elastic) Kept() (commits uint64, ok bool) { return e.record.kept - 1, e.record.kept != 0 }
+
+// Next returns the first undecided step.
+func (e *Elastic) Next() uint64 { return e.record.steps.next }
+
+// Skip returns step: an elastic job passes over no numbers.
+func (e *Elastic) Skip(step uint64) uint64 { return step }
+
+// Commits returns how many steps have committed, with this site or without.
+func (e *Elastic) Commits() uint64 { return e.record.steps.commits }
+
+// LastCommit returns the last step that committed, if any has.
+func (e *Elastic) LastCommit() (step uint64, ok bool) {
+	if e.record.steps.commits == 0 {
+		return 0, false
+	}
+	return e.record.steps.since - 1, true
+}
+
+// Outcome returns how a step ended that this host took part in.
+func (e *Elastic) Outcome(step uint64) (o Outcome, decided bool) {
+	if step >= e.decided {
+		return Outcome{}, false
+	}
+	o, decided = e.history.outcome(step)
+	if o.Fault.forgotten() {
+		o.Fault.Site = e.cfg.Self.Site
+	}
+	return o, decided
+}
+
+// Err returns ErrLost or ErrSettings once the host has stopped for good.
+func (e *Elastic) Err() error { return e.failure.err() }
+
+// Open says that this host has begun work on the step.
+func (e *Elastic) Open(now time.Time, step uint64) { e.act(now, step, func(*share) {}) }
+
+// Vote says that this host holds the step's whole result, as the present members
+// sum it. It is void once they change.
+func (e *Elastic) Vote(now time.Time, step uint64, digest Digest) {
+	e.act(now, step, func(s *share) {
+		if !s.voted && !s.expired && !s.complaint.exists() {
+			s.voted, s.digest = true, digest
+		}
+	})
+}
+
+// Abort asks for the step to abort. It too is void once the members change.
+func (e *Elastic) Abort(now time.Time, step uint64, f Fault) {
+	f.Detail = clip(f.Detail)
+	e.act(now, step, func(s *share) { s.complaint = s.complaint.or(f) })
+}
+
+// Expire is Abort for a caller whose deadline has passed.
+func (e *Elastic) Expire(now time.Time, step uint64) {
+	e.act(now, step, func(s *share) { s.expired = true })
+}
+
+func (e *Elastic) act(now time.Time, step uint64, change func(*share)) {
+	if _, ok := e.View(); !ok || step != e.Next() {
+		return
+	}
+	before := e.own
+	e.own.opened = true
+	change(&e.own)
+	if e.own != before {
+		e.Tick(now)
+	}
+}
+
+// Learn says that this host, which holds no seat, needs a state from after at least so many commits.
+func (e *Elastic) Learn(now time.Time, commits uint64) {
+	e.standing.learning, e.standing.wants, e.standing.ready = true, commits+1, false
+	e.Tick(now)
+}
+
+// Ready says that this host has the state after so many commits, and asks for a seat.
+func (e *Elastic) Ready(now time.Time, commits uint64) {
+	if !e.standing.ready || e.standing.applied != commits {
+		e.standing.ready, e.standing.applied = true, commits
+		e.Tick(now)
+	}
+}
+
+// Resign gives up the site's seat, or its request for one. The others go on without it.
+func (e *Elastic) Resign(now time.Time) {
+	e.standing.learning, e.standing.ready = false, false
+	if e.standing.seat != 0 && e.standing.health != resigned {
+		e.standing.health = resigned
+		e.Tick(now)
+	}
+}
+
+// Leave resigns, and asks for no seat again.
+func (e *Elastic) Leave(now time.Time) {
+	e.post.leaving = true
+	e.standing = standing{seat: e.standing.seat, health: resigned}
+	e.Tick(now)
+}
+
+// Settled reports whether this host can be discarded at no cost to the others:
+// it holds no seat, and all who count on it know so.
+func (e *Elastic) Settled() bool {
+	if e.failure != healthy {
+		untold := func(c *contact) bool {
+			return e.post.hears(c) && c.latest.failure == healthy && c.latest.record.job == e.record.job
+		}
+		return !slices.ContainsFunc(e.post.contacts(), untold)
+	}
+	behind := func(c *contact) bool {
+		// One that cannot hear this host's new incarnation still needs telling, so any notice shows that it is there.
+		n, there := c.last, e.post.now.Sub(c.lastAt) < e.cfg.Patience
+		return n != nil && there && n.standing.seat != 0 && n.record.job == e.record.job && n.record.view < e.record.view
+	}
+	return e.standing.seat == 0 && !slices.ContainsFunc(e.post.contacts(), behind)
+}
+
+// Suspect returns whom the job is waiting for.
+func (e *Elastic) Suspect(now time.Time) Fault {
+	e.post.now = now
+	if e.delegate != nil {
+		return e.delegate.suspect()
+	}
+	head := e.post.locals[0]
+	if !e.post.hears(head) || !head.latest.suspect.exists() {
+		return absent.fault(head.host)
+	}
+	return head.latest.suspect
+}
+
+// PeerRestarted says that h is now another process.
+func (e *Elastic) PeerRestarted(now time.Time, h mesh.Host) {
+	e.post.forget(h)
+	e.Tick(now)
+}
+
+// Receive takes a message, which it borrows. An error means that it was malformed.
+func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
+	n, err := decodeNotice(b)
+	if err == nil && n.offer.id != 0 && n.offer.Hosts[0] != from {
+		err = errMalformed
+	}
+	if err != nil {
+		return fmt.Errorf("from host %v: %w", from, err)
+	}
+	e.post.now = now
+	c, current := e.post.take(from, n)
+	switch {
+	case e.failure != healthy:
+	case n.settings != e.post.settings:
+		// A running job is not brought down by one badly configured newcomer.
+		if current && !e.Knows() && !n.leaving {
+			e.failure = misconfigured
+		}
+	case current || (e.Knows() && n.record.job == e.record.job):
+		e.hear(n, current && c.host.Site == e.cfg.Self.Site && n.place == 0)
+	}
+	e.Tick(now)
+	if c == nil && !n.answer && from.Site != e.cfg.Self.Site {
+		e.post.answer(from, e.news())
+	}
+	return nil
+}
+
+// hear takes in a notice that is either current, or about the job that this host knows.
+func (e *Elastic) hear(n *notice, fromDelegate bool) {
+	switch {
+	case e.Knows() && n.record.job != e.record.job:
+		return
+	case !e.Knows() && n.failure == misconfigured:
+		e.failure = misconfigured
+		return
+	case !e.Knows() && (n.leaving || n.failure != healthy):
+		return // a job that is ending must not pass its past to a new one of the same name
+	}
+	if n.record.round > e.record.round {
+		e.adopt(n.record)
+	}
+	if n.failure == lost && n.record.round == e.record.round {
+		e.failure = lost
+	}
+	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && fromDelegate && n.yourSeat == seat.id {
+		e.sit(seat)
+	}
+}
+
+// adopt moves on to a later record.
+func (e *Elastic) adopt(next record) {
+	was, voted := e.record.steps, e.own.voted
+	e.record, e.own = next, share{}
+	seat, _ := next.seatOf(e.cfg.Self.Site)
+	switch {
+	case e.standing.seat == 0:
+	case e.standing.seat != seat.id:
+		e.exclude(was, voted)
+	case next.steps.commits > was.commits && (!voted || next.steps.since != was.next+1):
+		e.failure = lost // a commit without this member's vote: stopping beats running on with another past
+	default:
+		e.history.extend(was.next, next.steps)
+		e.decided = next.steps.next
+	}
+	if e.delegate != nil {
+		e.delegate.beginRound()
+		if seat.delegate == e.post.incarnation {
+			e.sit(seat)
+		}
+	}
+	if len(next.seats) == 0 && !e.post.leaving {
+		e.failure = lost
+	}
+}
+
+// sit takes the seat that this host has been given.
+func (e *Elastic) sit(seat Seat) {
+	if e.standing.seat == 0 {
+		e.standing = standing{seat: seat.id, health: e.standing.health}
+		e.history, e.decided = nil, e.record.steps.next
+		e.history.extend(seat.step, e.record.steps)
+	}
+}
+
+// exclude takes in the loss of this host's seat. It goes on under a new
+// incarnation, so that nothing it said as a member can count for its next seat.
+func (e *Elastic) exclude(was ledger, voted bool) {
+	committedFirst := func(x exit) bool { return x.seat == e.standing.seat && x.commits == was.commits+1 }
+	if voted && slices.ContainsFunc(e.record.exits, committedFirst) {
+		e.history.extend(was.next, was.committed())
+		e.decided = was.next + 1
+	}
+	e.standing = standing{}
+	e.exclusions++
+	e.post.renew()
+}
+
+// news returns what this host tells everyone.
+func (e *Elastic) news() news { return news{failure: e.failure, record: e.record} }
+
+// tellDelegate sends a plain host's state to its delegate.
+func (e *Elastic) tellDelegate() {
+	n, head := e.news(), e.post.locals[0]
+	n.standing, n.share = e.standing, e.own
+	pending := e.own.voted || e.own.expired || e.own.complaint.exists()
+	e.post.tell(&e.post.local, e.post.locals[:1], &n, pending, address{})
+	if e.Knows() && !e.post.hears(head) {
+		e.post.askAround(e.record.seats, e.news()) // without its delegate, a host can still learn its fate
+	}
+}

@@ -1,0 +1,99 @@
+package commit
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Errors that end a member for good.
+var (
+	ErrLost     = errors.New("job is lost: too many of its hosts restarted to tell how the last step ended")
+	ErrSettings = errors.New("hosts of the job were given different settings")
+	ErrCodec    = fmt.Errorf("%w: they disagree on the codec", ErrSettings)
+)
+
+// Digest sums up the results that a host holds. A site's digest is the wrapping
+// sum of its hosts', word by word.
+type Digest [2]uint64
+
+// Outcome is how a step ended.
+type Outcome struct {
+	Committed bool
+	Fault     Fault // why not
+}
+
+// Fault is the reason for an abort. The zero value means there is none.
+type Fault struct {
+	Site   mesh.Site
+	Cause  Cause
+	Detail string // cut to MaxDetail bytes
+}
+
+// MaxDetail bounds a fault's Detail, and so the size of a message.
+const MaxDetail = 200
+
+// Cause is the kind of a fault.
+type Cause uint8
+
+// The causes. When a step has several, the first in this order is reported:
+// the later ones are often its consequences.
+const (
+	Restarted Cause = iota + 1 // a host lost its memory
+	Mismatch                   // hosts disagree on an operation
+	Requested                  // the application asked for the abort
+	Diverged                   // the site's results differ from the others'
+	Silent                     // a host cannot be heard
+	Late                       // a host had not finished by another's deadline
+
+	// Only in elastic jobs.
+	Regrouped // the members changed, and the step could not simply be run again
+	TooFew    // fewer sites can take part than the job needs
+
+	lastCause = TooFew
+)
+
+var causeNames = [...]string{
+	Restarted: "restarted", Mismatch: "mismatch", Requested: "requested",
+	Diverged: "diverged", Silent: "silent", Late: "late", Regrouped: "regrouped", TooFew: "too few sites",
+}
+
+func (c Cause) valid() bool { return c >= Restarted && c <= lastCause }
+
+func (c Cause) String() string {
+	if !c.valid() {
+		return fmt.Sprintf("cause(%d)", uint8(c))
+	}
+	return causeNames[c]
+}
+
+// String gives the reason without the site, whose name only the caller knows.
+func (f Fault) String() string {
+	if f.Detail == "" {
+		return f.Cause.String()
+	}
+	return f.Cause.String() + ": " + f.Detail
+}
+
+func (f Fault) exists() bool { return f.Cause != 0 }
+
+// or returns the fault to report of the two, and f on a tie.
+func (f Fault) or(g Fault) Fault {
+	if !f.exists() || g.exists() && g.Cause < f.Cause {
+		return g
+	}
+	return f
+}
+
+func hostFault(h mesh.Host, cause Cause, what string) Fault {
+	return Fault{h.Site, cause, fmt.Sprintf("host %d %s", h.ID, what)}
+}
+
+func clip(detail string) string {
+	if len(detail) <= MaxDetail {
+		return detail
+	}
+	return strings.ToValidUTF8(detail[:MaxDetail], "")
+}

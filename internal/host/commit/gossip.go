@@ -1,0 +1,269 @@
+package commit
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Every change is sent at once. These only repair loss and show signs of life,
+// and all shrink to fit a short Patience.
+const (
+	wideRepeat  = 50 * time.Millisecond  // between delegates, while something is pending
+	localRepeat = 100 * time.Millisecond // a LAN rarely loses, and has many hosts
+	idleRepeat  = 500 * time.Millisecond
+	quietAfter  = 3 * idleRepeat // without a word, a peer is no longer relied on
+
+	// handover is how long a newcomer bears with a veteran whose settings
+	// differ: it may belong to a job of the same name that is just closing.
+	handover = 5 * time.Second
+)
+
+func (m *Member) heartbeat() time.Duration {
+	return max(min(idleRepeat, m.cfg.Patience/8), time.Millisecond)
+}
+func (m *Member) quietTime() time.Duration { return min(quietAfter, m.cfg.Patience/2) }
+func (m *Member) quiet(p *peer) bool       { return m.reached(p.heard.Add(m.quietTime())) }
+
+// peer is a neighbour: one to whom this member repeats its state.
+type peer struct {
+	host  mesh.Host
+	local bool
+	index int // in Member.locals or Member.remotes
+
+	incarnation          uint64 // zero if unknown
+	generation, sequence uint64
+	state                *message // its latest, or nil if that was not written for this member
+	failed               bool
+	heard                time.Time
+
+	sent time.Time // zero when a message is owed
+}
+
+// outbox holds what sending needs between calls.
+type outbox struct {
+	sequence      uint64
+	wide, local   []byte // the reports last sent to other sites and within this one
+	scratch, wire []byte
+	pleaded       time.Time // when a plain host last turned to the other sites
+}
+
+func (m *Member) addPeer(h mesh.Host, index int) *peer {
+	p := &peer{host: h, local: h.Site == m.cfg.Self.Site, index: index, heard: m.now}
+	m.neighbours, m.byHost[h] = append(m.neighbours, p), p
+	return p
+}
+
+// PeerRestarted says that h is now another process. From then on the caller must
+// pass on no message of the old one.
+func (m *Member) PeerRestarted(now time.Time, h mesh.Host) {
+	if p := m.byHost[h]; p != nil {
+		*p = peer{host: h, local: p.local, index: p.index, heard: p.heard}
+		m.Tick(now)
+	}
+}
+
+// Receive takes a message, which it borrows. An error means that the message was
+// malformed, and has changed nothing.
+func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
+	msg, err := decode(b)
+	if err == nil && msg.settings == m.settings && !msg.fits(m.sites) {
+		err = errMalformed
+	}
+	if err != nil {
+		return fmt.Errorf("from host %v: %w", from, err)
+	}
+	m.now = now
+	p := m.byHost[from]
+	if p != nil {
+		m.noteMissed() // while it still shows: a process that slept has had no Tick
+		m.hear(p, msg)
+	} else {
+		m.overhear(msg)
+	}
+	m.Tick(now)
+	if p == nil && !msg.answer && from != m.cfg.Self {
+		r := report{failure: m.failure, memory: m.memory}
+		m.scratch = r.append(m.scratch[:0])
+		m.send(from, envelope{echo: msg.incarnation, answer: true}, m.scratch)
+	}
+	return nil
+}
+
+// hear takes in a neighbour's message.
+func (m *Member) hear(p *peer, msg *message) {
+	if msg.generation < p.generation || msg.generation == p.generation && msg.sequence <= p.sequence {
+		return
+	}
+	if msg.incarnation != p.incarnation {
+		p.sent = time.Time{}
+	}
+	p.incarnation, p.generation, p.sequence = msg.incarnation, msg.generation, msg.sequence
+	p.state = nil
+	if msg.echo != m.cfg.Incarnation {
+		return
+	}
+	p.heard, p.failed = m.now, msg.failure != healthy
+	if msg.settings == m.settings {
+		p.state = msg
+	}
+	switch {
+	case m.failure != healthy:
+	case msg.settings != m.settings:
+		// A running job is not brought down by one badly configured newcomer.
+		if !m.veteran && (!msg.veteran || m.now.Sub(m.born) >= min(handover, m.cfg.Patience)) {
+			m.failure = misconfigured
+			if uint8(msg.settings) != m.cfg.Codec {
+				m.failure = miscoded
+			}
+		}
+	case (msg.failure == misconfigured || msg.failure == miscoded) && !m.veteran:
+		m.failure = msg.failure
+	default:
+		if m.invitedBy(msg) {
+			m.enter(msg.view, msg.ledger)
+		} else if m.veteran && msg.veteran {
+			m.adopt(msg.ledger)
+		}
+		m.hearOffers(msg.offers)
+		if msg.failure == lost {
+			m.failure = lost
+		} else if m.delegate {
+			m.record(p, msg)
+		}
+	}
+}
+
+// overhear takes in a message between a delegate and another site's plain host.
+// Such messages are not ordered, but whatever was once true of a view stays true.
+func (m *Member) overhear(msg *message) {
+	if m.failure != healthy || msg.settings != m.settings || !m.inView() || !msg.veteran || msg.view.id != m.view.id {
+		return
+	}
+	m.adopt(msg.ledger)
+	if msg.failure == lost {
+		m.failure = lost
+	}
+	if msg.opened && m.inView() && msg.ledger.next == m.ledger.next {
+		m.round.noteOpen(m.now)
+	}
+}
+
+// gossip sends each neighbour this member's report, if it changed or is due.
+func (m *Member) gossip() {
+	if m.delegate {
+		m.gossipWide()
+		m.gossipLocal()
+	} else {
+		m.gossipUp()
+	}
+}
+
+func (m *Member) gossipWide() {
+	r := report{failure: m.failure, memory: m.pooled(m.locals), spentAt: m.spentAt()}
+	r.floor = m.openOffers().floor
+	if m.inView() {
+		s := &m.round.sites[m.site]
+		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
+		r.complaint, r.missed, r.acceptor = s.complaint, s.missed, s.acceptor
+		if s.acceptor.promised > fast {
+			r.voters = s.voters // any sooner, each vote would cost a message between every two sites
+		}
+	} else if m.siteReady() {
+		r.ready, r.roster, r.proposal = true, m.rosterHash(), m.proposal().id
+	}
+	changed := m.revise(&m.wide, &r)
+	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != 0
+	for _, p := range m.remotes {
+		if p != nil && m.due(p, changed, pending || p.behind(&r), wideRepeat) {
+			e := envelope{echo: p.incarnation}
+			if m.inView() {
+				e.suspect = m.localSuspect()
+			}
+			m.send(p.host, e, m.wide)
+		}
+	}
+}
+
+// gossipLocal tells the hosts only of views and outcomes, so that one host's vote
+// does not cost a message to each of the others.
+func (m *Member) gossipLocal() {
+	r := report{failure: m.failure, memory: m.pooled(m.neighbours), ready: m.free(), offers: m.openOffers()}
+	if r.inView() {
+		if gone := m.gone(r.view); m.headless(gone) {
+			r.gone = gone
+		}
+	}
+	changed := m.revise(&m.local, &r)
+	var suspect Fault
+	for _, p := range m.locals {
+		if m.due(p, changed, p.behind(&r), localRepeat) {
+			if !suspect.exists() {
+				suspect = m.Suspect(m.now)
+			}
+			m.send(p.host, envelope{echo: p.incarnation, admitted: m.inView() && m.enrolled(p), suspect: suspect}, m.local)
+		}
+	}
+}
+
+func (m *Member) gossipUp() {
+	own := &m.round.own
+	r := report{
+		failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(),
+		opened: own.opened, voted: own.voted, digest: own.digest, expired: own.expired, complaint: own.complaint,
+	}
+	pending := !m.inView() || own.voted || own.expired || own.complaint.exists()
+	if m.due(m.head, m.revise(&m.local, &r), pending, localRepeat) {
+		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local)
+	}
+	// Without its delegate, a host can still learn outcomes from the others.
+	if m.inView() && m.quiet(m.head) && m.reached(m.pleaded.Add(m.heartbeat())) {
+		m.pleaded = m.now
+		for i, hosts := range m.cfg.Hosts {
+			if i != m.site {
+				m.send(hosts[0], envelope{}, m.local)
+			}
+		}
+	}
+}
+
+// behind reports whether the peer has yet to show that it knows r's view, ledger and offer.
+func (p *peer) behind(r *report) bool {
+	s := p.state
+	return s == nil || (r.inView() && s.view.id != r.view.id) || (s.veteran && s.ledger.next < r.ledger.next) ||
+		(r.offered.id != 0 && !s.covers(r.offered))
+}
+
+// revise encodes r into last, and reports whether that changed it.
+func (m *Member) revise(last *[]byte, r *report) bool {
+	m.scratch = r.append(m.scratch[:0])
+	if bytes.Equal(m.scratch, *last) {
+		return false
+	}
+	*last, m.scratch = m.scratch, *last
+	return true
+}
+
+// due reports whether p is to be sent a message now, and if so notes it as sent.
+func (m *Member) due(p *peer, changed, pending bool, repeat time.Duration) bool {
+	interval := m.heartbeat()
+	if pending && !m.quiet(p) {
+		interval = min(interval, repeat)
+	}
+	if !changed && !p.sent.IsZero() && !m.reached(p.sent.Add(interval)) {
+		return false
+	}
+	p.sent = m.now
+	m.reached(m.now.Add(interval))
+	return true
+}
+
+func (m *Member) send(to mesh.Host, e envelope, report []byte) {
+	m.sequence++
+	e.settings, e.incarnation = m.settings, m.cfg.Incarnation
+	e.generation, e.sequence = m.cfg.Generation, m.sequence
+	m.wire = append(e.append(m.wire[:0], m.cfg.protocolWith(to)), report...)
+	m.cfg.Send(to, m.wire)
+}

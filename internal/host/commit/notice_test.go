@@ -1,0 +1,60 @@
+package commit
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+func sampleNotice() *notice {
+	hosts := func(site mesh.Site, ids ...uint16) (all []mesh.Host) {
+		for _, id := range ids {
+			all = append(all, mesh.Host{Site: site, ID: id})
+		}
+		return all
+	}
+	seats := []Seat{{Hosts: hosts(0, 0, 1), Weight: 1, delegate: 7, id: 8}, {Hosts: hosts(1, 9, 1, 2, 4), Weight: 3, delegate: 5, id: 6},
+		{Hosts: hosts(2, 0), Weight: 1, delegate: 3, id: 4}}
+	r := record{job: 99, round: 1, kept: 1}.reseated(0, seats).aborted(Fault{2, TooFew, "why"}).reseated(mesh.SetOf(2), nil)
+	return &notice{
+		address{settings: mix(mix(0, 0), 1), incarnation: 5, echo: 7, yourSeat: 1, generation: 2, sequence: 3, replaces: []uint16{0}},
+		news{record: r, standing: standing{seat: 6, health: missingHost}, share: share{opened: true, voted: true, digest: Digest{1, 2}},
+			offer: seats[1], stage: working, unheard: 5, acceptor: recordAcceptor{33, 33, r.aborted(Fault{0, Late, ""})}},
+	}
+}
+
+func (n *notice) encode() []byte { return n.news.append(n.address.append(nil, wire.Newest)) }
+
+func TestANoticeSurvivesItsEncoding(t *testing.T) {
+	want := sampleNotice()
+	b := want.encode()
+	if got, err := decodeNotice(b); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
+	}
+	for size := range b {
+		if _, err := decodeNotice(b[:size]); err == nil {
+			t.Errorf("%d of %d bytes were taken for a notice", size, len(b))
+		}
+	}
+}
+
+func FuzzNoticesNeverPanic(f *testing.F) {
+	f.Add(sampleNotice().encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		roster, now := [][]mesh.Host{{{Site: 0, ID: 0}, {Site: 0, ID: 1}}, {{Site: 1, ID: 9}}}, time.Unix(1, 0)
+		for _, self := range roster[0] {
+			e := NewElastic(ElasticConfig{Config: Config{Self: self, Hosts: roster, Incarnation: 7, Send: func(mesh.Host, []byte) {}},
+				MinSites: 1, Weight: 1}, now)
+			for _, from := range []mesh.Host{roster[1][0], roster[0][0], roster[0][1]} {
+				_ = e.Receive(now, from, b) // most are malformed
+				e.Vote(now, e.Next(), Digest{1, 2})
+				now = now.Add(time.Second)
+				e.Tick(now)
+				e.Suspect(now)
+			}
+		}
+	})
+}

@@ -1,0 +1,253 @@
+package commit
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// post carries an elastic host's notices, and keeps the latest from each contact.
+// A plain host's one contact is its delegate. A delegate has its site's hosts, and
+// every other delegate that it has been told of or has heard from.
+type post struct {
+	cfg         Config
+	settings    uint64
+	incarnation uint64
+	place       int
+	replaces    []uint16
+	leaving     bool
+	now         time.Time
+
+	locals  []*contact // by place; a delegate's own is nil
+	remotes []*contact
+
+	sequence      uint64
+	wide, local   told // to other sites, and within this one
+	scratch, wire []byte
+	asked         time.Time // when a plain host last turned to the other sites
+}
+
+// told is the news that was last sent.
+type told struct {
+	news    []byte
+	changed time.Time
+}
+
+// contact is a host that this one repeats its state to.
+type contact struct {
+	host                 mesh.Host
+	incarnation          uint64 // zero if unknown
+	generation, sequence uint64
+	latest               *notice // nil unless written for this incarnation, under the same settings
+	last                 *notice // whoever it was written for
+	lastAt               time.Time
+	heard                time.Time // or when it became a contact
+	sent                 time.Time // zero when a notice is owed
+}
+
+func newPost(cfg ElasticConfig, now time.Time) *post {
+	p := &post{cfg: cfg.Config, settings: mix(mix(cfg.Settings, uint64(cfg.Codec)), uint64(cfg.MinSites)), incarnation: max(cfg.Incarnation, 1), now: now}
+	site := slices.IndexFunc(cfg.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, cfg.Self) })
+	if site < 0 {
+		panic("commit: this host is not one of the job's")
+	}
+	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
+	p.locals = []*contact{{host: cfg.Hosts[site][0], heard: now}}
+	if p.place != 0 {
+		return p
+	}
+	p.locals[0] = nil
+	for _, h := range cfg.Replaces {
+		p.replaces = append(p.replaces, h.ID)
+	}
+	for _, h := range cfg.Hosts[site][1:] {
+		p.locals = append(p.locals, &contact{host: h, heard: now})
+	}
+	for _, hosts := range cfg.Hosts {
+		p.meet(hosts[0])
+	}
+	return p
+}
+
+// remote returns the contact that is another site's delegate h, or nil.
+func (p *post) remote(h mesh.Host) *contact {
+	if i := slices.IndexFunc(p.remotes, func(c *contact) bool { return c.host == h }); i >= 0 {
+		return p.remotes[i]
+	}
+	return nil
+}
+
+// speaker returns the delegate that is heard from another site, or nil. It may be a spare.
+func (p *post) speaker(site mesh.Site) *contact {
+	if i := slices.IndexFunc(p.remotes, func(c *contact) bool { return c.host.Site == site && p.hears(c) }); i >= 0 {
+		return p.remotes[i]
+	}
+	return nil
+}
+
+// declaredDead reports whether a spare stands in for a delegate, which has indeed fallen silent.
+func (p *post) declaredDead(h mesh.Host) bool {
+	if h.Site == p.cfg.Self.Site {
+		return slices.Contains(p.replaces, h.ID)
+	}
+	old := p.remote(h)
+	return old != nil && p.outwaited(old) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
+		return c.host.Site == h.Site && p.hears(c) && slices.Contains(c.latest.replaces, h.ID)
+	})
+}
+
+// meet makes sure that a delegate is a contact, unless it is this site's.
+func (p *post) meet(h mesh.Host) {
+	if h.Site != p.cfg.Self.Site && p.remote(h) == nil {
+		p.remotes = append(p.remotes, &contact{host: h, heard: p.now})
+	}
+}
+
+func (p *post) contacts() []*contact {
+	return slices.DeleteFunc(slices.Concat(p.locals, p.remotes), func(c *contact) bool { return c == nil })
+}
+
+// hears reports whether a contact has spoken to this incarnation lately.
+func (p *post) hears(c *contact) bool {
+	return c.latest != nil && p.now.Sub(c.heard) < min(quietAfter, p.cfg.Patience/2)
+}
+
+// outwaited reports whether a contact has been silent for the job's patience.
+func (p *post) outwaited(c *contact) bool { return p.now.Sub(c.heard) >= p.cfg.Patience }
+
+// interval returns how long may pass without a repeat.
+func (p *post) interval(pending bool) time.Duration {
+	heartbeat := max(min(idleRepeat, p.cfg.Patience/8), time.Millisecond)
+	if pending {
+		return min(heartbeat, wideRepeat)
+	}
+	return heartbeat
+}
+
+// forget drops all that a process said, now that another has taken its place.
+func (p *post) forget(h mesh.Host) {
+	for _, c := range p.contacts() {
+		if c.host == h {
+			*c = contact{host: h, heard: c.heard}
+		}
+	}
+}
+
+// renew makes this host another incarnation, which nobody has spoken to yet.
+func (p *post) renew() {
+	p.incarnation = max(mix(p.incarnation, p.sequence), 1)
+	for _, c := range p.contacts() {
+		c.latest, c.sent = nil, time.Time{}
+	}
+}
+
+// take files a notice with its sender's contact, which is nil for a stranger.
+// It is current if it is the sender's newest, and was written for this incarnation.
+func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
+	c = p.sender(from, n)
+	if c == nil {
+		return nil, false
+	}
+	stale := n.generation < c.generation || (n.generation == c.generation && n.sequence <= c.sequence)
+	if stale {
+		return c, false
+	}
+	if n.incarnation != c.incarnation {
+		c.sent = time.Time{}
+	}
+	c.incarnation, c.generation, c.sequence = n.incarnation, n.generation, n.sequence
+	c.latest, c.last, c.lastAt = nil, n, p.now
+	if n.echo != p.incarnation {
+		return c, false
+	}
+	if n.settings == p.settings {
+		c.latest, c.heard = n, p.now
+	}
+	return c, true
+}
+
+// sender finds or adds the contact that a notice is from.
+func (p *post) sender(from mesh.Host, n *notice) *contact {
+	if from.Site != p.cfg.Self.Site {
+		if p.place == 0 && n.place == 0 && !n.answer {
+			p.meet(from)
+			return p.remote(from)
+		}
+		return nil
+	}
+	if n.place >= len(p.locals) || p.locals[n.place] == nil || from == p.cfg.Self {
+		return nil
+	}
+	c := p.locals[n.place]
+	if c.host != from {
+		if p.hears(c) {
+			return nil
+		}
+		*c = contact{host: from, heard: c.heard} // a spare stands in for one that has fallen silent
+	}
+	return c
+}
+
+// tell sends news to each contact for whom it has changed, or is due again.
+func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address) {
+	p.scratch = n.append(p.scratch[:0])
+	changed := !bytes.Equal(p.scratch, last.news)
+	if changed {
+		last.news, last.changed, p.scratch = p.scratch, p.now, last.news
+	}
+	// Quick repeats repair a loss. Kept up, they would fill a slow link, and the step's chunks would never pass.
+	recent := p.now.Sub(last.changed) < idleRepeat
+	for _, c := range to {
+		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
+		fresh := changed
+		if p.acrossCatchUp(c, n) {
+			urgent, fresh = false, changed && p.now.Sub(c.sent) >= catchUpGap
+		}
+		if fresh || p.now.Sub(c.sent) >= p.interval(urgent) {
+			c.sent, a.echo = p.now, c.incarnation
+			p.send(c.host, a, last.news)
+		}
+	}
+}
+
+// catchUpGap is the least time between two pieces of news to or from a site that is catching up. No step
+// waits for those, and with many steps a second they would leave a slow link no room for the results.
+const catchUpGap = 100 * time.Millisecond
+
+// acrossCatchUp reports whether a contact is at another site, and one of the two has no seat and is catching up.
+func (p *post) acrossCatchUp(c *contact, own *news) bool {
+	if c.host.Site == p.cfg.Self.Site || c.latest == nil {
+		return false
+	}
+	seated := own.record.sites()
+	return (own.standing.learning && !seated.Has(p.cfg.Self.Site)) || (c.latest.standing.learning && !seated.Has(c.host.Site))
+}
+
+// askAround asks the other members' delegates for their records, now and then.
+func (p *post) askAround(seats []Seat, n news) {
+	if p.now.Sub(p.asked) < p.interval(false) {
+		return
+	}
+	p.asked, p.scratch = p.now, n.append(p.scratch[:0])
+	for _, s := range seats {
+		if s.Site() != p.cfg.Self.Site {
+			p.send(s.Hosts[0], address{}, p.scratch)
+		}
+	}
+}
+
+// answer replies to one who is not a contact.
+func (p *post) answer(to mesh.Host, n news) {
+	p.scratch = n.append(p.scratch[:0])
+	p.send(to, address{answer: true}, p.scratch)
+}
+
+func (p *post) send(to mesh.Host, a address, news []byte) {
+	p.sequence++
+	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
+	a.place, a.replaces, a.leaving = p.place, p.replaces, p.leaving
+	p.wire = append(a.append(p.wire[:0], p.cfg.protocolWith(to)), news...)
+	p.cfg.Send(to, p.wire)
+}

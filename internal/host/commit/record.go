@@ -1,0 +1,105 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Seat is one site's place among the members of an elastic job. It belongs to the
+// processes that were admitted to it: a site that comes back gets a new one.
+type Seat struct {
+	Hosts  []mesh.Host // by place, the delegate first; never modified
+	Weight int
+
+	delegate uint64 // its incarnation
+	id       uint64 // a hash of all the hosts' incarnations
+	round    uint64 // the first in which it counts
+	step     uint64 // the first that it takes part in
+}
+
+// Site returns whose seat it is.
+func (s Seat) Site() mesh.Site { return s.Hosts[0].Site }
+
+// exit says how many steps had committed when a site last lost its seat. A host
+// that was cut off after its vote reads in it whether that step was among them.
+type exit struct {
+	site          mesh.Site
+	seat, commits uint64
+}
+
+// record is all that an elastic job has decided. Each round of Paxos chooses the
+// next record, and the seats of one record are the acceptors of the next.
+// Records share their slices, which are therefore never modified.
+type record struct {
+	job   uint64 // a hash of the founders' incarnations; zero in the empty record
+	round uint64
+	view  uint64 // counts the changes of members
+	steps ledger
+	seats []Seat // by ascending site; none once the job has ended
+	exits []exit
+	// kept, unless zero, is one more than a number of commits. Members keep the state as
+	// it was after so many, and every result since, for the sites that are catching up.
+	kept uint64
+}
+
+func (r *record) exists() bool { return r.job != 0 }
+
+func (r *record) sites() mesh.SiteSet {
+	var set mesh.SiteSet
+	for _, s := range r.seats {
+		set = set.With(s.Site())
+	}
+	return set
+}
+
+func (r *record) seatOf(site mesh.Site) (seat Seat, ok bool) {
+	i := slices.IndexFunc(r.seats, func(s Seat) bool { return s.Site() == site })
+	if i < 0 {
+		return Seat{}, false
+	}
+	return r.seats[i], true
+}
+
+// committed returns the next record, in which the open step has committed.
+func (r record) committed() record {
+	r.round, r.steps = r.round+1, r.steps.committed()
+	return r
+}
+
+// aborted returns the next record, in which the open step has aborted.
+func (r record) aborted(f Fault) record {
+	r.round, r.steps = r.round+1, r.steps.aborted(f, false)
+	return r
+}
+
+// undecided returns the next record, in which the step is still open.
+func (r record) undecided() record {
+	r.round++
+	return r
+}
+
+// reseated returns r without some sites, and with others.
+func (r record) reseated(leave mesh.SiteSet, enter []Seat) record {
+	if leave == 0 && len(enter) == 0 {
+		return r
+	}
+	r.view++
+	r.exits = slices.DeleteFunc(slices.Clone(r.exits), func(e exit) bool { return leave.Has(e.site) })
+	var seats []Seat
+	for _, s := range r.seats {
+		if leave.Has(s.Site()) {
+			r.exits = append(r.exits, exit{s.Site(), s.id, r.steps.commits})
+		} else {
+			seats = append(seats, s)
+		}
+	}
+	for _, s := range enter {
+		s.round, s.step = r.round, r.steps.next
+		seats = append(seats, s)
+	}
+	slices.SortFunc(seats, func(a, b Seat) int { return cmp.Compare(a.Site(), b.Site()) })
+	r.seats = seats
+	return r
+}

@@ -1,0 +1,180 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A view forms in two exchanges among the delegates. Each says that its site is
+// ready: all its hosts are free, and those with a ledger have the same one. Each
+// that sees all sites ready proposes the view their reports add up to, and one
+// that sees all propose the same installs it.
+//
+// A restart changes the proposal, but every delegate sees the changes in the
+// same order, and stops proposing when it installs. So two views that share a
+// living member never start at the same step, and a delegate that moved on from
+// a proposal can still enter that view when it hears it was installed.
+
+// view names the incarnations that run the steps from first on.
+type view struct {
+	id    uint64
+	first uint64
+	seats []seat // by position; never modified
+}
+
+// seat is one site's place in a view.
+type seat struct {
+	delegate uint64 // its incarnation
+	roster   uint64 // a hash of the other hosts'
+}
+
+// memory is what a restart wipes. Only veterans, who have been in a view, have
+// any. A new delegate passes on its neighbours' but keeps none of it, so that a
+// job's past ends with the last host that took part in it.
+type memory struct {
+	veteran bool
+	view    view // the last one entered
+	ledger  ledger
+}
+
+// inView reports whether the view is still open. A member outside one is free.
+func (k *memory) inView() bool { return k.veteran && k.ledger.closedAt <= k.view.first }
+
+// pooled adds to a delegate's memory those of the given peers. A veteran's has
+// taken in all that matters as it arrived.
+func (m *Member) pooled(peers []*peer) memory {
+	k := m.memory
+	if m.veteran {
+		return k
+	}
+	for _, p := range peers {
+		if s := p.state; s != nil && s.veteran {
+			if !k.veteran || s.view.first > k.view.first {
+				k.view = s.view
+			}
+			k.veteran, k.ledger = true, k.ledger.merged(s.ledger)
+		}
+	}
+	return k
+}
+
+func (m *Member) free() bool { return !m.inView() && !m.leaving && m.failure == healthy }
+
+func (m *Member) siteReady() bool {
+	return m.free() && allReady(m.locals, m.pooled(m.locals).ledger.next)
+}
+
+func allReady(peers []*peer, next uint64) bool {
+	return !slices.ContainsFunc(peers, func(p *peer) bool {
+		return p.state == nil || !p.state.ready || p.state.veteran && p.state.ledger.next != next
+	})
+}
+
+func (m *Member) rosterHash() uint64 {
+	var h uint64
+	for _, p := range m.locals {
+		h = mix(h, p.incarnation)
+	}
+	return h
+}
+
+// candidate returns the view that the sites' reports add up to, if all are ready.
+func (m *Member) candidate() view {
+	if !m.free() {
+		return view{}
+	}
+	v := view{first: max(m.pooled(m.neighbours).ledger.next, m.floor)}
+	if !allReady(m.neighbours, v.first) {
+		return view{}
+	}
+	v.id = mix(m.settings, v.first)
+	for _, p := range m.remotes {
+		s := seat{m.cfg.Incarnation, m.rosterHash()}
+		if p != nil {
+			s = seat{p.incarnation, p.state.roster}
+		}
+		v.seats = append(v.seats, s)
+		v.id = mix(mix(v.id, s.delegate), s.roster)
+	}
+	v.id = max(v.id, 1)
+	return v
+}
+
+// proposal returns the view that this delegate would install: the candidate, once
+// all its hosts have noted the offer (offer.go).
+func (m *Member) proposal() view {
+	v := m.candidate()
+	if v.id == 0 || slices.ContainsFunc(m.locals, func(p *peer) bool { return !p.state.covers(v) }) {
+		return view{}
+	}
+	return v
+}
+
+// formView installs the proposal if every delegate has made it.
+func (m *Member) formView() bool {
+	m.noteOffer(m.candidate())
+	v := m.proposal()
+	if v.id == 0 || slices.ContainsFunc(m.remotes, func(p *peer) bool { return p != nil && p.state.proposal != v.id }) {
+		return false
+	}
+	m.enter(v, m.skippedToFloor(m.pooled(m.neighbours).ledger))
+	return m.inView()
+}
+
+// invitedBy reports whether a neighbour speaks of a new view with a place for
+// this member.
+func (m *Member) invitedBy(msg *message) bool {
+	if m.inView() || !msg.inView() || m.veteran && msg.view.first <= m.view.first {
+		return false
+	}
+	if m.delegate {
+		return msg.view.seats[m.site].delegate == m.cfg.Incarnation
+	}
+	return msg.admitted
+}
+
+func (m *Member) enter(v view, l ledger) {
+	if m.veteran {
+		m.adopt(l)
+	} else {
+		m.ledger = l
+		m.history.extend(v.first, l)
+	}
+	m.veteran, m.view, m.offers, m.roster = true, v, offers{}, nil
+	if m.delegate && v.seats[m.site].roster == m.rosterHash() {
+		m.roster = make([]uint64, len(m.locals))
+		for i, p := range m.locals {
+			m.roster[i] = p.incarnation
+		}
+	}
+	m.resetRound()
+}
+
+// enrolled reports whether one of a delegate's hosts is still the incarnation
+// that its view names.
+func (m *Member) enrolled(p *peer) bool {
+	return m.roster != nil && m.roster[p.index] == p.incarnation
+}
+
+// gone returns the positions whose delegates in v are known to have restarted.
+func (m *Member) gone(v view) mesh.SiteSet {
+	var set mesh.SiteSet
+	for i, p := range m.remotes {
+		// A veteran has heard the seated incarnation, so any other is later. A
+		// newcomer can be sure of that only of one that has heard the newcomer.
+		if p == nil && v.seats[i].delegate != m.cfg.Incarnation ||
+			p != nil && v.seats[i].delegate != p.incarnation && (m.veteran || p.state != nil) {
+			set = set.With(mesh.Site(i))
+		}
+	}
+	return set
+}
+
+// mix folds a word into a hash, with the SplitMix64 finaliser.
+func mix(h, word uint64) uint64 {
+	h = (h + 0x9e3779b97f4a7c15) ^ word
+	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
+	h = (h ^ h>>27) * 0x94d049bb133111eb
+	return h ^ h>>31
+}

@@ -1,0 +1,274 @@
+// Package stream builds ordered byte streams on the transport. What a reader
+// gets is always a prefix of what was written, and io.EOF means all of it.
+//
+// Opening takes three messages, so that a repeated or late one cannot conjure a
+// stream: open (the dialler's ID), accept (both IDs), and the dialler's first
+// window. IDs are never reused by a process. After that each direction is
+// chunks placed by offset (send.go, receive.go), and windows back.
+//
+// It is a state machine, and not safe for concurrent use.
+package stream
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Errors that end a stream or a dial.
+var (
+	ErrRefused   = errors.New("connection refused")
+	ErrReset     = errors.New("stream reset by peer")
+	ErrPortInUse = errors.New("port is already in use")
+)
+
+// Every message starts with its kind, the receiver's ID for the stream, and one number.
+const (
+	kindOpen   = iota + 1 // the ID is the dialler's own; the number is the port
+	kindAccept            // the acceptor's ID
+	kindRefuse
+	kindWindow // the offset up to which the receiver may send
+	kindData   // the offset; then the data
+	kindLast   // as kindData, and the stream ends there
+	kindStop   // the sender reads no more, but finishes writing
+	kindReset
+	kindResume // the reader has caught up, so the chunks that were refused are worth sending again
+
+	headSize = wire.MessageOverhead + 17
+)
+
+const (
+	maxStreams = 1 << 16
+	maxBacklog = 8192 // accepted and not yet handed over, for each listener
+	// halfOpenLife is how long a half-open stream keeps its place in a crowded backlog.
+	halfOpenLife = 5 * time.Minute
+	// sweepEvery is seldom, because a sweep visits every stream.
+	sweepEvery = 30 * time.Second
+)
+
+// Mux is all the streams of one endpoint.
+type Mux struct {
+	transport *transport.Transport
+	streams   map[uint64]*Stream
+	opened    map[opening]*Stream // accepted streams, by the dialler's name for them
+	listeners map[uint16]*Listener
+	lastID    uint64
+	swept     time.Time
+
+	send    sendPool
+	receive receivePool
+}
+
+type opening struct {
+	peer mesh.Host
+	id   uint64
+}
+
+// New returns a mux, and makes it t's handler for streams.
+func New(t *transport.Transport) *Mux {
+	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
+		listeners: make(map[uint16]*Listener)}
+	m.send.limit, m.receive.limit = sendMemory, receiveMemory
+	t.Handle(transport.TypeStream, m)
+	t.Unqueued = m.Unsent
+	return m
+}
+
+// LimitMemory sets the size of the pools for sending and for receiving.
+func (m *Mux) LimitMemory(bytes int) { m.send.limit, m.receive.limit = bytes, bytes }
+
+// Listener queues the streams that peers open to a port.
+type Listener struct {
+	// Notify is called when Accept may have something. It must not call back.
+	Notify func()
+
+	mux     *Mux
+	port    uint16
+	ready   []*Stream
+	pending int // streams whose dialler has not confirmed
+	closed  bool
+}
+
+// Listen opens a port; 0 picks a free one.
+func (m *Mux) Listen(port uint16) (*Listener, error) {
+	for try := uint16(1 << 15); port == 0 && try != 0; try++ {
+		if m.listeners[try] == nil {
+			port = try
+		}
+	}
+	if port == 0 || m.listeners[port] != nil {
+		return nil, ErrPortInUse
+	}
+	m.listeners[port] = &Listener{mux: m, port: port, Notify: func() {}}
+	return m.listeners[port], nil
+}
+
+// Port returns the listener's port.
+func (l *Listener) Port() uint16 { return l.port }
+
+// Closed reports whether Close has been called.
+func (l *Listener) Closed() bool { return l.closed }
+
+// Accept returns the next stream, or nil if there is none yet.
+func (l *Listener) Accept() *Stream {
+	if len(l.ready) == 0 {
+		return nil
+	}
+	s := l.ready[0]
+	l.ready[0], l.ready = nil, l.ready[1:]
+	return s
+}
+
+// Close frees the port, and resets the streams that were not accepted.
+func (l *Listener) Close(now time.Time) {
+	if !l.closed {
+		l.closed = true
+		delete(l.mux.listeners, l.port)
+		for s := l.Accept(); s != nil; s = l.Accept() {
+			s.Abort(now)
+		}
+		l.Notify()
+	}
+}
+
+// Dial begins to open a stream. It is ready when Established, or has failed when Err is set.
+func (m *Mux) Dial(now time.Time, to mesh.Host, port uint16) *Stream {
+	s := m.add(now, to, port)
+	s.handshake = m.control(now, to, kindOpen, s.id, uint64(port))
+	return s
+}
+
+func (m *Mux) add(now time.Time, peer mesh.Host, port uint16) *Stream {
+	m.lastID++
+	s := &Stream{mux: m, id: m.lastID, peer: peer, port: port, Notify: func() {}, created: now}
+	s.out.limit, s.in.limit = baseWindow, baseWindow
+	m.streams[s.id] = s
+	m.transport.Watch(now, peer)
+	return s
+}
+
+func (m *Mux) head(b []byte, to mesh.Host, kind byte, id, number uint64) []byte {
+	b, draft := m.transport.Protocol(to).Begin(b)
+	return draft.End(wire.AppendU64s(append(b, kind), id, number))
+}
+
+func (m *Mux) control(now time.Time, to mesh.Host, kind byte, id, number uint64) *transport.Message {
+	msg := &transport.Message{To: to, Type: transport.TypeStream, Head: m.head(make([]byte, 0, headSize), to, kind, id, number)}
+	m.transport.Send(now, msg)
+	return msg
+}
+
+// turnAway answers a message that belongs to no stream. The answer keeps no
+// state here, so that a flood of such messages costs no memory.
+func (m *Mux) turnAway(now time.Time, to mesh.Host, kind byte, id uint64) {
+	m.transport.Post(now, to, transport.TypeStream, m.head(nil, to, kind, id, 0), nil)
+}
+
+// Deliver implements transport.Handler.
+func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) transport.Verdict {
+	r := wire.NewReader(payload)
+	outside := r.Enter()
+	kind, id, number := r.U8(), r.U64(), r.U64()
+	r.Leave(outside)
+	if r.Err() != nil || kind < kindOpen || kind > kindResume {
+		return transport.Invalid
+	}
+	if kind == kindOpen {
+		return m.open(now, opening{from, id}, uint16(number))
+	}
+	s := m.streams[id]
+	if s == nil || s.peer != from {
+		// Whoever ends a stream early says so reliably. Only an accept can have
+		// a sender who does not know: its dial was given up, or was a late copy.
+		if kind == kindAccept {
+			m.turnAway(now, from, kindReset, number)
+			return transport.Refused // so that it comes again if the answer is lost
+		}
+		return transport.Repeated
+	}
+	return s.deliver(now, kind, number, r.Rest(), f)
+}
+
+func (m *Mux) open(now time.Time, name opening, port uint16) transport.Verdict {
+	l := m.listeners[port]
+	switch {
+	case m.opened[name] != nil:
+		return transport.Repeated
+	case l == nil:
+		m.turnAway(now, name.peer, kindRefuse, name.id)
+		return transport.Refused // so that it asks again if the answer is lost
+	case l.pending+len(l.ready) >= maxBacklog || len(m.streams) >= maxStreams,
+		m.transport.Notices(name.peer) >= maxStreams: // the resets of streams that are gone outlive them
+		return transport.Refused
+	}
+	s := m.add(now, name.peer, port)
+	s.peerID, s.listener = name.id, l
+	m.opened[name] = s
+	l.pending++
+	s.handshake = m.control(now, name.peer, kindAccept, name.id, s.id)
+	return transport.Used
+}
+
+// all returns the streams in the order of their IDs.
+func (m *Mux) all() []*Stream {
+	var all []*Stream
+	for _, id := range slices.Sorted(maps.Keys(m.streams)) {
+		all = append(all, m.streams[id])
+	}
+	return all
+}
+
+// PeerRestarted implements transport.Handler.
+func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
+	for _, s := range m.all() {
+		switch {
+		case s.peer != h:
+		case s.dialling(): // ask the new process
+			s.handshake = m.control(now, h, kindOpen, s.id, uint64(s.port))
+		default:
+			s.fail(ErrReset)
+		}
+	}
+}
+
+// Tick gives up on streams that nobody will ever finish.
+func (m *Mux) Tick(now time.Time) {
+	if now.Sub(m.swept) < sweepEvery {
+		return
+	}
+	m.swept = now
+	for _, s := range m.all() {
+		if s.abandoned(now) {
+			s.Abort(now)
+		}
+	}
+}
+
+// Shutdown closes the listeners, and resets every stream that is not closed.
+func (m *Mux) Shutdown(now time.Time) {
+	for _, port := range slices.Sorted(maps.Keys(m.listeners)) {
+		m.listeners[port].Close(now)
+	}
+	for _, s := range m.all() {
+		if !s.closed {
+			s.Abort(now)
+		}
+	}
+}
+
+// Streams returns how many streams are open, or closed and still delivering.
+func (m *Mux) Streams() int { return len(m.streams) }
+
+// Unsent returns the bytes for a site that writers have offered and the transport has not been given.
+func (m *Mux) Unsent(to mesh.Site) int { return m.send.unsent[to] }
+
+// Reorder returns the bytes held out of order now, and the most there have been.
+func (m *Mux) Reorder() (now, peak int) { return m.receive.disordered, m.receive.peak }
+
+// Buffered returns the memory that streams hold, for sending and for reading.
+func (m *Mux) Buffered() int { return m.send.memory + m.receive.memory }

@@ -1,0 +1,208 @@
+package stream
+
+import (
+	"io"
+	"math"
+	"net"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// Every stream may always send baseWindow bytes beyond what has been read.
+	// Its window then grows with what its reader takes in a second or so.
+	baseWindow = 512 << 10
+	// receiveMemory is the pool that all of an endpoint's streams share. Stalled
+	// readers can fill it, so those that are reading have a sixth more. When
+	// that is full too, a stream takes only the chunk that its reader is waiting for.
+	receiveMemory = 192 << 20
+	// poolShare is how much of what the others leave one stream may be granted,
+	// so that a fast reader that stops cannot fill the pool.
+	poolShare = 2.0 / 3
+)
+
+type receivePool struct {
+	limit      int
+	memory     int
+	disordered int // bytes that wait for an earlier chunk
+	peak       int
+}
+
+type receiver struct {
+	ready   fifo.Queue[piece] // in order, and unread
+	early   map[uint64]piece  // by offset
+	next    uint64            // of the oldest missing byte
+	read    uint64
+	limit   uint64 // of the window granted
+	update  *transport.Message
+	end     uint64
+	ended   bool // end is known
+	taken   meter
+	memory  int  // its part of the pool
+	refused bool // a chunk, since the last resume
+}
+
+type piece struct {
+	frame *wire.Frame
+	data  []byte
+}
+
+func (in *receiver) complete() bool { return in.ended && in.next == in.end }
+
+// hasRoom reports whether to take a chunk.
+func (in *receiver) hasRoom(now time.Time, offset uint64, pool *receivePool) bool {
+	waiting := in.ready.Len() == 0
+	reading := waiting || now.Sub(in.taken.at) < meterTime
+	return pool.memory < pool.limit || waiting && offset == in.next ||
+		reading && offset < in.read+baseWindow && pool.memory < pool.limit+pool.limit/6
+}
+
+func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
+	in, pool := &s.in, &s.mux.receive
+	end := offset + uint64(len(data))
+	if s.closed {
+		return transport.Repeated
+	}
+	if offset > in.limit || end > in.limit || in.ended && (end > in.end || last && end != in.end) ||
+		offset < in.next && end > in.next || last && end < in.next {
+		s.control(now, kindReset, 0)
+		s.fail(ErrReset)
+		return transport.Invalid
+	}
+	if last {
+		in.ended, in.end = true, end
+		s.Notify()
+	}
+	if _, held := in.early[offset]; held || offset < in.next {
+		return transport.Repeated
+	}
+	if len(data) == 0 {
+		return transport.Used
+	}
+	if !in.hasRoom(now, offset, pool) {
+		in.refused = true
+		return transport.Refused
+	}
+	pool.memory += cap(f.B)
+	in.memory += cap(f.B)
+	if offset > in.next {
+		if in.early == nil {
+			in.early = make(map[uint64]piece)
+		}
+		in.early[offset] = piece{f, data}
+		pool.disordered += len(data)
+		pool.peak = max(pool.peak, pool.disordered)
+		return transport.Kept
+	}
+	for p, ok := (piece{f, data}), true; ok; {
+		in.next += uint64(len(p.data))
+		if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
+			in.read += uint64(len(p.data))
+			p.data = nil
+		}
+		s.makeReady(p)
+		if p, ok = in.early[in.next]; ok {
+			delete(in.early, in.next)
+			pool.disordered -= len(p.data)
+		}
+	}
+	s.Notify()
+	return transport.Kept
+}
+
+// makeReady queues a piece for the reader. One that fits in the last piece's
+// buffer joins it, so that unread data costs about its own size, however it was written.
+func (s *Stream) makeReady(p piece) {
+	if n := s.in.ready.Len(); n > 0 {
+		if last := s.in.ready.At(n - 1); len(p.data) <= cap(last.data)-len(last.data) {
+			last.data = append(last.data, p.data...)
+			s.release(p)
+			return
+		}
+	}
+	s.in.ready.Push(p)
+}
+
+// Read returns what has arrived in order, which may be nothing.
+func (s *Stream) Read(now time.Time, p []byte) (int, error) {
+	in := &s.in
+	switch {
+	case s.closed:
+		return 0, net.ErrClosed
+	case in.complete() && in.read == in.end:
+		return 0, io.EOF
+	case s.err != nil && in.ready.Len() == 0:
+		return 0, s.err
+	}
+	n := 0
+	for n < len(p) && in.ready.Len() > 0 {
+		first := in.ready.At(0)
+		copied := copy(p[n:], first.data)
+		if n, first.data = n+copied, first.data[copied:]; len(first.data) == 0 {
+			s.release(in.ready.Pop())
+		}
+	}
+	if n > 0 {
+		in.read += uint64(n)
+		in.taken.add(now, n)
+		s.grant(now)
+	}
+	if n > 0 && in.refused && in.ready.Len() == 0 && !s.gone {
+		in.refused = false
+		s.control(now, kindResume, 0)
+	}
+	return n, nil
+}
+
+// grant extends the window, when there is enough of it to be worth a message.
+func (s *Stream) grant(now time.Time) {
+	in := &s.in
+	earned := min(3*in.taken.recent(now), poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
+	window := baseWindow + uint64(max(earned, 0))
+	if s.gone || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
+		return
+	}
+	if in.update != nil {
+		s.mux.transport.Cancel(in.update)
+	}
+	in.limit = in.read + window
+	in.update = s.control(now, kindWindow, in.limit)
+}
+
+func (s *Stream) release(held piece) {
+	s.mux.receive.memory -= cap(held.frame.B)
+	s.in.memory -= cap(held.frame.B)
+	held.frame.Release()
+}
+
+func (s *Stream) dropReceived() {
+	in, pool := &s.in, &s.mux.receive
+	for in.ready.Len() > 0 {
+		s.release(in.ready.Pop())
+	}
+	for _, p := range in.early {
+		pool.disordered -= len(p.data)
+		s.release(p)
+	}
+	in.early = nil
+}
+
+// meter is a sum of bytes that fades with time.
+type meter struct {
+	sum float64
+	at  time.Time
+}
+
+const meterTime = 500 * time.Millisecond
+
+func (m *meter) recent(now time.Time) float64 {
+	return m.sum * math.Exp(-float64(now.Sub(m.at))/float64(meterTime))
+}
+
+func (m *meter) rate(now time.Time) float64 { return m.recent(now) / meterTime.Seconds() }
+
+func (m *meter) add(now time.Time, bytes int) { m.sum, m.at = m.recent(now)+float64(bytes), now }

@@ -1,0 +1,180 @@
+package stream
+
+import (
+	"net"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Stream is one end of a stream. None of its methods blocks.
+type Stream struct {
+	// Notify is called when Read, Write or a dial may get further. It must not call back.
+	Notify func()
+
+	mux         *Mux
+	peer        mesh.Host
+	id, peerID  uint64
+	port        uint16
+	listener    *Listener // until the dialler confirms
+	handshake   *transport.Message
+	established bool
+	planned     bool // a controller has been alive since it opened
+	closed      bool // by its user
+	gone        bool // from the mux
+	err         error
+	created     time.Time
+
+	out sender
+	in  receiver
+}
+
+// Peer returns the far host.
+func (s *Stream) Peer() mesh.Host { return s.peer }
+
+// Port returns the port that was dialled.
+func (s *Stream) Port() uint16 { return s.port }
+
+// Established reports whether the far end has accepted the stream.
+func (s *Stream) Established() bool { return s.established }
+
+// Err returns what broke the stream, if anything has.
+func (s *Stream) Err() error { return s.err }
+
+func (s *Stream) dialling() bool { return !s.established && s.listener == nil }
+
+// abandoned reports whether to give up on a stream that no user holds. Time alone
+// is no reason: its reader may be slow, paused or cut off, and still want the data.
+// But diallers that died halfway must not fill a listener's backlog for good.
+func (s *Stream) abandoned(now time.Time) bool {
+	if s.listener != nil {
+		crowded := s.listener.pending > maxBacklog/2
+		return (crowded || s.listener.closed) && now.Sub(s.created) > halfOpenLife
+	}
+	leftCluster := int(s.peer.ID) >= s.mux.transport.Hosts()[s.peer.Site]
+	return s.closed && leftCluster
+}
+
+func (s *Stream) control(now time.Time, kind byte, number uint64) *transport.Message {
+	return s.mux.control(now, s.peer, kind, s.peerID, number)
+}
+
+func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f *wire.Frame) transport.Verdict {
+	switch {
+	case kind == kindAccept && s.dialling():
+		s.peerID, s.established = number, true
+		s.in.update = s.control(now, kindWindow, s.in.limit)
+		s.Notify()
+		return transport.Used
+	case kind == kindAccept && number != s.peerID:
+		s.mux.turnAway(now, s.peer, kindReset, number)
+		return transport.Refused
+	case kind == kindRefuse && s.dialling():
+		s.fail(ErrRefused)
+		return transport.Used
+	case kind == kindAccept || kind == kindRefuse:
+		return transport.Repeated
+	case kind == kindReset:
+		s.fail(ErrReset)
+		return transport.Used
+	case s.dialling():
+		return transport.Invalid
+	}
+	if s.listener != nil && !s.confirm(now) {
+		return transport.Used
+	}
+	switch kind {
+	case kindWindow:
+		s.out.limit = max(s.out.limit, number)
+		s.issue(now)
+	case kindResume:
+		s.resume(now)
+	case kindStop:
+		s.stopSending(ErrReset)
+		s.finish()
+	default:
+		return s.receive(now, number, data, kind == kindLast, f)
+	}
+	return transport.Used
+}
+
+// confirm hands an accepted stream to its listener, now that the dialler is known to want it.
+func (s *Stream) confirm(now time.Time) bool {
+	l := s.listener
+	if l.closed {
+		s.Abort(now)
+		return false
+	}
+	s.listener, s.established = nil, true
+	l.pending--
+	l.ready = append(l.ready, s)
+	l.Notify()
+	return true
+}
+
+// Close ends both directions. What was written is still delivered. If the far
+// end has more to write, it gets an error.
+func (s *Stream) Close(now time.Time) {
+	if s.closed {
+		return
+	}
+	if !s.established {
+		s.Abort(now)
+		return
+	}
+	s.closed = true
+	if !s.gone && (!s.in.ended || s.in.read < s.in.end) {
+		s.control(now, kindStop, 0)
+	}
+	s.dropReceived()
+	_ = s.CloseWrite(now) // if writing has already failed, the far end knows
+	s.finish()
+	s.Notify()
+}
+
+// Abort breaks the stream at both ends.
+func (s *Stream) Abort(now time.Time) {
+	if !s.gone && s.peerID != 0 {
+		s.control(now, kindReset, 0)
+	}
+	s.closed = true
+	s.fail(net.ErrClosed)
+}
+
+// fail breaks the stream here. If all that the far end wrote has arrived, it can still be read.
+func (s *Stream) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+	s.stopSending(err)
+	if s.closed || !s.in.complete() {
+		s.dropReceived()
+	}
+	s.remove()
+}
+
+// finish forgets a closed stream once it has nothing left to deliver.
+func (s *Stream) finish() {
+	if s.closed && s.out.chunks.Len() == 0 {
+		s.remove()
+	}
+}
+
+func (s *Stream) remove() {
+	if s.gone {
+		return
+	}
+	s.gone = true
+	m := s.mux
+	if s.listener != nil {
+		s.listener.pending--
+	}
+	if name := (opening{s.peer, s.peerID}); m.opened[name] == s {
+		delete(m.opened, name)
+	}
+	delete(m.streams, s.id)
+	m.transport.Cancel(s.handshake)
+	m.transport.Unwatch(s.peer)
+}

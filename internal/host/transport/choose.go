@@ -1,0 +1,130 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// detourMargin is what an unplanned detour must save. It costs two links
+	// for one, and what is known of the second is a tenth of a second old.
+	detourMargin = 100 * time.Millisecond
+	// A tree's edge has no other planned path, and the whole step waits for its last chunk.
+	edgeMargin = 40 * time.Millisecond
+	// A message that has failed this often stops trusting the table, and tries every way in turn.
+	distrustAfter  = 2
+	desperateAfter = 2 * distrustAfter
+)
+
+// choose returns the way for a queue's first message; a nil relay means wait.
+func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Relay) {
+	m := q.messages[0]
+	switch {
+	case r.shortest == nil:
+		return nil, nil
+	case m.failures >= distrustAfter || m.Class == wire.Control:
+		p := r.shortest
+		if m.failures >= distrustAfter {
+			p = r.other(m.failures - distrustAfter)
+		}
+		relay, _ := t.first(p, m)
+		return p, relay
+	case m.Mode == Planned && len(r.planned) > 0:
+		return t.choosePlanned(now, r, q)
+	}
+	if m.Mode != Direct && r.shortest.jammed() {
+		if p, relay := t.chooseDetour(now, r, q); relay != nil {
+			return p, relay
+		}
+	}
+	if relay := t.room(now, r.shortest, m); relay != nil || m.Mode == Direct {
+		return r.shortest, relay
+	}
+	return t.chooseDetour(now, r, q)
+}
+
+// first returns the relay that should take m along p, and whether it has room. A message
+// avoids the relay that failed it, but turns to a sick one only when it has failed many times.
+func (t *Transport) first(p *path, m *Message) (*uplink.Relay, bool) {
+	relay, room := t.Uplink.First(p.sites, m.Class, m.avoidRelay)
+	if m.avoidRelay != nil && m.failures < desperateAfter && relay != nil && p.shuns(relay) {
+		return t.Uplink.First(p.sites, m.Class, nil)
+	}
+	return relay, room
+}
+
+// room returns the relay that can take m along p now, or nil.
+func (t *Transport) room(now time.Time, p *path, m *Message) *uplink.Relay {
+	if !p.open(now) {
+		return nil
+	}
+	if relay, ok := t.first(p, m); ok {
+		return relay
+	}
+	return nil
+}
+
+// choosePlanned shares a queue among the planned paths by weight, as far as they
+// have room. The last messages of a burst, and resends, go only where they
+// arrive no later than by waiting for the quickest path.
+func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path, first *uplink.Relay) {
+	m := q.messages[0]
+	quickest, rate := r.planned[0], 0.0
+	for _, p := range r.planned {
+		if quickest == m.avoidPath || p != m.avoidPath && p.delay < quickest.delay {
+			quickest = p
+		}
+		rate += p.rate
+	}
+	latest := quickest.delay + seconds(t.waiting(r.to, q)/rate)
+	for _, p := range r.planned {
+		if p != quickest && (p.delay > latest || p.jammed() || p == m.avoidPath) || best != nil && p.pass >= best.pass {
+			continue
+		}
+		if relay := t.room(now, p, m); relay != nil {
+			best, first = p, relay
+		}
+	}
+	if best != nil {
+		// A path that had no room may catch up by a little, and no more.
+		const slack = 0.05
+		r.pass = max(r.pass, best.pass)
+		best.pass = max(best.pass, r.pass-slack) + float64(m.size)/best.rate
+	}
+	return best, first
+}
+
+// waiting returns the bytes that are in a queue, or will follow at once.
+func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
+	if q.messages[0].Class == wire.Bulk && t.Unqueued != nil {
+		return float64(q.bytes + t.Unqueued(to))
+	}
+	return float64(q.bytes)
+}
+
+// chooseDetour finds an unplanned path for a queue that its direct link will
+// take much longer to clear, counting the work that the detour's links already have.
+func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path, first *uplink.Relay) {
+	if len(r.shortest.sites) < 2 {
+		return nil, nil
+	}
+	rate := min(t.Uplink.Share(r.shortest.sites[1]), r.shortest.capacity)
+	margin := detourMargin
+	if q.messages[0].Mode == Edge {
+		margin = edgeMargin
+	}
+	latest := r.shortest.delay + seconds(t.waiting(r.to, q)/max(rate, 1)) - margin
+	for _, p := range r.detours {
+		if arrival := p.delay + p.backlog; arrival < latest && p != r.shortest {
+			if relay := t.room(now, p, q.messages[0]); relay != nil {
+				best, first, latest = p, relay, arrival
+			}
+		}
+	}
+	return best, first
+}
+
+func seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

@@ -1,0 +1,242 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	retryDelay = 100 * time.Millisecond
+	// maxFlights is how many of a message's transmissions can still be acknowledged.
+	maxFlights = 8
+	// A body shorter than leastLent costs less to copy than to lend.
+	leastLent = 1 << 10
+)
+
+// flight is one transmission of a message. Each has a number of its own, so an
+// acknowledgement says which arrived and how long it took.
+type flight struct {
+	message *Message
+	path    *path
+	relay   *uplink.Relay
+	sent    time.Time
+	jammed  bool // its path already was, when it was sent
+	shunned bool // and so its first lane
+	landed  bool // acknowledged, or given up on
+	loan    wire.Loan
+}
+
+// delay is a message that was turned away, and waits before it tries again.
+type delay struct {
+	message *Message
+	until   time.Time
+}
+
+func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.Relay) {
+	h := wire.Header{Class: m.Class, Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
+	if m.Twice && !m.sent && t.cfg.Multipath {
+		t.postCopy(now, m, p)
+	}
+	if m.sent {
+		m.Urgent = true
+		t.stats.Resent++
+	} else if m.sent = true; m.Owner != nil {
+		if m.Owner.Sending(now); m.done {
+			return
+		}
+	}
+	if m.Urgent {
+		h.Flags = wire.Urgent
+	}
+	if len(m.numbers) == maxFlights {
+		t.forget(m.numbers[0])
+		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
+	}
+	t.counter++
+	f := &flight{message: m, path: p, relay: relay, sent: now, jammed: p.jammed(), shunned: p.shuns(relay)}
+	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
+	p.flights.Push(f)
+	if m.Class != wire.Control {
+		p.inFlight, p.bytes, p.used = p.inFlight+m.size, p.bytes+uint64(m.size), now
+	}
+	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
+	// If the relay's connection is full the frame is lost, and times out like any other.
+	if t.cfg.Lend && len(m.Body) >= leastLent {
+		relay.Send(now, wire.Lend(h, packet, m.Body, &f.loan))
+	} else {
+		relay.Send(now, wire.Seal(h, packet, m.Body))
+	}
+	t.TickBy(now.Add(busyTick))
+}
+
+// postCopy sends a message by the quickest detour as well, with no promise. Parity does not
+// outlast an outage, and a link that has collapsed may hold a message for seconds.
+func (t *Transport) postCopy(now time.Time, m *Message, taken *path) {
+	var best *path
+	for _, p := range t.routes[m.To.Site].detours {
+		if p != taken && (best == nil || p.delay < best.delay) {
+			best = p
+		}
+	}
+	if best != nil {
+		t.postBy(now, best, nil, m.peer, m.Type, m.Head, m.Body)
+	}
+}
+
+// forget ends a flight's use of its message's body, and ignores its acknowledgement from now on.
+func (t *Transport) forget(number uint64) {
+	if f := t.flights[number]; f != nil {
+		f.loan.Recall()
+		delete(t.flights, number)
+	}
+}
+
+// land takes a flight out of its path's window, and reports whether it was still in it.
+func (t *Transport) land(f *flight) bool {
+	if f.landed {
+		return false
+	}
+	if f.landed, t.dirty = true, true; f.message.Class != wire.Control {
+		f.path.inFlight -= f.message.size
+	}
+	return true
+}
+
+func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
+	r := wire.NewReader(payload)
+	outside := r.Enter()
+	count := int(r.U8())
+	r.Leave(outside)
+	if r.Err() != nil || r.Len() < count*ackSize {
+		return Invalid
+	}
+	for range count {
+		number, wait, refused := r.U64(), r.Duration(), r.Bool()
+		f := t.flights[number]
+		if f == nil || f.message.peer != p {
+			continue
+		}
+		m, owner := f.message, f.message.Owner
+		if refused {
+			m.failures = 0
+			if s, ok := owner.(Shelver); ok && !f.landed && s.Shelve() {
+				t.land(f)
+			} else if !f.landed {
+				m.refusals++
+				t.retryLater(now, f)
+			}
+			continue
+		}
+		if m.Class != wire.Control && !(f.landed && (f.path.jammed() || f.path.shuns(f.relay))) { // trouble that has been left behind should not lengthen timeouts
+			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
+		}
+		if t.Cancel(m); owner != nil {
+			owner.Acked(now)
+		}
+	}
+	return Used
+}
+
+// bounced hears that a relay gave up on a flight.
+func (t *Transport) bounced(now time.Time, body []byte) {
+	number, err := wire.DecodeBounce(body)
+	f := t.flights[number]
+	if err != nil || f == nil || f.landed {
+		return
+	}
+	f.path.congested(now)
+	if m := f.message; m.avoidPath == nil {
+		t.retry(now, f)
+	} else { // not for the first time, so most likely from a dead host: slow down
+		m.avoidPath = f.path
+		m.peer.stalled = now.Sub(m.peer.heard) > stallTime
+		t.retryLater(now, f)
+	}
+}
+
+// retry gives up on a flight, and queues its message for another way.
+func (t *Transport) retry(now time.Time, f *flight) {
+	if t.land(f) {
+		f.message.avoidPath = f.path
+		t.enqueue(now, f.message)
+	}
+}
+
+func (t *Transport) retryLater(now time.Time, f *flight) {
+	if t.land(f) {
+		t.delayed = append(t.delayed, delay{f.message, now.Add(retryDelay)})
+	}
+}
+
+// rescue resends at once what went by a relay or a link that has since
+// failed or fallen ill, or by a path that has since jammed while another is clear.
+func (t *Transport) rescue(now time.Time) {
+	for _, r := range t.routes {
+		if !slices.ContainsFunc(r.paths, func(p *path) bool { return p.flights.Len() > 0 }) {
+			continue
+		}
+		t.route(now, r.to)
+		unjammed := func(p *path) bool { return p != nil && !p.jammed() }
+		alternative := unjammed(r.shortest) || slices.ContainsFunc(r.detours, unjammed)
+		for _, p := range r.paths {
+			working := t.working(p.sites)
+			for i := range p.flights.Len() {
+				f := *p.flights.At(i)
+				overtaken := alternative && p.jammed() && !f.jammed && f.message.Mode != Direct
+				if !f.landed && (!working || !f.relay.Alive() || overtaken || (f.path.shuns(f.relay) && !f.shunned)) {
+					t.retry(now, f)
+				}
+			}
+		}
+	}
+}
+
+func (t *Transport) tickFlights(now time.Time) {
+	for len(t.delayed) > 0 && !now.Before(t.delayed[0].until) {
+		m := t.delayed[0].message
+		t.delayed[0], t.delayed = delay{}, t.delayed[1:]
+		t.enqueue(now, m)
+	}
+	for _, r := range t.routes {
+		for _, p := range r.paths {
+			for range p.flights.Len() {
+				f := *p.flights.At(0)
+				if !f.landed && (now.Sub(f.sent) < p.timeout(f.message) || now.Before(t.graceUntil)) {
+					break
+				}
+				p.flights.Pop()
+				switch {
+				case f.landed:
+				case now.Sub(f.sent) < p.timeout(f.message)+t.slowEnds(f):
+					p.flights.Push(f)
+				default:
+					t.timedOut(now, f)
+				}
+			}
+		}
+	}
+}
+
+// slowEnds returns the time to allow for the two hosts' own networks. A copy
+// would only wait in the same queue, and lengthen it.
+func (t *Transport) slowEnds(f *flight) time.Duration {
+	table := t.Uplink.Table
+	own, _ := uplink.Backlog(f.relay.Port())
+	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
+	return 2 * wait // the queues may be growing, and the news of them is old
+}
+
+func (t *Transport) timedOut(now time.Time, f *flight) {
+	m := f.message
+	if m.failures++; m.failures >= distrustAfter {
+		m.avoidRelay = f.relay
+		m.peer.stalled = m.peer.heard.Before(f.sent) && now.Sub(m.peer.heard) > stallTime
+	}
+	t.retry(now, f)
+}
+
+// Quiet reports whether nothing is in flight, and no acknowledgement is owed.
+func (t *Transport) Quiet() bool { return len(t.flights) == 0 && len(t.acking) == 0 }

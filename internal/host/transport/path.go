@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// transitWait is how long a path's chunks queue at third sites when the
+	// path gets exactly its planned rate.
+	transitWait = 30 * time.Millisecond
+	// Below calmWait there is no queue to speak of, and a window grows quickly.
+	calmWait  = 8 * time.Millisecond
+	minWindow = 2 * wire.ChunkSize
+	maxWindow = 512 << 20
+	// After this long unused, a path's window starts again from the plan.
+	windowLife = time.Second
+	// assumedRate stands in for a link's capacity until it has been measured.
+	assumedRate = 2.5e6
+	// controlAhead is a packet, which is the least that a control message may wait for.
+	controlAhead = 1500
+)
+
+// path is one chain of sites, as this endpoint uses it.
+//
+// Credit from the first relay says nothing of the links beyond it, so a path
+// also has a window. Relays stamp each chunk with the time that it queued at
+// third sites, and the window settles where the path keeps rate x transitWait
+// bytes in those queues, as in FAST TCP. Paths that share a link then share it
+// in proportion to their planned rates, however wrong or old the plan.
+type path struct {
+	sites []mesh.Site
+	bytes uint64
+	pass  float64
+	used  time.Time
+
+	// From the table and the plan.
+	rtt      time.Duration // with no queues
+	delay    time.Duration // one way, with the present queues
+	backlog  time.Duration // to send what endpoints already have for its links
+	capacity float64       // of its narrowest link
+	rate     float64       // this host's part of the planned rate, or else of the capacity
+	planned  float64       // the last planned rate
+
+	flights  fifo.Queue[*flight] // in order of sending, but for those given more time; some have landed
+	inFlight int
+	window   float64
+	limited  time.Time // when the window last held a message back
+	cut      time.Time
+	smooth   time.Duration // round trip from sending to acknowledgement
+	jitter   time.Duration
+}
+
+func (p *path) survey(table mesh.Table, hosts int) {
+	p.rtt, p.delay, p.backlog, p.capacity = 0, 0, 0, math.MaxUint32
+	for i := 1; i < len(p.sites); i++ {
+		row := table[p.sites[i-1]]
+		l := row.Links[p.sites[i]]
+		if l.Capacity == 0 {
+			l.Capacity = assumedRate
+		}
+		p.rtt += l.RTT + 2*l.Lag
+		p.delay += l.RTT/2 + l.Lag + l.Wait
+		p.backlog += seconds(float64(row.Work.To[p.sites[i]].Total()) / l.Capacity)
+		p.capacity = min(p.capacity, l.Capacity)
+	}
+	// Unplanned, it asks for less than a planned path would.
+	p.rate = p.capacity / float64(2*hosts)
+}
+
+func (p *path) setRate(rate float64) {
+	if p.rate = rate; rate > 1.5*p.planned {
+		p.window = max(p.window, p.firstWindow())
+	}
+	p.planned = rate
+}
+
+func (p *path) firstWindow() float64 {
+	switch len(p.sites) {
+	case 1:
+		return 4 << 20 // within the site, where no credit applies
+	case 2:
+		return maxWindow // credit is enough, until something bounces
+	}
+	return max(p.rate*(p.rtt+uplink.QueueTime+2*transitWait).Seconds(), minWindow)
+}
+
+// jammed reports whether the path's queues are so long that it holds up more than it carries.
+func (p *path) jammed() bool { return p.delay-p.rtt/2 > 500*time.Millisecond }
+
+// shuns reports whether the path's first lane from a relay is one to avoid.
+func (p *path) shuns(r *uplink.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
+
+// open reports whether the window has room.
+func (p *path) open(now time.Time) bool {
+	if p.inFlight == 0 && now.Sub(p.used) > windowLife {
+		p.window = p.firstWindow()
+	}
+	if float64(p.inFlight) < p.window {
+		return true
+	}
+	p.limited = now
+	return false
+}
+
+// delivered learns from a chunk that took rtt in all, and queued for wait at third sites.
+func (p *path) delivered(now time.Time, size int, rtt, wait time.Duration) {
+	if p.smooth == 0 {
+		p.smooth, p.jitter = rtt, rtt/4
+	}
+	p.jitter += ((rtt - p.smooth).Abs() - p.jitter) / 8
+	p.smooth += (rtt - p.smooth) / 8
+
+	queued := p.window * wait.Seconds() / max(rtt, wait, time.Millisecond).Seconds()
+	perRoundTrip := (p.rate*transitWait.Seconds() - queued) / 2
+	if wait < calmWait {
+		perRoundTrip = max(perRoundTrip, p.window/2)
+	}
+	if perRoundTrip < 0 || now.Sub(p.limited) < p.smooth && now.Sub(p.cut) > p.smooth {
+		p.window = min(max(p.window+perRoundTrip*float64(size)/max(p.window, minWindow), minWindow), maxWindow)
+	}
+}
+
+// congested shrinks the window, once for each round trip's worth of bad news.
+func (p *path) congested(now time.Time) {
+	if now.Sub(p.cut) > max(p.smooth, p.rtt) {
+		p.cut, p.window = now, max(min(p.window, float64(p.inFlight))/2, minWindow)
+	}
+}
+
+// timeout returns how long a message may go unacknowledged. Lanes repair loss
+// by themselves, which takes a second round trip, so there is time for that.
+func (p *path) timeout(m *Message) time.Duration {
+	const allowance = 200 * time.Millisecond
+	// The time to send matters only on a very slow link. A control message waits for no
+	// chunk, and there a lost one would otherwise hold up its stream for a minute.
+	ahead := wire.ChunkSize
+	if m.Class == wire.Control {
+		ahead = max(m.size, controlAhead)
+	}
+	sending := seconds(4 * float64(ahead) / p.capacity)
+	queues := min(p.delay-p.rtt/2, 300*time.Millisecond)
+	return min(max(p.smooth+4*p.jitter, 2*(p.rtt+queues)+allowance), 5*time.Second) + sending
+}

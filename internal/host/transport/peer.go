@@ -1,0 +1,224 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	helloEvery = 200 * time.Millisecond
+	// usualHellos may go unanswered before other ways are tried.
+	usualHellos = 2
+	// keepAlive is how long a watched peer may be quiet before it is asked
+	// whether it is still the same process.
+	keepAlive = 3 * time.Second
+	// A peer silent for stallTime gets only hellos until it answers, so that a
+	// paused host does not fill the paths that it shares with its neighbours.
+	stallTime = time.Second
+	ackDelay  = 5 * time.Millisecond
+	ackSize   = 11
+	maxAcks   = 100 // so that they fit one packet
+)
+
+// peer is another endpoint.
+//
+// Its incarnation is believed only from a hello that echoes our challenge, and
+// the challenge changes with each incarnation believed. A process that died
+// before the present one began never saw that challenge, so nothing it left in
+// the network can bring it back. This needs no clock and no disk.
+type peer struct {
+	host        mesh.Host
+	incarnation uint64 // 0 until known
+	epoch       uint32 // counts its restarts
+	challenge   uint64
+	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
+	confirmed   bool          // it knows our incarnation too
+	stalled     bool
+	heard       time.Time
+	greeted     time.Time
+	unanswered  int // hellos
+	notices     int // control messages that are neither acknowledged nor cancelled
+	watchers    int
+	attended    bool
+	parked      queue // until it is confirmed and not stalled
+	acks        []byte
+}
+
+func (p *peer) ready() bool { return p.confirmed && !p.stalled }
+
+func (t *Transport) peer(h mesh.Host) *peer {
+	p := t.peers[h]
+	if p == nil {
+		p = &peer{host: h, protocol: wire.Oldest, challenge: t.cfg.Rand.Uint64() | 1}
+		t.peers[h] = p
+	}
+	return p
+}
+
+// Protocol returns the one to write in for a host.
+func (t *Transport) Protocol(h mesh.Host) wire.Protocol { return t.peer(h).protocol }
+
+// Watch opens a session with a host ahead of need, and makes sure that its
+// restart is noticed even if nothing is sent.
+func (t *Transport) Watch(now time.Time, h mesh.Host) {
+	p := t.peer(h)
+	p.watchers++
+	t.attend(now, p)
+}
+
+// Unwatch undoes one Watch.
+func (t *Transport) Unwatch(h mesh.Host) { t.peer(h).watchers-- }
+
+func (t *Transport) attend(now time.Time, p *peer) {
+	if !p.attended {
+		p.attended = true
+		t.attended = append(t.attended, p)
+	}
+	if !p.ready() {
+		t.greet(now, p)
+		t.TickBy(now.Add(helloEvery))
+	}
+}
+
+func (t *Transport) greet(now time.Time, p *peer) {
+	if now.Sub(p.greeted) >= helloEvery {
+		p.greeted = now
+		t.sendHello(now, p, 0, true)
+		p.unanswered++
+	}
+}
+
+func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
+	b, draft := wire.Newest.Begin(nil)
+	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
+	b = draft.End(append(b, byte(wire.Oldest), byte(wire.Newest)))
+	t.post(now, p, typeHello, b, nil)
+	// An answer also takes the way of the last greeting. If every second way is dead, the peer
+	// hears only the greetings that take the others, and the next way is then always a dead one.
+	if echo != 0 && p.unanswered > usualHellos {
+		t.postInTurn(now, p, p.unanswered-1, typeHello, b, nil)
+	}
+}
+
+func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
+	r := wire.NewReader(pkt.Payload)
+	outside := r.Enter()
+	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
+	protocol, agreed := wire.Agree(wire.Protocol(r.U8()), wire.Protocol(r.U8()))
+	r.Leave(outside)
+	if r.Err() != nil || !agreed {
+		return Invalid
+	}
+	adopted := echo == p.challenge && pkt.From != p.incarnation
+	if adopted {
+		p.protocol = protocol
+		t.adopt(now, p, pkt.From)
+	}
+	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
+	if asked || adopted {
+		t.sendHello(now, p, challenge, !settled)
+	}
+	if settled {
+		t.heard(now, p)
+	}
+	return Used
+}
+
+func (t *Transport) adopt(now time.Time, p *peer, incarnation uint64) {
+	restarted := p.incarnation != 0
+	p.incarnation, p.challenge, p.confirmed, p.acks = incarnation, t.cfg.Rand.Uint64()|1, false, p.acks[:0]
+	if !restarted {
+		return
+	}
+	p.epoch++ // which cancels its messages, wherever they are queued
+	for _, h := range t.handlers {
+		if h != nil {
+			h.PeerRestarted(now, p.host)
+		}
+	}
+}
+
+// heard records a packet that names both ends' present incarnations.
+func (t *Transport) heard(now time.Time, p *peer) {
+	p.heard, p.confirmed, p.stalled, p.unanswered = now, true, false, 0
+	for p.parked.Len() > 0 {
+		t.enqueue(now, p.parked.messages[0])
+	}
+}
+
+// post sends a control packet that is not acknowledged. If the peer is not
+// answering it tries other ways in turn, in case the usual one fails silently.
+func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
+	t.postInTurn(now, p, p.unanswered, typ, head, body)
+}
+
+// postInTurn takes the way that follows so many unanswered hellos.
+func (t *Transport) postInTurn(now time.Time, p *peer, unanswered int, typ Type, head, body []byte) {
+	r := t.route(now, p.host.Site)
+	way := r.shortest
+	if way == nil {
+		return
+	}
+	var avoid *uplink.Relay
+	if turn := unanswered - usualHellos; turn > 0 && turn%2 == 1 {
+		avoid, _ = t.Uplink.First(way.sites, wire.Control, nil)
+		way = r.other(turn / 2)
+	}
+	t.postBy(now, way, avoid, p, typ, head, body)
+}
+
+func (t *Transport) postBy(now time.Time, way *path, avoid *uplink.Relay, p *peer, typ Type, head, body []byte) {
+	if relay, _ := t.Uplink.First(way.sites, wire.Control, avoid); relay != nil {
+		relay.Send(now, wire.Seal(
+			wire.Header{Source: t.cfg.Self.ID, Dest: p.host.ID, Route: way.sites},
+			wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body))
+	}
+}
+
+func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, refused bool) {
+	if len(p.acks) == 0 {
+		t.acking = append(t.acking, p)
+		t.TickBy(now.Add(ackDelay))
+	}
+	p.acks = wire.AppendBool(wire.AppendDuration(binary.BigEndian.AppendUint64(p.acks, number), wait), refused)
+	if len(p.acks) >= maxAcks*ackSize {
+		t.sendAcks(now, p)
+	}
+}
+
+func (t *Transport) sendAcks(now time.Time, p *peer) {
+	if len(p.acks) > 0 {
+		var room [wire.MessageOverhead + 1]byte
+		head, draft := p.protocol.Begin(room[:0])
+		t.post(now, p, typeAck, draft.End(append(head, byte(len(p.acks)/ackSize))), p.acks)
+		p.acks = p.acks[:0]
+	}
+}
+
+func (t *Transport) tickPeers(now time.Time) {
+	const eagerHellos = 25 // after which a peer that is not needed yet is asked less often
+	for _, p := range t.acking {
+		t.sendAcks(now, p)
+	}
+	t.acking = t.acking[:0]
+	t.attended = slices.DeleteFunc(t.attended, func(p *peer) bool {
+		for p.parked.Len() > 0 && p.parked.messages[0].dead() {
+			t.Cancel(p.parked.messages[0]) // it was for a process that has been replaced
+		}
+		p.attended = p.watchers > 0 || p.parked.Len() > 0
+		switch {
+		case !p.attended:
+		case !p.ready() && (p.parked.Len() > 0 || p.unanswered < eagerHellos):
+			t.greet(now, p)
+			t.TickBy(now.Add(helloEvery))
+		case now.Sub(p.heard) > keepAlive && now.Sub(p.greeted) > keepAlive/3:
+			t.greet(now, p)
+		}
+		return !p.attended
+	})
+}

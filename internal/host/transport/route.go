@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// maxPaths is how many paths to one site are remembered before idle ones go.
+const maxPaths = 64
+
+const (
+	// Queues share their paths' windows, and the first served takes what room there
+	// is. One that has seen maxPassed chunks of others go is served first.
+	maxPassed = 8
+	// A message refused this often may be for ever, and goes behind all others.
+	maxRefusals = 10
+)
+
+// route is all that is bound for one site, and the ways there.
+type route struct {
+	to     mesh.Site
+	queues [wire.Classes][Modes]queue
+	paths  []*path // every one lately used
+	pass   float64 // the weighted round robin's clock
+
+	stale    bool
+	shortest *path   // nil if the site cannot be reached
+	planned  []*path // the plan's working paths
+	detours  []*path // working paths through one other site
+}
+
+func (m *Message) dead() bool { return m.done || !m.Lasting && m.epoch != m.peer.epoch }
+
+func (t *Transport) enqueue(now time.Time, m *Message) {
+	switch {
+	case m.dead():
+		t.Cancel(m)
+	case !m.peer.ready():
+		m.peer.parked.add(m)
+		t.attend(now, m.peer)
+	default:
+		t.routes[m.To.Site].queues[m.Class][m.Mode].add(m)
+		t.dirty = true
+	}
+}
+
+// serve sends one message of each of a route's queues, and reports whether it moved any.
+func (t *Transport) serve(now time.Time, r *route) (moved bool) {
+	for _, overdue := range [...]bool{true, false} {
+		for class := range r.queues {
+			for mode := range r.queues[class] {
+				if q := &r.queues[class][mode]; q.Len() > 0 && (q.passed >= maxPassed) == overdue {
+					moved = t.serveQueue(now, r, q) || moved
+				}
+			}
+		}
+	}
+	return moved
+}
+
+func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
+	m := q.messages[0]
+	if m.dead() || !m.peer.ready() {
+		t.enqueue(now, m)
+		return true
+	}
+	p, relay := t.choose(now, t.route(now, r.to), q)
+	if relay == nil {
+		return false
+	}
+	m.leaveQueue()
+	if m.Class != wire.Control {
+		for class := range r.queues {
+			for mode := range r.queues[class] {
+				other := &r.queues[class][mode]
+				other.passed += min(other.Len(), 1)
+			}
+		}
+	}
+	q.passed = 0
+	t.transmit(now, m, p, relay)
+	return true
+}
+
+// route returns the route to a site, with its paths up to date.
+func (t *Transport) route(now time.Time, to mesh.Site) *route {
+	r, self := t.routes[to], t.cfg.Self.Site
+	if !r.stale {
+		return r
+	}
+	r.stale, r.shortest, r.planned, r.detours = false, nil, r.planned[:0], r.detours[:0]
+	if len(r.paths) > maxPaths {
+		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return p.flights.Len() == 0 && now.Sub(p.used) > time.Minute })
+	}
+	for _, p := range r.paths {
+		if p.flights.Len() > 0 { // it matters even if it is no longer planned
+			p.survey(t.Uplink.Table, t.cfg.Hosts[self])
+		}
+	}
+	if sites := t.Uplink.PathTo(to); sites != nil {
+		r.shortest = t.path(r, sites)
+	}
+	if to == self {
+		return r
+	}
+	for via := range mesh.Site(len(t.routes)) {
+		if via != self && via != to && t.Uplink.LinkUp(self, via) && t.Uplink.LinkUp(via, to) {
+			r.detours = append(r.detours, t.path(r, []mesh.Site{self, via, to}))
+		}
+	}
+	for _, planned := range t.plannedPaths(to) {
+		sites := append(append([]mesh.Site{self}, planned.Via...), to)
+		if planned.Rate > 0 && t.working(sites) {
+			p := t.path(r, sites)
+			p.setRate(planned.Rate / float64(t.cfg.Hosts[self]))
+			r.planned = append(r.planned, p)
+		}
+	}
+	return r
+}
+
+func (t *Transport) plannedPaths(to mesh.Site) []mesh.Path {
+	if plan := t.Uplink.Plan.Plan; plan != nil {
+		for _, r := range plan.Routes {
+			if r.From == t.cfg.Self.Site && r.To == to {
+				return r.Paths
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Transport) working(sites []mesh.Site) bool {
+	for i := 1; i < len(sites); i++ {
+		if !t.Uplink.LinkUp(sites[i-1], sites[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// path finds or adds a path, and brings it up to date with the table.
+func (t *Transport) path(r *route, sites []mesh.Site) *path {
+	i := slices.IndexFunc(r.paths, func(p *path) bool { return slices.Equal(p.sites, sites) })
+	if i < 0 {
+		i, r.paths = len(r.paths), append(r.paths, &path{sites: slices.Clone(sites)})
+	}
+	r.paths[i].survey(t.Uplink.Table, t.cfg.Hosts[t.cfg.Self.Site])
+	return r.paths[i]
+}
+
+// other returns the n'th of all the working paths, counting round.
+func (r *route) other(n int) *path {
+	if n %= len(r.detours) + 1; n < len(r.detours) {
+		return r.detours[n]
+	}
+	return r.shortest
+}
+
+// PathUse is how much has been sent along one path.
+type PathUse struct {
+	Sites []mesh.Site // both ends included
+	Bytes uint64
+}
+
+// Paths returns the use of every path that has carried chunks.
+func (t *Transport) Paths() []PathUse {
+	var use []PathUse
+	for _, r := range t.routes {
+		for _, p := range r.paths {
+			if p.bytes > 0 {
+				use = append(use, PathUse{p.sites, p.bytes})
+			}
+		}
+	}
+	return use
+}
+
+// Queued returns the bulk bytes that wait for a path to a site.
+func (t *Transport) Queued(to mesh.Site) int {
+	bytes := 0
+	for _, q := range t.routes[to].queues[wire.Bulk] {
+		bytes += q.bytes
+	}
+	return bytes
+}
+
+// Wait returns how long the collectives' chunks that are queued for a site's own link will take to leave.
+func (t *Transport) Wait(to mesh.Site) time.Duration {
+	bytes := 0
+	for _, q := range t.routes[to].queues[wire.Collective] {
+		bytes += q.bytes
+	}
+	return seconds(float64(bytes) / max(t.Uplink.Share(to), 1))
+}

@@ -1,0 +1,369 @@
+// Package transport carries messages between endpoints, over many paths at
+// once. A message arrives intact and at least once, in no order, unless it is
+// cancelled or its destination restarts. Duplicates are the receiver's to drop,
+// by the name that each message carries; nothing from a process that has since
+// been replaced is ever delivered.
+//
+// A message waits in its destination site's queue (route.go, queue.go) until a path has
+// room (choose.go, path.go), and is then in flight until acknowledged
+// (flight.go). Before that, the two endpoints have learnt each other's
+// incarnation (peer.go).
+//
+// Transport is a state machine, and not safe for concurrent use.
+package transport
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	busyTick = 10 * time.Millisecond
+	idleTick = 250 * time.Millisecond
+)
+
+// Type says which layer a packet is for.
+type Type uint8
+
+// The first three are the transport's own.
+const (
+	typeHello Type = iota + 1
+	typeAck
+	typePing
+	TypeStream
+	TypeCollective
+	TypeCommit
+	TypeTransfer
+	types
+)
+
+// Mode says how a message's path is chosen. Every mode escapes a dead link.
+type Mode uint8
+
+const (
+	// Planned follows the controller's routes.
+	Planned Mode = iota
+	// Edge goes direct, as the controller planned for it to, unless the link
+	// has fallen far behind.
+	Edge
+	// Direct takes the shortest working path.
+	Direct
+	// Modes is how many there are.
+	Modes
+)
+
+// Message is one unit to deliver. Its fields must not change once it is sent,
+// except as Owner.Sending allows.
+type Message struct {
+	To       mesh.Host
+	Type     Type
+	Class    wire.Class
+	Mode     Mode
+	Urgent   bool
+	Twice    bool   // a copy of its first transmission takes another path
+	Priority int64  // among messages of one class and mode to one site, lowest first
+	Head     []byte // the payload is Head then Body, borrowed until acknowledged or cancelled
+	Body     []byte
+	Owner    Owner // may be nil
+	// Lasting makes the message outlive the news that its destination has
+	// restarted. That news may be old: the sender can have meant the new process.
+	Lasting bool
+
+	done       bool
+	sent       bool
+	failures   int
+	refusals   int
+	size       int
+	order      uint64
+	numbers    []uint64 // of its flights
+	first      [1]uint64
+	avoidPath  *path
+	avoidRelay *uplink.Relay
+	queue      *queue // that it waits in, if any
+	place      int    // in that
+	peer       *peer
+	epoch      uint32 // the peer's, when the message was sent
+}
+
+// Owner hears what becomes of a message. It may call Send and Cancel.
+type Owner interface {
+	// Sending comes before the first transmission, and may set Urgent.
+	Sending(now time.Time)
+	// Acked means that the far handler has accepted the message.
+	Acked(now time.Time)
+}
+
+// Shelver is an Owner that knows better than a timer when a refused message is worth sending again.
+type Shelver interface {
+	// Shelve reports whether the owner will call Resend. It must not call back.
+	Shelve() bool
+}
+
+// Verdict is what a Handler did with a message.
+type Verdict uint8
+
+// Only a refused message will come again.
+const (
+	Used     Verdict = iota
+	Kept             // the handler now owns the frame
+	Repeated         // a duplicate, or no longer wanted
+	Refused          // no room yet
+	Invalid
+)
+
+// Handler is a layer above.
+type Handler interface {
+	// Deliver hands over a payload, which lies within f.
+	Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Frame) Verdict
+	// PeerRestarted says that another process now answers for a host. All
+	// messages to the old one have been cancelled, unless they are Lasting.
+	PeerRestarted(now time.Time, h mesh.Host)
+}
+
+// Config is what an endpoint is told.
+type Config struct {
+	Self      mesh.Host
+	Hosts     []int // how many each site has
+	Relays    []uint8
+	Multipath bool
+	Rand      *rand.Rand // must differ from one start to the next
+	// Lend leaves the copying and hashing of long bodies to the ports, which must read frames by wire.Frame.Bytes.
+	Lend bool
+}
+
+// Stats are a transport's counters.
+type Stats struct {
+	Resent     uint64 // messages sent again
+	Duplicates uint64 // messages received again
+	Rejected   uint64 // frames that failed a check
+}
+
+// Transport is one endpoint's transport.
+type Transport struct {
+	Uplink *uplink.Client
+	// Unqueued, if set, gives the bulk bytes for a site that will follow those queued.
+	Unqueued func(to mesh.Site) int
+
+	cfg         Config
+	incarnation uint64
+	handlers    [types]Handler
+	peers       map[mesh.Host]*peer
+	attended    []*peer // those that need hellos or keep-alives
+	acking      []*peer // those that are owed acknowledgements
+	routes      []*route
+	flights     map[uint64]*flight
+	delayed     []delay
+	counter     uint64 // numbers flights, and orders messages
+	turn        int    // the route that is served first
+	stats       Stats
+
+	dirty      bool // something may now be sendable
+	stale      bool // routes must be recomputed
+	changes    uint64
+	ticked     time.Time
+	graceUntil time.Time // no flight times out before this
+	deadline   time.Time
+}
+
+// New returns a transport with no connections.
+func New(cfg Config, now time.Time) *Transport {
+	t := &Transport{
+		Uplink:      uplink.NewClient(cfg.Self.Site, len(cfg.Hosts), cfg.Relays, int(cfg.Self.ID)),
+		cfg:         cfg,
+		incarnation: cfg.Rand.Uint64() | 1,
+		peers:       make(map[mesh.Host]*peer),
+		flights:     make(map[uint64]*flight),
+		deadline:    now,
+	}
+	t.SetHosts(cfg.Hosts)
+	return t
+}
+
+// Handle sets the handler for a type.
+func (t *Transport) Handle(typ Type, h Handler) { t.handlers[typ] = h }
+
+// Self returns the endpoint's name.
+func (t *Transport) Self() mesh.Host { return t.cfg.Self }
+
+// Hosts returns how many hosts each site has.
+func (t *Transport) Hosts() []int { return t.cfg.Hosts }
+
+// SetHosts changes how many hosts each site has, and may add sites.
+func (t *Transport) SetHosts(hosts []int) {
+	t.cfg.Hosts = mesh.Pad(hosts, len(t.routes))
+	t.Uplink.Widen(len(hosts))
+	t.Uplink.SetBlock(uplink.Block(t.cfg.Hosts[t.cfg.Self.Site], len(t.Uplink.Relays())))
+	for to := len(t.routes); to < len(hosts); to++ {
+		t.routes = append(t.routes, &route{to: mesh.Site(to), stale: true})
+	}
+}
+
+// Multipath reports whether the endpoint may take detours for speed.
+func (t *Transport) Multipath() bool { return t.cfg.Multipath }
+
+// Stats returns the counters.
+func (t *Transport) Stats() Stats { return t.stats }
+
+// Send queues a message. Nothing leaves until Flush.
+func (t *Transport) Send(now time.Time, m *Message) {
+	t.counter++
+	m.order, m.size, m.numbers = t.counter, len(m.Head)+len(m.Body), m.first[:0]
+	m.peer = t.peer(m.To)
+	m.epoch = m.peer.epoch
+	if m.Class == wire.Control {
+		m.peer.notices++
+	}
+	if !t.cfg.Multipath || m.Class == wire.Control {
+		m.Mode = Direct
+	}
+	t.enqueue(now, m)
+}
+
+// Resend queues a message that its owner shelved.
+func (t *Transport) Resend(now time.Time, m *Message) { t.enqueue(now, m) }
+
+// Ping sends a message that the far transport acknowledges by itself.
+func (t *Transport) Ping(now time.Time, to mesh.Host, owner Owner) *Message {
+	m := &Message{To: to, Type: typePing, Owner: owner, Lasting: true}
+	t.Send(now, m)
+	return m
+}
+
+// Cancel withdraws a message, which may arrive all the same. Its payload is no
+// longer borrowed, and its owner hears no more.
+func (t *Transport) Cancel(m *Message) {
+	if !m.done && m.peer != nil && m.Class == wire.Control {
+		m.peer.notices--
+	}
+	m.leaveQueue()
+	m.done, m.Head, m.Body, m.Owner = true, nil, nil, nil
+	for _, n := range m.numbers {
+		if f := t.flights[n]; f != nil {
+			t.land(f)
+			t.forget(n)
+		}
+	}
+	m.numbers = nil
+}
+
+// Notices returns how many control messages a host has yet to acknowledge.
+func (t *Transport) Notices(h mesh.Host) int { return t.peer(h).notices }
+
+// Post sends a payload once, at once, and with no promise.
+func (t *Transport) Post(now time.Time, to mesh.Host, typ Type, head, body []byte) {
+	if p := t.peer(to); p.confirmed {
+		t.post(now, p, typ, head, body)
+	} else {
+		t.greet(now, p)
+	}
+}
+
+// FromRelay takes a frame from one of the site's relays.
+func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
+	verdict := Used
+	if t.Uplink.Receive(now, relay, f) != nil {
+		verdict = Invalid
+	} else {
+		switch f.Kind() {
+		case wire.KindPacket:
+			verdict = t.receive(now, f)
+		case wire.KindBounce:
+			t.bounced(now, f.Body())
+		case wire.KindStatus:
+			t.dirty = true
+		case wire.KindView, wire.KindPlan:
+			t.stale = true
+		}
+	}
+	switch verdict {
+	case Kept:
+		return
+	case Invalid:
+		t.stats.Rejected++
+	case Repeated:
+		t.stats.Duplicates++
+	}
+	f.Release()
+}
+
+func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
+	from := f.Source()
+	pkt, err := wire.Open(f)
+	if err != nil || f.Dest() != t.cfg.Self || pkt.From == 0 {
+		return Invalid
+	}
+	if int(from.Site) >= len(t.cfg.Hosts) || int(from.ID) >= t.cfg.Hosts[from.Site] {
+		return Used // it has been removed, or its cluster file arrived before this host's
+	}
+	p, typ := t.peer(from), Type(pkt.Type)
+	if typ == typeHello {
+		return t.hello(now, p, pkt)
+	}
+	if pkt.From != p.incarnation || pkt.To != t.incarnation {
+		t.greet(now, p) // one of us has restarted, or the packet is old
+		return Used
+	}
+	t.heard(now, p)
+	wait, verdict := f.Wait(), Used
+	switch {
+	case typ == typeAck:
+		return t.acked(now, p, pkt.Payload)
+	case typ < types && t.handlers[typ] != nil:
+		verdict = t.handlers[typ].Deliver(now, from, pkt.Payload, f)
+	case typ != typePing:
+		verdict = Invalid
+	}
+	if pkt.Number != 0 {
+		t.acknowledge(now, p, pkt.Number, wait, verdict == Refused)
+	}
+	return verdict
+}
+
+// Flush sends all that there is room for. Call it after any other method.
+func (t *Transport) Flush(now time.Time) {
+	if changes := t.Uplink.Changes(); t.stale || changes != t.changes {
+		t.stale, t.changes, t.dirty = false, changes, true
+		for _, r := range t.routes {
+			r.stale = true
+		}
+		t.rescue(now)
+	}
+	for t.dirty {
+		t.dirty = false
+		t.turn++
+		for i := range t.routes {
+			if t.serve(now, t.routes[(t.turn+i)%len(t.routes)]) {
+				t.dirty = true
+			}
+		}
+	}
+}
+
+// Deadline returns when Tick is next due.
+func (t *Transport) Deadline() time.Time { return t.deadline }
+
+// TickBy brings the next tick forward.
+func (t *Transport) TickBy(when time.Time) {
+	if when.Before(t.deadline) {
+		t.deadline = when
+	}
+}
+
+// Tick does all that is due.
+func (t *Transport) Tick(now time.Time) {
+	if now.Sub(t.ticked) > 2*idleTick {
+		t.graceUntil = now.Add(retryDelay) // after a pause, the acknowledgements are waiting to be read
+	}
+	t.ticked, t.deadline = now, now.Add(idleTick)
+	t.Uplink.Tick(now)
+	t.tickPeers(now)
+	t.tickFlights(now)
+	if len(t.flights) > 0 || len(t.delayed) > 0 {
+		t.TickBy(now.Add(busyTick))
+	}
+	t.dirty = true
+}

@@ -1,0 +1,400 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// mostWeight keeps weighted partial sums exact in every type.
+const mostWeight = 3
+
+// elasticJob is a job whose members change, and the judge of the promises about it.
+type elasticJob struct {
+	world *world
+	cfg   collective.JobConfig // with every site, and the hosts that each began with
+	training
+	listed    int // the sites after these have yet to join
+	stateSize int
+	steady    bool    // for a script: every host computes for exactly as long
+	observes  float64 // the share of steps in which a host uses a result before the commit
+
+	posts    [][]*machine // by site and place: who is to run it now
+	trainers map[*machine]*elasticTrainer
+	pasts    map[uint64]*past // by founding
+	tally    Result
+	spared   bool // some spare stands in
+	ended    bool // it has been whole again since the faults
+}
+
+// past is what has happened in one founding of the job.
+type past struct {
+	commits []committedStep
+	aborted map[uint64]bool
+	votes   map[[3]uint64][]*elasticAttempt // by step, site and place
+	asked   map[uint64]bool                 // the steps that some caller wanted to abort
+}
+
+type committedStep struct {
+	step    uint64
+	members mesh.SiteSet
+}
+
+func (w *world) addElasticJob(cfg collective.JobConfig, t training, founders, stateSize int) *elasticJob {
+	j := &elasticJob{world: w, cfg: cfg, training: t, listed: founders, stateSize: stateSize,
+		trainers: map[*machine]*elasticTrainer{}, pasts: map[uint64]*past{}}
+	for _, hosts := range cfg.Hosts {
+		var machines []*machine
+		for _, h := range hosts {
+			machines = append(machines, w.hostAt[h.Site][h.ID])
+		}
+		j.posts = append(j.posts, machines)
+	}
+	w.elastic = j
+	for _, m := range slices.Concat(j.posts...) {
+		j.enlist(m)
+	}
+	return j
+}
+
+// enlist has a machine's process join the job, if it is running.
+func (j *elasticJob) enlist(m *machine) {
+	if p := m.process; m.running() {
+		p.run(func() { j.hostStarted(p) })
+	}
+}
+
+func (j *elasticJob) hostStarted(p *process) {
+	if j == nil || !slices.Contains(j.posts[p.site], p.machine) {
+		return
+	}
+	if old := j.trainers[p.machine]; old == nil || old.dead || old.closed {
+		j.trainers[p.machine] = newElasticTrainer(j, p)
+	}
+}
+
+// configFor returns what a host is given: a site is listed once it has joined, and so is a spare once it stands in.
+func (j *elasticJob) configFor(m *machine) collective.JobConfig {
+	cfg := j.cfg
+	sites := max(j.listed, int(m.site)+1)
+	cfg.Hosts, cfg.Weights = slices.Clone(cfg.Hosts[:sites]), cfg.Weights[:sites]
+	for place, h := range cfg.Hosts[m.site] {
+		if j.posts[m.site][place].host() != h {
+			cfg.Replaces = append(cfg.Replaces, h)
+		}
+	}
+	for site := range cfg.Hosts {
+		cfg.Hosts[site] = nil
+		for _, other := range j.posts[site] {
+			cfg.Hosts[site] = append(cfg.Hosts[site], other.host())
+		}
+	}
+	return cfg
+}
+
+// operations returns a group's operations in a step. Their shapes follow the commits, and their inputs the step.
+func (j *elasticJob) operations(step, commits uint64, group uint32) (ops []*operation) {
+	for index, spec := range j.work(commits, group) {
+		if spec.Kind == collective.Broadcast {
+			spec.Root = uint8(mix(step) % uint64(len(j.posts)))
+		}
+		ops = append(ops, &operation{group: group, index: uint32(index), spec: spec, ranks: mostWeight * len(j.posts),
+			name: mix(step, uint64(group), uint64(index))})
+	}
+	return ops
+}
+
+// result returns what an operation gives among these members.
+func (j *elasticJob) result(o *operation, members mesh.SiteSet) []byte {
+	if o.spec.Kind != collective.AllReduce {
+		return o.input(int(o.spec.Root))
+	}
+	t, result := o.spec.Type, make([]byte, o.spec.Size)
+	for at := 0; at < len(result); at += t.Size() {
+		var sum, total float32
+		for _, site := range members.Sites() {
+			weight := float32(1)
+			if o.spec.Average {
+				weight = float32(j.cfg.Weights[site])
+			}
+			sum, total = sum+weight*load(o.input(int(site))[at:], t), total+weight
+		}
+		if o.spec.Average {
+			sum /= total
+		}
+		store(result[at:], t, sum)
+	}
+	return result
+}
+
+// state returns a group's state, given a hash of every commit that has been applied to it.
+func (j *elasticJob) state(history uint64, group uint32) []byte {
+	o := operation{spec: collective.Spec{Size: j.stateSize}, ranks: 1, name: mix(history, uint64(group))}
+	return fmt.Append(o.input(0), history)
+}
+
+func (c committedStep) after(history uint64) uint64 { return mix(history, c.step, uint64(c.members)) }
+
+// history returns that hash for the job's first so many commits.
+func (p *past) history(commits uint64) (history uint64) {
+	for _, c := range p.commits[:commits] {
+		history = c.after(history)
+	}
+	return history
+}
+
+// joined returns the past of the founding that a trainer has come to know.
+func (j *elasticJob) joined(t *elasticTrainer) *past {
+	id, founders := t.elastic.Founding(), t.elastic.Members()
+	j.listed = max(j.listed, int(t.site)+1)
+	if j.pasts[id] != nil {
+		return j.pasts[id]
+	}
+	// Founders cannot wait for a site that they have never been told of.
+	for _, m := range slices.Concat(j.posts...) {
+		other := j.trainers[m]
+		if founders.Has(m.site) && other != nil && other.past != nil && !other.dead && !other.leaving {
+			j.world.violate("the job was founded anew at %v, while %v is still in the old one", t.process, other.process)
+		}
+	}
+	j.pasts[id] = &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, asked: map[uint64]bool{}}
+	return j.pasts[id]
+}
+
+// witnessCommit judges a step that a host has been told committed.
+func (j *elasticJob) witnessCommit(a *elasticAttempt) {
+	w, t, p := j.world, a.trainer, a.trainer.past
+	seen := committedStep{a.step.Number(), a.step.Members()}
+	switch {
+	case a.commits < uint64(len(p.commits)):
+	case a.commits == uint64(len(p.commits)):
+		j.judgeVotes(p, seen, t)
+		if a.commits > 0 && p.commits[a.commits-1].members != seen.members {
+			j.tally.Regroupings++
+		}
+		p.commits = append(p.commits, seen)
+		j.tally.Commits++
+	default:
+		w.violate("%v has applied commits that nobody saw", t.process)
+		return
+	}
+	if first := p.commits[a.commits]; first != seen || p.aborted[seen.step] {
+		w.violate("two memberships or outcomes: commit %d is %+v at %v, but was %+v (aborted: %v)", a.commits, seen, t.process, first, p.aborted[seen.step])
+	}
+	for _, c := range a.calls {
+		if !bytes.Equal(c.dst, j.result(c.operation, seen.members)) {
+			w.violate("step %d committed a wrong result at %v, among %v: group %d, %v", seen.step, t.process, seen.members.Sites(), c.group, c.spec)
+		}
+	}
+	if !seen.members.Has(t.site) {
+		j.tally.Replays++
+	}
+}
+
+// judgeVotes checks that every host of every member took part in a step, with the state that all earlier commits give.
+func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTrainer) {
+	if c.members.Len() < j.cfg.MinSites {
+		j.world.violate("step %d committed among only %v", c.step, c.members.Sites())
+	}
+	history := p.history(uint64(len(p.commits)))
+	for _, site := range c.members.Sites() {
+		for place := range j.posts[site] {
+			attempts := p.votes[[3]uint64{c.step, uint64(site), uint64(place)}]
+			switch {
+			case !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return a.step.Sealed() && !a.excluded }):
+				j.world.violate("step %d committed at %v, though host %d of site %d had not voted", c.step, witness.process, place, site)
+			case !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return a.history == history }):
+				j.world.violate("step %d committed, though site %d voted before it had caught up", c.step, site)
+			}
+		}
+	}
+}
+
+func (p *past) find(step uint64) (c committedStep, committed bool) {
+	i := slices.IndexFunc(p.commits, func(c committedStep) bool { return c.step == step })
+	if i < 0 {
+		return committedStep{}, false
+	}
+	return p.commits[i], true
+}
+
+func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
+	p, step := a.trainer.past, a.step.Number()
+	if _, committed := p.find(step); committed {
+		j.world.violate("two memberships or outcomes: step %d aborted at %v, but has committed", step, a.trainer.process)
+	}
+	unasked := f.Cause == commit.Requested && len(p.asked) == 0
+	if unasked || f.Cause == commit.Mismatch || f.Cause == commit.Diverged {
+		j.world.violate("step %d aborted at %v for no reason: %v", step, a.trainer.process, f)
+	}
+	p.aborted[step] = true
+	j.tally.Aborts++
+}
+
+func (j *elasticJob) witnessExclusion(a *elasticAttempt) {
+	t := a.trainer
+	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) {
+		j.world.violate("%v was told that it was excluded from step %d, which committed with its input", t.process, c.step)
+	}
+	if j.world.faults == 0 && !j.ended {
+		j.world.violate("%v was excluded, though nothing has failed", t.process)
+	}
+	j.tally.Exclusions++
+}
+
+func (j *elasticJob) onDuty(t *elasticTrainer) bool {
+	return slices.Contains(j.posts[t.site], t.machine)
+}
+
+// pending demands that, since the faults ended, every host has committed steps with every site.
+func (j *elasticJob) pending() error {
+	if j == nil || j.ended {
+		return nil
+	}
+	for _, m := range slices.Concat(j.posts...) {
+		if t := j.trainers[m]; t == nil || t.dead || t.closed || t.together < 2 {
+			return fmt.Errorf("the elastic job is not whole again: %v: %v", m, t)
+		}
+	}
+	j.ended = true
+	return nil
+}
+
+// close has every host leave at once, in the middle of whatever it is doing.
+func (j *elasticJob) close() {
+	if j == nil || j.world.violation != nil {
+		return
+	}
+	var trainers []*elasticTrainer
+	for _, m := range slices.Concat(j.posts...) {
+		t := j.trainers[m]
+		trainers = append(trainers, t)
+		t.after(0, func() { t.leave(patience) })
+	}
+	j.world.await(patience/2, func() error {
+		if i := slices.IndexFunc(trainers, func(t *elasticTrainer) bool { return !t.closed }); i >= 0 {
+			return fmt.Errorf("%v has not settled: %v", trainers[i].process, trainers[i])
+		}
+		return nil
+	})
+}
+
+// RunElastic is Run for a cluster with an elastic job, whose sites also leave, join late and use spares.
+func RunElastic(seed uint64, log io.Writer) (Result, error) {
+	r := rand.New(rand.NewPCG(seed, 2))
+	cfg := randomConfig(r)
+	for len(cfg.hosts) < 2 {
+		cfg = randomConfig(r)
+	}
+	for site := range cfg.hosts {
+		cfg.hosts[site] = oneOf(r, 1, 1, 2, 2, 3)
+	}
+	w := newWorld(seed, cfg)
+	w.log = log
+	w.logf("relays %v, hosts %v, controller at %d, coarse %v", w.relays, w.hosts, w.controller, w.coarse)
+	length := oneOf[time.Duration](r, 4, 6, 12) * time.Second
+	j := w.randomElasticJob()
+	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
+	w.randomFaults(length)
+	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
+	for range oneOf(w.rand, 1, 2, 4) {
+		w.strike(w.between(time.Second, length-1), w.between(0, length/2), oneOf(w.rand,
+			w.crashSite, w.crashHost, w.splitSites, w.splitSites, j.leavePolitely, j.useSpare))
+	}
+	return w.play(length)
+}
+
+func (w *world) randomElasticJob() *elasticJob {
+	r, hosts := w.rand, w.everyHost()
+	cfg := collective.JobConfig{Name: "elastic", Schedule: oneOf(r, collective.Auto, collective.Ring, collective.Trees),
+		Patience: oneOf(r, 600*time.Millisecond, time.Second, 0), SliceSize: oneOf(r, 256, 1024, 4096)}
+	for _, site := range hosts {
+		if len(site) > 1 && w.chance(0.5) {
+			site = site[:len(site)-1] // the last is a spare
+		}
+		cfg.Hosts, cfg.Weights = append(cfg.Hosts, site), append(cfg.Weights, oneOf(r, 1, 1, 2, mostWeight))
+	}
+	founders := len(hosts) - oneOf(r, 0, 0, 1)
+	cfg.MinSites = 1 + r.IntN(oneOf(r, 1, founders, len(hosts)))
+	t := training{groups: 3, compute: oneOf[time.Duration](r, 50, 400, 2500) * time.Millisecond,
+		stagger: oneOf(r, 0, 100*time.Millisecond), deadline: oneOf(r, 0, 0, time.Second, 4*time.Second), aborts: oneOf(r, 0, 0.05)}
+	seed := r.Uint64()
+	t.work = func(commits uint64, group uint32) []collective.Spec {
+		r := rand.New(rand.NewPCG(seed, mix(commits, uint64(group))))
+		return slices.DeleteFunc(randomSpecs(r, 1, 3*cfg.SliceSize), func(s collective.Spec) bool {
+			return s.Kind == collective.AllGather || s.Kind == collective.ReduceScatter || (s.Type == 0 && r.IntN(2) == 0)
+		})
+	}
+	j := w.addElasticJob(cfg, t, founders, oneOf(r, 0, 100, 100, 130_000))
+	j.observes = oneOf(r, 0, 0, 0.3)
+	w.logf("%+v, %d founders, %+v", cfg, founders, t)
+	return j
+}
+
+func (w *world) crashSite() func() {
+	site := w.anySite()
+	machines := slices.Concat(w.hostAt[site], w.relayAt[site])
+	for _, m := range machines {
+		w.kill(m)
+	}
+	return func() {
+		for _, m := range machines {
+			w.start(m)
+		}
+	}
+}
+
+// leavePolitely has a site's hosts close the job, and join it again later.
+func (j *elasticJob) leavePolitely() func() {
+	site := j.world.anySite()
+	j.world.fault("site %d leaves", site)
+	for _, m := range j.posts[site] {
+		if t := j.trainers[m]; t != nil {
+			t.after(0, func() { t.leave(closeTime) })
+		}
+	}
+	return func() {}
+}
+
+// useSpare replaces a host, which has died or only seems to have.
+func (j *elasticJob) useSpare() func() {
+	w := j.world
+	site := w.anySite()
+	posts, spare := j.posts[site], w.hostAt[site][len(w.hostAt[site])-1]
+	if slices.Contains(posts, spare) {
+		return func() {}
+	}
+	place := w.rand.IntN(len(posts))
+	old := posts[place]
+	if place == 0 || w.chance(0.5) { // only a delegate must really have stopped
+		w.kill(old)
+	} else {
+		w.pause(old)
+	}
+	w.fault("%v stands in for %v", spare, old)
+	posts[place], j.spared = spare, true
+	j.enlist(spare)
+	return func() { w.resume(old) }
+}
+
+// retire stops the hosts that spares have replaced, as an operator would in the end. A late
+// site that has found nobody may know only of those, so it is started again with the new lists.
+func (j *elasticJob) retire() {
+	if j == nil {
+		return
+	}
+	for _, m := range slices.Concat(j.world.hostAt...) {
+		if t := j.trainers[m]; t != nil && !t.dead && !j.onDuty(t) {
+			j.world.kill(m)
+		} else if t != nil && t.past == nil && int(m.site) >= j.listed && j.spared {
+			t.after(0, func() { t.leave(closeTime) })
+		}
+	}
+}

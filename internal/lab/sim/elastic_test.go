@@ -1,0 +1,267 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// trainElastic starts an elastic job of every host, with one all-reduce for each in every step.
+func (s *script) trainElastic(minSites, stateSize int, compute time.Duration) *elasticJob {
+	t := training{groups: slices.Max(s.hosts), compute: compute, work: func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 64 << 10}}
+	}}
+	cfg := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: slices.Repeat([]int{1}, len(s.hosts)),
+		MinSites: minSites, SliceSize: 8 << 10}
+	j := s.addElasticJob(cfg, t, len(s.hosts), stateSize)
+	s.commitsAmong(j, s.everySite())
+	return j
+}
+
+func (s *script) everySite() mesh.SiteSet { return 1<<len(s.hosts) - 1 }
+
+// commitsAmong waits for a new commit among exactly these sites, and returns how long that took.
+func (s *script) commitsAmong(j *elasticJob, sites mesh.SiteSet) time.Duration {
+	s.t.Helper()
+	began, before := s.now, j.tally.Commits
+	s.until(fmt.Sprint("a step commits among ", sites.Sites()), func() bool {
+		for _, p := range j.pasts {
+			if j.tally.Commits > before && p.commits[len(p.commits)-1].members == sites {
+				return true
+			}
+		}
+		return false
+	})
+	return s.now - began
+}
+
+func (s *script) killSite(site mesh.Site) (restart func()) {
+	machines := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.site != site || !m.running() })
+	for _, m := range machines {
+		s.powerOff(m)
+	}
+	return func() {
+		for _, m := range machines {
+			s.start(m)
+		}
+	}
+}
+
+// The first site leads the slices and the ballots, and has the controller.
+func TestNoSiteIsSpecial(t *testing.T) {
+	t.Parallel()
+	for site := range mesh.Site(4) {
+		s := begin(t, cluster(4, 1, 2))
+		j := s.trainElastic(3, 1000, 10*time.Millisecond)
+		restart := s.killSite(site)
+		s.wait(200 * time.Millisecond) // for a step that had its vote to commit
+		took := s.commitsAmong(j, s.everySite()&^mesh.SetOf(site))
+		s.expect(took < commit.DefaultElasticPatience+time.Second/2 && j.tally.Aborts == 0, "losing site %d took %v and %d aborts", site, took, j.tally.Aborts)
+		restart()
+		s.end()
+	}
+}
+
+func TestTheMajorityFollowsTheMembers(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(6, 1, 1))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	var restarts []func()
+	left := s.everySite()
+	for site := range mesh.Site(4) {
+		restarts, left = append(restarts, s.killSite(site)), left&^mesh.SetOf(site)
+		s.commitsAmong(j, left)
+	}
+	// Four sites that come back are most of the six, but behind a partition they have no say.
+	s.partition(left, true)
+	for _, restart := range restarts {
+		restart()
+	}
+	s.wait(10 * time.Second)
+	s.commitsAmong(j, left)
+	s.expect(len(j.pasts) == 1, "the job was founded again")
+	s.partition(left, false)
+	s.end()
+}
+
+func TestTwoHalvesBothWait(t *testing.T) {
+	s := begin(t, cluster(4, 1, 1))
+	j := s.trainElastic(1, 1000, 10*time.Millisecond)
+	s.partition(mesh.SetOf(0, 1), true)
+	s.wait(time.Second)
+	before := j.tally
+	s.wait(10 * time.Second)
+	s.expect(j.tally == before, "a half went on")
+	s.partition(mesh.SetOf(0, 1), false)
+	s.end()
+}
+
+func TestAMinorityIsCutOffAtEveryMomentOfAStep(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 300*time.Millisecond; after += 10 * time.Millisecond {
+		s := begin(t, cluster(3, 1, 2))
+		j := s.trainElastic(1, 1000, time.Millisecond)
+		s.wait(after)
+		s.partition(mesh.SetOf(0), true)
+		s.commitsAmong(j, mesh.SetOf(1, 2))
+		s.partition(mesh.SetOf(0), false)
+		s.end()
+	}
+}
+
+func TestASiteLeavesAtNoCost(t *testing.T) {
+	s := begin(t, cluster(3, 1, 2))
+	j := s.trainElastic(1, 1000, 10*time.Millisecond)
+	usual := s.commitsAmong(j, s.everySite())
+	for _, m := range j.posts[0] {
+		m.process.run(func() { j.trainers[m].leave(closeTime) })
+	}
+	s.faults++
+	const twoRoundTrips = 80 * time.Millisecond
+	took := s.commitsAmong(j, mesh.SetOf(1, 2))
+	s.expect(took < usual+2*twoRoundTrips && j.tally.Aborts == 0, "the step took %v, not %v, and %d aborts", took, usual, j.tally.Aborts)
+	s.end()
+}
+
+func TestTheOthersTrainWhileASiteFetchesFromThemAll(t *testing.T) {
+	const stateSize = 12 << 20 // six seconds of one link, and dozens of steps
+	s := begin(t, cluster(4, 1, 1))
+	j := s.trainElastic(3, stateSize, 50*time.Millisecond)
+	restart, others := s.killSite(3), mesh.SetOf(0, 1, 2)
+	s.commitsAmong(j, others)
+	restart()
+	var before [3]uint64
+	for site := range mesh.Site(3) {
+		before[site] = sentVia(s.hostAt[site][0], site, 3)
+	}
+	for j.tally.Fetches == 0 {
+		took := s.commitsAmong(j, others)
+		s.expect(took < time.Second, "a step took %v meanwhile", took)
+	}
+	for site := range mesh.Site(3) {
+		sent := sentVia(s.hostAt[site][0], site, 3) - before[site]
+		s.expect(sent > stateSize/8 && sent < stateSize*2/3, "site %d sent %d bytes of the state", site, sent)
+	}
+	s.commitsAmong(j, s.everySite())
+	s.expect(j.tally.Replays > 3 && j.tally.Aborts == 0, "%+v", j.tally)
+	s.end()
+}
+
+func TestAStateThatMostMembersDoNotShareIsNotTaken(t *testing.T) {
+	t.Parallel()
+	for odd := range mesh.Site(3) {
+		s := begin(t, cluster(4, 1, 1))
+		j := s.trainElastic(3, 200<<10, 50*time.Millisecond)
+		j.trainers[s.hostAt[odd][0]].damagesState = true
+		s.killSite(3)()
+		s.until("the site has a state, which the judge compares", func() bool { return j.tally.Fetches > 0 })
+		s.end()
+	}
+}
+
+// The default patience must outlast the time that a host takes to get round its relay.
+func TestAFailedRelayExcludesNobody(t *testing.T) {
+	t.Parallel()
+	for _, fail := range []func(*world, *machine){(*world).kill, (*world).powerOff, (*world).pause,
+		func(w *world, m *machine) { w.isolate(m, true, false) }, func(w *world, m *machine) { w.isolate(m, false, true) }} {
+		for relay := range 2 {
+			cfg := cluster(3, 2, 2)
+			near := cfg.link
+			cfg.link = func(from, to int) linkSpec {
+				spec := near(from, to)
+				spec.delay = 90 * time.Millisecond
+				return spec
+			}
+			s := begin(t, cfg)
+			j := s.trainElastic(1, 1000, 10*time.Millisecond)
+			fail(s.world, s.relayAt[0][relay])
+			s.wait(5 * time.Second)
+			s.expect(j.tally.Exclusions == 0 && j.tally.Regroupings == 0, "a site was left out")
+			s.end()
+		}
+	}
+}
+
+func TestASiteIsAdmittedBeforeOneHostHasItInItsClusterFile(t *testing.T) {
+	s := begin(t, cluster(3, 1, 2))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	laggard := s.hostAt[0][1].process
+	laggard.run(func() { laggard.host.core.SetHosts([]int{2, 2}) })
+	restart()
+	s.until("the site is a member", func() bool { return j.trainers[laggard.machine].elastic.Members() == s.everySite() })
+	s.wait(3 * time.Second)
+	laggard.run(func() { laggard.host.core.SetHosts(s.hosts) })
+	s.commitsAmong(j, s.everySite())
+	s.end()
+}
+
+// Each result reaches it later than a step takes, so it begins every step after that has committed.
+func TestAFarSiteThatComputesAsLongAsTheMembersIsAdmitted(t *testing.T) {
+	cfg := cluster(3, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay = time.Millisecond
+		if from == 2 || to == 2 {
+			spec.delay = 90 * time.Millisecond
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	j := s.trainElastic(2, 1000, 3*time.Second)
+	j.steady = true
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	restart()
+	s.commitsAmong(j, s.everySite())
+	s.end()
+}
+
+// Its links carry fewer results than the members make, so no way of fetching them would let it gain.
+func TestASiteThatCannotKeepUpIsAdmitted(t *testing.T) {
+	cfg := cluster(3, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay, spec.capacity = time.Millisecond, 4e6
+		if from == 2 || to == 2 {
+			spec.delay, spec.capacity = 90*time.Millisecond, 150e3
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	j := s.trainElastic(2, 1000, 50*time.Millisecond)
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	restart()
+	took := s.commitsAmong(j, s.everySite())
+	s.expect(j.tally.Fetches == 1 && j.tally.Aborts == 0, "after %v: %+v", took, j.tally)
+	s.end()
+}
+
+// News of every step, and questions about every result, go ahead of the results and would fill these links.
+func TestTalkLeavesASlowLinkRoomForResults(t *testing.T) {
+	cfg := cluster(2, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay, spec.capacity = 90*time.Millisecond, 80e3
+		return spec
+	}
+	s := begin(t, cfg)
+	work := training{groups: 3, compute: 30 * time.Millisecond, work: func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 64}}
+	}}
+	job := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1}, MinSites: 1}
+	j := s.addElasticJob(job, work, 1, 1000)
+	s.commitsAmong(j, s.everySite())
+	s.end()
+}

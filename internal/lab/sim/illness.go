@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// illness is what ails a machine that is alive. The zero value is health.
+type illness struct {
+	loss    float64       // the share of packets that it sends
+	delay   time.Duration // added to all that it sends
+	out, in *link         // its own network, if that is slow
+	wanOnly bool          // loss and delay spare the LAN
+	spell   int           // counts starvations, so that an old one's timers stop
+}
+
+const (
+	starvePeriod = 100 * time.Millisecond
+	cardQueue    = 50 * time.Millisecond
+	// TCP repairs a loss within fastRepair, unless nothing follows the lost packet.
+	fastRepair = 2 * time.Millisecond
+)
+
+func (w *world) loseAt(m *machine, share float64) {
+	w.fault("%v loses %v of its packets", m, share)
+	m.ill.loss = share
+}
+
+func (w *world) delayAt(m *machine, by time.Duration) {
+	w.fault("%v sends %v late", m, by)
+	m.ill.delay = by
+}
+
+// slow limits a machine's own network to rate bytes a second each way.
+func (w *world) slow(m *machine, rate float64) {
+	w.fault("%v's network carries %v bytes a second", m, rate)
+	// TCP is imitated a whole chunk at a time, so the queue has room for that beside packets.
+	spec := linkSpec{capacity: rate, queue: cardQueue + seconds(2*wire.ChunkSize/rate)}
+	m.ill.out, m.ill.in = &link{linkSpec: spec}, &link{linkSpec: spec}
+}
+
+// starve stops a machine for a share of every starvePeriod.
+func (w *world) starve(m *machine, share float64) {
+	w.fault("%v is stopped for %v of the time", m, share)
+	m.ill.spell++
+	spell := m.ill.spell
+	var period func()
+	period = func() {
+		if m.ill.spell != spell {
+			return
+		}
+		w.after(starvePeriod, period)
+		if p := m.process; m.running() && !p.paused {
+			p.paused = true
+			w.after(seconds(share*starvePeriod.Seconds()), func() { w.wake(p) })
+		}
+	}
+	period()
+}
+
+// cure ends every illness of a machine.
+func (w *world) cure(m *machine) {
+	w.logf("%v is well", m)
+	m.ill = illness{spell: m.ill.spell + 1}
+}
+
+// setMTU makes a link drop larger packets silently. 0 undoes it.
+func (w *world) setMTU(from, to mesh.Site, size int) {
+	w.fault("link %d>%d: MTU %d", from, to, size)
+	w.links[from][to].mtu = size
+}
+
+// throughCards queues bytes at the slow networks of two machines, and returns how long they take.
+func (w *world) throughCards(from, to *machine, size int) (wait time.Duration) {
+	for _, card := range [...]*link{from.ill.out, to.ill.in} {
+		if card != nil {
+			wait = max(wait, card.occupy(w.now, size))
+		}
+	}
+	return wait
+}
+
+// illDrops reports whether illness costs a packet between two machines its life.
+func (w *world) illDrops(from, to *machine) bool {
+	out, in := from.ill.out, to.ill.in
+	return w.chance(from.ill.loss) || (out != nil && out.overflows(w.now)) || (in != nil && in.overflows(w.now))
+}
+
+// waitingFrame is in a port's queue, behind a slow network.
+type waitingFrame struct {
+	frame *wire.Frame
+	since time.Duration
+}
+
+// pump passes the frames that wait through slow networks one at a time, control frames first.
+func (p *pipe) pump() {
+	w := p.from.world
+	for i := range p.waiting {
+		if p.waiting[i].Len() == 0 {
+			continue
+		}
+		f := p.waiting[i].Pop().frame
+		wait := w.throughCards(p.from.machine, p.to.machine, len(f.B))
+		p.transmit(f, wait)
+		p.pumping, p.cardWait = true, wait
+		w.after(wait, p.pump)
+		return
+	}
+	p.pumping, p.cardWait = false, 0
+}
+
+// lateness draws the losses of a frame, and returns what they and its sender's delay add.
+func (p *pipe) lateness(size int) (delay time.Duration) {
+	packets, loss := 1+size/packetSize, p.from.ill.loss
+	p.delivered += packets
+	if p.from.ill.wanOnly {
+		return 0
+	}
+	delay = p.from.ill.delay
+	for i := 0; i < packets && loss > 0; i++ {
+		switch {
+		case !p.from.world.chance(loss):
+			continue
+		case i == packets-1:
+			delay += retransmission
+		default:
+			delay += fastRepair
+		}
+		p.resent++
+	}
+	return delay
+}
+
+// TakeLosses implements uplink.Gauged.
+func (p *pipe) TakeLosses() (delivered, resent int) {
+	delivered, resent = p.delivered, p.resent
+	p.delivered, p.resent = 0, 0
+	return delivered, resent
+}
+
+// Backlog implements uplink.Gauged.
+func (p *pipe) Backlog() (wait time.Duration, choked bool) {
+	if chunks := &p.waiting[1]; chunks.Len() > 0 {
+		return p.from.world.now - chunks.At(0).since + p.cardWait, true
+	}
+	return p.cardWait, false
+}
+
+// randomIllness comes on top of a run's other faults, in one run of three.
+func (w *world) randomIllness(length time.Duration) {
+	for range oneOf(w.rand, 0, 0, 0, 0, 0, 0, 1, 2, 5) {
+		lasts := w.between(0, oneOf(w.rand, time.Second, length, 4*length))
+		w.after(w.between(300*time.Millisecond, length-1), func() {
+			undo := oneOf(w.rand, w.sickMachine, w.sickMachine, w.sickMachine, w.blackHole)()
+			w.after(lasts, func() {
+				if !w.calm {
+					undo()
+				}
+			})
+		})
+	}
+}
+
+func (w *world) sickMachine() func() {
+	r, m := w.rand, oneOf(w.rand, w.anyRelay, w.anyRelay, w.anyHost)()
+	m.ill.wanOnly = m.role == relayRole && w.chance(0.3)
+	switch r.IntN(4) {
+	case 0:
+		w.loseAt(m, oneOf(r, 0.01, 0.05, 0.2))
+	case 1:
+		w.delayAt(m, oneOf[time.Duration](r, 30, 300, 1000)*time.Millisecond)
+	case 2:
+		w.slow(m, oneOf(r, 200e3, 1.25e6))
+	default:
+		w.starve(m, oneOf(r, 0.5, 0.95))
+	}
+	return func() { w.cure(m) }
+}
+
+func (w *world) blackHole() func() {
+	a, b := w.anySite(), w.anySite()
+	w.setMTU(a, b, oneOf(w.rand, 1280, 1300, 1400))
+	return func() { w.setMTU(a, b, 0) }
+}

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/weather"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+// linkSpec is one direction between two sites. The zero value is no link.
+type linkSpec struct {
+	capacity float64 // bytes a second
+	delay    time.Duration
+	queue    time.Duration // the longest wait, beyond which packets are dropped
+	mishaps
+}
+
+// mishaps is what befalls packets, each as a share of them.
+type mishaps struct {
+	loss, duplicate, reorder, corrupt float64
+}
+
+type link struct {
+	linkSpec
+	usual   linkSpec
+	cut     bool
+	mtu     int           // if not 0, larger packets vanish
+	only    [2]*machine   // if set, the one pair of relays between which it works
+	free    time.Duration // when its queue will be empty
+	shared  []*link       // the two sites' uplinks, where they are limits too
+	carried int           // bytes
+
+	jitter    weather.Jitter
+	bursts    weather.Bursts
+	burstLoss float64 // the part of loss that comes as those
+
+	// foresee, if set, gives the capacity that a packet will meet at the head of the queue.
+	foresee func(at time.Duration) float64
+}
+
+func (w *world) buildLinks() {
+	w.links = make([][]*link, len(w.relays))
+	for from := range w.links {
+		for to := range w.relays {
+			l := new(link)
+			if from != to {
+				l.usual = w.link(from, to)
+				l.linkSpec = l.usual
+			}
+			w.links[from] = append(w.links[from], l)
+		}
+	}
+}
+
+func (w *world) sites() mesh.Site { return mesh.Site(len(w.relays)) }
+
+// passes reports whether packets can get from one machine to another.
+func (w *world) passes(from, to *machine) bool {
+	if from.dark || to.dark {
+		return false
+	}
+	if from.site == to.site {
+		return lanWorks(from, to)
+	}
+	l := w.links[from.site][to.site]
+	return l.capacity > 0 && !l.cut && !from.wanCut && !to.wanCut && (l.only[0] == nil || l.only == [2]*machine{from, to})
+}
+
+func lanWorks(a, b *machine) bool {
+	return !a.lanCut && !b.lanCut && a.estranged != b && b.estranged != a
+}
+
+// backlog returns how long a packet would now queue.
+func (l *link) backlog(now time.Duration) time.Duration { return max(l.free-now, 0) }
+
+// overflows reports whether a packet would now be dropped.
+func (l *link) overflows(now time.Duration) bool {
+	return l.backlog(now) > l.queue || slices.ContainsFunc(l.shared, func(u *link) bool { return u.overflows(now) })
+}
+
+// occupy queues bytes, and returns how long until they arrive.
+func (l *link) occupy(now time.Duration, size int) time.Duration {
+	l.carried += size
+	start, capacity := max(l.free, now), l.capacity
+	if l.foresee != nil && start-now > time.Millisecond {
+		capacity = cmp.Or(l.foresee(start), capacity)
+	}
+	l.free = start + seconds(float64(size)/capacity)
+	queued := l.free - now
+	for _, uplink := range l.shared {
+		queued = max(queued, uplink.occupy(now, size)) // queues in a row drain at the pace of the slowest
+	}
+	return l.jitter.Release(now+queued) - now + l.delay
+}
+
+// disorder returns what a packet is held back by: usually nothing, and now and
+// then long enough to outlive the step that it belongs to.
+func (w *world) disorder(l *link) time.Duration {
+	switch {
+	case !w.chance(l.reorder):
+		return 0
+	case w.chance(0.05):
+		return w.between(0, 5*time.Second)
+	}
+	return w.between(0, l.delay+5*time.Millisecond)
+}
+
+// flip changes one bit, as often in the headers as anywhere.
+func (w *world) flip(b []byte) {
+	const headers = 64
+	if w.chance(0.5) {
+		b = b[:min(len(b), headers)]
+	}
+	b[w.rand.IntN(len(b))] ^= 1 << w.rand.IntN(8)
+}
+
+const lanDelay = 100 * time.Microsecond
+
+func (w *world) roundTrip(a, b *machine) time.Duration {
+	return w.links[a.site][b.site].delay + w.links[b.site][a.site].delay + 2*lanDelay + a.ill.delay + b.ill.delay
+}
+
+// dial imitates secure.Dial. done gets the process that answered, or nil.
+func (p *process) dial(to *machine, done func(*process)) {
+	const trips = 3 // TCP, TLS, and the greeting
+	w := p.world
+	rtt := w.roundTrip(p.machine, to)
+	var try func(waited, retry time.Duration)
+	try = func(waited, retry time.Duration) {
+		far, through := to.process, w.passes(p.machine, to) && w.passes(to, p.machine)
+		switch {
+		case through && !to.running():
+			p.after(rtt, func() { done(nil) })
+		case through && !far.paused && waited+trips*rtt < secure.HandshakeTime:
+			p.after(trips*rtt, func() { done(far) })
+		case waited+retry < secure.HandshakeTime:
+			p.after(retry, func() { try(waited+retry, 2*retry) })
+		default:
+			p.after(secure.HandshakeTime-waited, func() { done(nil) })
+		}
+	}
+	try(0, time.Second)
+}

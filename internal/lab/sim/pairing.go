@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/partner"
+)
+
+// carrier is the sending end of a lane of either kind.
+type carrier interface {
+	// wake must not call the source.
+	wake()
+	// stop reports the lane as down, and returns what it holds.
+	stop()
+}
+
+// pairing runs the production partner.Search for one far site. It is the lane's source.
+type pairing struct {
+	*process
+	*relay.Outlet
+	to      mesh.Site
+	search  *partner.Search[*machine]
+	partner *process // nil between lanes
+}
+
+var _ lane.Source = (*pairing)(nil)
+
+func newPairing(p *process, to mesh.Site) *pairing {
+	pair := &pairing{process: p, Outlet: p.relay.core.Outlet(to), to: to}
+	pair.search = partner.NewSearch(pair, p.now())
+	p.drive(pair.search)
+	return pair
+}
+
+func (p *pairing) Candidates() []*machine {
+	return partner.OwnFirst(p.world.relayAt[p.to], p.id, p.world.relays[p.site])
+}
+
+func (p *pairing) Sick(far *machine) bool { return p.relay.core.FarSick(p.now(), p.to, uint8(far.id)) }
+
+func (p *pairing) Call(to *machine) partner.Call {
+	c := &laneCall{pairing: p}
+	p.dial(to, func(far *process) {
+		if c.far = far; far == nil || far.relay.draining {
+			p.search.Ended(p.now(), c)
+			return
+		}
+		secluded := far.secluded()
+		c.greeter.MustTell(secluded)
+		p.search.Heard(p.now(), c, secluded)
+	})
+	return c
+}
+
+// laneCall is both ends of the connection that pairs two relays.
+type laneCall struct {
+	*pairing
+	far     *process
+	greeter partner.Greeter
+	lane    carrier // nil unless open
+}
+
+func (c *laneCall) OpenLane() bool {
+	if c.world.coarse {
+		c.lane = newCoarseLane(c.pairing, c.far)
+	} else {
+		c.lane = newPacketLane(c.pairing, c.far)
+	}
+	c.partner = c.far
+	c.Paired(uint8(c.far.id))
+	c.OnReady(c.lane.wake)
+	closed := func() {
+		if c.world.passes(c.far.machine, c.machine) {
+			c.fromFar(func() { c.search.Ended(c.now(), c) })
+		}
+	}
+	c.far.relay.onDrain = append(c.far.relay.onDrain, closed)
+	c.far.onKill = append(c.far.onKill, closed)
+	c.far.after(partner.CheckEvery, c.tellSeclusion)
+	return true
+}
+
+// tellSeclusion runs at the far end. News waits while it cannot pass, as it would in TCP.
+func (c *laneCall) tellSeclusion() {
+	if c.lane == nil || c.dead {
+		return
+	}
+	if secluded := c.far.secluded(); c.world.passes(c.far.machine, c.machine) && c.greeter.MustTell(secluded) {
+		c.fromFar(func() { c.search.Heard(c.now(), c, secluded) })
+	}
+	c.far.after(partner.CheckEvery, c.tellSeclusion)
+}
+
+func (c *laneCall) fromFar(arrived func()) { c.after(c.world.links[c.to][c.site].delay, arrived) }
+
+func (c *laneCall) LaneUp() bool { return c.State().Up }
+
+func (c *laneCall) HangUp() {
+	if l := c.lane; l != nil {
+		c.partner, c.lane = nil, nil
+		l.stop()
+	}
+}
+
+func (p *process) secluded() bool { return !p.dead && !p.paused && p.relay.core.Secluded(p.now()) }
+
+// fromLane gives a relay a frame that has crossed a link. No lane's checks can see what happens to it here.
+func (p *process) fromLane(from mesh.Site, f *wire.Frame) {
+	if p.world.chance(p.tamper) {
+		p.world.flip(f.B)
+	}
+	p.relay.core.FromLane(p.now(), from, f)
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"bytes"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/braid-net/braid/internal/proto/plant"
+)
+
+// TestPlantedBugsAreCaught builds these tests with bugs in the system, and
+// expects the usual seeds to fail for the right reason.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the system again")
+	}
+	binary := filepath.Join(t.TempDir(), "planted.test")
+	if out, err := exec.Command("go", "test", "-c", "-tags", "planted", "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	for bug, verdict := range map[plant.Bug]string{
+		plant.DoubleAdd:        "committed a wrong result",
+		plant.LostChunk:        "are not those written|a clean end after",
+		plant.StaleChunk:       "committed a wrong result",
+		plant.RelayBitFlip:     "rejected [0-9]+ frames",
+		plant.UncheckedBitFlip: "are not those written|committed a wrong result",
+		plant.NoQuorum:         "did not hold its results|Committed:true.* but .*Committed:false|Committed:false.* but .*Committed:true",
+		plant.WrongTree:        "aborted .* for no reason.*another tree",
+		plant.TwoMemberships:   "two memberships",
+		plant.ExcludedInput:    "committed a wrong result at .* among",
+		plant.EarlyVote:        "voted before it had caught up",
+		plant.AdderRepeats:     "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.AdderBitFlip:     "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.TermBitFlip:      "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.EncoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
+		plant.DecoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			seeds := "TestSeeds"
+			if bug == plant.TwoMemberships || bug == plant.ExcludedInput || bug == plant.EarlyVote {
+				seeds = "TestElasticSeeds"
+			}
+			cmd := exec.Command(binary, "-test.run", seeds, "-test.v")
+			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
+			out, err := cmd.CombinedOutput()
+			found := regexp.MustCompile("seed .*(" + verdict + ").*").Find(out)
+			if err == nil || found == nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			if strings.Contains(verdict, "check of the sum") && bytes.Contains(out, []byte("wrong result")) {
+				t.Errorf("it was caught, but not every time:\n%s", out)
+			}
+			t.Logf("%s\n%s", found, regexp.MustCompile("[0-9]+ seeds from 1, [0-9]+ failed").Find(out))
+		})
+	}
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+type role uint8
+
+const (
+	relayRole role = iota
+	hostRole
+	controllerRole
+)
+
+// machine is a place in the cluster, which outlives the processes that fill it.
+// Nodes keep nothing on disk, so a process inherits nothing from the last.
+type machine struct {
+	role    role
+	site    mesh.Site
+	id      int
+	process *process // the latest, which may be dead; nil before the first
+	lives   int
+
+	dark           bool // its power is off, so it does not even refuse connections
+	lanCut, wanCut bool
+	estranged      *machine // one of its own site that it cannot reach
+	tamper         float64  // the share of frames that a relay alters
+	ill            illness
+}
+
+func (m *machine) String() string {
+	return fmt.Sprintf("%s %d/%d", [...]string{"relay", "host", "controller"}[m.role], m.site, m.id)
+}
+
+func (m *machine) host() mesh.Host { return mesh.Host{Site: m.site, ID: uint16(m.id)} }
+
+func (m *machine) running() bool { return m.process != nil && !m.process.dead }
+
+// process is one life of a node. Exactly one of relay, host and controller is set.
+type process struct {
+	*machine
+	world *world
+	epoch time.Time // what its clock read when the world began
+
+	dead    bool
+	paused  bool
+	backlog []func() // what came while it was paused
+	alarms  []*alarm
+	flush   func()   // after every event; may be nil
+	onKill  []func() // the kernel closing its connections
+	onDark  []func() // others finding that it has vanished
+
+	relay      *relayNode
+	host       *hostNode
+	controller *controllerNode
+
+	usage usage
+}
+
+// usage is what a process has cost.
+type usage struct {
+	cpu, longest   time.Duration // only with hooks.stopwatch
+	lanIn, lanOut  int           // bytes
+	wanOut, frames int
+}
+
+func (p *process) now() time.Time { return p.epoch.Add(p.world.now) }
+
+// after schedules something in the process. It waits out a pause, and dies with the process.
+func (p *process) after(d time.Duration, do func()) { p.world.schedule(d, p, do) }
+
+func (p *process) run(do func()) {
+	switch stopwatch := p.world.hooks.stopwatch; {
+	case p.dead:
+	case p.paused:
+		p.backlog = append(p.backlog, do)
+	case stopwatch != nil && p.world.hooks.timed(p):
+		start := stopwatch()
+		p.step(do)
+		took := stopwatch() - start
+		p.usage.cpu, p.usage.longest = p.usage.cpu+took, max(p.usage.longest, took)
+	default:
+		p.step(do)
+	}
+}
+
+func (p *process) step(do func()) {
+	if do(); p.flush != nil {
+		p.flush()
+	}
+	for _, a := range p.alarms {
+		a.arm()
+	}
+}
+
+// alarm ticks a state machine when it asks, as drive.Driver does.
+type alarm struct {
+	process *process
+	machine drive.Machine
+	armed   bool
+	due     time.Time
+	turn    int // only the latest timer counts
+	spins   int
+}
+
+const (
+	// timerLag is how late every timer is, so that time always passes.
+	timerLag = 20 * time.Microsecond
+	maxSpins = 1000
+)
+
+func (p *process) drive(m drive.Machine) { p.alarms = append(p.alarms, &alarm{process: p, machine: m}) }
+
+func (a *alarm) arm() {
+	due := a.machine.Deadline()
+	if a.armed && !due.Before(a.due) {
+		return
+	}
+	a.armed, a.due = true, due
+	a.turn++
+	p, turn := a.process, a.turn
+	p.after(max(due.Sub(p.now()), 0)+timerLag, func() {
+		if turn != a.turn {
+			return
+		}
+		a.armed = false
+		a.machine.Tick(p.now())
+		if a.spins++; a.machine.Deadline().After(p.now()) {
+			a.spins = 0
+		} else if a.spins > maxSpins {
+			p.world.violate("%v spins: its %T always wants another tick at once", p, a.machine)
+		}
+	})
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	oneSeed   = flag.Uint64("seed", 0, "replay this seed alone, and tell its story")
+	seedCount = flag.Uint64("seeds", 1350, "how many seeds to run") // a job in four is lossy, which leaves 1,000 seeds of exact ones
+	firstSeed = flag.Uint64("first", 1, "the first of them")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // a run's live memory is tiny, and its garbage is not
+	os.Exit(m.Run())
+}
+
+func replay(t *testing.T, seed uint64) string {
+	return fmt.Sprintf("go test ./internal/lab/sim -run %s -seed %d", t.Name(), seed)
+}
+
+// eachSeed spreads seeds over the processors, until they run out or run returns false.
+func eachSeed(first, count uint64, run func(seed uint64) bool) {
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= count; n = next.Add(1) {
+				if !run(first + n - 1) {
+					next.Store(count)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestSeeds(t *testing.T)        { runSeeds(t, Run) }
+func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
+func TestCircleSeeds(t *testing.T)  { runSeeds(t, RunCircles) }
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
+	if *oneSeed != 0 {
+		if _, err := run(*oneSeed, t.Output()); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	const maxFailures = 20
+	count := *seedCount
+	if testing.Short() {
+		count = 20
+	}
+	var mu sync.Mutex
+	var sum Result
+	runs, failures := 0, 0
+	eachSeed(*firstSeed, count, func(seed uint64) bool {
+		r, err := run(seed, nil)
+		mu.Lock()
+		defer mu.Unlock()
+		if runs++; err != nil {
+			failures++
+			t.Errorf("seed %d: %v\nreplay: %s", seed, err, replay(t, seed))
+		}
+		sum = Result{0, sum.Elapsed + r.Elapsed, sum.Faults + r.Faults, sum.Commits + r.Commits, sum.Aborts + r.Aborts,
+			sum.Fetches + r.Fetches, sum.Lost + r.Lost, sum.Streams + r.Streams, sum.Bytes + r.Bytes,
+			sum.Regroupings + r.Regroupings, sum.Exclusions + r.Exclusions, sum.Replays + r.Replays}
+		return failures < maxFailures
+	})
+	t.Logf("%d seeds from %d, %d failed: %+v", runs, *firstSeed, failures, sum)
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	count := uint64(60)
+	if testing.Short() {
+		count = 4
+	}
+	eachSeed(1, count, func(seed uint64) bool {
+		for _, run := range []func(uint64, io.Writer) (Result, error){Run, RunElastic} {
+			first, _ := run(seed, nil)
+			second, _ := run(seed, nil)
+			if first != second {
+				t.Errorf("seed %d ran as %+v, then as %+v", seed, first, second)
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,139 @@
+// Package doctor checks that a node can do its job on this machine, and says
+// how to fix what it finds. It does not disturb a node that is running.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// Verdict is how a check came out.
+type Verdict string
+
+// Only Fail means that the node cannot work.
+const (
+	OK   Verdict = "ok"
+	Warn Verdict = "warn"
+	Fail Verdict = "FAIL"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	Detail  string  `json:"detail"`
+	Fix     string  `json:"fix,omitempty"`
+}
+
+// Examine runs every check on the node that a node file describes.
+func Examine(ctx context.Context, nodeFile string) []Finding {
+	node, err := config.LoadNode(nodeFile)
+	if err != nil { // these errors name their own fix
+		return []Finding{{Check: "files", Verdict: Fail, Detail: err.Error()}}
+	}
+	findings := []Finding{
+		{Check: "files", Verdict: OK, Detail: fmt.Sprintf("%v of cluster %s", node.Identity, node.Cluster.Name)},
+		certificate(node, time.Now()),
+		key(filepath.Join(filepath.Dir(nodeFile), "key.pem")),
+	}
+	if host, _, _ := net.SplitHostPort(node.Admin); node.Admin != "" && !isPrivate(host) {
+		findings = append(findings, Finding{"admin", Warn, node.Admin + " may be open to anyone, and asks for no login",
+			"set admin to a loopback or private address, or firewall the port"})
+	}
+	if node.Role == pki.Relay {
+		findings = append(findings, socketBuffers("/proc/sys", node.Cluster.Lanes)...)
+	}
+	return slices.Concat(findings, reach(ctx, node), cluster(ctx, node))
+}
+
+// lookTime is how long the site's relays have to send a table: two of their idle periods, and a handshake.
+const lookTime = 2 * time.Second
+
+// cluster passes on what the running cluster says is wrong with it. That is only
+// a warning here, since this node may be able to work all the same.
+func cluster(ctx context.Context, node *config.Node) []Finding {
+	watcher := watch.Attach(node, nil, slog.New(slog.DiscardHandler))
+	defer watcher.Close()
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	sight := watcher.Await(ctx)
+	if sight.Blind() {
+		return nil // reach has said why
+	}
+	var findings []Finding
+	for _, p := range sight.Snapshot().Problems {
+		findings = append(findings, Finding{string(p.Code), Warn, p.Text, p.Fix})
+	}
+	if len(findings) == 0 {
+		return []Finding{{Check: "cluster", Verdict: OK, Detail: "no node reports a problem"}}
+	}
+	return findings
+}
+
+func isPrivate(host string) bool {
+	ip := net.ParseIP(host)
+	return host == "localhost" || ip.IsLoopback() || ip.IsPrivate()
+}
+
+func certificate(node *config.Node, now time.Time) Finding {
+	expiry := node.Credentials.Expiry()
+	f := Finding{Check: "certificate", Verdict: OK, Detail: "valid until " + expiry.Format(time.DateOnly)}
+	if expiry.Sub(now) < config.ExpiryWarning {
+		f.Verdict, f.Fix = Warn, fmt.Sprintf("run braid cert renew %v, and copy the new cert.pem here", node.Identity)
+	}
+	return f
+}
+
+func key(path string) Finding {
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o007 != 0 {
+		return Finding{"key", Warn, "every user of this machine can read it", "chmod 600 " + path}
+	}
+	return Finding{Check: "key", Verdict: OK, Detail: "private"}
+}
+
+// Socket buffers that a lane needs: UDP's to ride out a pause of the relay, and
+// TCP's to hold a long link's round trip.
+const (
+	udpBuffer = 16 << 20
+	tcpBuffer = 32 << 20
+)
+
+// socketBuffers reads Linux's settings under root. It skips those that it cannot read.
+func socketBuffers(root, lanes string) []Finding {
+	type setting struct {
+		name, format string
+		least        int
+	}
+	settings := []setting{{"net.core.rmem_max", "%d", udpBuffer}, {"net.core.wmem_max", "%d", udpBuffer}}
+	if lanes == config.LanesTCP {
+		settings = []setting{{"net.ipv4.tcp_rmem", `"4096 131072 %d"`, tcpBuffer}, {"net.ipv4.tcp_wmem", `"4096 16384 %d"`, tcpBuffer}}
+	}
+	var findings []Finding
+	for _, s := range settings {
+		text, _ := os.ReadFile(filepath.Join(root, strings.ReplaceAll(s.name, ".", "/")))
+		fields := strings.Fields(string(text))
+		if len(fields) == 0 {
+			continue
+		}
+		most, _ := strconv.Atoi(fields[len(fields)-1])
+		f := Finding{Check: "buffers", Verdict: OK, Detail: fmt.Sprintf("%s allows %d kB", s.name, most>>10)}
+		if most < s.least {
+			f.Verdict, f.Detail = Warn, f.Detail+", which slows fast lanes"
+			f.Fix = fmt.Sprintf("sysctl -w %s="+s.format+", and add that to /etc/sysctl.d", s.name, s.least)
+		}
+		findings = append(findings, f)
+	}
+	return findings
+}

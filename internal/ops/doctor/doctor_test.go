@@ -1,0 +1,45 @@
+package doctor
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEachFindingSaysItsFix(t *testing.T) {
+	dir, host := t.TempDir(), pki.Identity{Role: pki.Host, Site: "a"}
+	must(t, config.Init(&config.Cluster{Name: "test", Sites: []config.Site{{Name: "a", Hosts: 1, Relays: []config.Relay{{Addr: "127.0.0.1:1"}}}}}, dir))
+	store, err := config.OpenStore(dir)
+	must(t, err)
+	must(t, store.Renew(host, config.ExpiryWarning/2))
+	file := config.NodeFile(dir, host)
+	must(t, os.Chmod(filepath.Join(filepath.Dir(file), "key.pem"), 0o644))
+	must(t, os.WriteFile(file, []byte(`{role: host, site: a, admin: ":9400"}`), 0o644))
+	must(t, os.MkdirAll(filepath.Join(dir, "net/core"), 0o755))
+	must(t, os.WriteFile(filepath.Join(dir, "net/core/rmem_max"), []byte("212992\n"), 0o644))
+
+	fixes := map[string]string{}
+	for _, f := range append(Examine(t.Context(), file), socketBuffers(dir, config.LanesUDP)...) {
+		fixes[f.Check] = f.Fix
+	}
+	for check, want := range map[string]string{"certificate": "braid cert renew host-a-0", "key": "chmod 600", "admin": "loopback",
+		"reach a": "start braid relay", "buffers": "sysctl -w net.core.rmem_max="} {
+		if !strings.Contains(fixes[check], want) {
+			t.Errorf("%s: the fix is %q, without %q", check, fixes[check], want)
+		}
+	}
+	if got := Examine(t.Context(), filepath.Join(dir, "none.yaml")); len(got) != 1 || got[0].Verdict != Fail {
+		t.Errorf("a missing file gave %+v", got)
+	}
+}

@@ -1,0 +1,127 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/contact"
+	"github.com/braid-net/braid/internal/sys/lan"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+// Watcher is a read-only client of a site's relays. It can use any node's
+// credentials while that node runs. Goroutines may share it.
+type Watcher struct {
+	site    mesh.Site
+	book    *contact.Book
+	cluster *config.Cluster // guarded by driver
+	driver  *drive.Driver
+	core    *watcherCore // guarded by driver
+	stop    func()
+	running sync.WaitGroup
+}
+
+type watcherCore struct {
+	*uplink.Client
+	deadline time.Time
+	echoes   map[uint64]chan<- time.Time
+}
+
+func (c *watcherCore) Deadline() time.Time { return c.deadline }
+
+func (c *watcherCore) Tick(now time.Time) {
+	c.deadline = now.Add(100 * time.Millisecond)
+	c.Client.Tick(now)
+	c.Report(now, false, func() mesh.Work { return mesh.NewWork(len(c.Table)) })
+}
+
+func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
+	defer f.Release()
+	if c.Receive(now, relay, f) != nil || f.Kind() != wire.KindEcho {
+		return
+	}
+	if number, _, err := wire.DecodeEcho(f.Body()); err == nil && c.echoes[number] != nil {
+		c.echoes[number] <- now
+		delete(c.echoes, number)
+	}
+}
+
+// Attach starts connecting to the relays of the node's site, through dialer if it is not nil.
+func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher {
+	w := &Watcher{site: node.SiteID(), cluster: node.Cluster, book: contact.NewBook(node, log)}
+	w.core = &watcherCore{Client: uplink.NewClient(w.site, node.Cluster.Width(), node.Cluster.RelayIDs(w.site), 0),
+		echoes: map[uint64]chan<- time.Time{}}
+	w.driver = drive.New(w.core, nil)
+	ctx, stop := context.WithCancel(context.Background())
+	w.stop = stop
+	relays := lan.Dial(ctx, node, w.book, lan.Handler{
+		Watch:   true,
+		Dialer:  dialer,
+		Attach:  func(id uint8, port uplink.Port) { w.driver.Do(func(time.Time) { w.core.Attach(id, port) }) },
+		Receive: func(id uint8, f *wire.Frame) { w.driver.Do(func(now time.Time) { w.core.receive(now, id, f) }) },
+	})
+	w.running.Go(func() {
+		node.Watch(ctx, log, func(c *config.Cluster) {
+			w.driver.Do(func(time.Time) {
+				w.cluster = c
+				w.core.SetRelays(c.RelayIDs(w.site))
+			})
+			relays.Follow(c)
+		})
+		relays.Wait()
+	})
+	return w
+}
+
+// Close ends the connections.
+func (w *Watcher) Close() {
+	w.stop()
+	w.running.Wait()
+	w.driver.Stop()
+}
+
+// Look returns what the watcher knows now.
+func (w *Watcher) Look() (s Sight) {
+	w.driver.Do(func(now time.Time) { s = SightOf(now, w.cluster, w.site, w.core.Client) })
+	s.Local = w.book.Diagnoses(s.Now)
+	return s
+}
+
+// Await returns the first sight that is not blind, or a blind one once ctx ends.
+func (w *Watcher) Await(ctx context.Context) Sight {
+	for tick := time.Tick(10 * time.Millisecond); ; <-tick {
+		if s := w.Look(); !s.Blind() || ctx.Err() != nil {
+			return s
+		}
+	}
+}
+
+// Echo times a frame along a route from the watcher's site, and back.
+func (w *Watcher) Echo(ctx context.Context, route []mesh.Site) (time.Duration, error) {
+	number, answered := rand.Uint64(), make(chan time.Time, 1)
+	var sent time.Time
+	w.driver.Do(func(now time.Time) {
+		if relay, _ := w.core.First(route, wire.Control, nil); relay != nil && relay.Send(now, wire.Echo(route, number)) {
+			sent, w.core.echoes[number] = now, answered
+		}
+	})
+	if sent.IsZero() {
+		return 0, errors.New("no relay has a lane for the first hop")
+	}
+	defer w.driver.Do(func(time.Time) { delete(w.core.echoes, number) })
+	select {
+	case at := <-answered:
+		return at.Sub(sent), nil
+	case <-ctx.Done():
+		return 0, errors.New("no answer")
+	}
+}

@@ -1,0 +1,50 @@
+package diagnosis
+
+import "github.com/braid-net/braid/internal/proto/mesh"
+
+// The codes. docs/runbook.md has a row for each, and a test keeps it so.
+const (
+	// These are read off the table, by package watch.
+	Blind            mesh.Code = "blind"
+	SiteUnreachable  mesh.Code = "site_unreachable"
+	RelayDown        mesh.Code = "relay_down"
+	LinkDown         mesh.Code = "link_down"
+	LinkMishap       mesh.Code = "link_mishap"
+	ControllerAbsent mesh.Code = "controller_absent"
+	HostSilent       mesh.Code = "host_silent"
+
+	// These are raised by nodes.
+	FileDiffers mesh.Code = "cluster_file_differs"
+	FileOld     mesh.Code = "cluster_file_old"
+	FileIgnored mesh.Code = "cluster_file_ignored"
+	BlackHole   mesh.Code = "mtu_black_hole"
+	UDPBlocked  mesh.Code = "udp_blocked"
+	JobStalled  mesh.Code = "job_stalled"
+	RelaySick   mesh.Code = "relay_sick"
+	HostTaken   mesh.Code = "host_taken"
+	HostSlow    mesh.Code = "host_slow"
+)
+
+type advice struct {
+	severity Severity
+	fix      string
+}
+
+var catalogue = map[mesh.Code]advice{
+	Blind:            {Error, "run braid doctor here, and start this site's relays"},
+	SiteUnreachable:  {Error, "run braid doctor on one of that site's relays"},
+	RelayDown:        {Error, "read its log and restart it"},
+	LinkDown:         {Error, "traffic goes round it; run braid doctor on a relay at each end"},
+	LinkMishap:       {Warning, "the lanes repair this; tell the link's provider"},
+	ControllerAbsent: {Error, "start braid controller again; it needs only its folder"},
+	HostSilent:       {Error, "restart the host's agent or trainer"},
+	FileDiffers:      {Error, "give it the cluster.yaml that braid init last wrote, and restart it if its site ids were wrong"},
+	FileOld:          {Warning, "copy the cluster.yaml that braid init last wrote into its folder"},
+	FileIgnored:      {Warning, "copy the cluster.yaml that braid init last wrote into its folder, or stop the node if it has been removed"},
+	BlackHole:        {Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries"},
+	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
+	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
+	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},
+	HostTaken:        {Error, "stop one of them, or give it a host number that is free"},
+	HostSlow:         {Warning, "every step waits for it; check its network card, cable and other traffic"},
+}

@@ -1,0 +1,59 @@
+package uplink
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Gauged is a Port that can tell how its network is doing. Neither method blocks or calls back.
+type Gauged interface {
+	// TakeLosses returns the packets delivered, and those sent again, since it was last called.
+	TakeLosses() (delivered, resent int)
+	// Backlog returns how long chunks now take to cross, and whether the network is
+	// the cause. A connection that has stopped altogether has no backlog.
+	Backlog() (wait time.Duration, choked bool)
+}
+
+// NotableWait is the least backlog that is worth telling others of.
+const NotableWait = 50 * time.Millisecond
+
+// TakeLosses is Gauged.TakeLosses for any port.
+func TakeLosses(p Port) (delivered, resent int) {
+	if gauged, ok := p.(Gauged); ok {
+		return gauged.TakeLosses()
+	}
+	return 0, 0
+}
+
+// Backlog is Gauged.Backlog for any port, and nothing unless it is notable.
+func Backlog(p Port) (wait time.Duration, choked bool) {
+	if gauged, ok := p.(Gauged); ok {
+		wait, choked = gauged.Backlog()
+	}
+	if wait < NotableWait {
+		return 0, false
+	}
+	return wait, choked
+}
+
+// Port returns the connection to the relay, or nil.
+func (r *Relay) Port() Port { return r.port }
+
+// OwnLag returns how far this host's sending has fallen behind. It takes two
+// choked connections to show that the fault is at this end of them.
+func (s *Set) OwnLag(host uint16) mesh.Lag {
+	lag, chokedPorts := mesh.Lag{Host: host}, 0
+	for _, r := range s.relays {
+		if r.sick {
+			continue
+		}
+		wait, choked := Backlog(r.port)
+		lag.Wait = max(lag.Wait, wait)
+		if choked {
+			chokedPorts++
+		}
+	}
+	lag.Choked = chokedPorts >= 2
+	return lag
+}

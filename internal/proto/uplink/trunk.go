@@ -1,0 +1,109 @@
+package uplink
+
+import (
+	"iter"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Trunk returns the relays for which carries is true, in the order in which
+// they take the trunk's traffic. Every node of a site derives the same order.
+// Shunned lanes are left out, unless there are no others.
+func (s *Set) Trunk(to mesh.Site, carries func(*Relay) bool) iter.Seq2[int, *Relay] {
+	return func(yield func(int, *Relay) bool) {
+		first, n := mesh.FirstLane(s.site, to, len(s.widths), len(s.relays)), 0
+		for _, shunned := range [...]bool{false, true} {
+			for i := range s.relays {
+				r := s.relays[(first+i)%len(s.relays)]
+				if r.Shunned(to) != shunned || !carries(r) {
+					continue
+				}
+				if !yield(n, r) {
+					return
+				}
+				n++
+			}
+			if n > 0 {
+				return
+			}
+		}
+	}
+}
+
+// active returns the relays that carry the trunk's traffic now, as far as this node is
+// attached to them. If that is none, it returns the first that stands by.
+func (s *Set) active(to mesh.Site, avoid *Relay) iter.Seq[*Relay] {
+	return func(yield func(*Relay) bool) {
+		usable := func(r *Relay) bool { return r != avoid && r.carries(to) }
+		found := false
+		for n, r := range s.Trunk(to, func(r *Relay) bool { return usable(r) || (r.presumed && !r.alive) }) {
+			if usable(r) && !yield(r) {
+				return
+			}
+			found = found || usable(r)
+			if n+1 >= s.widths[to] {
+				break
+			}
+		}
+		if found {
+			return
+		}
+		for _, r := range s.Trunk(to, usable) {
+			yield(r)
+			return
+		}
+	}
+}
+
+// Up reports whether any relay has a working lane to the site.
+func (s *Set) Up(to mesh.Site) bool {
+	for range s.active(to, nil) {
+		return true
+	}
+	return false
+}
+
+// Share returns the bytes a second that this node can expect of a trunk, given
+// who else is using it.
+func (s *Set) Share(to mesh.Site) float64 {
+	var rate float64
+	for r := range s.active(to, nil) {
+		rate += r.status[to].Rate / float64(max(r.status[to].Senders, 1))
+	}
+	return rate
+}
+
+// Pick returns the relay of a trunk that will send a frame soonest, and whether
+// this node has credit for a chunk there; nil if the trunk is down. It shuns
+// avoid, which may be nil, if it can.
+func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, room bool) {
+	var soonest float64
+	var allQueued, allWindows int
+	for r := range s.active(to, avoid) {
+		l, queued := r.status[to], r.queued(to, class)
+		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
+		fits := queued == 0 || queued < Window(l)
+		wait := l.Wait.Seconds()/2 + s.dislike(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		if best == nil || fits && !room || fits == room && wait < soonest {
+			best, room, soonest = r, fits, wait
+		}
+	}
+	if best == nil && avoid != nil {
+		return s.Pick(to, class, nil)
+	}
+	// Any lane takes one chunk, so many hosts on many lanes would queue far more than QueueTime.
+	return best, room && allQueued < max(allWindows, 2*wire.ChunkSize)
+}
+
+// dislike returns a factor from 1 to 1.5, fixed for this node and relay. Every host
+// hears the same of each lane, and would otherwise choose the same one of many equals.
+func (s *Set) dislike(r *Relay) float64 {
+	return 1 + float64(mix(s.taste, uint32(r.ID)+1))/(1<<33)
+}
+
+// mix hashes two numbers, neither of them 0, into its high bits.
+func mix(a, b uint32) uint32 {
+	x := a * b * 0x9e3779b9
+	return (x ^ x>>15) * 0x85ebca6b
+}

@@ -1,0 +1,260 @@
+// Package wire defines the frames that nodes exchange, and their encodings.
+// Decoders never panic and never allocate more than a frame's size warrants.
+// docs/wire.md describes the conversation; all integers are big-endian.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const (
+	// MaxFrame is the largest frame, so that its length fits 16 bits.
+	MaxFrame = 1<<16 - 1
+	// ChunkSize is the most data in one frame. With its headers a full chunk
+	// is 40 packets of 1,500 bytes, and with parity still one offloaded write.
+	ChunkSize = 56 << 10
+
+	smallBuffer = 2 << 10
+	largeBuffer = MaxFrame + 256 // room for a lane to pad its last shard
+)
+
+// ErrMalformed is returned for input that does not decode.
+var ErrMalformed = errors.New("malformed frame")
+
+// Kind says what a frame holds.
+type Kind uint8
+
+// Frames with a route cross sites; the others cross one LAN connection.
+const (
+	KindPacket  Kind = iota + 1 // routed, endpoint to endpoint: a Packet
+	KindBounce                  // routed, relay to source: the number of a packet it gave up on
+	KindGossip                  // routed, lead to lead: a mesh.Table
+	KindEcho                    // routed, watcher to a site and back: a ping
+	KindPlan                    // routed, controller to lead; then over the LAN: a mesh.Plan
+	KindStatus                  // relay to client: a Status
+	KindWork                    // client to its home relay: a mesh.Work
+	KindReport                  // relay to lead: a mesh.Row of its own lanes
+	KindView                    // lead to relay to client: a View
+	KindCheckup                 // relay to sibling or host, and back: a Checkup
+	KindAccused                 // relay to client: the siblings that it finds ill
+	KindHosts                   // relay to sibling: the hosts that are attached to it
+)
+
+// Class is a frame's priority in every queue.
+type Class uint8
+
+// Control always goes first. Collective gets most of the rest.
+const (
+	Control Class = iota
+	Collective
+	Bulk
+	Classes = 3
+)
+
+// Flags are hints to relays, outside the end-to-end check.
+type Flags uint8
+
+const (
+	// Urgent asks lanes to spend parity so that no loss costs a round trip.
+	Urgent Flags = 1 << iota
+	// Passed marks a frame that a relay has passed to another of its own site,
+	// which must not pass it on again.
+	Passed
+)
+
+// The header that starts every frame:
+//
+//	0 kind | 1 class | 2 flags | 3 hop | 4 wait (2) | 6 source host (2) |
+//	8 destination host (2) | 10 route length | 11 route, a byte a site
+const (
+	offClass, offFlags, offHop, offWait = 1, 2, 3, 4
+	offSource, offDest, offRouteLen     = 6, 8, 10
+	fixedHeader                         = 11
+
+	waitUnit = 100 * time.Microsecond
+)
+
+// Frame is a pooled buffer. It has one owner, who passes it on or releases it.
+// The accessors need a frame that was built here or has passed Validate.
+type Frame struct {
+	B      []byte
+	pooled bool
+	sound  bool  // see Verify
+	loan   *Loan // see Lend
+	lent   int   // the bytes that are not in B
+}
+
+var (
+	smallPool = sync.Pool{New: func() any { return &Frame{B: make([]byte, smallBuffer)} }}
+	largePool = sync.Pool{New: func() any { return &Frame{B: make([]byte, largeBuffer)} }}
+)
+
+// Alloc returns a buffer of n bytes with arbitrary contents.
+func Alloc(n int) *Frame {
+	pool := &largePool
+	if n <= smallBuffer {
+		pool = &smallPool
+	}
+	f := pool.Get().(*Frame)
+	*f = Frame{B: f.B[:n]}
+	return f
+}
+
+// Release returns the buffer to its pool. It accepts nil.
+func (f *Frame) Release() {
+	if f != nil && f.loan != nil {
+		f.loan.end(nil)
+		f.loan = nil
+	}
+	switch {
+	case f == nil:
+	case f.pooled:
+		panic("wire: a frame was released twice") // two owners of one buffer would corrupt each other's data
+	case cap(f.B) == smallBuffer:
+		f.pooled = true
+		smallPool.Put(f)
+	case cap(f.B) == largeBuffer:
+		f.pooled = true
+		largePool.Put(f)
+	}
+}
+
+// Clone returns a copy with its own buffer.
+func (f *Frame) Clone() *Frame {
+	c := Alloc(len(f.B))
+	copy(c.B, f.B)
+	return c
+}
+
+// Header is what a sender puts in front of a frame's body.
+type Header struct {
+	Kind         Kind
+	Class        Class
+	Flags        Flags
+	Source, Dest uint16      // hosts, at the route's two ends
+	Route        []mesh.Site // every site on the way, both ends included
+}
+
+// New returns a frame with the header written, and room to append size bytes.
+func New(h Header, size int) *Frame {
+	f := Alloc(fixedHeader + len(h.Route) + size)
+	b := append(f.B[:0], byte(h.Kind), byte(h.Class), byte(h.Flags), 0, 0, 0)
+	b = binary.BigEndian.AppendUint16(b, h.Source)
+	b = binary.BigEndian.AppendUint16(b, h.Dest)
+	f.B = AppendSites(b, h.Route)
+	return f
+}
+
+// With returns a frame with a copy of body, or nil if that is too large.
+func With(h Header, body []byte) *Frame {
+	if fixedHeader+len(h.Route)+len(body) > MaxFrame {
+		return nil
+	}
+	f := New(h, len(body))
+	f.B = append(f.B, body...)
+	return f
+}
+
+// Validate checks the header alone: the route may name a site that is new to the reader.
+// A valid route visits no site twice, so no frame can circle.
+func (f *Frame) Validate() error {
+	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
+		f.Kind() < KindPacket || f.Kind() > KindHosts || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
+		return ErrMalformed
+	}
+	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan) {
+		return ErrMalformed
+	}
+	var seen mesh.SiteSet
+	for i := range f.Sites() {
+		s := f.Site(i)
+		if s >= mesh.MaxSites || seen.Has(s) {
+			return ErrMalformed
+		}
+		seen = seen.With(s)
+	}
+	return nil
+}
+
+// Kind returns what the frame holds.
+func (f *Frame) Kind() Kind { return Kind(f.B[0]) }
+
+// Class returns the frame's priority.
+func (f *Frame) Class() Class { return Class(f.B[offClass]) }
+
+// Has reports whether the flag is set.
+func (f *Frame) Has(flag Flags) bool { return Flags(f.B[offFlags])&flag != 0 }
+
+// Set sets the flag.
+func (f *Frame) Set(flag Flags) { f.B[offFlags] |= byte(flag) }
+
+// Sites returns the length of the route; 0 for a LAN frame.
+func (f *Frame) Sites() int { return int(f.B[offRouteLen]) }
+
+// Site returns the route's i'th site.
+func (f *Frame) Site(i int) mesh.Site { return mesh.Site(f.B[fixedHeader+i]) }
+
+// Hop returns the position in the route of the site that holds the frame.
+func (f *Frame) Hop() int { return int(f.B[offHop]) }
+
+// Arrived reports whether the frame is at the last site of its route.
+func (f *Frame) Arrived() bool { return f.Hop() == f.Sites()-1 }
+
+// Advance records that the frame has crossed a trunk.
+func (f *Frame) Advance() {
+	f.B[offHop]++
+	f.B[offFlags] &^= byte(Passed)
+}
+
+// Source returns the host that sent a routed frame.
+func (f *Frame) Source() mesh.Host {
+	return mesh.Host{Site: f.Site(0), ID: binary.BigEndian.Uint16(f.B[offSource:])}
+}
+
+// Dest returns the host that a routed frame is for.
+func (f *Frame) Dest() mesh.Host {
+	return mesh.Host{Site: f.Site(f.Sites() - 1), ID: binary.BigEndian.Uint16(f.B[offDest:])}
+}
+
+// Wait returns how long the frame has queued at third sites.
+func (f *Frame) Wait() time.Duration {
+	return time.Duration(binary.BigEndian.Uint16(f.B[offWait:])) * waitUnit
+}
+
+// AddWait adds to Wait.
+func (f *Frame) AddWait(d time.Duration) { AppendDuration(f.B[:offWait], f.Wait()+d) }
+
+// Body returns what follows the header.
+func (f *Frame) Body() []byte { return f.B[fixedHeader+f.Sites():] }
+
+// Bounce returns the notice that tells a packet's source that the packet will
+// go no further, or nil if the frame is not one that a source waits on.
+func (f *Frame) Bounce() *Frame {
+	if f.Kind() != KindPacket || f.Class() == Control || len(f.Body()) < packetHeader {
+		return nil
+	}
+	var buf [mesh.MaxSites]mesh.Site
+	back := buf[:f.Hop()+1]
+	for i := range back {
+		back[i] = f.Site(i)
+	}
+	slices.Reverse(back)
+	notice, draft := Newest.Begin(nil)
+	notice = draft.End(append(notice, f.Body()[offNumber:offNumber+8]...))
+	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: back}, notice)
+}
+
+// DecodeBounce returns the number of the packet that was given up.
+func DecodeBounce(body []byte) (number uint64, err error) {
+	r := NewReader(body)
+	outside := r.Enter()
+	number = r.U64()
+	r.Leave(outside)
+	return number, r.Err()
+}

@@ -1,0 +1,84 @@
+package wire
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire/frozen"
+)
+
+func TestAReaderSkipsWhatANewerProtocolAdds(t *testing.T) {
+	b, outer := (Newest + 1).Begin(nil)
+	b, inner := Newest.Begin(append(b, 1))
+	b = append(inner.End(append(b, 2, 0xee)), 3, 0xee, 0xee)
+	r := NewReader(append(outer.End(b), 4))
+
+	outside := r.Enter()
+	got := [4]uint8{r.U8()}
+	between := r.Enter()
+	got[1] = r.U8()
+	r.Leave(between)
+	got[2] = r.U8()
+	protocol := r.Protocol()
+	r.Leave(outside)
+	got[3] = r.U8()
+	if got != [4]uint8{1, 2, 3, 4} || protocol != Newest+1 || r.Err() != nil {
+		t.Errorf("read %v in protocol %d: %v", got, protocol, r.Err())
+	}
+}
+
+func TestAFieldIsNeverReadFromBeyondItsMessage(t *testing.T) {
+	b, draft := Newest.Begin(nil)
+	r := NewReader(append(draft.End(append(b, 1)), 2, 3, 4))
+	outside := r.Enter()
+	r.U16()
+	r.Leave(outside)
+	if r.Err() == nil || r.Len() != 0 {
+		t.Error("it was")
+	}
+}
+
+func TestAgree(t *testing.T) {
+	for theirs, want := range map[[2]Protocol]bool{{Oldest, Newest}: true, {Newest, Newest + 1}: true, {Newest + 1, Newest + 2}: false, {0, Oldest - 1}: false} {
+		if p, ok := Agree(theirs[0], theirs[1]); ok != want || (ok && p != Newest) {
+			t.Errorf("with %v: %d, %v", theirs, p, ok)
+		}
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestFrozenFrames(t *testing.T) {
+	row := sampleRow()
+	row.Sick, row.Work.Lags = []uint8{7}, []mesh.Lag{{Host: 9, Wait: time.Second, Choked: true}}
+	row.Links[1].Lag, row.Links[1].Whole, row.Links[1].Inbound = 3*time.Millisecond, 1<<28, mesh.Reordered
+	table, route := mesh.Table{row, mesh.NewRow(testSites)}, []mesh.Site{2, 0}
+	status := Status{{Up: true, Senders: 3, Rate: 1 << 20, Wait: time.Millisecond, Carrying: true, RTT: time.Second, Loss: 0.5, Released: [Classes]uint32{0, 4, 5}}}
+	for name, c := range map[string]struct {
+		frame  *Frame
+		decode func(*Frame) error
+	}{
+		"packet": {samplePacket(), func(f *Frame) error { return errorOf(Open(f)) }},
+		"bounce": {samplePacket().Bounce(), func(f *Frame) error { return errorOf(DecodeBounce(f.Body())) }},
+		"gossip": {With(Header{Kind: KindGossip, Route: route}, AppendTable(nil, table)), func(f *Frame) error { return errorOf(DecodeTable(f.Body(), 1)) }},
+		"echo":   {Echo(route, 6).AnswerEcho(), func(f *Frame) error { _, _, err := DecodeEcho(f.Body()); return err }},
+		"plan":   {With(Header{Kind: KindPlan}, AppendPlan(nil, samplePlan(), time.Second)), func(f *Frame) error { return errorOf(decodePlanAlone(f.Body(), 1)) }},
+		"status": {status.Frame(Newest), func(f *Frame) error { return new(Status).Decode(f.Body()) }},
+		"work":   {With(Header{Kind: KindWork}, encodeWork(row.Work)), func(f *Frame) error { return errorOf(DecodeWork(f.Body(), 1)) }},
+		"report": {With(Header{Kind: KindReport}, AppendRow(nil, row)), func(f *Frame) error { return errorOf(DecodeRow(f.Body(), 1)) }},
+		"view": {With(Header{Kind: KindView}, AppendView(nil, View{Probes: []uint8{1, 2}, Clock: time.Hour, Table: table})),
+			func(f *Frame) error { return errorOf(DecodeView(f.Body(), 1)) }},
+		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),
+			func(f *Frame) error { return errorOf(DecodeCheckup(f.Body())) }},
+		"accused": {Accused(Newest, []uint8{4, 7}), func(f *Frame) error { return errorOf(DecodeAccused(f.Body())) }},
+	} {
+		frozen.Check(t, name, Oldest, Newest, c.frame.B, func(b []byte) error {
+			f := &Frame{B: b}
+			if err := f.Validate(); err != nil {
+				return err
+			}
+			return c.decode(f)
+		})
+	}
+}

@@ -1,0 +1,115 @@
+package lane
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// fallbackTime is how long the preferred lane has to come up, or back, alone.
+const fallbackTime = time.Second
+
+// Fallback is a preferred lane, and a second that stands in while the first is down. It is a Lane.
+type Fallback struct {
+	source            Source
+	preferred, second Lane
+	changed           drive.Signal // the preferred lane has come up or gone down
+	preferredUp       atomic.Bool
+	secondRuns        atomic.Bool
+
+	mu     sync.Mutex // orders the two lanes' reports; after their locks, before the source's
+	advice [2]Advice  // the last that each was given
+}
+
+// NewFallback makes both lanes, each with its own view of source.
+func NewFallback(source Source, preferred func(Source) (Lane, error), second func(Source) Lane) (*Fallback, error) {
+	f := &Fallback{source: source, changed: drive.NewSignal()}
+	f.second = second(gate{f, secondLane})
+	var err error
+	f.preferred, err = preferred(gate{f, preferredLane})
+	return f, err
+}
+
+// Run implements Lane.
+func (f *Fallback) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { f.preferred.Run(ctx) })
+	for ctx.Err() == nil {
+		var overdue <-chan time.Time
+		if !f.preferredUp.Load() {
+			overdue = time.After(fallbackTime)
+		}
+		select {
+		case <-ctx.Done():
+		case <-f.changed:
+		case <-overdue:
+			f.standIn(ctx)
+		}
+	}
+	wg.Wait()
+}
+
+// standIn runs the second lane until the preferred one comes up.
+func (f *Fallback) standIn(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	f.secondRuns.Store(true)
+	running.Go(func() { f.second.Run(ctx) })
+	select {
+	case <-ctx.Done():
+	case <-f.changed:
+	}
+	cancel()
+	running.Wait()
+	f.secondRuns.Store(false)
+}
+
+// StandingIn reports whether it is the second lane that speaks to the source.
+func (f *Fallback) StandingIn() bool { return f.secondRuns.Load() && !f.preferredUp.Load() }
+
+// Wake implements Lane.
+func (f *Fallback) Wake() {
+	f.preferred.Wake()
+	if f.secondRuns.Load() {
+		f.second.Wake()
+	}
+}
+
+const (
+	preferredLane = iota
+	secondLane
+)
+
+// gate lets one of the two lanes speak to the source at a time.
+type gate struct {
+	*Fallback
+	lane int
+}
+
+func (g gate) open() bool { return (g.lane == secondLane) == g.StandingIn() }
+
+func (g gate) Next(now time.Time, controlOnly bool) *wire.Frame {
+	if !g.open() {
+		return nil
+	}
+	return g.source.Next(now, controlOnly)
+}
+
+func (g gate) Return(now time.Time, f *wire.Frame) { g.source.Return(now, f) }
+
+func (g gate) Report(now time.Time, s State) Advice {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lane == preferredLane && s.Up != g.preferredUp.Load() {
+		g.preferredUp.Store(s.Up)
+		g.changed.Raise()
+	}
+	if g.open() {
+		g.advice[g.lane] = g.source.Report(now, s)
+	}
+	return g.advice[g.lane]
+}

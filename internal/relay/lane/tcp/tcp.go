@@ -1,0 +1,246 @@
+// Package tcp is the lane that leaves loss and rate to the kernel: a pool of
+// TLS connections, with BBR where the kernel has it.
+//
+// One connection carries control frames and pings, so that they do not wait
+// behind chunks. The receiver answers every frame with one byte, from which the
+// sender learns what has arrived. A ping is an empty frame.
+package tcp
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+const (
+	// Several connections ride out each other's losses, and add up their windows.
+	dataConns  = 8
+	reportTime = 50 * time.Millisecond
+	pingTime   = 200 * time.Millisecond
+	// silence is how long the lane may go unanswered, beyond four round trips.
+	// It must outlast TCP's retransmission timer.
+	silence = 700 * time.Millisecond
+	// firstCapacity is claimed until traffic shows better: TCP offers no cheap probe.
+	firstCapacity = 10e6
+	sampleTime    = 250 * time.Millisecond
+	// maxUnanswered bounds the frames that one connection holds: 32 MB of chunks.
+	maxUnanswered = 512
+)
+
+// Lane is the sending end.
+type Lane struct {
+	source  lane.Source
+	dial    func(context.Context) (*secure.Conn, error)
+	control drive.Signal
+	data    drive.Signal
+
+	mu        sync.Mutex // before the source's lock
+	state     lane.State
+	advice    lane.Advice
+	heard     time.Time
+	delivered int       // bytes, since sampled
+	sampled   time.Time // when the last sample ended
+	starved   bool      // a connection has found nothing to send since then
+	busyUntil time.Time // by the operator's cap
+}
+
+// New returns a lane that opens its connections with dial.
+func New(source lane.Source, dial func(context.Context) (*secure.Conn, error)) *Lane {
+	return &Lane{source: source, dial: dial, control: drive.NewSignal(), data: drive.NewSignal(),
+		state: lane.State{Capacity: firstCapacity}}
+}
+
+// Wake implements lane.Lane.
+func (l *Lane) Wake() {
+	l.control.Raise()
+	l.data.Raise()
+}
+
+// Run implements lane.Lane.
+func (l *Lane) Run(ctx context.Context) {
+	var conns sync.WaitGroup
+	for i := range 1 + dataConns {
+		conns.Go(func() {
+			for ctx.Err() == nil {
+				if conn, err := l.dial(ctx); err == nil {
+					l.carry(ctx, conn, i == 0)
+				}
+				sleep(ctx, pingTime)
+			}
+		})
+	}
+	for ctx.Err() == nil {
+		sleep(ctx, reportTime)
+		l.report(time.Now())
+	}
+	l.source.Report(time.Now(), lane.State{})
+	conns.Wait()
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func (l *Lane) report(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &l.state
+	s.Up = now.Sub(l.heard) < silence+4*s.RTT
+	if elapsed := now.Sub(l.sampled); elapsed >= sampleTime {
+		s.Rate, s.Full = float64(l.delivered)/elapsed.Seconds(), !l.starved && l.delivered > 0
+		if s.Full {
+			s.Capacity += (s.Rate - s.Capacity) / 4
+		}
+		s.Capacity = max(s.Capacity, s.Rate)
+		l.sampled, l.delivered, l.starved = now, 0, false
+	}
+	if l.advice.Cap > 0 {
+		s.Capacity = min(s.Capacity, l.advice.Cap)
+	}
+	advice := l.source.Report(now, *s)
+	if advice.Adoptions != l.advice.Adoptions {
+		s.Capacity = advice.Capacity
+	}
+	l.advice = advice
+}
+
+// unanswered is a frame that has been written.
+type unanswered struct {
+	frame *wire.Frame
+	since time.Time
+}
+
+// carry sends frames on one connection until it fails.
+func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
+	tune(conn.Socket())
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	var sent fifo.Queue[unanswered]             // guarded by l.mu
+	slots := make(chan struct{}, maxUnanswered) // one for each of them
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		defer cancel()
+		for answers := make([]byte, 256); ; {
+			n, err := conn.Read(answers)
+			if err != nil || !l.answered(&sent, n) {
+				return
+			}
+			for range n {
+				<-slots
+			}
+		}
+	})
+	for {
+		select {
+		case slots <- struct{}{}:
+		case <-ctx.Done():
+		}
+		f := l.next(ctx, control)
+		if f == nil {
+			break
+		}
+		// The answer could otherwise free the frame before the write has returned.
+		held := f.Clone()
+		l.mu.Lock()
+		sent.Push(unanswered{held, time.Now()})
+		l.mu.Unlock()
+		err := conn.WriteFrames(f)
+		if f.Release(); err != nil {
+			break
+		}
+	}
+	cancel()
+	reader.Wait()
+	for sent.Len() > 0 {
+		if f := sent.Pop().frame; len(f.B) > 0 {
+			l.source.Return(time.Now(), f)
+		}
+	}
+}
+
+// next waits for a frame, or returns nil when ctx ends.
+func (l *Lane) next(ctx context.Context, control bool) *wire.Frame {
+	wake, ping := l.data, (<-chan time.Time)(nil)
+	if control {
+		wake, ping = l.control, time.After(pingTime)
+	}
+	for ctx.Err() == nil {
+		now := time.Now()
+		f := l.source.Next(now, control)
+		if !control {
+			sleep(ctx, l.charge(now, f))
+		} else if f != nil {
+			l.charge(now, f) // control never waits, but it uses the link, so data waits for it
+		}
+		if f != nil {
+			wake.Raise() // there may be more, for another connection
+			return f
+		}
+		select {
+		case <-ctx.Done():
+		case <-wake:
+		case <-ping:
+			return wire.Alloc(0)
+		}
+	}
+	return nil
+}
+
+// charge returns how long the operator's cap makes a frame wait. f is nil if there was none.
+func (l *Lane) charge(now time.Time, f *wire.Frame) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.starved = l.starved || f == nil; f == nil || l.advice.Cap == 0 {
+		return 0
+	}
+	wait := max(l.busyUntil.Sub(now), 0)
+	l.busyUntil = now.Add(wait + time.Duration(float64(len(f.B))/l.advice.Cap*float64(time.Second)))
+	return wait
+}
+
+// answered frees the oldest n frames, and reports whether there were so many.
+func (l *Lane) answered(sent *fifo.Queue[unanswered], n int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n > sent.Len() {
+		return false
+	}
+	l.heard = time.Now()
+	for range n {
+		u := sent.Pop()
+		if rtt := l.heard.Sub(u.since); l.state.RTT == 0 || rtt < l.state.RTT {
+			l.state.RTT = rtt
+		}
+		l.delivered += len(u.frame.B)
+		u.frame.Release()
+	}
+	return true
+}
+
+// Serve is the receiving end of one connection. deliver keeps the frames.
+func Serve(conn *secure.Conn, deliver func(*wire.Frame)) error {
+	tune(conn.Socket())
+	for answer := []byte{0}; ; {
+		f, err := conn.ReadFrame()
+		if err != nil {
+			return err
+		}
+		if len(f.B) > 0 {
+			deliver(f)
+		} else {
+			f.Release()
+		}
+		if _, err := conn.Write(answer); err != nil {
+			return err
+		}
+	}
+}

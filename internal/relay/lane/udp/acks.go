@@ -1,0 +1,181 @@
+package udp
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
+)
+
+const (
+	// A packet is lost once a later one has arrived; but for reorderMemory after
+	// the link has reordered any, once one sent reorderTime later has.
+	reorderTime   = 15 * time.Millisecond
+	reorderMemory = 2 * time.Second
+	// packetLife is longer than any queue holds a packet.
+	packetLife = 10 * time.Second
+)
+
+// purpose is why a packet was sent.
+type purpose uint8
+
+const (
+	sentShard purpose = iota
+	sentPadding
+	sentPing
+	sentProbe // of the path's MTU, so its loss says nothing of the link
+)
+
+// history is the packets whose fate is not known.
+type history struct {
+	sent    fifo.Queue[packet]
+	first   uint64 // the number of the oldest
+	awaited int    // shards and padding
+	total   uint64 // bytes ever sent
+	starved uint32 // counts the times that there was room and nothing to send
+
+	lastAck   uint64 // the highest acknowledgement's own number
+	newest    uint64 // the highest packet acknowledged
+	acked     time.Duration
+	stalls    int // of this machine, since the last acknowledgement
+	late      uint32
+	reordered time.Duration
+	revived   time.Duration // when the lane last came up; what an outage lost says nothing of the link
+}
+
+type packet struct {
+	shard    shardOf
+	at       time.Duration
+	total    uint64
+	stamp    rate.Stamp
+	size     uint16
+	why      purpose
+	resolved bool
+}
+
+// record notes a packet that is being sent, and returns its number.
+func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
+	if why != sentProbe {
+		s.total += uint64(size + ipOverhead)
+	}
+	if !s.up && s.sent.Len() > 0 && s.now-s.sent.At(0).at > packetLife {
+		s.forget()
+	}
+	if why <= sentPadding {
+		s.awaited++
+	}
+	s.rate.InFlight += size
+	stamp := s.rate.Stamp(s.now)
+	stamp.Starved = s.starved
+	stamp.Probing = s.rate.Probing(s.now, why == sentPing)
+	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, stamp: stamp, size: uint16(size), why: why})
+	return s.first + uint64(s.sent.Len()) - 1
+}
+
+// forget gives up on every packet in flight.
+func (s *Sender) forget() {
+	for ; s.sent.Len() > 0; s.first++ {
+		if p := s.sent.Pop(); !p.resolved && p.shard.frame != nil {
+			s.settle(p.shard)
+		}
+	}
+	s.rate.InFlight, s.awaited = 0, 0
+}
+
+// Receive takes an acknowledgement, which it borrows and overwrites.
+func (s *Sender) Receive(now time.Time, raw []byte) error {
+	s.now = now.Sub(s.epoch)
+	number, payload, err := s.in.open(raw, prefixSize, s.lastAck)
+	if err != nil {
+		return err
+	}
+	a, err := decodeAck(payload)
+	if err != nil || number <= s.lastAck || a.newest >= s.first+uint64(s.sent.Len()) {
+		return ErrRejected
+	}
+	s.lastAck, s.acked, s.stalls = number, s.now, 0
+	if a.late != s.late {
+		s.late, s.reordered = a.late, s.now
+	}
+	if a.newest < s.first {
+		return nil
+	}
+	if !s.up {
+		s.revived = s.now
+	}
+	newest := *s.sent.At(int(a.newest - s.first))
+	if a.newest > s.newest {
+		s.newest = a.newest
+		s.rate.Observe(s.now, rate.Mark{Stamp: newest.stamp, Sent: newest.at, Arrived: a.arrived, SentBytes: newest.total, ArrivedBytes: a.bytes})
+	}
+	overtaken := newest.at
+	if s.now-s.reordered < reorderMemory {
+		overtaken -= reorderTime
+	}
+	for i := range int(a.newest-s.first) + 1 {
+		if p := s.sent.At(i); !p.resolved && (a.has(s.first+uint64(i)) || p.at <= overtaken) {
+			s.resolve(p, a.has(s.first+uint64(i)))
+		}
+	}
+	for ; s.sent.Len() > 0 && s.sent.At(0).resolved; s.first++ {
+		s.sent.Pop()
+	}
+	for s.frames.Len() > 0 && (*s.frames.At(0)).frame == nil {
+		s.unref(s.frames.Pop())
+	}
+	if s.mtu.shrunk() {
+		s.returnAll(now) // to be cut again, smaller
+	}
+	if s.mtu.choked {
+		s.fail(now)
+	} else if !s.up || s.now-s.reported >= reportTime || s.sent.Len() == 0 {
+		s.up = true
+		s.report(now)
+	}
+	return nil
+}
+
+func (s *Sender) resolve(p *packet, arrived bool) {
+	p.resolved = true
+	s.rate.InFlight -= int(p.size)
+	s.mtu.watchForChoking(s.now, int(p.size), arrived, p.why == sentProbe)
+	if arrived || p.at > s.revived {
+		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
+	}
+	if p.why <= sentPadding {
+		s.awaited--
+	}
+	f := p.shard.frame
+	if f == nil {
+		return
+	}
+	f.refs++ // through the repair
+	s.settle(p.shard)
+	if arrived {
+		f.add(p.shard.index)
+	}
+	switch {
+	case f.frame == nil:
+	case f.complete():
+		s.held -= cap(f.frame.B)
+		f.frame.Release()
+		f.frame = nil
+	case f.pending == 0:
+		s.repair(f)
+	}
+	s.unref(f)
+}
+
+// repair sends more shards of a frame whose last round fell short. It sends some
+// to spare where more loss is likely or costly: a round trip is dearer than a packet.
+func (s *Sender) repair(f *outgoing) {
+	margin := repairMargin
+	if f.urgent {
+		margin = urgentMargin
+	}
+	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.Loss(), margin))
+}
+
+// Stirred reports whether Poll should be called now, after an acknowledgement.
+// If not, the pace is all that the sender is waiting for.
+func (s *Sender) Stirred() bool { return s.deadline != s.pace || s.pace <= s.now }

@@ -1,0 +1,60 @@
+package udp
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
+)
+
+// fastSource has no frames, and tells its lane to adopt a capacity.
+type fastSource struct{ capacity float64 }
+
+func (fastSource) Next(time.Time, bool) *wire.Frame { return nil }
+func (fastSource) Return(time.Time, *wire.Frame)    {}
+func (s fastSource) Report(time.Time, lane.State) lane.Advice {
+	return lane.Advice{Capacity: s.capacity, Adoptions: 1}
+}
+
+func TestALaneHeldToAFlowsCapOpensAnother(t *testing.T) {
+	if got := flowsFor(1000 * mbit); got != 1 {
+		t.Errorf("a lane of 1 Gbit/s uses %d flows", got)
+	}
+	const limit = 0.9 * 3000 * mbit
+	for flows := 1; flows < maxFlows; flows++ {
+		if got := flowsFor(float64(flows) * limit); got <= flows {
+			t.Errorf("with %d flows at their cap it asks for %d", flows, got)
+		}
+	}
+}
+
+func TestAFastLaneSendsFromSeveralPorts(t *testing.T) {
+	far, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	l, err := Dial(far.LocalAddr().(*net.UDPAddr), 0, 1, wire.Newest, testKeys, fastSource{10000 * mbit})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { l.Run(ctx) })
+
+	_ = far.SetReadDeadline(time.Now().Add(time.Minute))
+	ports, buf := map[int]bool{}, make([]byte, maxPacket)
+	for len(ports) < 4 {
+		_, from, err := far.ReadFromUDP(buf)
+		if err != nil {
+			t.Fatalf("a lane of 10 Gbit/s sent from only %d ports: %v", len(ports), err)
+		}
+		ports[from.Port] = true
+	}
+}

@@ -1,0 +1,121 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/sys/procs"
+	"github.com/braid-net/braid/internal/sys/rawio"
+)
+
+// timerGrain is the shortest wait that the runtime's timers keep well.
+const timerGrain = 2 * time.Millisecond
+
+// Lane is a Sender on sockets of its own. It is a lane.Lane.
+type Lane struct {
+	to      *net.UDPAddr
+	flows   []*outbound // only Run uses them
+	turn    int
+	readers sync.WaitGroup
+	wake    drive.Signal // from the source
+	acked   drive.Signal
+
+	mu     sync.Mutex // before the source's lock
+	sender *Sender
+}
+
+// Dial returns the lane to a Server that has given it an ID. mtu is what the kernel
+// believes of the path, or 0. The caller must then call Run.
+func Dial(to *net.UDPAddr, mtu int, id uint32, p wire.Protocol, keys Keys, source lane.Source) (*Lane, error) {
+	first, err := dialFlow(to)
+	if err != nil {
+		return nil, err
+	}
+	sender := NewSender(id, p, keys, source, time.Now())
+	sender.jumbo = mtu > ethernetPacket+ipOverhead
+	return &Lane{to: to, flows: []*outbound{first}, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}, nil
+}
+
+// Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.
+func (l *Lane) Shrunk(mtu int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.sender.mtu.shortOf(mtu)
+}
+
+// Wake implements lane.Lane.
+func (l *Lane) Wake() { l.wake.Raise() }
+
+// Run implements lane.Lane.
+func (l *Lane) Run(ctx context.Context) {
+	first := l.flows[0].socket
+	l.readers.Go(func() { l.readAcks(first) })
+	napper := newNapper()
+	defer napper.close()
+	buf, timer := make([]byte, MaxBatch), time.NewTimer(0)
+	for woken := false; ctx.Err() == nil; {
+		l.mu.Lock()
+		if woken {
+			l.sender.Wake()
+		}
+		batch, size := l.sender.Poll(time.Now(), buf)
+		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.capacity)
+		l.mu.Unlock()
+		if woken = false; len(batch) > 0 {
+			l.nextFlow(flows).out.write(batch, size) // a packet that cannot be written is lost, like any other
+			continue
+		}
+		wait := time.Until(deadline)
+		if precise && wait < timerGrain {
+			procs.Hurry()
+			napper.nap(wait)
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-l.wake:
+			woken = true
+		case <-l.acked:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	for _, f := range l.flows {
+		f.conn.Close()
+	}
+	l.readers.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sender.Close(time.Now())
+}
+
+func (l *Lane) readAcks(socket *rawio.Socket) {
+	for buf := make([]byte, MaxAck); ; {
+		n, _, err := socket.ReadMessage(buf, nil, nil)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			continue // an ICMP error, which anyone could have forged
+		}
+		l.mu.Lock()
+		err = l.sender.Receive(time.Now(), buf[:n])
+		stirred := l.sender.Stirred()
+		l.mu.Unlock()
+		if err == nil && stirred {
+			l.acked.Raise()
+		}
+	}
+}
+
+func writeEach(socket *rawio.Socket, batch []byte, size int) {
+	for ; len(batch) > 0; batch = batch[size:] {
+		_, _ = socket.WriteMessage(batch[:size], nil, nil)
+	}
+}

@@ -1,0 +1,123 @@
+package udp
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/sys/rawio"
+)
+
+const (
+	maxSockets = 4
+	// socketBuffer rides out a pause of some tens of milliseconds at a lane's full rate.
+	socketBuffer = 16 << 20
+)
+
+func sharePort(_, _ string, raw syscall.RawConn) error {
+	var err error
+	if failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// dealByLane has the kernel choose among a port's sockets by a packet's lane. By default it goes
+// by the source port, and one lane's flows would overtake each other in different sockets.
+func dealByLane(conns []*net.UDPConn) {
+	const lastByteOfID = 2
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: lastByteOfID},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(len(conns))},
+		{Code: unix.BPF_RET | unix.BPF_A},
+	}
+	raw, err := conns[0].SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) { // a refusal costs only speed
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+}
+
+// tune sets what the kernel allows. Whatever it refuses costs only speed.
+func tune(conn *net.UDPConn, receiving bool) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(fd uintptr) {
+		set := func(level, option, value int) error { return unix.SetsockoptInt(int(fd), level, option, value) }
+		force, ask := unix.SO_SNDBUFFORCE, unix.SO_SNDBUF
+		if receiving {
+			force, ask = unix.SO_RCVBUFFORCE, unix.SO_RCVBUF
+			_ = set(unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+			_ = set(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		}
+		if set(unix.SOL_SOCKET, force, socketBuffer) != nil {
+			_ = set(unix.SOL_SOCKET, ask, socketBuffer)
+		}
+		// Never fragment, and leave finding the MTU to mtuSearch.
+		_ = set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+		_ = set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	})
+}
+
+// cramped reports whether a socket's buffer, as by Linux's default, is too small for what arrives in a few milliseconds.
+func cramped(conn *net.UDPConn) bool {
+	const enough = 2 << 20
+	size := 0
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
+	}
+	return size < enough
+}
+
+// describe returns the size of the packets that the kernel has joined into one
+// read of n bytes, and when it received them.
+func describe(control []byte, n int, now time.Time) (size int, arrived time.Time) {
+	for len(control) >= unix.CmsgLen(0) {
+		h, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch {
+		case err != nil:
+		case h.Level == unix.IPPROTO_UDP && h.Type == unix.UDP_GRO && len(data) >= 4:
+			n = int(binary.NativeEndian.Uint32(data))
+		case h.Level == unix.SOL_SOCKET && h.Type == unix.SCM_TIMESTAMPNS && len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
+			now = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+		}
+		control = rest
+	}
+	return max(n, 1), now
+}
+
+// batchWriter writes many packets in one call, where the kernel and the device can cut them apart.
+type batchWriter struct {
+	socket  *rawio.Socket
+	control []byte // nil once offload has failed
+}
+
+func newBatchWriter(socket *rawio.Socket) *batchWriter {
+	w := &batchWriter{socket: socket, control: make([]byte, unix.CmsgSpace(2))}
+	h := (*unix.Cmsghdr)(unsafe.Pointer(&w.control[0]))
+	h.Level, h.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+	h.SetLen(unix.CmsgLen(2))
+	return w
+}
+
+func (w *batchWriter) write(batch []byte, size int) {
+	if len(batch) > size && w.control != nil {
+		binary.NativeEndian.PutUint16(w.control[unix.CmsgLen(0):], uint16(size))
+		_, err := w.socket.WriteMessage(batch, w.control, nil)
+		if !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.ENOPROTOOPT) {
+			return
+		}
+		w.control = nil
+	}
+	writeEach(w.socket, batch, size)
+}

@@ -1,0 +1,163 @@
+// Package udp is the paced lane. It cuts each frame into equal shards, one a
+// packet, and repairs loss over its own hop with Reed-Solomon parity: afterwards,
+// and for urgent frames also beforehand (shard.go). Package rate sets its pace.
+//
+// Sender and Receiver are state machines, not safe for concurrent use. Lane and
+// Server put them on sockets.
+//
+// Packets are sealed with AES-GCM, under keys exported from the TLS connection
+// that paired the two relays. The nonce is the protocol and the packet's number.
+package udp
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+
+	"github.com/braid-net/braid/internal/sys/gcm"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Every packet starts with the lane's ID (3 bytes) and its own number (5).
+// A data packet's header goes on, still in the clear and authenticated:
+//
+//	8 frame ID (4) | 12 frame length (2) | 14 shard index | 15 data shards
+//
+// No data shards means a ping, which is answered at once, or padding.
+const (
+	prefixSize = 8
+	headerSize = 16
+	tagSize    = 16
+	ipOverhead = 28 // IPv4 and UDP
+
+	// MaxLaneID is the largest ID that a receiver can give a lane.
+	MaxLaneID  = 1<<24 - 1
+	numberBits = 40
+	// Keys change every 2^epochBits packets, which is AES-GCM's limit in RFC 9001.
+	epochBits = 23
+
+	shardPing    = 0
+	shardPadding = 1
+)
+
+// ErrRejected is returned for a packet that is forged, damaged, repeated or senseless.
+var ErrRejected = errors.New("packet rejected")
+
+// KeySize is the length of a key.
+const KeySize = 16
+
+// Keys gives both ends of a lane the same secret key for each direction and epoch.
+type Keys func(acks bool, epoch uint32) []byte
+
+// LaneID returns the lane that a packet claims to belong to.
+func LaneID(packet []byte) (id uint32, ok bool) {
+	if len(packet) < prefixSize+tagSize {
+		return 0, false
+	}
+	return uint32(binary.BigEndian.Uint64(packet) >> numberBits), true
+}
+
+// box seals or opens the packets of one direction.
+type box struct {
+	id       uint32
+	protocol wire.Protocol // the lane's, from the connection that paired it
+	keys     Keys
+	acks     bool
+	cached   [2]struct {
+		epoch uint32
+		aead  cipher.AEAD
+	}
+	nonce [12]byte
+}
+
+func (b *box) aead(number uint64) cipher.AEAD {
+	epoch := uint32(number >> epochBits)
+	c := &b.cached[epoch%2]
+	if c.aead == nil || c.epoch != epoch {
+		c.epoch, c.aead = epoch, gcm.New([gcm.KeySize]byte(b.keys(b.acks, epoch)))
+	}
+	b.nonce[3] = byte(b.protocol) // a data packet does not say its protocol, and must not be read by another
+	binary.BigEndian.PutUint64(b.nonce[4:], number)
+	return c.aead
+}
+
+func (b *box) appendPrefix(dst []byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(dst, uint64(b.id)<<numberBits|number)
+}
+
+// seal appends the sealed payload to dst, whose last clear bytes are the header.
+func (b *box) seal(dst []byte, clear int, number uint64, payload []byte) []byte {
+	return b.aead(number).Seal(dst, b.nonce[:], payload, dst[len(dst)-clear:])
+}
+
+// open decrypts in place. newest is the highest number opened so far.
+func (b *box) open(packet []byte, clear int, newest uint64) (number uint64, payload []byte, err error) {
+	if id, ok := LaneID(packet); !ok || id != b.id || len(packet) < clear+tagSize {
+		return 0, nil, ErrRejected
+	}
+	number = binary.BigEndian.Uint64(packet) & (1<<numberBits - 1)
+	if number>>epochBits > newest>>epochBits+1 || number+replayWindow <= newest {
+		return 0, nil, ErrRejected
+	}
+	if payload, err = b.aead(number).Open(packet[clear:clear], b.nonce[:], packet[clear:], packet[:clear]); err != nil {
+		return 0, nil, ErrRejected
+	}
+	return number, payload, nil
+}
+
+// replayWindow is how far behind the newest a packet or a frame may be and still be taken.
+const replayWindow = 1 << 14
+
+// window remembers which of the latest numbers have been seen. Numbers start at 1.
+type window struct {
+	newest uint64
+	words  [2 * replayWindow / 64]uint64
+}
+
+func (w *window) word(i uint64) *uint64 { return &w.words[i%uint64(len(w.words))] }
+
+func (w *window) has(n uint64) bool {
+	return n+replayWindow <= w.newest || n <= w.newest && *w.word(n / 64)>>(n%64)&1 != 0
+}
+
+func (w *window) add(n uint64) {
+	for i := w.newest/64 + 1; i <= n/64 && i <= w.newest/64+uint64(len(w.words)); i++ {
+		*w.word(i) = 0
+	}
+	w.newest = max(w.newest, n)
+	*w.word(n / 64) |= 1 << (n % 64)
+}
+
+// ack is the receiver's answer. It is sent the moment that a packet arrives, so it needs no delay of its own.
+type ack struct {
+	newest  uint64        // the highest packet number received
+	arrived time.Duration // when, on the receiver's clock
+	bytes   uint64        // received in all, as the link counts them
+	late    uint32        // packets that came after a higher number
+	words   []byte        // which packets have come: 64 a word, from the word of newest back
+}
+
+const (
+	maxAckWords = 32
+	// maxAckMessage leaves room for what later protocols add.
+	maxAckMessage = 128
+	// MaxAck is the size of the largest acknowledgement.
+	MaxAck = prefixSize + maxAckMessage + 8*maxAckWords + tagSize
+)
+
+func decodeAck(payload []byte) (ack, error) {
+	r := wire.NewReader(payload)
+	outside := r.Enter()
+	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), bytes: r.U64(), late: r.U32()}
+	r.Leave(outside)
+	a.words = r.Rest()
+	return a, r.Err()
+}
+
+// has reports whether a packet no newer than a.newest is known to have arrived.
+func (a *ack) has(n uint64) bool {
+	at := (a.newest/64 - n/64) * 8
+	return at+8 <= uint64(len(a.words)) && binary.BigEndian.Uint64(a.words[at:])>>(n%64)&1 != 0
+}

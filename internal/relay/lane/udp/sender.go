@@ -1,0 +1,388 @@
+package udp
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
+)
+
+const (
+	// MaxBatch is the most bytes that the kernel takes in one offloaded write, and maxSegments the most packets.
+	MaxBatch    = 65000
+	maxSegments = 64
+	// catchUp is how much lateness of its own timer the sender makes up for.
+	catchUp = 10 * time.Millisecond
+	// Control frames ignore the pace, until the lane is this far ahead of it.
+	controlDebt = 50 * time.Millisecond
+	// Bounds on the frames that have not been acknowledged.
+	maxHeld  = 96 << 20
+	maxSpan  = replayWindow / 2
+	tailPing = 3 * time.Millisecond // after the last packet, to learn whether it was lost
+	busyPing = 25 * time.Millisecond
+	downPing = 100 * time.Millisecond
+	idlePing = 400 * time.Millisecond
+	// silence is how long overdue an acknowledgement must be for the lane to be down.
+	silence = 250 * time.Millisecond
+	// On a slow link it is longer, by the time that silentBytes take.
+	silentBytes = 24 * 1500
+	reportTime  = 10 * time.Millisecond
+	// Silence is blamed on this machine's own stalls only so many times in a row.
+	// One that is always stalling would otherwise never find that its link is cut.
+	maxStalls = 4
+)
+
+// Sender is the sending end of a lane.
+type Sender struct {
+	out, in box
+	source  lane.Source
+	epoch   time.Time
+	now     time.Duration // all times here are since epoch
+
+	control, repairs, fresh fifo.Queue[shardOf]
+	frames                  fifo.Queue[*outgoing] // by ID, from the oldest not yet delivered
+	lastFrame               uint64
+	held                    int
+	spare                   []*outgoing
+
+	history
+	rate  rate.Control
+	mtu   mtuSearch
+	jumbo bool // this machine's own network carries jumbo frames
+
+	up       bool
+	drained  bool          // there was nothing to send when the pace last allowed it
+	pace     time.Duration // when the next batch may go
+	unfed    time.Duration // when that last ended: such time is not made up for
+	lastSent time.Duration
+	lastData time.Duration
+	lastPing time.Duration
+	advice   lane.Advice
+	reported time.Duration
+	capacity float64 // as then reported
+	deadline time.Duration
+	scratch  [maxPacket]byte
+}
+
+// outgoing is a frame that has not been delivered.
+type outgoing struct {
+	block
+	id      uint64
+	urgent  bool
+	next    uint8 // the index of the next shard to send
+	pending int   // shards that are queued or in flight
+	refs    int   // pending, and one for Sender.frames
+}
+
+type shardOf struct {
+	frame *outgoing
+	index int
+}
+
+// NewSender returns the sender of a lane.
+func NewSender(id uint32, p wire.Protocol, keys Keys, source lane.Source, now time.Time) *Sender {
+	// Starting well after zero makes every zero time long ago.
+	epoch := now.Add(-time.Hour)
+	return &Sender{out: box{id: id, protocol: p, keys: keys}, in: box{id: id, protocol: p, keys: keys, acks: true}, source: source,
+		epoch: epoch, history: history{first: 1}, rate: rate.New(), mtu: mtuSearch{size: minPacket}}
+}
+
+// Deadline returns when Poll is next due, if neither a frame nor an acknowledgement comes first.
+func (s *Sender) Deadline() time.Time { return s.epoch.Add(s.deadline) }
+
+// Precise reports whether the deadline should be met to a fraction of a millisecond.
+func (s *Sender) Precise() bool { return s.deadline == s.pace && s.rate.Crowded() }
+
+// Wake says that the source may have new advice.
+func (s *Sender) Wake() {
+	if s.now-s.lastData > reportTime {
+		s.reported = 0
+	}
+}
+
+// Poll writes the next batch of packets into buf, which has room for MaxBatch
+// bytes. They all have the size given. Call it until the batch is empty.
+func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
+	s.now = now.Sub(s.epoch)
+	if s.now-s.deadline > silence/4 && s.stalls < maxStalls {
+		s.acked = s.now // this machine has stalled, and the acknowledgements are waiting to be read
+		s.stalls++
+	}
+	if s.up && s.now > s.downAt() {
+		s.fail(now)
+	}
+	if s.now-s.reported >= reportTime {
+		s.report(now)
+	}
+	if batch, size = s.next(now, buf[:0]); len(batch) > 0 {
+		s.charge(len(batch) / size * (size + ipOverhead))
+		s.lastSent, s.deadline = s.now, s.now
+	}
+	return batch, size
+}
+
+// charge moves the pace on by a batch that has just gone.
+func (s *Sender) charge(bytes int) {
+	takes := time.Duration(float64(bytes) / s.rate.Pacing(s.now) * float64(time.Second))
+	s.pace = max(s.pace, s.now-catchUp, s.unfed) + takes
+}
+
+func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
+	s.deadline = s.pingAt()
+	if s.up {
+		s.deadline = min(s.deadline, s.downAt()+1)
+		if s.rate.Crawling() && s.rate.BeginProbe(s.now) {
+			s.pace = s.now // at such a rate control frames alone may keep the lane in debt for good
+		}
+		if s.awaited > 0 && s.rate.NewSlot(s.lastSent, s.now) {
+			return s.ping(buf)
+		}
+		if s.pace-s.now < controlDebt {
+			for s.control.Len() < maxSegments && s.pull(now, true) {
+			}
+			if batch, size := s.batch(buf, &s.control, MaxBatch); len(batch) > 0 {
+				return batch, size
+			}
+		}
+		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo); size > 0 {
+			return s.filler(buf, shardPing, size, sentProbe), size
+		}
+		if batch, size := s.paced(now, buf); len(batch) > 0 {
+			return batch, size
+		}
+	}
+	if s.now < s.pingAt() {
+		return nil, 0
+	}
+	return s.ping(buf)
+}
+
+func (s *Sender) ping(buf []byte) ([]byte, int) {
+	s.lastPing = s.now
+	return s.filler(buf, shardPing, s.mtu.pingSize(), sentPing), s.mtu.pingSize()
+}
+
+// paced returns repairs, new shards or a probe's padding, if the pace allows.
+func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
+	if s.pace > s.now {
+		s.deadline = min(s.deadline, s.pace)
+		return nil, 0
+	}
+	if s.rate.InFlight > s.rate.Window()+2*MaxBatch {
+		return nil, 0
+	}
+	if s.drained {
+		s.drained, s.unfed = false, s.now
+	}
+	s.rate.BeginProbe(s.now)
+	burst := min(max(s.rate.Batch(s.now), s.mtu.size), MaxBatch)
+	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
+		return batch, size
+	}
+	for s.fresh.Len() > 0 || s.pull(now, false) {
+		if s.control.Len() > 0 {
+			return s.batch(buf, &s.control, MaxBatch)
+		}
+		if s.now-s.lastData > rate.IdleTime {
+			s.rate.Open(s.now)
+		}
+		s.lastData = s.now
+		if batch, size := s.batch(buf, &s.fresh, burst); len(batch) > 0 {
+			s.rate.Spend(len(batch))
+			return batch, size
+		}
+	}
+	if s.rate.Padding() == 0 {
+		s.starved, s.drained = s.starved+1, true
+		s.deadline = min(s.deadline, s.pingAt())
+		return nil, 0
+	}
+	for size := s.mtu.size; s.rate.Padding() > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; {
+		buf = s.filler(buf, shardPadding, size, sentPadding)
+		s.rate.Spend(size)
+	}
+	return buf, s.mtu.size
+}
+
+// pull takes a frame from the source and queues its shards.
+func (s *Sender) pull(now time.Time, controlOnly bool) bool {
+	if s.held >= maxHeld && !controlOnly || s.held >= 2*maxHeld || s.frames.Len() >= maxSpan {
+		return false
+	}
+	frame := s.source.Next(now, controlOnly)
+	if frame == nil {
+		return false
+	}
+	if bundles(frame) {
+		whole, other := s.bundle(now, frame)
+		s.cut(whole, &s.fresh, true)
+		frame = other
+	}
+	switch {
+	case frame == nil:
+	case frame.Class() == wire.Control:
+		s.cut(frame, &s.control, true)
+	default:
+		s.cut(frame, &s.fresh, frame.Has(wire.Urgent))
+	}
+	return true
+}
+
+// cut takes over a frame or a bundle, and queues its first round of shards.
+func (s *Sender) cut(frame *wire.Frame, queue *fifo.Queue[shardOf], urgent bool) {
+	if len(s.spare) == 0 {
+		s.spare = append(s.spare, new(outgoing))
+	}
+	f := s.spare[len(s.spare)-1]
+	s.spare = s.spare[:len(s.spare)-1]
+	room := s.mtu.size - headerSize - tagSize
+	s.lastFrame++
+	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, refs: 1}
+	s.frames.Push(f)
+	s.held += cap(frame.B)
+	shards := f.data
+	// At a shared link's loss, urgency sends a control frame five or six times. Once control
+	// frames are running the lane into debt, those copies would keep every chunk off it for good.
+	swamped := s.rate.Shared() && s.pace-s.now > controlDebt/2
+	switch {
+	case f.urgent && !swamped:
+		shards = shardsFor(f.data, s.rate.Loss(), urgentMargin)
+	case s.rate.Crowded(): // nearly every frame would need the parity anyway, a round trip later
+		shards = shardsFor(f.data, s.rate.Loss(), 0)
+	}
+	f.pad()
+	f.queue(queue, shards)
+}
+
+// queue adds the frame's next shards to q.
+func (f *outgoing) queue(q *fifo.Queue[shardOf], shards int) {
+	for range shards {
+		q.Push(shardOf{f, int(f.next)})
+		f.next++
+		f.pending++
+		f.refs++
+	}
+}
+
+// batch seals shards of one size from the front of a queue.
+func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []byte, size int) {
+	// A batch may run over to finish a frame, which saves a write of a few packets.
+	if rest := q.Len(); rest > 0 {
+		if all := rest * (q.At(0).frame.size + headerSize + tagSize); all <= min(limit*3/2, MaxBatch) {
+			limit = all
+		}
+	}
+	for q.Len() > 0 {
+		f, index := q.At(0).frame, q.At(0).index
+		if f.frame == nil { // delivered meanwhile
+			s.settle(q.Pop())
+			continue
+		}
+		if len(buf) == 0 {
+			size = f.size + headerSize + tagSize
+		} else if f.size+headerSize+tagSize != size || len(buf)+size > limit || len(buf) == maxSegments*size {
+			break
+		}
+		number := s.record(q.Pop(), size, sentShard)
+		buf = binary.BigEndian.AppendUint32(s.out.appendPrefix(buf, number), uint32(f.id))
+		buf = append(binary.BigEndian.AppendUint16(buf, uint16(len(f.frame.B))), byte(index), byte(f.data))
+		buf = s.out.seal(buf, headerSize, number, f.shard(index, s.scratch[:]))
+	}
+	return buf, size
+}
+
+var zeros [maxPacket]byte
+
+// filler appends a packet that carries no frame.
+func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
+	number := s.record(shardOf{}, size, why)
+	buf = append(s.out.appendPrefix(buf, number), 0, 0, 0, 0, 0, 0, index, 0)
+	return s.out.seal(buf, headerSize, number, zeros[:size-headerSize-tagSize])
+}
+
+func (s *Sender) pingAt() time.Duration {
+	every := max(busyPing, s.rate.TimeFor(minPacket))
+	switch {
+	case !s.up:
+		return s.lastPing + downPing
+	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
+		return s.lastSent + tailPing
+	case s.awaited > 0:
+		return s.lastSent + every
+	case s.sent.Len() > 0:
+		return max(s.lastSent+every, s.sent.At(0).at+s.rate.RTT()+every)
+	}
+	return drive.NextBeat(s.epoch.Add(s.lastSent+busyPing), idlePing).Sub(s.epoch)
+}
+
+// downAt returns when the lane must have been acknowledged, to count as up.
+func (s *Sender) downAt() time.Duration {
+	if s.sent.Len() == 0 {
+		return s.now + time.Hour
+	}
+	// Whatever was last measured, a lane to a dead relay must go down.
+	trip, queue := min(s.rate.RoundTrip(), packetLife/2), min(s.rate.Queue(), packetLife/2)
+	return max(s.acked, s.sent.At(0).at+trip) + silence + queue + s.rate.TimeFor(silentBytes)
+}
+
+// fail marks the lane as down, and gives its frames back.
+func (s *Sender) fail(now time.Time) {
+	s.up = false
+	s.mtu.restart() // it may be the large packets that are lost
+	s.report(now)
+	s.returnAll(now)
+}
+
+// Close reports the lane as down, and gives its frames back.
+func (s *Sender) Close(now time.Time) { s.fail(now) }
+
+// returnAll keeps the record of packets in flight. If they are only stuck in a
+// collapsed link's queue, their acknowledgements will tell its new capacity.
+func (s *Sender) returnAll(now time.Time) {
+	for s.frames.Len() > 0 {
+		f := s.frames.Pop()
+		if frame := f.frame; frame != nil {
+			s.held -= cap(frame.B)
+			f.frame = nil
+			unbundle(frame, func(each *wire.Frame) { s.source.Return(now, each) })
+		}
+		s.unref(f)
+	}
+	for _, q := range []*fifo.Queue[shardOf]{&s.control, &s.repairs, &s.fresh} {
+		for q.Len() > 0 {
+			s.settle(q.Pop())
+		}
+	}
+}
+
+// settle notes that a shard is no longer queued or in flight.
+func (s *Sender) settle(shard shardOf) {
+	shard.frame.pending--
+	s.unref(shard.frame)
+}
+
+func (s *Sender) unref(f *outgoing) {
+	if f.refs--; f.refs == 0 {
+		s.spare = append(s.spare, f)
+	}
+}
+
+func (s *Sender) report(now time.Time) {
+	s.reported = s.now
+	payload := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
+	state := s.rate.State(s.now, payload)
+	state.Up, s.capacity = s.up, state.Capacity
+	advice := s.source.Report(now, state)
+	s.rate.Follow(s.now, advice)
+	if advice.Adoptions != s.advice.Adoptions {
+		s.rate.Adopt(advice.Capacity/s.rate.Yield(payload), advice.Shared)
+	}
+	if advice.Probes != s.advice.Probes {
+		s.rate.AskProbe(s.now)
+	}
+	s.advice = advice
+}

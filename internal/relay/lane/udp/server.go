@@ -1,0 +1,141 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/procs"
+	"github.com/braid-net/braid/internal/sys/rawio"
+)
+
+// Server receives all of a relay's incoming lanes, on one port.
+type Server struct {
+	conns    []*net.UDPConn
+	rejected atomic.Uint64
+
+	mu    sync.RWMutex
+	lanes map[uint32]*incoming
+}
+
+type incoming struct {
+	mu       sync.Mutex // before the lock of whatever it delivers to
+	receiver *Receiver
+}
+
+// Listen binds a port. The caller must then call Run.
+func Listen(addr string) (*Server, error) {
+	s := &Server{lanes: make(map[uint32]*incoming)}
+	// The kernel deals lanes to sockets, so that they are opened in parallel.
+	for range min(runtime.NumCPU(), maxSockets) {
+		conn, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(context.Background(), "udp", addr)
+		if err != nil {
+			s.close()
+			return nil, err
+		}
+		s.conns = append(s.conns, conn.(*net.UDPConn))
+		tune(conn.(*net.UDPConn), true)
+		addr = conn.LocalAddr().String()
+	}
+	dealByLane(s.conns)
+	return s, nil
+}
+
+// Addr returns the address bound.
+func (s *Server) Addr() *net.UDPAddr { return s.conns[0].LocalAddr().(*net.UDPAddr) }
+
+// Rejected returns how many packets were strangers', damaged or repeated.
+func (s *Server) Rejected() uint64 { return s.rejected.Load() }
+
+// Add admits a lane until remove is called, and returns the ID that its packets must bear.
+func (s *Server) Add(p wire.Protocol, keys Keys, deliver func(*wire.Frame)) (id uint32, remove func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id = rand.N[uint32](MaxLaneID); s.lanes[id] != nil; {
+		id = (id + 1) % MaxLaneID
+	}
+	s.lanes[id] = &incoming{receiver: NewReceiver(id, p, keys, deliver, time.Now())}
+	return id, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.lanes, id)
+	}
+}
+
+// Run receives until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var readers sync.WaitGroup
+	for _, conn := range s.conns {
+		readers.Go(func() { s.read(conn) })
+	}
+	<-ctx.Done()
+	s.close()
+	readers.Wait()
+}
+
+func (s *Server) close() {
+	for _, conn := range s.conns {
+		conn.Close()
+	}
+}
+
+func (s *Server) read(conn *net.UDPConn) {
+	socket, err := rawio.New(conn)
+	if err != nil {
+		return // it has been closed
+	}
+	var from rawio.Peer
+	small := cramped(conn)
+	buf, control, ack := make([]byte, 1<<16), make([]byte, 128), make([]byte, 0, MaxAck)
+	for {
+		n, controlSize, err := socket.ReadMessage(buf, control, &from)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if small {
+			procs.Hurry()
+		}
+		if err == nil {
+			now := time.Now()
+			size, stamp := describe(control[:controlSize], n, now)
+			s.receive(Arrival(now, now.Sub(stamp)), socket, &from, buf[:n], size, ack)
+		}
+	}
+}
+
+// receive takes packets of one size that came together from one address.
+func (s *Server) receive(now time.Time, socket *rawio.Socket, from *rawio.Peer, batch []byte, size int, ack []byte) {
+	id, ok := LaneID(batch)
+	s.mu.RLock()
+	lane := s.lanes[id]
+	s.mu.RUnlock()
+	if !ok || lane == nil {
+		s.rejected.Add(1)
+		if len(batch) > size { // only the first may have been damaged
+			s.receive(now, socket, from, batch[size:], size, ack)
+		}
+		return
+	}
+	lane.mu.Lock()
+	genuine := false
+	for ; len(batch) > 0; batch = batch[min(size, len(batch)):] {
+		if lane.receiver.Receive(now, batch[:min(size, len(batch))]) == nil {
+			genuine = true
+		} else {
+			s.rejected.Add(1)
+		}
+	}
+	if genuine {
+		ack = lane.receiver.Ack(now, ack)
+	}
+	lane.mu.Unlock()
+	if len(ack) > 0 {
+		_, _ = socket.WriteMessage(ack, nil, from) // the next acknowledgement repeats this one
+	}
+}

@@ -1,0 +1,230 @@
+// Package partner finds the far end of a relay's lane to one site, and finds
+// another when that one fails. Every relay has its own partner, so that lanes
+// spread evenly; any other is a stand-in, kept until the own partner answers.
+//
+// It has no sockets, goroutines or clock: package node and the simulator both run it.
+package partner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+)
+
+const (
+	// The first candidate has headStart to answer before the others are
+	// called too, each stagger after the last.
+	headStart = time.Second
+	stagger   = 150 * time.Millisecond
+	// A partner is given up when its lane has been down for giveUpTime.
+	// That outlasts the queues of a collapsed link, whose late answers are worth having.
+	giveUpTime = 6 * time.Second
+	// ReturnEvery is how often a relay tries to leave a stand-in, or a secluded partner.
+	ReturnEvery = 2 * time.Second
+	// CheckEvery is how often one end looks at its lane, and the other at its own seclusion.
+	CheckEvery = 500 * time.Millisecond
+)
+
+// Site is the far site, whose relays are named by R. Neither its methods nor a
+// Call's may call the Search before they return.
+type Site[R comparable] interface {
+	// Candidates lists the relays, in the order that OwnFirst gives.
+	Candidates() []R
+	// Sick reports whether the far site says that one is ill.
+	Sick(R) bool
+	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
+	Call(R) Call
+}
+
+// Call is a connection to a far relay, from the first attempt on. It must be comparable.
+type Call interface {
+	// OpenLane starts a lane to a relay that has answered, and reports whether it could.
+	OpenLane() bool
+	// LaneUp reports whether that lane works.
+	LaneUp() bool
+	// HangUp comes once for every call. Its lane must have stopped when it returns.
+	HangUp()
+}
+
+// OwnFirst turns a far site's relays so that they begin with a relay's own partner:
+// the one as far down that list as the relay, at place among own, is down its site's.
+func OwnFirst[R any](far []R, place, own int) []R {
+	first := place * len(far) / max(own, 1)
+	return slices.Concat(far[first:], far[:first])
+}
+
+// Search keeps at most one lane open. It is for one goroutine at a time.
+type Search[R comparable] struct {
+	site    Site[R]
+	partner *partner[R] // nil between lanes
+	round   *round[R]   // nil between rounds
+
+	callAt  time.Time     // when the round's next call, or the next round, is due
+	checkAt time.Time     // when the lane is next looked at
+	backoff time.Duration // after the next round that leaves it with no partner
+}
+
+type partner[R comparable] struct {
+	relay    R
+	call     Call
+	secluded bool
+	wasUp    time.Time
+}
+
+// round calls some relays one after another, and takes the first to answer.
+type round[R comparable] struct {
+	relays      []R
+	calls       []Call // to the first of relays; nil where one has failed
+	secludedToo bool
+}
+
+// NewSearch returns a search that begins at its first tick.
+func NewSearch[R comparable](site Site[R], now time.Time) *Search[R] {
+	return &Search[R]{site: site, callAt: now, checkAt: now, backoff: stagger}
+}
+
+// Deadline returns when Tick is next due.
+func (s *Search[R]) Deadline() time.Time {
+	if s.callsLeft() && s.callAt.Before(s.checkAt) {
+		return s.callAt
+	}
+	return s.checkAt
+}
+
+func (s *Search[R]) callsLeft() bool {
+	return s.round == nil || len(s.round.calls) < len(s.round.relays)
+}
+
+// Tick does what is due.
+func (s *Search[R]) Tick(now time.Time) {
+	if !now.Before(s.checkAt) {
+		s.checkAt = drive.NextBeat(now, CheckEvery)
+		switch p := s.partner; {
+		case p == nil:
+		case p.call.LaneUp(): // first, so that a relay that has slept keeps its partners
+			p.wasUp = now
+		case now.Sub(p.wasUp) >= giveUpTime:
+			s.startOver(now)
+		}
+	}
+	switch {
+	case now.Before(s.callAt):
+	case s.round == nil:
+		s.beginRound(now)
+	case s.callsLeft():
+		s.callNext(now)
+	}
+}
+
+// Heard takes a far relay's greeting, or its later news. See relay.Relay.Secluded.
+func (s *Search[R]) Heard(now time.Time, call Call, secluded bool) {
+	switch i := s.round.index(call); {
+	case s.isPartner(call):
+		s.partner.secluded = secluded
+	case i < 0: // already hung up
+	case secluded && !s.round.secludedToo:
+		s.Ended(now, call)
+	default:
+		chosen := &partner[R]{relay: s.round.relays[i], call: call, secluded: secluded, wasUp: now}
+		s.round.calls[i] = nil
+		s.Close()
+		s.backoff, s.checkAt = stagger, now.Add(CheckEvery)
+		if call.OpenLane() {
+			s.partner, s.callAt = chosen, now.Add(ReturnEvery)
+		} else {
+			call.HangUp()
+			s.callAt = now.Add(stagger)
+		}
+	}
+}
+
+// Ended takes the news that a call was not answered, or that its connection has closed.
+func (s *Search[R]) Ended(now time.Time, call Call) {
+	switch r, i := s.round, s.round.index(call); {
+	case s.isPartner(call):
+		s.startOver(now)
+	case i >= 0:
+		call.HangUp()
+		if r.calls[i] = nil; s.callsLeft() && i == len(r.calls)-1 {
+			s.callNext(now)
+		} else if !s.callsLeft() && !slices.ContainsFunc(r.calls, func(c Call) bool { return c != nil }) {
+			s.roundFailed(now)
+		}
+	}
+}
+
+// Close hangs up every call.
+func (s *Search[R]) Close() {
+	if s.round != nil {
+		for _, call := range s.round.calls {
+			if call != nil {
+				call.HangUp()
+			}
+		}
+	}
+	if s.partner != nil {
+		s.partner.call.HangUp()
+	}
+	s.round, s.partner = nil, nil
+}
+
+func (s *Search[R]) isPartner(call Call) bool { return s.partner != nil && s.partner.call == call }
+
+func (r *round[R]) index(call Call) int {
+	if r == nil {
+		return -1
+	}
+	return slices.Index(r.calls, call)
+}
+
+func (s *Search[R]) startOver(now time.Time) {
+	s.Close()
+	s.beginRound(now)
+}
+
+func (s *Search[R]) beginRound(now time.Time) {
+	s.round = new(round[R])
+	if s.round.relays, s.round.secludedToo = s.worthCalling(); s.callsLeft() {
+		s.callNext(now)
+	} else {
+		s.roundFailed(now)
+	}
+}
+
+// worthCalling returns the relays that would be better than what it has. A secluded
+// partner is left for the next that answers; should all be secluded, each gets its turn.
+// A sick one is left for any that is well, and is itself called last.
+func (s *Search[R]) worthCalling() (relays []R, secludedToo bool) {
+	all := s.site.Candidates()
+	well := slices.DeleteFunc(slices.Clone(all), s.site.Sick)
+	all = slices.Concat(well, slices.DeleteFunc(slices.Clone(all), func(r R) bool { return slices.Contains(well, r) }))
+	if s.partner == nil {
+		return all, true
+	}
+	switch i := slices.Index(all, s.partner.relay); {
+	case i >= 0 && s.partner.secluded:
+		return slices.Concat(all[i+1:], all[:i]), true
+	case i >= len(well):
+		return well, false
+	case i != 0 && len(all) > 0:
+		return all[:1], false
+	}
+	return nil, false
+}
+
+func (s *Search[R]) callNext(now time.Time) {
+	r := s.round
+	if s.callAt = now.Add(stagger); len(r.calls) == 0 {
+		s.callAt = now.Add(headStart)
+	}
+	r.calls = append(r.calls, s.site.Call(r.relays[len(r.calls)]))
+}
+
+func (s *Search[R]) roundFailed(now time.Time) {
+	if s.round = nil; s.partner != nil {
+		s.callAt = now.Add(ReturnEvery)
+		return
+	}
+	s.callAt, s.backoff = now.Add(s.backoff), min(2*s.backoff, headStart)
+}

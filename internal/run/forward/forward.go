@@ -1,0 +1,177 @@
+// Package forward carries TCP connections over Braid's streams, so that any
+// program can use them.
+//
+// The near host accepts a connection and opens a stream to the far host, naming
+// a destination. The far host dials it if its own configuration allows that.
+// Each direction then ends cleanly only if all its bytes arrived: any failure,
+// even this process's death, resets the TCP connection.
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/sys/config"
+)
+
+// Port is the stream port on which a host takes forwarded connections.
+const Port = 1
+
+const (
+	// setupTimeout bounds all that happens before the first byte is carried. It
+	// is long enough to sit out the loss of a site's relays.
+	setupTimeout = time.Minute
+	// maxConnections bounds each listener's; more wait in its backlog.
+	maxConnections = 4096
+	// acceptPause keeps a lack of file descriptors from becoming a busy loop.
+	acceptPause = 100 * time.Millisecond
+)
+
+// A Forwarder serves one host's tunnels and allowed destinations.
+type Forwarder struct {
+	endpoint *braid.Endpoint
+	allowed  []config.Destination
+	tunnels  []net.Addr
+	log      *slog.Logger
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start opens every listener that cfg asks for, and serves them until Close.
+func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*Forwarder, error) {
+	f := &Forwarder{endpoint: endpoint, allowed: cfg.Allow, log: log}
+	f.ctx, f.stop = context.WithCancel(context.Background())
+	// Listen even if nothing is allowed, so that a caller is told why not.
+	streams, err := endpoint.Listen(Port)
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("listen for forwarded streams: %w", err)
+	}
+	f.serve(streams, func(conn net.Conn) error { return f.deliver(conn.(*braid.Conn)) })
+	for _, tunnel := range cfg.Tunnels {
+		ln, err := net.Listen("tcp", tunnel.Listen)
+		if err != nil {
+			f.Close()
+			return nil, fmt.Errorf("open the tunnel to %s: %w", tunnel.To, err)
+		}
+		f.tunnels = append(f.tunnels, ln.Addr())
+		log.Info("tunnel open", "listen", ln.Addr(), "via", tunnel.Via, "to", tunnel.To)
+		f.serve(ln, func(conn net.Conn) error { return f.carry(conn.(*net.TCPConn), tunnel) })
+	}
+	return f, nil
+}
+
+// Tunnels returns the address that each tunnel listens on.
+func (f *Forwarder) Tunnels() []net.Addr { return f.tunnels }
+
+// Close resets the connections being carried, and waits for them to end.
+func (f *Forwarder) Close() {
+	f.stop()
+	f.running.Wait()
+}
+
+func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
+	f.running.Go(func() {
+		<-f.ctx.Done()
+		ln.Close()
+	})
+	slots := make(chan struct{}, maxConnections)
+	f.running.Go(func() {
+		for {
+			conn, err := ln.Accept()
+			if err != nil {
+				if f.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+					return
+				}
+				f.log.Warn("accept a connection to forward", "err", err)
+				time.Sleep(acceptPause)
+				continue
+			}
+			slots <- struct{}{}
+			f.running.Go(func() {
+				defer func() { <-slots }()
+				if err := handle(conn); err != nil && f.ctx.Err() == nil {
+					f.log.Warn("forwarded connection reset", "from", conn.RemoteAddr(), "err", err)
+				}
+			})
+		}
+	})
+}
+
+// carry is the near end of a forwarded connection.
+func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
+	resetOnClose(tcp)
+	defer tcp.Close()
+	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
+	defer cancel()
+	stream, err := f.endpoint.Dial(ctx, fmt.Sprintf("%s:%d", tunnel.Via, Port))
+	if err != nil {
+		return fmt.Errorf("reach the forwarder at %s: %w", tunnel.Via, err)
+	}
+	abort := context.AfterFunc(ctx, stream.Abort)
+	if err := ask(stream, tunnel.To); err != nil {
+		stream.Abort()
+		return fmt.Errorf("reach %s through %s: %w", tunnel.To, tunnel.Via, err)
+	}
+	abort()
+	return join(f.ctx, tcp, stream)
+}
+
+// deliver is the far end.
+func (f *Forwarder) deliver(stream *braid.Conn) error {
+	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
+	defer cancel()
+	abort := context.AfterFunc(ctx, stream.Abort)
+	defer abort()
+	to, err := readText(stream)
+	if err != nil {
+		stream.Abort()
+		return fmt.Errorf("read the destination: %w", err)
+	}
+	tcp, err := f.dial(ctx, stream.RemoteAddr(), to)
+	if err != nil {
+		writeText(stream, err.Error()) // the refusal stands whether or not it is heard
+		stream.Close()
+		return err
+	}
+	resetOnClose(tcp)
+	defer tcp.Close()
+	if err := writeText(stream, ""); err != nil {
+		stream.Abort()
+		return err
+	}
+	abort()
+	return join(f.ctx, tcp, stream)
+}
+
+func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {
+	from, err := braid.ParseAddr(caller.String())
+	if err != nil {
+		return nil, err
+	}
+	if !allows(f.allowed, from.Site, to) {
+		return nil, fmt.Errorf("the far host's forward.allow does not let %s reach %q", from.Site, to)
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", to)
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.TCPConn), nil
+}
+
+// allows compares addresses as text. Nothing that a caller chose is resolved,
+// so no name of theirs can be made to point at a forbidden address.
+func allows(allowed []config.Destination, site, to string) bool {
+	return slices.ContainsFunc(allowed, func(d config.Destination) bool {
+		return d.To == to && (len(d.From) == 0 || slices.Contains(d.From, site))
+	})
+}

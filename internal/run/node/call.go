@@ -1,0 +1,185 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/lane/tcp"
+	"github.com/braid-net/braid/internal/relay/lane/udp"
+	"github.com/braid-net/braid/internal/relay/partner"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+// Both ends of the connection that pairs two relays. The one that is called
+// sends a greeting, and another whenever that changes.
+type greeting struct {
+	laneID   uint32
+	secluded bool
+}
+
+// maxGreeting leaves room for what later protocols add.
+const maxGreeting = 1 << 10
+
+func (g greeting) encode(p wire.Protocol) []byte {
+	b, draft := p.Begin(nil)
+	return draft.End(wire.AppendBool(binary.BigEndian.AppendUint32(b, g.laneID), g.secluded))
+}
+
+func readGreeting(from io.Reader) (greeting, error) {
+	r, err := wire.ReadMessage(from, maxGreeting)
+	outside := r.Enter()
+	g := greeting{r.U32() & udp.MaxLaneID, r.Bool()}
+	r.Leave(outside)
+	return g, cmp.Or(err, r.Err())
+}
+
+// call is a partner.Call on a real connection.
+type call struct {
+	*pairing
+	with     config.Relay
+	ctx      context.Context // ends with HangUp
+	cancel   context.CancelFunc
+	carrying sync.WaitGroup
+
+	// These are set before the search hears the greeting.
+	conn   *secure.Conn
+	laneID uint32 // for UDP packets
+}
+
+// run passes on what the far relay says, until it dies or drains.
+func (c *call) run() {
+	defer c.tell(news{call: c, ended: true})
+	heard, err := c.greet()
+	if err != nil {
+		return
+	}
+	defer c.conn.Guard(c.ctx, c.relay.node.Credentials)()
+	for ; err == nil; heard, err = readGreeting(c.conn) {
+		c.tell(news{call: c, secluded: heard.secluded})
+	}
+}
+
+func (c *call) tell(n news) {
+	select {
+	case c.news <- n:
+	case <-c.ctx.Done():
+	}
+}
+
+func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, error) {
+	want := pki.Identity{Role: pki.Relay, Site: c.name, ID: c.with.ID}
+	conn, err := secure.Call{From: c.relay.node, To: want, Addr: c.with.Addr, Purpose: purpose}.Dial(ctx)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		c.relay.book.Note(time.Now(), want, err)
+	}
+	return conn, err
+}
+
+func (c *call) greet() (greeting, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, secure.HandshakeTime)
+	defer cancel()
+	conn, err := c.dial(ctx, secure.Pair)
+	if err != nil {
+		return greeting{}, err
+	}
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	first, err := readGreeting(conn)
+	kept := keep()
+	if !kept || err != nil {
+		conn.Close()
+		return greeting{}, cmp.Or(err, ctx.Err())
+	}
+	c.conn, c.laneID = conn, first.laneID
+	return first, nil
+}
+
+// answerCall is the far end of a call, until the caller goes.
+func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
+	gone := make(chan error, 1)
+	go func() {
+		_, err := conn.ReadByte()
+		gone <- err
+	}()
+	var greeter partner.Greeter
+	for {
+		var secluded bool
+		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
+		if greeter.MustTell(secluded) {
+			if _, err := conn.Write(greeting{laneID, secluded}.encode(conn.Protocol)); err != nil {
+				conn.Close()
+			}
+		}
+		select {
+		case err := <-gone:
+			return err
+		case <-drive.Beat(partner.CheckEvery):
+		}
+	}
+}
+
+func (c *call) OpenLane() bool {
+	l, err := c.newLane()
+	if err != nil {
+		c.relay.log.Warn("cannot open a lane", "partner", c.conn.Peer.String(), "error", err)
+		return false
+	}
+	c.relay.log.Debug("paired", "partner", c.conn.Peer.String())
+	c.relay.driver.Do(func(time.Time) {
+		c.outlet.Paired(uint8(c.with.ID))
+		c.outlet.OnReady(l.Wake)
+	})
+	c.carrying.Go(func() { l.Run(c.ctx) })
+	return true
+}
+
+func (c *call) LaneUp() bool { return c.up.Load() }
+
+func (c *call) HangUp() {
+	c.cancel()
+	c.carrying.Wait()
+}
+
+func (c *call) newLane() (lane.Lane, error) {
+	overTCP := func(source lane.Source) lane.Lane {
+		return tcp.New(source, func(ctx context.Context) (*secure.Conn, error) { return c.dial(ctx, secure.Carry) })
+	}
+	if c.relay.cluster.Load().Lanes == config.LanesTCP {
+		return overTCP(c.pairing), nil
+	}
+	var preferred *udp.Lane
+	fallback, err := lane.NewFallback(c.pairing, func(source lane.Source) (_ lane.Lane, err error) {
+		addr := c.conn.Socket().RemoteAddr().(*net.TCPAddr)
+		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.conn.PathMTU(), c.laneID, c.conn.Protocol, laneKeys(c.conn), source)
+		return preferred, err
+	}, overTCP)
+	if err != nil {
+		return nil, err
+	}
+	c.carrying.Go(func() {
+		defer c.followMakeshifts(fallback, preferred)()
+		<-c.ctx.Done()
+	})
+	return fallback, nil
+}
+
+// laneKeys derives a UDP lane's keys from the connection that paired its relays.
+func laneKeys(conn *secure.Conn) udp.Keys {
+	return func(acks bool, epoch uint32) []byte {
+		key, err := conn.Key("EXPORTER-braid-udp-lane", binary.BigEndian.AppendUint32(wire.AppendBool(nil, acks), epoch), udp.KeySize)
+		if err != nil {
+			panic("exporting a key from TLS 1.3: " + err.Error())
+		}
+		return key
+	}
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/control/controller"
+	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/contact"
+	"github.com/braid-net/braid/internal/sys/lan"
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// Controller is the controller on the network.
+type Controller struct {
+	node   *config.Node
+	log    *slog.Logger
+	driver *drive.Driver
+	core   *controller.Controller // guarded by driver
+
+	observer watch.Observer
+}
+
+// NewController returns a controller. The caller must then call Run.
+// greedy selects the planner that herds, for comparison.
+func NewController(node *config.Node, log *slog.Logger, greedy bool) (*Controller, error) {
+	if node.Role != pki.Controller {
+		return nil, fmt.Errorf("%v is not a controller: give the controller's node file", node.Identity)
+	}
+	core := controller.New(controller.Config{Site: node.SiteID(), Hosts: node.Cluster.HostCounts(),
+		Relays: node.Cluster.RelayIDs(node.SiteID()), Greedy: greedy}, time.Now())
+	core.Uplink.Revision = node.Cluster.Revision
+	c := &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}
+	return c, nil
+}
+
+// Inspect calls f with the controller's state machine locked.
+func (c *Controller) Inspect(f func(now time.Time, core *controller.Controller)) {
+	c.driver.Do(func(now time.Time) { f(now, c.core) })
+}
+
+// Run publishes plans until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	defer c.driver.Stop()
+	book := contact.NewBook(c.node, c.log)
+	defer drive.Every(contact.Period, func() {
+		c.driver.Do(func(now time.Time) { book.Raise(now, &c.core.Uplink.Findings, c.core.Uplink.Table.Revision()) })
+	})()
+	relays := lan.Dial(ctx, c.node, book, lan.Handler{
+		Attach: func(id uint8, port uplink.Port) {
+			c.driver.Do(func(time.Time) { c.core.Uplink.Attach(id, port) })
+		},
+		Receive: func(id uint8, f *wire.Frame) {
+			c.driver.Do(func(now time.Time) { c.core.FromRelay(now, id, f) })
+		},
+	})
+	var observing sync.WaitGroup
+	defer observing.Wait()
+	observing.Go(func() { c.observer.Run(ctx, c.look) })
+	c.log.Info("controller is running", "site", c.node.Site)
+	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
+		c.driver.Do(func(time.Time) {
+			c.core.Uplink.SetRelays(cluster.RelayIDs(c.node.SiteID()))
+			c.core.SetHosts(cluster.HostCounts())
+			c.core.Uplink.Revision = cluster.Revision
+		})
+		relays.Follow(cluster)
+	})
+	relays.Wait()
+}

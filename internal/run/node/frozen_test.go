@@ -1,0 +1,14 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/proto/wire/frozen"
+)
+
+func TestFrozenGreeting(t *testing.T) {
+	frozen.Check(t, "greeting", wire.Oldest, wire.Newest, greeting{7, true}.encode(wire.Newest),
+		func(b []byte) error { _, err := readGreeting(bytes.NewReader(b)); return err })
+}

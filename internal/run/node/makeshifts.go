@@ -1,0 +1,42 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/lane/udp"
+	"github.com/braid-net/braid/internal/sys/contact"
+)
+
+// confirmChecks is how many checks in a row must find a lane making do. After an
+// outage TCP may come up just before UDP does, and large packets be lost by chance.
+const confirmChecks = 3
+
+// followMakeshifts tells operators, until stop is called, while a lane works
+// only by falling back to TCP or to small packets.
+func (c *call) followMakeshifts(fallback *lane.Fallback, preferred *udp.Lane) (stop func()) {
+	r := c.relay
+	checks := 0
+	return drive.Every(contact.Period, func() {
+		d := mesh.Diagnosis{Subject: mesh.Subject{Role: mesh.LinksRole, Site: r.site}, Sites: mesh.SetOf(c.to)}
+		example := fmt.Sprintf("(as from %v to %v at %s)", r.node.Identity, c.conn.Peer, c.with.Addr)
+		switch size := preferred.Shrunk(c.conn.PathMTU()); {
+		case !c.LaneUp():
+		case size > 0:
+			d.Code, d.Detail = diagnosis.BlackHole, fmt.Sprintf("to %s silently drop large packets, so lanes send at most %d bytes %s", mesh.SitesMark, size, example)
+		case fallback.StandingIn():
+			d.Code, d.Detail = diagnosis.UDPBlocked, "to "+mesh.SitesMark+" block UDP, so lanes have fallen back to TCP "+example
+		}
+		checks++
+		if d.Code == "" {
+			checks = 0
+		}
+		if checks >= confirmChecks {
+			r.driver.Do(func(now time.Time) { r.core.Findings.Raise(now, d) })
+		}
+	})
+}

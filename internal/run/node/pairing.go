@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/partner"
+	"github.com/braid-net/braid/internal/sys/config"
+)
+
+// pairing runs a partner.Search for one far site, on a goroutine of its own.
+// It is also the lane's source: the relay's outlet, behind the relay's lock.
+type pairing struct {
+	relay  *Relay
+	to     mesh.Site
+	name   string // of that site
+	outlet *relay.Outlet
+	up     atomic.Bool
+	news   chan news
+}
+
+// news is what a call has to tell the search.
+type news struct {
+	call            *call
+	ended, secluded bool
+}
+
+func newPairing(r *Relay, to mesh.Site, name string) *pairing {
+	p := &pairing{relay: r, to: to, name: name, news: make(chan news)}
+	r.driver.Do(func(time.Time) { p.outlet = r.core.Outlet(to) })
+	return p
+}
+
+// pairings keeps a pairing running for each other site of the cluster file.
+type pairings struct {
+	relay *Relay
+	sites mesh.Numbering
+	stop  [mesh.MaxSites]func() // ends one, and waits for it
+}
+
+// follow changes to the sites of a new cluster file. Calls must not overlap.
+func (ps *pairings) follow(ctx context.Context, c *config.Cluster) {
+	for to, name := range c.Numbering() {
+		if name == ps.sites[to] || mesh.Site(to) == ps.relay.site {
+			continue
+		}
+		if ps.sites[to] != "" {
+			ps.stop[to]()
+		}
+		ps.sites[to] = name
+		if name == "" {
+			continue
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		done := make(chan struct{})
+		ps.stop[to] = func() { cancel(); <-done }
+		ps.relay.wg.Go(func() {
+			defer close(done)
+			newPairing(ps.relay, mesh.Site(to), name).run(ctx)
+		})
+	}
+}
+
+func (p *pairing) run(ctx context.Context) {
+	search := partner.NewSearch(p, time.Now())
+	defer search.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(search.Deadline())):
+			search.Tick(time.Now())
+		case n := <-p.news:
+			if n.ended {
+				search.Ended(time.Now(), n.call)
+			} else {
+				search.Heard(time.Now(), n.call, n.secluded)
+			}
+		}
+	}
+}
+
+func (p *pairing) Candidates() []config.Relay {
+	c := p.relay.cluster.Load()
+	own, far := c.RelayIDs(p.relay.site), slices.Clone(c.Site(p.to).Relays)
+	slices.SortFunc(far, func(a, b config.Relay) int { return a.ID - b.ID })
+	slices.Sort(own)
+	return partner.OwnFirst(far, max(slices.Index(own, uint8(p.relay.node.ID)), 0), len(own))
+}
+
+func (p *pairing) Sick(far config.Relay) bool {
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.relay.core.FarSick(now, p.to, uint8(far.ID))
+}
+
+func (p *pairing) Call(to config.Relay) partner.Call {
+	c := &call{pairing: p, with: to}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	p.relay.wg.Go(c.run)
+	return c
+}
+
+func (p *pairing) Next(_ time.Time, controlOnly bool) *wire.Frame {
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Next(now, controlOnly)
+}
+
+func (p *pairing) Return(_ time.Time, f *wire.Frame) {
+	p.relay.driver.Do(func(now time.Time) { p.outlet.Return(now, f) })
+}
+
+func (p *pairing) Report(_ time.Time, s lane.State) lane.Advice {
+	p.up.Store(s.Up)
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Report(now, s)
+}

@@ -1,0 +1,257 @@
+// Package node runs a relay or the controller on real sockets and a real clock.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay"
+	"github.com/braid-net/braid/internal/relay/lane/tcp"
+	"github.com/braid-net/braid/internal/relay/lane/udp"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/contact"
+	"github.com/braid-net/braid/internal/sys/lan"
+	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+const (
+	// drainTime is enough for partners to pair elsewhere, and for lanes to deliver what they hold.
+	drainTime = 1500 * time.Millisecond
+	// maxHandshakes bounds what strangers can make a relay hold.
+	maxHandshakes = 512
+)
+
+// Relay is a relay on the network.
+type Relay struct {
+	node     *config.Node
+	site     mesh.Site
+	log      *slog.Logger
+	book     *contact.Book
+	cluster  atomic.Pointer[config.Cluster]
+	listener net.Listener
+	packets  *udp.Server
+	driver   *drive.Driver
+	core     *relay.Relay // guarded by driver
+	refused  atomic.Uint64
+	draining context.Context // ends when the relay begins to drain
+	drain    func()
+	wg       sync.WaitGroup
+}
+
+// NewRelay binds a relay's port. The caller must then call Run.
+func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
+	if node.Role != pki.Relay {
+		return nil, fmt.Errorf("%v is not a relay: give a relay's node file", node.Identity)
+	}
+	r := &Relay{node: node, site: node.SiteID(), log: log, book: contact.NewBook(node, log)}
+	var err error
+	r.listener, err = secure.Listen(node.Listen)
+	if err != nil {
+		return nil, cannotBind(node, err)
+	}
+	if r.packets, err = udp.Listen(r.listener.Addr().String()); err != nil {
+		r.listener.Close()
+		return nil, cannotBind(node, err)
+	}
+	c := node.Cluster
+	r.cluster.Store(c)
+	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: c.Width(), Relays: c.RelayIDs(r.site),
+		LaneRate: config.BytesPerSecond(c.LaneMbps), Policies: c.PoliciesFrom(r.site)}, time.Now())
+	r.core.Revision = c.Revision
+	r.driver = drive.New(r.core, nil)
+	r.draining, r.drain = context.WithCancel(context.Background())
+	return r, nil
+}
+
+func cannotBind(node *config.Node, err error) error {
+	return fmt.Errorf("%v: %w; stop whatever has that port, or correct this relay's addr or listen in the cluster file", node.Identity, err)
+}
+
+// Inspect calls f with the relay's state machine locked.
+func (r *Relay) Inspect(f func(now time.Time, core *relay.Relay)) {
+	r.driver.Do(func(now time.Time) { f(now, r.core) })
+}
+
+// Refused returns how many connections and packets came from strangers, or made no sense.
+func (r *Relay) Refused() uint64 { return r.refused.Load() + r.packets.Rejected() }
+
+// Run serves until stop ends, then drains and returns.
+func (r *Relay) Run(stop context.Context) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	siblings := lan.Dial(ctx, r.node, r.book, lan.Handler{
+		Attach: func(id uint8, port uplink.Port) {
+			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
+		},
+		Receive: func(id uint8, f *wire.Frame) {
+			r.core.FromSibling(r.driver.Lock(), id, f)
+			r.driver.Unlock()
+		},
+	})
+	stopRaising := drive.Every(contact.Period, func() {
+		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
+	})
+	partners := &pairings{relay: r}
+	partners.follow(ctx, r.node.Cluster)
+	r.wg.Go(func() {
+		r.node.Watch(ctx, r.log, func(c *config.Cluster) {
+			r.driver.Do(func(time.Time) {
+				r.core.Widen(c.Width())
+				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site))
+				r.core.Revision = c.Revision
+			})
+			r.cluster.Store(c) // only now is there room for those that it lets in
+			siblings.Follow(c)
+			partners.follow(ctx, c)
+		})
+	})
+	r.wg.Go(func() { r.accept(ctx) })
+	r.wg.Go(func() { r.packets.Run(ctx) })
+	r.log.Info("relay is listening", "node", r.node.Identity.String(), "address", r.listener.Addr().String())
+
+	<-stop.Done()
+	r.log.Info("draining")
+	r.driver.Do(r.core.Drain)
+	r.drain()
+	time.Sleep(drainTime)
+	cancel()
+	r.listener.Close()
+	r.wg.Wait()
+	siblings.Wait()
+	stopRaising()
+	r.driver.Stop()
+}
+
+func (r *Relay) accept(ctx context.Context) {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		raw, err := r.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			<-handshakes
+			r.log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		r.wg.Go(func() {
+			conn, err := secure.Accept(ctx, r.node, raw, r.admit)
+			<-handshakes
+			if err != nil {
+				r.turnedAway(err)
+				return
+			}
+			r.book.Note(time.Now(), conn.Peer, nil)
+			defer conn.Guard(ctx, r.node.Credentials)()
+			defer r.expelIfRemoved(conn)()
+			r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
+		})
+	}
+}
+
+// expelIfRemoved closes a connection once its peer has left the cluster file.
+func (r *Relay) expelIfRemoved(conn *secure.Conn) (stop func()) {
+	const period = 5 * time.Second // as for a revocation
+	return drive.Every(period, func() {
+		if !r.cluster.Load().Has(conn.Peer) {
+			conn.Close()
+		}
+	})
+}
+
+// turnedAway counts a failed handshake. Only one with a node of the cluster is worth
+// an operator's attention; a stranger must not be able to fill the log.
+func (r *Relay) turnedAway(err error) {
+	r.refused.Add(1)
+	if version, ok := errors.AsType[*secure.VersionError](err); ok {
+		r.book.Note(time.Now(), version.Peer, err)
+	} else if file, ok := errors.AsType[*secure.FileError](err); ok {
+		r.book.Note(time.Now(), file.Peer, err)
+	} else {
+		r.log.Debug("refused a connection", "error", err)
+	}
+}
+
+// admit lets only its own site attach to a relay, and only other sites' relays open lanes.
+func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
+	local := peer.Site == r.node.Site
+	switch {
+	case !r.cluster.Load().Has(peer):
+		return secure.ErrUnlisted
+	case (purpose == secure.Attach || purpose == secure.Watch) && local:
+		return nil
+	case purpose == secure.Claim && local && peer.Role == pki.Host:
+		return r.checkVacant(uint16(peer.ID))
+	case (purpose == secure.Pair || purpose == secure.Carry) && !local && peer.Role == pki.Relay:
+		if r.draining.Err() != nil {
+			return errors.New("it is draining")
+		}
+		return nil
+	}
+	return fmt.Errorf("%v may not open a connection of kind %d here", peer, purpose)
+}
+
+func (r *Relay) checkVacant(host uint16) error {
+	now := r.driver.Lock()
+	defer r.driver.Unlock()
+	if r.core.Running(now, host) {
+		return secure.ErrTaken
+	}
+	return nil
+}
+
+func (r *Relay) serve(conn *secure.Conn) error {
+	if conn.Purpose == secure.Claim {
+		return nil // being let in was the answer
+	}
+	if conn.Purpose == secure.Attach || conn.Purpose == secure.Watch {
+		return r.serveClient(conn)
+	}
+	from, listed := r.cluster.Load().SiteID(conn.Peer.Site)
+	if !listed {
+		return errors.New("its site has just been removed")
+	}
+	deliver := func(f *wire.Frame) {
+		r.core.FromLane(r.driver.Lock(), from, f)
+		r.driver.Unlock()
+	}
+	if conn.Purpose == secure.Carry {
+		return tcp.Serve(conn, deliver)
+	}
+	defer context.AfterFunc(r.draining, func() { conn.Close() })()
+	id, remove := r.packets.Add(conn.Protocol, laneKeys(conn), deliver)
+	defer remove()
+	defer r.followMishaps(from, id)()
+	return r.answerCall(conn, id)
+}
+
+var clientRoles = map[pki.Role]relay.Role{
+	pki.Host: relay.Host, pki.Relay: relay.Sibling, pki.Controller: relay.Controller, pki.Operator: relay.Watcher,
+}
+
+func (r *Relay) serveClient(conn *secure.Conn) error {
+	port := lan.NewPort(conn)
+	role := clientRoles[conn.Peer.Role]
+	if conn.Purpose == secure.Watch {
+		role = relay.Watcher
+	}
+	client := r.core.Attach(r.driver.Lock(), role, uint16(conn.Peer.ID), port)
+	r.driver.Unlock()
+	defer r.driver.Do(func(time.Time) { r.core.Detach(client) })
+	return port.Run(func(f *wire.Frame) {
+		r.core.FromClient(r.driver.Lock(), client, f)
+		r.driver.Unlock()
+	})
+}

@@ -1,0 +1,179 @@
+// Package config reads and writes the files that describe a cluster: the
+// cluster file, and the folder of keys and settings that each node runs from.
+// An error about a file names the file, the field and the fix.
+// docs/configuration.md is the reference.
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// Values of Cluster.Lanes and Cluster.Paths.
+const (
+	LanesUDP    = "udp"
+	LanesTCP    = "tcp"
+	PathsMulti  = "multi"
+	PathsDirect = "direct"
+)
+
+// DefaultLaneMbps is Cluster.LaneMbps when the file leaves it out.
+const DefaultLaneMbps = 500
+
+// Cluster is the cluster file. One that this package returns is valid, has its
+// defaults filled in and is never modified afterwards.
+type Cluster struct {
+	Name       string      `yaml:"name"`
+	Sites      []Site      `yaml:"sites"`
+	Controller *Controller `yaml:"controller,omitempty"`
+	Lanes      string      `yaml:"lanes,omitempty"`
+	Paths      string      `yaml:"paths,omitempty"`
+	LaneMbps   float64     `yaml:"lane_mbps,omitempty"` // what one lane carries before a trunk widens
+	Caps       []Cap       `yaml:"caps,omitempty"`
+	Revision   uint32      `yaml:"revision,omitempty"` // Init counts the changes that it has published
+}
+
+// Site is one data centre. Its hosts are numbered from 0.
+type Site struct {
+	ID     *int    `yaml:"id,omitempty"` // its mesh.Site, for good; Init fills it in
+	Name   string  `yaml:"name"`
+	Relays []Relay `yaml:"relays"`
+	Hosts  int     `yaml:"hosts"`
+}
+
+// Relay is one of a site's gateways.
+type Relay struct {
+	ID     int    `yaml:"id"`               // stable; holes are allowed
+	Addr   string `yaml:"addr"`             // as other sites reach it
+	LAN    string `yaml:"lan,omitempty"`    // as its own site reaches it
+	Listen string `yaml:"listen,omitempty"` // what it binds
+	Admin  string `yaml:"admin,omitempty"`  // HTTP for health and metrics; empty for none
+}
+
+// Controller says where the controller runs.
+type Controller struct {
+	Site  string `yaml:"site"`
+	Admin string `yaml:"admin,omitempty"`
+}
+
+// Cap limits what Braid sends over one direction of one link.
+type Cap struct {
+	From string  `yaml:"from"`
+	To   string  `yaml:"to"`
+	Mbps float64 `yaml:"mbps,omitempty"`
+	// Share is how much of the link to take while other tenants fill it; 0 for only what is spare.
+	Share *float64 `yaml:"share,omitempty"`
+}
+
+// LoadCluster reads and checks a cluster file.
+func LoadCluster(path string) (*Cluster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	return parseCluster(path, data)
+}
+
+func parseCluster(path string, data []byte) (*Cluster, error) {
+	c := new(Cluster)
+	if err := decodeYAML(data, c); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	c.fillDefaults()
+	if err := c.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// UnmarshalYAML gives a relay that has no id its position in the list. It has
+// the form with a callback because that form keeps refusing unknown fields.
+func (s *Site) UnmarshalYAML(unmarshal func(any) error) error {
+	type site Site // without this method
+	if err := unmarshal((*site)(s)); err != nil {
+		return err
+	}
+	var given struct {
+		Relays []struct {
+			ID   *int           `yaml:"id"`
+			Rest map[string]any `yaml:",inline"`
+		} `yaml:"relays"`
+		Rest map[string]any `yaml:",inline"`
+	}
+	if err := unmarshal(&given); err != nil {
+		return err
+	}
+	for i := range min(len(given.Relays), len(s.Relays)) {
+		if given.Relays[i].ID == nil {
+			s.Relays[i].ID = i
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) fillDefaults() {
+	c.Lanes = cmp.Or(c.Lanes, LanesUDP)
+	c.Paths = cmp.Or(c.Paths, PathsMulti)
+	c.LaneMbps = cmp.Or(c.LaneMbps, DefaultLaneMbps)
+	for _, site := range c.Sites {
+		for i := range site.Relays {
+			relay := &site.Relays[i]
+			relay.LAN = cmp.Or(relay.LAN, relay.Addr)
+			// The LAN port, since a NAT may show other sites a different one.
+			if _, port, err := net.SplitHostPort(relay.LAN); err == nil {
+				relay.Listen = cmp.Or(relay.Listen, ":"+port)
+			}
+		}
+	}
+}
+
+// Relay returns the site's relay with the given ID.
+func (s Site) Relay(id int) (Relay, bool) {
+	i := slices.IndexFunc(s.Relays, func(r Relay) bool { return r.ID == id })
+	if i < 0 {
+		return Relay{}, false
+	}
+	return s.Relays[i], true
+}
+
+// Nodes lists every relay and host, then the controller if there is one.
+func (c *Cluster) Nodes() []pki.Identity {
+	var nodes []pki.Identity
+	for _, site := range c.Sites {
+		for _, relay := range site.Relays {
+			nodes = append(nodes, pki.Identity{Role: pki.Relay, Site: site.Name, ID: relay.ID})
+		}
+		for host := range site.Hosts {
+			nodes = append(nodes, pki.Identity{Role: pki.Host, Site: site.Name, ID: host})
+		}
+	}
+	if c.Controller != nil {
+		nodes = append(nodes, pki.Identity{Role: pki.Controller, Site: c.Controller.Site})
+	}
+	return nodes
+}
+
+// Has reports whether the cluster has a place for id. Operators are not
+// listed, so any at a known site has one.
+func (c *Cluster) Has(id pki.Identity) bool {
+	i := slices.Index(c.SiteNames(), id.Site)
+	if i < 0 {
+		return false
+	}
+	site := c.Sites[i]
+	switch id.Role {
+	case pki.Relay:
+		_, ok := site.Relay(id.ID)
+		return ok
+	case pki.Host:
+		return id.ID >= 0 && id.ID < site.Hosts
+	case pki.Controller:
+		return c.Controller != nil && c.Controller.Site == id.Site
+	}
+	return id.Role == pki.Operator
+}

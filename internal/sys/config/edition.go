@@ -1,0 +1,75 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// siteIDsName is the file in the authority's folder that remembers removed sites too.
+const siteIDsName = "site-ids.yaml"
+
+// nextEdition fills in c's site IDs and revision from what was published in folder
+// before, and returns every ID that has ever been given.
+func nextEdition(c *Cluster, folder string) (mesh.Numbering, error) {
+	given, err := readSiteIDs(filepath.Join(folder, siteIDsName))
+	if err != nil {
+		return given, err
+	}
+	last, err := loadPublished(filepath.Join(folder, clusterName))
+	if errors.Is(err, fs.ErrNotExist) {
+		c.Revision = 1
+		return given, c.numberSites(&given)
+	}
+	if err != nil {
+		return given, err
+	}
+	for id, site := range last.AllSites() {
+		given[id] = site.Name
+	}
+	if err := c.numberSites(&given); err != nil {
+		return given, err
+	}
+	c.Revision = last.Revision
+	if !reflect.DeepEqual(c, last) {
+		c.Revision++
+	}
+	return given, nil
+}
+
+func readSiteIDs(path string) (given mesh.Numbering, err error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return given, nil
+	}
+	var byID map[int]string
+	if err == nil {
+		err = decodeYAML(data, &byID)
+	}
+	if err != nil {
+		return given, fmt.Errorf("%s: %w", path, err)
+	}
+	for id := range given {
+		given[id] = byID[id]
+	}
+	return given, nil
+}
+
+func writeSiteIDs(path string, given mesh.Numbering) error {
+	byID := map[int]string{}
+	for id, name := range given {
+		if name != "" {
+			byID[id] = name
+		}
+	}
+	data, err := encodeYAML("Written by braid init: every site that the cluster has had.", byID)
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, data)
+}

@@ -1,0 +1,58 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// NodeFolder is all that one node is given.
+type NodeFolder struct {
+	Name  string
+	Files map[string][]byte
+}
+
+// Export returns the folders of a site's nodes that have one of the roles. They
+// hold those nodes' keys and no other: neither the authority's, nor one that was retired.
+func (s *Store) Export(site string, roles []pki.Role) ([]NodeFolder, error) {
+	if !slices.Contains(s.cluster.SiteNames(), site) {
+		return nil, fmt.Errorf("the cluster has no site %q; it has %s", site, strings.Join(s.cluster.SiteNames(), ", "))
+	}
+	var folders []NodeFolder
+	for _, id := range s.cluster.Nodes() {
+		if id.Site != site || !slices.Contains(roles, id.Role) {
+			continue
+		}
+		status, err := s.Status(id)
+		if err != nil {
+			return nil, err
+		}
+		if status.Revoked {
+			continue
+		}
+		folder, err := s.readFolder(id)
+		if err != nil {
+			return nil, fmt.Errorf("%w; restore the folder, or run braid cert revoke %v and then braid cert issue %[2]v", err, id)
+		}
+		folders = append(folders, folder)
+	}
+	if len(folders) == 0 {
+		return nil, fmt.Errorf("%s has no node whose role is among %v; add one to the cluster file, and run braid init again", site, roles)
+	}
+	return folders, nil
+}
+
+func (s *Store) readFolder(id pki.Identity) (NodeFolder, error) {
+	folder := NodeFolder{Name: folderName(id), Files: map[string][]byte{}}
+	for _, name := range []string{nodeName, clusterName, authorityName, certificateName, keyName, revocationsName} {
+		data, err := os.ReadFile(s.nodePath(id, name))
+		if err != nil {
+			return folder, err
+		}
+		folder.Files[name] = data
+	}
+	return folder, nil
+}

@@ -1,0 +1,88 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// socketName is where the agent listens unless the node file says otherwise.
+const socketName = "agent.sock"
+
+// Forward says which TCP connections a host carries. The zero value carries none.
+type Forward struct {
+	Allow   []Destination `yaml:"allow,omitempty"`
+	Tunnels []Tunnel      `yaml:"tunnels,omitempty"`
+}
+
+// A Destination is an address that other hosts may reach through this one.
+type Destination struct {
+	To   string   `yaml:"to"`             // HOST:PORT, matched as written
+	From []string `yaml:"from,omitempty"` // sites; none means all
+}
+
+// A Tunnel carries the connections made to Listen, through the far host Via, to To.
+type Tunnel struct {
+	Listen string `yaml:"listen"`
+	Via    string `yaml:"via"` // SITE/N
+	To     string `yaml:"to"`
+}
+
+// Validate checks the addresses, and that the sites and hosts are the cluster's.
+func (f Forward) Validate(c *Cluster) error {
+	for i, d := range f.Allow {
+		if err := checkDestination(d.To); err != nil {
+			return fmt.Errorf("allow[%d].to: %w", i, err)
+		}
+		for _, site := range d.From {
+			if _, ok := c.SiteID(site); !ok {
+				return fmt.Errorf("allow[%d].from: the cluster has no site %q", i, site)
+			}
+		}
+	}
+	for i, t := range f.Tunnels {
+		if _, _, err := net.SplitHostPort(t.Listen); err != nil {
+			return fmt.Errorf("tunnels[%d].listen: %q is not an address such as 127.0.0.1:8080", i, t.Listen)
+		}
+		site, number, _ := strings.Cut(t.Via, "/")
+		host, err := strconv.Atoi(number)
+		if err != nil || !c.Has(pki.Identity{Role: pki.Host, Site: site, ID: host}) {
+			return fmt.Errorf("tunnels[%d].via: %q is not one of the cluster's hosts, written as SITE/N", i, t.Via)
+		}
+		if err := checkDestination(t.To); err != nil {
+			return fmt.Errorf("tunnels[%d].to: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func checkDestination(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if n, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || len(addr) > 255 || n == 0 || n > 65535 {
+		return fmt.Errorf("%q is not an address such as storage.internal:443", addr)
+	}
+	return nil
+}
+
+// adoptHostSettings takes the fields that only a host's node file may have.
+func (n *Node) adoptHostSettings(s nodeSettings) error {
+	if n.Role != pki.Host {
+		if s.Socket != "" || len(s.Forward.Allow)+len(s.Forward.Tunnels) > 0 {
+			return fmt.Errorf("socket, forward: these are for hosts, not a %s; remove them", n.Role)
+		}
+		return nil
+	}
+	n.Socket, n.Forward = cmp.Or(s.Socket, socketName), s.Forward
+	if !filepath.IsAbs(n.Socket) {
+		n.Socket = n.path(n.Socket)
+	}
+	if err := n.Forward.Validate(n.Cluster); err != nil {
+		return fmt.Errorf("forward.%w", err)
+	}
+	return nil
+}

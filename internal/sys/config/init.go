@@ -1,0 +1,133 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// Init writes the cluster's authority to dir/ca, and a self-contained folder
+// for each node beside it. Run again, it adds the nodes that are new and
+// refreshes every copy of the cluster file. It never overwrites a key or a
+// node file, never removes a node, and does not modify c.
+func Init(c *Cluster, dir string) error {
+	const heading = "Written by braid init. Edit the original and run that again."
+	folder := filepath.Join(dir, authorityFolder)
+	clusterYAML, err := encodeYAML(heading, withRelayIDs(c))
+	if err != nil {
+		return fmt.Errorf("encode cluster file: %w", err)
+	}
+	if c, err = parseCluster("cluster "+c.Name, clusterYAML); err != nil {
+		return err
+	}
+	if err := checkControllerStays(c, dir); err != nil {
+		return err
+	}
+	siteIDs, err := nextEdition(c, folder)
+	if err != nil {
+		return err
+	}
+	if clusterYAML, err = encodeYAML(heading, c); err != nil {
+		return fmt.Errorf("encode cluster file: %w", err)
+	}
+	if err := createAuthority(c.Name, dir); err != nil {
+		return fmt.Errorf("create authority: %w", err)
+	}
+	if err := writeSiteIDs(filepath.Join(folder, siteIDsName), siteIDs); err != nil {
+		return err
+	}
+	if err := replaceFile(filepath.Join(folder, clusterName), clusterYAML); err != nil {
+		return err
+	}
+	s, err := OpenStore(dir)
+	if err != nil {
+		return err
+	}
+	for _, id := range c.Nodes() {
+		if err := s.addIfNew(id); err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+	}
+	return s.publish()
+}
+
+// checkControllerStays guards the one folder whose name does not hold its site.
+func checkControllerStays(c *Cluster, dir string) error {
+	path := NodeFile(dir, pki.Identity{Role: pki.Controller})
+	data, _ := os.ReadFile(path) // with no readable file there is no site to disagree with
+	if old, err := parseNode(data); err == nil && c.Controller != nil && old.Site != c.Controller.Site {
+		return fmt.Errorf("%s is for %s; to move the controller, revoke it, move that folder away and run braid init again", path, old.identity())
+	}
+	return nil
+}
+
+// withRelayIDs numbers the relays of a site built in code without any IDs.
+func withRelayIDs(c *Cluster) *Cluster {
+	numbered := *c
+	numbered.Sites = slices.Clone(c.Sites)
+	for i, site := range c.Sites {
+		if slices.ContainsFunc(site.Relays, func(r Relay) bool { return r.ID != 0 }) {
+			continue
+		}
+		numbered.Sites[i].Relays = slices.Clone(site.Relays)
+		for position := range site.Relays {
+			numbered.Sites[i].Relays[position].ID = position
+		}
+	}
+	return &numbered
+}
+
+// createAuthority does nothing if there is one. The certificate is written
+// last, so an interrupted run is finished by the next.
+func createAuthority(cluster, dir string) error {
+	folder := filepath.Join(dir, authorityFolder)
+	if !missing(filepath.Join(folder, authorityName)) {
+		return nil
+	}
+	entries, _ := os.ReadDir(dir) // dir may not exist yet; MkdirAll reports anything worse
+	for _, entry := range entries {
+		if !missing(filepath.Join(dir, entry.Name(), nodeName)) {
+			return fmt.Errorf("%s has nodes but no %s; restore that folder, or start again in an empty directory", dir, folder)
+		}
+	}
+	if err := os.MkdirAll(filepath.Join(folder, issuedFolder), folderMode); err != nil {
+		return err
+	}
+	key, err := readOrCreateKey(filepath.Join(folder, authorityKeyName))
+	if err != nil {
+		return err
+	}
+	authority, err := pki.NewAuthority(cluster, key, time.Now())
+	if err != nil {
+		return err
+	}
+	revoked, err := authority.Revoke(nil, nil, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(filepath.Join(folder, revocationsName), revoked.PEM()); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(folder, authorityName), authority.Certificate())
+}
+
+// addIfNew gives a node a folder unless it has one. It skips a revoked node
+// whose folder was deleted: only Issue lets such a node back in.
+func (s *Store) addIfNew(id pki.Identity) error {
+	if !missing(s.nodePath(id, nodeName)) {
+		return nil
+	}
+	status, err := s.Status(id)
+	if err != nil && !errors.Is(err, errNeverIssued) {
+		return err
+	}
+	if status.Revoked {
+		return nil
+	}
+	return s.writeNode(id, pki.DefaultLifetime)
+}

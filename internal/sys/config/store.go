@@ -1,0 +1,280 @@
+package config
+
+import (
+	"cmp"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// The authority's folder also holds ca.pem, revoked.pem and cluster.yaml.
+const (
+	authorityFolder  = "ca"
+	authorityKeyName = "ca-key.pem"
+	// issuedFolder keeps every certificate ever issued, a file for each node.
+	// A renewed node has several that work, and revoking it must end them all.
+	issuedFolder = "issued"
+)
+
+var errNeverIssued = errors.New("no certificate was ever issued to this node; braid cert show lists those that have one")
+
+// Store is the directory that Init wrote, opened to manage its certificates.
+// Only one goroutine, of one process, may change it at a time.
+type Store struct {
+	dir         string
+	authority   *pki.Authority
+	revoked     *pki.Revocations
+	cluster     *Cluster
+	clusterYAML []byte
+}
+
+// CertificateStatus describes a node's newest certificate.
+type CertificateStatus struct {
+	Node    pki.Identity
+	Serial  string
+	Expiry  time.Time
+	Revoked bool
+}
+
+// OpenStore opens a directory that Init wrote.
+func OpenStore(dir string) (*Store, error) {
+	s := &Store{dir: dir}
+	files := make(map[string][]byte)
+	var err error
+	for _, name := range []string{authorityName, authorityKeyName, revocationsName, clusterName} {
+		if files[name], err = os.ReadFile(s.authorityPath(name)); err != nil {
+			return nil, fmt.Errorf("%w; give the directory that braid init wrote, with its ca folder", err)
+		}
+	}
+	if s.authority, err = pki.ParseAuthority(files[authorityName], files[authorityKeyName]); err != nil {
+		return nil, fmt.Errorf("%s: %w; restore the folder from a backup", s.authorityPath(), err)
+	}
+	if s.revoked, err = s.authority.ParseRevocations(files[revocationsName]); err != nil {
+		return nil, fmt.Errorf("%s: %w; restore it from any node's folder", s.authorityPath(revocationsName), err)
+	}
+	s.clusterYAML = files[clusterName]
+	if s.cluster, err = parseCluster(s.authorityPath(clusterName), s.clusterYAML); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Cluster returns the cluster that Init was last given.
+func (s *Store) Cluster() *Cluster { return s.cluster }
+
+// Issue writes the folder of a node that has none, or gives a revoked node a
+// new key and certificate. The revoked key is renamed, not overwritten.
+func (s *Store) Issue(id pki.Identity, lifetime time.Duration) error {
+	if err := s.checkListed(id); err != nil {
+		return err
+	}
+	status, err := s.Status(id)
+	if err != nil && !errors.Is(err, errNeverIssued) {
+		return err
+	}
+	if key := s.nodePath(id, keyName); !missing(key) {
+		if status.Revoked {
+			if err := retireKey(key); err != nil {
+				return err
+			}
+		} else if !missing(s.nodePath(id, nodeName)) {
+			return fmt.Errorf("%s already has a key; renew its certificate, or revoke it first to replace the key", id)
+		}
+	}
+	if err := s.writeNode(id, lifetime); err != nil {
+		return fmt.Errorf("issue %s: %w", id, err)
+	}
+	return nil
+}
+
+func (s *Store) checkListed(id pki.Identity) error {
+	if !s.cluster.Has(id) {
+		return fmt.Errorf("%s is not in the cluster file; add it there and run braid init again", id)
+	}
+	return nil
+}
+
+// retireKey moves a key to the first free name of key.pem.revoked-N.
+func retireKey(path string) error {
+	for n := 1; ; n++ {
+		retired := fmt.Sprintf("%s.revoked-%d", path, n)
+		if _, err := os.Lstat(retired); err != nil {
+			return os.Rename(path, retired)
+		}
+	}
+}
+
+// Renew gives a node a new certificate for the key it has. One file changes,
+// so a running node never sees a certificate beside the wrong key.
+func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
+	if err := s.checkListed(id); err != nil {
+		return err
+	}
+	status, err := s.Status(id)
+	if err != nil {
+		return err
+	}
+	if status.Revoked {
+		return fmt.Errorf("%s: %w; braid cert issue gives it a new key", id, pki.ErrRevoked)
+	}
+	key, err := os.ReadFile(s.nodePath(id, keyName))
+	if err != nil {
+		return fmt.Errorf("renew %s: %w; restore its folder, or run braid cert issue for a new key", id, err)
+	}
+	if err := s.certify(id, key, lifetime); err != nil {
+		return fmt.Errorf("renew %s: %w", id, err)
+	}
+	return nil
+}
+
+// Revoke ends every certificate ever issued to the nodes, and puts the new
+// list in every node's folder.
+func (s *Store) Revoke(ids ...pki.Identity) error {
+	var certs []*x509.Certificate
+	for _, id := range ids {
+		issued, err := s.issued(id)
+		if err != nil {
+			return err
+		}
+		certs = append(certs, issued...)
+	}
+	revoked, err := s.authority.Revoke(s.revoked, certs, time.Now())
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(s.authorityPath(revocationsName), revoked.PEM()); err != nil {
+		return err
+	}
+	s.revoked = revoked
+	return s.publish()
+}
+
+// Status describes the newest certificate issued to a node.
+func (s *Store) Status(id pki.Identity) (CertificateStatus, error) {
+	certs, err := s.issued(id)
+	if err != nil {
+		return CertificateStatus{}, err
+	}
+	cert := certs[len(certs)-1]
+	return CertificateStatus{id, fmt.Sprintf("%040x", cert.SerialNumber), cert.NotAfter, s.revoked.Has(cert)}, nil
+}
+
+// Nodes lists every node that was ever issued a certificate.
+func (s *Store) Nodes() ([]pki.Identity, error) {
+	entries, err := os.ReadDir(s.authorityPath(issuedFolder))
+	if err != nil {
+		return nil, err
+	}
+	var ids []pki.Identity
+	for _, entry := range entries {
+		if id, err := pki.ParseIdentity(strings.TrimSuffix(entry.Name(), ".pem")); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b pki.Identity) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Role, b.Role), cmp.Compare(a.ID, b.ID))
+	})
+	return ids, nil
+}
+
+func (s *Store) issued(id pki.Identity) ([]*x509.Certificate, error) {
+	data, err := os.ReadFile(s.issuedPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", id, errNeverIssued)
+	} else if err != nil {
+		return nil, err
+	}
+	certs, err := pki.ParseCertificates(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; restore it from a backup", s.issuedPath(id), err)
+	}
+	return certs, nil
+}
+
+// writeNode writes the node file last: a folder that has one is complete.
+func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
+	if err := os.MkdirAll(s.nodePath(id, ""), folderMode); err != nil {
+		return err
+	}
+	key, err := readOrCreateKey(s.nodePath(id, keyName))
+	if err != nil {
+		return err
+	}
+	if err := s.certify(id, key, lifetime); err != nil {
+		return err
+	}
+	if err := s.publishTo(id); err != nil {
+		return err
+	}
+	if !missing(s.nodePath(id, nodeName)) {
+		return nil
+	}
+	data, err := encodeYAML("Yours to edit: braid init never rewrites this file. See docs/configuration.md.",
+		nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
+	if err != nil {
+		return err
+	}
+	return createFile(s.nodePath(id, nodeName), data, publicMode)
+}
+
+// certify records a certificate before handing it out, so none escapes Revoke.
+func (s *Store) certify(id pki.Identity, key []byte, lifetime time.Duration) error {
+	cert, err := s.authority.Issue(id, key, time.Now(), lifetime)
+	if err != nil {
+		return err
+	}
+	earlier, err := os.ReadFile(s.issuedPath(id))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := replaceFile(s.issuedPath(id), append(earlier, cert...)); err != nil {
+		return err
+	}
+	return replaceFile(s.nodePath(id, certificateName), cert)
+}
+
+// publish refreshes the shared files in every node's folder, even that of a
+// node no longer in the cluster, which may still be running.
+func (s *Store) publish() error {
+	ids, err := s.Nodes()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if missing(s.nodePath(id, "")) {
+			continue
+		}
+		if err := s.publishTo(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) publishTo(id pki.Identity) error {
+	return errors.Join(
+		replaceFile(s.nodePath(id, authorityName), s.authority.Certificate()),
+		replaceFile(s.nodePath(id, revocationsName), s.revoked.PEM()),
+		replaceFile(s.nodePath(id, clusterName), s.clusterYAML),
+	)
+}
+
+func (s *Store) authorityPath(names ...string) string {
+	return filepath.Join(s.dir, authorityFolder, filepath.Join(names...))
+}
+
+func (s *Store) issuedPath(id pki.Identity) string {
+	return s.authorityPath(issuedFolder, id.String()+".pem")
+}
+
+func (s *Store) nodePath(id pki.Identity, name string) string {
+	return filepath.Join(s.dir, folderName(id), name)
+}

@@ -1,0 +1,142 @@
+// Package lan connects the nodes of a site to its relays.
+package lan
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+const (
+	// A port always has room for portReserve bytes of chunks, and for up to
+	// portLimit while all the process's ports hold less than processLimit.
+	// Control frames have controlLimit of their own, and go first.
+	portReserve  = 256 << 10
+	portLimit    = 24 << 20
+	processLimit = 64 << 20
+	controlLimit = 8 << 20
+)
+
+var processMemory atomic.Int64
+
+// Port is a connection with a bounded queue of frames to write. It is an uplink.Port.
+type Port struct {
+	conn *secure.Conn
+	wake drive.Signal
+
+	mu     sync.Mutex // last in the lock order
+	queues [2]fifo.Queue[queued]
+	memory [2]int
+	closed bool
+	gauge  gauge
+}
+
+type queued struct {
+	frame *wire.Frame
+	since time.Time
+}
+
+// NewPort returns a port that queues frames until Run writes them.
+func NewPort(conn *secure.Conn) *Port {
+	// Until its connection ends, a relay hands a host's frames to nobody else.
+	tune(conn.Socket(), 2*uplink.Heartbeat)
+	return &Port{conn: conn, wake: drive.NewSignal()}
+}
+
+// Protocol implements uplink.Port.
+func (p *Port) Protocol() wire.Protocol { return p.conn.Protocol }
+
+// Send implements uplink.Port.
+func (p *Port) Send(f *wire.Frame) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	q, limit := 0, controlLimit
+	if f.Class() != wire.Control {
+		if q, limit = 1, portLimit; processMemory.Load() > processLimit {
+			limit = portReserve
+		}
+	}
+	if p.closed || p.memory[q] >= limit {
+		return false
+	}
+	p.queues[q].Push(queued{f, time.Now()})
+	p.memory[q] += weight(f)
+	processMemory.Add(int64(cap(f.B)))
+	p.wake.Raise()
+	return true
+}
+
+// weight is what a frame counts for in its port's queue. What is lent costs the process nothing, but still takes time to write.
+func weight(f *wire.Frame) int { return max(cap(f.B), f.Size()) }
+
+// take appends the next frames to write.
+func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	bytes := 0
+	for q := range p.queues {
+		for p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed) {
+			f := p.queues[q].Pop().frame
+			p.memory[q] -= weight(f)
+			processMemory.Add(-int64(cap(f.B)))
+			batch, bytes = append(batch, f), bytes+f.Size()
+		}
+	}
+	return batch
+}
+
+// Run writes what is sent and passes what arrives to receive, which keeps it,
+// until the connection fails or is closed.
+func (p *Port) Run(receive func(*wire.Frame)) error {
+	var writer sync.WaitGroup
+	stop := make(chan struct{})
+	writer.Go(func() { p.write(stop) })
+	for {
+		f, err := p.conn.ReadFrame()
+		if err != nil {
+			close(stop)
+			p.conn.Close()
+			writer.Wait()
+			return err
+		}
+		if len(f.B) > 0 && f.Kind() == wire.KindCheckup {
+			acknowledge(p.conn.Socket())
+		}
+		receive(f)
+	}
+}
+
+func (p *Port) write(stop <-chan struct{}) {
+	var batch []*wire.Frame
+	for open := true; open; {
+		if batch = p.take(batch[:0]); len(batch) > 0 {
+			open = p.conn.WriteFrames(batch...) == nil
+			release(batch)
+			p.measure()
+			continue
+		}
+		select {
+		case <-p.wake:
+		case <-stop:
+			open = false
+		}
+	}
+	p.conn.Close()
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	release(p.take(nil))
+}
+
+func release(frames []*wire.Frame) {
+	for i, f := range frames {
+		f.Release()
+		frames[i] = nil
+	}
+}

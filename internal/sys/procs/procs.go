@@ -1,0 +1,104 @@
+// Package procs fits the Go scheduler's processors to the load. It is for the
+// braid command's own processes: a library must leave the runtime alone.
+//
+// While a processor is spare, Go wakes a thread to look for work each time one
+// goroutine readies another. A node hands every frame between goroutines, so at
+// less than a core of real work that search costs more than the work itself.
+package procs
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+)
+
+const (
+	period = 25 * time.Millisecond
+	// Processors double when they are busier than growAt. They are cut when
+	// fewer would have stayed under shrinkTo for shrinkAfter periods.
+	growAt      = 0.8
+	shrinkTo    = 0.7
+	shrinkAfter = 12
+	// Below idleLoad cores, the load is read less often.
+	idleLoad   = 0.05
+	idlePeriod = 100 * time.Millisecond
+)
+
+// Follow adjusts GOMAXPROCS until ctx ends, never above its value at the call.
+// It does nothing if the environment sets GOMAXPROCS.
+func Follow(ctx context.Context) { follow(ctx, new(napper)) }
+
+// TuneHost is Follow for a host. It also saves CPU at the price of a little delay (nap.go), and bounds garbage (garbage.go).
+func TuneHost(ctx context.Context) {
+	defer limitGarbage()()
+	followInRounds(ctx, hostRound)
+}
+
+// TuneRelay is Follow for a relay. It too saves CPU at the price of a little delay.
+func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound) }
+
+func followInRounds(ctx context.Context, round time.Duration) {
+	naps := &napper{round: round, wake: make(chan struct{}, 1)}
+	var napping sync.WaitGroup
+	napping.Go(func() { naps.run(ctx) })
+	follow(ctx, naps)
+	napping.Wait()
+}
+
+func follow(ctx context.Context, naps *napper) {
+	used, ok := cpuTime()
+	if !ok || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	g := governor{procs: 1, most: runtime.GOMAXPROCS(1)}
+	defer runtime.SetDefaultGOMAXPROCS()
+	for then, timer := time.Now(), time.NewTimer(period); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		now := time.Now()
+		total, _ := cpuTime()
+		load := float64(total-used) / float64(now.Sub(then))
+		then, used = now, total
+		if was := g.procs; g.observe(load) != was {
+			runtime.GOMAXPROCS(g.procs)
+		}
+		calm := !hurried.Swap(false)
+		naps.want(calm && g.procs == 1 && load > napLoad)
+		if load < idleLoad && g.procs == 1 {
+			timer.Reset(drive.NextBeat(now.Add(period), idlePeriod).Sub(now))
+		} else {
+			timer.Reset(period)
+		}
+	}
+}
+
+// governor grows at once and shrinks slowly, since each change stops the world.
+type governor struct {
+	procs, most int
+	calm        int // periods in a row that needed fewer
+	needed      int // the most that any of them did
+}
+
+// observe takes one period's load, in cores, and returns the processors to use.
+func (g *governor) observe(load float64) int {
+	switch need := max(int(math.Ceil(load/shrinkTo)), 1); {
+	case load > growAt*float64(g.procs):
+		g.procs = min(2*g.procs, g.most)
+	case need < g.procs:
+		g.calm, g.needed = g.calm+1, max(g.needed, need)
+		if g.calm < shrinkAfter {
+			return g.procs
+		}
+		g.procs = g.needed
+	}
+	g.calm, g.needed = 0, 0
+	return g.procs
+}

@@ -1,0 +1,121 @@
+package secure
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// Some paths drop large packets and send no ICMP to say so. TCP connects across
+// such a black hole, and then hangs at its first full segment. The caller's limit
+// on the segment size binds both directions, so it alone can get across.
+const (
+	// fullSegment sets no limit.
+	fullSegment = 0
+	// safeSegment makes IPv4 packets of 1,228 bytes, as small as a UDP lane's.
+	safeSegment = 1188
+	// leastSegment makes the 576 bytes that all of IPv4 must carry.
+	leastSegment = 536
+
+	// A handshake that has taken hangTime, and four times as long as connecting
+	// did, may have met a black hole. It goes on, but a smaller segment is tried too.
+	hangTime = 1200 * time.Millisecond
+)
+
+// segments lists the limits to try, in order.
+//
+// Between sites the first is already safe. That costs under 1% in headers, and
+// a hole that opens later goes unnoticed. Inside a site, jumbo frames save too much CPU to give up.
+func (p Purpose) segments() []int {
+	if p == Pair || p == Carry {
+		return []int{safeSegment, leastSegment}
+	}
+	return []int{fullSegment, safeSegment, leastSegment}
+}
+
+// Dialer opens TCP connections.
+type Dialer interface {
+	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// Call describes a connection to open.
+type Call struct {
+	From    *config.Node
+	To      pki.Identity
+	Addr    string
+	Purpose Purpose
+	Dialer  Dialer // nil for the usual one, which alone can limit segments
+}
+
+// Dial connects, with the largest segments that get through.
+func (c Call) Dial(ctx context.Context) (*Conn, error) { return c.race(ctx, c.Purpose.segments()) }
+
+// DialWide connects with the first choice of segments, or not at all.
+func (c Call) DialWide(ctx context.Context) (*Conn, error) {
+	return c.race(ctx, c.Purpose.segments()[:1])
+}
+
+// race returns the outcome of the first attempt that ends, and starts another whenever the newest hangs.
+func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
+	defer cancel()
+	var attempts sync.WaitGroup
+	var first sync.Once
+	for i, segment := range segments {
+		hung := make(chan struct{})
+		attempts.Go(func() {
+			opened, failure := c.attempt(ctx, segment, func() { close(hung) })
+			if opened != nil && i > 0 {
+				opened.Narrowed = segment
+			}
+			first.Do(func() { conn, err, opened = opened, failure, nil })
+			cancel()
+			if opened != nil {
+				opened.Close()
+			}
+		})
+		select {
+		case <-hung:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	attempts.Wait()
+	return conn, err
+}
+
+func (c Call) attempt(ctx context.Context, segment int, hung func()) (*Conn, error) {
+	began := time.Now()
+	raw, err := c.dialer(segment).DialContext(ctx, "tcp", c.Addr)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %v: %w", c.To, err)
+	}
+	hanging := time.AfterFunc(hangTime+4*time.Since(began), hung)
+	defer hanging.Stop()
+	conn := &Conn{Peer: c.To, Purpose: c.Purpose, socket: newSocket(raw), out: records{fromClient: true}}
+	conn.tls = tls.Client(conn.socket, tune(c.From.Credentials.Client(c.To)))
+	if err := conn.handshake(ctx, func() error { return conn.greet(c.From) }); err != nil {
+		return nil, fmt.Errorf("connect to %v at %s: %w", c.To, c.Addr, err)
+	}
+	return conn, nil
+}
+
+func (c Call) dialer(segment int) Dialer {
+	if c.Dialer != nil {
+		return c.Dialer
+	}
+	return &net.Dialer{Control: prepare(segment, c.Purpose == Attach)}
+}
+
+// Listen returns a relay's listener. Its connections yield to loss, as those that attach to it do.
+func Listen(addr string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: prepare(fullSegment, true)}).Listen(context.Background(), "tcp", addr)
+}

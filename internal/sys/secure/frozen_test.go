@@ -1,0 +1,15 @@
+package secure
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/proto/wire/frozen"
+)
+
+func TestFrozenHello(t *testing.T) {
+	h := hello{revision: 7, refusal: unlisted}
+	h.sites[0], h.sites[2] = "east", "west"
+	frozen.Check(t, "hello", wire.Oldest, wire.Newest, h.append(nil, 80), func(b []byte) error { _, err := readHello(bytes.NewReader(b)); return err })
+}

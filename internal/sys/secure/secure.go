@@ -1,0 +1,142 @@
+// Package secure opens the mutually authenticated TLS connections that every
+// exchange between nodes begins with, and agrees on the protocol's version.
+//
+// After the TLS handshake the client sends the lowest and highest versions that
+// it speaks, and its purpose, a byte each. The server answers with its own
+// lowest and highest. They then speak the highest that they share. Each also
+// says how its cluster file numbers the sites (hello.go). Frames are then
+// sealed in records of our own (frames.go).
+package secure
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+// HandshakeTime bounds all that it takes to open a connection.
+const HandshakeTime = 4 * time.Second
+
+// Purpose says what a connection is for.
+type Purpose uint8
+
+const (
+	// Attach makes a node a client of one of its own site's relays.
+	Attach Purpose = iota + 1
+	// Pair makes two sites' relays partners, and gives a UDP lane its keys.
+	Pair
+	// Carry is one of a TCP lane's connections.
+	Carry
+	// Watch is like Attach, but only to look. Any node may, without displacing
+	// the process that runs under its name.
+	Watch
+	// Claim asks a relay whether a host may start. It fails with ErrTaken if that host is running already.
+	Claim
+)
+
+// VersionError means that two nodes share no version of the protocol.
+type VersionError struct {
+	Peer        pki.Identity
+	Least, Most uint8 // the peer's
+}
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("%v speaks wire protocol %d to %d and this node %d to %d: upgrade the older, one release at a time",
+		e.Peer, e.Least, e.Most, wire.Oldest, wire.Newest)
+}
+
+// Conn is an open connection. One goroutine may read it while another writes.
+type Conn struct {
+	Peer    pki.Identity
+	Purpose Purpose
+	// Protocol is the newest that both ends speak.
+	Protocol wire.Protocol
+	// Narrowed is the limit on segments, if the first choice of one hung.
+	Narrowed int
+
+	tls     *tls.Conn
+	state   tls.ConnectionState
+	socket  *socket
+	one     [1]byte
+	in, out records
+}
+
+// Accept takes a connection from a listener, and closes it unless admit agrees.
+func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
+	defer cancel()
+	c := &Conn{socket: newSocket(raw), in: records{fromClient: true}}
+	c.tls = tls.Server(c.socket, tune(node.Credentials.Server()))
+	if err := c.handshake(ctx, func() error { return c.answer(node, admit) }); err != nil {
+		return nil, fmt.Errorf("connection from %v: %w", raw.RemoteAddr(), err)
+	}
+	return c, nil
+}
+
+// tune keeps a hello in one record, so that it fills a segment.
+func tune(cfg *tls.Config) *tls.Config {
+	cfg = cfg.Clone()
+	cfg.DynamicRecordSizingDisabled = true
+	return cfg
+}
+
+func (c *Conn) handshake(ctx context.Context, exchange func() error) error {
+	stop := context.AfterFunc(ctx, func() { c.Close() })
+	err := exchange()
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.Close()
+		return err
+	}
+	c.state = c.tls.ConnectionState()
+	return nil
+}
+
+func (c *Conn) agree(least, most uint8) error {
+	p, ok := wire.Agree(wire.Protocol(least), wire.Protocol(most))
+	if !ok {
+		return &VersionError{c.Peer, least, most}
+	}
+	c.Protocol = p
+	return nil
+}
+
+// Guard closes the connection when ctx ends or the peer's certificate is
+// revoked. The caller must call the result when it is done; that closes it too.
+func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		defer c.Close()
+		for creds.Check(c.state) == nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-drive.Beat(5 * time.Second):
+			}
+		}
+	}()
+	return func() { cancel(); <-closed }
+}
+
+// Key derives a secret that only the two ends know (RFC 8446, section 7.5).
+func (c *Conn) Key(label string, context []byte, size int) ([]byte, error) {
+	return c.state.ExportKeyingMaterial(label, context, size)
+}
+
+// Socket returns the connection underneath, for its options and addresses.
+func (c *Conn) Socket() net.Conn { return c.socket.Conn }
+
+// Close closes the connection without waiting for the peer. Frames carry their
+// own lengths, so a clean end means nothing that an abrupt one does not.
+func (c *Conn) Close() error { return c.socket.Close() }

@@ -75,7 +75,7 @@ func startShared() (stop func()) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { must(node.NewController(load(pki.Controller, siteNames[0]), quiet, false)).Run(ctx) })
+	running.Go(func() { must(node.NewController(load(pki.Controller, siteNames[0]), quiet)).Run(ctx) })
 	for i, relay := range shared.relays {
 		running.Go(func() { relay.Run(ctx) })
 		shared.endpoints = append(shared.endpoints, open(i, 0))

@@ -19,7 +19,6 @@ from itertools import cycle
 from pathlib import Path
 
 import chart
-import herding
 import targets
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -107,20 +106,17 @@ def run_lab(args, name, variant, run):
     """Returns the report of one run, or None if the lab could not start."""
     with tempfile.TemporaryDirectory() as scratch:
         scenario, report = Path(scratch, "scenario.json"), Path(scratch, "report.json")
-        trace = Path(scratch, "trace.csv") if variant.traced and run == 0 else None
         write_scenario(args, variant, scenario)
         options = {
             "scenario": scenario, "report": report, "seed": run + 1, "scale": 1 if variant.full_rate else args.scale or variant.scale,
             "relays": args.relays, "hosts": args.hosts,
             "steps": None if variant.full_rate else args.steps, "compute": None if variant.full_rate else args.compute,
-            "trace": trace, "values": "floats", "codec": "raw" if variant.raw and has_codecs(args.braid) else None,
+            "values": "floats", "codec": "raw" if variant.raw and has_codecs(args.braid) else None,
         }
         run_and_tell(f"{name}, run {run + 1}", [*variant.wrapper, args.braid, "lab", *as_flags(options), *variant.flags])
         if not report.exists():
             return None
         result = json.loads(report.read_text())
-        if trace:
-            result["rates"] = herding.read_rates(trace, variant.traced)
     result.pop("links")
     for step in result["steps"]:
         for key in BULKY_STEP_FIELDS:
@@ -204,7 +200,6 @@ def main():
         print("  ".join(cell.ljust(width) for cell, width in zip(row, widths)).rstrip())
     if args.out == chart.RESULTS:
         chart.main()
-        herding.main()
     return any(not row[-1].startswith(("ok", "not run")) for row in rows[1:])
 
 

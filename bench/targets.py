@@ -28,7 +28,6 @@ CODECS = {
     "larkspur-int8": (["--codec", "int8"], 1.3),
     "larkspur-int4": (["--codec", "int4"], 1.05),
 }
-SPARE_LINKS = (("east", "dst"), ("west", "dst"))
 # The scale at which the scenario format lets scenarios with tenants run.
 TENANT_SCALE = 20
 # The tenants of one-link.json's variants, as (tcp, flows), and the queues that each is tried with.
@@ -59,7 +58,6 @@ class Variant:
     seed: Optional[int] = None  # in place of a scenario: have the lab generate one
     full_rate: bool = False  # runs as written, at scale 1
     wrapper: list = field(default_factory=list)  # the command that runs the lab
-    traced: tuple = ()  # links, as (from, to), whose rates are kept for a plot
     calm: bool = True  # a generated scenario has no tenants, jitter or bursts
     scale: float = 10
     raw: bool = False  # without compression
@@ -230,9 +228,6 @@ def variants(seeds):
     }
     for name, sites in SUBSETS.items():
         found[name] = Variant(embedded("larkspur"), ["--without", sites], raw=True)
-    for name in ("herd", "herd-swing"):
-        found[name].traced = SPARE_LINKS
-        found[f"{name}-greedy"] = Variant(embedded(name), ["--greedy"], traced=SPARE_LINKS)
     for seed in seeds:
         found[f"generated-{seed}"] = Variant(seed=seed)
         found[f"generated-{seed}-ring"] = Variant(seed=seed, flags=RING)
@@ -551,7 +546,6 @@ def targets(seeds):
         Target("circles", "circles: busiest idle relay, % of a core", "2", ["circles"], idle_relay),
         plan_time(6, 50),
         plan_time(12, 200),
-        *(against("greedy", name, f"{name}-greedy", 1) for name in ("herd", "herd-swing")),
     ]
     for seed in seeds:
         variant = f"generated-{seed}"

@@ -93,4 +93,6 @@ Scale 10, two steps, the four labs side by side (*noisy*; the emulator was late 
 | `herd` | 11.6 | 24.7 | 9.6 | 0.04 | 0.56 |
 | `herd-swing` | 13.3 | 24.0 | 10.0 | 0.12 | 0.52 |
 
-![The spare links under both controllers](../bench/results/herding.svg)
+![The spare links under both controllers](herding.svg)
+
+The greedy controller has since left the product (c445439 has it). The planner's `TestGreedyHerds` keeps a copy, to show that the test of herding can fail.

@@ -25,7 +25,6 @@ type Setup struct {
 	Relays, Hosts int     // in each site
 	Paths, Lanes  string  // as in the cluster file
 	LaneMbps      float64 // as in the cluster file; not scaled
-	Greedy        bool    // the controller herds, for comparison
 	Network       wan.Options
 	Name          string
 	Binary        string
@@ -125,7 +124,7 @@ func (s *Setup) load() (*scenario.Scenario, error) {
 
 func (s *Setup) clusterOptions(sc *scenario.Scenario) cluster.Options {
 	return cluster.Options{
-		Scenario: sc, Network: s.Network, Name: s.Name, Binary: s.Binary, LogDir: s.LogDir, Greedy: s.Greedy,
+		Scenario: sc, Network: s.Network, Name: s.Name, Binary: s.Binary, LogDir: s.LogDir,
 		Configure: func(file *config.Cluster) { file.Paths, file.Lanes, file.LaneMbps = s.Paths, s.Lanes, s.LaneMbps },
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -23,12 +24,12 @@ func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 	if !r.Running(r.now, 0) || r.Running(r.now, 1) {
 		t.Error("host 0 alone should be running")
 	}
-	if r.Running(r.now.Add(HostLife), 0) {
+	if r.Running(r.now.Add(uplink.HostLife), 0) {
 		t.Error("a frozen host keeps its number")
 	}
 	second := r.Attach(r.now, Host, 0, &port{t: t})
 	report(first) // which was on its way
-	r.now = r.now.Add(HostLife)
+	r.now = r.now.Add(uplink.HostLife)
 	report(second)
 	if named() {
 		t.Error("a successor was taken for a twin")

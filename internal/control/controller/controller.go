@@ -25,7 +25,6 @@ type Config struct {
 	Site   mesh.Site
 	Hosts  []int // how many each site has
 	Relays []uint8
-	Greedy bool // see planner.Config
 }
 
 // Controller is one controller.
@@ -45,7 +44,7 @@ func New(cfg Config, now time.Time) *Controller {
 		Uplink: uplink.NewClient(cfg.Site, len(cfg.Hosts), cfg.Relays, 0),
 		cfg:    cfg,
 		planner: planner.New(planner.Config{Sites: len(cfg.Hosts), JobSites: sitesWith(cfg.Hosts),
-			Controller: uint64(now.UnixNano()), Greedy: cfg.Greedy}),
+			Controller: uint64(now.UnixNano())}),
 		deadline: now,
 	}
 }

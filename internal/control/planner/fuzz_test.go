@@ -63,7 +63,7 @@ func FuzzPlan(f *testing.F) {
 	f.Add(uint64(1), uint8(mesh.MaxSites), uint8(5))
 	f.Fuzz(func(t *testing.T, seed uint64, sites, wildness uint8) {
 		rng, n := rand.New(rand.NewPCG(seed, 0)), int(sites)%(mesh.MaxSites+1)
-		config := Config{Sites: n, JobSites: mesh.SiteSet(rng.Uint32()|rng.Uint32()) & allSites(n), Greedy: seed%8 == 7}
+		config := Config{Sites: n, JobSites: mesh.SiteSet(rng.Uint32()|rng.Uint32()) & allSites(n)}
 		first, second, now := New(config), New(config), epoch
 		var table mesh.Table
 		for i := range 2 + 32/(n+1) {

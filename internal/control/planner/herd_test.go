@@ -67,7 +67,7 @@ func runHerd(t *testing.T, greedy, swinging bool) (slowdown, churn float64) {
 	)
 	rng, truth := rand.New(rand.NewPCG(1, 1)), herdTable()
 	h := newHarness(t, len(truth), allSites(len(truth)))
-	h.config.Greedy = greedy
+	naive := newGreedy(len(truth))
 	tables, plans := slices.Repeat([]mesh.Table{cloneTable(truth)}, 3*lag), slices.Repeat([]*mesh.Plan{{}}, lag)
 	advance := func() [herdSenders][herdDst]float64 {
 		if swinging {
@@ -88,7 +88,11 @@ func runHerd(t *testing.T, greedy, swinging bool) (slowdown, churn float64) {
 		for s := range heard {
 			heard[s] = tables[len(tables)-1-lag-s*2%lag][s]
 		}
-		plans = append(plans, h.run(heard, 0))
+		plan := h.run(heard, 0)
+		if greedy {
+			plan = naive.plan(h.now, heard)
+		}
+		plans = append(plans, plan)
 		return rates
 	}
 	busy := func() (senders int) {

@@ -30,9 +30,6 @@ type Config struct {
 	Sites      int          // at most mesh.MaxSites
 	JobSites   mesh.SiteSet // the sites with hosts, which always have a packing
 	Controller uint64       // copied into every plan
-	// Greedy puts each pair wholly on the path with the most spare capacity.
-	// It herds, and exists only to be compared with.
-	Greedy bool
 }
 
 // Planner makes plans. It is not safe for concurrent use.
@@ -81,11 +78,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	}
 
 	demands := p.demand.update(now, work, p.rings(plan))
-	if p.config.Greedy {
-		plan.Routes = greedyRoutes(net, rows, demands)
-	} else {
-		plan.Routes = p.router.plan(net, demands, budget/4)
-	}
+	plan.Routes = p.router.plan(net, demands, budget/4)
 	return plan
 }
 

@@ -42,8 +42,6 @@ type Options struct {
 	HostCommand func(*Cluster, *Node) []string
 	// NetworkOnly starts no process at all.
 	NetworkOnly bool
-	// Greedy gives the controller the planner that herds.
-	Greedy bool
 	// Configure may change the cluster file before it is written.
 	Configure func(*config.Cluster)
 	// BeforeStart runs once the nodes have their files, before any has a process.
@@ -126,8 +124,6 @@ func (c *Cluster) commandOf(node *Node) []string {
 	switch {
 	case c.options.NetworkOnly:
 		return nil
-	case node.Role == pki.Controller && c.options.Greedy:
-		return []string{c.Binary(), string(node.Role), "--config", node.File, "--greedy"}
 	case node.Role != pki.Host:
 		return []string{c.Binary(), string(node.Role), "--config", node.File}
 	case c.options.HostCommand != nil:

@@ -14,6 +14,10 @@ const (
 	IdlePeriod = 500 * time.Millisecond
 )
 
+// HostLife is how long after its last report a host counts as running. A host that
+// is frozen, or whose machine is lost, is still attached, yet must be replaceable.
+const HostLife = 2 * IdlePeriod
+
 // Client is the uplink of an endpoint or the controller. It reports its work to
 // one home relay, which in return keeps it supplied with tables and plans.
 type Client struct {

@@ -96,7 +96,6 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 	flags.StringVar(&setup.Paths, "paths", config.PathsMulti, "multi, or direct for no detours")
 	flags.StringVar(&setup.Lanes, "lanes", config.LanesUDP, "udp or tcp")
 	flags.Float64Var(&setup.LaneMbps, "lane-mbps", config.DefaultLaneMbps, "what one lane carries before a trunk widens; not scaled")
-	flags.BoolVar(&setup.Greedy, "greedy", false, "run the controller that herds, for comparison")
 	flags.Uint64Var(&setup.Network.Seed, "seed", 1, "seed of the data, the late sites and the links' losses")
 	flags.BoolVar(&setup.Network.BlockUDP, "block-udp", false, "drop all UDP between sites")
 	flags.IntVar(&setup.Network.MTU, "mtu", 1500, "the largest IP packet between sites, in `bytes`")

@@ -29,10 +29,9 @@ func newRelayCommand() *cobra.Command {
 }
 
 func newControllerCommand() *cobra.Command {
-	var greedy bool
-	cmd := newNodeCommand("controller", "Plan paths and trees from the relays' measurements",
+	return newNodeCommand("controller", "Plan paths and trees from the relays' measurements",
 		func(cmd *cobra.Command, n *config.Node) error {
-			controller, err := node.NewController(n, slog.Default(), greedy)
+			controller, err := node.NewController(n, slog.Default())
 			if err != nil {
 				return err
 			}
@@ -44,8 +43,6 @@ func newControllerCommand() *cobra.Command {
 			controller.Run(cmd.Context())
 			return nil
 		})
-	cmd.Flags().BoolVar(&greedy, "greedy", false, "send everything over the path with most to spare; this herds, and is only for comparison")
-	return cmd
 }
 
 // newNodeCommand returns a command that runs as the node that --config describes.

@@ -29,13 +29,12 @@ type Controller struct {
 }
 
 // NewController returns a controller. The caller must then call Run.
-// greedy selects the planner that herds, for comparison.
-func NewController(node *config.Node, log *slog.Logger, greedy bool) (*Controller, error) {
+func NewController(node *config.Node, log *slog.Logger) (*Controller, error) {
 	if node.Role != pki.Controller {
 		return nil, fmt.Errorf("%v is not a controller: give the controller's node file", node.Identity)
 	}
 	core := controller.New(controller.Config{Site: node.SiteID(), Hosts: node.Cluster.HostCounts(),
-		Relays: node.Cluster.RelayIDs(node.SiteID()), Greedy: greedy}, time.Now())
+		Relays: node.Cluster.RelayIDs(node.SiteID())}, time.Now())
 	core.Uplink.Revision = node.Cluster.Revision
 	c := &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}
 	return c, nil

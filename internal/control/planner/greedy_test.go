@@ -2,12 +2,28 @@ package planner
 
 import (
 	"math"
+	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// greedyRoutes is the naive controller: each pair, on its own, takes the one
-// path of at most two hops that had the most spare capacity when last heard of.
+// greedy is the naive controller, which shows that the test of herding can fail.
+type greedy struct {
+	estimator *estimator
+	demand    *demandTracker
+}
+
+func newGreedy(sites int) greedy { return greedy{newEstimator(sites), newDemandTracker(sites)} }
+
+func (g greedy) plan(now time.Time, table mesh.Table) *mesh.Plan {
+	rows := freshRows(table, len(table))
+	net := g.estimator.update(now, rows)
+	demands := g.demand.update(now, readWork(net, rows), [][]mesh.Site{nil})
+	return &mesh.Plan{Routes: greedyRoutes(net, rows, demands)}
+}
+
+// greedyRoutes gives each pair, on its own, the one path of at most two hops
+// that had the most spare capacity when last heard of.
 func greedyRoutes(net *network, rows mesh.Table, demands []demand) []mesh.Route {
 	spare := make([]float64, len(net.capacity))
 	for l, capacity := range net.capacity {

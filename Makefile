@@ -69,10 +69,12 @@ programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_programs.py \
 		--programs $(PROGRAMS) --first $(FIRST) --at-once 3
 
-lint: ## Run gofmt, vet and staticcheck
+lint: ## Run gofmt, vet, staticcheck, and our own check for plain statements
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet -tags e2e ./...
 	go tool -modfile=tools/go.mod staticcheck -tags e2e ./...
+	go test tools/plain/*.go
+	go run tools/plain/main.go
 
 check: lint test ## Run what CI runs
 	go test -race -short ./...

@@ -88,7 +88,8 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 func (c *Conn) transfer(op string, d *deadline, try func(now time.Time) (done bool, err error)) error {
 	var failure error
 	err := c.endpoint.await(context.Background(), &c.changed, func(now time.Time) (done bool) {
-		if failure = os.ErrDeadlineExceeded; !d.passed(now) {
+		failure = os.ErrDeadlineExceeded
+		if !d.passed(now) {
 			done, failure = try(now)
 		}
 		return done || failure != nil
@@ -181,7 +182,8 @@ func (c *Conn) setLocked(d *deadline, t time.Time) {
 	if d.timer != nil {
 		d.timer.Stop()
 	}
-	if *d = (deadline{}); !t.IsZero() {
+	*d = (deadline{})
+	if !t.IsZero() {
 		wait := time.Until(t)
 		d.at = time.Now().Add(wait) // on the monotonic clock, as the timer is
 		d.timer = time.AfterFunc(wait, func() { c.endpoint.driver.Do(func(time.Time) { c.changed.send() }) })

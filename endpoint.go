@@ -182,7 +182,8 @@ func (e *Endpoint) Ready(ctx context.Context) error {
 func (e *Endpoint) poll(ctx context.Context, done func() bool) error {
 	for tick := time.Tick(10 * time.Millisecond); ; {
 		var ok bool
-		if e.driver.Do(func(time.Time) { ok = done() }); ok {
+		e.driver.Do(func(time.Time) { ok = done() })
+		if ok {
 			return nil
 		}
 		select {

@@ -318,7 +318,8 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	if fetch != nil {
 		j.endpoint.driver.Do(func(time.Time) { fetch.Cancel() })
 	}
-	if err = errors.Join(err, failure); err != nil {
+	err = errors.Join(err, failure)
+	if err != nil {
 		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, err)
 	}
 	return nil

@@ -59,7 +59,8 @@ func TestClosingAJobAbortsItsStepEverywhere(t *testing.T) {
 	t.Parallel()
 	members := joinAll(t, shared.endpoints, jobConfig(t, 3, 0))
 	errs := step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
-		if s.Barrier(t.Context(), g); rank == 2 {
+		s.Barrier(t.Context(), g)
+		if rank == 2 {
 			members[rank].Close()
 		}
 	})

@@ -283,7 +283,8 @@ func (o *Op) Wait(ctx context.Context) error {
 		return o.err
 	}
 	var complete bool
-	if o.step.job.endpoint.driver.Do(func(time.Time) { complete = o.core.Complete() }); complete {
+	o.step.job.endpoint.driver.Do(func(time.Time) { complete = o.core.Complete() })
+	if complete {
 		return nil
 	}
 	return o.step.conclude(ctx)

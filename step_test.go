@@ -189,7 +189,7 @@ func TestNaNAndInfinitiesGiveTheSameBitsEverywhere(t *testing.T) {
 		for i, c := range cases {
 			var element [4]byte
 			copy(element[:dtype.Size()], results[0][i*dtype.Size():])
-			if got := binary.LittleEndian.Uint32(element[:]); c.want != nan && got != c.want || c.want == nan && got&^v.sign <= v.inf {
+			if got := binary.LittleEndian.Uint32(element[:]); (c.want != nan && got != c.want) || (c.want == nan && got&^v.sign <= v.inf) {
 				t.Errorf("%v: %x sum to %x", dtype, c.inputs, got)
 			}
 		}
@@ -320,7 +320,8 @@ func TestAnAbortLeavesInputsIntactAndTheRetryCommits(t *testing.T) {
 	var inputs [3][]byte
 	wantAborted(t, step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
 		inputs[rank] = gradient(braid.F32, rank, count)
-		if s.AllReduce(t.Context(), g, garbage(4*count), inputs[rank], braid.F32, braid.Sum); rank == 2 {
+		s.AllReduce(t.Context(), g, garbage(4*count), inputs[rank], braid.F32, braid.Sum)
+		if rank == 2 {
 			s.Abort("the loss diverged")
 		}
 	}), "because of north", "the loss diverged")

@@ -111,7 +111,8 @@ func TestAStalledReaderStallsOnlyItsOwnStream(t *testing.T) {
 	for n := 1; n > 0; written += n {
 		var err error
 		near.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
-		if n, err = near.Write(sent[written:]); !errors.Is(err, os.ErrDeadlineExceeded) {
+		n, err = near.Write(sent[written:])
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("with nobody reading, %d bytes were taken: %v", written+n, err)
 		}
 	}

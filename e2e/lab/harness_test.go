@@ -131,7 +131,8 @@ func start(t *testing.T, words string, args ...string) running {
 		if url, ok := strings.CutPrefix(lines.Text(), "watch it at "); ok {
 			page = strings.TrimSuffix(url, "/")
 		}
-		if t.Log(lines.Text()); strings.Contains(lines.Text(), words) {
+		t.Log(lines.Text())
+		if strings.Contains(lines.Text(), words) {
 			go io.Copy(io.Discard, output) // or a long run would fill the pipe
 			return running{cmd, name, page}
 		}

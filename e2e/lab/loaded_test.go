@@ -42,7 +42,8 @@ func startLoadedOn(t *testing.T, sc *scenario.Scenario, flags ...string) *loaded
 	l := &loaded{t: t, report: filepath.Join(t.TempDir(), "report.json")}
 	l.running = start(t, "ready in", slices.Concat(flagsFor(t, sc),
 		[]string{"--steps", "100000", "--values", "mixed", "--page", "127.0.0.1:0", "--report", l.report}, flags)...)
-	if l.first = l.describe(t); l.first.Unshaped != "" {
+	l.first = l.describe(t)
+	if l.first.Unshaped != "" {
 		t.Skip("nodes have no machines of their own: ", l.first.Unshaped)
 	}
 	l.awaitSteps(1)

@@ -64,7 +64,8 @@ func TestCommandsLookWithoutDisturbing(t *testing.T) {
 	}
 	mustContain(t, succeeds("ping", "b", "--json"), `["a","c","b"]`, "rtt_ms")
 	mustContain(t, succeeds("paths", "a", "b"), "a > c > b")
-	if output, err = l.braidOn("relay/a/0", "doctor"); err == nil {
+	output, err = l.braidOn("relay/a/0", "doctor")
+	if err == nil {
 		t.Error("doctor passed a relay that cannot reach a site")
 	}
 	mustContain(t, output, "0 of 2 relays answer", "firewall")

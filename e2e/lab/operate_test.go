@@ -96,7 +96,8 @@ func TestCapLimitsALink(t *testing.T) {
 			l.awaitSteps(2)
 			most := max(sent("b")-toB, sent("c")-toC)
 			rate := most / time.Since(began).Seconds() / config.BytesPerSecond(1)
-			if t.Logf("%.2f Mbit/s", rate); rate > 1.1*mbps || most < 1e6 {
+			t.Logf("%.2f Mbit/s", rate)
+			if rate > 1.1*mbps || most < 1e6 {
 				t.Errorf("%.0f bytes went at %.2f Mbit/s under a cap of %d", most, rate, mbps)
 			}
 			l.editCluster(func(c *config.Cluster) { c.Caps = nil })

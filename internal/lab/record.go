@@ -46,7 +46,7 @@ func (r *record) outcome(site scenario.Site) workload.Outcome {
 		switch f := r.finished[host]; {
 		case f == nil || f.Outcome == workload.InDoubt || f.Outcome == workload.Excluded:
 			outcome = workload.InDoubt
-		case f.Outcome == workload.Aborted || !r.hasJob() && f.Unread > 0:
+		case f.Outcome == workload.Aborted || (!r.hasJob() && f.Unread > 0):
 			return workload.Aborted
 		}
 	}

@@ -81,7 +81,8 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 	r := &runner{options: &options, whole: whole, scenario: sc, random: rand.New(rand.NewPCG(options.Network.Seed, 0))}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
-	if r.tracer, err = newTracer(options.TraceFile); err != nil {
+	r.tracer, err = newTracer(options.TraceFile)
+	if err != nil {
 		return nil, err
 	}
 	if err := r.start(ctx); err != nil {
@@ -135,7 +136,8 @@ func (r *runner) start(ctx context.Context) error {
 		return []string{c.Binary(), "lab", "worker", host.File, filepath.Join(c.Dir(), workerSocket)}
 	}
 	var err error
-	if r.cluster, err = cluster.Start(options); err != nil {
+	r.cluster, err = cluster.Start(options)
+	if err != nil {
 		if listener != nil {
 			listener.Close()
 		}

@@ -136,7 +136,7 @@ func (r *Relay) permits(c *Client, f *wire.Frame) bool {
 		return c.role == Host || c.role == Sibling
 	}
 	if f.Sites() == 0 {
-		return f.Kind() == wire.KindWork && c.role != Sibling || f.Kind() == wire.KindReport && c.role == Sibling
+		return (f.Kind() == wire.KindWork && c.role != Sibling) || (f.Kind() == wire.KindReport && c.role == Sibling)
 	}
 	if f.Site(f.Hop()) != r.cfg.Site {
 		return false

@@ -203,7 +203,8 @@ func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Li
 	// widens at once, and narrows only when it has long had too many.
 	need := func(rate float64) int { return int(math.Ceil(rate / r.cfg.LaneRate)) }
 	width := max(need(trunk.Capacity), min(int(last.Width), need(1.5*max(r.lead.peak[to], trunk.Capacity))), 1)
-	if trunk.Width = uint8(min(width, len(lanes), math.MaxUint8)); trunk.Width != max(last.Width, 1) {
+	trunk.Width = uint8(min(width, len(lanes), math.MaxUint8))
+	if trunk.Width != max(last.Width, 1) {
 		r.lead.resized[to] = now
 	}
 	return trunk

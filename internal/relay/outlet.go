@@ -182,7 +182,7 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	switch {
 	case o.queues[wire.Control].Len() > 0:
 		f = o.pop(now, wire.Control)
-	case controlOnly || !collective && !bulk:
+	case controlOnly || (!collective && !bulk):
 		return nil
 	case collective && (o.favour > 0 || !bulk):
 		f = o.pop(now, wire.Collective)
@@ -263,9 +263,9 @@ func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
 	measured.Width = uint8(o.width)
 	o.trunk.Observe(now, measured)
 	o.width, o.active = width, false
-	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || s.Alive() && s.Lane(o.to).Up }
+	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || (s.Alive() && s.Lane(o.to).Up) }
 	for n, s := range r.siblings.Trunk(o.to, carries) {
-		o.active = o.active || n < width && s.ID == r.cfg.ID
+		o.active = o.active || (n < width && s.ID == r.cfg.ID)
 	}
 	// A lane that stands by knows nothing of the link, and must be ready to take over.
 	if trunk.Capacity >= leastCredible && (!wasActive || resized || o.state.Capacity == 0) {

@@ -60,7 +60,7 @@ func (p *prober) run(now time.Time, table mesh.Table, site mesh.Site, peak []flo
 			p.settled[to] = now
 		}
 		untested := now.Sub(p.settled[to]) > probeEvery
-		if since := now.Sub(p.probed[to]); all || since >= probeEvery && (p.owed[to] > 0 || untested) || since >= probeEvery/2 && slumped {
+		if since := now.Sub(p.probed[to]); all || (since >= probeEvery && (p.owed[to] > 0 || untested)) || (since >= probeEvery/2 && slumped) {
 			p.owed[to], p.probed[to] = max(p.owed[to]-1, 0), now
 			counters[to]++
 		}
@@ -77,7 +77,8 @@ func (p *prober) due(now time.Time, busy bool) bool {
 	p.last = now
 	if busy {
 		if gap := now.Sub(p.busyUntil); gap >= minGap {
-			if p.busySince = now; !p.busyUntil.IsZero() {
+			p.busySince = now
+			if !p.busyUntil.IsZero() {
 				p.gap = gap
 			}
 		} else {

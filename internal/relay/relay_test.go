@@ -96,7 +96,8 @@ func TestAClientIsKeptToItsRole(t *testing.T) {
 		"a watcher with a plan":         {Watcher, routed(wire.KindPlan)},
 	} {
 		r := newRig(t)
-		if r.FromClient(r.now, r.clients[c.role], c.frame); r.Stats().Dropped[Forbidden] != 1 || r.drain(2) != [256]int{} {
+		r.FromClient(r.now, r.clients[c.role], c.frame)
+		if r.Stats().Dropped[Forbidden] != 1 || r.drain(2) != [256]int{} {
 			t.Errorf("%s was not refused", name)
 		}
 	}
@@ -118,7 +119,8 @@ func TestAChunkThatGoesNoFurtherIsBounced(t *testing.T) {
 		NoLane:   func(r *rig) *wire.Frame { r.setLane(2, false); return chunk(wire.Bulk, 0, 0, here, 2) },
 	} {
 		r := newRig(t)
-		if r.FromLane(r.now, 0, block(r)); r.Stats().Dropped[why] != 1 || r.drain(0)[wire.KindBounce] != 1 {
+		r.FromLane(r.now, 0, block(r))
+		if r.Stats().Dropped[why] != 1 || r.drain(0)[wire.KindBounce] != 1 {
 			t.Errorf("%v: dropped %v", why, r.Stats().Dropped)
 		}
 	}
@@ -208,10 +210,12 @@ func FuzzFrames(f *testing.F) {
 		}
 		r.setLane(2, false)
 		r.now = r.now.Add(time.Minute)
-		if r.Tick(r.now); r.Deadline().Before(r.now) {
+		r.Tick(r.now)
+		if r.Deadline().Before(r.now) {
 			t.Error("the relay would spin")
 		}
-		if r.drain(0); r.Stats().Queued != 0 {
+		r.drain(0)
+		if r.Stats().Queued != 0 {
 			t.Errorf("%d bytes are counted as queued", r.Stats().Queued)
 		}
 	})

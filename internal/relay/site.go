@@ -193,7 +193,8 @@ func (r *Relay) publishView(now time.Time, view []byte, to audience) {
 		o.checkAiling(now)
 		o.follow(now, own.Links[far], r.lead.probes[far])
 	}
-	if r.site.busy = r.Table(now).Busy(); r.site.busy {
+	r.site.busy = r.Table(now).Busy()
+	if r.site.busy {
 		r.tickBy(now.Add(busyTick))
 	}
 	held := r.site.planHeld

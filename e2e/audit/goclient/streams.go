@@ -45,8 +45,10 @@ func dial(endpoint *braid.Endpoint, to braid.Addr, record recorder) {
 		s := stream{id: rand.Uint64() >> 16, way: out, record: record}
 		record("dial", fields{"stream": s.id, "to": to.Site})
 		var err error
-		if s.conn, err = endpoint.Dial(context.Background(), to.String()); err == nil {
-			if _, err = s.conn.Write(s.head()); err == nil {
+		s.conn, err = endpoint.Dial(context.Background(), to.String())
+		if err == nil {
+			_, err = s.conn.Write(s.head())
+			if err == nil {
 				err = s.converse()
 			}
 		}

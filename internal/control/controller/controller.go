@@ -86,7 +86,8 @@ func (c *Controller) Tick(now time.Time) {
 	up := c.Uplink
 	up.Tick(now)
 	up.Report(now, false, func() mesh.Work { return mesh.NewWork(len(c.cfg.Hosts)) })
-	if c.deadline = now.Add(Period); up.Table.Busy() {
+	c.deadline = now.Add(Period)
+	if up.Table.Busy() {
 		c.deadline = now.Add(busyPeriod)
 	}
 	if now.Sub(up.TableAt) > mesh.PlanLife {

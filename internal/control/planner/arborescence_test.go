@@ -11,7 +11,8 @@ func edgeSum(c *treeCosts, root int, parent *parents) (sum float64) {
 	for v := range c.nodes {
 		at := v
 		for steps := 0; at != root; steps++ {
-			if at = int(parent[at]); steps == c.nodes {
+			at = int(parent[at])
+			if steps == c.nodes {
 				return math.Inf(1)
 			}
 		}

@@ -66,7 +66,7 @@ func needsRoute(direct mesh.Link, backlog float64) bool {
 		return backlog > defaultCapacity*trivialWork.Seconds()
 	}
 	busy := direct.Full || direct.Rate > direct.Capacity/2
-	return backlog > direct.Capacity*trivialWork.Seconds() || busy && backlog > 0
+	return backlog > direct.Capacity*trivialWork.Seconds() || (busy && backlog > 0)
 }
 
 // demand is one pair's work. Only the ratios between demands matter.

@@ -183,7 +183,7 @@ func spans(parent []mesh.Site, root mesh.Site, set mesh.SiteSet, sites int) bool
 		for range sites {
 			at = parent[at]
 		}
-		if set.Has(s) && (at != root || !set.Has(parent[s])) || !set.Has(s) && parent[s] != s {
+		if (set.Has(s) && (at != root || !set.Has(parent[s]))) || (!set.Has(s) && parent[s] != s) {
 			return false
 		}
 	}

@@ -40,7 +40,8 @@ func pairUp(g *jobGraph, mix []weighted) []pairing {
 			weight := min(up.weight, down.weight)
 			pairs = append(pairs, pairing{[phases]half{up.half, down.half}, weight})
 			for ph := range side {
-				if side[ph][0].weight -= weight; side[ph][0].weight <= 0 {
+				side[ph][0].weight -= weight
+				if side[ph][0].weight <= 0 {
 					side[ph] = side[ph][1:]
 				}
 			}

@@ -183,7 +183,8 @@ func TestRingIsNearTheBestOfAllOrders(t *testing.T) {
 		order, best := allSites(6).Sites(), 0.0
 		permutations(order, 1, func() { best = max(best, score(order)) })
 		got := score(newHarness(t, 6, allSites(6)).run(table, 2*time.Second).Packings[0].Ring) / best
-		if mean += got / meshes; got < 0.92 {
+		mean += got / meshes
+		if got < 0.92 {
 			t.Errorf("ring scores %.3f of the best", got)
 		}
 	}
@@ -219,7 +220,7 @@ func TestTreesAvoidASwampedLinkAndStayFast(t *testing.T) {
 		t.Errorf("rate %v, was %v", busy.Rate, idle.Rate)
 	}
 	for edge, bytes := range treeLoad(busy.Trees, idle.Rate) {
-		if share := bytes / table[edge[0]].Links[edge[1]].Capacity; share > 1.3 || edge == [2]mesh.Site{0, 1} && share > 0.05 {
+		if share := bytes / table[edge[0]].Links[edge[1]].Capacity; share > 1.3 || (edge == [2]mesh.Site{0, 1} && share > 0.05) {
 			t.Errorf("edge %v is loaded to %.2f", edge, share)
 		}
 	}

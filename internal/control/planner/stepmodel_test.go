@@ -190,7 +190,8 @@ func (m *stepModel) assign() {
 	for ; m.assigned < min(modelSlices, m.returned+window); m.assigned++ {
 		next := 0
 		for i, tree := range m.packing.Trees {
-			if m.deficit[i] += tree.Weight; m.deficit[i] > m.deficit[next] {
+			m.deficit[i] += tree.Weight
+			if m.deficit[i] > m.deficit[next] {
 				next = i
 			}
 		}
@@ -220,7 +221,8 @@ func (m *stepModel) learn(s *slice, site int) {
 }
 
 func (m *stepModel) gather(s *slice, site int) {
-	if s.waiting[site]--; s.waiting[site] > 0 {
+	s.waiting[site]--
+	if s.waiting[site] > 0 {
 		return
 	}
 	if site == int(s.tree.Root) {

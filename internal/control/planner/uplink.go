@@ -145,7 +145,8 @@ func (u *uplink) at(total float64) bool {
 }
 
 func (u *uplink) doubt() {
-	if u.trades--; u.trades == 0 {
+	u.trades--
+	if u.trades == 0 {
 		u.forget()
 	}
 }

@@ -36,7 +36,8 @@ func (h *hub) load(links int, uplinkGbps float64, span time.Duration) (uplink, f
 			if h.receiving {
 				link = &h.table[far].Links[0]
 			}
-			if link.Full, link.Rate = far <= links, 0; link.Full {
+			link.Full, link.Rate = far <= links, 0
+			if link.Full {
 				share := min(4, uplinkGbps/float64(links)) * gigabit
 				link.Capacity, link.Rate = noisy(h.rng, share, 0.07), noisy(h.rng, share, 0.05)
 			}
@@ -106,7 +107,8 @@ func countInventedUplinks(seed uint64) (believed, asked int) {
 			if i%ticksPerStep == 0 {
 				start[from][to], stop[from][to] = rng.IntN(4), 20+rng.IntN(8)
 			}
-			if link.Full, link.Rate = i%ticksPerStep >= start[from][to] && i%ticksPerStep < stop[from][to], 0; link.Full {
+			link.Full, link.Rate = i%ticksPerStep >= start[from][to] && i%ticksPerStep < stop[from][to], 0
+			if link.Full {
 				capacity := peak[from].Links[to].Capacity * share[from][to]
 				link.Capacity, link.Rate = noisy(rng, capacity, 0.1), noisy(rng, capacity, 0.1)
 			}
@@ -115,7 +117,8 @@ func countInventedUplinks(seed uint64) (believed, asked int) {
 			continue
 		}
 		for _, limit := range e.update(now, table).uplink {
-			if asked++; limit > 0 {
+			asked++
+			if limit > 0 {
 				believed++
 			}
 		}

@@ -92,7 +92,8 @@ func (s *Step) assign(now time.Time) {
 		onLinks := s.share(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
-			if room = free; room < window/assignBatches {
+			room = free
+			if room < window/assignBatches {
 				return
 			}
 		}
@@ -108,7 +109,8 @@ func (s *Step) assign(now time.Time) {
 			room -= o.slices[upTo].size
 			s.unassigned -= o.slices[upTo].size
 		}
-		if o.assign(now, upTo); upTo == len(o.slices) {
+		o.assign(now, upTo)
+		if upTo == len(o.slices) {
 			s.waiting = s.waiting[1:]
 		}
 	}
@@ -176,7 +178,8 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 	case o.spec.Kind == AllReduce && k != nil && cfg.Schedule != Ring:
 		// A star adds the same terms in the same order wherever its root is.
 		j.chooser.use(j.mix(k), j.sites, cfg.Reproducible)
-		if how.spread = transport.Edge; !cfg.Reproducible {
+		how.spread = transport.Edge
+		if !cfg.Reproducible {
 			how.reduce = transport.Edge
 		}
 		slow := o.slowMember()
@@ -198,7 +201,7 @@ func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
 	}
 	for i := int(m.slice); r.Len() > 0; i++ {
 		t := readTrees(&r, len(j.sites))
-		if t == nil || i >= len(o.slices) || o.slices[i].owner != anyRoot && o.slices[i].owner != t.root {
+		if t == nil || i >= len(o.slices) || (o.slices[i].owner != anyRoot && o.slices[i].owner != t.root) {
 			return transport.Invalid
 		}
 		if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {

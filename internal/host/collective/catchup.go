@@ -55,7 +55,8 @@ func (e *Elastic) TakeState() (states map[uint32][]byte, ok bool) {
 	if c == nil || c.loaded || !c.started {
 		return nil, false
 	}
-	if states, ok = c.take(true, c.commits); ok {
+	states, ok = c.take(true, c.commits)
+	if ok {
 		c.loaded, e.current, e.applied = true, true, c.commits
 	}
 	return states, ok

@@ -122,7 +122,8 @@ func (t *tolls) grow(root mesh.Site, inward bool) (parents []mesh.Site, price fl
 			if inward {
 				edge = t.price(site, newest)
 			}
-			if edge *= 1 + hopToll*depth[newest]; newest == root || edge < offer[site] {
+			edge *= 1 + hopToll*depth[newest]
+			if newest == root || edge < offer[site] {
 				offer[site], parents[site] = edge, newest
 			}
 			if offer[site] < offer[outside[next]] {

@@ -338,7 +338,8 @@ func (j *Job) settle(now time.Time) {
 	if latest == j.seen {
 		return
 	}
-	if j.seen = latest; ok && !j.joined {
+	j.seen = latest
+	if ok && !j.joined {
 		j.joined, j.next = true, latest.next
 	}
 	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })

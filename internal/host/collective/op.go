@@ -101,7 +101,8 @@ func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	if s.job.rank == 0 && o.spec.Kind == AllReduce {
 		s.outstanding -= len(result)
 	}
-	if o.missing--; o.missing > 0 {
+	o.missing--
+	if o.missing > 0 {
 		return
 	}
 	be := binary.BigEndian

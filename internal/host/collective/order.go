@@ -63,7 +63,8 @@ func (j *Job) centre() int {
 	for rank, from := range j.sites {
 		var furthest time.Duration
 		for _, to := range j.sites {
-			if furthest = max(furthest, table[from].Links[to].RTT); to != from && !table.Up(from, to) {
+			furthest = max(furthest, table[from].Links[to].RTT)
+			if to != from && !table.Up(from, to) {
 				furthest += time.Second
 			}
 		}

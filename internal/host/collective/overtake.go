@@ -13,7 +13,8 @@ const overtakeTime = 500 * time.Millisecond
 
 // begunBy records, at a leader, that a member has an operation.
 func (o *Op) begunBy(now time.Time, rank int) {
-	if o.begun = o.begun.With(mesh.Site(rank)); o.ready.IsZero() && o.begun == everyRank(len(o.step.job.sites)) {
+	o.begun = o.begun.With(mesh.Site(rank))
+	if o.ready.IsZero() && o.begun == everyRank(len(o.step.job.sites)) {
 		o.ready = now
 	}
 }
@@ -29,7 +30,8 @@ func (s *Step) overtake(now time.Time) (stuck int) {
 	o := s.waiting[i]
 	copy(s.waiting[1:], s.waiting[:i])
 	s.waiting[0] = o
-	if s.unready = slices.DeleteFunc(s.unready, func(o *Op) bool { return !o.ready.IsZero() }); len(s.unready) == 0 {
+	s.unready = slices.DeleteFunc(s.unready, func(o *Op) bool { return !o.ready.IsZero() })
+	if len(s.unready) == 0 {
 		return 0
 	}
 	for _, o := range s.unready {

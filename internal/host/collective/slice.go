@@ -63,7 +63,7 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 		return transport.Repeated
 	case m.kind == kindResult:
 		sl.result = new(m.arrival())
-	case sl.summed || sl.partials != nil && sl.partials[m.from].frame != nil:
+	case sl.summed || (sl.partials != nil && sl.partials[m.from].frame != nil):
 		return transport.Repeated
 	default:
 		if sl.partials == nil {

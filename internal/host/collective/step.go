@@ -128,7 +128,8 @@ func (s *Step) launch(now time.Time, o *Op) {
 
 // Seal says that this host has no more operations. It votes once it has their results.
 func (s *Step) Seal(now time.Time) {
-	if s.sealed = true; s.detached {
+	s.sealed = true
+	if s.detached {
 		return
 	}
 	if s.replay != nil {

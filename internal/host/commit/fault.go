@@ -81,7 +81,7 @@ func (f Fault) exists() bool { return f.Cause != 0 }
 
 // or returns the fault to report of the two, and f on a tie.
 func (f Fault) or(g Fault) Fault {
-	if !f.exists() || g.exists() && g.Cause < f.Cause {
+	if !f.exists() || (g.exists() && g.Cause < f.Cause) {
 		return g
 	}
 	return f

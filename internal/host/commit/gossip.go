@@ -94,7 +94,7 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 
 // hear takes in a neighbour's message.
 func (m *Member) hear(p *peer, msg *message) {
-	if msg.generation < p.generation || msg.generation == p.generation && msg.sequence <= p.sequence {
+	if msg.generation < p.generation || (msg.generation == p.generation && msg.sequence <= p.sequence) {
 		return
 	}
 	if msg.incarnation != p.incarnation {

@@ -43,7 +43,8 @@ func TestCommitTakesOneRoundTripToAMajority(t *testing.T) {
 	w := joined(t, 2, 2, 2, 2, 2, 2)
 	w.route = worldwide
 	check := func(last any, took time.Duration) {
-		if t.Logf("last to vote: %v, %v", last, took); took > limit {
+		t.Logf("last to vote: %v, %v", last, took)
+		if took > limit {
 			t.Errorf("that is over %v", limit)
 		}
 	}
@@ -84,7 +85,8 @@ func TestMessagesOfTheLargestJob(t *testing.T) {
 	w.each(w.open)
 	w.commitOne()
 	sent := w.sent - before
-	if t.Logf("%d messages, %d of them between sites", sent, wide); sent > 8*len(w.nodes) {
+	t.Logf("%d messages, %d of them between sites", sent, wide)
+	if sent > 8*len(w.nodes) {
 		t.Errorf("too many for %d hosts", len(w.nodes))
 	}
 }

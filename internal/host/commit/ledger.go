@@ -114,7 +114,7 @@ func (l ledger) valid() bool {
 		return l.since == l.next
 	}
 	for i, r := range l.runs {
-		if !r.fault.exists() || r.from >= l.next || i > 0 && r.from <= l.runs[i-1].from {
+		if !r.fault.exists() || r.from >= l.next || (i > 0 && r.from <= l.runs[i-1].from) {
 			return false
 		}
 	}

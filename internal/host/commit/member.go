@@ -160,7 +160,8 @@ func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
 	if step >= m.ledger.next {
 		return Outcome{}, false
 	}
-	if o, decided = m.history.outcome(step); o.Fault.forgotten() {
+	o, decided = m.history.outcome(step)
+	if o.Fault.forgotten() {
 		o.Fault.Site = m.cfg.Self.Site
 	}
 	return o, decided

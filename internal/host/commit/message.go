@@ -165,7 +165,8 @@ func appendLedger(b []byte, l *ledger) []byte {
 }
 
 func appendFault(b []byte, f Fault) []byte {
-	if b = append(b, byte(f.Cause)); !f.exists() {
+	b = append(b, byte(f.Cause))
+	if !f.exists() {
 		return b
 	}
 	return append(wire.AppendNumbers(b, uint64(f.Site), uint64(len(f.Detail))), f.Detail...)

@@ -99,7 +99,8 @@ func FuzzReceive(f *testing.F) {
 			m.Suspect(now)
 			m.Settled()
 			m.Outcome(m.Next() - 1)
-			if m.Tick(now); !m.Deadline().After(now) {
+			m.Tick(now)
+			if !m.Deadline().After(now) {
 				t.Fatal("due again at once")
 			}
 		}

@@ -30,7 +30,7 @@ func TestLaterLeaderKeepsTheChosenValue(t *testing.T) {
 	w := joined(t, 1, 1, 1)
 	a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
 	// Only b learns that a's ballot won, and c starts one of its own.
-	w.route = dropping(func(from, to *node) bool { return from == c || from == a && to == c || from.Next() > 0 })
+	w.route = dropping(func(from, to *node) bool { return from == c || (from == a && to == c) || from.Next() > 0 })
 	w.pass(quietAfter)
 	w.abort(a, Requested)
 	w.abort(c, Mismatch)
@@ -64,7 +64,7 @@ func TestLoneSiteDoesNotAbortInAViewOnlyItKnows(t *testing.T) {
 	w := newWorld(t, 1, 1, 1)
 	a, b := w.nodes[0], w.nodes[1]
 	// b hears a's answer to its greeting, but never its proposal.
-	w.route = dropping(func(from, _ *node) bool { return inView(a) || from == a && a.remotes[1].incarnation == 0 })
+	w.route = dropping(func(from, _ *node) bool { return inView(a) || (from == a && a.remotes[1].incarnation == 0) })
 	w.start(a)
 	w.pass(2 * wan)
 	w.start(b)
@@ -137,7 +137,7 @@ func TestPlantedCommitWithoutQuorumIsCaught(t *testing.T) {
 	cmd := exec.CommandContext(t.Context(), "go", "test", "-tags", "planted", "-count", "1", "-run", "TestPartitionAtEveryMessage", ".")
 	cmd.Env = append(os.Environ(), "BRAID_PLANT=no-quorum")
 	out, err := cmd.CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "is split") && !strings.Contains(string(out), "committed with") {
+	if err == nil || (!strings.Contains(string(out), "is split") && !strings.Contains(string(out), "committed with")) {
 		t.Fatalf("the sweep missed the bug: %v\n%s", err, out)
 	}
 }
@@ -190,7 +190,8 @@ func TestMajorityWithARestartedSiteWaitsOnAVotedStep(t *testing.T) {
 	w.each(w.vote)
 	w.await("a commit", time.Second, func(n *node) bool { return n == c || knows(1)(n) })
 	restartedAndCutOff(w)
-	if w.pass(2 * patience); knows(1)(c) {
+	w.pass(2 * patience)
+	if knows(1)(c) {
 		t.Fatalf("c cannot know the outcome:\n%s", w)
 	}
 	w.route = steady
@@ -205,10 +206,10 @@ func TestMajorityAbortsInAViewThatTheSurvivorNeverEntered(t *testing.T) {
 	// c proposes the next view, but never hears that the others have.
 	old := c.view.id
 	w.route = dropping(func(from, to *node) bool {
-		return to == c && c.proposal().id != 0 || from == c && c.proposal().id == 0
+		return (to == c && c.proposal().id != 0) || (from == c && c.proposal().id == 0)
 	})
 	w.start(w.at(0, 1))
-	w.await("the next view", 2*patience, func(n *node) bool { return n == c || inView(n) && n.view.id != old })
+	w.await("the next view", 2*patience, func(n *node) bool { return n == c || (inView(n) && n.view.id != old) })
 	if c.view.id != old {
 		t.Fatalf("the script went astray:\n%s", w)
 	}

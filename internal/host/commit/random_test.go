@@ -125,7 +125,7 @@ func (s *storm) strike() {
 		s.sever(func(_, _ *node) bool { return s.rand.IntN(3) == 0 })
 	case 2:
 		deaf := s.rand.IntN(2) == 0
-		s.sever(func(from, to *node) bool { return deaf && to == n || !deaf && from == n })
+		s.sever(func(from, to *node) bool { return (deaf && to == n) || (!deaf && from == n) })
 	case 3:
 		n.wakeAt = later(n.wakeAt, s.now.Add(s.span(3*patience)))
 	case 4:

@@ -160,7 +160,7 @@ func (m *Member) complaint() Fault {
 // survives either's restart.
 func (m *Member) quorum(set mesh.SiteSet) bool {
 	n := len(m.remotes)
-	return 2*set.Len() > n || 2*set.Len() == n && (set|m.gone(m.view)).Len() == n
+	return 2*set.Len() > n || (2*set.Len() == n && (set|m.gone(m.view)).Len() == n)
 }
 
 func (r *round) acceptors(match func(acceptor) bool) mesh.SiteSet {
@@ -222,8 +222,8 @@ func (m *Member) prepare() {
 		return
 	}
 	// Once a led ballot has shut the fast one, even a commit needs a leader.
-	needed := m.complaint().exists() || led && (r.unanimous() ||
-		slices.ContainsFunc(r.sites, func(s part) bool { return s.acceptor.accepted != 0 }))
+	needed := m.complaint().exists() || (led && (r.unanimous() ||
+		slices.ContainsFunc(r.sites, func(s part) bool { return s.acceptor.accepted != 0 })))
 	audible := m.audible()
 	if !needed || !m.quorum(audible) {
 		r.stirred = time.Time{}
@@ -259,7 +259,8 @@ func (m *Member) propose() {
 		}
 	}
 	if latest.accepted == 0 && !r.unanimous() {
-		if latest.value = m.verdict(b); !latest.value.exists() {
+		latest.value = m.verdict(b)
+		if !latest.value.exists() {
 			return
 		}
 	}

@@ -315,7 +315,7 @@ func sweep(t *testing.T, shape []int, begin func(*world), strike func(*world), c
 			return w.route(from, to)
 		}
 		begin(w)
-		w.until(time.Second, func(n *node) bool { return struck || knows(0)(n) && n.Settled() })
+		w.until(time.Second, func(n *node) bool { return struck || (knows(0)(n) && n.Settled()) })
 		if !struck {
 			return
 		}

@@ -59,7 +59,7 @@ func TestAbandonedOfferShowsNoAbort(t *testing.T) {
 	w.route = dropping(func(from, to *node) bool { return from == c && to == e })
 	w.start(w.at(0, 1))
 	w.await("the offer", 2*patience, func(n *node) bool { return n != c || n.offered.id != 0 })
-	w.route = dropping(func(from, to *node) bool { return to == e || from == c && to.host.Site == siteAt(0) })
+	w.route = dropping(func(from, to *node) bool { return to == e || (from == c && to.host.Site == siteAt(0)) })
 	for _, n := range []*node{w.at(1, 0), w.at(3, 0), w.at(0, 0)} {
 		w.start(n)
 	}

@@ -29,7 +29,7 @@ func (m *Member) stranded() Fault {
 	if site.voted {
 		return Fault{}
 	}
-	if gone := m.gone(m.view); m.headless(gone) || gone != 0 && m.forgetfulMajority() {
+	if gone := m.gone(m.view); m.headless(gone) || (gone != 0 && m.forgetfulMajority()) {
 		return m.restartOf(gone)
 	}
 	// Two sites have no majority without each other. The last two conditions
@@ -61,7 +61,7 @@ func (m *Member) forgetfulMajority() bool {
 			talking++
 		}
 		if p != nil && !gone.Has(mesh.Site(i)) &&
-			(p.state == nil || p.state.view.id != m.view.id || m.quiet(p) && !m.givenUp(p)) {
+			(p.state == nil || p.state.view.id != m.view.id || (m.quiet(p) && !m.givenUp(p))) {
 			return false
 		}
 	}
@@ -82,19 +82,19 @@ func (m *Member) strand(f Fault) {
 // noticeably while someone here wants the step to end.
 func (m *Member) givenUp(p *peer) bool {
 	r := &m.round
-	wanted := r.own.expired || r.own.complaint.exists() || m.delegate && r.sites[m.site].complaint.exists()
-	return m.silent(p) || wanted && m.quiet(p)
+	wanted := r.own.expired || r.own.complaint.exists() || (m.delegate && r.sites[m.site].complaint.exists())
+	return m.silent(p) || (wanted && m.quiet(p))
 }
 
 // spentAt returns one more than the current step if the view is headless and
 // no host of this site can decide that step, and otherwise zero.
 func (m *Member) spentAt() uint64 {
 	k := m.pooled(m.neighbours)
-	if !k.inView() || !m.headless(m.gone(k.view)) || m.veteran && !m.round.sites[m.site].voted {
+	if !k.inView() || !m.headless(m.gone(k.view)) || (m.veteran && !m.round.sites[m.site].voted) {
 		return 0
 	}
 	for _, p := range m.locals {
-		if s := p.state; s == nil || s.inView() && (s.ledger.next != k.ledger.next || !s.voted) {
+		if s := p.state; s == nil || (s.inView() && (s.ledger.next != k.ledger.next || !s.voted)) {
 			return 0
 		}
 	}

@@ -67,7 +67,7 @@ func (m *Member) siteReady() bool {
 
 func allReady(peers []*peer, next uint64) bool {
 	return !slices.ContainsFunc(peers, func(p *peer) bool {
-		return p.state == nil || !p.state.ready || p.state.veteran && p.state.ledger.next != next
+		return p.state == nil || !p.state.ready || (p.state.veteran && p.state.ledger.next != next)
 	})
 }
 
@@ -125,7 +125,7 @@ func (m *Member) formView() bool {
 // invitedBy reports whether a neighbour speaks of a new view with a place for
 // this member.
 func (m *Member) invitedBy(msg *message) bool {
-	if m.inView() || !msg.inView() || m.veteran && msg.view.first <= m.view.first {
+	if m.inView() || !msg.inView() || (m.veteran && msg.view.first <= m.view.first) {
 		return false
 	}
 	if m.delegate {
@@ -163,8 +163,8 @@ func (m *Member) gone(v view) mesh.SiteSet {
 	for i, p := range m.remotes {
 		// A veteran has heard the seated incarnation, so any other is later. A
 		// newcomer can be sure of that only of one that has heard the newcomer.
-		if p == nil && v.seats[i].delegate != m.cfg.Incarnation ||
-			p != nil && v.seats[i].delegate != p.incarnation && (m.veteran || p.state != nil) {
+		if (p == nil && v.seats[i].delegate != m.cfg.Incarnation) ||
+			(p != nil && v.seats[i].delegate != p.incarnation && (m.veteran || p.state != nil)) {
 			set = set.With(mesh.Site(i))
 		}
 	}

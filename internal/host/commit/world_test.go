@@ -76,7 +76,7 @@ type eventQueue []event
 func (q eventQueue) Len() int      { return len(q) }
 func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
 func (q eventQueue) Less(i, j int) bool {
-	return q[i].at.Before(q[j].at) || q[i].at.Equal(q[j].at) && q[i].serial < q[j].serial
+	return q[i].at.Before(q[j].at) || (q[i].at.Equal(q[j].at) && q[i].serial < q[j].serial)
 }
 func (q *eventQueue) Push(e any) { *q = append(*q, e.(event)) }
 func (q *eventQueue) Pop() any {
@@ -229,7 +229,8 @@ func (w *world) observe(n *node) {
 			if n.Member == m && n.tickAt.Equal(at) {
 				w.run(n, func() {
 					n.tickAt = time.Time{}
-					if m.Tick(w.now); !m.Deadline().After(w.now) {
+					m.Tick(w.now)
+					if !m.Deadline().After(w.now) {
 						w.t.Fatalf("%v is due again at once", n.host)
 					}
 				})
@@ -315,7 +316,7 @@ func (w *world) expect(step uint64, limit time.Duration, cause Cause, position i
 	w.t.Helper()
 	w.await(fmt.Sprint("step ", step), limit, knows(step))
 	for _, v := range w.verdicts[step] {
-		if v.Fault.Cause != cause || cause != 0 && v.Fault.Site != siteAt(position) {
+		if v.Fault.Cause != cause || (cause != 0 && v.Fault.Site != siteAt(position)) {
 			w.t.Fatalf("step %d at %v: committed %v, site %d %v; want site %d %v",
 				step, v.node.host, v.Committed, v.Fault.Site, v.Fault, siteAt(position), cause)
 		}

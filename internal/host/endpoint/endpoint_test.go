@@ -59,7 +59,8 @@ func TestSmallWritesThatAreNotReadCostLittleMemory(t *testing.T) {
 		for i := 0; i < 20000 && len(sent) < 400<<10; i++ {
 			piece := bytes.Repeat([]byte{byte(i)}, size)
 			n, _ := near.Write(o.now, piece)
-			if sent = append(sent, piece[:n]...); i%100 == 0 {
+			sent = append(sent, piece[:n]...)
+			if i%100 == 0 {
 				o.step()
 			}
 			o.sites[0].Flush(o.now)

@@ -114,13 +114,15 @@ func operate(o *overlay, disturb func()) {
 		o.step() // so that some messages come before their operation
 	}
 	for round := range 30 {
-		if o.step(); round == 20 {
+		o.step()
+		if round == 20 {
 			jobs[2].Fetch(o.now, 0, 0, make([]byte, size))
 		}
 	}
 	for i, j := range jobs {
 		j.Leave(o.now)
-		if j.Close(); o.sites[i].Collectives.Held() != 0 {
+		j.Close()
+		if o.sites[i].Collectives.Held() != 0 {
 			o.t.Fatalf("%d bytes are left", o.sites[i].Collectives.Held())
 		}
 	}

@@ -80,7 +80,8 @@ func (o *overlay) step() {
 				o.t.Fatal(err)
 			}
 			from, to := f.Source().Site, f.Dest().Site
-			if o.sites[from].last[to] = (wire.Packet{From: p.From, To: p.To}); o.tamper != nil {
+			o.sites[from].last[to] = (wire.Packet{From: p.From, To: p.To})
+			if o.tamper != nil {
 				o.tamper(&p)
 			}
 			o.deliver(from, to, p)
@@ -88,7 +89,8 @@ func (o *overlay) step() {
 		sent.Release()
 	}
 	for _, s := range o.sites {
-		if s.FromRelay(o.now, 0, s.status.Frame(wire.Newest)); !o.now.Before(s.Deadline()) {
+		s.FromRelay(o.now, 0, s.status.Frame(wire.Newest))
+		if !o.now.Before(s.Deadline()) {
 			s.Tick(o.now)
 		}
 	}

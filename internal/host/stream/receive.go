@@ -57,8 +57,8 @@ func (in *receiver) complete() bool { return in.ended && in.next == in.end }
 func (in *receiver) hasRoom(now time.Time, offset uint64, pool *receivePool) bool {
 	waiting := in.ready.Len() == 0
 	reading := waiting || now.Sub(in.taken.at) < meterTime
-	return pool.memory < pool.limit || waiting && offset == in.next ||
-		reading && offset < in.read+baseWindow && pool.memory < pool.limit+pool.limit/6
+	return pool.memory < pool.limit || (waiting && offset == in.next) ||
+		(reading && offset < in.read+baseWindow && pool.memory < pool.limit+pool.limit/6)
 }
 
 func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
@@ -67,8 +67,8 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 	if s.closed {
 		return transport.Repeated
 	}
-	if offset > in.limit || end > in.limit || in.ended && (end > in.end || last && end != in.end) ||
-		offset < in.next && end > in.next || last && end < in.next {
+	if offset > in.limit || end > in.limit || (in.ended && (end > in.end || (last && end != in.end))) ||
+		(offset < in.next && end > in.next) || (last && end < in.next) {
 		s.control(now, kindReset, 0)
 		s.fail(ErrReset)
 		return transport.Invalid
@@ -105,7 +105,8 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 			p.data = nil
 		}
 		s.makeReady(p)
-		if p, ok = in.early[in.next]; ok {
+		p, ok = in.early[in.next]
+		if ok {
 			delete(in.early, in.next)
 			pool.disordered -= len(p.data)
 		}
@@ -142,7 +143,8 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 	for n < len(p) && in.ready.Len() > 0 {
 		first := in.ready.At(0)
 		copied := copy(p[n:], first.data)
-		if n, first.data = n+copied, first.data[copied:]; len(first.data) == 0 {
+		n, first.data = n+copied, first.data[copied:]
+		if len(first.data) == 0 {
 			s.release(in.ready.Pop())
 		}
 	}

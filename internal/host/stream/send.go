@@ -97,7 +97,7 @@ func (c *chunk) room() []byte { return c.buffer.B[c.size:min(cap(c.buffer.B), wi
 func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 	o, pool := &s.out, &s.mux.send
 	switch {
-	case s.closed || o.ended && o.err == nil:
+	case s.closed || (o.ended && o.err == nil):
 		return 0, net.ErrClosed
 	case o.err != nil:
 		return 0, o.err
@@ -110,8 +110,8 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 	for taken < len(p) {
 		c := o.tail()
 		if c == nil || len(c.room()) == 0 {
-			if c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent) ||
-				pool.memory >= pool.limit && o.chunks.Len() >= maxQueued {
+			if (c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent)) ||
+				(pool.memory >= pool.limit && o.chunks.Len() >= maxQueued) {
 				break
 			}
 			size := wire.ChunkSize
@@ -207,7 +207,8 @@ func (s *Stream) issue(now time.Time) {
 		if c.last {
 			kind = kindLast
 		}
-		if s.planned = s.planned || t.Uplink.Plan.Live(now); s.planned {
+		s.planned = s.planned || t.Uplink.Plan.Live(now)
+		if s.planned {
 			mode = transport.Planned
 		}
 		c.start = max(o.tag, pool.clock)

@@ -74,14 +74,14 @@ func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path
 	m := q.messages[0]
 	quickest, rate := r.planned[0], 0.0
 	for _, p := range r.planned {
-		if quickest == m.avoidPath || p != m.avoidPath && p.delay < quickest.delay {
+		if quickest == m.avoidPath || (p != m.avoidPath && p.delay < quickest.delay) {
 			quickest = p
 		}
 		rate += p.rate
 	}
 	latest := quickest.delay + seconds(t.waiting(r.to, q)/rate)
 	for _, p := range r.planned {
-		if p != quickest && (p.delay > latest || p.jammed() || p == m.avoidPath) || best != nil && p.pass >= best.pass {
+		if (p != quickest && (p.delay > latest || p.jammed() || p == m.avoidPath)) || (best != nil && p.pass >= best.pass) {
 			continue
 		}
 		if relay := t.room(now, p, m); relay != nil {

@@ -40,11 +40,14 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.R
 	if m.Twice && !m.sent && t.cfg.Multipath {
 		t.postCopy(now, m, p)
 	}
-	if m.sent {
+	again := m.sent
+	m.sent = true
+	if again {
 		m.Urgent = true
 		t.stats.Resent++
-	} else if m.sent = true; m.Owner != nil {
-		if m.Owner.Sending(now); m.done {
+	} else if m.Owner != nil {
+		m.Owner.Sending(now)
+		if m.done {
 			return
 		}
 	}
@@ -99,7 +102,8 @@ func (t *Transport) land(f *flight) bool {
 	if f.landed {
 		return false
 	}
-	if f.landed, t.dirty = true, true; f.message.Class != wire.Control {
+	f.landed, t.dirty = true, true
+	if f.message.Class != wire.Control {
 		f.path.inFlight -= f.message.size
 	}
 	return true
@@ -133,7 +137,8 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		if m.Class != wire.Control && !(f.landed && (f.path.jammed() || f.path.shuns(f.relay))) { // trouble that has been left behind should not lengthen timeouts
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
-		if t.Cancel(m); owner != nil {
+		t.Cancel(m)
+		if owner != nil {
 			owner.Acked(now)
 		}
 	}
@@ -231,7 +236,8 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
-	if m.failures++; m.failures >= distrustAfter {
+	m.failures++
+	if m.failures >= distrustAfter {
 		m.avoidRelay = f.relay
 		m.peer.stalled = m.peer.heard.Before(f.sent) && now.Sub(m.peer.heard) > stallTime
 	}

@@ -74,7 +74,8 @@ func (p *path) survey(table mesh.Table, hosts int) {
 }
 
 func (p *path) setRate(rate float64) {
-	if p.rate = rate; rate > 1.5*p.planned {
+	p.rate = rate
+	if rate > 1.5*p.planned {
 		p.window = max(p.window, p.firstWindow())
 	}
 	p.planned = rate
@@ -121,7 +122,7 @@ func (p *path) delivered(now time.Time, size int, rtt, wait time.Duration) {
 	if wait < calmWait {
 		perRoundTrip = max(perRoundTrip, p.window/2)
 	}
-	if perRoundTrip < 0 || now.Sub(p.limited) < p.smooth && now.Sub(p.cut) > p.smooth {
+	if perRoundTrip < 0 || (now.Sub(p.limited) < p.smooth && now.Sub(p.cut) > p.smooth) {
 		p.window = min(max(p.window+perRoundTrip*float64(size)/max(p.window, minWindow), minWindow), maxWindow)
 	}
 }

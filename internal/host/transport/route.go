@@ -32,7 +32,7 @@ type route struct {
 	detours  []*path // working paths through one other site
 }
 
-func (m *Message) dead() bool { return m.done || !m.Lasting && m.epoch != m.peer.epoch }
+func (m *Message) dead() bool { return m.done || (!m.Lasting && m.epoch != m.peer.epoch) }
 
 func (t *Transport) enqueue(now time.Time, m *Message) {
 	switch {
@@ -154,7 +154,8 @@ func (t *Transport) path(r *route, sites []mesh.Site) *path {
 
 // other returns the n'th of all the working paths, counting round.
 func (r *route) other(n int) *path {
-	if n %= len(r.detours) + 1; n < len(r.detours) {
+	n %= len(r.detours) + 1
+	if n < len(r.detours) {
 		return r.detours[n]
 	}
 	return r.shortest

@@ -68,7 +68,8 @@ type run struct {
 // Run makes one run and judges it. The program must be braid, and must have called wan.Enter.
 func Run(ctx context.Context, o Options) (*check.Verdict, error) {
 	if o.Lanes == "" {
-		if o.Lanes = config.LanesUDP; o.Seed%4 == 0 {
+		o.Lanes = config.LanesUDP
+		if o.Seed%4 == 0 {
 			o.Lanes = config.LanesTCP
 		}
 	}
@@ -89,14 +90,16 @@ func Run(ctx context.Context, o Options) (*check.Verdict, error) {
 func perform(ctx context.Context, o Options) (err error) {
 	setup, network := drawCluster(o.Seed, o.Lanes)
 	r := &run{ctx: ctx, hang: o.Hang, watch: check.NewWatch(setup)}
-	if r.out, err = record.Append(o.Dir); err != nil {
+	r.out, err = record.Append(o.Dir)
+	if err != nil {
 		return err
 	}
 	defer r.out.Close()
 	if err := r.out.Add(record.Event{Kind: record.Began, Setup: setup}); err != nil {
 		return err
 	}
-	if r.in, err = record.Open(o.Dir); err != nil {
+	r.in, err = record.Open(o.Dir)
+	if err != nil {
 		return err
 	}
 	defer r.in.Close()
@@ -205,7 +208,8 @@ func (r *run) follow(limit time.Duration, done func(record.Event) bool) error {
 	for end := time.Now().Add(limit); ; {
 		e, err := r.in.Next()
 		if err == nil {
-			if r.watch.Observe(e); e.Kind == record.Failed {
+			r.watch.Observe(e)
+			if e.Kind == record.Failed {
 				return errStop
 			} else if done != nil && done(e) {
 				return nil

@@ -81,16 +81,19 @@ func Start(options Options) (_ *Cluster, err error) {
 		}
 	}()
 	if options.Binary == "" {
-		if c.options.Binary, err = os.Executable(); err != nil {
-			return nil, fmt.Errorf("find the braid binary: %w", err)
-		}
-	} else if c.options.Binary, err = filepath.Abs(options.Binary); err != nil {
+		c.options.Binary, err = os.Executable()
+	} else {
+		c.options.Binary, err = filepath.Abs(options.Binary)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find the braid binary: %w", err)
+	}
+	c.home, err = claimHome(options.Name)
+	if err != nil {
 		return nil, err
 	}
-	if c.home, err = claimHome(options.Name); err != nil {
-		return nil, err
-	}
-	if c.options.LogDir, err = filepath.Abs(cmp.Or(options.LogDir, filepath.Join(c.Dir(), "logs"))); err != nil {
+	c.options.LogDir, err = filepath.Abs(cmp.Or(options.LogDir, filepath.Join(c.Dir(), "logs")))
+	if err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(c.options.LogDir, 0o755); err != nil {

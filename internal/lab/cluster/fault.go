@@ -46,7 +46,8 @@ func (c *Cluster) applyAt(fault scenario.Fault, name string) (undos []Undo, err 
 		return nil, err
 	}
 	onNetwork := func(undo func(), failed error) {
-		if err = errors.Join(err, failed); failed == nil {
+		err = errors.Join(err, failed)
+		if failed == nil {
 			undos = append(undos, func() error { undo(); return nil })
 		}
 	}

@@ -32,7 +32,8 @@ func claimHome(name string) (*home, error) {
 	h := new(home)
 	err := withLabs(func(root string, _ []string) (err error) {
 		h.dir = filepath.Join(root, name)
-		if err = os.Mkdir(h.dir, 0o700); errors.Is(err, os.ErrExist) {
+		err = os.Mkdir(h.dir, 0o700)
+		if errors.Is(err, os.ErrExist) {
 			return fmt.Errorf("a lab called %s is already running; choose another name", name)
 		} else if err != nil {
 			return err

@@ -214,7 +214,8 @@ func (n *Node) Pause() Undo {
 	return sync.OnceValue(func() error {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if n.paused--; n.paused == 0 {
+		n.paused--
+		if n.paused == 0 {
 			n.signalLocked(syscall.SIGCONT)
 		}
 		return nil

@@ -64,7 +64,8 @@ func (c *Cluster) provision() error {
 				return err
 			}
 		}
-		if node.issued, err = os.ReadDir(filepath.Dir(node.File)); err != nil {
+		node.issued, err = os.ReadDir(filepath.Dir(node.File))
+		if err != nil {
 			return err
 		}
 	}

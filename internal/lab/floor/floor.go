@@ -54,10 +54,14 @@ func Seconds(sc *scenario.Scenario, family Family, startS float64) float64 {
 		}
 		if need < span {
 			high = span
-		} else if low = span; low == longestS {
+		} else {
+			low = span
+		}
+		if low == longestS {
 			return math.Inf(1)
 		}
-		if span = min(need, longestS); span <= low || span >= high || guess%3 == 0 && high <= longestS {
+		span = min(need, longestS)
+		if span <= low || span >= high || (guess%3 == 0 && high <= longestS) {
 			span = (low + high) / 2
 		}
 	}

@@ -211,7 +211,7 @@ func (s *Scenario) Format() ([]byte, error) {
 		// Only the top two levels get lines of their own.
 		text := bytes.TrimSpace(line)
 		depth := bytes.Index(line, text)
-		if len(file) > 0 && (depth < 2 || depth == 2 && text[0] != '}') {
+		if len(file) > 0 && (depth < 2 || (depth == 2 && text[0] != '}')) {
 			file = append(append(file, '\n'), line[:depth]...)
 		} else if bytes.HasSuffix(file, []byte(",")) {
 			file = append(file, ' ')

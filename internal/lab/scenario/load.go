@@ -32,7 +32,8 @@ func Names() []string {
 func Load(path string) (*Scenario, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if data, err = scenarios.Files.ReadFile(strings.TrimSuffix(path, ".json") + ".json"); err != nil {
+		data, err = scenarios.Files.ReadFile(strings.TrimSuffix(path, ".json") + ".json")
+		if err != nil {
 			return nil, fmt.Errorf("%s: no such scenario; give a file's path or one of: %s", path, strings.Join(Names(), ", "))
 		}
 	}

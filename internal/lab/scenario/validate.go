@@ -131,7 +131,7 @@ func (c *checker) checkTenant(at string, tenant Tenant) {
 
 func (c *checker) checkJob(job Job) {
 	c.between("job.bytes", float64(job.Bytes), 0, maxBytes)
-	c.require(slices.Contains([]string{"f32", "bf16", "f16"}, job.DType) || job.DType == "" && job.Bytes == 0,
+	c.require(slices.Contains([]string{"f32", "bf16", "f16"}, job.DType) || (job.DType == "" && job.Bytes == 0),
 		"job.dtype", "%q is not a type; use f32, bf16 or f16", job.DType)
 	c.between("job.rings", float64(job.Rings), float64(min(job.Bytes, 1)), maxCount)
 	c.between("job.skew", job.Skew, 0, maxSkew)

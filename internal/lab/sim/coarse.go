@@ -75,7 +75,8 @@ func (l *coarseLane) report() {
 	s.Full, s.Queue = l.pulling, l.link.backlog(w.now)
 	s.Capacity = l.link.capacity * goodput * (1 - l.link.loss) / float64(max(l.relay.core.Table(l.now())[l.site].Links[l.to].Width, 1))
 	l.reported, l.delivered = w.now, 0
-	if l.Report(l.now(), *s); !s.Up {
+	l.Report(l.now(), *s)
+	if !s.Up {
 		l.giveBack()
 	}
 }
@@ -120,7 +121,8 @@ func (l *coarseLane) pull() {
 			l.held = l.held[1:]
 		}
 		l.held = append(l.held, h)
-		if l.send(h); chunk {
+		l.send(h)
+		if chunk {
 			l.pulled = w.now
 		}
 		if wait := l.link.backlog(w.now) - coarseQueue; chunk && wait > 0 {
@@ -173,12 +175,14 @@ func (l *coarseLane) cross(transit time.Duration, arrived, answered func()) {
 		return
 	}
 	l.far.after(transit+l.ill.delay, func() {
-		if arrived(); !w.passes(l.far.machine, l.machine) {
+		arrived()
+		if !w.passes(l.far.machine, l.machine) {
 			return
 		}
 		l.after(w.links[l.to][l.site].delay+l.far.ill.delay, func() {
 			l.heard = w.now
-			if answered(); !l.state.Up && !l.stopped {
+			answered()
+			if !l.state.Up && !l.stopped {
 				l.report()
 			}
 		})

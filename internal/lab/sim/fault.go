@@ -152,7 +152,8 @@ func (w *world) narrow(a, b *machine) {
 func (w *world) restore(m *machine) {
 	m.lanCut, m.wanCut, m.estranged, m.tamper = false, false, nil, 0
 	w.cure(m)
-	if w.resume(m); m.role == relayRole && m.running() && m.process.relay.draining {
+	w.resume(m)
+	if m.role == relayRole && m.running() && m.process.relay.draining {
 		w.kill(m)
 	}
 	w.start(m)

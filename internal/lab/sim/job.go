@@ -141,7 +141,7 @@ func (j *job) forgotten(r *record) bool {
 func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64) {
 	w, r := j.world, j.record(step)
 	w.logf("%v: %v: step %d: committed %v %d %v", j, p, step, o.Committed, o.Fault.Site, o.Fault)
-	if len(r.witnesses) > 0 && (o.Committed != r.outcome.Committed || o.Committed && commits != r.commits) {
+	if len(r.witnesses) > 0 && (o.Committed != r.outcome.Committed || (o.Committed && commits != r.commits)) {
 		if !j.forgotten(r) {
 			w.violate("%v: step %d is %+v (commit %d) at %v, but %+v (commit %d) at %v", j, step, o, commits, p, r.outcome, r.commits, r.witnesses[0])
 		}
@@ -157,7 +157,10 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 				r.voters = append(r.voters, a.trainer.process)
 			}
 		}
-	} else if j.aborted++; !j.justified(r, o.Fault) {
+		return
+	}
+	j.aborted++
+	if !j.justified(r, o.Fault) {
 		w.violate("%v: step %d aborted at %v for no reason: site %d: %v", j, step, p, o.Fault.Site, o.Fault)
 	}
 }

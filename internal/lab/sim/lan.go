@@ -46,7 +46,8 @@ type pipe struct {
 func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 	p := &pipe{from: from, to: to, receive: receive}
 	p.arrive = func() {
-		if p.stalled++; p.stalled == 1 {
+		p.stalled++
+		if p.stalled == 1 {
 			p.release()
 		}
 	}
@@ -93,7 +94,8 @@ func (p *pipe) release() {
 	}
 	for ; p.stalled > 0; p.stalled-- {
 		f := p.frames.Pop()
-		if p.bytes -= len(f.B); p.closed {
+		p.bytes -= len(f.B)
+		if p.closed {
 			f.Release()
 			continue
 		}

@@ -43,7 +43,8 @@ func (p *pairing) Sick(far *machine) bool { return p.relay.core.FarSick(p.now(),
 func (p *pairing) Call(to *machine) partner.Call {
 	c := &laneCall{pairing: p}
 	p.dial(to, func(far *process) {
-		if c.far = far; far == nil || far.relay.draining {
+		c.far = far
+		if far == nil || far.relay.draining {
 			p.search.Ended(p.now(), c)
 			return
 		}

@@ -89,7 +89,8 @@ func (p *process) run(do func()) {
 }
 
 func (p *process) step(do func()) {
-	if do(); p.flush != nil {
+	do()
+	if p.flush != nil {
 		p.flush()
 	}
 	for _, a := range p.alarms {
@@ -129,7 +130,8 @@ func (a *alarm) arm() {
 		}
 		a.armed = false
 		a.machine.Tick(p.now())
-		if a.spins++; a.machine.Deadline().After(p.now()) {
+		a.spins++
+		if a.machine.Deadline().After(p.now()) {
 			a.spins = 0
 		} else if a.spins > maxSpins {
 			p.world.violate("%v spins: its %T always wants another tick at once", p, a.machine)

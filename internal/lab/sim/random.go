@@ -67,7 +67,8 @@ func (w *world) play(length time.Duration) (Result, error) {
 	w.run(length)
 	w.after(0, w.healEnough)
 	w.run(0)
-	if w.finish(); w.violation != nil && w.log != nil {
+	w.finish()
+	if w.violation != nil && w.log != nil {
 		w.describe()
 	}
 	return w.result(), w.violation
@@ -254,7 +255,8 @@ func (w *world) crashHost() func() {
 func (w *world) replaceController() func() {
 	i := w.rand.IntN(2)
 	old, successor := w.controllers[i], w.controllers[1-i]
-	if oneOf(w.rand, w.kill, w.powerOff, w.pause, w.pause)(old); w.chance(0.5) {
+	oneOf(w.rand, w.kill, w.powerOff, w.pause, w.pause)(old)
+	if w.chance(0.5) {
 		w.start(successor)
 	}
 	return func() { w.restore(old) }

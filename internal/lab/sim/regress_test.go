@@ -54,7 +54,8 @@ func TestAbandonedDialLeavesNoHalfOpenStream(t *testing.T) {
 	seen := 0
 	s.hooks.toHost = func(p *process, f *wire.Frame) {
 		if p == to && carries(f, transport.TypeStream) {
-			if seen++; seen == 2 {
+			seen++
+			if seen == 2 {
 				s.tampered = true
 				f.B[len(f.B)-1]++
 			}

@@ -66,7 +66,8 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
 		r, err := run(seed, nil)
 		mu.Lock()
 		defer mu.Unlock()
-		if runs++; err != nil {
+		runs++
+		if err != nil {
 			failures++
 			t.Errorf("seed %d: %v\nreplay: %s", seed, err, replay(t, seed))
 		}

@@ -70,7 +70,7 @@ func (w *world) planPending() error {
 	var followed uint64
 	for _, p := range w.live(hostRole) {
 		plan := p.host.core.Uplink.Plan
-		if !plan.Live(p.now()) || !authors[plan.Controller] || followed != 0 && plan.Controller != followed {
+		if !plan.Live(p.now()) || !authors[plan.Controller] || (followed != 0 && plan.Controller != followed) {
 			return fmt.Errorf("%v does not follow the controller", p)
 		}
 		followed = plan.Controller
@@ -147,7 +147,8 @@ func (w *world) healEnough() {
 	w.elastic.retire()
 	generosity := oneOf(w.rand, 0, 0.5, 1)
 	for _, m := range w.machines {
-		if m.tamper = 0; m.role == hostRole || m != w.controllers[1] && w.chance(generosity) {
+		m.tamper = 0
+		if m.role == hostRole || (m != w.controllers[1] && w.chance(generosity)) {
 			w.restore(m)
 		}
 	}
@@ -171,7 +172,8 @@ func (w *world) healEnough() {
 		joined = joined.With(b)
 		narrowed := w.links[a][b].only[0] != nil
 		w.logf("link %d-%d is restored", a, b)
-		if w.restoreLink(a, b); narrowed {
+		w.restoreLink(a, b)
+		if narrowed {
 			w.narrow(gateways[a], gateways[b])
 		}
 	}

@@ -69,7 +69,8 @@ func partitionAt(t *testing.T, minority mesh.Site, message int) (r *record, doub
 	j.target = 1
 	s.hooks.toHost = func(_ *process, f *wire.Frame) {
 		if r := j.steps[0]; r != nil && !r.knownEverywhere(j) && carries(f, transport.TypeCommit) {
-			if message--; message == 0 {
+			message--
+			if message == 0 {
 				s.partition(mesh.SetOf(minority), true)
 				cut = true
 			}
@@ -79,7 +80,8 @@ func partitionAt(t *testing.T, minority mesh.Site, message int) (r *record, doub
 		r = j.steps[0]
 		return r != nil && !slices.ContainsFunc(j.members, func(m *machine) bool { return m.site != minority && !r.knownAt(m) })
 	})
-	if s.wait(time.Second); !r.knownEverywhere(j) {
+	s.wait(time.Second)
+	if !r.knownEverywhere(j) {
 		s.wait(j.deadline + decisionTime)
 		doubt = slices.ContainsFunc(j.members, func(m *machine) bool { return r.attempts[m] != nil && r.attempts[m].inDoubt })
 	}

@@ -80,7 +80,8 @@ func (w *world) addFlow(from, to *machine, after time.Duration, dialler, accepto
 		p.run(func() { f.hostStarted(p) })
 	}
 	w.after(after, func() {
-		if f.dialled = true; from.running() {
+		f.dialled = true
+		if from.running() {
 			p := from.process
 			f.ends[0].process = p
 			p.run(func() { f.ends[0].begin(p, p.host.core.Streams.Dial(p.now(), to.host(), f.port)) })
@@ -113,7 +114,8 @@ func (f *flow) hostStarted(p *process) {
 
 func (e *streamEnd) begin(p *process, s *stream.Stream) {
 	e.process, e.stream, e.task = p, s, task{host: p.host, do: e.work}
-	if s.Notify = e.task.wake; e.stall > 0 {
+	s.Notify = e.task.wake
+	if e.stall > 0 {
 		e.stalled = true
 		p.after(e.stall, e.unstall)
 	}
@@ -168,7 +170,8 @@ func (e *streamEnd) readSome() {
 			return
 		}
 		e.read += n
-		switch e.readOver, e.sawEOF = err != nil, err == io.EOF; {
+		e.readOver, e.sawEOF = err != nil, err == io.EOF
+		switch {
 		case e.sawEOF && (!e.peer.wroteAll || e.read != e.peer.written):
 			w.violate("%v: a clean end after %d bytes of %d (writer closed: %v)", f, e.read, e.peer.written, e.peer.wroteAll)
 		case err != nil && !e.sawEOF && !e.broken():
@@ -184,8 +187,10 @@ func (e *streamEnd) writeSome() {
 	for !e.writeOver && !e.resting && e.written < e.size {
 		piece := e.bytesAt(e.written, min(e.piece, e.size-e.written))
 		n, err := e.stream.Write(now, piece)
-		if e.written += n; err != nil {
-			if e.writeOver = true; !e.broken() && !e.peer.closed {
+		e.written += n
+		if err != nil {
+			e.writeOver = true
+			if !e.broken() && !e.peer.closed {
 				f.world.violate("%v: write failed for no reason: %v", f, err)
 			}
 		}
@@ -203,7 +208,8 @@ func (e *streamEnd) writeSome() {
 	if e.writeOver || e.resting {
 		return
 	}
-	switch e.writeOver = true; e.ending {
+	e.writeOver = true
+	switch e.ending {
 	case halfClose:
 		e.wroteAll = e.stream.CloseWrite(now) == nil
 	case closeFull:

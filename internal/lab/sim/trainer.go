@@ -90,7 +90,8 @@ func (t *trainer) work() {
 		}
 	}
 	if err := ledger.Err(); err != nil && !t.lost {
-		if t.lost = true; !errors.Is(err, commit.ErrLost) || !j.headless() {
+		t.lost = true
+		if !errors.Is(err, commit.ErrLost) || !j.headless() {
 			w.violate("%v failed at %v, with most delegates still in their first life: %v", j, t.process, err)
 		}
 	}
@@ -129,7 +130,8 @@ func (t *trainer) fetchEnded(f fetch) bool {
 	switch {
 	case !done:
 	case err == nil:
-		if t.job.fetched++; !f.op.right(t.core.Rank(), f.dst) {
+		t.job.fetched++
+		if !f.op.right(t.core.Rank(), f.dst) {
 			t.world.violate("%v: %v fetched a wrong result of step %d", t.job, t.process, f.step)
 		}
 	case f.op.spec.Kind != collective.ReduceScatter:

@@ -88,7 +88,7 @@ type event struct {
 }
 
 func (e *event) before(other *event) bool {
-	return e.at < other.at || e.at == other.at && e.order < other.order
+	return e.at < other.at || (e.at == other.at && e.order < other.order)
 }
 
 // after schedules something that no process does.
@@ -133,7 +133,8 @@ func (w *world) run(d time.Duration) {
 	end := w.now + d
 	for w.violation == nil && len(w.events) > 0 && w.events[0].at <= end {
 		e := w.pop()
-		if w.now = e.at; e.process == nil {
+		w.now = e.at
+		if e.process == nil {
 			e.do()
 		} else {
 			e.process.run(e.do)

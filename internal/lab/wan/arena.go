@@ -55,7 +55,8 @@ func (a *arena) keep(n int) {
 }
 
 func (a *arena) release(b *block) {
-	if b.refs--; b.refs == 0 {
+	b.refs--
+	if b.refs == 0 {
 		a.free = append(a.free, b)
 	}
 }

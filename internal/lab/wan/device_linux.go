@@ -39,7 +39,8 @@ func openTUN(multiQueue bool) (int, error) {
 		flags |= unix.IFF_MULTI_QUEUE // not by default: such a device takes 100 ms to set up
 	}
 	request.SetUint16(flags)
-	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
+	err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+	if err == nil {
 		const tcp = unix.TUN_F_CSUM | unix.TUN_F_TSO4
 		// Before Linux 6.2 the kernel cuts UDP bursts up first, which only costs time.
 		if unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, tcp|unix.TUN_F_USO4|unix.TUN_F_USO6) != nil {

@@ -24,7 +24,7 @@ const (
 )
 
 func (f *flight) before(g *flight) bool {
-	return f.due < g.due || f.due == g.due && f.order < g.order
+	return f.due < g.due || (f.due == g.due && f.order < g.order)
 }
 
 // flights is a binary heap by due time. container/heap would allocate for each push.

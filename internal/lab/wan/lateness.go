@@ -58,7 +58,8 @@ func (n *Network) Lateness() Lateness {
 	l.P99 = l.Max
 	var seen uint64
 	for i, count := range counts[:buckets-1] {
-		if seen += count; seen*100 >= l.Deliveries*99 {
+		seen += count
+		if seen*100 >= l.Deliveries*99 {
 			l.P99 = min(l.Max, time.Duration(i+1)*bucketWidth)
 			break
 		}

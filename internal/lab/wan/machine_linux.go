@@ -26,7 +26,8 @@ type machine struct {
 func newMachine(n *Network) (*machine, error) {
 	m := &machine{launches: make(chan func()), closing: make(chan struct{})}
 	var err error
-	if m.hub, err = m.newNamespace(prepareHub); err != nil {
+	m.hub, err = m.newNamespace(prepareHub)
+	if err != nil {
 		return nil, err
 	}
 	raisePriority()

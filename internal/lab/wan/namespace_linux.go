@@ -35,10 +35,12 @@ func (m *machine) newNamespace(prepare func(*namespace) error) (*namespace, erro
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("cannot create network namespaces (run as root, or allow unprivileged user namespaces): %w", err)
 		}
-		if ns.file, err = os.Open("/proc/thread-self/ns/net"); err != nil {
+		ns.file, err = os.Open("/proc/thread-self/ns/net")
+		if err != nil {
 			return err
 		}
-		if ns.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+		ns.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE)
+		if err != nil {
 			return fmt.Errorf("open netlink: %w", err)
 		}
 		// IPv6 would only add chatter, and the kernel may well lack it.

@@ -107,7 +107,8 @@ func New(sc *scenario.Scenario, opt Options) (*Network, error) {
 	}
 	reserving.Wait()
 	var err error
-	if n.machine, err = newMachine(n); err != nil {
+	n.machine, err = newMachine(n)
+	if err != nil {
 		n.unshaped = err.Error()
 		return n, nil
 	}

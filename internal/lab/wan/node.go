@@ -77,7 +77,8 @@ func (n *Network) add(nd *Node) (*Node, error) {
 	nd.addr = netip.AddrFrom4([4]byte{10, byte(s.index + 1), byte(host >> 8), byte(host)})
 	if n.machine != nil {
 		var err error
-		if nd.ns, err = n.machine.attach(nd); err != nil {
+		nd.ns, err = n.machine.attach(nd)
+		if err != nil {
 			return nil, fmt.Errorf("add node %s: %w", nd.addr, err)
 		}
 	}

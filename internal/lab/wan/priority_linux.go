@@ -32,7 +32,8 @@ var urgency struct {
 func raisePriority() {
 	urgency.Lock()
 	defer urgency.Unlock()
-	if urgency.networks++; urgency.networks > 1 {
+	urgency.networks++
+	if urgency.networks > 1 {
 		return
 	}
 	if usual, err := unix.SchedGetAttr(0, 0); err == nil {
@@ -49,7 +50,8 @@ func raisePriority() {
 func restorePriority() {
 	urgency.Lock()
 	defer urgency.Unlock()
-	if urgency.networks--; urgency.networks == 0 {
+	urgency.networks--
+	if urgency.networks == 0 {
 		scheduleAllThreads(urgency.usual)
 	}
 }

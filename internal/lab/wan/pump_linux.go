@@ -32,10 +32,12 @@ type pump struct {
 func startPump(s *shaper) (*pump, error) {
 	p := &pump{shaper: s, done: make(chan struct{})}
 	var err error
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, fmt.Errorf("create epoll: %w", err)
 	}
-	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
+	p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
 		unix.Close(p.epoll)
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}

@@ -165,7 +165,8 @@ func (s *streamer) sendOnce(ctx context.Context, id int) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, conn.Abort)()
-	if _, err = conn.Write(s.out[id]); err == nil {
+	_, err = conn.Write(s.out[id])
+	if err == nil {
 		err = conn.CloseWrite()
 	}
 	if err == nil {

@@ -175,7 +175,8 @@ func (s Sight) path(sites []mesh.Site, share float64) (path Path, works bool) {
 			return path, false
 		}
 		l := s.Table[sites[i]].Links[to]
-		if path.RTTMs += milliseconds(l.RTT); i == 0 || mbps(l.Capacity) < path.CapacityMbps {
+		path.RTTMs += milliseconds(l.RTT)
+		if i == 0 || mbps(l.Capacity) < path.CapacityMbps {
 			path.CapacityMbps = mbps(l.Capacity)
 		}
 		if l.Shared() {

@@ -200,7 +200,7 @@ func (o *Observer) withIncidents(step Step) Step {
 		if i.Code == diagnosis.RelaySick && named && slices.Contains(step.sickened, i.Subject) {
 			step.HeldBy = i.Subject
 		}
-		if i.Began.After(step.ended()) || !i.Ended.IsZero() && i.Ended.Before(step.Began) {
+		if i.Began.After(step.ended()) || (!i.Ended.IsZero() && i.Ended.Before(step.Began)) {
 			continue
 		}
 		if !slices.Contains(step.During, i.Text) {

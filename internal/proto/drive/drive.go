@@ -64,7 +64,8 @@ func (d *Driver) Do(f func(now time.Time)) {
 
 func (d *Driver) tick() {
 	d.Do(func(now time.Time) {
-		if d.armed = (time.Time{}); !d.stopped {
+		d.armed = (time.Time{})
+		if !d.stopped {
 			d.machine.Tick(now)
 		}
 	})

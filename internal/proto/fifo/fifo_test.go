@@ -18,7 +18,7 @@ func TestQueueAgreesWithASlice(t *testing.T) {
 		} else {
 			want = want[1:]
 		}
-		if i := random.IntN(len(want) + 1); q.Len() != len(want) || i < len(want) && *q.At(i) != want[i] {
+		if i := random.IntN(len(want) + 1); q.Len() != len(want) || (i < len(want) && *q.At(i) != want[i]) {
 			t.Fatalf("after %d operations it has %d items, want %d, or item %d differs", n, q.Len(), len(want), i)
 		}
 	}

@@ -38,7 +38,8 @@ func TestShortestAgreesWithTryingEveryPath(t *testing.T) {
 		path := table.Shortest(0, 5, table.Up)
 		cost := time.Duration(min(len(path)-1, 0))
 		for i := 1; i < len(path); i++ {
-			if cost += time.Hour + table[path[i-1]].Links[path[i]].RTT; !table.Up(path[i-1], path[i]) {
+			cost += time.Hour + table[path[i-1]].Links[path[i]].RTT
+			if !table.Up(path[i-1], path[i]) {
 				t.Fatalf("%v crosses a link that is down", path)
 			}
 		}

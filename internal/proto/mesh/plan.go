@@ -52,7 +52,8 @@ func Spans(parents []Site, root Site, set SiteSet) bool {
 	}
 	for s := range Site(min(len(parents), MaxSites)) {
 		for at, hops := s, 0; set.Has(s) && at != root; hops++ {
-			if at = parents[at]; hops >= MaxSites || !set.Has(at) {
+			at = parents[at]
+			if hops >= MaxSites || !set.Has(at) {
 				return false
 			}
 		}

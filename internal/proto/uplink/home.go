@@ -110,7 +110,7 @@ func (c *Client) Report(now time.Time, busy bool, work func() mesh.Work) {
 		period = BusyPeriod
 	}
 	home := c.Nth(c.place)
-	if home == nil || home == c.home && now.Sub(c.reported) < period {
+	if home == nil || (home == c.home && now.Sub(c.reported) < period) {
 		return
 	}
 	c.home, c.reported, c.busy = home, now, busy

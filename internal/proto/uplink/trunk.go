@@ -85,7 +85,7 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, r
 		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
 		fits := queued == 0 || queued < Window(l)
 		wait := l.Wait.Seconds()/2 + s.dislike(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
-		if best == nil || fits && !room || fits == room && wait < soonest {
+		if best == nil || (fits && !room) || (fits == room && wait < soonest) {
 			best, room, soonest = r, fits, wait
 		}
 	}

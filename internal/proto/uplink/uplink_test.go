@@ -81,7 +81,8 @@ func TestASilentRelayIsReplacedUntilItSpeaks(t *testing.T) {
 func TestANodeThatWasPausedBlamesNoRelay(t *testing.T) {
 	r := newRig(t)
 	r.fill()
-	if r.Tick(r.now.Add(time.Minute)); !r.Relay(0).Alive() || !r.Relay(1).Alive() {
+	r.Tick(r.now.Add(time.Minute))
+	if !r.Relay(0).Alive() || !r.Relay(1).Alive() {
 		t.Error("a relay counts as dead")
 	}
 }

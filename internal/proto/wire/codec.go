@@ -83,7 +83,8 @@ func (r *Reader) Amount() float64 {
 // Site reads a site of a cluster that has the given number of them.
 func (r *Reader) Site(sites int) mesh.Site {
 	s := r.U8()
-	if r.Require(int(s) < sites); r.bad {
+	r.Require(int(s) < sites)
+	if r.bad {
 		return 0
 	}
 	return mesh.Site(s)

@@ -74,7 +74,7 @@ func readRoute(r *Reader) mesh.Route {
 func readPacking(r *Reader) mesh.Packing {
 	k := mesh.Packing{Sites: readSiteSet(r), Ring: r.Sites(mesh.MaxSites),
 		Rate: r.Amount(), Latency: r.Duration()}
-	r.Require(len(k.Ring) == 0 || len(k.Ring) == k.Sites.Len() && mesh.SetOf(k.Ring...) == k.Sites)
+	r.Require(len(k.Ring) == 0 || (len(k.Ring) == k.Sites.Len() && mesh.SetOf(k.Ring...) == k.Sites))
 	k.Trees = list(r, int(r.U16()), func() mesh.Tree {
 		t := mesh.Tree{Root: r.Site(mesh.MaxSites), Reduce: r.Sites(mesh.MaxSites), Spread: r.Sites(mesh.MaxSites), Weight: r.Amount()}
 		r.Require(mesh.Spans(t.Reduce, t.Root, k.Sites) && mesh.Spans(t.Spread, t.Root, k.Sites))

@@ -174,7 +174,8 @@ func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
 	}
 	for bit := range 8 * len(sent.B) {
 		f := sent.Clone()
-		if f.B[bit/8] ^= 1 << (bit % 8); f.Validate() != nil || f.Kind() != KindPacket {
+		f.B[bit/8] ^= 1 << (bit % 8)
+		if f.Validate() != nil || f.Kind() != KindPacket {
 			continue
 		}
 		if bit%2 == 0 {

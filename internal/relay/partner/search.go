@@ -146,7 +146,8 @@ func (s *Search[R]) Ended(now time.Time, call Call) {
 		s.startOver(now)
 	case i >= 0:
 		call.HangUp()
-		if r.calls[i] = nil; s.callsLeft() && i == len(r.calls)-1 {
+		r.calls[i] = nil
+		if s.callsLeft() && i == len(r.calls)-1 {
 			s.callNext(now)
 		} else if !s.callsLeft() && !slices.ContainsFunc(r.calls, func(c Call) bool { return c != nil }) {
 			s.roundFailed(now)
@@ -185,7 +186,8 @@ func (s *Search[R]) startOver(now time.Time) {
 
 func (s *Search[R]) beginRound(now time.Time) {
 	s.round = new(round[R])
-	if s.round.relays, s.round.secludedToo = s.worthCalling(); s.callsLeft() {
+	s.round.relays, s.round.secludedToo = s.worthCalling()
+	if s.callsLeft() {
 		s.callNext(now)
 	} else {
 		s.roundFailed(now)
@@ -215,14 +217,16 @@ func (s *Search[R]) worthCalling() (relays []R, secludedToo bool) {
 
 func (s *Search[R]) callNext(now time.Time) {
 	r := s.round
-	if s.callAt = now.Add(stagger); len(r.calls) == 0 {
+	s.callAt = now.Add(stagger)
+	if len(r.calls) == 0 {
 		s.callAt = now.Add(headStart)
 	}
 	r.calls = append(r.calls, s.site.Call(r.relays[len(r.calls)]))
 }
 
 func (s *Search[R]) roundFailed(now time.Time) {
-	if s.round = nil; s.partner != nil {
+	s.round = nil
+	if s.partner != nil {
 		s.callAt = now.Add(ReturnEvery)
 		return
 	}

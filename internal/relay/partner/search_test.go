@@ -70,7 +70,8 @@ func (s *script) wait(d time.Duration) {
 	end := s.now.Add(d)
 	for due := s.search.Deadline(); !due.After(end); due = s.search.Deadline() {
 		s.now = due
-		if s.search.Tick(due); !s.search.Deadline().After(due) {
+		s.search.Tick(due)
+		if !s.search.Deadline().After(due) {
 			s.Fatal("it wants another tick at once")
 		}
 	}

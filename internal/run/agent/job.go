@@ -96,7 +96,8 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
 	var err error
 	if j.spec.Schedule != "" {
-		if cfg.Schedule, err = braid.ParseSchedule(j.spec.Schedule); err != nil {
+		cfg.Schedule, err = braid.ParseSchedule(j.spec.Schedule)
+		if err != nil {
 			return err
 		}
 	}
@@ -147,11 +148,13 @@ func place(self braid.Addr, sites []braid.Site, hosts map[string][]int) (positio
 	listed := func(site string) []int { return slices.Compact(slices.Sorted(slices.Values(hosts[site]))) }
 	counts := map[string]int{}
 	for _, site := range sites {
-		if counts[site.Name] = site.Hosts; hosts != nil {
+		counts[site.Name] = site.Hosts
+		if hosts != nil {
 			counts[site.Name] = len(listed(site.Name))
 		}
 	}
-	if position = self.Host; hosts != nil {
+	position = self.Host
+	if hosts != nil {
 		position = slices.Index(listed(self.Site), self.Host)
 	}
 	if position < 0 {

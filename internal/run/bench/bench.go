@@ -68,7 +68,8 @@ func Run(ctx context.Context, endpoint *braid.Endpoint, opts Options, out Output
 	r := &runner{Options: opts, log: log, out: out, sites: len(hosts), position: endpoint.Addr().Host - opts.FirstHost}
 	r.hosts = len(hosts[endpoint.Addr().Site])
 	// Listening before joining means that nobody dials too soon.
-	if r.streams, err = listen(endpoint, opts.Streams, hosts, log); err != nil {
+	r.streams, err = listen(endpoint, opts.Streams, hosts, log)
+	if err != nil {
 		return err
 	}
 	defer r.streams.close()
@@ -91,7 +92,8 @@ func (r *runner) join(ctx context.Context, endpoint *braid.Endpoint, hosts map[s
 	cfg.Codec, _ = braid.ParseCodec(r.Codec)
 	r.log.Info("waiting for every host", "job", cfg.Name)
 	var err error
-	if r.job, err = endpoint.Join(ctx, cfg); err != nil {
+	r.job, err = endpoint.Join(ctx, cfg)
+	if err != nil {
 		return fmt.Errorf("join job %s, which needs braid bench on every host with the same flags: %w", cfg.Name, err)
 	}
 	if err := endpoint.Ready(ctx); err != nil {
@@ -126,7 +128,8 @@ func (r *runner) iterate(ctx context.Context) error {
 		var shards []shard
 		if i < total {
 			var err error
-			if shards, err = r.prepare(i, sizes[i/each]); err != nil {
+			shards, err = r.prepare(i, sizes[i/each])
+			if err != nil {
 				return err
 			}
 			if err := sleepUntil(ctx, last.End.Add(r.Gap)); err != nil {

@@ -50,7 +50,7 @@ func TestSizes(t *testing.T) {
 		t.Errorf("skewed shards: %v", got)
 	}
 	for text, want := range map[string]int64{"0": 0, "8M": 8 << 20, "1.5k": 1536, "3e9": 3e9, "": -1, "-1": -1, "NaN": -1, "G": -1} {
-		if got, err := ParseSize(text); (err != nil) != (want < 0) || err == nil && got != want {
+		if got, err := ParseSize(text); (err != nil) != (want < 0) || (err == nil && got != want) {
 			t.Errorf("ParseSize(%q) = %d, %v", text, got, err)
 		}
 	}
@@ -76,7 +76,8 @@ func FuzzStreamSet(f *testing.F) {
 		}
 		var total int64
 		for _, length := range divide(set.Bytes, min(set.Count, 1000), set.Skew) {
-			if total += length; length < 0 {
+			total += length
+			if length < 0 {
 				t.Fatalf("a stream of %d bytes", length)
 			}
 		}

@@ -152,7 +152,8 @@ func (s *streams) deliver(ctx context.Context, f flow, id streamID) {
 			conn, err = s.endpoint.Dial(ctx, f.to)
 		}
 		if err == nil {
-			if err = send(ctx, conn, id, f.length); err == nil {
+			err = send(ctx, conn, id, f.length)
+			if err == nil {
 				return
 			}
 		}
@@ -205,7 +206,8 @@ func (s *streams) receive(conn *braid.Conn) {
 	}
 	if !in.seen[id.Index] {
 		in.seen[id.Index], in.end = true, time.Now()
-		if in.count++; in.count == len(s.incoming) {
+		in.count++
+		if in.count == len(s.incoming) {
 			close(in.complete)
 		}
 	}

@@ -35,10 +35,12 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			go procs.TuneHost(cmd.Context())
-			if opts.MinBytes, err = bench.ParseSize(minBytes); err != nil {
+			opts.MinBytes, err = bench.ParseSize(minBytes)
+			if err != nil {
 				return fmt.Errorf("-b: %w", err)
 			}
-			if opts.MaxBytes, err = bench.ParseSize(cmp.Or(maxBytes, minBytes)); err != nil {
+			opts.MaxBytes, err = bench.ParseSize(cmp.Or(maxBytes, minBytes))
+			if err != nil {
 				return fmt.Errorf("-e: %w", err)
 			}
 			for _, text := range streams {

@@ -70,7 +70,10 @@ func (c *certCommand) subcommand(use, short string, run func(io.Writer, *config.
 			for i, arg := range args {
 				if controller := store.Cluster().Controller; arg == string(pki.Controller) && controller != nil {
 					nodes[i] = pki.Identity{Role: pki.Controller, Site: controller.Site}
-				} else if nodes[i], err = pki.ParseIdentity(arg); err != nil {
+					continue
+				}
+				nodes[i], err = pki.ParseIdentity(arg)
+				if err != nil {
 					return err
 				}
 			}
@@ -195,13 +198,15 @@ func certificateState(status config.CertificateStatus, cluster *config.Cluster, 
 // certificateStatuses describes the nodes, or all of them if none is given.
 func certificateStatuses(store *config.Store, nodes []pki.Identity) (statuses []config.CertificateStatus, err error) {
 	if len(nodes) == 0 {
-		if nodes, err = store.Nodes(); err != nil {
+		nodes, err = store.Nodes()
+		if err != nil {
 			return nil, err
 		}
 	}
 	statuses = make([]config.CertificateStatus, len(nodes))
 	for i, id := range nodes {
-		if statuses[i], err = store.Status(id); err != nil {
+		statuses[i], err = store.Status(id)
+		if err != nil {
 			return nil, err
 		}
 	}

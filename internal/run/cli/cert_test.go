@@ -52,7 +52,7 @@ func TestCertificateLifecycle(t *testing.T) {
 		root.SetOut(&out)
 		root.SetErr(io.Discard)
 		err := root.ExecuteContext(t.Context())
-		if (err == nil) != (step.failure == "") || err != nil && !strings.Contains(err.Error(), step.failure) {
+		if (err == nil) != (step.failure == "") || (err != nil && !strings.Contains(err.Error(), step.failure)) {
 			t.Fatalf("braid %s: got error %v, want %q", step.line, err, step.failure)
 		}
 		if !strings.Contains(out.String(), step.output) {

@@ -72,7 +72,8 @@ func newChaosJudgeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if chaos.Print(cmd.OutOrStdout(), args[0], verdict); len(verdict.Violations) > 0 {
+			chaos.Print(cmd.OutOrStdout(), args[0], verdict)
+			if len(verdict.Violations) > 0 {
 				return errors.New("a promise was broken")
 			}
 			return nil

@@ -60,7 +60,8 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	if err != nil {
 		return nil, cannotBind(node, err)
 	}
-	if r.packets, err = udp.Listen(r.listener.Addr().String()); err != nil {
+	r.packets, err = udp.Listen(r.listener.Addr().String())
+	if err != nil {
 		r.listener.Close()
 		return nil, cannotBind(node, err)
 	}

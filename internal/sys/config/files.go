@@ -36,7 +36,8 @@ func createFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = f.Write(data)
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
@@ -48,7 +49,8 @@ func readOrCreateKey(path string) ([]byte, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	if key, err = pki.NewKey(); err != nil {
+	key, err = pki.NewKey()
+	if err != nil {
 		return nil, err
 	}
 	return key, createFile(path, key, secretMode)

@@ -22,7 +22,7 @@ func TestForwardNamesTheFieldAtFault(t *testing.T) {
 		{tunnel(":80", "tokyo/1", "store:70000"), "tunnels[0].to"},
 	} {
 		err := test.forward.Validate(cluster)
-		if (err == nil) != (test.want == "") || err != nil && !strings.HasPrefix(err.Error(), test.want) {
+		if (err == nil) != (test.want == "") || (err != nil && !strings.HasPrefix(err.Error(), test.want)) {
 			t.Errorf("%+v: got %v, want %q", test.forward, err, test.want)
 		}
 	}

@@ -22,7 +22,8 @@ func Init(c *Cluster, dir string) error {
 	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
-	if c, err = parseCluster("cluster "+c.Name, clusterYAML); err != nil {
+	c, err = parseCluster("cluster "+c.Name, clusterYAML)
+	if err != nil {
 		return err
 	}
 	if err := checkControllerStays(c, dir); err != nil {
@@ -32,7 +33,8 @@ func Init(c *Cluster, dir string) error {
 	if err != nil {
 		return err
 	}
-	if clusterYAML, err = encodeYAML(heading, c); err != nil {
+	clusterYAML, err = encodeYAML(heading, c)
+	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
 	if err := createAuthority(c.Name, dir); err != nil {

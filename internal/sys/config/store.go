@@ -50,18 +50,22 @@ func OpenStore(dir string) (*Store, error) {
 	files := make(map[string][]byte)
 	var err error
 	for _, name := range []string{authorityName, authorityKeyName, revocationsName, clusterName} {
-		if files[name], err = os.ReadFile(s.authorityPath(name)); err != nil {
+		files[name], err = os.ReadFile(s.authorityPath(name))
+		if err != nil {
 			return nil, fmt.Errorf("%w; give the directory that braid init wrote, with its ca folder", err)
 		}
 	}
-	if s.authority, err = pki.ParseAuthority(files[authorityName], files[authorityKeyName]); err != nil {
+	s.authority, err = pki.ParseAuthority(files[authorityName], files[authorityKeyName])
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w; restore the folder from a backup", s.authorityPath(), err)
 	}
-	if s.revoked, err = s.authority.ParseRevocations(files[revocationsName]); err != nil {
+	s.revoked, err = s.authority.ParseRevocations(files[revocationsName])
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w; restore it from any node's folder", s.authorityPath(revocationsName), err)
 	}
 	s.clusterYAML = files[clusterName]
-	if s.cluster, err = parseCluster(s.authorityPath(clusterName), s.clusterYAML); err != nil {
+	s.cluster, err = parseCluster(s.authorityPath(clusterName), s.clusterYAML)
+	if err != nil {
 		return nil, err
 	}
 	return s, nil

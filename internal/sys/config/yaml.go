@@ -51,7 +51,8 @@ func explain(complaint string, data []byte, root reflect.Type) string {
 func lineOf(data []byte, number string) string {
 	n := 0
 	for line := range bytes.Lines(data) {
-		if n++; fmt.Sprint(n) == number {
+		n++
+		if fmt.Sprint(n) == number {
 			return fmt.Sprintf("%.80q", bytes.TrimSpace(line))
 		}
 	}

@@ -58,7 +58,8 @@ func (p *Port) Send(f *wire.Frame) bool {
 	defer p.mu.Unlock()
 	q, limit := 0, controlLimit
 	if f.Class() != wire.Control {
-		if q, limit = 1, portLimit; processMemory.Load() > processLimit {
+		q, limit = 1, portLimit
+		if processMemory.Load() > processLimit {
 			limit = portReserve
 		}
 	}
@@ -115,7 +116,8 @@ func (p *Port) Run(receive func(*wire.Frame)) error {
 func (p *Port) write(stop <-chan struct{}) {
 	var batch []*wire.Frame
 	for open := true; open; {
-		if batch = p.take(batch[:0]); len(batch) > 0 {
+		batch = p.take(batch[:0])
+		if len(batch) > 0 {
 			open = p.conn.WriteFrames(batch...) == nil
 			release(batch)
 			p.measure()

@@ -91,7 +91,7 @@ func TestPortDoesNotUseBBR(t *testing.T) {
 	})
 	NewPort(conn)
 	onSocket(t, conn, func(fd int) {
-		if got, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err != nil || got != "cubic" && got != "reno" {
+		if got, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); err != nil || (got != "cubic" && got != "reno") {
 			t.Errorf("it uses %q: %v", got, err)
 		}
 	})

@@ -49,7 +49,8 @@ func (c *call) bind(trap, flags uintptr) {
 	c.try = func(fd uintptr) bool {
 		for {
 			n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&c.header)), flags)
-			if c.n, c.errno = int(n), errno; errno != unix.EINTR {
+			c.n, c.errno = int(n), errno
+			if errno != unix.EINTR {
 				return errno != unix.EAGAIN
 			}
 		}

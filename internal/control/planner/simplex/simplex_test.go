@@ -42,7 +42,8 @@ func checkFeasible(t *testing.T, p *Problem, limits []float64, columns []column)
 	used := make([]float64, len(limits))
 	for j, c := range columns {
 		for _, e := range c.entries {
-			if used[e.Row] += e.Coef * p.Value(j); used[e.Row] > limits[e.Row]+slack {
+			used[e.Row] += e.Coef * p.Value(j)
+			if used[e.Row] > limits[e.Row]+slack {
 				t.Fatalf("row %d holds %v of %v", e.Row, used[e.Row], limits[e.Row])
 			}
 		}

@@ -34,7 +34,7 @@ func (j *job) judgeAborts() {
 		for _, e := range s.reports {
 			// When calls differ, every site's differs from some other's.
 			if !slices.Contains(j.spec.Sites(), e.Blamed) ||
-				!s.suspects[e.Blamed] && !j.mismatched(s) && !slices.Contains(j.waitedFor(s, e), e.Blamed) {
+				(!s.suspects[e.Blamed] && !j.mismatched(s) && !slices.Contains(j.waitedFor(s, e), e.Blamed)) {
 				j.violate(OnlyDelay, "%s aborted at %s, and %s gave no cause: %s", j.name(s), e.Host, e.Blamed, e.Error)
 				break
 			}
@@ -66,13 +66,13 @@ func (j *job) waitedFor(s *step, report record.Event) []string {
 		gone := slices.ContainsFunc(lately, func(w world) bool { return w.away(&j.spec, h) })
 		faint := slices.ContainsFunc(lately, func(w world) bool { return w.hampers(h.Site) })
 		away, hampered = away || gone, hampered || faint
-		if gone || faint || s.frozen[h] || late(s.entered[h].At) || !stuck && late(s.summed[h]) {
+		if gone || faint || s.frozen[h] || late(s.entered[h].At) || (!stuck && late(s.summed[h])) {
 			sites = append(sites, h.Site)
 		}
 	}
 	// A path that falls silent does not say which end is at fault. Only a third
 	// site can tell, and only of one that it has lost too.
-	if strings.Contains(report.Error, "silent") && (away && len(j.spec.Sites()) == 2 || hampered && !away) {
+	if strings.Contains(report.Error, "silent") && ((away && len(j.spec.Sites()) == 2) || (hampered && !away)) {
 		return j.spec.Sites()
 	}
 	if sites == nil {
@@ -106,7 +106,7 @@ func (w world) hampers(site string) bool {
 	return slices.ContainsFunc(w.faults, func(f *record.Fault) bool {
 		return slices.ContainsFunc(f.Targets, func(target string) bool {
 			parts := strings.Split(target, "/")
-			return parts[0] == "relay" && parts[1] == site || parts[0] == "link" && slices.Contains(parts[1:], site)
+			return (parts[0] == "relay" && parts[1] == site) || (parts[0] == "link" && slices.Contains(parts[1:], site))
 		})
 	})
 }

@@ -161,7 +161,8 @@ func Judge(dir string) (*Verdict, error) {
 }
 
 func (j *judge) violate(promise Promise, format string, args ...any) {
-	if j.broken[promise]++; j.broken[promise] <= maxPerPromise {
+	j.broken[promise]++
+	if j.broken[promise] <= maxPerPromise {
 		j.Violations = append(j.Violations, Violation{promise, fmt.Sprintf(format, args...)})
 	}
 }

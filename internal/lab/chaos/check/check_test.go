@@ -89,7 +89,8 @@ func (s *script) finish(call record.Call, output string) {
 		}
 		s.add(e)
 	}
-	if s.step++; output != "" {
+	s.step++
+	if output != "" {
 		s.commits++
 	}
 }
@@ -267,8 +268,8 @@ func TestEachRuleCanFail(t *testing.T) {
 				s.commit(sum, 0, 1, 2)
 			}
 			found := s.judge().Violations
-			if test.breaks == "" && len(found) > 0 ||
-				test.breaks != "" && !slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == test.breaks }) {
+			if (test.breaks == "" && len(found) > 0) ||
+				(test.breaks != "" && !slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == test.breaks })) {
 				t.Errorf("want a violation of %q, got %v", test.breaks, found)
 			}
 		})

@@ -59,7 +59,7 @@ func inputsOf(s *step, members []record.Host, of record.Op) (call record.Call, i
 	for rank, member := range members {
 		ops := s.entered[member].Ops
 		i := slices.IndexFunc(ops, func(op record.Op) bool { return op.Group == of.Group && op.Index == of.Index })
-		if i < 0 || rank > 0 && ops[i].Call != call {
+		if i < 0 || (rank > 0 && ops[i].Call != call) {
 			return call, nil, fmt.Errorf("%s made no such call", member)
 		}
 		call = ops[i].Call

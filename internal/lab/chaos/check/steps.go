@@ -86,7 +86,7 @@ func (j *job) join(s *step, e record.Event) {
 	if e.Commits > 0 {
 		j.decide(s, record.Committed, e.Host.String()+" on joining")
 	}
-	if int(e.Commits) != len(j.commits) || e.Commits > 0 && j.commits[e.Commits-1] != s {
+	if int(e.Commits) != len(j.commits) || (e.Commits > 0 && j.commits[e.Commits-1] != s) {
 		j.violate(CatchingUp, "%s joined %s and was told of %d commits up to step %d, but there were %d", e.Host, j.spec.Name, e.Commits, e.Step, len(j.commits))
 	}
 	if e.Commits > j.knows[e.Host] {

@@ -62,7 +62,8 @@ func (j *judge) judgeRead(s *stream, e record.Event) {
 	case e.Error == "" && s.Abort:
 		wrong = "it ended cleanly, though its writer aborted it"
 	}
-	if s.read = true; wrong != "" {
+	s.read = true
+	if wrong != "" {
 		j.violate(ExactStreams, "%s read %d of the %d bytes of stream %x from %s, and %s", e.Host, e.Bytes, s.Bytes, s.Stream, s.Host, wrong)
 	}
 }

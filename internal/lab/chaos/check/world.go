@@ -29,7 +29,7 @@ func (w world) String() string {
 func names(fault *record.Fault, name string) bool {
 	return slices.ContainsFunc(fault.Targets, func(target string) bool {
 		prefix, all := strings.CutSuffix(target, "*")
-		return target == name || all && strings.HasPrefix(name, prefix)
+		return target == name || (all && strings.HasPrefix(name, prefix))
 	})
 }
 

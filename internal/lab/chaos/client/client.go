@@ -33,13 +33,16 @@ func Run(ctx context.Context, nodeFile, recordDir string) error {
 	}
 	defer in.Close()
 	c := new(client)
-	if c.setup, err = in.Setup(); err != nil {
+	c.setup, err = in.Setup()
+	if err != nil {
 		return err
 	}
-	if c.out, err = record.Append(recordDir); err != nil {
+	c.out, err = record.Append(recordDir)
+	if err != nil {
 		return err
 	}
-	if c.endpoint, err = braid.Open(nodeFile); err != nil {
+	c.endpoint, err = braid.Open(nodeFile)
+	if err != nil {
 		return err
 	}
 	c.self = record.Host{Site: c.endpoint.Addr().Site, N: c.endpoint.Addr().Host}

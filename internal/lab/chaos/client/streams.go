@@ -34,7 +34,8 @@ func (c *client) startStreams(ctx context.Context) error {
 		return err
 	}
 	go c.accept(listener, c.answer)
-	if listener, err = c.endpoint.Listen(unreadPort); err != nil {
+	listener, err = c.endpoint.Listen(unreadPort)
+	if err != nil {
 		return err
 	}
 	go c.accept(listener, func(*braid.Conn) { <-ctx.Done() })

@@ -61,13 +61,15 @@ func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job,
 	if err != nil {
 		return nil, nil, err
 	}
-	if job, err = c.endpoint.Join(ctx, config); err != nil {
+	job, err = c.endpoint.Join(ctx, config)
+	if err != nil {
 		return nil, nil, fmt.Errorf("join: %w", err)
 	}
 	groups = map[int]*braid.Group{}
 	for n := range maxGroups {
 		if spec.Members(n)[job.Rank()] == c.self {
-			if groups[n], err = job.Group(n); err != nil {
+			groups[n], err = job.Group(n)
+			if err != nil {
 				return nil, nil, err
 			}
 		}
@@ -95,7 +97,8 @@ func (t *trainer) fetch(ctx context.Context, iteration uint64) (ops []record.Op)
 			continue
 		}
 		dst := make([]byte, t.resultBytes(op.Call))
-		if op.Error = text(t.job.Fetch(ctx, t.groups[op.Group], op.Index, dst)); op.Error == "" {
+		op.Error = text(t.job.Fetch(ctx, t.groups[op.Group], op.Index, dst))
+		if op.Error == "" {
 			op.Output = t.keep(op.Call, dst)
 		}
 		ops = append(ops, op)

@@ -89,7 +89,7 @@ func Put(dst []byte, kind string, value float32) {
 
 func dropBits(bits uint32, n int) uint16 {
 	kept, dropped, half := bits>>n, bits&(1<<n-1), uint32(1)<<(n-1)
-	if dropped > half || dropped == half && kept&1 == 1 {
+	if dropped > half || (dropped == half && kept&1 == 1) {
 		kept++
 	}
 	return uint16(kept)

@@ -154,7 +154,8 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 		sent.Push(unanswered{held, time.Now()})
 		l.mu.Unlock()
 		err := conn.WriteFrames(f)
-		if f.Release(); err != nil {
+		f.Release()
+		if err != nil {
 			break
 		}
 	}
@@ -199,7 +200,8 @@ func (l *Lane) next(ctx context.Context, control bool) *wire.Frame {
 func (l *Lane) charge(now time.Time, f *wire.Frame) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.starved = l.starved || f == nil; f == nil || l.advice.Cap == 0 {
+	l.starved = l.starved || f == nil
+	if f == nil || l.advice.Cap == 0 {
 		return 0
 	}
 	wait := max(l.busyUntil.Sub(now), 0)

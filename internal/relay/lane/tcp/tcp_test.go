@@ -92,7 +92,8 @@ func TestEveryFrameArrivesThoughConnectionsBreak(t *testing.T) {
 				breaks++
 				conn.Close()
 			} else if number := binary.BigEndian.Uint32(f.Body()); !seen[number] {
-				if seen[number] = true; len(seen) == frames {
+				seen[number] = true
+				if len(seen) == frames {
 					close(all)
 				}
 			}
@@ -110,12 +111,14 @@ func TestAPartnerThatNeverAnswersCostsBoundedMemory(t *testing.T) {
 	})
 	for last, quiet := uint32(0), 0; quiet < 10; time.Sleep(reportTime) { // until it takes no more
 		source.mu.Lock()
-		if quiet++; source.made != last || last == 0 {
+		quiet++
+		if source.made != last || last == 0 {
 			last, quiet = source.made, 0
 		}
 		source.mu.Unlock()
 	}
-	if stop(); source.made == source.limit || len(source.returned) != int(source.made) {
+	stop()
+	if source.made == source.limit || len(source.returned) != int(source.made) {
 		t.Errorf("it took %d frames, and gave back %d", source.made, len(source.returned))
 	}
 }

@@ -37,7 +37,8 @@ func TestSendingAndReceivingAllocateNothing(t *testing.T) {
 			now = now.Add(ms)
 			for batch, size := s.Poll(now, buf); len(batch) > 0; batch, size = s.Poll(now, buf) {
 				for packet := range slices.Chunk(batch, size) {
-					if packets++; packets%50 != 0 && size <= 1472 {
+					packets++
+					if packets%50 != 0 && size <= 1472 {
 						_ = r.Receive(now, packet)
 					}
 				}

@@ -158,7 +158,8 @@ func TestALostLastPacketIsRepairedInOneRoundTrip(t *testing.T) {
 	l.lose = func([]byte) bool { seen++; return seen == 1 }
 	f.size = func() int { return 100 }
 	f.offer(1)
-	if l.run(time.Second); f.arrived[0] != 1 || f.lastAt-began > 2*rtt {
+	l.run(time.Second)
+	if f.arrived[0] != 1 || f.lastAt-began > 2*rtt {
 		t.Errorf("it arrived %d times, after %v", f.arrived[0], f.lastAt-began)
 	}
 }
@@ -261,12 +262,14 @@ func TestALaneIsDownWhileOnlySmallPacketsCross(t *testing.T) {
 	l.mtu = 700
 	l.run(5 * time.Second)
 	for range 100 {
-		if l.run(50 * ms); f.sender.up {
+		l.run(50 * ms)
+		if f.sender.up {
 			t.Fatalf("at %v it is up: %+v", l.now, f.sender.mtu)
 		}
 	}
 	l.mtu = 1472
-	if l.run(2 * time.Second); !f.sender.up || f.sender.mtu.size != 1472 {
+	l.run(2 * time.Second)
+	if !f.sender.up || f.sender.mtu.size != 1472 {
 		t.Errorf("it has not recovered: %+v", f.sender.mtu)
 	}
 }
@@ -279,7 +282,8 @@ func TestRandomLossIsNotTakenForAShrinkingMTU(t *testing.T) {
 	f.offer(endless)
 	l.run(time.Second)
 	for range 500 {
-		if l.run(20 * ms); f.sender.mtu.size != maxPacket {
+		l.run(20 * ms)
+		if f.sender.mtu.size != maxPacket {
 			t.Fatalf("at %v it sends %d bytes", l.now, f.sender.mtu.size)
 		}
 	}
@@ -291,12 +295,14 @@ func TestACutLinkIsNoticedInRoundTripsAndItsFramesGivenBack(t *testing.T) {
 	f.offer(1000)
 	l.run(2 * time.Second)
 	l.loss = 1
-	if l.run(500 * ms); f.state.Up || f.sender.held != 0 || len(f.returned) == 0 {
+	l.run(500 * ms)
+	if f.state.Up || f.sender.held != 0 || len(f.returned) == 0 {
 		t.Fatalf("after the cut: up %v, %d bytes held, %d frames given back", f.state.Up, f.sender.held, len(f.returned))
 	}
 	l.run(time.Minute)
 	l.loss = 0
-	if l.run(500 * ms); !f.state.Up {
+	l.run(500 * ms)
+	if !f.state.Up {
 		t.Fatal("the lane did not come back")
 	}
 	l.run(10 * time.Second)

@@ -74,7 +74,8 @@ func FuzzSender(f *testing.F) {
 		if s := lane.state; math.IsNaN(s.Capacity+s.Rate+s.Loss) || s.Capacity > rate.Max || s.Loss < 0 || s.Loss >= 1 || s.RTT < 0 {
 			t.Fatalf("it reports %+v", s)
 		}
-		if lane.sender.Close(lane.now()); lane.sender.held != 0 {
+		lane.sender.Close(lane.now())
+		if lane.sender.held != 0 {
 			t.Fatalf("it holds %d bytes after Close", lane.sender.held)
 		}
 	})

@@ -67,7 +67,8 @@ func (l *Lane) Run(ctx context.Context) {
 		batch, size := l.sender.Poll(time.Now(), buf)
 		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.capacity)
 		l.mu.Unlock()
-		if woken = false; len(batch) > 0 {
+		woken = false
+		if len(batch) > 0 {
 			l.nextFlow(flows).out.write(batch, size) // a packet that cannot be written is lost, like any other
 			continue
 		}

@@ -90,7 +90,7 @@ type events []event
 func (e events) Len() int      { return len(e) }
 func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
 func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
+	return e[i].at < e[j].at || (e[i].at == e[j].at && e[i].order < e[j].order)
 }
 func (e *events) Push(x any) { *e = append(*e, x.(event)) }
 func (e *events) Pop() any {
@@ -164,7 +164,7 @@ func (l *link) forward(packet []byte, receive func([]byte)) {
 		l.tenantAt += seconds(l.rand.ExpFloat64() * 1500 / l.tenant)
 	}
 	l.tenantAt = max(l.tenantAt, l.now)
-	if len(packet) > l.mtu || l.lose != nil && l.lose(packet) {
+	if len(packet) > l.mtu || (l.lose != nil && l.lose(packet)) {
 		return
 	}
 	size := len(packet) + ipOverhead
@@ -349,7 +349,8 @@ func (f *flow) deliver(frame *wire.Frame) {
 	if number >= len(f.sizes) || !bytes.Equal(frame.Body()[4:], content(number, f.sizes[number])) {
 		f.link.t.Fatalf("frame %d is not what was sent", number)
 	}
-	if f.arrived[number]++; f.arrived[number] == 1 {
+	f.arrived[number]++
+	if f.arrived[number] == 1 {
 		f.bytes, f.lastAt = f.bytes+len(frame.B), f.link.now
 		f.link.tally.delivered += len(frame.B)
 	}

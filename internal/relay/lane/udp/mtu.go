@@ -75,7 +75,8 @@ func (m *mtuSearch) probe(now, rtt time.Duration, jumbo bool) int {
 			return size
 		}
 	}
-	if m.next, m.round, m.due = 0, m.round+1, now+2*rtt; m.round%searchRounds == 0 {
+	m.next, m.round, m.due = 0, m.round+1, now+2*rtt
+	if m.round%searchRounds == 0 {
 		m.due = now + searchEvery
 		m.usualDue = now + usualEvery
 	}

@@ -101,7 +101,8 @@ func (b *box) open(packet []byte, clear int, newest uint64) (number uint64, payl
 	if number>>epochBits > newest>>epochBits+1 || number+replayWindow <= newest {
 		return 0, nil, ErrRejected
 	}
-	if payload, err = b.aead(number).Open(packet[clear:clear], b.nonce[:], packet[clear:], packet[:clear]); err != nil {
+	payload, err = b.aead(number).Open(packet[clear:clear], b.nonce[:], packet[clear:], packet[:clear])
+	if err != nil {
 		return 0, nil, ErrRejected
 	}
 	return number, payload, nil
@@ -119,7 +120,7 @@ type window struct {
 func (w *window) word(i uint64) *uint64 { return &w.words[i%uint64(len(w.words))] }
 
 func (w *window) has(n uint64) bool {
-	return n+replayWindow <= w.newest || n <= w.newest && *w.word(n / 64)>>(n%64)&1 != 0
+	return n+replayWindow <= w.newest || (n <= w.newest && *w.word(n / 64)>>(n%64)&1 != 0)
 }
 
 func (w *window) add(n uint64) {

@@ -147,7 +147,8 @@ func TestAnIdleLaneLearnsALongerRoute(t *testing.T) {
 	l.delay = 200 * ms
 	l.run(15 * time.Second)
 	f.downs = 0
-	if l.run(time.Minute); f.downs > 0 || (f.state.RTT-2*l.delay).Abs() > 5*ms {
+	l.run(time.Minute)
+	if f.downs > 0 || (f.state.RTT-2*l.delay).Abs() > 5*ms {
 		t.Errorf("it reports a round trip of %v, and went down %d more times", f.state.RTT, f.downs)
 	}
 }
@@ -210,7 +211,8 @@ func TestFortyLanesShareOneLink(t *testing.T) {
 					squares += float64(f.bytes) * float64(f.bytes)
 				}
 				fairness := float64(got.delivered) * float64(got.delivered) / 40 / squares
-				if t.Logf("Jain's index %.2f", fairness); fairness < 0.7 {
+				t.Logf("Jain's index %.2f", fairness)
+				if fairness < 0.7 {
 					t.Fail()
 				}
 			})

@@ -109,7 +109,8 @@ func (r *Receiver) place(now time.Time, id uint64, length, index, data int, shar
 		if r.frames.has(id) {
 			return nil
 		}
-		if p = r.partials[id]; p == nil {
+		p = r.partials[id]
+		if p == nil {
 			p = r.begin(now, id, length, data)
 		}
 		r.last = p
@@ -165,7 +166,7 @@ func (r *Receiver) end(p *partial) {
 
 // Ack appends an acknowledgement to dst, if one is due. Call it after each batch of packets.
 func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
-	if r.unacked == 0 || !r.pinged && r.unacked < ackPackets && now.Sub(r.ackedAt) < ackTime {
+	if r.unacked == 0 || (!r.pinged && r.unacked < ackPackets && now.Sub(r.ackedAt) < ackTime) {
 		return dst
 	}
 	newest, oldest := r.packets.newest, &r.ackedTo[r.acks%ackRepeats]

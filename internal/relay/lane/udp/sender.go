@@ -118,7 +118,8 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 	if s.now-s.reported >= reportTime {
 		s.report(now)
 	}
-	if batch, size = s.next(now, buf[:0]); len(batch) > 0 {
+	batch, size = s.next(now, buf[:0])
+	if len(batch) > 0 {
 		s.charge(len(batch) / size * (size + ipOverhead))
 		s.lastSent, s.deadline = s.now, s.now
 	}
@@ -210,7 +211,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 
 // pull takes a frame from the source and queues its shards.
 func (s *Sender) pull(now time.Time, controlOnly bool) bool {
-	if s.held >= maxHeld && !controlOnly || s.held >= 2*maxHeld || s.frames.Len() >= maxSpan {
+	if (s.held >= maxHeld && !controlOnly) || s.held >= 2*maxHeld || s.frames.Len() >= maxSpan {
 		return false
 	}
 	frame := s.source.Next(now, controlOnly)
@@ -366,7 +367,8 @@ func (s *Sender) settle(shard shardOf) {
 }
 
 func (s *Sender) unref(f *outgoing) {
-	if f.refs--; f.refs == 0 {
+	f.refs--
+	if f.refs == 0 {
 		s.spare = append(s.spare, f)
 	}
 }

@@ -15,7 +15,8 @@ func TestAStalledReceiverIsNotTakenForACollapsedLink(t *testing.T) {
 			l.stalled = l.now + stall
 			l.run(stall)
 			for range 100 {
-				if l.run(10 * ms); f.state.Capacity < l.best(l.rate)/2 {
+				l.run(10 * ms)
+				if f.state.Capacity < l.best(l.rate)/2 {
 					t.Fatalf("after a stall of %v it reports %+v", stall, f.state)
 				}
 			}
@@ -30,7 +31,8 @@ func TestALaneGoesDownThoughItsLastAnswersTookAMinute(t *testing.T) {
 	l.stalled = l.now + time.Minute
 	l.run(time.Minute + 16*ms)
 	l.loss = 1
-	if l.run(2 * time.Second); f.state.Up {
+	l.run(2 * time.Second)
+	if f.state.Up {
 		t.Errorf("two seconds after the cut it reports %+v", f.state)
 	}
 }
@@ -46,11 +48,13 @@ func TestALaneGoesDownThoughItsMachineKeepsStalling(t *testing.T) {
 			f.wake()
 		}
 	}
-	if stutter(); f.downs > 0 {
+	stutter()
+	if f.downs > 0 {
 		t.Fatalf("it went down %d times on a working link", f.downs)
 	}
 	l.loss = 1
-	if stutter(); f.state.Up {
+	stutter()
+	if f.state.Up {
 		t.Errorf("three seconds after the cut it reports %+v", f.state)
 	}
 }
@@ -60,7 +64,8 @@ func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
 		l := newLink(t, 40*mbit, rtt)
 		f := busyLane(l)
 		l.rate, l.buffer = 0.2*mbit, time.Second
-		if l.run(15 * time.Second); f.state.Capacity > 2*l.rate {
+		l.run(15 * time.Second)
+		if f.state.Capacity > 2*l.rate {
 			t.Fatalf("on a link of %v bytes a second it reports %+v", l.rate, f.state)
 		}
 		f.backlog, f.returned = 0, nil // as a plan would, which leaves only probes to find out
@@ -97,7 +102,8 @@ func TestALaneAtTheLeastRateFindsItsLinkAgain(t *testing.T) {
 				}
 				ask(6)
 				f.advice.Capacity, f.advice.Adoptions = 1e-37, 1
-				if ask(40); f.state.Capacity < l.best(l.rate)/4 {
+				ask(40)
+				if f.state.Capacity < l.best(l.rate)/4 {
 					t.Errorf("after 14 s it reports %+v", f.state)
 				}
 			})

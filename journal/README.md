@@ -50,6 +50,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 **Bugs, by what found them**
 - [bugs-simulator.md](bugs-simulator.md), [bugs-chaos.md](bugs-chaos.md), [bugs-review.md](bugs-review.md)
 - [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
+- [one-writer.md](one-writer.md): a leak of the heap, packet numbers after 15 days, and control frames that starved chunks
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 - [final-check.md](final-check.md): the promises checked afresh, and the soak
 - [second-round-check.md](second-round-check.md): an independent check of codecs, weights and elastic jobs

@@ -44,8 +44,8 @@ A compressed chunk is copied once more, from the encoder's memory into its frame
 
 ## SIMD
 
-In the first profile AES-GCM was 12% of a host, and copying another 10%. Go's AES does one block to an instruction, so `internal/sys/gcm` does four with VAES.
-It is held to the standard library at every length up to 3,200 bytes, and fuzzed. Nobody outside has reviewed it; `-tags purego` or FIPS mode turns it off.
+In the first profile AES-GCM was 12% of a host, and copying another 10%. Go's AES does one block to an instruction, so a cipher of our own did four with VAES.
+It has since been [deleted](one-writer.md); c445439 has it.
 
 | GB/s, on a busy machine | standard library | VAES |
 | --- | --- | --- |

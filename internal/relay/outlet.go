@@ -180,10 +180,11 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	var f *wire.Frame
 	collective, bulk := o.queues[wire.Collective].Len() > 0, o.queues[wire.Bulk].Len() > 0
 	switch {
-	case o.queues[wire.Control].Len() > 0:
-		f = o.pop(now, wire.Control)
 	case controlOnly || (!collective && !bulk):
-		return nil
+		if o.queues[wire.Control].Len() == 0 {
+			return nil
+		}
+		f = o.pop(now, wire.Control)
 	case collective && (o.favour > 0 || !bulk):
 		f = o.pop(now, wire.Collective)
 		o.favour = max(o.favour-len(f.B), 0)

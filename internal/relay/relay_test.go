@@ -148,7 +148,7 @@ func TestNeitherClassOfChunksStarvesTheOther(t *testing.T) {
 		r.FromClient(r.now, r.clients[Host], chunk(wire.Collective, 0, here, 2))
 	}
 	r.FromClient(r.now, r.clients[Host], chunk(wire.Control, 0, here, 2))
-	if r.Outlet(2).Next(r.now, false).Class() != wire.Control {
+	if r.Outlet(2).Next(r.now, true).Class() != wire.Control {
 		t.Error("a control frame waited behind chunks")
 	}
 	var sent [wire.Classes]int

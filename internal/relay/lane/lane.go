@@ -26,8 +26,8 @@ type Lane interface {
 
 // Source is a relay's queue for one lane.
 type Source interface {
-	// Next hands over the next frame, or nil. With controlOnly it leaves
-	// chunks where they are, for a lane that has no room for one yet.
+	// Next hands over the next frame, or nil: a chunk if there is one, and otherwise a control
+	// frame. A lane asks with controlOnly for the frames that go ahead of chunks: see Precedence.
 	Next(now time.Time, controlOnly bool) *wire.Frame
 	// Return gives back a frame that may not have arrived.
 	Return(now time.Time, f *wire.Frame)

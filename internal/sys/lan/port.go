@@ -76,13 +76,12 @@ func (p *Port) Send(f *wire.Frame) bool {
 // weight is what a frame counts for in its port's queue. What is lent costs the process nothing, but still takes time to write.
 func weight(f *wire.Frame) int { return max(cap(f.B), f.Size()) }
 
-// take appends the next frames to write.
+// take appends the next frames to write, from both queues, so that control frames cannot keep chunks back for ever.
 func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	bytes := 0
 	for q := range p.queues {
-		for p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed) {
+		for bytes := 0; p.queues[q].Len() > 0 && (bytes < secure.MaxBatch || p.closed); {
 			f := p.queues[q].Pop().frame
 			p.memory[q] -= weight(f)
 			processMemory.Add(-int64(cap(f.B)))

@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
@@ -10,11 +11,10 @@ import (
 	"sync"
 
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/sys/gcm"
 )
 
-// After its handshake, each direction of a connection carries either bytes, through
-// TLS, or frames. TLS would cut a frame into four records and copy each twice on the way out and
+// After its handshake, a connection carries either bytes, through TLS, or frames,
+// and never both. TLS would cut a frame into four records and copy each twice on the way out and
 // three times on the way in. So a frame is one record of our own, under a key that TLS exports:
 //
 //	length (2) | sealed frame | tag (16)
@@ -23,7 +23,10 @@ import (
 // altered, lost, repeated or moved fails to open, and that ends the connection.
 const (
 	lengthSize     = 2
-	recordOverhead = lengthSize + gcm.TagSize
+	keySize        = 16
+	nonceSize      = 12
+	tagSize        = 16
+	recordOverhead = lengthSize + tagSize
 
 	keyLabel = "EXPORTER-braid-frames"
 	// A key seals 2^epochBits records: at most 2^32 blocks, well within the 2^34.5 that RFC 8446 allows AES-GCM.
@@ -35,23 +38,36 @@ const (
 
 var errRecord = errors.New("a frame's record is not authentic")
 
+// NewCipher returns AES-GCM under a key that Conn.Key has derived.
+func NewCipher(key []byte) cipher.AEAD {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		panic("secure: " + err.Error()) // only a key's size can be wrong
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic("secure: " + err.Error())
+	}
+	return aead
+}
+
 // records numbers one direction's records, and has their key.
 type records struct {
 	fromClient bool
 	number     uint64
 	aead       cipher.AEAD
-	nonce      [gcm.NonceSize]byte
+	nonce      [nonceSize]byte
 }
 
 // advance makes the nonce and the key those of the next record.
 func (r *records) advance(c *Conn) error {
 	if r.number%(1<<epochBits) == 0 {
 		context := binary.BigEndian.AppendUint64(wire.AppendBool(nil, r.fromClient), r.number>>epochBits)
-		key, err := c.Key(keyLabel, context, gcm.KeySize)
+		key, err := c.Key(keyLabel, context, keySize)
 		if err != nil {
 			return fmt.Errorf("export a key for frames: %w", err)
 		}
-		r.aead = gcm.New([gcm.KeySize]byte(key))
+		r.aead = NewCipher(key)
 	}
 	binary.BigEndian.PutUint64(r.nonce[4:], r.number)
 	r.number++
@@ -108,6 +124,6 @@ func (c *Conn) WriteFrames(frames ...*wire.Frame) error {
 		batch = c.out.aead.Seal(batch, c.out.nonce[:], f.Bytes(batch[len(batch):]), nil)
 	}
 	*pooled = batch
-	_, err := c.socket.Write(batch)
+	_, err := c.socket.stream.Write(batch)
 	return err
 }

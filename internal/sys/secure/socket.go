@@ -21,7 +21,9 @@ const (
 
 // socket is a connection's one read buffer, which TLS and then frames are read from.
 type socket struct {
+	// TLS writes to Conn, which any goroutine may. It writes an alert from the one that is reading.
 	net.Conn
+	// stream is faster, but allows only one writer: WriteFrames.
 	stream io.ReadWriter
 
 	buffer     []byte
@@ -73,6 +75,3 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.tlsLeft -= n
 	return n, nil
 }
-
-// Write is for TLS.
-func (s *socket) Write(p []byte) (int, error) { return s.stream.Write(p) }

@@ -2,7 +2,7 @@
 // TLS connections, with BBR where the kernel has it.
 //
 // One connection carries control frames and pings, so that they do not wait
-// behind chunks. The receiver answers every frame with one byte, from which the
+// behind chunks. The receiver answers every frame with an empty one, from which the
 // sender learns what has arrived. A ping is an empty frame.
 package tcp
 
@@ -48,6 +48,7 @@ type Lane struct {
 	sampled   time.Time // when the last sample ended
 	starved   bool      // a connection has found nothing to send since then
 	busyUntil time.Time // by the operator's cap
+	ahead     lane.Precedence
 }
 
 // New returns a lane that opens its connections with dial.
@@ -84,6 +85,9 @@ func (l *Lane) Run(ctx context.Context) {
 }
 
 func sleep(ctx context.Context, d time.Duration) {
+	if d <= 0 {
+		return
+	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(d):
@@ -129,14 +133,13 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
-		for answers := make([]byte, 256); ; {
-			n, err := conn.Read(answers)
-			if err != nil || !l.answered(&sent, n) {
+		for {
+			answer, err := conn.ReadFrame()
+			answer.Release()
+			if err != nil || !l.answered(&sent) {
 				return
 			}
-			for range n {
-				<-slots
-			}
+			<-slots
 		}
 	})
 	for {
@@ -177,11 +180,7 @@ func (l *Lane) next(ctx context.Context, control bool) *wire.Frame {
 	for ctx.Err() == nil {
 		now := time.Now()
 		f := l.source.Next(now, control)
-		if !control {
-			sleep(ctx, l.charge(now, f))
-		} else if f != nil {
-			l.charge(now, f) // control never waits, but it uses the link, so data waits for it
-		}
+		sleep(ctx, l.charge(now, f, control))
 		if f != nil {
 			wake.Raise() // there may be more, for another connection
 			return f
@@ -197,41 +196,44 @@ func (l *Lane) next(ctx context.Context, control bool) *wire.Frame {
 }
 
 // charge returns how long the operator's cap makes a frame wait. f is nil if there was none.
-func (l *Lane) charge(now time.Time, f *wire.Frame) time.Duration {
+func (l *Lane) charge(now time.Time, f *wire.Frame, control bool) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.starved = l.starved || f == nil
+	l.starved = l.starved || (f == nil && !control)
 	if f == nil || l.advice.Cap == 0 {
 		return 0
 	}
+	takes := time.Duration(float64(len(f.B)) / l.advice.Cap * float64(time.Second))
 	wait := max(l.busyUntil.Sub(now), 0)
-	l.busyUntil = now.Add(wait + time.Duration(float64(len(f.B))/l.advice.Cap*float64(time.Second)))
+	l.busyUntil = now.Add(wait + takes)
+	if control { // it uses the link, so chunks wait for it, but it does not wait for them
+		wait = l.ahead.Wait(now)
+		l.ahead.Spend(now, takes)
+	}
 	return wait
 }
 
-// answered frees the oldest n frames, and reports whether there were so many.
-func (l *Lane) answered(sent *fifo.Queue[unanswered], n int) bool {
+// answered frees the oldest frame, and reports whether there was one.
+func (l *Lane) answered(sent *fifo.Queue[unanswered]) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if n > sent.Len() {
+	if sent.Len() == 0 {
 		return false
 	}
 	l.heard = time.Now()
-	for range n {
-		u := sent.Pop()
-		if rtt := l.heard.Sub(u.since); l.state.RTT == 0 || rtt < l.state.RTT {
-			l.state.RTT = rtt
-		}
-		l.delivered += len(u.frame.B)
-		u.frame.Release()
+	u := sent.Pop()
+	if rtt := l.heard.Sub(u.since); l.state.RTT == 0 || rtt < l.state.RTT {
+		l.state.RTT = rtt
 	}
+	l.delivered += len(u.frame.B)
+	u.frame.Release()
 	return true
 }
 
 // Serve is the receiving end of one connection. deliver keeps the frames.
 func Serve(conn *secure.Conn, deliver func(*wire.Frame)) error {
 	tune(conn.Socket())
-	for answer := []byte{0}; ; {
+	for answer := new(wire.Frame); ; {
 		f, err := conn.ReadFrame()
 		if err != nil {
 			return err
@@ -241,7 +243,7 @@ func Serve(conn *secure.Conn, deliver func(*wire.Frame)) error {
 		} else {
 			f.Release()
 		}
-		if _, err := conn.Write(answer); err != nil {
+		if err := conn.WriteFrames(answer); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package udp
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -101,6 +102,32 @@ func TestKeysChangeWithTheEpoch(t *testing.T) {
 	f.wantAll(1)
 	if len(used) != 4 {
 		t.Errorf("keys used: %v; want two epochs in each direction", used)
+	}
+}
+
+// A lane of 10 Gbit/s sends 2^40 packets in 15 days.
+func TestPacketNumbersOutgrowTheirPlaceInTheHeader(t *testing.T) {
+	l := newLink(t, 100*mbit, 30*ms)
+	l.loss, l.reorder = 0.02, 0.2
+	const start = 1<<numberBits - 100
+	f := &flow{link: l, size: anySize(l)}
+	f.sender, f.receiver = NewSender(2, wire.Newest, testKeys, f, f.now()), NewReceiver(2, wire.Newest, testKeys, f.deliver, f.farNow())
+	f.sender.first, f.receiver.packets.newest = start, start-1
+	f.sender.lastAck, f.receiver.acks = start, start
+	f.sender.late, f.receiver.late = math.MaxUint32-3, math.MaxUint32-3
+	f.offer(2000)
+	l.run(10 * time.Second)
+	f.wantAll(1)
+}
+
+func TestEndlessControlFramesLeaveRoomForChunks(t *testing.T) {
+	l := newLink(t, 20*mbit, 30*ms)
+	f := busyLane(l)
+	before := f.backlog
+	f.chatter = endless
+	l.run(5 * time.Second)
+	if share := float64((before-f.backlog)*wire.ChunkSize) / (5 * l.rate); share < 0.25 || share > 0.75 {
+		t.Errorf("chunks had %.2f of the link", share)
 	}
 }
 

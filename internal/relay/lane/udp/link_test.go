@@ -305,7 +305,7 @@ var noise = func() []byte {
 func content(number, size int) []byte { return noise[number%wire.MaxFrame:][:size] }
 
 func (f *flow) Next(_ time.Time, controlOnly bool) *wire.Frame {
-	if f.chatter > 0 {
+	if f.chatter > 0 && (controlOnly || f.backlog+len(f.returned) == 0) {
 		f.chatter--
 		return f.frame(wire.Control, 2500)
 	}

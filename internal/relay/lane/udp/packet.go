@@ -14,13 +14,13 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/braid-net/braid/internal/sys/gcm"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/secure"
 )
 
-// Every packet starts with the lane's ID (3 bytes) and its own number (5).
+// Every packet starts with the lane's ID (3 bytes) and the low bits of its own number (5).
 // A data packet's header goes on, still in the clear and authenticated:
 //
 //	8 frame ID (4) | 12 frame length (2) | 14 shard index | 15 data shards
@@ -35,6 +35,7 @@ const (
 	// MaxLaneID is the largest ID that a receiver can give a lane.
 	MaxLaneID  = 1<<24 - 1
 	numberBits = 40
+	numberMask = 1<<numberBits - 1
 	// Keys change every 2^epochBits packets, which is AES-GCM's limit in RFC 9001.
 	epochBits = 23
 
@@ -76,7 +77,7 @@ func (b *box) aead(number uint64) cipher.AEAD {
 	epoch := uint32(number >> epochBits)
 	c := &b.cached[epoch%2]
 	if c.aead == nil || c.epoch != epoch {
-		c.epoch, c.aead = epoch, gcm.New([gcm.KeySize]byte(b.keys(b.acks, epoch)))
+		c.epoch, c.aead = epoch, secure.NewCipher(b.keys(b.acks, epoch))
 	}
 	b.nonce[3] = byte(b.protocol) // a data packet does not say its protocol, and must not be read by another
 	binary.BigEndian.PutUint64(b.nonce[4:], number)
@@ -84,7 +85,7 @@ func (b *box) aead(number uint64) cipher.AEAD {
 }
 
 func (b *box) appendPrefix(dst []byte, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(dst, uint64(b.id)<<numberBits|number)
+	return binary.BigEndian.AppendUint64(dst, uint64(b.id)<<numberBits|number&numberMask)
 }
 
 // seal appends the sealed payload to dst, whose last clear bytes are the header.
@@ -97,8 +98,10 @@ func (b *box) open(packet []byte, clear int, newest uint64) (number uint64, payl
 	if id, ok := LaneID(packet); !ok || id != b.id || len(packet) < clear+tagSize {
 		return 0, nil, ErrRejected
 	}
-	number = binary.BigEndian.Uint64(packet) & (1<<numberBits - 1)
-	if number>>epochBits > newest>>epochBits+1 || number+replayWindow <= newest {
+	// Of the numbers that end in these bits, take the first that is not too old.
+	oldest := newest - min(newest, replayWindow-1)
+	number = oldest + (binary.BigEndian.Uint64(packet)-oldest)&numberMask
+	if number>>epochBits > newest>>epochBits+1 {
 		return 0, nil, ErrRejected
 	}
 	payload, err = b.aead(number).Open(packet[clear:clear], b.nonce[:], packet[clear:], packet[:clear])

@@ -17,8 +17,6 @@ const (
 	maxSegments = 64
 	// catchUp is how much lateness of its own timer the sender makes up for.
 	catchUp = 10 * time.Millisecond
-	// Control frames ignore the pace, until the lane is this far ahead of it.
-	controlDebt = 50 * time.Millisecond
 	// Bounds on the frames that have not been acknowledged.
 	maxHeld  = 96 << 20
 	maxSpan  = replayWindow / 2
@@ -48,6 +46,8 @@ type Sender struct {
 	lastFrame               uint64
 	held                    int
 	spare                   []*outgoing
+
+	precedence lane.Precedence
 
 	history
 	rate  rate.Control
@@ -142,12 +142,8 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		if s.awaited > 0 && s.rate.NewSlot(s.lastSent, s.now) {
 			return s.ping(buf)
 		}
-		if s.pace-s.now < controlDebt {
-			for s.control.Len() < maxSegments && s.pull(now, true) {
-			}
-			if batch, size := s.batch(buf, &s.control, MaxBatch); len(batch) > 0 {
-				return batch, size
-			}
+		if batch, size := s.ahead(now, buf); len(batch) > 0 {
+			return batch, size
 		}
 		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
@@ -160,6 +156,19 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		return nil, 0
 	}
 	return s.ping(buf)
+}
+
+// ahead returns control frames, which do not wait for the pace.
+func (s *Sender) ahead(now time.Time, buf []byte) ([]byte, int) {
+	if wait := s.precedence.Wait(now); wait > 0 {
+		s.deadline = min(s.deadline, s.now+wait)
+		return nil, 0
+	}
+	for s.control.Len() < maxSegments && s.pull(now, true) {
+	}
+	batch, size := s.batch(buf, &s.control, min(max(s.rate.Batch(s.now), 4*s.mtu.size), MaxBatch))
+	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Pacing(s.now)*float64(time.Second)))
+	return batch, size
 }
 
 func (s *Sender) ping(buf []byte) ([]byte, int) {
@@ -185,8 +194,8 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		return batch, size
 	}
 	for s.fresh.Len() > 0 || s.pull(now, false) {
-		if s.control.Len() > 0 {
-			return s.batch(buf, &s.control, MaxBatch)
+		if s.fresh.Len() == 0 { // no chunk is waiting
+			return s.batch(buf, &s.control, burst)
 		}
 		if s.now-s.lastData > rate.IdleTime {
 			s.rate.Open(s.now)
@@ -246,12 +255,9 @@ func (s *Sender) cut(frame *wire.Frame, queue *fifo.Queue[shardOf], urgent bool)
 	s.frames.Push(f)
 	s.held += cap(frame.B)
 	shards := f.data
-	// At a shared link's loss, urgency sends a control frame five or six times. Once control
-	// frames are running the lane into debt, those copies would keep every chunk off it for good.
-	swamped := s.rate.Shared() && s.pace-s.now > controlDebt/2
 	switch {
-	case f.urgent && !swamped:
-		shards = shardsFor(f.data, s.rate.Loss(), urgentMargin)
+	case f.urgent:
+		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), urgentMargin)
 	case s.rate.Crowded(): // nearly every frame would need the parity anyway, a round trip later
 		shards = shardsFor(f.data, s.rate.Loss(), 0)
 	}

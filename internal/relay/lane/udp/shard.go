@@ -27,6 +27,10 @@ const (
 	repairMargin = 1.25
 )
 
+// mostUrgentLoss is the most loss that urgent parity provides for. At a crowded link's,
+// it would send each control frame five or six times, and fill the lane with copies.
+const mostUrgentLoss = 0.1
+
 // shardsFor returns how many shards to send so that need of them arrive, with a margin.
 func shardsFor(need int, loss, margin float64) int {
 	expected := float64(need) * loss

@@ -67,13 +67,13 @@ class Handle:
         self._step = step
         self._dst = dst
         self._result = result
-        self._pieces = sent  # not yet copied out
+        self._pieces = sent
+        self._copied = 0  # how many of them are in the result
 
     def done(self) -> bool:
         """Whether the result is in place, so that wait() would not block. Raises as wait() does."""
         self._step.watch()
-        requests = [request for request, _, _ in self._pieces]
-        ended = self._step._await(lambda: all(r.reply for r in requests), 0) or self._step._failed()
+        ended = self._step._await(lambda: all(r.reply for r, _, _ in self._pieces), 0) or self._step._failed()
         if ended:
             self.wait()
         return ended
@@ -83,30 +83,34 @@ class Handle:
         """The shared memory in which the result arrives."""
         return self._dst.bytes
 
-    def wait(self, arrived: Callable[[int, int], None] | None = None, *, watch: bool = True) -> Array:
-        """Return the result, which is provisional until the step commits, or raise the step's error.
-
-        ``arrived`` is told each range of ``shared`` that has come in the meantime. For ``watch``, see Step.watch().
-        """
-        if watch:
-            self._step.watch()
-        if not self._collect(arrived):
-            self._step._give_up(timed_out=not any(request.failed for request, _, _ in self._pieces))
+    def wait(self) -> Array:
+        """Return the result, which is provisional until the step commits, or raise the step's error."""
+        self._step.watch()
+        self._wait_for(len(self._pieces))
         return self._result
 
-    def _collect(self, arrived: Callable[[int, int], None] | None = None) -> bool:
+    def arrivals(self) -> Iterator[tuple[int, int]]:
+        """Yield every range of ``shared`` once it holds its part of the result, whoever else has waited for it."""
+        for count, (_, start, stop) in enumerate(self._pieces, 1):
+            self._wait_for(count)
+            yield start, stop
+
+    def _wait_for(self, count: int) -> None:
+        if not self._collect(count):
+            # This returns only if the step has committed after all, and then every piece is in place.
+            self._step._give_up(timed_out=not any(request.failed for request, _, _ in self._pieces))
+
+    def _collect(self, count: int | None = None) -> bool:
+        """Put the first so many pieces in place, or all. False if one failed or did not come in time."""
         step = self._step
         if step._error and not isinstance(step._error, InDoubtError):
             return False
-        while self._pieces:
-            request, start, stop = self._pieces[0]
+        for request, start, stop in self._pieces[self._copied : count]:
             step._await(lambda: request.reply is not None, step._job.timeout)
             if request.reply is None or request.failed:
                 return False
             self._copy_out(start, stop)
-            if arrived is not None:
-                arrived(start, stop)
-            self._pieces.pop(0)  # only now, so that a copy which a signal cuts short is made again
+            self._copied += 1  # only now, so that a copy which a signal cuts short is made again
         return True
 
     def _copy_out(self, start: int, stop: int) -> None:

@@ -4,17 +4,20 @@ import json
 import os
 import subprocess
 import sys
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import elastic_ranks
+import like_cuda
 import numpy as np
 import pytest
 import torch
 from conftest import PATIENT, SITES, each, eventually, together
 
 import braid
+import braid.torch
 
 INPUTS = {"east": 1, "west": 2, "north": 4}
 
@@ -124,6 +127,27 @@ def test_a_spare_takes_a_dead_hosts_place(lab, team):
     each(carry_on, [spare, west, north])
     lab.undo()
     eventually(lambda: not isinstance(together(braid.locate, [team.sockets["east"]])[0], Exception))
+
+
+def test_a_wait_that_times_out_before_the_commit_still_brings_the_result_to_a_gpu(team, monkeypatch):
+    monkeypatch.setattr(braid.torch._pipeline, "Arrival", like_cuda.Arrival)
+
+    def add_late(job):
+        """North comes after the others' wait for the results has ended, but before their commit's deadline."""
+        sync, gradients, late = braid.torch.Sync(job), [torch.ones(4), torch.ones(3 << 20)], job.site == "north"
+        sync.barrier().wait()
+        job.timeout = 6
+        time.sleep(7 if late else 0)
+        sync.begin()
+        for gradient in gradients:
+            sync.all_reduce(gradient)
+        time.sleep(0 if late else 5)
+        sync.commit()
+        sync.close()
+        return gradients
+
+    for gradients in each(add_late, team.join(min_sites=2)):
+        assert all((gradient == 3).all() for gradient in gradients)
 
 
 class Run:

@@ -76,7 +76,8 @@ class Launched:
 
     def wait(self) -> torch.Tensor:
         arrival = Arrival(self.handle.shared, self.dtype, self.device)
-        self.handle.wait(arrival.copy_out, watch=False)
+        for start, stop in self.handle.arrivals():
+            arrival.copy_out(start, stop)
         return arrival.tensor
 
 

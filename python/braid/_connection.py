@@ -59,6 +59,7 @@ class Connection:
         hello = self.call("hello", _HELLO_TIMEOUT, version=VERSION)
         self.site: str = hello["site"]
         self.host: int = hello["host"]
+        self.sites: list[str] = hello["sites"]  # of the whole cluster
 
     def send(self, kind: str, fd: int | None = None, **fields: Any) -> Request:
         """Send a request without waiting for its reply."""

@@ -22,6 +22,8 @@ from .step import GRACE, Step, pieces
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
 
+_ENDLESS_PATIENCE = 30 * 24 * 3600.0  # seconds: the most that the agent accepts
+
 
 def locate(agent: str | None = None) -> tuple[str, int]:
     """The name of the agent's site, and the number of its host."""
@@ -73,8 +75,8 @@ def join(
         min_sites: If not 0, the job is elastic: it goes on without sites that are lost while so many
             remain, and takes them back. See Job.catch_up().
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
-        patience: Seconds after which a vanished host or rank aborts an open step (default 30), or in an
-            elastic job has its site left out (default 1.5).
+        patience: Seconds after which a silent host aborts an open step. By default only ``timeout`` does, so
+            a shorter outage is only a delay. In an elastic job its site is left out instead (default 1.5).
         timeout: Seconds for which any one call waits.
         agent: The agent's socket. Default: $BRAID_AGENT, or /run/braid/agent.sock.
     """
@@ -85,6 +87,8 @@ def join(
         hosts = {site: set(its_hosts) for site, its_hosts in ranks.items()}
         common = math.gcd(*map(len, ranks.values()))
         weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
+    if patience is None and not min_sites:
+        patience = _ENDLESS_PATIENCE
     connection = Connection(agent)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {

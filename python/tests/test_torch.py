@@ -1,9 +1,10 @@
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
-from conftest import PATIENT, PYTHON, each, run_ranks, seats, together
+from conftest import PATIENT, PYTHON, each, eventually, run_ranks, seats, together
 
 import braid
 import braid.torch
@@ -44,6 +45,16 @@ def test_steps_behind_one_in_doubt_are_not_taken(lab, team):
     each(take_steps, syncs)
     assert all((first == 3).all() and (second == 6).all() for first, second in tensors.values())
     each(braid.torch.Sync.close, syncs)
+
+
+def test_a_plain_script_waits_out_an_outage(lab, tmp_path):
+    """It outlasts the 30 s for which a job of the Go library waits for a silent site by default."""
+    with ThreadPoolExecutor() as pool:
+        ranks = pool.submit(run_ranks, lab, ["torch_ranks.py", "outage", tmp_path / "store"], seats(1))
+        eventually(lambda: (tmp_path / "training").exists() or ranks.done())
+        lab.fault("isolate", "site/north", "--for", "35s")
+        (tmp_path / "cut").touch()
+        ranks.result()
 
 
 def test_the_example_trains_while_relays_die():

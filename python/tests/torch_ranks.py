@@ -4,6 +4,7 @@ import contextlib
 import sys
 import time
 from datetime import timedelta
+from pathlib import Path
 
 import pytest
 import torch
@@ -213,6 +214,16 @@ def ddp_on_the_backend():
     check_training(DistributedDataParallel(model, find_unused_parameters=True), dist.group.WORLD.sync)
     assert model.count == 0 and model.unused.grad is None
     check_training(DistributedDataParallel(Scales(), bucket_cap_mb=1, static_graph=True), dist.group.WORLD.sync)
+
+
+def outage():
+    init("braid")
+    model = DistributedDataParallel(Scales())
+    Path(STORE).with_name("training").touch()
+    while not Path(STORE).with_name("cut").exists():
+        time.sleep(0.05)
+    model(mine()).backward()
+    assert all(torch.allclose(p.grad, torch.tensor(TOTAL / WORLD)) for p in model.module.weights)
 
 
 def ddp_with_uneven_inputs():

@@ -22,8 +22,9 @@ const (
 	maxTimeout    = 30 * 24 * time.Hour
 )
 
-// defaultPatience matches the library's.
-const defaultPatience = 30 * time.Second
+// longestPatience bounds how long the agent waits on behalf of a rank that has gone. A job may
+// wait far longer for a silent site, whose links can return; a dead rank's memory should not wait with it.
+const longestPatience = 30 * time.Second
 
 // A request is one packet from a rank. Type says which other fields count.
 type request struct {
@@ -142,9 +143,9 @@ func (r request) timeout() time.Duration { return time.Duration(r.TimeoutMS) * t
 
 func (s jobSpec) patience() time.Duration {
 	if s.PatienceMS == 0 {
-		return defaultPatience
+		return longestPatience
 	}
-	return time.Duration(s.PatienceMS) * time.Millisecond
+	return min(time.Duration(s.PatienceMS)*time.Millisecond, longestPatience)
 }
 
 // in returns the bytes of memory that the span names.

@@ -150,7 +150,13 @@ func (r *rank) hello(version int) (reply, error) {
 	}
 	r.greeted = true
 	self := r.agent.endpoint.Addr()
-	return reply{Version: Version, Site: self.Site, Host: self.Host}, nil
+	answer := reply{Version: Version, Site: self.Site, Host: self.Host}
+	for _, site := range r.agent.endpoint.Sites() {
+		if site.Hosts > 0 {
+			answer.Sites = append(answer.Sites, site.Name)
+		}
+	}
+	return answer, nil
 }
 
 func (r *rank) mapSegment(file *os.File) error {

@@ -13,12 +13,15 @@ AUDIT ?=
 # The simulator's long campaign.
 SEEDS ?= 100000
 FIRST ?= 1
+# The networks of make corpus. Seeds below 1000 are for tuning, and the rest for reporting.
+CORPUS ?= 350
+CORPUS_FIRST ?= 1000
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000
 # How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
 PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
 
-.PHONY: help build dist image deploy-check demo example test unit sim e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -49,6 +52,9 @@ unit: test-deps ## Run the Go tests, the simulator and the model check among the
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
 	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Circle)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+
+corpus: ## Measure the data path on CORPUS generated networks, in virtual time (a few minutes on 32 cores)
+	go test -count=1 -timeout 0 -v ./internal/lab/sim -run TestCorpus -corpus $(CORPUS) -corpus-first $(CORPUS_FIRST) | grep -v '^ *\(===\|--- PASS\)'
 
 e2e: test-deps ## Run real processes on emulated links
 	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...

@@ -209,7 +209,7 @@ func TestASharedLinkIsShownWithItsShare(t *testing.T) {
 	sc := triangle()
 	sc.Job.Bytes *= 10
 	for i := range sc.Links {
-		sc.Links[i].Mbps, sc.Links[i].LossPct, sc.Links[i].QueueMs = scenario.Trace{{Mbps: 60}}, 0, 100
+		sc.Links[i].Mbps, sc.Links[i].LossPct, sc.Links[i].QueueMs = scenario.Trace{{Mbps: 60}}, 0, new(100.0)
 	}
 	sc.Tenants = []scenario.Tenant{{From: "a", To: "b", TCP: scenario.Cubic, Flows: 4}}
 	l := startLoadedOn(t, sc, "--paths", "direct")

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // How often the line of live progress is redrawn on a terminal, or else printed.
@@ -137,6 +138,11 @@ func (d *display) summary(r *Report) {
 		d.write("\n" + linkTable(r.Links))
 		d.line("links carried %s, and their queues dropped %.2f%% as much; %d chunks resent; churn %.3f a second",
 			byteSize(r.WANBytes), 100*float64(r.OverflowBytes)/float64(r.WANBytes), r.Resent, r.WeightChurnPerS)
+		var parts []string
+		for p := range mesh.Purposes {
+			parts = append(parts, fmt.Sprint(p, " ", byteSize(r.SentBytes[p.String()])))
+		}
+		d.line("relays sent: %s; %.3f times an uncompressed all-reduce", strings.Join(parts, ", "), r.BytesRatio)
 	}
 	for _, t := range r.Tenants {
 		d.line("tenant from %s to %s, %d x %s: %s of the link in steps, %s between", t.From, t.To, t.Flows, t.TCP, percent(t.InSteps), percent(t.Between))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/workload"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
@@ -69,6 +70,10 @@ func (now reading) busiest(before reading, unit time.Duration) map[string]float6
 func (r *runner) total() {
 	report, network, all := r.report, r.cluster.Network(), r.meter()
 	report.WANBytes, report.OverflowBytes, report.CPUSeconds = all.carried, all.overflow, all.cpuSeconds
+	report.SentBytes = r.sent.total().ByName()
+	if least := 2 * int64(report.Sites-1) * report.GradientBytes * int64(len(report.Steps)); least > 0 {
+		report.BytesRatio = float64(all.carried+all.overflow) / float64(least)
+	}
 	report.Tenants = r.shares.Shares()
 	report.WeightChurnPerS, report.ChurnSeconds = r.churn.perSecond(), r.churn.seconds
 	for _, link := range network.Links() {
@@ -87,16 +92,18 @@ func (r *runner) total() {
 }
 
 // footprints returns each role's largest process. Over a long run they show leaks.
+// It also brings the count of bytes sent up to date.
 func (r *runner) footprints(ctx context.Context, record *record) map[string]Footprint {
 	ctx, cancel := context.WithTimeout(ctx, scrapeLimit)
 	defer cancel()
 	nodes := r.cluster.Nodes()
 	found, usage := make([]Footprint, len(nodes)), make([]cluster.Usage, len(nodes))
+	sent := make([]mesh.Sent, len(nodes))
 	var scraping sync.WaitGroup
 	for i, node := range nodes {
 		usage[i] = node.Usage()
 		if node.Role != pki.Host {
-			scraping.Go(func() { found[i] = scrape(ctx, node) })
+			scraping.Go(func() { found[i], sent[i] = scrape(ctx, node) })
 		} else if checked := record.checked[workload.Host{Site: node.Site, ID: node.ID}]; checked != nil {
 			found[i].Goroutines = checked.Goroutines
 		}
@@ -104,6 +111,7 @@ func (r *runner) footprints(ctx context.Context, record *record) map[string]Foot
 	scraping.Wait()
 	largest := map[string]Footprint{}
 	for i, node := range nodes {
+		r.sent.note(node, sent[i])
 		most := largest[string(node.Role)]
 		largest[string(node.Role)] = Footprint{
 			max(most.RSSBytes, usage[i].RSS), max(most.Descriptors, usage[i].Descriptors),
@@ -113,26 +121,59 @@ func (r *runner) footprints(ctx context.Context, record *record) map[string]Foot
 	return largest
 }
 
-// scrape reads a node's goroutines and allocations from its metrics. They are 0 if the node is down.
-func scrape(ctx context.Context, node *cluster.Node) (found Footprint) {
+// scrape reads a node's goroutines, allocations and bytes sent from its metrics. They are 0 if the node is down.
+func scrape(ctx context.Context, node *cluster.Node) (found Footprint, sent mesh.Sent) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.Admin+"/metrics", nil)
 	if err != nil {
-		return found
+		return found, sent
 	}
 	response, err := (&http.Transport{DialContext: node.Net.DialContext, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return found
+		return found, sent
 	}
 	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		name, rest, _ := strings.Cut(lines.Text(), "{")
-		_, value, _ := strings.Cut(rest, "} ")
-		switch n, _ := strconv.Atoi(value); name {
+		labels, value, _ := strings.Cut(rest, "} ")
+		switch n, _ := strconv.ParseFloat(value, 64); name {
 		case "braid_goroutines":
-			found.Goroutines = n
+			found.Goroutines = int(n)
 		case "braid_allocations_total":
-			found.Allocations = n
+			found.Allocations = int(n)
+		case "braid_relay_sent_bytes_total":
+			for p := range mesh.Purposes {
+				if strings.Contains(labels, `purpose="`+p.String()) {
+					sent[p] = uint64(n)
+				}
+			}
 		}
 	}
-	return found
+	return found, sent
+}
+
+// sentCounts adds up the relays' counts, which begin again when one restarts.
+type sentCounts struct {
+	last  map[*cluster.Node]mesh.Sent
+	ended mesh.Sent
+}
+
+func (c *sentCounts) note(node *cluster.Node, sent mesh.Sent) {
+	if sent.Total() == 0 {
+		return // it did not answer
+	}
+	if c.last == nil {
+		c.last = map[*cluster.Node]mesh.Sent{}
+	}
+	if sent.Total() < c.last[node].Total() {
+		c.ended.Add(c.last[node])
+	}
+	c.last[node] = sent
+}
+
+func (c *sentCounts) total() mesh.Sent {
+	all := c.ended
+	for _, sent := range c.last {
+		all.Add(sent)
+	}
+	return all
 }

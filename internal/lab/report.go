@@ -51,13 +51,15 @@ type Report struct {
 	P99S       float64 `json:"p99_s"`
 	MeanFloorS Seconds `json:"mean_floor_s"`
 
-	WANBytes          uint64  `json:"wan_bytes"`
-	OverflowBytes     uint64  `json:"overflow_bytes"`
-	PeakReorderBytes  int64   `json:"peak_reorder_bytes"`
-	PeakRelayRSSBytes int64   `json:"peak_relay_rss_bytes"`
-	PeakHostRSSBytes  int64   `json:"peak_host_rss_bytes"`
-	WeightChurnPerS   float64 `json:"weight_churn_per_s"`
-	ChurnSeconds      int     `json:"churn_seconds"` // how many seconds that is the mean of
+	WANBytes          uint64            `json:"wan_bytes"`
+	OverflowBytes     uint64            `json:"overflow_bytes"`
+	SentBytes         map[string]uint64 `json:"sent_bytes"`            // by purpose, as the relays count them
+	BytesRatio        float64           `json:"bytes_ratio,omitempty"` // carried or dropped, over the least that an uncompressed all-reduce needs
+	PeakReorderBytes  int64             `json:"peak_reorder_bytes"`
+	PeakRelayRSSBytes int64             `json:"peak_relay_rss_bytes"`
+	PeakHostRSSBytes  int64             `json:"peak_host_rss_bytes"`
+	WeightChurnPerS   float64           `json:"weight_churn_per_s"`
+	ChurnSeconds      int               `json:"churn_seconds"` // how many seconds that is the mean of
 	workload.Counters
 	CPUSeconds map[string]float64 `json:"cpu_s"`              // by role, and "emulator"
 	Clusters   []ClusterShare     `json:"clusters,omitempty"` // with --clusters

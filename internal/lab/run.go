@@ -48,6 +48,7 @@ type runner struct {
 	tracer   *tracer
 	report   *Report
 	churn    churn
+	sent     sentCounts
 	shares   *wan.ShareMeter
 	observer watch.Observer
 	random   *rand.Rand

@@ -163,6 +163,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Hosts)
+			row.Sent.Add(report.Sent)
 		}
 	}
 	row.Sick = r.health.sick

@@ -197,11 +197,16 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 }
 
 // Return implements lane.Source.
-func (o *Outlet) Return(now time.Time, f *wire.Frame) { o.relay.forward(now, f) }
+func (o *Outlet) Return(now time.Time, f *wire.Frame) {
+	f.Set(wire.Again)
+	o.relay.forward(now, f)
+}
 
 // Report implements lane.Source.
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
+	o.relay.stats.Link.Add(s.Sent)
+	s.Sent = mesh.Sent{}
 	o.state = s
 	if o.adopting {
 		o.state.Capacity, o.adopting = o.advice.Capacity, false

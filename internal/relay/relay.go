@@ -59,10 +59,11 @@ func (d Drop) String() string {
 // Stats are a relay's counters.
 type Stats struct {
 	Dropped     [Drops]uint64
-	Sent        []uint64 // bytes handed to each site's lane
-	Delivered   uint64   // bytes handed to hosts
-	Accusations uint64   // times that it has found a sibling ill
-	Queued      int      // bytes waiting for lanes
+	Sent        []uint64  // bytes handed to each site's lane
+	Link        mesh.Sent // bytes that all its lanes gave to their links
+	Delivered   uint64    // bytes handed to hosts
+	Accusations uint64    // times that it has found a sibling ill
+	Queued      int       // bytes waiting for lanes
 }
 
 // Relay is one relay.

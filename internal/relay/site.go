@@ -274,6 +274,7 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 			row.Links[to].Inbound = o.mishaps
 		}
 	}
+	row.Sent = r.stats.Link
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -54,6 +54,9 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.R
 	if m.Urgent {
 		h.Flags = wire.Urgent
 	}
+	if again {
+		h.Flags |= wire.Again
+	}
 	if len(m.numbers) == maxFlights {
 		t.forget(m.numbers[0])
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)

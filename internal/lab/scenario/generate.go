@@ -34,7 +34,7 @@ var cities = []city{
 func GenerateCalm(seed uint64) *Scenario {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 0x6272616964))}
 	g.Name, g.PeriodS = fmt.Sprintf("generated-%d", seed), generatedPeriodS
-	g.addSites()
+	g.addSites(3, 12)
 	g.addLinks()
 	g.fitMachine()
 	g.addUplinks()
@@ -64,6 +64,8 @@ type generator struct {
 func (g *generator) between(low, high float64) float64 { return low + (high-low)*g.Float64() }
 func (g *generator) chance(p float64) bool             { return g.Float64() < p }
 
+func (g *generator) oneOf(choices ...float64) float64 { return choices[g.IntN(len(choices))] }
+
 // roundTo rounds to a number of decimal places, which may be negative.
 func roundTo(v float64, places int) float64 {
 	if places < 0 {
@@ -72,8 +74,8 @@ func roundTo(v float64, places int) float64 {
 	return math.Round(v*math.Pow10(places)) / math.Pow10(places)
 }
 
-func (g *generator) addSites() {
-	for _, i := range g.Perm(len(cities))[:3+g.IntN(10)] {
+func (g *generator) addSites(least, most int) {
+	for _, i := range g.Perm(len(cities))[:least+g.IntN(most-least+1)] {
 		g.places = append(g.places, cities[i])
 	}
 	// Anyone listing sites for a ring would go around the globe.

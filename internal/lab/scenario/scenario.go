@@ -43,13 +43,33 @@ type Link struct {
 	To      string  `json:"to"`
 	RTTMs   float64 `json:"rtt_ms"`
 	LossPct float64 `json:"loss_pct"`
-	// QueueMs is the drop-tail queue at the link's highest capacity; 0 means DefaultQueueMs.
-	QueueMs float64 `json:"queue_ms,omitempty"`
+	// QueueMs is the drop-tail queue at the link's highest capacity; nil means DefaultQueueMs.
+	QueueMs *float64 `json:"queue_ms,omitempty"`
+	// BucketMs is how much of its capacity passes at once after a rest. With no queue, the link is a policer.
+	BucketMs float64 `json:"bucket_ms,omitempty"`
+	// RoutesMs is how much more delay the longest of its Routes has than the shortest.
+	RoutesMs float64 `json:"routes_ms,omitempty"`
 	// JitterMs is the most extra delay, which is drawn anew every 20 ms.
 	JitterMs float64 `json:"jitter_ms,omitempty"`
 	// LossBurstMs makes LossPct come as outages of this mean length.
 	LossBurstMs float64 `json:"loss_burst_ms,omitempty"`
 	Mbps        Trace   `json:"mbps"`
+}
+
+// Routes is how many routes a link has. A packet takes one by its ports.
+const Routes = 4
+
+// Queue returns the link's queue in milliseconds.
+func (l Link) Queue() float64 {
+	if l.QueueMs == nil {
+		return DefaultQueueMs
+	}
+	return *l.QueueMs
+}
+
+// Detour returns the extra delay of the route that a flow takes, given a hash of its ends.
+func (l Link) Detour(flow uint64) time.Duration {
+	return Milliseconds(l.RoutesMs * float64(flow%Routes) / (Routes - 1))
 }
 
 // The values of Tenant.TCP.

@@ -100,7 +100,9 @@ func (c *checker) checkLink(at string, i int, link Link) {
 	c.require(first == i, at, "repeats links[%d]; keep one entry for each direction", first)
 	c.between(at+".rtt_ms", link.RTTMs, 0, maxMs)
 	c.between(at+".loss_pct", link.LossPct, 0, 100)
-	c.between(at+".queue_ms", link.QueueMs, 0, maxMs)
+	c.between(at+".queue_ms", link.Queue(), 0, maxMs)
+	c.between(at+".bucket_ms", link.BucketMs, 0, maxMs)
+	c.between(at+".routes_ms", link.RoutesMs, 0, maxMs)
 	c.between(at+".jitter_ms", link.JitterMs, 0, maxMs)
 	if link.LossBurstMs != 0 {
 		c.between(at+".loss_burst_ms", link.LossBurstMs, leastBurstMs, maxMs)

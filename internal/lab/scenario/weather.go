@@ -18,17 +18,25 @@ const (
 // tenants' TCP on some.
 func Generate(seed uint64) *Scenario {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 0x726f756768)), Scenario: *GenerateCalm(seed)}
+	g.addJitter()
+	g.addTenants()
+	g.addBursts()
+	g.Name = fmt.Sprintf("mixed-%d", seed)
+	g.About = g.describe(seed) + fmt.Sprintf(" With jitter, bursts of loss and %d tenants.", len(g.Tenants))
+	return &g.Scenario
+}
+
+func (g *generator) addJitter() {
 	for _, l := range g.someLinks(g.allLinks(), g.between(0.3, 1)) {
 		l.JitterMs = math.Round(g.between(2, maxGeneratedJitterMs))
 	}
-	g.addTenants()
+}
+
+func (g *generator) addBursts() {
 	lossy := slices.DeleteFunc(g.allLinks(), func(l *Link) bool { return l.LossPct == 0 })
 	for _, l := range g.someLinks(lossy, g.between(0.3, 1)) {
 		l.LossBurstMs = math.Round(g.between(2, maxGeneratedBurstMs))
 	}
-	g.Name = fmt.Sprintf("mixed-%d", seed)
-	g.About = g.describe(seed) + fmt.Sprintf(" With jitter, bursts of loss and %d tenants.", len(g.Tenants))
-	return &g.Scenario
 }
 
 func (g *generator) allLinks() (links []*Link) {
@@ -59,7 +67,7 @@ func (g *generator) addTenants() {
 			// Random loss would keep CUBIC from filling a long link.
 			tenant.TCP, l.LossPct = Cubic, 0
 		}
-		l.QueueMs = []float64{20, 50, 200}[g.IntN(3)]
+		l.QueueMs = new(g.oneOf(20, 50, 200))
 		g.Tenants = append(g.Tenants, tenant)
 	}
 }

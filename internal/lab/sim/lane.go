@@ -109,12 +109,13 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 	w := p.world
 	p.usage.wanOut += len(batch) / size * (size + ipOverhead)
 	l := w.links[p.site][to.site]
-	if !w.passes(p.machine, to.machine) || size+ipOverhead > cmp.Or(l.mtu, pathMTU) || len(to.backlog) > socketBuffer {
+	if !w.passes(p.machine, to.machine) || size+ipOverhead > cmp.Or(l.mtu, pathMTU) || len(to.backlog)+to.waiting.Len() > socketBuffer {
 		return
 	}
 	deliver := func(after time.Duration, packets *wire.Frame) {
 		due := w.now + after
 		to.after(after, func() {
+			to.wanIn += len(packets.B)
 			receive(packets.B, size, w.now-due)
 			packets.Release()
 		})
@@ -125,7 +126,7 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 		if w.illDrops(p.machine, to.machine) || w.loses(l) || l.overflows(w.now) {
 			continue
 		}
-		transit = l.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay
+		transit = l.occupy(w.now, size+ipOverhead) + w.throughCards(p.machine, to.machine, size+ipOverhead) + p.ill.delay + l.detour(p.machine, to.machine)
 		packet := wire.Frame{B: batch[:size]}
 		if w.chance(l.corrupt) {
 			w.flip(packet.B)

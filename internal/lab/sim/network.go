@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/weather"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -15,6 +16,8 @@ type linkSpec struct {
 	capacity float64 // bytes a second
 	delay    time.Duration
 	queue    time.Duration // the longest wait, beyond which packets are dropped
+	bucket   time.Duration // of its capacity, which passes at once after a rest
+	routes   time.Duration // how much more delay the longest of its routes has than the shortest
 	mishaps
 }
 
@@ -29,7 +32,7 @@ type link struct {
 	cut     bool
 	mtu     int           // if not 0, larger packets vanish
 	only    [2]*machine   // if set, the one pair of relays between which it works
-	free    time.Duration // when its queue will be empty
+	free    time.Duration // when its queue will be empty; in the past by the tokens in its bucket
 	shared  []*link       // the two sites' uplinks, where they are limits too
 	carried int           // bytes
 
@@ -84,16 +87,21 @@ func (l *link) overflows(now time.Duration) bool {
 // occupy queues bytes, and returns how long until they arrive.
 func (l *link) occupy(now time.Duration, size int) time.Duration {
 	l.carried += size
-	start, capacity := max(l.free, now), l.capacity
+	start, capacity := max(l.free, now-l.bucket), l.capacity
 	if l.foresee != nil && start-now > time.Millisecond {
 		capacity = cmp.Or(l.foresee(start), capacity)
 	}
 	l.free = start + seconds(float64(size)/capacity)
-	queued := l.free - now
+	queued := l.backlog(now)
 	for _, uplink := range l.shared {
 		queued = max(queued, uplink.occupy(now, size)) // queues in a row drain at the pace of the slowest
 	}
 	return l.jitter.Release(now+queued) - now + l.delay
+}
+
+// detour returns the extra delay of the route between two machines.
+func (l *link) detour(from, to *machine) time.Duration {
+	return l.routes * time.Duration(mix(1, uint64(from.id), uint64(to.id))%scenario.Routes) / (scenario.Routes - 1)
 }
 
 // disorder returns what a packet is held back by: usually nothing, and now and

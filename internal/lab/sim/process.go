@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -30,6 +31,7 @@ type machine struct {
 	estranged      *machine // one of its own site that it cannot reach
 	tamper         float64  // the share of frames that a relay alters
 	ill            illness
+	speed          float64 // the bytes a second that its processor can move; 0 for no limit
 }
 
 func (m *machine) String() string {
@@ -48,7 +50,11 @@ type process struct {
 
 	dead    bool
 	paused  bool
-	backlog []func() // what came while it was paused
+	wanIn   int                // bytes
+	backlog []func()           // what came while it was paused
+	busy    bool               // its processor is behind
+	waiting fifo.Queue[func()] // what came meanwhile
+	debt    time.Duration      // of its processor
 	alarms  []*alarm
 	flush   func()   // after every event; may be nil
 	onKill  []func() // the kernel closing its connections
@@ -78,6 +84,10 @@ func (p *process) run(do func()) {
 	case p.dead:
 	case p.paused:
 		p.backlog = append(p.backlog, do)
+	case p.busy:
+		p.waiting.Push(do)
+	case p.speed > 0:
+		p.stepSlowly(do)
 	case stopwatch != nil && p.world.hooks.timed(p):
 		start := stopwatch()
 		p.step(do)
@@ -96,6 +106,25 @@ func (p *process) step(do func()) {
 	for _, a := range p.alarms {
 		a.arm()
 	}
+}
+
+// stepSlowly charges the processor for an event and the bytes that it moved.
+func (p *process) stepSlowly(do func()) {
+	const wakeTime, timeSlice = 20 * time.Microsecond, time.Millisecond
+	moved := func() int { return p.usage.lanIn + p.usage.lanOut + p.wanIn + p.usage.wanOut }
+	before := moved()
+	p.step(do)
+	p.debt += wakeTime + seconds(float64(moved()-before)/p.speed)
+	if p.debt < timeSlice {
+		return
+	}
+	p.busy = true
+	p.world.after(p.debt, func() {
+		p.busy, p.debt = false, 0
+		for !p.busy && p.waiting.Len() > 0 {
+			p.run(p.waiting.Pop())
+		}
+	})
 }
 
 // alarm ticks a state machine when it asks, as drive.Driver does.

@@ -1,23 +1,29 @@
 package sim
 
 import (
-	"cmp"
 	"flag"
+	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/floor"
+	"github.com/braid-net/braid/internal/lab/rival"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 var (
-	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, with 4 relays and 4 hosts a site")
-	scenarioScale = flag.Float64("shrink", 10, "divide its capacities and sizes by this")
+	scenarioName  = flag.String("scenario", "", "measure the job of this scenario, or with a number, of that network of the corpus")
+	scenarioWide  = flag.Bool("wide", false, "in the wide shape")
+	scenarioScale = flag.Float64("shrink", 20, "divide its capacities and sizes by this")
 	scenarioStart = flag.Float64("start", 0, "seconds into the scenario's traces at which to begin")
 	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
 	scenarioShare = flag.Float64("shrunk", 1, "send this share of the job's bytes; 0.85 stands for lossless f32, since the values here would shrink far more")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
+	scenarioWatch = flag.String("watch", "", "print what is true and what is believed of this link, such as 0>1")
 )
 
 // TestScenario is a measurement, not a check. It takes a scenario's links and
@@ -27,61 +33,175 @@ func TestScenario(t *testing.T) {
 	if *scenarioName == "" {
 		t.Skip("give -scenario to measure")
 	}
-	full, err := scenario.Load(*scenarioName)
-	if err != nil {
-		t.Fatal(err)
+	m := measurement{scale: *scenarioScale, wide: *scenarioWide, steps: *scaleSteps}
+	if seed, err := strconv.ParseUint(*scenarioName, 10, 64); err == nil {
+		m = fromCorpus(seed)
+	} else {
+		m.full, err = scenario.Load(*scenarioName)
+		if err != nil {
+			t.Fatal(err)
+		}
 	}
-	sc := full.Scale(*scenarioScale)
+	got := m.run(t)
+	t.Logf("%v: %v", m, got)
+}
+
+// measurement is a scenario, and the cluster to run it on.
+type measurement struct {
+	full  *scenario.Scenario
+	scale float64
+	wide  bool
+	weak  bool // the relays' processors can barely move what the links can
+	steps int
+}
+
+func (m measurement) String() string {
+	return fmt.Sprintf("%s, %d sites, wide %v, weak %v", m.full.Name, len(m.full.Sites), m.wide, m.weak)
+}
+
+// figures are what a measurement found.
+type figures struct {
+	sync, floor float64 // the means, in seconds
+	least       float64 // the bytes that an all-reduce needs
+	sent        mesh.Sent
+	tenants     []float64 // each one's share of its link, in steps
+}
+
+func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.least }
+
+func (f figures) String() string {
+	text := fmt.Sprintf("%.2f s, %.3f of the floor; bytes %.3f:", f.sync, f.sync/f.floor, f.bytes())
+	for p, bytes := range f.sent {
+		text += fmt.Sprintf(" %v %.3f", mesh.Purpose(p), float64(bytes)/f.least)
+	}
+	return text + fmt.Sprintf("; tenants %.2f", f.tenants)
+}
+
+// longestGap is enough for tenants to recover. The traces skip the rest of a longer one.
+const longestGap = 6 * time.Second
+
+func (m measurement) run(t *testing.T) (got figures) {
+	sc, traceZero := m.full.Scale(m.scale), time.Duration(math.MaxInt64)
 	cfg := cluster(len(sc.Sites), 4, 4)
+	if m.wide {
+		cfg = cluster(len(sc.Sites), 16, 2)
+		cfg.laneRate = 500 * bytesPerMbit / m.scale
+	}
 	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, *scenarioStart) }
 	s := begin(t, cfg)
+	clock := func(at time.Duration) float64 { return *scenarioStart + max(at-traceZero, 0).Seconds() }
+	s.followTraces(sc, clock)
 	s.addUplinks(sc)
-	s.addWeather(sc)
+	tenants := s.addWeather(sc)
+	s.printLink(*scenarioWatch)
+	if m.weak {
+		s.weaken(sc)
+	}
 	job := s.joinBulk()
 	job.backward = scenario.Seconds(sc.Job.BackwardS)
 	s.wait(2 * time.Second)
-	if len(sc.Tenants) > 0 {
+	if len(tenants) > 0 {
 		s.wait(3 * time.Second) // they have five to settle
-	}
-
-	began := s.now
-	clock := func() float64 { return *scenarioStart + (s.now - began).Seconds() }
-	var swing func()
-	swing = func() {
-		for from, links := range s.links {
-			for to, l := range links {
-				l.linkSpec = linkAt(sc, from, to, clock())
-			}
-		}
-		s.after(10*time.Millisecond, swing)
-	}
-	swing()
-	for from, links := range s.links {
-		for to, l := range links {
-			if i, ok := sc.LinkIndex(sc.Sites[from].Name, sc.Sites[to].Name); ok {
-				l.foresee = func(at time.Duration) float64 {
-					mbps, _ := sc.Links[i].Mbps.At(clock()+(at-s.now).Seconds(), sc.PeriodS)
-					return mbps * bytesPerMbit
-				}
-			}
-		}
 	}
 	if *scenarioStall > 0 {
 		for _, p := range slices.Concat(s.live(relayRole), s.live(hostRole)) {
 			s.stall(p.machine, *scenarioStall)
 		}
 	}
-	for step := range *scaleSteps {
-		least := floor.Seconds(full, floor.Trees, clock()+sc.Job.BackwardS)
+	traceZero = s.now
+	for step := range m.steps {
+		if step > 0 {
+			gap := scenario.Seconds(sc.Job.ComputeS)
+			traceZero -= max(gap-longestGap, 0)
+			s.wait(min(gap, longestGap))
+		}
+		least := floor.Seconds(m.full, floor.Trees, clock(s.now)+sc.Job.BackwardS)
 		s.sicken(sc, step)
+		for _, tenant := range tenants {
+			tenant.count(sc, -1, clock(s.now))
+		}
 		took := job.step(int(*scenarioShare*float64(sc.Job.Bytes)), sc.Job.Rings, sc.Job.Skew)
-		t.Logf("step %d: sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q",
-			step, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named())
+		for _, tenant := range tenants {
+			tenant.count(sc, 1, clock(s.now))
+		}
+		got.sync += took.Seconds() / float64(m.steps)
+		got.floor += least / float64(m.steps)
+		if *scenarioName != "" {
+			t.Logf("step %d: sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q",
+				step, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named())
+		}
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}
-		s.wait(scenario.Seconds(sc.Job.ComputeS))
 	}
+	got.least = float64(2 * int64((len(sc.Sites)-1)*m.steps) * sc.Job.Bytes)
+	for _, p := range s.live(relayRole) {
+		got.sent.Add(p.relay.core.Stats().Link)
+	}
+	for _, tenant := range tenants {
+		got.tenants = append(got.tenants, tenant.delivered/tenant.capacity)
+	}
+	return got
+}
+
+// followTraces makes the links' capacities change as the scenario says. clock gives the traces' time.
+func (s *script) followTraces(sc *scenario.Scenario, clock func(time.Duration) float64) {
+	var swing func()
+	swing = func() {
+		for from, links := range s.links {
+			for to, l := range links {
+				l.linkSpec = linkAt(sc, from, to, clock(s.now))
+			}
+		}
+		s.after(10*time.Millisecond, swing)
+	}
+	swing()
+	for _, l := range sc.Links {
+		from, to := ends(sc, l.From, l.To)
+		s.links[from][to].foresee = func(at time.Duration) float64 {
+			mbps, _ := l.Mbps.At(clock(at), sc.PeriodS)
+			return mbps * bytesPerMbit
+		}
+	}
+}
+
+// weaken gives each relay from 0.7 to 1.4 times the speed that its part of full links would need.
+func (s *script) weaken(sc *scenario.Scenario) {
+	const passes = 4 // each way, over a link and over the LAN
+	for site, relays := range s.relayAt {
+		var mean, oneLane float64
+		for _, l := range sc.Links {
+			if rate := l.Mbps.Peak() * bytesPerMbit; l.From == sc.Sites[site].Name {
+				mean += rate / float64(len(relays))
+				oneLane = max(oneLane, min(rate, s.laneRate))
+			}
+		}
+		for _, m := range relays {
+			m.speed = passes * max(mean, oneLane) * (0.7 + 0.7*s.rand.Float64())
+		}
+	}
+}
+
+// printLink prints a link's state every 50 ms, while it is in use.
+func (s *script) printLink(which string) {
+	var from, to, carried int
+	if _, err := fmt.Sscanf(which, "%d>%d", &from, &to); err != nil {
+		return
+	}
+	const period = 50 * time.Millisecond
+	var look func()
+	look = func() {
+		l, lead := s.links[from][to], s.relayAt[from][0].process
+		if rate := float64(l.carried-carried) / period.Seconds(); rate > l.capacity/20 {
+			b := lead.relay.core.Table(lead.now())[from].Links[to]
+			fmt.Printf("%7.3f  link %5.1f MB/s, carried %.2f, queue %3d ms | believed %.2f of %.2f, full %v, %d lanes, loss %.3f, wait %v\n",
+				s.now.Seconds(), l.capacity/1e6, rate/l.capacity, l.backlog(s.now).Milliseconds(),
+				b.Capacity/l.capacity, b.Whole/l.capacity, b.Full, b.Width, b.Loss, b.Wait.Round(time.Millisecond))
+		}
+		carried = l.carried
+		s.after(period, look)
+	}
+	look()
 }
 
 // sicken schedules a step's faults.
@@ -122,7 +242,8 @@ func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
 	l := sc.Links[i]
 	mbps, _ := l.Mbps.At(at, sc.PeriodS)
 	return linkSpec{capacity: mbps * bytesPerMbit, delay: scenario.Milliseconds(l.RTTMs / 2),
-		queue: scenario.Milliseconds(cmp.Or(l.QueueMs, scenario.DefaultQueueMs) * l.Mbps.Peak() / max(mbps, 1)), mishaps: mishaps{loss: l.LossPct / 100}}
+		queue:  scenario.Milliseconds(l.Queue() * l.Mbps.Peak() / max(mbps, 1)),
+		bucket: scenario.Milliseconds(l.BucketMs), routes: scenario.Milliseconds(l.RoutesMs), mishaps: mishaps{loss: l.LossPct / 100}}
 }
 
 func (s *script) addUplinks(sc *scenario.Scenario) {
@@ -139,19 +260,41 @@ func (s *script) addUplinks(sc *scenario.Scenario) {
 	}
 }
 
+func ends(sc *scenario.Scenario, fromName, toName string) (from, to int) {
+	from, _ = sc.SiteIndex(fromName)
+	to, _ = sc.SiteIndex(toName)
+	return from, to
+}
+
 // addWeather gives the links their jitter, bursts and tenants.
-func (s *script) addWeather(sc *scenario.Scenario) {
-	ends := func(fromName, toName string) (from, to int) {
-		from, _ = sc.SiteIndex(fromName)
-		to, _ = sc.SiteIndex(toName)
-		return from, to
-	}
+func (s *script) addWeather(sc *scenario.Scenario) (tenants []*tenantMeter) {
 	for _, l := range sc.Links {
-		from, to := ends(l.From, l.To)
+		from, to := ends(sc, l.From, l.To)
 		s.links[from][to].roughen(scenario.Milliseconds(l.JitterMs), scenario.Milliseconds(l.LossBurstMs), s.rand)
 	}
 	for _, tenant := range sc.Tenants {
-		from, to := ends(tenant.From, tenant.To)
-		s.addTenant(from, to, tenant.TCP, tenant.Flows, s.rand)
+		from, to := ends(sc, tenant.From, tenant.To)
+		i, _ := sc.LinkIndex(tenant.From, tenant.To)
+		tenants = append(tenants, &tenantMeter{flows: s.addTenant(from, to, tenant.TCP, tenant.Flows, s.rand), trace: sc.Links[i].Mbps})
 	}
+	return tenants
+}
+
+// tenantMeter adds up what a tenant delivers during steps, and what its link could have.
+type tenantMeter struct {
+	flows               []*rival.Flow
+	trace               scenario.Trace
+	since               float64
+	delivered, capacity float64
+}
+
+// count is called with a sign of -1 as a step begins, and 1 as it ends.
+func (m *tenantMeter) count(sc *scenario.Scenario, sign int, at float64) {
+	for _, f := range m.flows {
+		m.delivered += float64(sign * f.Delivered * rival.PacketSize)
+	}
+	if sign > 0 {
+		m.capacity += (at - m.since) * m.trace.Mean(m.since, at-m.since, sc.PeriodS) * bytesPerMbit
+	}
+	m.since = at
 }

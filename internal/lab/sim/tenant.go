@@ -42,10 +42,11 @@ func (p tenantPath) Carry() (roundTrip time.Duration, lost bool) {
 }
 
 // addTenant starts flows that share a link's queue until the run ends.
-func (w *world) addTenant(from, to int, tcp string, flows int, r *rand.Rand) {
+func (w *world) addTenant(from, to int, tcp string, flows int, r *rand.Rand) (started []*rival.Flow) {
 	for range flows {
-		rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from]}, r)
+		started = append(started, rival.Start(tcp, tenantPath{w, w.links[from][to], w.links[to][from]}, r))
 	}
+	return started
 }
 
 // randomCrowding gives some links of one run in three jitter, bursts of loss or

@@ -13,6 +13,18 @@ type flowKey struct {
 	from, to, ports uint32
 }
 
+func (p *packet) flow() flowKey {
+	key := flowKey{from: p.source(), to: p.destination()}
+	if p.hasTransportHeader() {
+		key.ports = binary.BigEndian.Uint32(p.frame[virtioLen+p.ipLen:])
+	}
+	return key
+}
+
+func (k flowKey) hash() uint64 {
+	return (uint64(k.from^k.to<<7)<<32 | uint64(k.ports)) * 0x9e3779b97f4a7c15 >> 61
+}
+
 // flowCaps polices each flow of a link, as clouds do. It holds when each one's debt will be paid.
 type flowCaps map[flowKey]time.Duration
 
@@ -21,7 +33,7 @@ func (caps flowCaps) charge(now time.Duration, p *packet, bytes int, mbps float6
 	if !p.hasTransportHeader() {
 		return true
 	}
-	key := flowKey{p.source(), p.destination(), binary.BigEndian.Uint32(p.frame[virtioLen+p.ipLen:])}
+	key := p.flow()
 	paid := max(caps[key], now)
 	if paid-now > flowBurst {
 		return false

@@ -51,7 +51,7 @@ type conditions struct {
 
 func newLink(spec scenario.Link, periodS float64, seeds *rand.Rand) *link {
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
-	l := &link{spec: spec, flows: flowCaps{}, queue: newQueue(spec.Mbps, periodS, spec.QueueMs)}
+	l := &link{spec: spec, flows: flowCaps{}, queue: newQueue(spec, periodS)}
 	l.jitter = weather.NewJitter(scenario.Milliseconds(spec.JitterMs), newRandom())
 	l.bursts = weather.NewBursts(scenario.Milliseconds(spec.LossBurstMs), spec.LossPct/100, newRandom())
 	l.publishLocked()

@@ -127,7 +127,7 @@ func newNetwork(sc *scenario.Scenario, opt Options) *Network {
 	for i, spec := range sc.Sites {
 		s := &site{index: i, out: make([]*link, len(sc.Sites))}
 		if spec.WANMbps > 0 {
-			s.uplink = newQueue(scenario.Trace{{Mbps: spec.WANMbps}}, 0, 0)
+			s.uplink = newSteadyQueue(spec.WANMbps)
 			s.downlink = newSharedQueue(spec.WANMbps)
 		}
 		for range max(1, opt.ThreadsPerSite) {

@@ -1,7 +1,6 @@
 package wan
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -26,11 +25,13 @@ const (
 
 // queue is a drop-tail queue before a link whose capacity follows a trace. It
 // holds no packets, only the time at which the link will have sent them all.
+// A token bucket lets that time fall behind the present, by as much as the bucket holds.
 // It is not safe for concurrent use.
 type queue struct {
 	trace      scenario.Trace
 	periodS    float64
 	limitBytes float64
+	bucketS    float64
 
 	zero    time.Duration // the traces' time 0; the times below count from it
 	finishS float64
@@ -40,9 +41,16 @@ type queue struct {
 	fromS, untilS float64
 }
 
-func newQueue(trace scenario.Trace, periodS, queueMs float64) *queue {
-	limit := cmp.Or(queueMs, scenario.DefaultQueueMs) / 1e3 * trace.Peak() * bytesPerMbit
-	return &queue{trace: trace, periodS: periodS, limitBytes: max(limit, 2*linkMTU)}
+func newQueue(l scenario.Link, periodS float64) *queue {
+	limit := l.Queue() / 1e3 * l.Mbps.Peak() * bytesPerMbit
+	if l.BucketMs == 0 {
+		limit = max(limit, 2*linkMTU)
+	}
+	return &queue{trace: l.Mbps, periodS: periodS, limitBytes: limit, bucketS: l.BucketMs / 1e3, finishS: -l.BucketMs / 1e3}
+}
+
+func newSteadyQueue(mbps float64) *queue {
+	return newQueue(scenario.Link{Mbps: scenario.Trace{{Mbps: mbps}}}, 0)
 }
 
 // admit offers a segment at a time, with the traces' time 0 at zero. If it is
@@ -61,7 +69,8 @@ func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict
 	if q.bytesPerS == 0 {
 		return 0, outage
 	}
-	waitS := startS - atS
+	startS = max(atS-q.bucketS, q.finishS)
+	waitS := startS - atS // less than zero while there are tokens
 	backlog := waitS * q.bytesPerS
 	if atS < q.fromS && waitS > 0 {
 		backlog = waitS * q.trace.Mean(atS, waitS, q.periodS) * bytesPerMbit
@@ -70,7 +79,7 @@ func (q *queue) admit(at, zero time.Duration, bytes int) (time.Duration, verdict
 		return 0, overflowed
 	}
 	q.finishS = startS + float64(bytes)/q.bytesPerS
-	return zero + time.Duration(q.finishS*1e9), accepted
+	return max(at, zero+time.Duration(q.finishS*1e9)), accepted
 }
 
 // drainedAt returns when the link will have sent all that is queued.
@@ -83,7 +92,7 @@ type sharedQueue struct {
 }
 
 func newSharedQueue(mbps float64) *sharedQueue {
-	return &sharedQueue{queue: newQueue(scenario.Trace{{Mbps: mbps}}, 0, 0)}
+	return &sharedQueue{queue: newSteadyQueue(mbps)}
 }
 
 func (q *sharedQueue) admit(at time.Duration, bytes int) (time.Duration, verdict) {

@@ -97,7 +97,7 @@ func (s *shaper) cross(l *link, f flight) {
 	s.site.sendMu.Lock()
 	defer s.site.sendMu.Unlock()
 	c, zero := l.conditions.Load(), time.Duration(s.network.traceZero.Load())
-	delay := c.delay + f.from.delay + f.to.delay
+	delay := c.delay + f.from.delay + f.to.delay + l.spec.Detour(f.packet.flow().hash())
 	if f.to.site.downlink != nil {
 		f.stage = atDownlink
 	}

@@ -23,6 +23,7 @@ type Snapshot struct {
 	Routes     []Route             `json:"routes"`
 	Trees      []Tree              `json:"trees"` // for jobs that span the most sites; largest share first
 	Ring       []string            `json:"ring"`
+	SentBytes  map[string]uint64   `json:"sent_bytes"` // by purpose, since the running relays started
 
 	// Only an Observer has these. They are oldest first.
 	Steps     []Step     `json:"steps,omitempty"`
@@ -97,7 +98,9 @@ func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Mi
 func (s Sight) Snapshot() Snapshot {
 	snap := Snapshot{Cluster: s.Cluster.Name, SeenFrom: s.name(s.From), Time: s.Now, Controller: s.controller(),
 		Problems: s.problems(), Links: []Link{}, Routes: []Route{}, Trees: []Tree{}, Ring: []string{}}
+	var sent mesh.Sent
 	for from := range s.Cluster.AllSites() {
+		sent.Add(s.Table[from].Sent)
 		snap.Sites = append(snap.Sites, s.site(from))
 		for to := range s.Cluster.AllSites() {
 			if l := s.Table[from].Links[to]; s.known(from, to) {
@@ -113,6 +116,7 @@ func (s Sight) Snapshot() Snapshot {
 			}
 		}
 	}
+	snap.SentBytes = sent.ByName()
 	if s.Plan.Plan != nil && len(s.Plan.Packings) > 0 {
 		widest := slices.MaxFunc(s.Plan.Packings, func(a, b mesh.Packing) int { return a.Sites.Len() - b.Sites.Len() })
 		snap.Ring, snap.Trees = s.Names(widest.Ring), s.trees(widest)

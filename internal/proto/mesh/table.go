@@ -13,6 +13,7 @@ type Row struct {
 	Relays []uint8       // the relays that are alive, ascending
 	Sick   []uint8       // those that other sites should send nothing to, while they have a choice
 	Hosts  HostSet       // the hosts that are reporting; only for operators
+	Sent   Sent          // by those relays since they started; likewise
 	Work   Work          // what its endpoints have yet to send
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.

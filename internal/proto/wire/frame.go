@@ -66,6 +66,8 @@ const (
 	// Passed marks a frame that a relay has passed to another of its own site,
 	// which must not pass it on again.
 	Passed
+	// Again marks a frame that has been sent before. It is only for counting.
+	Again
 )
 
 // The header that starts every frame:

@@ -88,6 +88,9 @@ func appendRowFields(b []byte, row mesh.Row) []byte {
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(row.Relays))), row.Relays...)
 	b = append(append(b, byte(len(row.Sick))), row.Sick...)
 	b = appendHostSet(b, row.Hosts)
+	for _, bytes := range row.Sent {
+		b = AppendAmount(b, bytes)
+	}
 	b, work := Newest.Begin(b) // a message of its own, so that both can grow
 	return work.End(appendWorkFields(b, row.Work, limit))
 }
@@ -118,6 +121,9 @@ func readRowFields(r *Reader) mesh.Row {
 	row.Relays = list(r, relays, r.U8)
 	row.Sick = list(r, int(r.U8()), r.U8)
 	row.Hosts = readHostSet(r)
+	for p := range row.Sent {
+		row.Sent[p] = uint64(r.Amount())
+	}
 	outside := r.Enter()
 	row.Work = readWorkFields(r)
 	r.Leave(outside)

@@ -48,6 +48,18 @@ type State struct {
 	Capacity float64       // what this lane gets when it pushes; 0 until measured
 	Whole    float64       // what it would get without the link's other tenants; 0 if there are none
 	Rate     float64       // delivered just now
+	Sent     mesh.Sent     // since its last report
+}
+
+// PurposeOf returns what a frame's own bytes count as.
+func PurposeOf(f *wire.Frame) mesh.Purpose {
+	switch {
+	case f.Class() == wire.Control:
+		return mesh.Control
+	case f.Has(wire.Again):
+		return mesh.Resent
+	}
+	return mesh.First
 }
 
 // Advice is what the trunk as a whole knows. Each counter asks for its action

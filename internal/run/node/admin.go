@@ -53,6 +53,9 @@ func (r *Relay) metrics(m *admin.Metrics) {
 		m.Gauge("relay_hosts", "Hosts attached.", float64(core.Hosts()))
 		m.Gauge("relay_queued_bytes", "Bytes waiting for lanes.", float64(stats.Queued))
 		m.Counter("relay_delivered_bytes", "Bytes handed to hosts.", float64(stats.Delivered))
+		for purpose, n := range stats.Link {
+			m.Counter("relay_sent_bytes", "Bytes given to the links.", float64(n), "purpose", mesh.Purpose(purpose).String())
+		}
 		for why, n := range stats.Dropped {
 			m.Counter("relay_dropped", "Frames not forwarded.", float64(n), "reason", relay.Drop(why).String())
 		}

@@ -111,6 +111,11 @@ function steps(state) {
   }));
 }
 
+function sent(state) {
+  const purposes = Object.entries(state.sent_bytes).sort((a, b) => b[1] - a[1]), all = sum(purposes, p => p[1]);
+  fill("sent", all > 0 && `Bytes sent so far: ${purposes.map(([name, bytes]) => `${name} ${(100 * bytes / all).toFixed(1)}%`).join(" · ")}`);
+}
+
 function routes(state) {
   const via = path => path.sites.length > 2 ? `via ${path.sites.slice(1, -1).join(", ")}` : "direct";
   fill("routes", state.routes.map(route => h("tr", h("td.tight", `${route.from} → ${route.to}`),
@@ -141,7 +146,7 @@ async function refresh() {
   setTimeout(refresh, refreshMs);
   document.body.classList.toggle("stale", !state);
   if (!state) return fill("verdict", h("span.pill.bad", "The controller, lab or braid page that serves this does not answer"));
-  for (const draw of [verdict, tiles, map, links, incidents, steps, routes, trees]) {
+  for (const draw of [verdict, tiles, map, links, sent, incidents, steps, routes, trees]) {
     draw({steps: [], incidents: [], traffic_mbps: [], ...state});
   }
 }

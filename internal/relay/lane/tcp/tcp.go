@@ -13,6 +13,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -111,6 +112,7 @@ func (l *Lane) report(now time.Time) {
 		s.Capacity = min(s.Capacity, l.advice.Cap)
 	}
 	advice := l.source.Report(now, *s)
+	s.Sent = mesh.Sent{}
 	if advice.Adoptions != l.advice.Adoptions {
 		s.Capacity = advice.Capacity
 	}
@@ -155,6 +157,9 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 		held := f.Clone()
 		l.mu.Lock()
 		sent.Push(unanswered{held, time.Now()})
+		if len(f.B) > 0 { // the kernel adds headers and repairs, which are not counted
+			l.state.Sent[lane.PurposeOf(f)] += uint64(len(f.B))
+		}
 		l.mu.Unlock()
 		err := conn.WriteFrames(f)
 		f.Release()

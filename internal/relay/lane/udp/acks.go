@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
@@ -55,6 +56,7 @@ type packet struct {
 
 // record notes a packet that is being sent, and returns its number.
 func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
+	s.count(shard.purpose, size)
 	if why != sentProbe {
 		s.total += uint64(size + ipOverhead)
 	}
@@ -70,6 +72,17 @@ func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	stamp.Probing = s.rate.Probing(s.now, why == sentPing)
 	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, stamp: stamp, size: uint16(size), why: why})
 	return s.first + uint64(s.sent.Len()) - 1
+}
+
+// count notes a packet's bytes, for operators. One with nothing in it is all there for its purpose.
+func (s *Sender) count(purpose mesh.Purpose, size int) {
+	const around = headerSize + tagSize + ipOverhead
+	size += ipOverhead
+	if size > around {
+		s.unreported[mesh.Headers] += around
+		size -= around
+	}
+	s.unreported[purpose] += uint64(size)
 }
 
 // forget gives up on every packet in flight.
@@ -94,6 +107,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 		return ErrRejected
 	}
 	s.lastAck, s.acked, s.stalls = number, s.now, 0
+	s.unreported[mesh.Control] += uint64(len(raw) + ipOverhead) // here, since the receiver makes no reports
 	if a.late != s.late {
 		s.late, s.reordered = a.late, s.now
 	}
@@ -173,7 +187,7 @@ func (s *Sender) repair(f *outgoing) {
 	if f.urgent {
 		margin = urgentMargin
 	}
-	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.Loss(), margin))
+	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.Loss(), margin), mesh.Repair)
 }
 
 // Stirred reports whether Poll should be called now, after an acknowledgement.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/fifo"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
@@ -54,18 +55,19 @@ type Sender struct {
 	mtu   mtuSearch
 	jumbo bool // this machine's own network carries jumbo frames
 
-	up       bool
-	drained  bool          // there was nothing to send when the pace last allowed it
-	pace     time.Duration // when the next batch may go
-	unfed    time.Duration // when that last ended: such time is not made up for
-	lastSent time.Duration
-	lastData time.Duration
-	lastPing time.Duration
-	advice   lane.Advice
-	reported time.Duration
-	capacity float64 // as then reported
-	deadline time.Duration
-	scratch  [maxPacket]byte
+	up         bool
+	drained    bool          // there was nothing to send when the pace last allowed it
+	pace       time.Duration // when the next batch may go
+	unfed      time.Duration // when that last ended: such time is not made up for
+	lastSent   time.Duration
+	lastData   time.Duration
+	lastPing   time.Duration
+	advice     lane.Advice
+	reported   time.Duration
+	unreported mesh.Sent
+	capacity   float64 // as then reported
+	deadline   time.Duration
+	scratch    [maxPacket]byte
 }
 
 // outgoing is a frame that has not been delivered.
@@ -79,8 +81,9 @@ type outgoing struct {
 }
 
 type shardOf struct {
-	frame *outgoing
-	index int
+	frame   *outgoing
+	index   int
+	purpose mesh.Purpose
 }
 
 // NewSender returns the sender of a lane.
@@ -228,22 +231,19 @@ func (s *Sender) pull(now time.Time, controlOnly bool) bool {
 		return false
 	}
 	if bundles(frame) {
+		purpose := lane.PurposeOf(frame)
 		whole, other := s.bundle(now, frame)
-		s.cut(whole, &s.fresh, true)
+		s.cut(whole, purpose, true)
 		frame = other
 	}
-	switch {
-	case frame == nil:
-	case frame.Class() == wire.Control:
-		s.cut(frame, &s.control, true)
-	default:
-		s.cut(frame, &s.fresh, frame.Has(wire.Urgent))
+	if frame != nil {
+		s.cut(frame, lane.PurposeOf(frame), frame.Class() == wire.Control || frame.Has(wire.Urgent))
 	}
 	return true
 }
 
 // cut takes over a frame or a bundle, and queues its first round of shards.
-func (s *Sender) cut(frame *wire.Frame, queue *fifo.Queue[shardOf], urgent bool) {
+func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	if len(s.spare) == 0 {
 		s.spare = append(s.spare, new(outgoing))
 	}
@@ -262,13 +262,18 @@ func (s *Sender) cut(frame *wire.Frame, queue *fifo.Queue[shardOf], urgent bool)
 		shards = shardsFor(f.data, s.rate.Loss(), 0)
 	}
 	f.pad()
-	f.queue(queue, shards)
+	queue := &s.fresh
+	if purpose == mesh.Control {
+		queue = &s.control
+	}
+	f.queue(queue, f.data, purpose)
+	f.queue(queue, shards-f.data, mesh.Parity)
 }
 
 // queue adds the frame's next shards to q.
-func (f *outgoing) queue(q *fifo.Queue[shardOf], shards int) {
+func (f *outgoing) queue(q *fifo.Queue[shardOf], shards int, purpose mesh.Purpose) {
 	for range shards {
-		q.Push(shardOf{f, int(f.next)})
+		q.Push(shardOf{f, int(f.next), purpose})
 		f.next++
 		f.pending++
 		f.refs++
@@ -306,7 +311,11 @@ var zeros [maxPacket]byte
 
 // filler appends a packet that carries no frame.
 func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
-	number := s.record(shardOf{}, size, why)
+	purpose := mesh.Probes
+	if why == sentPing {
+		purpose = mesh.Control
+	}
+	number := s.record(shardOf{purpose: purpose}, size, why)
 	buf = append(s.out.appendPrefix(buf, number), 0, 0, 0, 0, 0, 0, index, 0)
 	return s.out.seal(buf, headerSize, number, zeros[:size-headerSize-tagSize])
 }
@@ -384,6 +393,7 @@ func (s *Sender) report(now time.Time) {
 	payload := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	state := s.rate.State(s.now, payload)
 	state.Up, s.capacity = s.up, state.Capacity
+	state.Sent, s.unreported = s.unreported, mesh.Sent{}
 	advice := s.source.Report(now, state)
 	s.rate.Follow(s.now, advice)
 	if advice.Adoptions != s.advice.Adoptions {

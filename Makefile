@@ -18,10 +18,12 @@ CORPUS ?= 350
 CORPUS_FIRST ?= 1000
 # The long campaign of drawn PyTorch programs, which also starts at FIRST.
 PROGRAMS ?= 10000
+# And of drawn training loops.
+LOOPS ?= 2000
 # How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
 PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
 
-.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs loops lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -74,6 +76,9 @@ python: build test-deps ## Test the Python package
 programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo, under aborts and signals
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_programs.py \
 		--programs $(PROGRAMS) --first $(FIRST) --at-once 3
+
+loops: build venv ## Compare LOOPS drawn training loops, fixed and elastic, with one process
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_loops.py --loops $(LOOPS) --first $(FIRST)
 
 lint: ## Run gofmt, vet, staticcheck, and our own check for plain statements
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }

@@ -34,7 +34,7 @@ SCENARIO = {
 
 
 def run_rank(sites, repeats):
-    sync = braid.torch.Sync(braid.join(f"cuda-{len(sites)}", hosts={site: [0] for site in sites}, codec="raw"))
+    sync = braid.torch.Sync(braid.join(f"cuda-{len(sites)}", hosts={site: [0] for site in sites}, codec="raw", keep_results=False))
     seconds = {"cpu": [], "cuda": []}
     torch.manual_seed(0)
     for _ in range(WARM_UP + repeats):

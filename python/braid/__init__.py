@@ -7,13 +7,14 @@
             handles = [step.all_reduce(b) for b in buckets]
         totals = [h.wait() for h in handles]
 
-``braid.torch`` has the PyTorch backend and the DDP hook.
+``braid.torch`` has the PyTorch backend.
 """
 
 from .errors import (
     AbortedError,
     AgentError,
     BraidError,
+    DivergedError,
     ExcludedError,
     InDoubtError,
     JobLostError,
@@ -27,6 +28,7 @@ __all__ = [
     "AbortedError",
     "AgentError",
     "BraidError",
+    "DivergedError",
     "ExcludedError",
     "Handle",
     "InDoubtError",

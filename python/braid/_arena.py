@@ -16,6 +16,7 @@ from ._connection import Connection
 from ._threads import uninterrupted
 
 _SMALLEST_SEGMENT = 64 << 20  # pages cost nothing until they are touched
+_GROWTH = 8  # a GPU pins whole segments, so they grow slowly; 20 of them reach 2 GB, and 40 reach 20 GB
 _ALIGNMENT = 64
 _UNCHECKED_GROWTH = 8 << 20  # asking how much memory is left takes as long as copying a megabyte
 _MAP_TIMEOUT = 60.0
@@ -51,7 +52,7 @@ class Segments:
         try:
             os.ftruncate(fd, size)
             fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
-            memory = _map(fd, size)
+            memory = map_shared(fd, size)
             self._connection.call("map", _MAP_TIMEOUT, fd)
         finally:
             os.close(fd)
@@ -59,7 +60,7 @@ class Segments:
         return Span(self._count - 1, 0, np.frombuffer(memory, np.uint8))
 
 
-def _map(fd: int, size: int) -> mmap.mmap:
+def map_shared(fd: int, size: int) -> mmap.mmap:
     try:
         return mmap.mmap(fd, size)
     except OSError as e:
@@ -86,7 +87,8 @@ class Arena:
                 self._used[i] = start + size + -size % _ALIGNMENT
                 return segment.part(start, start + size)
         so_far = sum(segment.bytes.size for segment in self._segments)
-        self._segments.append(self._new_segment(max(size, so_far, _SMALLEST_SEGMENT)))
+        stride = size + -size % _ALIGNMENT  # calls come in runs of one size, and a whole number of them leaves no gap
+        self._segments.append(self._new_segment(stride * -(-max(so_far // _GROWTH, _SMALLEST_SEGMENT) // stride)))
         self._used.append(0)
         return self.take(size)
 

@@ -18,13 +18,14 @@ from ._connection import Connection
 from ._threads import Changes, Worker, uninterrupted
 from .errors import BraidError
 
-_HEAD = struct.Struct("<qqq")  # the sender's rank, the tag, and the number of bytes that follow
+_HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, and the number of bytes that follow
 
 
 @dataclass(eq=False)
 class Delivery:
     """A send or a receive that has been started."""
 
+    group: int
     peer: int | None  # None until a receive from anyone has found its sender
     tag: int
     take: Callable[[Bytes], None] | None = None  # where a receive puts the bytes
@@ -34,21 +35,20 @@ class Delivery:
 
 @dataclass(eq=False)
 class _Message:
+    group: int
     sender: int
     tag: int
     data: Bytes
 
 
 class Mailbox:
-    """One rank's messages. Those with the same sender and tag are received in the order sent.
+    """One process's messages, in all its groups. Those with the same group, sender and tag are received in the order sent.
 
     A message is kept in memory until it is received, so a send never waits for its receive.
     """
 
-    def __init__(self, rank: int, timeout: float, agent: str | None = None) -> None:
+    def __init__(self, timeout: float, agent: str | None = None) -> None:
         self.changes = Changes()
-        self._rank = rank
-        self.timeout = timeout
         self._connection = Connection(agent)
         self.site, self.host = self._connection.site, self._connection.host
         # A port can be used again, and a message that was meant for its last mailbox must not land in this one.
@@ -59,38 +59,37 @@ class Mailbox:
         self._lock = threading.Lock()  # for the next three
         self._arrived: list[_Message] = []
         self._awaited: list[Delivery] = []
-        self._gone: set[int] = set()
+        self._gone: set[tuple[int, int]] = set()  # groups and senders
         threading.Thread(target=self._accept, name="braid-accept", daemon=True).start()
 
     @uninterrupted
-    def send(self, peer: int, address: str, tag: int, data: Bytes) -> Delivery:
+    def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes) -> Delivery:
         """Start to send. It is done, and the bytes are free again, once the agent has them."""
         if address not in self._writers:
             self._writers[address] = Worker("braid-send")
-        delivery = Delivery(peer, tag)
-        self._writers[address].submit(self._write, delivery, address, data)
+        delivery = Delivery(group, peer, tag)
+        self._writers[address].submit(self._write, delivery, sender, address, data)
         return delivery
 
     @uninterrupted
-    def receive(self, peer: int | None, tag: int, take: Callable[[Bytes], None]) -> Delivery:
-        delivery = Delivery(peer, tag, take)
+    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None]) -> Delivery:
+        delivery = Delivery(group, peer, tag, take)
         with self._lock:
             self._awaited.append(delivery)
             self._match()
         return delivery
 
-    def wait(self, delivery: Delivery, timeout: float | None = None) -> None:
+    def wait(self, delivery: Delivery, timeout: float) -> None:
         """Return once it is done, or raise. A receive that has timed out takes no later message."""
-        timeout = timeout or self.timeout
         if not self.changes.wait(lambda: delivery.done, timeout):
             self._give_up(delivery, timeout)
         if delivery.error is not None:
             raise delivery.error
 
-    def close(self, wait: bool = True) -> None:
-        """With ``wait``, first hand the agent all that is being sent."""
+    def close(self, timeout: float) -> None:
+        """Wait that long to hand the agent all that is being sent."""
         for writer in self._writers.values():
-            writer.stop(self.timeout if wait else 0)
+            writer.stop(timeout)
         for stream in list(self._streams.values()):
             stream.close()
         self._connection.close()
@@ -117,14 +116,14 @@ class Mailbox:
         mine.settimeout(None)
         return mine
 
-    def _write(self, delivery: Delivery, address: str, data: Bytes) -> None:
+    def _write(self, delivery: Delivery, sender: int, address: str, data: Bytes) -> None:
         try:
             if address not in self._streams:
                 name, port = address.split("@")
                 self._streams[address] = self._open("dial", math.inf, address=port)
                 self._streams[address].sendall(name.encode(), socket.MSG_NOSIGNAL)
             # A stream that has broken is not dialled again, or a message could overtake one that was lost.
-            self._streams[address].sendall(_HEAD.pack(self._rank, delivery.tag, data.size), socket.MSG_NOSIGNAL)
+            self._streams[address].sendall(_HEAD.pack(delivery.group, sender, delivery.tag, data.size), socket.MSG_NOSIGNAL)
             self._streams[address].sendall(data, socket.MSG_NOSIGNAL)
         except (OSError, BraidError) as error:
             self._finish(delivery, BraidError(f"cannot send to rank {delivery.peer}: {error}"))
@@ -138,31 +137,31 @@ class Mailbox:
                 threading.Thread(target=self._read, args=[stream], name="braid-receive", daemon=True).start()
 
     def _read(self, stream: socket.socket) -> None:
-        sender = None
+        senders = set()
         with stream, suppress(OSError, EOFError):
             if _read_exactly(stream, len(self._name)).tobytes() != self._name.encode():
                 return
             while True:
-                sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
-                message = _Message(sender, tag, _read_exactly(stream, size))
+                group, sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
+                senders.add((group, sender))
+                message = _Message(group, sender, tag, _read_exactly(stream, size))
                 with self._lock:
                     self._arrived.append(message)
                     self._match()
-        if sender is not None:
-            with self._lock:
-                self._gone.add(sender)
-                self._match()
+        with self._lock:
+            self._gone |= senders
+            self._match()
 
     def _match(self) -> None:
         """End every receive that can be ended. It needs the lock."""
         for delivery in list(self._awaited):
-            fitting = (m for m in self._arrived if m.tag == delivery.tag and delivery.peer in (None, m.sender))
-            message = next(fitting, None)
+            tagged = (m for m in self._arrived if (m.group, m.tag) == (delivery.group, delivery.tag))
+            message = next((m for m in tagged if delivery.peer in (None, m.sender)), None)
             if message is not None:
                 self._arrived.remove(message)
                 self._awaited.remove(delivery)
                 self._hand_over(message, delivery)
-            elif delivery.peer in self._gone:
+            elif (delivery.group, delivery.peer) in self._gone:
                 self._awaited.remove(delivery)
                 self._finish(delivery, BraidError(f"rank {delivery.peer} has gone without sending tag {delivery.tag}"))
 

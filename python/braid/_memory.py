@@ -20,7 +20,7 @@ _VERSION_2 = "memory.max", "memory.current", ("active_file", "inactive_file")
 
 def too_little(size: int, why: object) -> BraidError:
     return BraidError(
-        f"no room for {size >> 20} MiB more of shared memory: {why}. A rank needs four times the bytes of its step. "
+        f"no room for {size >> 20} MiB more of shared memory: {why}. A rank needs up to four times the bytes of its step. "
         "Raise --mem under Slurm, the container's memory limit under Kubernetes or Docker, or ulimit -v; /dev/shm plays no part"
     )
 

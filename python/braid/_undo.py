@@ -7,10 +7,15 @@ from typing import Any, Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from ._arena import Arena, Span
+from ._arena import Arena, Span, map_shared
 
 # Gives raw bytes the type and shape of an array or tensor.
 Shaper = Callable[[NDArray[np.uint8], Any], Any]
+
+
+def _unforked(size: int) -> Span:
+    """Memory that counts as shared, so that fork() leaves it alone: a data loader forks its workers in every epoch."""
+    return Span(0, 0, np.frombuffer(map_shared(-1, size), np.uint8))
 
 
 class Undo:
@@ -22,7 +27,7 @@ class Undo:
 
     def __init__(self, shaped_like: Shaper) -> None:
         self._shaped_like = shaped_like
-        self._spare = Arena(lambda size: Span(0, 0, np.empty(size, np.uint8)))
+        self._spare = Arena(_unforked)
         self._saved: list[tuple[Any, Any]] = []
 
     def claim(self, output: Any) -> Any:

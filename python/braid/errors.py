@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Any, Mapping
+from typing import Any, Mapping, Sequence
 
 
 class BraidError(RuntimeError):
@@ -40,6 +40,19 @@ class InDoubtError(StepError):
 
 class ExcludedError(BraidError):
     """This site is not a member of the elastic job. Nothing of the step is applied; call catch_up()."""
+
+
+class DivergedError(BraidError):
+    """The sites' training states differ, and every rank stops. ``tensor`` is the first that does, at ``site``."""
+
+    def __init__(self, tensor: str, sites: Sequence[str], others: Sequence[str]) -> None:
+        against = f"from that at {', '.join(others)}" if others else "between their own ranks"
+        super().__init__(
+            f"the sites are training different models: {tensor} at {', '.join(sites)} differs {against}. "
+            "Give every site the same start, settings and code, and begin again from a checkpoint"
+        )
+        self.tensor = tensor
+        self.site = sites[0]
 
 
 def from_reply(failure: Mapping[str, Any]) -> BraidError:

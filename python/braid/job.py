@@ -46,6 +46,7 @@ def join(
     error_feedback: bool | None = None,
     min_sites: int = 0,
     spares: Mapping[str, Mapping[int, int]] | None = None,
+    keep_results: bool = True,
     patience: float | None = None,
     timeout: float = 600.0,
     agent: str | None = None,
@@ -75,6 +76,7 @@ def join(
         min_sites: If not 0, the job is elastic: it goes on without sites that are lost while so many
             remain, and takes them back. See Job.catch_up().
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
+        keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
         patience: Seconds after which a silent host aborts an open step. By default only ``timeout`` does, so
             a shorter outage is only a delay. In an elastic job its site is left out instead (default 1.5).
         timeout: Seconds for which any one call waits.
@@ -115,7 +117,7 @@ def join(
     except BaseException:
         connection.close()
         raise
-    job = Job(connection, reply["sites"], reply["commits"], timeout)
+    job = Job(connection, reply["sites"], reply["commits"], timeout, keep_results)
     job.elastic, job.members, job.behind = min_sites > 0, reply["members"], reply.get("behind", False)
     if ranks is not None:
         job.ranks, job.site_rank = ranks, here[local_rank]
@@ -129,6 +131,7 @@ class Job:
     and has their asynchronous forms.
 
     Attributes:
+        cluster: All the sites that had hosts when it was joined.
         sites: The job's sites, in the cluster's order.
         site: This rank's site.
         rank: The position of ``site`` in ``sites``.
@@ -146,7 +149,8 @@ class Job:
     ranks: Mapping[str, Sequence[int]] | None = None
     site_rank: int | None = None
 
-    def __init__(self, connection: Connection, sites: list[str], commits: int, timeout: float) -> None:
+    def __init__(self, connection: Connection, sites: list[str], commits: int, timeout: float, keep_results: bool) -> None:
+        self.cluster = connection.sites
         self.sites = sites
         self.site = connection.site
         self.rank = sites.index(self.site)
@@ -154,6 +158,7 @@ class Job:
         self.commits = commits
         self.timeout = timeout
         self._connection = connection
+        self._keep_results = keep_results
         self._step: Step | None = None
         self._renew_memory()
         atexit.register(self._exit)
@@ -307,6 +312,7 @@ class Job:
     def _step_ended(self, commits: int | None) -> None:
         if commits is not None:
             self.commits = commits
+        if commits is not None and self._keep_results:
             self._results, self._committed = self._committed, self._results
         self._inputs.reset()
         self._results.reset()

@@ -55,18 +55,32 @@ class Lab:
         self._programs.append(program)
         return program
 
+    def start_sites(
+        self, command: Sequence[object], ranks: Mapping[str, Sequence[int]], others: Mapping[str, Any] | None = None, **options: Any
+    ) -> list[subprocess.Popen[str]]:
+        """Start a script as each site's own torchrun would. ``ranks`` lists, by site, each rank's host.
+
+        ``others`` holds more of Popen's arguments, for all ranks but the first. The rest is as for start_world().
+        """
+        env = {"BRAID_JOB": uuid.uuid4().hex, "BRAID_SITES": ",".join(f"{site}/{hosts[0]}" for site, hosts in ranks.items())}
+        programs: list[subprocess.Popen[str]] = []
+        for site, hosts in ranks.items():
+            more = {**options, **(others or {})} if programs else {**options, "others": others}
+            programs += self.start_world(command, {site: hosts}, env=env, **more)
+        return programs
+
     def start_world(
         self,
         command: Sequence[object],
         ranks: Mapping[str, Sequence[int]],
         others: Mapping[str, Any] | None = None,
         gpu: bool = False,
+        env: Mapping[str, object] | None = None,
         **popen: Any,
     ) -> list[subprocess.Popen[str]]:
-        """Start a PyTorch world, with the variables that torchrun sets. ``ranks`` lists, by site, each rank's host.
+        """Start ranks as one torchrun would, with a store that all can reach, as Gloo needs across sites.
 
-        ``others`` holds more of Popen's arguments, for all ranks but the first. The ranks see no GPU,
-        unless ``gpu`` lets them share this machine's.
+        The ranks see no GPU, unless ``gpu`` lets them share this machine's.
         """
         places = [(site, host) for site, hosts in ranks.items() for host in hosts]
         with socket.create_server(("127.0.0.1", 0)) as server:
@@ -74,13 +88,13 @@ class Lab:
         common = {"WORLD_SIZE": len(places), "MASTER_ADDR": self.env(*places[0])["BRAID_LAB_ADDR"], "MASTER_PORT": port}
         unshaped = common["MASTER_ADDR"].startswith("127.")
         interface = "lo" if unshaped else "wan"
-        common |= {"OMP_NUM_THREADS": 1, "GLOO_SOCKET_IFNAME": interface, "NCCL_SOCKET_IFNAME": interface}
+        common |= {"OMP_NUM_THREADS": 1, "GLOO_SOCKET_IFNAME": interface, "NCCL_SOCKET_IFNAME": interface, **(env or {})}
         programs = []
         for rank, place in enumerate(places):
-            env = {"RANK": rank, "LOCAL_RANK": places[:rank].count(place), "LOCAL_WORLD_SIZE": places.count(place)}
+            own = {"RANK": rank, "LOCAL_RANK": places[:rank].count(place), "LOCAL_WORLD_SIZE": places.count(place)}
             # NCCL refuses two ranks on one GPU unless it takes them for two machines.
-            env |= {"NCCL_HOSTID": f"rank-{rank}"} if gpu else {"CUDA_VISIBLE_DEVICES": ""}
-            programs.append(self.start(*place, command, common | env, **popen, **((others or {}) if rank else {})))
+            own |= {"NCCL_HOSTID": f"rank-{rank}"} if gpu else {"CUDA_VISIBLE_DEVICES": ""}
+            programs.append(self.start(*place, command, common | own, **popen, **((others or {}) if rank else {})))
         return programs
 
     def fault(self, *words: object) -> str:

@@ -18,13 +18,13 @@ TRAIN = [sys.executable, str(Path(__file__).with_name("train_digits.py"))]
 LOSS_TOLERANCE = 1e-4  # the two add in different orders
 
 
-def rank_env(rank, world, master, port, interface):
+def rank_env(rank, world, port):
     return {
         "RANK": str(rank),
         "WORLD_SIZE": str(world),
-        "MASTER_ADDR": master,
+        "MASTER_ADDR": "127.0.0.1",
         "MASTER_PORT": str(port),
-        "GLOO_SOCKET_IFNAME": interface,
+        "GLOO_SOCKET_IFNAME": "lo",
         "OMP_NUM_THREADS": "1",
     }
 
@@ -46,7 +46,7 @@ def train_on_gloo(world, steps):
     ranks = [
         subprocess.Popen(
             [*TRAIN, "--backend=gloo", f"--steps={steps}"],
-            env={**os.environ, **rank_env(rank, world, "127.0.0.1", port, "lo")},
+            env={**os.environ, **rank_env(rank, world, port)},
             stdout=subprocess.PIPE if rank == 0 else subprocess.DEVNULL,
         )
         for rank in range(world)
@@ -69,12 +69,8 @@ def main():
         reference = train_on_gloo(world, args.steps)
 
         print(f"now on Braid, across {', '.join(lab.sites)}\nstep   braid loss    gloo loss")
-        master, port = lab.env(lab.sites[0])["BRAID_LAB_ADDR"], free_port()
         command = [*TRAIN, f"--steps={args.steps}", f"--abort-at={args.steps // 2}"]
-        ranks = [
-            lab.start(lab.sites[r // args.ranks], 0, command, rank_env(r, world, master, port, "lo"), stdout=subprocess.PIPE)
-            for r in range(world)
-        ]
+        ranks = lab.start_sites(command, dict.fromkeys(lab.sites, [0] * args.ranks), stdout=subprocess.PIPE)
         worst, retries = 0.0, 0
         for step, line in zip(range(args.steps), ranks[0].stdout):
             record, notes = json.loads(line), []

@@ -73,7 +73,7 @@ def main():
         print(f"now with HSDP across {', '.join(lab.sites)}\niteration   HSDP's loss   one process's   seconds")
         options = [f"--iterations={args.iterations}", f"--shards={args.ranks}", f"--abort-at={args.iterations // 2}"]
         command = [sys.executable, Path(__file__).with_name("train_hsdp.py"), *options]
-        ranks = lab.start_world(command, dict.fromkeys(lab.sites, [0] * args.ranks), gpu=args.gpu, stdout=subprocess.PIPE)
+        ranks = lab.start_sites(command, dict.fromkeys(lab.sites, [0] * args.ranks), gpu=args.gpu, stdout=subprocess.PIPE)
         records, kills = [], []
         for i, line in zip(range(args.iterations), ranks[0].stdout):
             records.append(json.loads(line))

@@ -1,4 +1,4 @@
-"""torchft's DiLoCo, LocalSGD or DDP over Braid, with each rank as a replica: in_lab.py train_torchft.py diloco
+"""torchft's DiLoCo, LocalSGD or DDP over Braid, with each rank as a replica: in_lab.py --one-launch train_torchft.py diloco
 
 The first rank runs torchft's lighthouse, which a real job would keep elsewhere.
 """

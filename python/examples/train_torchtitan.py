@@ -6,7 +6,6 @@ test data and tokenizer, and a way to run without a GPU.
 
 import argparse
 import json
-import os
 import tempfile
 import types
 from dataclasses import dataclass
@@ -105,7 +104,7 @@ class Manual(BaseDataLoader):
 
 
 def new_config(args, folder):
-    sites = int(os.environ["WORLD_SIZE"]) // args.shards
+    sites = dist.get_world_size() // args.shards
     parallelism = ParallelismConfig(data_parallel_replicate_degree=sites, data_parallel_shard_degree=args.shards)
     config = llama3_debugmodel(CONTEXT, parallelism=parallelism, attn_backend="flex")
     config.dump_folder, config.tokenizer, config.dataloader = folder, Bytes.Config(), Manual.Config()

@@ -43,8 +43,11 @@ training:
   # How many pods, each a host of the cluster file. 0 for no training.
   hosts: 0
   firstHost: 0
+  # The run's sites, with commas. Empty for all that have hosts. Write site/N for one whose firstHost differs.
+  sites: ""
   # An image with PyTorch and Braid's wheel, and what to run in it. torchrun
-  # finds its site's other pods by itself: [torchrun, --nproc-per-node=8, train.py]
+  # finds its site's other pods by itself, and Braid the other sites' releases of the same name:
+  # [torchrun, --nproc-per-node=8, train.py]
   image: ""
   command: []
   env: []

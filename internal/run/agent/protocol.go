@@ -17,7 +17,7 @@ const Version = 2
 const (
 	maxPacket     = 64 << 10 // a join that lists 1,000 hosts takes 4 KB
 	maxLocalRanks = 1024
-	maxSegments   = 256     // clients double their segments' size, so they need few
+	maxSegments   = 256     // clients' segments grow by an eighth each, so 40 hold 20 GB
 	maxUnanswered = 1 << 16 // 30 GB in DDP's buckets is about 7,000 operations
 	maxTimeout    = 30 * 24 * time.Hour
 )

@@ -3,18 +3,15 @@
     import braid.torch
     torch.distributed.init_process_group("braid")
 
-With that alone, each collective, and each backward() of a DDP model, is a step
-that has committed when it is complete. To put more into one step, call begin()
-before them and commit() before the optimizer's update.
+Launch that at every site, and the sites' ranks are one world. DDP needs nothing more; for FSDP2, call
+hsdp(model). To go on when a site is lost, use Elastic.
 
-For FSDP2, call hsdp(model). To keep another backend inside the site, use Sync and ddp_hook instead.
-To go on when a site is lost, add Elastic to those.
+The rest is for those who choose what a step is, or go on after one has failed: see docs/python-reference.md.
 """
 
-from .backend import BraidProcessGroup, abort, begin, commit, resolve, settle
+from .backend import BraidProcessGroup, abort, begin, commit, resolve, settle, site_group
 from .elastic import Elastic
 from .fsdp import hsdp
-from .hook import ddp_hook
 from .sync import Sync
 
-__all__ = ["BraidProcessGroup", "Elastic", "Sync", "abort", "begin", "commit", "ddp_hook", "hsdp", "resolve", "settle"]
+__all__ = ["BraidProcessGroup", "Elastic", "Sync", "abort", "begin", "commit", "hsdp", "resolve", "settle", "site_group"]

@@ -74,9 +74,13 @@ class Calls:
         _check_whole("reduce_scatter", whole, self._size, output)
         return self.all_reduce([whole], op).then("scattered", [output], self._own_part)
 
-    def broadcast(self, tensor: Tensor, root: int) -> Collective:
-        inputs = [tensor] if root == self._rank else []
-        return _collectives.broadcast(inputs, tensor, tensor.numel(), *self._place(root))
+    def broadcast(self, tensor: Tensor, root: int) -> list[Collective]:
+        def of_part(views: list[Tensor]) -> Collective:
+            sizes = lengths(views)
+            whole = _collectives.broadcast(views if root == self._rank else [], tensor, sum(sizes), *self._place(root))
+            return whole.then("in place", views, lambda flat: flat.split(sizes))
+
+        return [of_part(views) for views in _collectives.parts(tensor)]
 
     def scatter(self, output: Tensor, inputs: Sequence[Tensor], root: int) -> Collective:
         if root == self._rank:

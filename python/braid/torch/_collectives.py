@@ -19,6 +19,10 @@ Tensor = torch.Tensor
 # Booleans travel as bytes, whose sum or product would not be 0 or 1.
 _ON_BOOLEANS: dict[str, Reduction] = {"sum": "max", "product": "min"}
 
+# A collective's work inside a site takes about five times its bytes of the GPU. DDP's first pass has one bucket
+# for the whole gradient, so a larger tensor travels in parts, each about as large as DDP's later buckets.
+_PART_BYTES = 32 << 20
+
 
 @dataclass(frozen=True)
 class Transfer:
@@ -38,6 +42,7 @@ class Collective:
         signature: What the ranks of a site must agree on.
         prepare: Makes a transfer for each of this rank's shards, or None where a shard has no part to play.
         finish: Makes one value for each output, from the results of those transfers.
+        blank: If not None, an abort fills the outputs with this, and no copy of them is kept for it to put back.
     """
 
     signature: str
@@ -45,6 +50,7 @@ class Collective:
     outputs: Sequence[Tensor]
     prepare: Callable[[Channel], Sequence[Transfer | None]]
     finish: Callable[[Channel, Sequence[Tensor]], Sequence[Tensor]]
+    blank: float | None = None
 
     def __post_init__(self) -> None:
         check_tensors(self.inputs, self.outputs)
@@ -114,6 +120,33 @@ def all_reduce(inputs: Sequence[Tensor], op: Reduction, dtype: torch.dtype | Non
         return _viewed(site.all_gather(shards, site.cut(size)), dtype).split(lengths(inputs))
 
     return Collective(f"all_reduce {op} {size} {dtype} {_describe(inputs[0])}", inputs, inputs, prepare, finish)
+
+
+def all_reduce_in_parts(tensor: Tensor, op: Reduction) -> list[Collective]:
+    return [all_reduce(views, op) for views in parts(tensor)]
+
+
+def parts(tensor: Tensor) -> list[list[Tensor]]:
+    """Views of the tensor, in the order of its elements. The cuts are the same whatever its shape and strides."""
+    check_tensors([tensor], [tensor])
+    size, count = tensor.numel(), -(-tensor.nbytes // _PART_BYTES)
+    if count <= 1:
+        return [[tensor]]
+    return [_between(tensor.detach(), size * i // count, size * (i + 1) // count) for i in range(count)]
+
+
+def _between(tensor: Tensor, start: int, stop: int) -> list[Tensor]:
+    """Views of the elements that flattening would put from start up to stop."""
+    if start >= stop:
+        return []
+    if tensor.dim() == 1 or tensor.is_contiguous():
+        return [tensor.view(-1)[start:stop]]
+    row = tensor[0].numel()
+    (first, head), (last, tail) = divmod(start, row), divmod(stop, row)
+    if first == last:
+        return _between(tensor[first], head, tail)
+    ending = _between(tensor[last], 0, tail) if tail else []
+    return [*_between(tensor[first], head, row), tensor[first + 1 : last], *ending]
 
 
 def _viewed(flat: Tensor, dtype: torch.dtype) -> Tensor:

@@ -1,18 +1,86 @@
-"""Where a process group's ranks are. They tell each other through PyTorch's store."""
+"""Where a process group's ranks are, and how the sites' launches become one world.
+
+Each site's torchrun gives its ranks a store that only they can reach. They swap cards there, and
+their first rank swaps the site's cards with the other sites' first ranks, over Braid. Every rank then
+knows the whole world, so a subgroup needs no store that spans sites.
+"""
 
 from __future__ import annotations
 
 import json
+import logging
+import os
+import threading
+import time
 import uuid
-from dataclasses import astuple, dataclass
-from typing import Any
+import zlib
+from collections import Counter
+from datetime import timedelta
+from typing import Any, NamedTuple, Sequence
 
+import numpy as np
+
+from .._connection import Connection
 from .._mail import Mailbox
+from ..errors import AbortedError, BraidError
 from ..job import Job, join
 
+log = logging.getLogger("braid")
 
-@dataclass(frozen=True)
-class Card:
+_QUIET_WAIT = 15.0  # seconds: sites' launches are seldom closer, and after longer a user wonders what hangs
+_names: Counter[str] = Counter()
+
+
+def _unused(name: str) -> str:
+    """A name that no earlier job of this process had. Ranks that make the same groups get the same."""
+    _names[name] += 1
+    return f"{name}/{_names[name]}"
+
+
+class Run:
+    """What the environment says of the run that this site's launch is a part of.
+
+    Attributes:
+        first_hosts: By site, in the cluster's order, the host of its first rank.
+    """
+
+    def __init__(self, first_host: int) -> None:
+        connection = Connection(None)
+        connection.close()
+        self.name = os.environ.get("BRAID_JOB") or "torch"
+        listed = os.environ.get("BRAID_SITES") or ",".join(connection.sites)
+        hosts = dict(entry.strip().partition("/")[::2] for entry in listed.split(","))
+        if connection.site not in hosts or hosts.keys() - connection.sites:
+            raise BraidError(f"BRAID_SITES is {listed}: list {connection.site}, and only sites of {connection.sites}")
+        self.first_hosts = {site: int(hosts[site] or first_host) for site in connection.sites if site in hosts}
+
+    def join(self, name: str, **options: Any) -> Job:
+        """Join a job of the run's sites, and say what for if that takes long."""
+        hint = "waiting for %s to launch %r; if some are not meant to, list the others in BRAID_SITES"
+        reminder = threading.Timer(_QUIET_WAIT, log.warning, [hint, ", ".join(self.first_hosts), self.name])
+        reminder.start()
+        try:
+            return join(name, **options)
+        finally:
+            reminder.cancel()
+
+    def meet(self, message: Any, timeout: float) -> list[Any]:
+        """Swap a message with the first rank of every site."""
+        deadline, own = time.monotonic() + timeout, np.frombuffer(json.dumps(message).encode(), np.uint8)
+        hosts = {site: [host] for site, host in self.first_hosts.items()}
+        with self.join(_unused(f"{self.name}/meeting"), hosts=hosts, timeout=timeout) as job:
+            while True:
+                try:
+                    with job.step() as step:
+                        sizes = step.all_gather(np.array(own.size)).wait()
+                        rows = step.all_gather(np.resize(own, sizes.max())).wait()
+                    return [json.loads(row[:size].tobytes()) for row, size in zip(rows, sizes)]
+                except AbortedError:  # a site was launched again meanwhile
+                    if time.monotonic() > deadline:
+                        raise
+
+
+class Card(NamedTuple):
     site: str
     host: int
     address: str  # of its mailbox
@@ -22,23 +90,44 @@ class Card:
 class Layout:
     """A rank's view of its group. A site's ranks are numbered there in the order of their ranks in the group."""
 
-    def __init__(self, store: Any, rank: int, size: int, mailbox: Mailbox) -> None:
-        own = Card(mailbox.site, mailbox.host, mailbox.address, uuid.uuid4().hex)
+    def __init__(self, name: str, cards: Sequence[Card], rank: int, mailbox: Mailbox) -> None:
+        self.name, self.cards, self.rank, self.mailbox = name, cards, rank, mailbox
+        self.by_site: dict[str, list[int]] = {}
+        for r, card in enumerate(cards):
+            self.by_site.setdefault(card.site, []).append(r)
+        self.neighbours = self.by_site[cards[rank].site]
+
+    @classmethod
+    def of_store(cls, store: Any, rank: int, size: int, timeout: float) -> Layout:
+        """The ranks that share a store. Its mailbox is new, and the caller's to close."""
+        mailbox = Mailbox(timeout)
         # A store can outlive a group, and a new one of the same name must not read the old cards.
         turn = (store.add("braid/arrivals", 1) - 1) // size
-        store.set(f"braid/{turn}/{rank}", json.dumps(astuple(own)))
-        self.cards = [Card(*json.loads(card)) for card in store.multi_get([f"braid/{turn}/{r}" for r in range(size)])]
-        self.name = f"torch-{self.cards[0].token}"
-        self.by_site: dict[str, list[int]] = {}
-        for r, card in enumerate(self.cards):
-            self.by_site.setdefault(card.site, []).append(r)
-        self.neighbours = self.by_site[own.site]
-        self._rank = rank
+        store.set(f"braid/{turn}/{rank}", json.dumps(Card(mailbox.site, mailbox.host, mailbox.address, uuid.uuid4().hex)))
+        cards = [Card(*json.loads(card)) for card in store.multi_get([f"braid/{turn}/{r}" for r in range(size)])]
+        return cls(f"torch-{cards[0].token}", cards, rank, mailbox)
+
+    def with_other_sites(self, store: Any, timeout: float) -> Layout:
+        """The world that this launch is a part of, numbered site by site. A launch that spans sites is the whole."""
+        if len(self.by_site) > 1:
+            return self
+        key = f"braid/{self.name}/world"
+        if self.rank == 0:
+            store.set(key, json.dumps(Run(self.cards[0].host).meet(self.cards, timeout)))
+        store.wait([key], timedelta(seconds=2 * timeout))  # the first rank's error is the one that says why
+        cards = [Card(*card) for launch in json.loads(store.get(key)) for card in launch]
+        return Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox)
+
+    def part(self, ranks: Sequence[int]) -> Layout:
+        """A new group of some of these ranks, this one among them. It borrows the mailbox."""
+        name = _unused(f"{self.name}/{zlib.crc32(repr(list(ranks)).encode())}")
+        return Layout(name, [self.cards[r] for r in ranks], list(ranks).index(self.rank), self.mailbox)
 
     def site_rank(self, rank: int) -> int:
         return self.by_site[self.cards[rank].site].index(rank)
 
-    def join(self, timeout: float, **options: Any) -> Job:
-        on_this_host = [r for r in self.neighbours if self.cards[r].host == self.cards[self._rank].host]
+    def join(self, purpose: str, timeout: float) -> Job:
+        on_this_host = [r for r in self.neighbours if self.cards[r].host == self.cards[self.rank].host]
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
-        return join(self.name, local_rank=on_this_host.index(self._rank), ranks=ranks, timeout=timeout, **options)
+        name, local_rank = self.name + purpose, on_this_host.index(self.rank)
+        return join(name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False)

@@ -16,7 +16,7 @@ import functools
 import zlib
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any, Callable
+from typing import Any, Callable, Sequence
 
 import torch
 
@@ -53,6 +53,7 @@ class Attempt:
     sending: bool = True  # the site's senders are still in line
     receiving: bool = True  # and its receivers
     writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
+    blanks: list[tuple[Sequence[torch.Tensor], float]] = field(default_factory=list)  # see Collective.blank
     gpus: set[torch.device] = field(default_factory=set)  # on which it has outputs
 
 
@@ -112,7 +113,12 @@ class Pipeline:
         self._sender.submit(self._guard, attempt, self._open, attempt)
 
     def start(self, operation: Operation) -> None:
-        self._sender.submit(self._guard, operation.attempt, self._send, operation)
+        attempt, collective = operation.attempt, operation.collective
+        if operation.ready is not None:
+            attempt.gpus.add(operation.ready.device)
+        if collective.blank is not None:
+            attempt.blanks.append((collective.outputs, collective.blank))
+        self._sender.submit(self._guard, attempt, self._send, operation)
 
     def end(self, attempt: Attempt, abort: str | None = None) -> None:
         """Commit the attempt if it can be, or abort it for the given reason."""
@@ -171,19 +177,20 @@ class Pipeline:
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
         launched, outputs = [], None
-        if operation.ready is not None:
-            attempt.gpus.add(operation.ready.device)
         try:
             with self._sender_streams.after(operation.ready):
                 transfers = zip(self._site.groups, collective.prepare(self._site.sending), strict=True)
                 # This fails only if the step has, and commit() will say why.
                 with suppress(BraidError):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
-                    outputs = [self._undo.claim(output.data) for output in collective.outputs]
+                    outputs = [self._claim(collective, output.data) for output in collective.outputs]
         finally:
             # The neighbours' receivers expect this rank's, whatever happened here.
             attempt.writers.append(operation)
             self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs)
+
+    def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
+        return self._undo.claim(output) if collective.blank is None else output
 
     def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
         source, itemsize = transfer.source, transfer.source.element_size()
@@ -284,17 +291,23 @@ class Pipeline:
         try:
             if attempt.error is None:
                 self._undo.forget()
-            elif not attempt.skipped and not isinstance(attempt.error, InDoubtError):
+            elif attempt.skipped or not isinstance(attempt.error, InDoubtError):
                 self._restore(attempt)
         except Exception as error:
             attempt.error = error  # no longer an AbortedError, which would promise that all was put back
         attempt.writers = []
+        if not isinstance(attempt.error, InDoubtError):
+            attempt.blanks = []  # they would keep the gradients alive
         attempt.ended = True
         self.changes.announce()
 
     def _restore(self, attempt: Attempt) -> None:
         for gpu in attempt.gpus:
             torch.cuda.synchronize(gpu)  # the caller's "x /= n" may still be queued, on any stream
-        self._undo.restore()
+        if not attempt.skipped:
+            self._undo.restore()
+        for outputs, blank in attempt.blanks:
+            for output in outputs:
+                output.data.fill_(blank)
         for gpu in attempt.gpus:
             torch.cuda.synchronize(gpu)

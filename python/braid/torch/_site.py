@@ -18,6 +18,7 @@ import torch.distributed as dist
 from .._arrays import Reduction
 from ..errors import BraidError
 from ..job import Job
+from . import _compat
 from ._fold import fold
 from ._staging import raw
 
@@ -40,18 +41,7 @@ def _outlasting(timeout: float) -> timedelta:
 
 def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
     """A process group of PyTorch's own: Gloo, with NCCL for tensors on a GPU."""
-    group, kinds = dist.ProcessGroup(store, rank, size), dist.ProcessGroup.BackendType
-    gloo = dist.ProcessGroupGloo(dist.PrefixStore("cpu/", store), rank, size, timeout)
-    group._set_default_backend(kinds.GLOO)
-    group._register_backend(torch.device("cpu"), kinds.GLOO, gloo)
-    if _uses_nccl():
-        options = dist.ProcessGroupNCCL.Options()
-        options._timeout = timeout
-        nccl = dist.ProcessGroupNCCL(dist.PrefixStore("cuda/", store), rank, size, options)
-        group._register_backend(torch.device("cuda"), kinds.NCCL, nccl)
-    elif torch.cuda.is_available():
-        group._register_backend(torch.device("cuda"), kinds.GLOO, gloo)
-    return group
+    return _compat.native_group(store, rank, size, timeout, _uses_nccl())
 
 
 class Landing:
@@ -229,7 +219,7 @@ class Site:
     @classmethod
     def like(cls, job: Job, group: Any) -> Site:
         """The site of a group's ranks. The group itself is left to its owner, whose thread may be using it."""
-        nccl = group is not None and "nccl" in str(dist.get_backend(group))
+        nccl = group is not None and "nccl" in dist.get_backend_config(group)
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             if group is None or group.size() == 1:

@@ -35,9 +35,7 @@ def tensor_of(data: Bytes, dtype: torch.dtype) -> Tensor:
 
 
 def shaped_like(data: Bytes, tensor: Tensor) -> Tensor:
-    """A view of the bytes that the tensor can be copied to and from."""
-    if tensor.is_cuda:
-        _pin(data)
+    """A view of the bytes that the tensor can be copied to and from. They are not pinned: nothing waits for the undo's copy."""
     return tensor_of(data, tensor.dtype).view(tensor.shape)
 
 

@@ -6,9 +6,9 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Callable, Sequence
 
 import torch
-from torch._C._distributed_c10d import Work as TorchWork
 
 from .._mail import Delivery, Mailbox
+from . import _compat
 from ._pipeline import Operation
 
 if TYPE_CHECKING:
@@ -59,7 +59,8 @@ class Deferred(Future):
         return chained
 
 
-class Work(TorchWork):
+@_compat.untraced
+class Work(_compat.Work):
     """One collective. Waiting for it or polling it raises if its step failed, and changes no step.
 
     PyTorch's own way to make a Work from a future reports success for a failed
@@ -118,15 +119,16 @@ class Work(TorchWork):
     block_current_stream = synchronize
 
 
-class MessageWork(TorchWork):
+@_compat.untraced
+class MessageWork(_compat.Work):
     """One send or receive."""
 
-    def __init__(self, mailbox: Mailbox, delivery: Delivery, tensor: Tensor) -> None:
+    def __init__(self, mailbox: Mailbox, delivery: Delivery, tensor: Tensor, timeout: float) -> None:
         super().__init__()
-        self._mailbox, self._delivery, self._tensor = mailbox, delivery, tensor
+        self._mailbox, self._delivery, self._tensor, self._timeout = mailbox, delivery, tensor, timeout
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        self._mailbox.wait(self._delivery, _seconds(timeout))
+        self._mailbox.wait(self._delivery, _seconds(timeout) or self._timeout)
         return True
 
     def is_completed(self) -> bool:
@@ -148,5 +150,3 @@ class MessageWork(TorchWork):
     def source_rank(self) -> int:
         self.wait()
         return self._delivery.peer
-
-    _source_rank = source_rank

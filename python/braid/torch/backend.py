@@ -5,26 +5,29 @@
 
 from __future__ import annotations
 
+import os
+import threading
 import time
 import warnings
+import zlib
 from contextlib import suppress
 from datetime import timedelta
-from typing import Any, Sequence
+from typing import Any, Callable, Sequence
 
 import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from .._mail import Mailbox
 from ..errors import BraidError
-from . import _join
+from . import _collectives, _compat, _ddp
 from ._calls import Calls, reduction_in
 from ._collectives import check_tensors, flatten
+from ._compat import in_backward
 from ._layout import Layout
 from ._site import Site, native_group
 from ._staging import Ready, Streams, raw, tensor_of
 from ._work import MessageWork, Work
-from .sync import Sync, in_backward
+from .sync import Sync
 
 Tensor = torch.Tensor
 
@@ -52,163 +55,158 @@ def _root(opts: Any) -> int:
     return getattr(opts, "rootRank", opts or 0)
 
 
-class BraidProcessGroup(dist.ProcessGroup):
+@_compat.untraced
+class BraidProcessGroup(_compat.ProcessGroup):
     """A process group that spans sites. init_process_group("braid") makes one.
 
     Ranks of one site share a Gloo or NCCL group, and Braid carries only what must leave the site.
     """
 
-    # PyTorch asks a group for the backend of a device, and asks that what it can do.
-    supports_coalescing = supports_splitting = False
-
-    def __init__(self, store: Any, rank: int, layout: Layout, mailbox: Mailbox, timeout: timedelta) -> None:
-        super().__init__(rank, len(layout.cards))
-        self.layout = layout
-        self._mailbox = mailbox
-        self._name = self._description = ""
+    def __init__(self, store: Any, layout: Layout, timeout: timedelta, owns_mailbox: bool = False) -> None:
+        _compat.check_version()
+        super().__init__(layout.rank, len(layout.cards))
+        self.layout, self.timeout = layout, timeout
+        self.on_shutdown: Callable[[], None] = lambda: None
+        self._store, self._mailbox, self._owns_mailbox = store, layout.mailbox, owns_mailbox
+        self._number = zlib.crc32(layout.name.encode())  # tells its messages from those of the mailbox's other groups
         self._coalescing = False  # a step is open for the sake of _coalescing_manager
         self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
-        job = layout.join(_setup_time(timeout))
-
-        def new_group(name: str, outlasting: timedelta) -> Any:
-            if len(layout.neighbours) == 1:
-                return None
-            site_store = dist.PrefixStore(f"{layout.name}/{job.site}/{name}", store)
-            return native_group(site_store, job.site_rank, len(layout.neighbours), outlasting)
-
-        self._site = Site(job, new_group)
-        self.sync = Sync(job, self._site)
-        places = [(job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
-        self._calls = Calls(rank, places)
+        self._trainer: threading.Thread | None = None
+        self._syncs = [self._join("")]  # and perhaps the other threads'
+        self.sync = self._syncs[0]
+        places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
+        self._calls = Calls(layout.rank, places)
         self.set_timeout(timeout)
-        _join.install()
+        _ddp.watch_new_models()
 
     @classmethod
     def connect(cls, store: Any, rank: int, size: int, timeout: timedelta) -> BraidProcessGroup:
-        mailbox = Mailbox(rank, _setup_time(timeout))
-        return cls(store, rank, Layout(store, rank, size, mailbox), mailbox, timeout)
+        """A group of the ranks that share a store."""
+        return cls(store, Layout.of_store(store, rank, size, _setup_time(timeout)), timeout, owns_mailbox=True)
+
+    def _join(self, purpose: str) -> Sync:
+        job, neighbours = self.layout.join(purpose, _setup_time(self.timeout)), len(self.layout.neighbours)
+
+        def new_group(name: str, outlasting: timedelta) -> Any:
+            store = dist.PrefixStore(f"{self.layout.name}{purpose}/{job.site}/{name}", self._store)
+            return native_group(store, job.site_rank, neighbours, outlasting) if neighbours > 1 else None
+
+        return Sync(job, Site(job, new_group))
+
+    def reserve_for_this_thread(self) -> None:
+        """Give other threads' calls steps of their own from now on.
+
+        On Gloo, HSDP's gradients use the mesh's groups, which leaves the world's free for a thread that saves a
+        checkpoint. Here they share the world's steps, and that thread's calls would fall among them differently at each rank.
+        """
+        self._trainer = threading.current_thread()
+
+    def _own_sync(self) -> Sync:
+        if self._trainer in (None, threading.current_thread()) or in_backward():
+            return self.sync
+        if len(self._syncs) == 1:
+            self._syncs.append(self._join("/beside"))
+            self.set_timeout(self.timeout)
+        return self._syncs[1]
 
     def shutdown(self) -> None:
-        self._mailbox.close()
-        self.sync.close()
+        self._close(wait=True)
 
     def abort(self) -> None:
         """Leave at once. A step under way aborts."""
-        self.sync.close(wait=False)
-        self._mailbox.close(wait=False)
+        self._close(wait=False)
 
-    # What PyTorch's C++ would keep in a backend. Its names are PyTorch's.
+    def _close(self, wait: bool) -> None:
+        if self._owns_mailbox:
+            self._mailbox.close(self.timeout.total_seconds() if wait else 0)
+        for sync in self._syncs:
+            sync.close(wait)
+        self.on_shutdown()
 
-    def getBackendName(self) -> str:  # noqa: N802
+    def getBackendName(self) -> str:  # noqa: N802 (PyTorch's name)
         return "braid"
 
-    def getGroupName(self) -> str:  # noqa: N802
-        return self._name
-
-    def setGroupName(self, name: str) -> None:  # noqa: N802
-        self._name = name
-
-    def getGroupDesc(self) -> str:  # noqa: N802
-        return self._description
-
-    def setGroupDesc(self, description: str) -> None:  # noqa: N802
-        self._description = description
-
-    @property
-    def _device_types(self) -> list[torch.device]:
-        # Were there any while PyTorch sets the group up, it would attach a recorder to their C++ backend.
-        if self not in dist.distributed_c10d._world.pg_map:
-            return []
-        return [torch.device("cpu"), *([torch.device("cuda")] if torch.cuda.is_available() else [])]
-
-    def _get_backend(self, device: torch.device) -> BraidProcessGroup:
-        return self
-
     def set_timeout(self, timeout: timedelta) -> None:
-        self.sync.job.timeout = self._mailbox.timeout = timeout.total_seconds()
-        self._site.set_timeout(timeout.total_seconds())
+        self.timeout = timeout
+        for sync in self._syncs:
+            sync.job.timeout = timeout.total_seconds()
+            sync.site.set_timeout(sync.job.timeout)
 
     # Collectives.
 
     def allreduce(self, tensors: Any, opts: Any = None) -> Work:
         blocking = not getattr(opts, "asyncOp", True)
-        if blocking and in_backward() and self._description.startswith("mesh_") and not self.sync.no_retry:
+        if blocking and in_backward() and self.description.startswith("mesh_") and not self.sync.no_retry:
             self.sync.no_retry = _UNADAPTED
             warnings.warn(_UNADAPTED, stacklevel=2)
-        return self.allreduce_coalesced([_only(tensors)], opts)
+        tensor = _only(tensors)
+        return self._own_sync().start(*_collectives.all_reduce_in_parts(tensor, reduction_in(opts)), outputs=[tensor])
 
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Work:
-        return self.sync.start(self._calls.all_reduce(tensors, reduction_in(opts)))
+        return self._own_sync().start(self._calls.all_reduce(tensors, reduction_in(opts)))
 
     def reduce(self, tensors: Any, opts: Any = None) -> Work:
-        return self.sync.start(self._calls.reduce(_only(tensors), reduction_in(opts), _root(opts)))
+        return self._own_sync().start(self._calls.reduce(_only(tensors), reduction_in(opts), _root(opts)))
 
     def broadcast(self, tensors: Any, opts: Any = None) -> Work:
-        return self.sync.start(self._calls.broadcast(_only(tensors), _root(opts)))
+        return self._own_sync().start(*self._calls.broadcast(_only(tensors), _root(opts)), outputs=[_only(tensors)])
 
     def allgather(self, outputs: Any, tensors: Any, opts: Any = None) -> Work:
         parts = outputs if isinstance(tensors, Tensor) else _only(outputs)
-        return self.sync.start(self._calls.all_gather(parts, _only(tensors)))
+        return self._own_sync().start(self._calls.all_gather(parts, _only(tensors)))
 
     def allgather_coalesced(self, by_rank: list[list[Tensor]], tensors: list[Tensor], opts: Any = None) -> Work:
         if any(len(outputs) != len(tensors) for outputs in by_rank):
             raise ValueError(f"all_gather_coalesced needs {len(tensors)} outputs for each rank")
-        return self.sync.start(*map(self._calls.all_gather, zip(*by_rank), tensors))
+        return self._own_sync().start(*map(self._calls.all_gather, zip(*by_rank), tensors))
 
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
         return self.all_gather_single_coalesced([output], [tensor])
 
     def all_gather_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
-        return self.sync.start(*(self._calls.all_gather_single(*pair) for pair in zip(outputs, tensors, strict=True)))
+        return self._own_sync().start(*(self._calls.all_gather_single(*pair) for pair in zip(outputs, tensors, strict=True)))
 
     def reduce_scatter(self, outputs: Any, input_lists: Any, opts: Any = None) -> Work:
-        return self.sync.start(self._calls.reduce_scatter(_only(outputs), _only(input_lists), reduction_in(opts)))
+        return self._own_sync().start(self._calls.reduce_scatter(_only(outputs), _only(input_lists), reduction_in(opts)))
 
     def reduce_scatter_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
         return self.reduce_scatter_single_coalesced([output], [tensor], opts)
 
     def reduce_scatter_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
         pairs, op = zip(outputs, tensors, strict=True), reduction_in(opts)
-        return self.sync.start(*(self._calls.reduce_scatter_single(*pair, op) for pair in pairs))
+        return self._own_sync().start(*(self._calls.reduce_scatter_single(*pair, op) for pair in pairs))
 
     def gather(self, output_lists: Any, tensors: Any, opts: Any = None) -> Work:
         outputs = _only(output_lists) if _root(opts) == self.rank() else []
-        return self.sync.start(self._calls.gather(outputs, _only(tensors), _root(opts)))
+        return self._own_sync().start(self._calls.gather(outputs, _only(tensors), _root(opts)))
 
     def gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        return self.sync.start(self._calls.gather_single(output, tensor, _root(opts)))
+        return self._own_sync().start(self._calls.gather_single(output, tensor, _root(opts)))
 
     def scatter(self, outputs: Any, input_lists: Any, opts: Any = None) -> Work:
         inputs = _only(input_lists) if _root(opts) == self.rank() else []
-        return self.sync.start(self._calls.scatter(_only(outputs), inputs, _root(opts)))
+        return self._own_sync().start(self._calls.scatter(_only(outputs), inputs, _root(opts)))
 
     def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts: Any = None) -> Work:
-        return self.sync.start(*self._calls.all_to_all(outputs, inputs), outputs=outputs)
+        return self._own_sync().start(*self._calls.all_to_all(outputs, inputs), outputs=outputs)
 
     def all_to_all_single(
         self, output: Tensor, tensor: Tensor, output_sizes: list[int], input_sizes: list[int], opts: Any = None
     ) -> Work:
         outputs, inputs = self._calls.split(output, output_sizes), self._calls.split(tensor, input_sizes)
-        return self.sync.start(*self._calls.all_to_all(outputs, inputs), outputs=[output])
+        return self._own_sync().start(*self._calls.all_to_all(outputs, inputs), outputs=[output])
 
     def barrier(self, opts: Any = None) -> Work:
-        return self.sync.barrier()
+        return self._own_sync().barrier()
 
-    # What earlier versions of PyTorch call those.
-    _allgather_base = all_gather_single
-    _reduce_scatter_base = reduce_scatter_single
-    allgather_into_tensor_coalesced = all_gather_single_coalesced
-    reduce_scatter_tensor_coalesced = reduce_scatter_single_coalesced
-    alltoall_base = all_to_all_single
-
-    def _start_coalescing(self, device: torch.device) -> None:
-        self._coalescing = not self.sync.is_open()
+    def start_coalescing(self, device: torch.device) -> None:
+        self._coalescing = not self._own_sync().is_open()
         if self._coalescing:
-            self.sync.begin()
+            self._own_sync().begin()
 
-    def _end_coalescing(self, device: torch.device) -> Work:
+    def end_coalescing(self, device: torch.device) -> Work:
         # Results are written in the order of the calls, so a barrier's is the last.
-        return self.sync.commit(async_op=True) if self._coalescing else self.sync.barrier()
+        return self._own_sync().commit(async_op=True) if self._coalescing else self.barrier()
 
     # Messages.
 
@@ -216,7 +214,8 @@ class BraidProcessGroup(dist.ProcessGroup):
         tensor = _only(tensors)
         check_tensors([tensor], [])
         data = raw(flatten([tensor]).cpu()).numpy()
-        return MessageWork(self._mailbox, self._mailbox.send(peer, self.layout.cards[peer].address, tag, data), tensor)
+        delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
+        return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds())
 
     def recv(self, tensors: Any, peer: int | None, tag: int = 0) -> MessageWork:
         tensor = _only(tensors)
@@ -230,7 +229,7 @@ class BraidProcessGroup(dist.ProcessGroup):
             with Streams().after(ready):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
-        return MessageWork(self._mailbox, self._mailbox.receive(peer, tag, take), tensor)
+        return MessageWork(self._mailbox, self._mailbox.receive(self._number, peer, tag, take), tensor, self.timeout.total_seconds())
 
     def recv_anysource(self, tensors: Any, tag: int = 0) -> MessageWork:
         return self.recv(tensors, None, tag)
@@ -267,14 +266,38 @@ class BraidProcessGroup(dist.ProcessGroup):
         return work.is_success()
 
 
-def _new_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
-    """A subgroup within one site, such as FSDP's, has no use for Braid and is PyTorch's own."""
-    mailbox = Mailbox(rank, _setup_time(timeout))
-    layout = Layout(store, rank, size, mailbox)
-    if len(layout.by_site) > 1 or not dist.is_initialized():
-        return BraidProcessGroup(store, rank, layout, mailbox, timeout)
-    mailbox.close()
-    return native_group(dist.PrefixStore(layout.name, store), rank, size, timeout)
+def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
+    store, timeout, world = options.store, options.timeout, dist.group.WORLD
+    borrows = isinstance(world, BraidProcessGroup)
+    if borrows:
+        layout = world.layout.part(options.global_ranks_in_group)
+    else:
+        layout = Layout.of_store(store, options.group_rank, options.group_size, _setup_time(timeout))
+    if world is None:
+        return _new_world(store, layout.with_other_sites(store, _setup_time(timeout)), timeout)
+    if len(layout.by_site) > 1:
+        return BraidProcessGroup(store, layout, timeout, owns_mailbox=not borrows)
+    if not borrows:
+        layout.mailbox.close(0)
+    # A subgroup within one site, such as FSDP's, has no use for Braid and is PyTorch's own.
+    return native_group(dist.PrefixStore(layout.name, store), layout.rank, len(layout.cards), timeout)
+
+
+def _new_world(store: Any, layout: Layout, timeout: timedelta) -> BraidProcessGroup:
+    """Its rank and size are not the launch's. Trainers that read those from the environment must find the world's there."""
+    world = BraidProcessGroup(store, layout, timeout, owns_mailbox=True)
+    launch = {name: os.environ[name] for name in ("RANK", "WORLD_SIZE") if name in os.environ}
+    os.environ.update({name: str(world.rank() if name == "RANK" else world.size()) for name in launch})
+    world.on_shutdown = lambda: os.environ.update(launch)
+    return world
+
+
+def site_group() -> dist.ProcessGroup:
+    """A new process group of this site's ranks, as for a checkpoint of the site's own. Every rank must call it."""
+    world = dist.group.WORLD
+    if not isinstance(world, BraidProcessGroup):
+        raise BraidError('this needs a "braid" world; any other is the site\'s already')
+    return dist.new_subgroups_by_enumeration(list(world.layout.by_site.values()), world.timeout)[0]
 
 
 def _sync(group: Any) -> Sync:
@@ -309,4 +332,4 @@ def settle(group: Any = None) -> int:
     return _sync(group).settle()
 
 
-dist.Backend.register_backend("braid", _new_group, devices=["cpu", "cuda"])
+dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

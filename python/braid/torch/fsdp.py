@@ -1,24 +1,27 @@
 """FSDP2 inside a site, Braid between sites.
 
-FSDP2 waits for each layer's all-reduce, and then divides, casts and accumulates the result. Here that
-all-reduce does nothing, so FSDP2 goes on at once and makes this site's share of the layer's gradient.
+FSDP2 waits for each unit's all-reduce, and then divides, casts and accumulates the result. Here that
+all-reduce does nothing, so FSDP2 goes on at once and makes this site's share of the unit's gradient.
 The share is taken from it and reduced in the background, and the result is added to ``.grad``. The order
 does not matter, as the division and the cast are the same at every site.
-
-FSDP2 has no public hook between one layer's gradient and the next, so each layer's post_backward is wrapped.
 """
 
 from __future__ import annotations
 
-from contextlib import AbstractContextManager, nullcontext
-from typing import Any, Sequence
+import math
+from dataclasses import replace
+from typing import Any, Callable, Sequence
 
 import torch
 import torch.distributed as dist
 
 from .._arrays import Reduction
-from . import _collectives
+from . import _collectives, _compat
 from ._calls import reduction_in
+from ._compat import Unit
+from ._guard import Watch, require_cleared
+from ._layout import Layout
+from ._pipeline import Attempt
 from ._site import Channel
 from .backend import BraidProcessGroup
 from .sync import Sync
@@ -26,54 +29,43 @@ from .sync import Sync
 Tensor = torch.Tensor
 
 
-def hsdp(model: torch.nn.Module, sync: Sync | None = None) -> Sync:
+def hsdp(model: torch.nn.Module) -> Sync:
     """Reduce a sharded model's gradients across sites during the backward pass, in one step.
 
     Call it at every rank, after the last fully_shard(). The mesh's first dimension replicates across
-    sites, and the others lie within one. Or each site is a world of its own, with a mesh that only
-    shards, and ``sync`` joins the sites.
+    sites, and the others lie within one.
 
-    If the step aborts, backward() raises, and every ``.grad`` is as it was before, or zero.
     Returns the Sync whose steps these are. If the mesh is the whole "braid" world, that is the world's.
     """
-    layers = _layers_of(model)
-    if not layers:
+    units = Unit.all_of(model)
+    if not units:
         raise ValueError("the model is not sharded: call fully_shard() first, or use DDP, which needs no adapter")
-    if any(isinstance(layer.post_backward, _PostBackward) for layer in layers):
+    if any(unit.is_taken_over for unit in units):
         raise ValueError("hsdp() has been called on this model already: call it once, after the last fully_shard()")
-    replicated = {hasattr(layer.mesh_info, "replicate_process_group") for layer in layers}
-    if replicated != {sync is None}:
-        raise ValueError("shard every layer over a mesh of (sites, ranks at a site); or else over one site, and pass a Sync")
-    meshes = [_mesh_of(layer) for layer in layers]
-    if sync is None:
-        ranks = sorted(meshes[0].flatten().tolist())
-        group = _group_of(ranks)
-        sync, teams = group.sync, [_count_teams(mesh, ranks, group) for mesh in meshes]
-    else:
-        teams = [sync.count_teams(mesh.numel()) for mesh in meshes]
-    for layer, count in zip(layers, teams):
-        layer.post_backward = _PostBackward(layer, sync, count)
-        if _scatters_on_gloo(layer):
-            layer._reduce_scatter_comm = _ReduceScatter(layer._reduce_scatter_comm)
-    return sync
+    if any(unit.replicas is None for unit in units):
+        raise ValueError("shard every layer over a mesh of (sites, ranks at a site)")
+    # A unit without tensor parallelism has only a slice of the mesh, and its neighbours the other slices.
+    meshes = (parameter.device_mesh.mesh for unit in units for parameter in unit.parameters)
+    ranks = sorted(max(meshes, key=Tensor.numel).flatten().tolist())
+    group = _group_of(ranks)
+    teams = [_count_teams(unit, ranks, group.layout) for unit in units]
+    group.reserve_for_this_thread()
+    watch = Watch(group.sync, math.lcm(*teams), lambda: {n: p for unit in units for n, p in zip(unit.names, unit.parameters)})
+    for unit, count in zip(units, teams):
+        _Reducer(unit, group.sync, count, _NoAllReduce(unit.replicas), watch.expect_gradients)
+    return group.sync
 
 
-def _layers_of(model: torch.nn.Module) -> list[Any]:
-    """FSDP2's groups of parameters. Several modules may share one."""
-    from torch.distributed.fsdp import FSDPModule  # it takes a second to import
-
-    layers = {}
-    for module in model.modules():
-        if isinstance(module, FSDPModule):
-            state = module._get_fsdp_state()
-            groups = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
-            layers.update({id(group): group for group in groups if group is not None})
-    return list(layers.values())
-
-
-def _mesh_of(layer: Any) -> Tensor:
-    """The ranks that hold a layer, those of tensor parallelism included."""
-    return max((param.sharded_param.device_mesh.mesh for param in layer.fsdp_params), key=Tensor.numel)
+def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
+    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'."""
+    for unit in units:
+        if unit.is_taken_over:
+            raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
+        replicas = [dist.get_rank()] if unit.replicas is None else dist.get_process_group_ranks(unit.replicas)
+        teams = dist.get_world_size() // len(replicas)
+        if replicas != list(range(dist.get_rank() % teams, dist.get_world_size(), teams)):
+            raise ValueError(f"the mesh's first dimension must be the one that replicates, but its ranks here are {replicas}")
+        _Reducer(unit, sync, teams, None, lambda: None)
 
 
 def _group_of(ranks: list[int]) -> BraidProcessGroup:
@@ -81,33 +73,23 @@ def _group_of(ranks: list[int]) -> BraidProcessGroup:
     world = dist.group.WORLD
     if isinstance(world, BraidProcessGroup) and len(ranks) == world.size():
         return world
-    store = dist.PrefixStore(f"braid/hsdp/{ranks}", dist.distributed_c10d._get_default_store())
+    store = dist.PrefixStore(f"braid/hsdp/{ranks}", _compat.default_store())
+    if isinstance(world, BraidProcessGroup):
+        return BraidProcessGroup(store, world.layout.part(ranks), world.timeout)
     return BraidProcessGroup.connect(store, ranks.index(dist.get_rank()), len(ranks), dist.default_pg_timeout)
 
 
-def _count_teams(mesh: Tensor, ranks: list[int], group: BraidProcessGroup) -> int:
-    """How many ranks make one replica. Those that hold the same part of the model must be a team: see Channel."""
-    if sorted(mesh.flatten().tolist()) != ranks:
-        raise ValueError("the model's layers are on different sets of ranks: call hsdp() on each part by itself")
-    replicas = [[ranks.index(rank) for rank in replica] for replica in mesh.reshape(len(mesh), -1).tolist()]
-    teams, layout = len(replicas[0]), group.layout
-    for replica in replicas:
-        in_one_site = len({layout.cards[rank].site for rank in replica}) == 1
-        if not in_one_site or [layout.site_rank(rank) % teams for rank in replica] != list(range(teams)):
-            raise ValueError(
-                f"each row of the mesh must be consecutive ranks of one site, but the rows are {replicas} and the sites "
-                f"{layout.by_site}: number the ranks site by site, and shard over a number that divides every site's"
-            )
+def _count_teams(unit: Unit, ranks: list[int], layout: Layout) -> int:
+    """How many ranks make one replica. Those that hold the same part of the unit must be a team: see Channel."""
+    replicas = dist.get_process_group_ranks(unit.replicas)
+    teams = max(len(ranks) // len(replicas), 1)
+    team = [rank for r, rank in enumerate(ranks) if layout.site_rank(r) % teams == layout.site_rank(layout.rank) % teams]
+    if team != sorted(replicas) or any(len(neighbours) % teams for neighbours in layout.by_site.values()):
+        raise ValueError(
+            f"each row of the mesh must be consecutive ranks of one site, but a column is {replicas} and the sites "
+            f"are {layout.by_site}: number the ranks site by site, and shard over a number that divides every site's"
+        )
     return teams
-
-
-def _scatters_on_gloo(layer: Any) -> bool:
-    """Whether the layer is on the CPU, and its reduce-scatter is the one that PyTorch chose."""
-    from torch.distributed.fsdp._fully_shard._fsdp_collectives import DefaultReduceScatter
-
-    group = getattr(layer.mesh_info, "shard_process_group", None)
-    on_gloo = layer.device.type == "cpu" and group is not None and not isinstance(group, BraidProcessGroup)
-    return on_gloo and type(layer._reduce_scatter_comm) is DefaultReduceScatter
 
 
 class _ReduceScatter:
@@ -134,64 +116,55 @@ class _NoAllReduce(dist.ProcessGroup):
         self.asked = reduction_in(opts), tensors[0].dtype
 
 
-class _PostBackward:
-    """Takes the place of one layer's post_backward."""
+class _Reducer:
+    """Takes over the end of one unit's backward pass."""
 
-    def __init__(self, layer: Any, sync: Sync, teams: int) -> None:
-        self._layer, self._sync, self._teams = layer, sync, teams
-        self._original = layer.post_backward
-        replicas = getattr(layer.mesh_info, "replicate_process_group", None)
-        self._stand_in = _NoAllReduce(replicas) if replicas is not None else None
+    def __init__(self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, sent: Callable[[], None]) -> None:
+        self._unit, self._sync, self._teams, self._stand_in, self._sent = unit, sync, teams, stand_in, sent
+        self._held = False  # FSDP2 has gradients of earlier passes that are not in .grad
+        self._sole_copy: Attempt | None = None  # the step that took those, and loses them if it fails
+        unit.take_over(self._post_backward)
+        if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, BraidProcessGroup):
+            unit.replace_default_reduce_scatter(_ReduceScatter)
 
-    def __call__(self, *unused: Any) -> None:
-        params = [param.sharded_param for param in self._layer.fsdp_params]
-        if any(param._post_accumulate_grad_hooks for param in params):
+    def _post_backward(self) -> None:
+        unit, params = self._unit, self._unit.parameters
+        if unit.has_gradient_hooks:
             raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")
+        if self._sole_copy is not None and self._sole_copy.error is not None:
+            require_cleared(params)
+            self._sole_copy = None
         earlier = [param.grad for param in params]
         try:
             for param in params:
                 param.grad = None
-            self._reduce_in_site()
+            unit.post_backward(self._stand_in or unit.replicas)
             shares = [(param, param.grad) for param in params if param.grad is not None]
         finally:
             for param, grad in zip(params, earlier):
                 param.grad = grad
         if shares:
-            with torch.no_grad(), self._after_fsdp():
+            with torch.no_grad(), unit.after_post_backward():
                 self._reduce_across_sites(*zip(*shares))
-
-    def _reduce_in_site(self) -> None:
-        if self._stand_in is None:
-            self._original()
-            return
-        mesh_info = self._layer.mesh_info  # which layers may share
-        replicas, mesh_info.replicate_process_group = mesh_info.replicate_process_group, self._stand_in
-        try:
-            self._original()
-        finally:
-            mesh_info.replicate_process_group = replicas
-
-    def _after_fsdp(self) -> AbstractContextManager[Any]:
-        """A stream on which the shares are ready. On the caller's, the next layer would wait for them."""
-        layer = self._layer
-        for param in layer.fsdp_params:
-            if param.grad_offload_event is not None:
-                param.grad_offload_event.synchronize()
-        if layer.device.type != "cuda":
-            return nullcontext()
-        stream = layer.comm_ctx.all_reduce_stream
-        stream.wait_event(layer._post_reduce_event)
-        return torch.cuda.stream(stream)
+        self._held = unit.holds_back
 
     def _reduce_across_sites(self, params: Sequence[Any], shares: Sequence[Any]) -> None:
-        for param, share in zip(params, shares):
-            if param.grad is None:
-                param.grad = torch.zeros_like(share)
-        grads = [param.grad._local_tensor for param in params]
-        op, dtype = self._stand_in.asked if self._stand_in else ("avg", self._layer._reduce_dtype)
-        reduced = _collectives.all_reduce([share._local_tensor for share in shares], op, dtype)
-        added = reduced.then(
-            "added", grads, lambda *totals: [grad + total.to(grad).view(grad.shape) for grad, total in zip(grads, totals)]
-        )
+        op, dtype = self._stand_in.asked if self._stand_in else ("avg", self._unit.reduce_dtype)
+        reduced = _collectives.all_reduce([share.to_local() for share in shares], op, dtype)
+        if all(param.grad is None for param in params):
+            for param, share in zip(params, shares):
+                param.grad = share
+            reduced = replace(reduced, blank=0.0)
+        else:
+            for param, share in zip(params, shares):
+                param.grad = torch.zeros_like(share) if param.grad is None else param.grad
+            grads = [param.grad.to_local() for param in params]
+            reduced = reduced.then("added", grads, lambda *totals: [g + t.to(g).view(g.shape) for g, t in zip(grads, totals)])
+        if self._held:  # no undo can give those back, so show that the gradient is void until it is zeroed
+            reduced = replace(reduced, blank=math.nan)
         signature = f"gradients {op} {dtype} {[param.numel() for param in params]}"
-        self._sync.finish_with_backward(self._sync.start(added.in_teams(self._teams, signature)))
+        work = self._sync.start(reduced.in_teams(self._teams, signature))
+        if self._held:
+            self._sole_copy = work.operation.attempt
+        self._sync.finish_with_backward(work)
+        self._sent()

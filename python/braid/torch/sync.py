@@ -10,7 +10,6 @@ from contextlib import suppress
 from typing import Any, Callable, NoReturn, Sequence
 
 import torch
-from torch.autograd import Variable
 
 from .._arrays import Reduction
 from .._threads import uninterrupted
@@ -18,25 +17,11 @@ from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, Step
 from ..job import Job
 from . import _collectives
 from ._collectives import Collective
+from ._compat import NO_PASS, after_backward, backward_pass, in_autograd_node, in_backward
 from ._pipeline import Attempt, Operation, Pipeline
 from ._site import Site
 from ._staging import Ready
 from ._work import Deferred, Future, Work
-
-_NO_PASS = -1
-
-
-def _backward_pass() -> int:
-    """The number of the backward pass that this thread is in."""
-    return torch._C._current_graph_task_id()
-
-
-def in_backward() -> bool:
-    return _backward_pass() != _NO_PASS
-
-
-def _after_backward(callback: Callable[[], None]) -> None:
-    Variable._execution_engine.queue_callback(callback)
 
 
 class Sync:
@@ -57,6 +42,7 @@ class Sync:
         no_retry: Why a step that fails must not be tried again, if it must not.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
+        riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step.
     """
 
     def __init__(self, job: Job, site_group: Any = None) -> None:
@@ -66,7 +52,7 @@ class Sync:
         self.waited = 0.0
         self.no_retry = ""
         self.follows_backward = True
-        self._site_size = site.sending.size
+        self.riders: dict[object, Callable[[Attempt], None]] = {}
         self._pipeline = Pipeline(job, site)
         self._round = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
@@ -74,10 +60,10 @@ class Sync:
         self._open: Attempt | None = None  # it takes more collectives
         self._explicit = False  # the open attempt ends at commit(), not with a backward pass
         self._doubted: Attempt | None = None
-        self._watched_pass = _NO_PASS  # _end_backward is queued for it
+        self._watched_pass = NO_PASS  # _end_backward is queued for it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
-        self._quiet_pass = _NO_PASS  # it will raise as its last act, so nothing in it should
+        self._quiet_pass = NO_PASS  # it will raise as its last act, so nothing in it should
         atexit.register(self._pipeline.stop)  # a thread left inside PyTorch would crash the exit
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
@@ -111,14 +97,10 @@ class Sync:
         else:
             work.wait()
 
-    def count_teams(self, ranks_in_replica: int) -> int:
-        """Into how many teams a model sharded over so many ranks divides this site's. See Channel."""
-        if self._site_size == 1:
-            return 1
-        sizes = [len(hosts) for hosts in self.job.ranks.values()] if self.job.ranks else [self._site_size]
-        if any(size % ranks_in_replica for size in sizes):
-            raise ValueError(f"sites have {sizes} ranks: shard over a number that divides those, not {ranks_in_replica}")
-        return ranks_in_replica
+    def has_committed(self, attempt: Attempt) -> bool:
+        """Wait for the outcome of a step that has been ended, without raising it."""
+        self._wait_for_end(attempt)
+        return attempt.error is None
 
     def is_open(self) -> bool:
         """Whether a call made now would join a step, and not be one by itself."""
@@ -222,7 +204,7 @@ class Sync:
     def _end_open(self, abort: str | None = None) -> None:
         if self._open is not None:
             self._pipeline.end(self._open, abort)
-        self._open, self._explicit, self._watched_pass = None, False, _NO_PASS
+        self._open, self._explicit, self._watched_pass = None, False, NO_PASS
         self._futures.clear()
         self._awaited = None
 
@@ -236,14 +218,15 @@ class Sync:
     def _wait_until(self, condition: Callable[[], bool], timeout: float = math.inf) -> bool:
         self._watch()
         began = time.monotonic()
-        held = self._pipeline.changes.wait(condition, timeout)
+        with torch.profiler.record_function("braid::wait"):
+            held = self._pipeline.changes.wait(condition, timeout)
         self.waited += time.monotonic() - began
         return held
 
     def _wait(self, work: Work, timeout: float | None = None) -> None:
         if not self._wait_until(work.is_decided, timeout or math.inf):
             raise BraidError(f"Timed out after {timeout:g} s, and the call is still under way: wait again, or settle()")
-        quiet = in_backward() and (self._quiet_pass == _backward_pass() or not self.follows_backward)
+        quiet = in_backward() and (self._quiet_pass == backward_pass() or not self.follows_backward)
         if not work.is_success() and not quiet:
             self._report(work.operation.attempt)
 
@@ -280,17 +263,17 @@ class Sync:
 
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
-        current = _backward_pass() if self.follows_backward else _NO_PASS
-        if current not in (_NO_PASS, self._watched_pass):
-            _after_backward(self._end_backward)
+        current = backward_pass() if self.follows_backward else NO_PASS
+        if current not in (NO_PASS, self._watched_pass):
+            after_backward(self._end_backward)
             self._watched_pass = current
-        return current != _NO_PASS
+        return current != NO_PASS
 
     def _defer_to_backward(self, work: Work) -> Future | None:
         """A future to complete as the backward pass ends, or None if it is not the pass's to complete."""
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
-        if work.operation.attempt is not self._open or torch._C._current_autograd_node() is None:
+        if work.operation.attempt is not self._open or not in_autograd_node():
             return None
         if not self._watch_backward():
             return None
@@ -315,7 +298,10 @@ class Sync:
         attempt = self._open
         if attempt is None:
             return
-        self._quiet_pass = _backward_pass()
+        riders, self.riders = self.riders, {}
+        for rider in riders.values():
+            rider(attempt)
+        self._quiet_pass = backward_pass()
         if self.job.elastic and not self._explicit:  # commit first, so that no result is seen that may yet change
             futures = list(self._futures)
             self._end_open()
@@ -323,20 +309,20 @@ class Sync:
         self._hurry(None)
         if self._awaited is not None:
             self._wait_until(self._awaited.is_decided)
-        self._watched_pass = _NO_PASS
+        self._watched_pass = NO_PASS
         if self._explicit and not attempt.failing:
-            _after_backward(self._raise_if_failing)
+            after_backward(self._raise_if_failing)
             return
         try:
             self.commit()
         except Exception as failure:
-            _after_backward(_raiser(failure))
+            after_backward(_raiser(failure))
         else:
-            self._quiet_pass = _NO_PASS
+            self._quiet_pass = NO_PASS
 
     def _raise_if_failing(self) -> None:
         """DDP may have waited in silence for a collective that failed, and then its gradients are wrong."""
-        self._quiet_pass = _NO_PASS
+        self._quiet_pass = NO_PASS
         if self._open is not None and self._open.failing:
             self.commit()
 

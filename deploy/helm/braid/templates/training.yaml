@@ -68,6 +68,8 @@ spec:
           command: {{ toJson $run.command }}
           env:
             - {name: BRAID_AGENT, value: /run/braid/agent.sock}
+            - {name: BRAID_JOB, value: {{ $name | quote }}}
+            - {name: BRAID_SITES, value: {{ $run.sites | quote }}}
             # torchrun takes its options from these.
             - {name: PET_NNODES, value: "{{ int $run.hosts }}"}
             - {name: PET_NODE_RANK, value: "{{ $rank }}"}

@@ -1,0 +1,277 @@
+"""All that Braid needs of PyTorch and PyTorch does not make public. No other module uses a private name.
+
+When a release breaks something, the repair is here. test_versions.py runs on both ends of TESTED.
+"""
+
+from __future__ import annotations
+
+import functools
+import inspect
+import warnings
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from datetime import timedelta
+from typing import Any, Callable, Iterator, TypeVar
+
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils._pytree import tree_map_only as map_leaves  # noqa: F401
+
+T = TypeVar("T")
+
+TESTED = (2, 11), (2, 15)  # the oldest and the newest
+
+
+@functools.cache
+def check_version() -> None:
+    oldest, newest = (".".join(map(str, version)) for version in TESTED)
+    version = tuple(map(int, torch.__version__.split(".")[:2]))
+    if version < TESTED[0]:
+        raise RuntimeError(f"Braid needs PyTorch {oldest} or later, not {torch.__version__}")
+    if version > TESTED[1]:
+        warnings.warn(
+            f"Braid is tested with PyTorch {oldest} to {newest}, not {torch.__version__}, and relies on private parts "
+            "of DDP and FSDP2 that may have changed: upgrade Braid, or compare a short run's losses with Gloo's",
+            stacklevel=2,
+        )
+
+
+# Autograd.
+
+NO_PASS = -1
+
+
+def backward_pass() -> int:
+    """The number of the backward pass that this thread is in, or NO_PASS."""
+    return torch._C._current_graph_task_id()
+
+
+def in_backward() -> bool:
+    return backward_pass() != NO_PASS
+
+
+def in_autograd_node() -> bool:
+    """False in a pass's last callbacks."""
+    return torch._C._current_autograd_node() is not None
+
+
+def after_backward(callback: Callable[[], None]) -> None:
+    """Run the callback as the pass ends, after those that are queued already."""
+    torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+# torch.compile.
+
+
+def untraced(cls: type[T]) -> type[T]:
+    """Keep torch.compile out of a class's methods, and of all that they call, even when C++ calls them.
+
+    torch.compiler.disable would do, but takes seconds to import in a script that compiles nothing.
+    """
+    frames = torch._C._dynamo.eval_frame
+    skip = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
+    for method in filter(inspect.isfunction, vars(cls).values()):
+        frames.set_code_exec_strategy(method.__code__, skip)
+    return cls
+
+
+untraced_hook = torch._disable_dynamo  # for a function that compiled Python calls
+
+
+# Process groups.
+
+
+def default_store() -> Any:
+    return dist.distributed_c10d._get_default_store()
+
+
+def native_group(store: Any, rank: int, size: int, timeout: timedelta, nccl: bool) -> dist.ProcessGroup:
+    """A process group of PyTorch's own: Gloo, and perhaps NCCL for tensors on a GPU."""
+    group, kinds = dist.ProcessGroup(store, rank, size), dist.ProcessGroup.BackendType
+    gloo = dist.ProcessGroupGloo(dist.PrefixStore("cpu/", store), rank, size, timeout)
+    group._set_default_backend(kinds.GLOO)
+    group._register_backend(torch.device("cpu"), kinds.GLOO, gloo)
+    if nccl:
+        options = dist.ProcessGroupNCCL.Options()
+        options._timeout = timeout
+        backend = dist.ProcessGroupNCCL(dist.PrefixStore("cuda/", store), rank, size, options)
+        group._register_backend(torch.device("cuda"), kinds.NCCL, backend)
+    elif torch.cuda.is_available():
+        group._register_backend(torch.device("cuda"), kinds.GLOO, gloo)
+    return group
+
+
+def _alias(name: str) -> Callable[..., Any]:
+    return lambda self, *args, **kwargs: getattr(self, name)(*args, **kwargs)
+
+
+@untraced
+class ProcessGroup(dist.ProcessGroup):
+    """What PyTorch asks of a group that has no C++ backend, and its other names for a subclass's methods."""
+
+    # PyTorch asks a group for the backend of a device, and asks that what it can do.
+    supports_coalescing = supports_splitting = False
+    _name = description = ""
+
+    def getGroupName(self) -> str:  # noqa: N802
+        return self._name
+
+    def setGroupName(self, name: str) -> None:  # noqa: N802
+        self._name = name
+
+    def getGroupDesc(self) -> str:  # noqa: N802
+        return self.description
+
+    def setGroupDesc(self, description: str) -> None:  # noqa: N802
+        self.description = description
+
+    @property
+    def _device_types(self) -> list[torch.device]:
+        # Were there any while PyTorch sets the group up, it would attach a recorder to their C++ backend.
+        if self not in dist.distributed_c10d._world.pg_map:
+            return []
+        return [torch.device("cpu"), *([torch.device("cuda")] if torch.cuda.is_available() else [])]
+
+    def _get_backend(self, device: torch.device) -> ProcessGroup:
+        return self
+
+    _start_coalescing = _alias("start_coalescing")
+    _end_coalescing = _alias("end_coalescing")
+    _allgather_base = _alias("all_gather_single")
+    _reduce_scatter_base = _alias("reduce_scatter_single")
+    allgather_into_tensor_coalesced = _alias("all_gather_single_coalesced")
+    reduce_scatter_tensor_coalesced = _alias("reduce_scatter_single_coalesced")
+    alltoall_base = _alias("all_to_all_single")
+
+
+class Work(dist.Work):
+    _source_rank = _alias("source_rank")
+
+
+# DDP.
+
+
+def comm_hooks(ddp: DistributedDataParallel) -> list[Callable[..., Any]]:
+    return [hook for hook, _ in ddp._comm_hooks]
+
+
+def is_joining(ddp: DistributedDataParallel) -> bool:
+    """Whether DDP.join() has been entered. DDP does not note that it has been left."""
+    return ddp._join_config.enable
+
+
+@functools.cache
+def bracket_joined_passes(sync_of: Callable[[DistributedDataParallel], Any]) -> None:
+    """Put into one step the calls with which a rank that has joined answers the others' backward pass.
+
+    It makes them outside any backward pass, where each would be a step by itself, and nothing in them shows
+    that they belong together. This is the only class that Braid patches. Without a Sync it behaves as before.
+    """
+    match_buckets = DistributedDataParallel._match_all_reduce_for_bwd_pass
+    match_unused = DistributedDataParallel._match_unused_params_allreduce
+
+    def buckets(ddp: Any) -> None:
+        sync = sync_of(ddp)
+        if sync:
+            sync.begin()
+        match_buckets(ddp)
+        if sync and not ddp.find_unused_parameters:
+            sync.commit()
+
+    def unused(ddp: Any) -> None:
+        match_unused(ddp)
+        sync = sync_of(ddp)
+        if sync:
+            sync.commit()
+
+    DistributedDataParallel._match_all_reduce_for_bwd_pass = buckets
+    DistributedDataParallel._match_unused_params_allreduce = unused
+
+
+# FSDP2.
+
+
+class Unit:
+    """The parameters of one call of fully_shard(), which FSDP2 reduces together."""
+
+    def __init__(self, group: Any) -> None:
+        self._group = group
+        self._post_backward = group.post_backward
+        self.replicas = getattr(group.mesh_info, "replicate_process_group", None)
+        self.shards = getattr(group.mesh_info, "shard_process_group", None)
+        self.device = group.device
+
+    @classmethod
+    def all_of(cls, model: torch.nn.Module) -> list[Unit]:
+        from torch.distributed.fsdp import FSDPModule  # it takes a second to import
+
+        groups = {}  # several modules may share one
+        for module in model.modules():
+            if isinstance(module, FSDPModule):
+                state = module._get_fsdp_state()
+                own = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
+                groups.update({id(group): group for group in own if group is not None})
+        return [cls(group) for group in groups.values()]
+
+    @property
+    def parameters(self) -> list[Any]:
+        """The sharded ones, as the optimizer has them."""
+        return [param.sharded_param for param in self._group.fsdp_params]
+
+    @property
+    def names(self) -> list[str]:
+        """The parameters', from the first forward pass on."""
+        return [param._param_fqn for param in self._group.fsdp_params]
+
+    @property
+    def reduce_dtype(self) -> torch.dtype | None:
+        return self._group._reduce_dtype
+
+    @property
+    def holds_back(self) -> bool:
+        """Whether FSDP2 keeps this pass's gradients to itself, to reduce them with a later pass's."""
+        return not (self._group.reduce_grads and self._group.all_reduce_grads)
+
+    @property
+    def has_gradient_hooks(self) -> bool:
+        return any(param._post_accumulate_grad_hooks for param in self.parameters)
+
+    @property
+    def is_taken_over(self) -> bool:
+        return "post_backward" in vars(self._group)
+
+    def take_over(self, post_backward: Callable[[], None]) -> None:
+        """FSDP2 has no public hook between one unit's gradient and the next."""
+        self._group.post_backward = lambda *unused: post_backward()
+
+    def post_backward(self, replicas: Any) -> None:
+        """FSDP2's own, with another group in the place of its replicas'."""
+        with self._replicated_over(replicas) if self.replicas is not None else nullcontext():
+            self._post_backward()
+
+    @contextmanager
+    def _replicated_over(self, replicas: Any) -> Iterator[None]:
+        mesh_info = self._group.mesh_info  # which units may share
+        try:
+            mesh_info.replicate_process_group = replicas
+            yield
+        finally:
+            mesh_info.replicate_process_group = self.replicas
+
+    def after_post_backward(self) -> AbstractContextManager[Any]:
+        """A stream on which the new gradients are ready. On the caller's, the next unit would wait for them."""
+        for param in self._group.fsdp_params:
+            if param.grad_offload_event is not None:
+                param.grad_offload_event.synchronize()
+        if self.device.type != "cuda":
+            return nullcontext()
+        stream = self._group.comm_ctx.all_reduce_stream
+        stream.wait_event(self._group._post_reduce_event)
+        return torch.cuda.stream(stream)
+
+    def replace_default_reduce_scatter(self, replacement: Callable[[Any], Any]) -> None:
+        """``replacement`` makes the new one from PyTorch's. One that the user has chosen stays."""
+        from torch.distributed.fsdp._fully_shard._fsdp_collectives import DefaultReduceScatter
+
+        if type(self._group._reduce_scatter_comm) is DefaultReduceScatter:
+            self._group._reduce_scatter_comm = replacement(self._group._reduce_scatter_comm)

@@ -1,0 +1,177 @@
+"""Sites compare digests of their training state, since the same sums do not make the same model.
+
+A site may start from other weights, or apply the sums in another way. The comparison is one more small
+all-reduce in a step that is taken anyway. Only once it has found a difference is there a second, to name it.
+"""
+
+from __future__ import annotations
+
+import functools
+import hashlib
+import math
+import os
+import time
+from collections import Counter
+from typing import Any, Callable, Iterable, Mapping
+
+import torch
+
+from ..errors import BraidError, DivergedError
+from . import _compat
+from ._collectives import flatten
+from ._pipeline import Attempt
+from ._staging import raw
+from ._work import Work
+from .sync import Sync
+
+Tensor = torch.Tensor
+
+_SHARE = 1 / 200  # of the time that comparisons may take: half the promised 1%, as iterations vary
+_SENDING_COST = 0.004  # seconds, about what any small call takes of a rank's threads
+_CHUNK = 1 << 20  # words at a time, which bounds the memory that a digest takes to 24 MB
+_WORDS = {1: torch.uint8, 2: torch.int16}  # by an element's size; larger ones are cut into int32
+_NOTHING = torch.iinfo(torch.int64).min  # leaves a maximum as it is
+_HEADER = 3  # a summary's first numbers: steps until the next, how many tensors, how many sites
+
+
+@functools.cache
+def _multipliers(device: torch.device) -> Tensor:
+    noise = bytearray(hashlib.shake_128(b"braid").digest(8 * _CHUNK))
+    return torch.frombuffer(noise, dtype=torch.int64).to(device)
+
+
+def _number(content: Any) -> int:
+    return int.from_bytes(hashlib.blake2b(repr(content).encode(), digest_size=7).digest(), "little")
+
+
+@torch.no_grad()
+def digest(value: Any) -> int:
+    """A number for a tensor's bits, or this rank's shard of them, the same on every device.
+
+    Each word is multiplied by a number of its own, and all are added modulo 2^64, where the order cannot
+    matter. A plain sum would miss swapped rows, and last bits that err in opposite directions.
+    """
+    if not isinstance(value, Tensor):
+        return _number(value)
+    flat = flatten([value.to_local() if hasattr(value, "to_local") else value.to_dense()])
+    if flat.numel() == 0:
+        return _number([])
+    chunks = raw(flat).view(_WORDS.get(flat.element_size(), torch.int32)).split(_CHUNK)
+    return _number(torch.stack([(words * _multipliers(flat.device)[: len(words)]).sum() for words in chunks]).tolist())
+
+
+def _with_negatives(numbers: Iterable[int]) -> Tensor:
+    """The maximum of these over the ranks holds both the greatest of each number and the least."""
+    return torch.tensor([(n, -n) for n in numbers], dtype=torch.int64, device="cpu").view(-1, 2)
+
+
+class Guard:
+    """Compares the ranks of each team: see Channel. For each step, call measure(), send(), check() and count().
+
+    Attributes:
+        wait: How many steps must commit before the next comparison. It must be the same at every rank.
+    """
+
+    def __init__(self, sync: Sync, teams: int) -> None:
+        self.wait = 0
+        self._sync, self._teams, self._team = sync, teams, sync.site.sending.rank % teams
+        self._digests: dict[str, int] = {}
+        self._summary: Tensor | None = None  # if this step compares
+        self._work: Work | None = None
+        self._steps, self._since = 0, time.monotonic()  # since the last comparison
+
+    def measure(self, state: Callable[[], Mapping[str, Any]]) -> None:
+        """Take the state's digests, if a comparison is due."""
+        self._summary = self._work = None
+        if self.wait > 0:
+            return
+        if torch.cuda.is_initialized():
+            torch.cuda.current_stream().synchronize()  # or the caller's kernels would count as our cost
+        began = time.monotonic()
+        self._digests = {name: digest(value) for name, value in state().items()}
+        cost = time.monotonic() - began + _SENDING_COST
+        wait = math.floor(cost / _SHARE * self._steps / (began - self._since))
+        self._steps, self._since = 0, time.monotonic()
+        totals = torch.full((self._teams, 2), _NOTHING, device="cpu")
+        totals[self._team] = _with_negatives([_number(list(self._digests.values()))])[0]
+        header = torch.tensor([wait, len(self._digests), len(self._sync.job.cluster)], device="cpu")
+        self._summary = torch.cat([header, totals.flatten()])
+
+    def send(self) -> None:
+        """Add the comparison, if one is due, to the backward pass's step."""
+        if self._summary is not None:
+            self._work = self._sync.all_reduce(self._summary, "max")
+            self._sync.finish_with_backward(self._work)
+
+    def check(self) -> None:
+        """Raise DivergedError, at every rank, if the comparison has come back with a difference."""
+        if self._work is not None and self._work.is_success() and self._differing_teams():
+            raise self._find_difference(self._differing_teams()[0])
+
+    def count(self) -> None:
+        """The step has committed."""
+        self._steps += 1
+        if self._summary is None:
+            self.wait -= 1
+        elif not self._differing_teams():
+            self.wait = int(self._summary[0])
+
+    def _differing_teams(self) -> list[int]:
+        return self._summary[_HEADER:].view(-1, 2).sum(1).nonzero().flatten().tolist()
+
+    def _find_difference(self, team: int) -> DivergedError:
+        job, (_, tensors, sites) = self._sync.job, self._summary[:_HEADER].tolist()
+        table = torch.full((tensors, sites, 2), _NOTHING, device="cpu")
+        if team == self._team:
+            own = [*self._digests.values(), *[0] * (tensors - len(self._digests))]
+            table[:, job.cluster.index(job.site)] = _with_negatives(own)
+        self._sync.begin()
+        self._sync.all_reduce(table, "max")
+        self._sync.commit()
+        names = [*self._digests, *["a tensor that this site lacks"] * tensors]
+        rows = [{site: (most, -least) for site, (most, least) in zip(job.cluster, row) if most >= 0} for row in table.tolist()]
+        for name, by_site in zip(names, rows):
+            usual = Counter(most for most, least in by_site.values() if most == least).most_common(1)
+            odd = [site for site, bounds in by_site.items() if not usual or bounds != (usual[0][0],) * 2]
+            if odd:
+                return DivergedError(name, odd, [site for site in by_site if site not in odd])
+        return DivergedError("the list of tensors", job.members, [])
+
+
+def require_cleared(parameters: Iterable[Tensor]) -> None:
+    """Refuse to add to the gradients that a failed step has left."""
+    for parameter in parameters:
+        grad = parameter.grad
+        if grad is not None and (grad.to_local() if hasattr(grad, "to_local") else grad).any():
+            raise BraidError(
+                "the last step failed, and left gradients that are neither the old nor the new: "
+                "call zero_grad(), and do the whole iteration again, every accumulated pass included"
+            )
+
+
+class Watch:
+    """Guards a model of a fixed job, whose loop Braid does not see. Its steps are the passes that reduce gradients.
+
+    Attributes:
+        attempt: The last such step.
+    """
+
+    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Mapping[str, Tensor]]) -> None:
+        self.attempt: Attempt | None = None
+        self.compares = os.environ.get("BRAID_GUARD") != "0"
+        self._sync, self._guard, self._parameters = sync, Guard(sync, teams), parameters
+
+    def expect_gradients(self) -> None:
+        """The pass that ends next reduces the model's gradients."""
+        self._sync.riders[self] = self._ride
+
+    def _ride(self, attempt: Attempt) -> None:
+        previous, self.attempt = self.attempt, attempt
+        if previous is attempt or not self.compares:
+            return
+        # Ranks leave a failed step at different points, so only those that committed can be counted.
+        if previous is not None and self._sync.has_committed(previous):
+            self._guard.count()
+        self._guard.measure(self._parameters)
+        self._guard.send()
+        _compat.after_backward(self._guard.check)

@@ -21,7 +21,7 @@ ROOT = PYTHON.parent
 CHART = "deploy/helm/braid"
 HELM = ["go", "tool", "-modfile=tools/go.mod", "helm"]
 SITES = {"east": "Us_East", "west": "west"}  # the lab's names, and the cluster's: one is no name for Kubernetes
-TRAINING = {"hosts": 2, "firstHost": 1, "image": "theirs", "command": ["torchrun", "-m", "braid.example", "--sites", "Us_East,west"]}
+TRAINING = {"hosts": 2, "firstHost": 1, "image": "theirs", "command": ["torchrun", "-m", "braid.example"], "sites": "Us_East,west"}
 
 
 def run(*command, **options):

@@ -26,6 +26,7 @@ os.environ["OMP_NUM_THREADS"] = "1"
 
 def pytest_addoption(parser):
     parser.addoption("--programs", type=int, default=200, help="how many programs test_programs.py draws")
+    parser.addoption("--loops", type=int, default=60, help="how many training loops test_loops.py draws")
     parser.addoption("--first", type=int, default=1, help="the first one's seed")
     parser.addoption("--at-once", type=int, default=1, help="how many worlds of each layout share them")
 
@@ -101,12 +102,14 @@ def seats(hosts, ranks_per_host=1):
 
 
 def run_ranks(lab, arguments, layout, patience=PATIENT, env=lambda rank: {}):
-    """Run a script of this folder as a PyTorch world, adding RANK and WORLD to its arguments."""
+    """Run a script of this folder as a PyTorch world, adding RANK and WORLD to its arguments. See launch.py."""
     places = [(site, host) for site, hosts in layout.items() for host in hosts]
     command = [sys.executable, Path(__file__).with_name(arguments[0]), *arguments[1:]]
     common = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", "PYTHONFAULTHANDLER": "1"}
+    common["BRAID_SITES"] = ",".join(f"{site}/{hosts[0]}" for site, hosts in layout.items())
+    in_site = [{"SITE_RANK": str(r), "SITE_SIZE": str(len(hosts))} for hosts in layout.values() for r in range(len(hosts))]
     ranks = [
-        subprocess.Popen(map(str, [*command, r, len(places)]), env=common | env(r) | lab.env(*place))
+        subprocess.Popen(map(str, [*command, r, len(places)]), env=common | in_site[r] | env(r) | lab.env(*place))
         for r, place in enumerate(places)
     ]
     try:

@@ -45,27 +45,24 @@ def whole(model):
 
 def main(kind, name, folder, store, rank, world):
     dist.init_process_group("gloo", f"file://{store}", world_size=world, rank=rank)
-    job = braid.join(name, min_sites=2, timeout=120)
-    sync = braid.torch.Sync(job, dist.group.WORLD)
-    model = new_model(SITES.index(job.site))  # they differ, until Elastic makes them alike
+    os.environ["BRAID_JOB"], (site, _) = name, braid.locate()
+    model = new_model(SITES.index(site))  # they differ, until Elastic makes them alike
     if kind == "ddp":
         model = DistributedDataParallel(model, find_unused_parameters=True)
-        model.register_comm_hook(sync, braid.torch.ddp_hook)
     else:
         mesh = init_device_mesh("cpu", (world,))
         for part in (model[2], model):
             fully_shard(part, mesh=mesh)
-        braid.torch.hsdp(model, sync)
     optimizer, schedule = new_optimizer(model)
 
-    elastic = braid.torch.Elastic(sync, model=model, optimizer=optimizer, schedule=schedule)
-    with open(folder / f"{job.site}-{rank}.log", "a", buffering=1) as log:
+    elastic = braid.torch.Elastic(2, {"timeout": 120}, model=model, optimizer=optimizer, schedule=schedule)
+    with open(folder / f"{site}-{rank}.log", "a", buffering=1) as log:
         for attempt in elastic.attempts():
             if (folder / "end").exists() and attempt.iteration >= int((folder / "end").read_text()):
                 break
             optimizer.zero_grad()
             with attempt:
-                loss_on(model, attempt.iteration, job.site, rank).backward()
+                loss_on(model, attempt.iteration, site, rank).backward()
             if attempt.committed:
                 optimizer.step()
                 schedule.step()
@@ -73,8 +70,8 @@ def main(kind, name, folder, store, rank, world):
             line = {"iteration": attempt.iteration, "committed": attempt.committed, "members": attempt.members}
             print(json.dumps(line | {"digest": digest, "pid": os.getpid()}), file=log)
             time.sleep(0.05)
-    torch.save(whole(model), folder / f"{job.site}-{rank}.pt")
-    sync.close()
+    torch.save(whole(model), folder / f"{site}-{rank}.pt")
+    elastic.close()
 
 
 if __name__ == "__main__":

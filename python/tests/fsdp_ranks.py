@@ -13,10 +13,12 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as checkpoint
+from launch import init_at_site, spoil_next_step
 from torch import nn
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import CPUOffloadPolicy, MixedPrecisionPolicy, fully_shard
 from torch.distributed.tensor import DTensor
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.nn.parallel import DistributedDataParallel
 
 import braid
@@ -27,10 +29,10 @@ RANK, WORLD = map(int, sys.argv[5:7])
 LAST = RANK == WORLD - 1
 
 
-def init(backend="braid"):
+def init():
     if DEVICE == "cuda":
         torch.cuda.set_device(0)
-    dist.init_process_group(backend, f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
+    init_at_site(STORE)
 
 
 def new_mesh():
@@ -71,13 +73,6 @@ def check(model, seeds, factor=1, tolerance=1e-5):
     for got, want in zip(model.parameters(), alone.parameters()):
         got, want = own_shards(got.grad, want.grad)
         torch.testing.assert_close(got / factor, want, atol=tolerance, rtol=tolerance)
-
-
-def spoil_next_step(sync):
-    """Make the next step abort, though this rank goes on with it as if nothing had happened."""
-    sync.begin()
-    sync._pipeline.changes.wait(lambda: sync._open.step is not None)
-    sync._open.step.request_abort("no")
 
 
 def accumulates_and_retries(model, sync):
@@ -151,17 +146,8 @@ def overlap():
     check(model, [0])
 
 
-def sites_as_worlds():
-    init("gloo")
-    site_groups = [dist.new_group(range(first, first + SHARDS)) for first in range(0, WORLD, SHARDS)]
-    group = site_groups[RANK // SHARDS]
-    job = braid.join(f"fsdp-{Path(STORE).parent.name}", ranks=dict.fromkeys(("east", "west", "north"), range(SHARDS)))
-    model = sharded(DeviceMesh.from_group(group, DEVICE))
-    accumulates_and_retries(model, braid.torch.hsdp(model, braid.torch.Sync(job, group)))
-
-
 def gloo_world():
-    init("gloo")
+    dist.init_process_group("gloo", f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
     model = sharded(new_mesh())
     accumulates_and_retries(model, braid.torch.hsdp(model))
 
@@ -185,7 +171,7 @@ def misuse():
     mesh = new_mesh()
     with pytest.raises(ValueError, match="fully_shard"):
         braid.torch.hsdp(new_model())
-    with pytest.raises(ValueError, match="pass a Sync"):
+    with pytest.raises(ValueError, match="mesh of"):
         braid.torch.hsdp(sharded(mesh["shard"]))
     across = DeviceMesh(DEVICE, torch.arange(WORLD).view(SHARDS, -1), mesh_dim_names=("replicate", "shard"))
     with pytest.raises(ValueError, match="site by site"):
@@ -212,6 +198,50 @@ def checkpoints():
     assert all(torch.equal(*own_shards(loaded[name], tensor)) for name, tensor in new_model().state_dict().items())
 
 
+def checkpoints_of_each_site():
+    init()
+    model, site = sharded(new_mesh()), braid.torch.site_group()
+    folder = Path(STORE).with_name(f"checkpoint-{braid.locate()[0]}")
+    checkpoint.async_save(model.state_dict(), checkpoint_id=folder, process_group=site).result()
+    loaded = {name: torch.zeros_like(tensor) for name, tensor in model.state_dict().items()}
+    checkpoint.load(loaded, checkpoint_id=folder, process_group=site)
+    assert all(torch.equal(*own_shards(loaded[name], tensor)) for name, tensor in new_model().state_dict().items())
+
+
+def saves_while_training():
+    init()
+    model = sharded(new_mesh())
+    braid.torch.hsdp(model)
+    folder, total = Path(STORE).with_name("beside"), torch.zeros(1)
+    saving = checkpoint.async_save(model.state_dict(), checkpoint_id=folder)
+    while total < WORLD:
+        model.zero_grad()
+        backward(model, 0)
+        check(model, [0])
+        dist.all_reduce(total.fill_(saving.done()))
+    saving.result()
+
+
+def tensor_parallel_in_some_units():
+    """A site's two ranks share the work on the same batch."""
+    init()
+    mesh = init_device_mesh(DEVICE, (WORLD // 2, 1, 2), mesh_dim_names=("sites", "shards", "tp"))
+
+    def new_network():
+        torch.manual_seed(0)
+        return nn.Sequential(nn.Sequential(nn.Linear(5, 8), nn.Linear(8, 4)), nn.Linear(4, 2)).to(DEVICE)
+
+    model, alone = new_network(), new_network()
+    parallelize_module(model[0], mesh["tp"], {"0": ColwiseParallel(), "1": RowwiseParallel()})
+    for unit in (model[0], model):
+        fully_shard(unit, mesh=mesh["sites", "shards"])
+    braid.torch.hsdp(model)
+    backward(model, 0, [RANK // 2])
+    backward(alone, 0, range(WORLD // 2))
+    for got, want in zip(model.parameters(), alone.parameters()):
+        torch.testing.assert_close(got.grad.full_tensor(), want.grad)
+
+
 def ddp():
     init()
     model = DistributedDataParallel(new_model(), bucket_cap_mb=0.004)
@@ -226,4 +256,3 @@ for case in CASE.split(","):
     globals()[case]()
     dist.barrier()
     dist.destroy_process_group()
-    STORE += "+"

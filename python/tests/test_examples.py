@@ -10,9 +10,10 @@ from conftest import PATIENT, PYTHON, each, seats
 SLOW = 5 * PATIENT  # these packages take long to import
 
 
-def train(lab, script, arguments, layout):
+def train(lab, script, arguments, layout, one_launch=False):
     """The first rank's records of its iterations, once it is sure that all ranks ended with the same weights."""
-    ranks = lab.start_world([sys.executable, PYTHON / "examples" / script, *arguments], layout, stdout=subprocess.PIPE)
+    start = lab.start_world if one_launch else lab.start_sites
+    ranks = start([sys.executable, PYTHON / "examples" / script, *arguments], layout, stdout=subprocess.PIPE)
     outputs = [rank.communicate(timeout=SLOW)[0] for rank in ranks]
     assert [rank.returncode for rank in ranks] == [0] * len(ranks)
     by_rank = [[json.loads(line) for line in output.splitlines() if line.startswith('{"')] for output in outputs]
@@ -37,7 +38,7 @@ def test_torchft(lab):
     iterations_for_a_step = {"diloco": 4, "localsgd": 4, "ddp": 1}
 
     def run(method):
-        records = train(lab, "train_torchft.py", [method, "--steps=4", "--abort-at=2"], seats(1))
+        records = train(lab, "train_torchft.py", [method, "--steps=4", "--abort-at=2"], seats(1), one_launch=True)
         assert len(records) == 5 * iterations_for_a_step[method], f"{method}: one step aborts, and no other"
 
     each(run, iterations_for_a_step)

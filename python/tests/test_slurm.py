@@ -36,11 +36,11 @@ def weights_in(output):
 
 
 def test_two_clusters_train_one_model(sites):
-    jobs = {site: site.submit(2, "-m", "braid.example", "--sites", "east,west", "--steps", 10) for site in sites}
+    jobs = {site: site.submit(2, "-m", "braid.example", "--steps", 10, BRAID_SITES="east,west") for site in sites}
     weights = []
     for site, job in jobs.items():
         assert site.finish(job) == "COMPLETED", site.output(job)
-        assert re.search("step 10: .* with east west", site.output(job))
+        assert re.search("step 10: .* with 4 ranks", site.output(job))
         assert sorted(re.findall(r"ready. host=(\S+)", site.output(job))) == [f"host-{site.site}-{n}" for n in (0, 1)]
         assert not list((site.folder / "tmp").glob("braid-*")), "an agent has left its socket"
         weights += weights_in(site.output(job))
@@ -62,7 +62,7 @@ def steps_in(output):
 def test_a_requeued_job_rejoins_from_another_machine(sites, tmp_path):
     east, west = sites
     lab, everyone = east.lab, "east west north"
-    arguments = ["-m", "braid.example", "--job=elastic", "--sites=east,west,north", "--min-sites=2", "--steps=100000", "--pause=0.2"]
+    arguments = ["-m", "braid.example", "--min-sites=2", "--steps=100000", "--pause=0.2"]
     jobs = {site: site.submit(1, *arguments) for site in sites}
     # Two sites cannot outvote a lost one, so there is a third, which needs no Slurm.
     agent = [lab.binary, "agent", "--config", lab.env("north")["BRAID_CONFIG"], "--"]

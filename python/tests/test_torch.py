@@ -11,8 +11,8 @@ import braid.torch
 
 # Those on one line share their processes, which take longer to start than to run.
 CASES = [
-    "collectives,failure_raises,undo_and_polling,messages_and_misuse",
-    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,ddp_with_the_hook",
+    "collectives,failure_raises,undo_and_polling,messages_and_misuse,subgroups_need_no_store_between_sites,large_tensors_travel_in_parts",
+    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,compiled_ddp,waits_show_in_a_profile",
 ]
 
 

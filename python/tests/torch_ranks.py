@@ -9,11 +9,13 @@ from pathlib import Path
 import pytest
 import torch
 import torch.distributed as dist
+from launch import init_at_site, spoil_next_step
 from torch.distributed import _functional_collectives as functional
 from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
+from braid.torch import _collectives
 
 CASES, STORE = sys.argv[1:3]
 RANK, WORLD = map(int, sys.argv[3:])
@@ -22,8 +24,9 @@ TOTAL = WORLD * (WORLD + 1) // 2  # of RANK + 1
 LAST = RANK == WORLD - 1
 
 
-def init(backend):
-    dist.init_process_group(backend, f"file://{STORE}", timedelta(minutes=2), WORLD, RANK)
+def init():
+    init_at_site(STORE)
+    assert (dist.get_rank(), dist.get_world_size()) == (RANK, WORLD)
 
 
 def mine(*shape, dtype=torch.float32):
@@ -31,7 +34,7 @@ def mine(*shape, dtype=torch.float32):
 
 
 def collectives():
-    init("braid")
+    init()
     for dtype in (torch.float32, torch.float16, torch.bfloat16, torch.float64, torch.int64):
         for shape in [(), (0,), (1001,)]:
             tensor = mine(*shape, dtype=dtype)
@@ -78,7 +81,7 @@ def collectives():
 
 
 def failure_raises():
-    init("braid")
+    init()
     tensor = mine(100 if RANK < PER_SITE else 200)  # the sites disagree
     with pytest.raises(braid.AbortedError):
         dist.all_reduce(tensor)
@@ -156,7 +159,7 @@ def averages_stay_finite():
 
 
 def undo_and_polling():
-    init("braid")
+    init()
     in_place_gather_is_retried()
     in_place_scatter_is_retried()
     a_tensor_used_twice_is_retried()
@@ -181,9 +184,7 @@ def check_training(model, sync):
         model.zero_grad()
         loss = model(mine())
         if spoil and LAST:
-            sync.begin()
-            sync._pipeline.changes.wait(lambda: sync._open.step is not None)
-            sync._open.step.request_abort("no")
+            spoil_next_step(sync)
         loss.backward()
 
     for spoil in (False, False, True, False):  # DDP lays its buckets out anew for the second
@@ -206,7 +207,7 @@ def check_training(model, sync):
 
 
 def ddp_on_the_backend():
-    init("braid")
+    init()
     check_training(DistributedDataParallel(Scales(), bucket_cap_mb=1), dist.group.WORLD.sync)
     model = Scales()
     model.unused = torch.nn.Parameter(torch.ones(1))
@@ -217,7 +218,7 @@ def ddp_on_the_backend():
 
 
 def outage():
-    init("braid")
+    init()
     model = DistributedDataParallel(Scales())
     Path(STORE).with_name("training").touch()
     while not Path(STORE).with_name("cut").exists():
@@ -228,7 +229,7 @@ def outage():
 
 def ddp_with_uneven_inputs():
     """DDP.join(): the last rank has two batches more than the others."""
-    init("braid")
+    init()
     for unused in (False, True):
         model = DistributedDataParallel(Scales(), bucket_cap_mb=1, find_unused_parameters=unused)
         with model.join():
@@ -240,7 +241,7 @@ def ddp_with_uneven_inputs():
 
 
 def hooks_that_wait():
-    init("braid")
+    init()
 
     def wait_in_the_hook(state, bucket):
         future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
@@ -254,7 +255,7 @@ def hooks_that_wait():
 
 
 def messages_and_misuse():
-    init("braid")
+    init()
     after, before = (RANK + 1) % WORLD, (RANK - 1) % WORLD
     tensor = torch.zeros(3)
     for work in dist.batch_isend_irecv([dist.P2POp(dist.irecv, tensor, before), dist.P2POp(dist.isend, mine(3), after)]):
@@ -281,19 +282,53 @@ def messages_and_misuse():
     assert functional.all_gather_tensor(mine(1), 0, dist.group.WORLD).tolist() == list(range(1, WORLD + 1))
 
 
-def ddp_with_the_hook():
-    init("gloo")
-    site_groups = [dist.new_group(range(first, first + PER_SITE)) for first in range(0, WORLD, PER_SITE)]
-    site_group = site_groups[RANK // PER_SITE]
-    hosts = {site: range(PER_SITE) for site in ("east", "west", "north")}
-    sync = braid.torch.Sync(braid.join(f"hook-{PER_SITE}", hosts=hosts, timeout=120), site_group)
-    model = DistributedDataParallel(Scales(), process_group=site_group, bucket_cap_mb=1)
-    model.register_comm_hook(sync, braid.torch.ddp_hook)
-    check_training(model, sync)
+def compiled_ddp():
+    init()
+    network = Scales()
+    network.register_buffer("count", torch.tensor(RANK))
+    model = torch.compile(DistributedDataParallel(network), backend="eager")
+    for _ in range(3):
+        model.zero_grad()
+        model(mine()).backward()
+        assert all(torch.allclose(p.grad, torch.tensor(TOTAL / WORLD)) for p in network.weights)
+
+
+def subgroups_need_no_store_between_sites():
+    init()
+    ranks = [0, WORLD - 1]
+    for _ in range(2):
+        group, tensor = dist.new_group(ranks), mine(2)
+        if RANK in ranks:
+            dist.all_reduce(tensor, group=group)
+            assert (tensor == WORLD + 1).all()
+            other = sum(ranks) - RANK
+            sends = [dist.isend(mine(2) * 10, other), dist.isend(mine(2), other, group)]
+            assert dist.recv(tensor, group=group) == other and (tensor == other + 1).all()
+            assert dist.recv(tensor, other) == other and (tensor == 10 * (other + 1)).all()
+            assert all(send.wait() for send in sends)
+
+
+def large_tensors_travel_in_parts():
+    """The ranks' tensors differ in their strides."""
+    init()
+    _collectives._PART_BYTES, usual = 100, _collectives._PART_BYTES
+    values = torch.arange(3.0 * 5 * 7).view(3, 5, 7)
+    tensor = values.permute(2, 0, 1).contiguous().permute(1, 2, 0) if RANK % 2 else values.clone()
+    abort_and_retry(lambda: dist.all_reduce(tensor), [tensor])
+    assert torch.equal(tensor, WORLD * values)
+    dist.broadcast(tensor.add_(RANK), 1)
+    assert torch.equal(tensor, WORLD * values + 1)
+    _collectives._PART_BYTES = usual
+
+
+def waits_show_in_a_profile():
+    init()
+    with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as profile:
+        dist.all_reduce(mine(1))
+    assert "braid::wait" in [event.name for event in profile.events()]
 
 
 for case in CASES.split(","):
     globals()[case]()
     dist.barrier()
     dist.destroy_process_group()
-    STORE += "+"

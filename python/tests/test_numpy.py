@@ -108,18 +108,18 @@ def test_dlpack_arrays_need_no_pytorch(lab):
 
 
 def test_a_message_for_a_ports_last_mailbox_is_not_received(lab):
-    sender, receiver = (Mailbox(rank, PATIENT, lab.env(SITES[rank])["BRAID_AGENT"]) for rank in range(2))
-    stale = sender.send(1, "0" * 32 + receiver.address[32:], 0, np.zeros(50 << 20, np.uint8))
+    sender, receiver = (Mailbox(PATIENT, lab.env(SITES[rank])["BRAID_AGENT"]) for rank in range(2))
+    stale = sender.send(0, 0, 1, "0" * 32 + receiver.address[32:], 0, np.zeros(50 << 20, np.uint8))
     with pytest.raises(braid.BraidError, match="cannot send"):
-        sender.wait(stale)
+        sender.wait(stale, PATIENT)
     received = []
-    sender.send(1, receiver.address, 0, np.ones(1, np.uint8))
-    receiver.wait(receiver.receive(0, 0, received.append))
+    sender.send(0, 0, 1, receiver.address, 0, np.ones(1, np.uint8))
+    receiver.wait(receiver.receive(0, 0, 0, received.append), PATIENT)
     assert received == [1]
-    sender.close()
+    sender.close(PATIENT)
     with pytest.raises(braid.BraidError, match="has gone"):
-        receiver.wait(receiver.receive(0, 0, received.append))
-    receiver.close()
+        receiver.wait(receiver.receive(0, 0, 0, received.append), PATIENT)
+    receiver.close(PATIENT)
 
 
 def test_non_contiguous_in_place(team):

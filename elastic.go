@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -106,6 +107,20 @@ func (s *Step) Replayed() bool {
 	return s.core.Replayed()
 }
 
+// Watch tells the site's other hosts that this one waits for a result before the commit. It is for ranks
+// that put a result together from their shards: if only one waited for its own, it would wait for ever.
+func (s *Step) Watch() { s.job.endpoint.driver.Do(s.core.Watch) }
+
+// AwaitWatch reports true once some host of this site has called [Step.Watch], or results can no longer
+// change. It reports false if the step or ctx ends first.
+func (s *Step) AwaitWatch(ctx context.Context) (watched bool) {
+	_ = s.job.await(ctx, func(time.Time) bool { // an error ends the step too
+		watched = s.core.Watched()
+		return watched || s.core.Detached()
+	})
+	return watched
+}
+
 // Behind reports whether this host must call [Job.CatchUp] before it can begin a step.
 func (j *Job) Behind() bool {
 	j.endpoint.driver.Lock()
@@ -120,12 +135,12 @@ func (j *Job) behindLocked() bool {
 
 // CatchUp fetches an elastic job's state from its members, which go on meanwhile. It returns
 // what they gave [Group.ShareState], verified, for each group that this host has opened.
-// Load it, and carry on from [Job.Commits]. Every host of the site must do so.
+// Load it, and carry on from [Job.Commits]. Every host of the site must call it, and it returns once all have their states.
 //
 // The first steps after that may be ones that the members have already committed. Run them as any
-// other: they give the members' results, and do not read this site's inputs. Once the site is
-// level with the members, it is one of them. If it falls too far behind, it is excluded again.
-// It is also behind again if it aborts one of those steps, which has committed all the same.
+// other: they give the members' results, and do not read this site's inputs. Each commits at all the
+// site's hosts or at none: if one aborts it, or the site falls too far behind, all get [ErrExcluded].
+// Once the site is level with the members, it is one of them. If it cannot gain on them, they pause for it.
 //
 // A host that calls this while it is a member gives up its site's place, as with [Job.Withdraw].
 func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
@@ -135,19 +150,18 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 	if elastic == nil || len(groups) == 0 {
 		return nil, fmt.Errorf("catch up with job %q: that needs MinSites, and at least one group", j.name)
 	}
+	var fetched collective.States
 	err = j.await(ctx, func(now time.Time) bool {
 		elastic.CatchUp(now, groups)
-		byGroup, ok := elastic.TakeState()
-		if ok {
-			states = make(map[int][]byte)
-			for group, state := range byGroup {
-				states[int(group)] = state
-			}
-		}
-		return ok
+		fetched = elastic.TakeStates()
+		return fetched != nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("catch up with job %q: %w", j.name, err)
+	}
+	states = make(map[int][]byte)
+	for group, state := range fetched {
+		states[int(group)] = state.Take()
 	}
 	return states, nil
 }
@@ -167,7 +181,7 @@ func (g *Group) StateWanted() bool {
 func (g *Group) ShareState(state []byte) {
 	j := g.job
 	if elastic := j.core.Elastic(); elastic != nil {
-		commits, blob := j.Commits(), collective.NewBlob(state)
+		commits, blob := j.Commits(), transfer.NewBlob(state)
 		j.endpoint.driver.Do(func(time.Time) { elastic.ShareState(g.number, commits, blob) })
 	}
 }

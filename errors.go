@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 )
 
 // Errors of jobs. Test for them with [errors.Is].
@@ -17,7 +17,7 @@ var (
 	// others went on without it. It must apply nothing of the step, and call [Job.CatchUp].
 	ErrExcluded = errors.New("this site is not a member of the job, and must catch up")
 	// ErrNoResult means that no peer holds the result that [Job.Fetch] asked for.
-	ErrNoResult = collective.ErrNoResult
+	ErrNoResult = transfer.ErrUnavailable
 )
 
 // AbortedError says that a step has aborted, at every host. Its inputs are

@@ -13,6 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -81,6 +82,9 @@ type JobConfig struct {
 	// [Job.CatchUp]). It begins once all the sites in Hosts have joined. A site that comes
 	// later lists itself there and some of the members, and gives its own weight.
 	MinSites int
+	// Groups, if not zero, is how many groups the job has. Only its being the same is checked: a site that
+	// comes back with other ranks then fails to join, where it would get a seat and stop every step.
+	Groups int
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced
 	// must have stopped, and must not join the job while its spare is in it.
@@ -119,6 +123,9 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		if errors.Is(err, commit.ErrCodec) {
 			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
 		}
+		if errors.Is(err, commit.ErrSettings) && !errors.Is(err, commit.ErrCodec) && cfg.Groups != 0 {
+			err = fmt.Errorf("%w; this site has %d ranks, and all must have equally many", err, cfg.Groups)
+		}
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
 	}
@@ -152,7 +159,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
-		MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares)})
+		Groups: cfg.Groups, MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares)})
 	if err != nil {
 		return nil, err
 	}
@@ -280,6 +287,9 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 	s := &Step{job: j}
 	err := j.await(ctx, func(now time.Time) bool {
 		s.core = j.core.Begin(now)
+		if s.core != nil {
+			s.number = s.core.Number()
+		}
 		return s.core != nil || j.behindLocked()
 	})
 	if err == nil && s.core == nil {
@@ -306,7 +316,7 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	if index < 0 || index > math.MaxInt32 || j.core.Elastic() != nil {
 		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, ErrNoResult)
 	}
-	var fetch *collective.Fetch
+	var fetch *transfer.Download
 	var failure error
 	err := j.await(ctx, func(now time.Time) (done bool) {
 		if fetch == nil {

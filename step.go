@@ -85,8 +85,9 @@ const decisionTime = 3 * time.Second
 // of the step, except that a result may be a src once its operation is done. If it
 // does, or an operation's context ends before the operation, the step aborts.
 type Step struct {
-	job  *Job
-	core *collective.Step // guarded by the endpoint's lock
+	job    *Job
+	number uint64
+	core   *collective.Step // guarded by the endpoint's lock
 	// doubtAt is when its one decisionTime ends, however many calls wait. The same lock guards it.
 	doubtAt time.Time
 	loans   loans // guarded likewise
@@ -94,7 +95,7 @@ type Step struct {
 
 // Number returns the step's place in its job, counting those that aborted.
 // After a restart that left no majority with its memory, numbers may jump ahead.
-func (s *Step) Number() uint64 { return s.core.Number() }
+func (s *Step) Number() uint64 { return s.number }
 
 // AllReduce combines every member's src into every member's dst.
 func (s *Step) AllReduce(ctx context.Context, g *Group, dst, src []byte, t DType, r Reduction) *Op {

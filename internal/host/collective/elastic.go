@@ -19,8 +19,9 @@ type Elastic struct {
 	// current says that the caller's state is the job's after applied commits.
 	current bool
 	applied uint64
-	archive archive
-	catchUp *catchUp // until this host, a member again, has replayed all that it missed
+	archive *archive // while a site is catching up
+	catchUp *catchUp // until this host is a member again
+	states  States   // that it has fetched, until the caller takes them
 	// leastState is the fewest commits that a state must include to be worth fetching.
 	leastState uint64
 }
@@ -52,8 +53,14 @@ func (j *Job) Elastic() *Elastic { return j.elastic }
 // Founding tells this job from an earlier one of the same name.
 func (e *Elastic) Founding() uint64 { return e.ledger.Founding() }
 
+// Changes counts the changes of members that this host has heard of.
+func (e *Elastic) Changes() uint64 { return e.ledger.Changes() }
+
+// Team is the same at the hosts of a site that replay steps together.
+func (e *Elastic) Team() uint64 { return e.ledger.Team() }
+
 // Behind reports whether the caller must catch up before it begins a step.
-func (e *Elastic) Behind() bool { return !e.current }
+func (e *Elastic) Behind() bool { return !e.current || e.states != nil }
 
 // Applied returns how many commits the caller's state is to include.
 func (e *Elastic) Applied() uint64 { return e.applied }
@@ -74,44 +81,61 @@ func (e *Elastic) membership() membership {
 
 // follow acts on whatever the ledger has decided. That may lead it to decide more.
 func (e *Elastic) follow(now time.Time) {
-	j := e.job
-	for e.seen != e.membership() {
-		was, is := e.seen, e.membership()
-		e.seen = is
-		j.endDecidedStep()
-		if is.exclusions != was.exclusions {
-			e.fallBehind(now)
+	for again := true; again; again = e.seen != e.membership() {
+		if e.catchUp != nil {
+			e.catchUp.conclude() // first: the team may have ended just after all its hosts held a step
 		}
-		if is.known && !was.known {
-			j.joined, e.current = true, is.member // a founder
+		if was := e.seen; was != e.membership() {
+			e.seen = e.membership()
+			e.followMembership(now, was)
 		}
-		if is.member && (!was.member || is.exclusions != was.exclusions) {
-			j.next = e.ledger.FirstStep()
-			if !e.current { // it was admitted on old news
-				e.ledger.Resign(now)
-			}
-		}
-		if is.view != was.view || is.member != was.member {
-			e.reseat(now)
-		}
-		e.archive.follow(e)
 		if e.catchUp != nil {
 			e.catchUp.advance(now)
 		}
 	}
 }
 
+func (e *Elastic) followMembership(now time.Time, was membership) {
+	j, is := e.job, e.seen
+	j.endDecidedStep()
+	if is.exclusions != was.exclusions {
+		e.fallBehind(now)
+	}
+	if is.known && !was.known {
+		j.joined, e.current = true, is.member // a founder
+	}
+	if is.member && (!was.member || is.exclusions != was.exclusions) {
+		j.next = e.ledger.FirstStep()
+		e.stopCatchingUp()
+		e.skipCatchingUp()
+		if !e.current || e.applied != e.ledger.Commits() { // it gave up just as it was seated
+			e.fallBehind(now)
+		}
+	}
+	if is.view != was.view || is.member != was.member {
+		e.reseat(now)
+	}
+	e.followKept()
+}
+
+func (e *Elastic) stopCatchingUp() {
+	if e.catchUp != nil {
+		e.catchUp.cancel()
+		e.catchUp = nil
+	}
+}
+
 // Withdraw gives up the site's seat, because the caller has lost its state.
 func (e *Elastic) Withdraw(now time.Time) {
-	e.job.now = now
+	e.job.now, e.states = now, nil
 	e.fallBehind(now)
 	e.job.settle(now)
 }
 
 // fallBehind gives up the caller's state, and any step that it has open.
 func (e *Elastic) fallBehind(now time.Time) {
-	e.current, e.catchUp = false, nil
-	e.archive.clear(e)
+	e.current, e.archive = false, nil
+	e.stopCatchingUp()
 	e.ledger.Resign(now)
 	if s := e.job.step; s != nil {
 		s.excluded = true
@@ -166,36 +190,23 @@ func (e *Elastic) tick(now time.Time) {
 			e.job.Notify()
 		}
 	}
-	if e.catchUp != nil {
-		e.catchUp.advance(now)
-	}
 }
 
-// begin is Job.Begin for a host that is not level with the members. It reports
-// whether it is so, and then returns the next step to replay, if that has come.
-func (e *Elastic) begin(now time.Time) (s *Step, lagging bool) {
-	if !e.current {
-		return nil, true
+// replay is Job.Begin for a host that is catching up. Its caller has loaded the state, so it asks for a seat.
+func (e *Elastic) replay(now time.Time) *Step {
+	if e.catchUp == nil || e.Behind() {
+		return nil
 	}
-	if !e.seen.member {
-		e.ledger.Ready(now, e.applied)
-		e.job.settle(now)
+	e.ledger.Ready(now)
+	e.job.settle(now)
+	if e.catchUp == nil {
+		return nil
 	}
-	e.skipCatchingUp()
-	if e.applied < e.ledger.Commits() && e.catchUp != nil {
-		return e.catchUp.nextStep(now), true
-	}
-	if !e.current || !e.usable {
-		return nil, true
-	}
-	e.catchUp = nil
-	return nil, false
+	return e.catchUp.nextStep(now)
 }
 
 // committed counts a step, whose results the caller is about to apply.
 func (e *Elastic) committed(s *Step) {
 	e.applied++
-	if s.replay == nil {
-		e.archive.add(e, s)
-	}
+	e.keepResults(s)
 }

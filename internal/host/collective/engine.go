@@ -20,7 +20,7 @@
 //
 // An elastic job's members change (elastic.go), and its open step is then run again
 // (rerun.go). A site that comes back fetches what the members keep for it (archive.go,
-// catchup.go, download.go), and replays the steps that it missed (replay.go).
+// catchup.go), and replays the steps that it missed (replay.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package collective
@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -42,6 +43,9 @@ var ErrJoined = errors.New("this host has already joined a job of that name")
 
 // maxEarly bounds the memory held for operations that this host has not begun.
 const maxEarly = 96 << 20
+
+// maxClosed is how many closed jobs still tell their outcomes to a site that was cut off when they closed.
+const maxClosed = 16
 
 // Engine is all the jobs of one endpoint.
 type Engine struct {
@@ -54,7 +58,9 @@ type Engine struct {
 	transport  *transport.Transport
 	names      mesh.Numbering // for errors
 	rand       *rand.Rand
+	transfers  *transfer.Service
 	jobs       []*Job
+	closed     []*Job // the latest last
 	joins      uint64
 	early      int
 	earlyLimit int
@@ -69,7 +75,7 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
-	t.Handle(transport.TypeTransfer, transfers{e})
+	e.transfers = transfer.New(t, e.find)
 	return e
 }
 
@@ -110,11 +116,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 // PeerRestarted implements transport.Handler.
 func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
 	for _, j := range e.jobs {
-		if j.elastic != nil {
-			j.elastic.archive.forget(j.elastic, h)
-		}
 		if j.elastic != nil || j.has(h) {
-			j.stopServing(func(s *serving) bool { return s.to == h })
 			j.ledger.PeerRestarted(now, h)
 			j.settle(now)
 		}
@@ -126,8 +128,13 @@ type commits struct{ *Engine }
 
 func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.Frame) transport.Verdict {
 	r := wire.NewReader(payload)
-	j := c.job(r.U64())
+	id := r.U64()
+	j := c.job(id)
 	if j == nil {
+		if i := slices.IndexFunc(c.closed, func(j *Job) bool { return j.id == id }); i >= 0 {
+			c.closed[i].now = now
+			c.closed[i].ledger.Recall(now, from, r.Rest())
+		}
 		return transport.Used
 	}
 	j.now = now
@@ -142,6 +149,7 @@ func (commits) PeerRestarted(time.Time, mesh.Host) {}
 
 // Tick does all that is due. Jobs ask the transport for the ticks that they need.
 func (e *Engine) Tick(now time.Time) {
+	e.transfers.Tick(now)
 	for _, j := range e.jobs {
 		j.tick(now)
 	}

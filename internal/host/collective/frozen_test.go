@@ -3,8 +3,6 @@ package collective
 import (
 	"testing"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/proto/wire/frozen"
@@ -14,6 +12,4 @@ func TestFrozenMessages(t *testing.T) {
 	m := message{kind: kindPartial, job: 1, opName: opName{2, 3, 4, 5}, slice: 6, trees: 7, ranks: 8, strained: true,
 		spec: Spec{Kind: AllReduce, Type: tensor.BF16, Average: true, Root: 9, Size: 10}}
 	frozen.Check(t, "message", wire.Oldest, wire.Newest, m.appendHead(nil, wire.Newest), func(b []byte) error { _, err := decodeMessage(b); return err })
-	piece := transfer{kind: transferPiece, job: 1, name: blobName{true, 2, 3}, digest: blobDigest{4, xxh3.Uint128{Hi: 5, Lo: 6}}, first: 7, count: 8}
-	frozen.Check(t, "transfer", wire.Oldest, wire.Newest, piece.appendHead(nil, wire.Newest), func(b []byte) error { _, err := decodeTransfer(b); return err })
 }

@@ -18,9 +18,6 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 	if m.from < 0 || m.from == j.rank || from != j.Member(m.group, m.from) || j.engine.transport.Self() != j.Member(m.group, j.rank) {
 		return transport.Invalid
 	}
-	if m.kind >= kindFetch {
-		return j.deliverFetch(now, from, m)
-	}
 	if m.strained {
 		j.spareUntil(now.Add(strainHold))
 	}

@@ -36,6 +36,7 @@ type JobConfig struct {
 	ErrorFeedback bool
 	Patience      time.Duration
 	SliceSize     int         // a multiple of 64, at most DefaultSliceSize; 0 for that
+	Groups        int         // if not zero, how many the job has
 	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
 	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for
 }
@@ -86,9 +87,6 @@ type Job struct {
 	rawUntil       time.Time // see strain.go
 	strainReported time.Time
 	residuals      map[residualName]*residual
-
-	fetches []*Fetch
-	serving []*serving
 }
 
 // protocol is this host in the commit protocol: a commit.Member or a commit.Elastic.
@@ -106,6 +104,7 @@ type protocol interface {
 	Leave(now time.Time)
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
+	Recall(now time.Time, from mesh.Host, msg []byte)
 	PeerRestarted(now time.Time, h mesh.Host)
 	Tick(now time.Time)
 	Deadline() time.Time
@@ -116,6 +115,7 @@ type progress struct {
 	view, next uint64
 	ok, failed bool
 	settled    bool
+	watched    bool
 }
 
 // Join enters a job. It is usable once Joined.
@@ -132,6 +132,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.local = j.dealtTo(j.rank)
 	j.residuals = make(map[residualName]*residual)
 	e.joins++
+	e.closed = slices.DeleteFunc(e.closed, func(old *Job) bool { return old.id == j.id })
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
@@ -159,7 +160,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 // settings returns a hash of what all the job's hosts must have been given alike.
 func (j *Job) settings() uint64 {
 	cfg := j.cfg
-	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize)
+	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize, cfg.Groups)
 	if cfg.MinSites == 0 {
 		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
 	}
@@ -241,14 +242,10 @@ func (j *Job) Ledger() Ledger { return j.ledger }
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {
-	if s := j.step; s != nil && s.replay != nil && s.request.Cause != 0 {
-		s.Seal(now) // no other site will end it
-	}
-	if j.elastic != nil && j.step == nil {
+	if e := j.elastic; e != nil && j.step == nil {
 		j.now = now
-		replayed, lagging := j.elastic.begin(now)
-		if lagging {
-			return replayed
+		if s := e.replay(now); s != nil || e.Behind() || !e.usable {
+			return s
 		}
 	}
 	view, ok := j.ledger.View()
@@ -282,7 +279,7 @@ func (j *Job) Leave(now time.Time) {
 	j.settle(now)
 }
 
-// Close forgets the job, and every buffer that it borrowed.
+// Close forgets every buffer that the job borrowed. Only its outcomes are kept, for hosts that missed them.
 func (j *Job) Close() {
 	e := j.engine
 	if j.step != nil {
@@ -291,19 +288,17 @@ func (j *Job) Close() {
 	j.last = nil
 	clear(j.residuals)
 	if j.elastic != nil {
-		j.elastic.archive.clear(j.elastic)
-		j.elastic.catchUp = nil
+		j.elastic.archive, j.elastic.catchUp, j.elastic.states = nil, nil, nil
 	}
 	j.dropEarly(func(opName) bool { return true })
-	j.stopServing(func(*serving) bool { return true })
-	for len(j.fetches) > 0 {
-		j.fetches[0].Cancel()
-	}
+	e.transfers.Forget(j.id)
 	for _, h := range j.watched {
 		e.transport.Unwatch(h)
 	}
 	j.watched = nil
 	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
+	j.step = nil
+	e.closed = append(e.closed[max(len(e.closed)+1-maxClosed, 0):], j)
 }
 
 func (j *Job) tick(now time.Time) {
@@ -311,9 +306,6 @@ func (j *Job) tick(now time.Time) {
 	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
 	if !now.Before(j.ledger.Deadline()) {
 		j.ledger.Tick(now)
-	}
-	for _, f := range slices.Clone(j.fetches) {
-		f.tick(now)
 	}
 	if j.elastic != nil {
 		j.elastic.follow(now)
@@ -334,7 +326,7 @@ func (j *Job) settle(now time.Time) {
 	j.followMembers(now)
 	j.engine.transport.TickBy(j.ledger.Deadline())
 	view, ok := j.ledger.View()
-	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.ledger.Settled()}
+	latest := progress{view, j.ledger.Next(), ok, j.ledger.Err() != nil, j.ledger.Settled(), j.step != nil && j.step.Watched()}
 	if latest == j.seen {
 		return
 	}

@@ -13,9 +13,6 @@ const (
 	kindAssign             // leader to member: two transport modes, then the trees of the slices from this one on
 	kindPartial            // up a tree: the sum of the ranks named
 	kindResult             // down a tree
-	kindFetch              // a restarted host asks for a committed result
-	kindFetched            // one chunk of it: its offset, then its bytes
-	kindMissing            // the peer does not have it
 
 	headSize = wire.MessageOverhead + 58
 	maxSize  = 1 << 46
@@ -65,6 +62,6 @@ func decodeMessage(payload []byte) (message, error) {
 		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), strained: r.Bool()}
 	r.Leave(outside)
 	m.body = r.Rest()
-	r.Require(m.kind >= kindBegun && m.kind <= kindMissing && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(m.kind >= kindBegun && m.kind <= kindResult && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -22,10 +23,11 @@ type Op struct {
 	dst, src []byte
 	done     func()
 	slices   []slice
-	missing  int       // slices whose result this member needs and lacks
-	assigned int       // at the leader: the slices before this have their trees
-	pieces   []piece   // by slice; kept to serve a fetch
-	residual *residual // nil without error feedback
+	missing  int              // slices whose result this member needs and lacks
+	assigned int              // at the leader: the slices before this have their trees
+	pieces   []transfer.Piece // by slice: where its result is in dst, and what it was
+	blob     *transfer.Blob   // the same, once a peer has asked for it
+	residual *residual        // nil without error feedback
 	digest   commit.Digest
 	complete bool
 	observed bool // see Observe
@@ -47,7 +49,7 @@ func (o *Op) start(now time.Time) {
 			s.missing += sl.size
 		}
 	}
-	o.pieces, o.residual = make([]piece, len(o.slices)), o.takeResidual()
+	o.pieces, o.residual = make([]transfer.Piece, len(o.slices)), o.takeResidual()
 	s.pending++
 	if j.rank == 0 {
 		s.lead(now, o)
@@ -92,7 +94,7 @@ func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	s := o.step
 	o.reportStrain(s.job.now)
 	offset, result := o.result(i)
-	o.pieces[i] = piece{offset, len(result), hash}
+	o.pieces[i] = transfer.Piece{Offset: offset, Size: len(result), Hash: hash}
 	s.unreviewed = append(s.unreviewed, finished{o, i})
 	if o.spec.spreads() { // otherwise each member's result is its own
 		addHash(&o.digest, hash)

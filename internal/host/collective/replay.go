@@ -10,30 +10,34 @@ import (
 
 // replay holds, by group, the results of a step that committed without this site.
 // The caller runs the step as any other, and gets those; its own inputs are not read.
+// It commits once all the site's hosts have run it, and if one cannot they all fall behind.
 type replay map[uint32][]byte
+
+var committed = commit.Outcome{Committed: true}
 
 // nextStep returns the step that follows the caller's state, once its results have come.
 func (c *catchUp) nextStep(now time.Time) *Step {
+	if len(c.results) == 0 {
+		return nil
+	}
+	done, failed := c.results[0].result()
+	if failed {
+		c.giveUp(now)
+	}
+	if !done {
+		return nil
+	}
 	j := c.elastic.job
-	c.advance(now)
-	if !c.loaded {
-		return nil
-	}
-	blobs, ok := c.take(false, c.elastic.applied+1)
-	if !ok {
-		c.awaited = true
-		return nil
-	}
-	s := newStep(j, 0, 0, now)
-	s.replay, s.replaysCommit = blobs, c.elastic.applied+1
-	size := 1
-	for group, blob := range blobs {
-		r := wire.NewReader(blob)
+	s, size := newStep(j, 0, 0, now), 1
+	s.replay = replay{}
+	for i, group := range c.groups {
+		r := wire.NewReader(c.results[0][i].Take())
 		s.number, s.members = r.U64(), mesh.SiteSet(r.U32())
 		s.replay[group] = r.Rest()
-		size += len(blob)
+		size += len(s.replay[group])
 	}
-	c.ahead = uint64(min(aheadBytes/size+1, aheadCommits))
+	c.results, c.ahead = c.results[1:], min(aheadBytes/size+1, aheadCommits)
+	c.advance(now)
 	j.step = s
 	return s
 }
@@ -53,27 +57,19 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 
 // failReplay gives up the caller's state. The next must include this step, or the caller might fail at it for ever.
 func (s *Step) failReplay(now time.Time) {
-	s.job.elastic.leastState = s.replaysCommit
-	s.job.elastic.fallBehind(now)
+	e := s.job.elastic
+	e.leastState = e.applied + 1
+	e.fallBehind(now)
 }
 
-// endReplay commits the step, if the caller has taken all its results.
-func (s *Step) endReplay(now time.Time) {
+// sealReplay tells the site that this host has run the step, if the caller has taken all its results.
+func (s *Step) sealReplay(now time.Time) {
 	for _, rest := range s.replay {
 		if len(rest) > 0 {
 			s.failReplay(now)
 			return
 		}
 	}
-	s.end(commit.Outcome{Committed: true})
-	if s.request.Cause != 0 { // the caller takes it for aborted, and may never look at the outcome
-		s.failReplay(now)
-		return
-	}
-	// A caller that had to wait for results is as level as replaying can make it. Were it
-	// to ask for a seat only as it begins a step, a far site would always be a moment too late.
-	if e := s.job.elastic; e.catchUp != nil && e.catchUp.awaited && !e.seen.member {
-		s.job.now, e.catchUp.awaited = now, false
-		e.ledger.Ready(now, e.applied)
-	}
+	s.voted = true
+	s.job.elastic.ledger.Hold(now, s.job.elastic.applied+1)
 }

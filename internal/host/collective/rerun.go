@@ -23,6 +23,21 @@ func (o *Op) Observe() {
 	}
 }
 
+// Watch tells the site's other hosts that this one's caller waits for a result before the commit.
+func (s *Step) Watch(now time.Time) {
+	if s.job.elastic != nil {
+		s.watched = true
+		s.job.settle(now)
+	}
+}
+
+// Watched reports whether results are to be passed on before the commit: always if that cannot
+// spoil them, and else once some host of the site has called Watch.
+func (s *Step) Watched() bool {
+	e := s.job.elastic
+	return e == nil || s.replay != nil || s.watched || (e.ledger.Watched() && e.ledger.Next() == s.number)
+}
+
 // announces reports whether the operation's end is to be told before the step's.
 func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
 
@@ -58,7 +73,7 @@ func (s *Step) resume(now time.Time, view uint64, again []Op) {
 		return
 	}
 	fresh := newStep(j, view, s.number, now)
-	fresh.groups, fresh.ops, fresh.sealed = s.groups, s.ops, s.sealed
+	fresh.groups, fresh.ops, fresh.sealed, fresh.watched = s.groups, s.ops, s.sealed, s.watched
 	*s = *fresh
 	for _, o := range s.ops {
 		o.name.view = view
@@ -109,7 +124,10 @@ func (s *Step) keepsExcludedInput() bool {
 
 // skipCatchingUp is the planted bug that lets a new member vote before it has applied the last commits.
 func (e *Elastic) skipCatchingUp() {
-	if plant.On(plant.EarlyVote) && e.seen.member {
+	if plant.On(plant.EarlyVote) && e.current {
+		if s := e.job.step; s != nil {
+			s.end(committed)
+		}
 		e.applied = e.ledger.Commits()
 	}
 }

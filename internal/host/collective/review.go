@@ -58,7 +58,7 @@ func (t *Task) hashAgain(*codec.Worker) {
 	for ; len(t.review) > 0; t.review = t.review[1:] {
 		f := t.review[0]
 		p := f.op.pieces[f.slice]
-		if codec.Hash(f.slice, f.op.dst[p.offset:][:p.size]) != p.hash {
+		if codec.Hash(f.slice, f.op.dst[p.Offset:][:p.Size]) != p.Hash {
 			return
 		}
 	}

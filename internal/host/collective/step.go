@@ -25,9 +25,8 @@ type Step struct {
 	pending int // operations without their whole result
 	digest  commit.Digest
 
-	replaysCommit uint64 // how many commits there were with it, if it is replayed
-
 	sealed, voted bool
+	watched       bool // this host's caller waits for a result before the commit
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
@@ -133,7 +132,7 @@ func (s *Step) Seal(now time.Time) {
 		return
 	}
 	if s.replay != nil {
-		s.endReplay(now)
+		s.sealReplay(now)
 		s.job.settle(now)
 		return
 	}
@@ -148,7 +147,11 @@ func (s *Step) Seal(now time.Time) {
 
 // Abort asks for the step to abort, blaming this site.
 func (s *Step) Abort(now time.Time, reason string) {
-	if s.excluded { // the others are still in it
+	if s.replay != nil && !s.voted && !s.decided { // it has committed at the members, so this site cannot skip it
+		s.failReplay(now)
+		s.job.settle(now)
+	}
+	if s.excluded || s.replay != nil { // the others are still in it, or far ahead
 		return
 	}
 	s.job.now, s.abandoned = now, true
@@ -159,7 +162,7 @@ func (s *Step) Abort(now time.Time, reason string) {
 
 // Expire asks for the step to abort, blaming whoever it is waiting for.
 func (s *Step) Expire(now time.Time) {
-	if s.excluded {
+	if s.excluded || s.replay != nil {
 		return
 	}
 	s.job.now, s.abandoned = now, true
@@ -190,6 +193,9 @@ func (s *Step) lacks(now time.Time, m message) {
 func (s *Step) advance(now time.Time) {
 	if s.detached || s.replay != nil {
 		return
+	}
+	if s.watched {
+		s.job.elastic.ledger.Watch(now, s.number)
 	}
 	s.assign(now)
 	s.review()

@@ -2,109 +2,112 @@ package commit
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
 )
 
-const (
-	// idleAdmission is how long a round must have gone without a step before a site is admitted
-	// between two. Steps that follow each other faster admit it with a commit, and none begins twice.
-	idleAdmission = time.Second
-	// paceWindow is how far behind the job a site may be when it is admitted, give or take as
-	// much again. Its news is a round trip old, so it would never look level with fast steps.
-	paceWindow = 500 * time.Millisecond
-)
+// keepTime is how long the members keep a state for a site that has fallen silent while it
+// catches up. With the job's patience here, each short pause would make it fetch all again.
+const keepTime = 30 * time.Second
 
-// pace remembers how many steps had committed a moment ago.
-type pace struct {
-	earlier, latest uint64
-	noted           time.Time
+// applicants sums up the sites that are catching up.
+type applicants struct {
+	level   []Seat       // of those that hold the present state, and ask for one
+	awaited mesh.SiteSet // those, and any that will not draw level unless the members wait
+	wants   uint64       // the least record.kept that is of use to all; zero if there are none
 }
 
-func (p *pace) note(now time.Time, commits uint64) {
-	if now.Sub(p.noted) >= paceWindow {
-		p.earlier, p.latest, p.noted = p.latest, commits, now
-	}
-}
-
-// agenda is what a delegate would have the present round decide.
-type agenda struct {
-	// special means that a plain commit will not do, so that the round needs a leader.
-	special bool
-	next    record // empty while there is nothing to decide yet
-}
-
-// applicant is a site that is catching up.
-type applicant struct {
-	standing
-	offer Seat
-}
-
-func (d *delegate) applicants() []applicant {
-	e, seen := d.host, d.host.record.sites()
-	var all []applicant
+func (d *delegate) applicants() (all applicants) {
+	e, members := d.host, d.host.record.sites()
 	for _, c := range e.post.remotes {
-		n := c.latest
-		if n == nil || e.post.outwaited(c) || n.record.job != e.record.job || seen.Has(c.host.Site) {
+		// The last notice will do for what a site wants, though this host has since become another incarnation.
+		n := c.last
+		if n == nil || e.post.now.Sub(c.lastAt) >= keepTime || n.record.job != e.record.job || members.Has(c.host.Site) {
 			continue
 		}
-		if n.offer.id != 0 && n.standing.learning {
-			all, seen = append(all, applicant{n.standing, n.offer}), seen.With(c.host.Site)
+		all.wants = max(all.wants, n.standing.wants)
+		if !e.post.hears(c) || n.offer.id == 0 || !n.standing.ready || all.awaited.Has(c.host.Site) {
+			continue
+		}
+		level := n.standing.holds == e.Commits()+1 || plant.On(plant.EarlyVote)
+		if level {
+			all.level = append(all.level, n.offer)
+		}
+		if level || n.outrun {
+			all.awaited = all.awaited.With(c.host.Site)
 		}
 	}
 	return all
 }
 
-// level returns the seats of the applicants that have applied at least so many commits.
-func level(applicants []applicant, commits uint64) (seats []Seat) {
-	for _, a := range applicants {
-		if a.ready && a.applied >= commits {
-			seats = append(seats, a.offer)
-		}
+// agree plays this delegate's part in choosing the next record, and returns that once it is chosen.
+func (d *delegate) agree(a *assembly) (next record, chosen bool) {
+	decree := decree[record]{voters: a.voters, proposer: &d.proposer}
+	for _, m := range a.members {
+		decree.acceptors[m.seat.Site()] = &m.acceptor
 	}
-	return seats
+	decree.acceptors[a.self] = &d.acceptor
+	next, chosen = decree.agree(a.now, d.motion(a))
+	// The planted bug needs no majority to leave sites out, so both sides of a partition go on.
+	if plant.On(plant.TwoMemberships) && !chosen && a.opened() && d.site.unheard != 0 {
+		return a.record.undecided().reseated(d.site.unheard, nil), true
+	}
+	return next, chosen
 }
 
-func (d *delegate) agenda(a *assembly) agenda {
+// motion returns what this delegate would have the present round decide.
+//
+// A site is seated only if it holds the state after every commit, so never along with a commit. The members
+// pause for it by not committing their open step, which is then run again with it. A caller's deadline ends the pause.
+func (d *delegate) motion(a *assembly) motion[record] {
 	r, applicants := *a.record, d.applicants()
-	near, abreast := d.admissible(applicants), level(applicants, r.steps.commits)
 	fault := a.complaint()
 	if !fault.exists() {
-		fault = d.stall(a, len(abreast))
+		fault = d.stall(a, len(applicants.level))
 	}
-	leave := d.losses(a, len(abreast))
-	idle := d.openedAt.IsZero() && a.now.Sub(d.begunAt) >= idleAdmission
-	short := len(a.members) < a.minSites
+	leave := d.losses(a, len(applicants.level))
+	paused := applicants.awaited != 0 && !fault.exists()
 
 	// Callers look between steps whether their state is wanted, so kept changes only with an outcome.
 	keep := func(next record) record {
-		next.kept = kept(&r, &next, applicants)
+		if applicants.wants == 0 {
+			next.kept = 0
+		} else if applicants.wants > r.kept {
+			next.kept = next.steps.commits + 1
+		}
 		return next
 	}
-	// A ballot that is begun when a member falls quiet is a round trip ahead if it has to be left out.
-	wary := !d.openedAt.IsZero() && a.audible != a.sites
-	plan := agenda{special: wary || leave != 0 || len(near) > 0 || keep(r.committed()).kept != r.kept}
+	m := motion[record]{unanimous: a.unanimous() && !paused, commit: r.committed()}
+	var next record
 	switch {
-	case a.unanimous():
-		plan.next = keep(r.committed().reseated(a.resigned(), near))
+	case m.unanimous:
+		next = keep(m.commit).reseated(a.resigned(), nil)
 	case fault.exists():
-		plan.special, plan.next = true, keep(r.aborted(fault).reseated(leave, abreast))
-	case leave != 0, len(abreast) > 0 && (idle || short):
-		plan.special, plan.next = true, r.undecided().reseated(leave, abreast)
+		next, m.needsLeader = keep(r.aborted(fault)).reseated(leave, applicants.level), true
+	case leave != 0, len(applicants.level) > 0:
+		next, m.needsLeader = r.undecided().reseated(leave, applicants.level), true
 	}
-	return plan
+	m.value = func(ballot) (record, bool) { return next, next.exists() }
+
+	// Shut the fast ballot as soon as a plain commit will not do. One that is begun
+	// when a member falls quiet is a round trip ahead if that has to be left out.
+	wary := !d.openedAt.IsZero() && a.audible != a.all
+	if !d.acceptor.led() && (wary || paused || leave != 0 || keep(m.commit).kept != r.kept) {
+		m.needsLeader = true
+	}
+	return m
 }
 
 // losses returns the members to leave out, if so many others are admitted. A silent one
 // is given up only while a step waits for it, and only if the job can then go on.
 func (d *delegate) losses(a *assembly, admitted int) mesh.SiteSet {
-	all := a.resigned() | a.silent()
-	if d.openedAt.IsZero() || (a.sites&^all).Len()+admitted < a.minSites {
+	lost := a.resigned() | a.silent()
+	if d.openedAt.IsZero() || (a.all&^lost).Len()+admitted < a.minSites {
 		return a.resigned()
 	}
-	return all
+	return lost
 }
 
 // stall returns why the open step cannot commit, once it has waited for the job's patience.
@@ -113,28 +116,16 @@ func (d *delegate) stall(a *assembly, admitted int) Fault {
 	if d.openedAt.IsZero() || a.now.Sub(d.openedAt) < d.host.cfg.Patience {
 		return Fault{}
 	}
-	left := (a.sites &^ a.resigned() &^ a.silent()).Len() + admitted
+	lost := a.resigned() | a.silent()
+	left := (a.all &^ lost).Len() + admitted
 	if left >= a.minSites {
 		return Fault{}
 	}
 	f := Fault{a.self, TooFew, fmt.Sprintf("%d of the %d sites needed can take part", left, a.minSites)}
-	if lost := a.silent() | a.resigned(); lost != 0 {
+	if lost != 0 {
 		f.Site = lost.Sites()[0]
 	} else if exits := a.record.exits; len(exits) > 0 {
 		f.Site = exits[len(exits)-1].site
 	}
 	return f
-}
-
-// kept returns the next record's field of that name. The state is given up only with
-// a commit that admits nobody: every member has then voted, and so has caught up.
-func kept(now, next *record, applicants []applicant) uint64 {
-	unserved := func(a applicant) bool { return !next.sites().Has(a.offer.Site()) && a.wants > now.kept }
-	switch {
-	case slices.ContainsFunc(applicants, unserved):
-		return next.steps.commits + 1
-	case len(applicants) == 0 && next.steps.commits > now.steps.commits:
-		return 0
-	}
-	return now.kept
 }

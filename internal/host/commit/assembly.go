@@ -10,15 +10,11 @@ import (
 
 // assembly is what one delegate knows, at one moment, of the members in the present round.
 type assembly struct {
+	voters
 	now      time.Time
-	self     mesh.Site
 	record   *record
 	minSites int
 	members  []attendee // as record.seats
-
-	sites   mesh.SiteSet
-	audible mesh.SiteSet // heard lately, this one included
-	gone    mesh.SiteSet // whose delegates have restarted, and so will never speak in this round
 }
 
 // attendee is one member. Its news is empty unless it has spoken in this round.
@@ -32,7 +28,7 @@ var noNews news
 
 func (d *delegate) assembly() *assembly {
 	e := d.host
-	a := &assembly{now: e.post.now, self: e.cfg.Self.Site, record: &e.record, minSites: e.cfg.MinSites, sites: e.record.sites()}
+	a := &assembly{voters: voters{self: e.cfg.Self.Site, all: e.record.sites()}, now: e.post.now, record: &e.record, minSites: e.cfg.MinSites}
 	for _, seat := range e.record.seats {
 		m := attendee{news: &noNews, seat: seat}
 		c := e.post.remote(seat.Hosts[0])
@@ -72,19 +68,12 @@ func (a *assembly) where(match func(attendee) bool) mesh.SiteSet {
 	return set
 }
 
-// quorum reports whether these members may decide: more than half may, and so may
-// exactly half if the rest have restarted, as in a job of fixed members.
-func (a *assembly) quorum(set mesh.SiteSet) bool {
-	n := a.sites.Len()
-	return 2*set.Len() > n || (2*set.Len() == n && set|a.gone == a.sites)
-}
-
 func (a *assembly) opened() bool {
 	return a.where(func(m attendee) bool { return m.share.opened }) != 0
 }
 
 func (a *assembly) allVoted() bool {
-	return a.where(func(m attendee) bool { return m.share.voted }) == a.sites
+	return a.where(func(m attendee) bool { return m.share.voted }) == a.all
 }
 
 // unanimous reports whether the step may commit: every member has voted, with one digest.

@@ -1,10 +1,12 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // delegate is the part of an elastic host that speaks for its site.
@@ -12,14 +14,21 @@ type delegate struct {
 	host     *Elastic
 	site     news      // what it tells the other sites
 	openedAt time.Time // when any member was first known to have opened this round's step
-	begunAt  time.Time // when it learnt of this round
-	decree   decree
-	pace     pace
-	chases   map[uint64]chase // by the id of the seat on offer
+	acceptor acceptor[record]
+	proposer proposer
+
+	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
+	// So others' silence counts only since it has been in touch with a quorum without a break.
+	inTouchSince, inTouchAt time.Time
+
+	// While the site is catching up.
+	teams    uint64 // that have ended because a host gave up
+	replayed progress
+	chase    chase
 }
 
 func (d *delegate) beginRound() {
-	d.openedAt, d.begunAt, d.decree = time.Time{}, d.host.post.now, decree{}
+	d.openedAt, d.acceptor, d.proposer = time.Time{}, acceptor[record]{}, proposer{}
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
 	}
@@ -32,15 +41,14 @@ func (d *delegate) work() (next record, chosen bool) {
 	if !e.Knows() {
 		return d.found()
 	}
-	d.pace.note(e.post.now, e.Commits())
-	d.followChases()
 	a := d.assembly()
 	if e.standing.seat != 0 {
 		if d.openedAt.IsZero() && a.opened() {
 			d.openedAt = e.post.now
 		}
-		next, chosen = d.decree.agree(a, d.agenda(a))
-		d.site.acceptor = d.decree.own
+		d.noteSilence(a)
+		next, chosen = d.agree(a)
+		d.site.acceptor = d.acceptor
 	}
 	if !chosen && d.hopeless(a) {
 		e.failure = lost
@@ -61,7 +69,7 @@ func (d *delegate) presentSeat() Seat {
 }
 
 func (d *delegate) presentSeatID() uint64 {
-	id := mix(0, d.host.post.incarnation)
+	id := mix(d.teams, d.host.post.incarnation)
 	for _, c := range d.hosts() {
 		id = mix(id, c.incarnation)
 	}
@@ -72,57 +80,103 @@ func (d *delegate) presentSeatID() uint64 {
 func (d *delegate) sumUpSite() {
 	e := d.host
 	d.site = e.news()
-	d.site.standing = e.standing
 	if e.standing.seat == 0 {
 		d.sumUpOutsider()
 	} else {
+		d.site.standing = e.standing
 		d.sumUpMember()
 	}
+	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.share.watched})
 }
 
-// sumUpOutsider makes an offer if every host is there, and is as new to the job as this one.
+// sumUpOutsider finds how far the site has caught up. It makes an
+// offer if every host is there, and is as new to the job as this one.
 func (d *delegate) sumUpOutsider() {
-	e, sum := d.host, d.host.standing
-	d.site.standing = standing{}
+	e, sum := d.host, &d.site.standing
+	team, present := d.presentSeatID(), !e.post.leaving
+	all := []standing{e.standing}
 	for _, c := range d.hosts() {
 		n := c.latest
-		if !e.post.hears(c) || n.leaving || n.failure != healthy || n.standing.seat != 0 || n.record.job != e.record.job {
-			return
+		if n == nil || n.leaving || n.failure != healthy || n.standing.seat != 0 || n.record.job != e.record.job ||
+			e.post.now.Sub(c.heard) >= keepTime {
+			all, present = append(all, standing{}), false
+		} else {
+			all, present = append(all, n.standing), present && e.post.hears(c)
 		}
-		sum.learning, sum.wants = sum.learning || n.standing.learning, max(sum.wants, n.standing.wants)
-		sum.ready, sum.applied = sum.ready && n.standing.ready, min(sum.applied, n.standing.applied)
 	}
-	if !e.post.leaving {
-		d.site.standing, d.site.offer = sum, d.presentSeat()
+	holding := !slices.ContainsFunc(all, func(s standing) bool { return s.team != team || s.holds == 0 })
+	alike := !slices.ContainsFunc(all, func(s standing) bool { return s.holds != all[0].holds })
+	switch {
+	case slices.ContainsFunc(all, func(s standing) bool { return s.team == team && s.health == resigned }),
+		holding && !alike && d.replayed.team != team: // the members kept a newer state between two hosts' fetches
+		d.teams++
+		team = d.presentSeatID()
+	case holding && alike:
+		d.replayed = progress{team, all[0].holds}
+	}
+	// No state is kept for a site until all its hosts can take it.
+	if !slices.ContainsFunc(all, func(s standing) bool { return s.wants == 0 }) {
+		sum.wants = slices.MaxFunc(all, func(a, b standing) int { return cmp.Compare(a.wants, b.wants) }).wants
+	}
+	sum.ready = d.replayed.team == team && !slices.ContainsFunc(all, func(s standing) bool { return !s.ready })
+	if sum.ready {
+		sum.progress = d.replayed
+		d.chase.note(e.post.now, sum.holds-1, max(sum.holds-1, e.Commits()))
+		d.site.outrun = d.chase.needsPause(e.post.now)
+	} else {
+		d.chase = chase{}
+	}
+	if present {
+		d.site.offer = d.presentSeat()
 	}
 }
 
 func (d *delegate) sumUpMember() {
 	e, sum, state := d.host, d.host.own, &d.site.standing
-	if d.presentSeatID() != state.seat { // a host has restarted
+	if d.presentSeatID() != state.seat { // a host has restarted, or gave up just as the site was seated
 		state.health, sum.voted = resigned, false
 	}
 	for _, c := range d.hosts() {
 		h := d.shareOf(c)
 		sum.opened, sum.voted, sum.expired = sum.opened || h.opened, sum.voted && h.voted, sum.expired || h.expired
+		sum.watched = sum.watched || h.watched
 		sum.digest = Digest{sum.digest[0] + h.digest[0], sum.digest[1] + h.digest[1]}
 		sum.complaint = sum.complaint.or(h.complaint)
 		if c.latest != nil {
 			state.health = max(state.health, c.latest.standing.health)
 		}
-		if e.post.outwaited(c) {
+		if e.post.outwaited(c, time.Time{}) {
 			state.health = max(state.health, missingHost)
 		}
 	}
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
 	}
-	d.site.share, d.site.acceptor = sum, d.decree.own
+	d.site.share, d.site.acceptor = sum, d.acceptor
 	d.site.stage, _ = d.straggler()
-	for _, s := range e.record.seats {
-		if c := e.post.remote(s.Hosts[0]); c != nil && e.post.outwaited(c) {
-			d.site.unheard = d.site.unheard.With(s.Site())
+}
+
+// noteSilence finds the members that have used up this delegate's patience.
+func (d *delegate) noteSilence(a *assembly) {
+	p := d.host.post
+	if a.now.Sub(d.inTouchAt) >= p.quietTime() {
+		d.inTouchSince = a.now
+	}
+	if a.quorum(a.audible) {
+		d.inTouchAt = a.now
+	}
+	since := d.inTouchSince
+	if plant.On(plant.TwoMemberships) {
+		since = time.Time{}
+	}
+	for _, m := range a.members {
+		c := p.remote(m.seat.Hosts[0])
+		if c != nil && p.outwaited(c, since) {
+			d.site.unheard = d.site.unheard.With(c.host.Site)
 		}
+	}
+	if plant.On(plant.FalseSilence) && a.record.steps.next%16 == 15 {
+		d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 	}
 }
 
@@ -161,7 +215,11 @@ func (d *delegate) localSuspect() Fault {
 func (d *delegate) suspect() Fault {
 	e := d.host
 	if e.standing.seat != 0 {
-		return d.assembly().suspect()
+		a := d.assembly()
+		if awaited := d.applicants().awaited; awaited != 0 && a.allVoted() {
+			return Fault{awaited.Sites()[0], Late, "the members have paused while it catches up"}
+		}
+		return a.suspect()
 	}
 	for _, c := range e.post.contacts() {
 		if !e.post.hears(c) {
@@ -224,7 +282,7 @@ func (d *delegate) hopeless(a *assembly) bool {
 		c := e.post.speaker(m.seat.Site())
 		return c != nil && c.latest.record.exists() && c.latest.record.job != e.record.job
 	})
-	if a.quorum(a.sites &^ a.gone &^ foundedAnew) {
+	if a.quorum(a.all &^ a.gone &^ foundedAnew) {
 		return false
 	}
 	return !slices.ContainsFunc(e.post.remotes, func(c *contact) bool { return e.post.speaker(c.host.Site) == nil })
@@ -238,11 +296,9 @@ func (d *delegate) gossip() (busy bool) {
 	pending := d.site.founding != 0 || share.voted || share.expired || share.complaint.exists() || own.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if len(d.hosts()) > 0 {
-		a, n := address{suspect: d.suspect()}, e.news()
-		if d.presentSeatID() == e.standing.seat {
-			a.yourSeat = e.standing.seat
-		}
-		e.post.tell(&e.post.local, d.hosts(), &n, false, a)
+		n := e.news()
+		n.team, n.replayed, n.share.watched = e.site.team, e.site.replayed, e.site.watched
+		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()
 }

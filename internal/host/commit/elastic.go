@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
@@ -35,6 +36,8 @@ type Elastic struct {
 	// knows all; one that has lost its seat knows none from then on.
 	decided    uint64
 	exclusions int
+	site       siteNews
+	held       uint64 // see Held
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -47,10 +50,26 @@ type standing struct {
 	health health
 
 	// Of one that holds no seat.
-	learning bool   // it is fetching the state, or has it
-	wants    uint64 // the least record.kept that is of use to it
-	ready    bool   // it asks for a seat, and has the state after
-	applied  uint64 // so many commits
+	wants uint64 // the least record.kept that is of use to it; zero unless it is catching up
+	progress
+	ready bool // its caller has loaded the state, and asks for a seat
+}
+
+// progress says how far a host, or all the hosts of a site, have caught up.
+//
+// They do so as a team, which has the id of the seat that it would get. A host that restarts or
+// gives up ends the team, and the others give up too. A fetched state or a replayed step counts
+// only once the delegate says that all hold it, so that a site's ranks never disagree on one.
+type progress struct {
+	team  uint64
+	holds uint64 // one more than the commits in its state; zero while it has none
+}
+
+// siteNews is what a host has last been told of its own site.
+type siteNews struct {
+	team     uint64
+	replayed progress // of the last team whose hosts all held something
+	watched  bool     // in this round
 }
 
 // health says whether a member can take part in a step. A site's is the worst of its hosts'.
@@ -64,9 +83,10 @@ const (
 
 // share is a host's or a site's part in the step of one round.
 type share struct {
-	opened, voted, expired bool
-	digest                 Digest
-	complaint              Fault
+	opened, watched bool
+	voted, expired  bool
+	digest          Digest
+	complaint       Fault
 }
 
 // NewElastic returns a host that knows nothing, as New does.
@@ -117,13 +137,16 @@ func (e *Elastic) View() (id uint64, ok bool) {
 // Seats returns the members, by ascending site. The caller must not modify them.
 func (e *Elastic) Seats() []Seat { return e.record.seats }
 
+// Changes counts the changes of members.
+func (e *Elastic) Changes() uint64 { return e.record.view }
+
 // FirstStep returns the step with which this site, a member, was admitted.
 func (e *Elastic) FirstStep() uint64 {
 	seat, _ := e.record.seatOf(e.cfg.Self.Site)
 	return seat.step
 }
 
-// Exclusions counts the times that this host has lost its seat.
+// Exclusions counts the times that this host has lost its seat, or the team that was catching up.
 func (e *Elastic) Exclusions() int { return e.exclusions }
 
 // Kept returns the number of commits after which members are to keep the state, if they are.
@@ -164,6 +187,14 @@ func (e *Elastic) Err() error { return e.failure.err() }
 // Open says that this host has begun work on the step.
 func (e *Elastic) Open(now time.Time, step uint64) { e.act(now, step, func(*share) {}) }
 
+// Watch says that this host's caller waits for a result before the commit.
+func (e *Elastic) Watch(now time.Time, step uint64) {
+	e.act(now, step, func(s *share) { s.watched = true })
+}
+
+// Watched reports whether any host of this site has said so of the open step.
+func (e *Elastic) Watched() bool { return e.site.watched }
+
 // Vote says that this host holds the step's whole result, as the present members
 // sum it. It is void once they change.
 func (e *Elastic) Vote(now time.Time, step uint64, digest Digest) {
@@ -186,7 +217,8 @@ func (e *Elastic) Expire(now time.Time, step uint64) {
 }
 
 func (e *Elastic) act(now time.Time, step uint64, change func(*share)) {
-	if _, ok := e.View(); !ok || step != e.Next() {
+	// One that is leaving has given its buffers back, and must not ask for an abort because it cannot run the step again.
+	if _, ok := e.View(); !ok || step != e.Next() || e.post.leaving {
 		return
 	}
 	before := e.own
@@ -199,23 +231,41 @@ func (e *Elastic) act(now time.Time, step uint64, change func(*share)) {
 
 // Learn says that this host, which holds no seat, needs a state from after at least so many commits.
 func (e *Elastic) Learn(now time.Time, commits uint64) {
-	e.standing.learning, e.standing.wants, e.standing.ready = true, commits+1, false
-	e.Tick(now)
-}
-
-// Ready says that this host has the state after so many commits, and asks for a seat.
-func (e *Elastic) Ready(now time.Time, commits uint64) {
-	if !e.standing.ready || e.standing.applied != commits {
-		e.standing.ready, e.standing.applied = true, commits
+	if e.standing.wants != commits+1 {
+		e.standing.wants = commits + 1
 		e.Tick(now)
 	}
 }
 
-// Resign gives up the site's seat, or its request for one. The others go on without it.
+// Hold says that this host has all that it needs for the state after so many commits. Either
+// Held comes to say the same of the site, or Exclusions grows, and at every host alike.
+func (e *Elastic) Hold(now time.Time, commits uint64) {
+	if held := (progress{e.site.team, commits + 1}); e.standing.seat == 0 && e.standing.health != resigned {
+		e.standing.progress = held
+		e.Tick(now)
+	}
+}
+
+// Held returns the commits that all the site's hosts were last found to Hold together with this one.
+func (e *Elastic) Held() (commits uint64, ok bool) { return e.held - 1, e.held != 0 }
+
+// Team identifies the processes with which this host holds a state, while it is catching up.
+func (e *Elastic) Team() uint64 { return e.standing.team }
+
+// Ready asks for a seat, which the site gets once it holds the state after every commit.
+func (e *Elastic) Ready(now time.Time) {
+	if !e.standing.ready {
+		e.standing.ready = true
+		e.Tick(now)
+	}
+}
+
+// Resign gives up the site's seat, or all that it has done towards one. The others go on without it.
 func (e *Elastic) Resign(now time.Time) {
-	e.standing.learning, e.standing.ready = false, false
-	if e.standing.seat != 0 && e.standing.health != resigned {
-		e.standing.health = resigned
+	s := &e.standing
+	s.wants, s.ready, e.held = 0, false, 0
+	if s.health != resigned && (s.seat != 0 || s.holds != 0) {
+		s.health = resigned
 		e.Tick(now)
 	}
 }
@@ -291,6 +341,15 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	return nil
 }
 
+// Recall is Receive for a host that has been discarded. It only passes on its last record.
+func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
+	n, err := decodeNotice(b)
+	if err == nil && e.Knows() && n.record.job == e.record.job && n.record.round < e.record.round && !n.answer {
+		e.post.now = now
+		e.post.answer(from, e.news())
+	}
+}
+
 // hear takes in a notice that is either current, or about the job that this host knows.
 func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	switch {
@@ -308,15 +367,35 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if n.failure == lost && n.record.round == e.record.round {
 		e.failure = lost
 	}
-	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && fromDelegate && n.yourSeat == seat.id {
+	if !fromDelegate {
+		return
+	}
+	e.hearSite(siteNews{n.team, n.replayed, n.share.watched && n.record.round == e.record.round})
+	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
 		e.sit(seat)
+	}
+}
+
+// hearSite takes in the delegate's word. A team's last progress is still told after it has ended.
+func (e *Elastic) hearSite(n siteNews) {
+	e.site = n
+	s := &e.standing
+	if s.holds == 0 {
+		return
+	}
+	if n.replayed.team == s.team && s.health != resigned {
+		e.held = n.replayed.holds
+	}
+	if n.team != s.team {
+		*s = standing{}
+		e.exclusions++
 	}
 }
 
 // adopt moves on to a later record.
 func (e *Elastic) adopt(next record) {
 	was, voted := e.record.steps, e.own.voted
-	e.record, e.own = next, share{}
+	e.record, e.own, e.site.watched = next, share{}, false
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
 	case e.standing.seat == 0:
@@ -334,7 +413,7 @@ func (e *Elastic) adopt(next record) {
 			e.sit(seat)
 		}
 	}
-	if len(next.seats) == 0 && !e.post.leaving {
+	if !e.post.leaving && (len(next.seats) == 0 || (plant.On(plant.LostJob) && len(next.exits) > 0)) {
 		e.failure = lost
 	}
 }

@@ -85,11 +85,25 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	m.Tick(now)
 	if p == nil && !msg.answer && from != m.cfg.Self {
-		r := report{failure: m.failure, memory: m.memory}
-		m.scratch = r.append(m.scratch[:0])
-		m.send(from, envelope{echo: msg.incarnation, answer: true}, m.scratch)
+		m.answer(from, msg)
 	}
 	return nil
+}
+
+// Recall is Receive for a member that has been discarded. It only tells a host of its last view
+// the outcomes that it has missed, so that one which was cut off is not left in doubt for ever.
+func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
+	msg, err := decode(b)
+	if err == nil && m.veteran && msg.inView() && msg.view.id == m.view.id && msg.ledger.next < m.ledger.next && !msg.answer {
+		m.now = now
+		m.answer(from, msg)
+	}
+}
+
+func (m *Member) answer(to mesh.Host, msg *message) {
+	r := report{failure: m.failure, memory: m.memory}
+	m.scratch = r.append(m.scratch[:0])
+	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch)
 }
 
 // hear takes in a neighbour's message.
@@ -168,7 +182,7 @@ func (m *Member) gossipWide() {
 		s := &m.round.sites[m.site]
 		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
 		r.complaint, r.missed, r.acceptor = s.complaint, s.missed, s.acceptor
-		if s.acceptor.promised > fast {
+		if s.acceptor.led() {
 			r.voters = s.voters // any sooner, each vote would cost a message between every two sites
 		}
 	} else if m.siteReady() {

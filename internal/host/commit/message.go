@@ -62,7 +62,7 @@ type report struct {
 	complaint Fault        // a wish to abort
 	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
 	voters    mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
-	acceptor  acceptor
+	acceptor  acceptor[Fault]
 }
 
 // failure says why a member has stopped.
@@ -119,10 +119,12 @@ func decode(b []byte) (*message, error) {
 	m.opened, m.stage, m.voted = d.flag(), stage(d.Number(uint64(finished))), d.flag()
 	m.digest = Digest{d.U64(), d.U64()}
 	m.expired, m.complaint, m.missed, m.voters = d.flag(), d.fault(), d.positions(), d.positions()
-	m.acceptor = acceptor{ballot(d.Number(maxCounter)), ballot(d.Number(maxCounter)), d.fault()}
+	m.acceptor = acceptor[Fault]{ballot(d.Number(maxCounter)), ballot(d.Number(maxCounter)), d.fault()}
 	d.Leave(outside)
 
-	if d.bad() || m.incarnation == 0 || m.view.first > l.next || !l.valid() || !m.acceptor.valid() {
+	a := &m.acceptor
+	d.Require(a.accepted <= a.promised && (a.accepted > fast || !a.value.exists()))
+	if d.bad() || m.incarnation == 0 || m.view.first > l.next || !l.valid() {
 		return nil, errMalformed
 	}
 	return m, nil

@@ -17,7 +17,6 @@ type notice struct {
 type address struct {
 	settings, incarnation uint64
 	echo                  uint64 // the recipient's incarnation
-	yourSeat              uint64 // from a delegate to its hosts: the seat that they hold with it
 	generation, sequence  uint64
 	place                 int      // the sender's, among its site's hosts
 	replaces              []uint16 // from a spare delegate: the hosts of its site that are dead
@@ -33,18 +32,23 @@ type news struct {
 	standing standing
 	share    share // in the record's round
 
+	// From a delegate to its hosts only.
+	team     uint64 // the id of the seat that its processes have, or would have
+	replayed progress
+
 	// Between delegates only.
+	outrun   bool         // it is catching up, and needs the members to pause
 	offer    Seat         // the one that it asks for, once all its hosts are there
 	founding uint64       // the job that it would found
 	listed   mesh.SiteSet // the sites that it would found it with
 	stage    stage
 	unheard  mesh.SiteSet // the members that have used up its patience
-	acceptor recordAcceptor
+	acceptor acceptor[record]
 }
 
 func (a *address) append(b []byte, p wire.Protocol) []byte {
 	b, draft := p.Begin(b)
-	b = wire.AppendU64s(append(b, kindNotice), a.settings, a.incarnation, a.echo, a.yourSeat)
+	b = wire.AppendU64s(append(b, kindNotice), a.settings, a.incarnation, a.echo)
 	b = wire.AppendNumbers(b, a.generation, a.sequence, uint64(a.place), bit(a.answer), bit(a.leaving))
 	b = wire.AppendNumbers(b, uint64(len(a.replaces)))
 	for _, id := range a.replaces {
@@ -57,9 +61,10 @@ func (n *news) append(b []byte) []byte {
 	b, draft := wire.Newest.Begin(b)
 	b = appendRecord(wire.AppendNumbers(b, uint64(n.failure)), &n.record)
 	s := &n.standing
-	b = wire.AppendNumbers(wire.AppendU64s(b, s.seat), uint64(s.health), bit(s.learning), s.wants, bit(s.ready), s.applied)
-	b = wire.AppendNumbers(b, bit(n.share.opened), bit(n.share.voted), bit(n.share.expired))
+	b = wire.AppendNumbers(wire.AppendU64s(b, s.seat, s.team), uint64(s.health), s.wants, s.holds, bit(s.ready))
+	b = wire.AppendNumbers(b, bit(n.share.opened), bit(n.share.watched), bit(n.share.voted), bit(n.share.expired))
 	b = appendFault(wire.AppendU64s(b, n.share.digest[0], n.share.digest[1]), n.share.complaint)
+	b = wire.AppendNumbers(wire.AppendU64s(b, n.team, n.replayed.team), n.replayed.holds, bit(n.outrun))
 	b = wire.AppendU64s(appendSeat(b, n.offer), n.founding)
 	b = wire.AppendNumbers(b, uint64(n.listed), uint64(n.stage), uint64(n.unheard), uint64(n.acceptor.promised), uint64(n.acceptor.accepted))
 	return draft.End(appendRecord(b, &n.acceptor.value))
@@ -70,7 +75,7 @@ func decodeNotice(b []byte) (*notice, error) {
 	d, n := decoder{wire.NewReader(b)}, new(notice)
 	outside := d.Enter()
 	d.Require(d.U8() == kindNotice)
-	n.settings, n.incarnation, n.echo, n.yourSeat = d.U64(), d.U64(), d.U64(), d.U64()
+	n.settings, n.incarnation, n.echo = d.U64(), d.U64(), d.U64()
 	n.generation, n.sequence, n.place = d.Number(math.MaxUint64), d.Number(maxCounter), int(d.Number(mesh.MaxHosts-1))
 	n.answer, n.leaving = d.flag(), d.flag()
 	for range d.Number(mesh.MaxHosts) {
@@ -81,17 +86,28 @@ func decodeNotice(b []byte) (*notice, error) {
 
 	outside = d.Enter()
 	n.failure, n.record = failure(d.Number(uint64(misconfigured))), d.record()
-	n.standing = standing{d.U64(), health(d.Number(uint64(resigned))), d.flag(), d.Number(maxCounter), d.flag(), d.Number(maxCounter)}
-	n.share = share{d.flag(), d.flag(), d.flag(), Digest{d.U64(), d.U64()}, d.fault()}
+	n.standing = standing{seat: d.U64(), progress: progress{team: d.U64()}, health: health(d.Number(uint64(resigned)))}
+	n.standing.wants, n.standing.holds, n.standing.ready = d.Number(maxCounter), d.Number(maxCounter), d.flag()
+	n.share = share{d.flag(), d.flag(), d.flag(), d.flag(), Digest{d.U64(), d.U64()}, d.fault()}
+	n.team, n.replayed, n.outrun = d.U64(), progress{d.U64(), d.Number(maxCounter)}, d.flag()
 	n.offer, n.founding, n.listed = d.seat(), d.U64(), d.positions()
 	n.stage, n.unheard = stage(d.Number(uint64(finished))), d.positions()
-	n.acceptor = recordAcceptor{ballot(d.Number(maxCounter)), ballot(d.Number(maxCounter)), d.record()}
+	n.acceptor = acceptor[record]{ballot(d.Number(maxCounter)), ballot(d.Number(maxCounter)), d.record()}
 	d.Leave(outside)
 
-	if d.bad() || n.incarnation == 0 || !n.acceptor.follows(&n.record) {
+	if d.bad() || n.incarnation == 0 || !n.possible() {
 		return nil, errMalformed
 	}
 	return n, nil
+}
+
+// possible reports whether the acceptor can be so in the round of the record.
+func (n *news) possible() bool {
+	a, r := &n.acceptor, &n.record
+	if a.accepted == 0 {
+		return !a.value.exists()
+	}
+	return a.accepted <= a.promised && r.exists() && a.value.job == r.job && a.value.round == r.round+1
 }
 
 func appendRecord(b []byte, r *record) []byte {

@@ -93,7 +93,7 @@ func (p *post) declaredDead(h mesh.Host) bool {
 		return slices.Contains(p.replaces, h.ID)
 	}
 	old := p.remote(h)
-	return old != nil && p.outwaited(old) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
+	return old != nil && p.outwaited(old, time.Time{}) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
 		return c.host.Site == h.Site && p.hears(c) && slices.Contains(c.latest.replaces, h.ID)
 	})
 }
@@ -111,11 +111,15 @@ func (p *post) contacts() []*contact {
 
 // hears reports whether a contact has spoken to this incarnation lately.
 func (p *post) hears(c *contact) bool {
-	return c.latest != nil && p.now.Sub(c.heard) < min(quietAfter, p.cfg.Patience/2)
+	return c.latest != nil && p.now.Sub(c.heard) < p.quietTime()
 }
 
-// outwaited reports whether a contact has been silent for the job's patience.
-func (p *post) outwaited(c *contact) bool { return p.now.Sub(c.heard) >= p.cfg.Patience }
+func (p *post) quietTime() time.Duration { return min(quietAfter, p.cfg.Patience/2) }
+
+// outwaited reports whether a contact has been silent for the job's patience, since the given time.
+func (p *post) outwaited(c *contact, since time.Time) bool {
+	return p.now.Sub(later(c.heard, since)) >= p.cfg.Patience
+}
 
 // interval returns how long may pass without a repeat.
 func (p *post) interval(pending bool) time.Duration {
@@ -201,28 +205,11 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 	recent := p.now.Sub(last.changed) < idleRepeat
 	for _, c := range to {
 		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
-		fresh := changed
-		if p.acrossCatchUp(c, n) {
-			urgent, fresh = false, changed && p.now.Sub(c.sent) >= catchUpGap
-		}
-		if fresh || p.now.Sub(c.sent) >= p.interval(urgent) {
+		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
 			c.sent, a.echo = p.now, c.incarnation
 			p.send(c.host, a, last.news)
 		}
 	}
-}
-
-// catchUpGap is the least time between two pieces of news to or from a site that is catching up. No step
-// waits for those, and with many steps a second they would leave a slow link no room for the results.
-const catchUpGap = 100 * time.Millisecond
-
-// acrossCatchUp reports whether a contact is at another site, and one of the two has no seat and is catching up.
-func (p *post) acrossCatchUp(c *contact, own *news) bool {
-	if c.host.Site == p.cfg.Self.Site || c.latest == nil {
-		return false
-	}
-	seated := own.record.sites()
-	return (own.standing.learning && !seated.Has(p.cfg.Self.Site)) || (c.latest.standing.learning && !seated.Has(c.host.Site))
 }
 
 // askAround asks the other members' delegates for their records, now and then.

@@ -1,44 +1,11 @@
 package commit
 
 import (
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/plant"
 )
-
-// stagger is how long each delegate leaves a ballot to the one before it. It
-// covers the two round trips of a ballot on the longest links, and is stretched
-// by each ballot that fails, so that proposers do not keep overtaking each other.
-const stagger = time.Second
-
-// maxStretch bounds that stretching, so that a long bad spell does not slow the recovery.
-const maxStretch = 8
-
-// ballot numbers an attempt to decide a step. Zero is none.
-type ballot uint64
-
-// fast is the first ballot. Nobody leads it, and it can only carry commit.
-const fast ballot = 1
-
-func (b ballot) attempt() int64 { return int64(b / mesh.MaxSites) }
-func (b ballot) leader() int    { return int(b % mesh.MaxSites) }
-
-// after returns the given leader's first ballot of a later attempt.
-func (b ballot) after(leader int) ballot { return (b/mesh.MaxSites+1)*mesh.MaxSites + ballot(leader) }
-
-// acceptor is a delegate's Paxos state. Gossiping it does the work of all four
-// Paxos messages: a leader's promise is its prepare, and its acceptance is its
-// request that others accept.
-type acceptor struct {
-	promised, accepted ballot
-	value              Fault // none means commit
-}
-
-func (a acceptor) valid() bool {
-	return a.accepted <= a.promised && (a.accepted > fast || !a.value.exists())
-}
 
 // part is one host's or one site's share in a step.
 type part struct {
@@ -51,7 +18,7 @@ type part struct {
 	suspect  Fault
 	missed   mesh.SiteSet
 	voters   mesh.SiteSet
-	acceptor acceptor
+	acceptor acceptor[Fault] // no fault means commit
 }
 
 // round is all that is known of the current step. It holds only what members of
@@ -65,8 +32,7 @@ type round struct {
 	sites    []part    // as Member.remotes, with this site's filled in
 	overdue  Fault     // who was to blame when a host of this site expired
 	brokenAt time.Time // when a restart was noticed
-	stirred  time.Time // when a ballot became needed, or the last one began
-	ledAt    time.Time // when this delegate began its own
+	proposer
 }
 
 func (m *Member) resetRound() {
@@ -154,115 +120,29 @@ func (m *Member) complaint() Fault {
 	return f
 }
 
-// quorum reports whether the delegates at these positions may decide. More than
-// half may, and so may exactly half if the rest have restarted: that half meets
-// every majority, and the other half can never act again. So a job of two sites
-// survives either's restart.
-func (m *Member) quorum(set mesh.SiteSet) bool {
-	n := len(m.remotes)
-	return 2*set.Len() > n || (2*set.Len() == n && (set|m.gone(m.view)).Len() == n)
+// voters returns the view's delegates, by position.
+func (m *Member) voters() voters {
+	return voters{self: mesh.Site(m.site), all: 1<<len(m.remotes) - 1, audible: m.audible(), gone: m.gone(m.view)}
 }
 
-func (r *round) acceptors(match func(acceptor) bool) mesh.SiteSet {
-	var set mesh.SiteSet
-	for i, s := range r.sites {
-		if match(s.acceptor) {
-			set = set.With(mesh.Site(i))
-		}
-	}
-	return set
-}
-
-// agree plays this delegate's roles in Paxos, and returns the value once chosen.
+// agree plays this delegate's part in deciding the step, and returns why it aborts, if it does.
 func (m *Member) agree() (value Fault, decided bool) {
 	r := &m.round
-	m.accept()
-	m.prepare()
-	m.propose()
-	if plant.On(plant.NoQuorum) && r.sites[m.site].voted &&
-		(r.unanimous() || m.complaint().exists() || m.audible().Len() < len(r.sites)) {
+	d := decree[Fault]{voters: m.voters(), proposer: &r.proposer}
+	for i := range r.sites {
+		d.acceptors[i] = &r.sites[i].acceptor
+	}
+	unanimous, complained := r.unanimous(), m.complaint().exists()
+	value, decided = d.agree(m.now, motion[Fault]{unanimous: unanimous, needsLeader: complained, value: func(b ballot) (Fault, bool) {
+		if unanimous {
+			return Fault{}, true
+		}
+		f := m.verdict(b)
+		return f, f.exists()
+	}})
+	m.reached(r.turnAt)
+	if plant.On(plant.NoQuorum) && r.sites[m.site].voted && (unanimous || complained || d.audible != d.all) {
 		return Fault{}, true
 	}
-	for _, s := range r.sites {
-		b := s.acceptor.accepted
-		if b != 0 && m.quorum(r.acceptors(func(a acceptor) bool { return a.accepted == b })) {
-			return s.acceptor.value, true
-		}
-	}
-	return Fault{}, false
-}
-
-// accept takes up whatever ballots the others have begun or accepted.
-func (m *Member) accept() {
-	r := &m.round
-	own := &r.sites[m.site].acceptor
-	before := own.promised
-	if own.promised == 0 && r.unanimous() {
-		*own = acceptor{promised: fast, accepted: fast}
-	}
-	for _, s := range r.sites {
-		if a := s.acceptor; a.accepted > own.accepted && a.accepted >= own.promised {
-			*own = acceptor{a.accepted, a.accepted, a.value}
-		}
-	}
-	for _, s := range r.sites {
-		own.promised = max(own.promised, s.acceptor.promised)
-	}
-	if own.promised != before {
-		r.stirred = time.Time{}
-	}
-}
-
-// prepare begins a ballot if one is needed and it is this delegate's turn.
-func (m *Member) prepare() {
-	r := &m.round
-	own := &r.sites[m.site].acceptor
-	led := own.promised > fast
-	if led && own.promised.leader() == m.site {
-		return
-	}
-	// Once a led ballot has shut the fast one, even a commit needs a leader.
-	needed := m.complaint().exists() || (led && (r.unanimous() ||
-		slices.ContainsFunc(r.sites, func(s part) bool { return s.acceptor.accepted != 0 })))
-	audible := m.audible()
-	if !needed || !m.quorum(audible) {
-		r.stirred = time.Time{}
-		return
-	}
-	if r.stirred.IsZero() {
-		r.stirred = m.now
-	}
-	turn := (audible & (1<<m.site - 1)).Len()
-	if led && audible.Has(mesh.Site(own.promised.leader())) {
-		turn++
-	}
-	stretch := min(max(own.promised.attempt(), 1), maxStretch)
-	if m.reached(r.stirred.Add(stagger * time.Duration(int64(turn)*stretch))) {
-		own.promised, r.ledAt = own.promised.after(m.site), m.now
-	}
-}
-
-// propose gives this delegate's ballot its value, once a quorum has promised. If
-// there is no reason to abort by then, the ballot waits for one, or for the votes.
-func (m *Member) propose() {
-	r := &m.round
-	own := &r.sites[m.site].acceptor
-	b := own.promised
-	if b <= fast || b.leader() != m.site || own.accepted == b ||
-		!m.quorum(r.acceptors(func(a acceptor) bool { return a.promised == b })) {
-		return
-	}
-	var latest acceptor
-	for _, s := range r.sites {
-		if s.acceptor.promised == b && s.acceptor.accepted > latest.accepted {
-			latest = s.acceptor
-		}
-	}
-	if latest.accepted == 0 && !r.unanimous() {
-		latest.value = m.verdict(b)
-		if !latest.value.exists() {
-			return
-		}
-	}
-	*own = acceptor{b, b, latest.value}
+	return value, decided
 }

@@ -65,7 +65,8 @@ func (m *Member) forgetfulMajority() bool {
 			return false
 		}
 	}
-	return 2*talking > len(m.remotes) && !m.quorum(m.audible())
+	v := m.voters()
+	return 2*talking > len(m.remotes) && !v.quorum(v.audible)
 }
 
 // strand ends the view for a fault that stranded gave. Only the delegate of one

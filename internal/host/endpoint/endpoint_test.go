@@ -130,7 +130,7 @@ func TestFetchingOneResultOverAndOverCostsBoundedMemory(t *testing.T) {
 	o.commit(steps)
 	var request []byte
 	o.tamper = func(p *wire.Packet) {
-		if p.Type == uint8(transport.TypeCollective) && request == nil {
+		if p.Type == uint8(transport.TypeTransfer) && request == nil {
 			request = bytes.Clone(p.Payload)
 		}
 	}
@@ -138,8 +138,8 @@ func TestFetchingOneResultOverAndOverCostsBoundedMemory(t *testing.T) {
 	o.until(time.Second, "fetching", func() bool { done, err := fetch.Result(); return done && err == nil })
 	wantPlateau(t, o, func() {
 		for range 50 {
-			request[wire.MessageOverhead+16]++ // the view, which means nothing in a request
-			o.forge(0, 1, transport.TypeCollective, request)
+			request[wire.MessageOverhead+16]++ // the digest, which means nothing in a request
+			o.forge(0, 1, transport.TypeTransfer, request)
 		}
 	})
 }

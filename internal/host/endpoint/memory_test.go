@@ -11,6 +11,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -85,7 +86,7 @@ func (o *overlay) broadcast(steps []*collective.Step, size int) (result []byte) 
 	return result
 }
 
-func (o *overlay) await(fetch *collective.Fetch) (err error) {
+func (o *overlay) await(fetch *transfer.Download) (err error) {
 	o.until(time.Minute, "fetching", func() (done bool) {
 		done, err = fetch.Result()
 		return done
@@ -100,7 +101,7 @@ func TestAFetchIsServedALittleAtATime(t *testing.T) {
 	jobs, steps := o.begin(0)
 	result, got := o.broadcast(steps, size), make([]byte, size)
 	asked := false
-	o.tamper = func(p *wire.Packet) { asked = asked || p.Type == uint8(transport.TypeCollective) }
+	o.tamper = func(p *wire.Packet) { asked = asked || p.Type == uint8(transport.TypeTransfer) }
 	before := liveHeap()
 	fetch := jobs[0].Fetch(o.now, 0, 0, got)
 	o.until(time.Second, "asking", func() bool { return asked })
@@ -119,14 +120,14 @@ func TestAResultThatGoesDuringAFetchIsNotServed(t *testing.T) {
 	jobs, steps := o.begin(0)
 	result := o.broadcast(steps, size)
 	o.tamper = func(p *wire.Packet) {
-		if p.Type == uint8(transport.TypeCollective) && len(p.Payload) > 1000 {
+		if p.Type == uint8(transport.TypeTransfer) && len(p.Payload) > 1000 {
 			result[size-1], o.tamper = ^result[size-1], nil
 		}
 	}
 	got, want := make([]byte, size), bytes.Clone(result)
 	err := o.await(jobs[0].Fetch(o.now, 0, 0, got))
-	if (err == nil && !bytes.Equal(got, want)) || (err != nil && !errors.Is(err, collective.ErrNoResult)) {
-		t.Errorf("got %v; want the committed bytes or %v", err, collective.ErrNoResult)
+	if (err == nil && !bytes.Equal(got, want)) || (err != nil && !errors.Is(err, transfer.ErrUnavailable)) {
+		t.Errorf("got %v; want the committed bytes or %v", err, transfer.ErrUnavailable)
 	}
 }
 
@@ -138,7 +139,7 @@ func TestAResultIsNotReadAfterTheNextCommit(t *testing.T) {
 	o.broadcast(steps, size)
 	serving := false
 	o.tamper = func(p *wire.Packet) {
-		if p.Type == uint8(transport.TypeCollective) && len(p.Payload) > 1000 {
+		if p.Type == uint8(transport.TypeTransfer) && len(p.Payload) > 1000 {
 			serving, p.From = true, 0 // lost, so that the fetch outlasts the next step
 		}
 	}
@@ -146,7 +147,7 @@ func TestAResultIsNotReadAfterTheNextCommit(t *testing.T) {
 	o.until(time.Second, "serving", func() bool { return serving })
 	o.commit([]*collective.Step{jobs[0].Begin(o.now), jobs[1].Begin(o.now)})
 	o.tamper = nil
-	if err := o.await(fetch); !errors.Is(err, collective.ErrNoResult) {
-		t.Errorf("got %v, want %v", err, collective.ErrNoResult)
+	if err := o.await(fetch); !errors.Is(err, transfer.ErrUnavailable) {
+		t.Errorf("got %v, want %v", err, transfer.ErrUnavailable)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 )
 
 // closeTime is how long a host that leaves waits for the others to know, as in the root package.
@@ -125,8 +126,8 @@ func (t *elasticTrainer) close() {
 
 func (t *elasticTrainer) catchUp() {
 	t.elastic.CatchUp(t.now(), t.groups)
-	states, ok := t.elastic.TakeState()
-	if !ok {
+	states := t.elastic.TakeStates()
+	if states == nil {
 		return
 	}
 	commits := t.elastic.Applied()
@@ -137,7 +138,7 @@ func (t *elasticTrainer) catchUp() {
 	}
 	t.history = t.past.history(commits)
 	for _, group := range t.groups {
-		if !bytes.Equal(states[group], t.job.state(t.history, group)) {
+		if !bytes.Equal(states[group].Take(), t.job.state(t.history, group)) {
 			t.world.violate("%v fetched a wrong state of group %d after %d commits", t.process, group, commits)
 		}
 	}
@@ -230,7 +231,7 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 			if t.damagesState {
 				state[0]++
 			}
-			t.elastic.ShareState(group, t.elastic.Applied(), collective.NewBlob(state))
+			t.elastic.ShareState(group, t.elastic.Applied(), transfer.NewBlob(state))
 		}
 	}
 	t.compute()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 )
 
 // decisionTime is how long after its deadline a step is waited for, as in the root package.
@@ -28,7 +29,7 @@ type trainer struct {
 }
 
 type fetch struct {
-	*collective.Fetch
+	*transfer.Download
 	step uint64
 	op   *operation
 	dst  []byte

@@ -22,6 +22,8 @@ const (
 	TwoMemberships Bug = "two-memberships" // a site leaves out those it cannot hear, with no majority
 	ExcludedInput  Bug = "excluded-input"  // a result is kept though one of its sites has been left out
 	EarlyVote      Bug = "early-vote"      // a site that is admitted votes before it has caught up
+	LostJob        Bug = "lost-job"        // the job is lost whenever a site is left out
+	FalseSilence   Bug = "false-silence"   // a site that is heard is left out as silent
 
 	// UncheckedBitFlip is RelayBitFlip, with endpoints that skip their end-to-end check.
 	UncheckedBitFlip Bug = "unchecked-bit-flip"

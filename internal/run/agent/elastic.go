@@ -135,6 +135,16 @@ func (s *step) watch() {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	closeOnce(s.watched)
+	if s.lib != nil {
+		s.lib.Watch()
+	}
+}
+
+// followWatch does the same when a rank on another host of the site waits, since it needs the shards that arrive here.
+func (s *step) followWatch(lib *braid.Step) {
+	if lib.AwaitWatch(s.patient) {
+		s.watch()
+	}
 }
 
 // waitQuietly is rank.wait for an elastic job.

@@ -111,6 +111,10 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	if err != nil {
 		return err
 	}
+	if j.elastic() && j.spec.Members == nil {
+		_, hosts, _ := place(j.self, j.spec.Spares, endpoint.Sites(), j.spec.Hosts) // groupsOf has checked it
+		cfg.Groups = hosts * j.spec.LocalSize
+	}
 	j.lib, err = endpoint.Join(j.ctx, cfg)
 	return err
 }
@@ -119,13 +123,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, err error) {
 	if spec.Members == nil {
 		// The library deals groups to a site's hosts in turn.
-		for dead, spare := range spec.Spares[self.Site] {
-			if spare == self.Host {
-				self.Host = dead // whose place it has
-				break
-			}
-		}
-		position, hosts, err := place(self, sites, spec.Hosts)
+		position, hosts, err := place(self, spec.Spares, sites, spec.Hosts)
 		for rank := range spec.LocalSize {
 			groups = append(groups, rank*hosts+position)
 		}
@@ -144,7 +142,13 @@ func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, 
 
 // place finds this host among the job's hosts at its site. Ranks pair up across
 // sites by that position, so all sites that take part must have the same number of hosts.
-func place(self braid.Addr, sites []braid.Site, hosts map[string][]int) (position, count int, err error) {
+func place(self braid.Addr, spares map[string]map[int]int, sites []braid.Site, hosts map[string][]int) (position, count int, err error) {
+	for dead, spare := range spares[self.Site] {
+		if spare == self.Host {
+			self.Host = dead // whose place it has
+			break
+		}
+	}
 	listed := func(site string) []int { return slices.Compact(slices.Sorted(slices.Values(hosts[site]))) }
 	counts := map[string]int{}
 	for _, site := range sites {

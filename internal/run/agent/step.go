@@ -107,6 +107,11 @@ func (s *step) begin(last error) error {
 	if s.reason != "" {
 		lib.Abort(s.reason)
 	}
+	if isClosed(s.watched) {
+		lib.Watch()
+	} else if j.elastic() {
+		go s.followWatch(lib) // it ends with the step
+	}
 	for _, o := range s.operations {
 		o.op = o.launch(lib)
 		close(o.started)

@@ -1,0 +1,261 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// ErrUnavailable means that no peer has the blob, or that its pieces were not what they described.
+var ErrUnavailable = errors.New("no peer holds that result")
+
+// Download is a blob on its way from all the peers that have it.
+type Download struct {
+	service *Service
+	name    Name
+	Request
+	holders   []*holder
+	described time.Time // when the first digest came
+
+	// Once a digest has been chosen.
+	chosen   bool
+	want     digest
+	got      digest
+	parts    []part // as many as have been asked for
+	askAgain []int  // ascending
+
+	done bool
+	err  error
+}
+
+// Request says whom to fetch a blob from, and where to put it.
+type Request struct {
+	// Peers returns the hosts to ask. They may change.
+	Peers func() []mesh.Host
+	// Dst, if not nil, has the blob's size, and is borrowed until the download ends.
+	Dst []byte
+	// Ended is called once, unless the download is cancelled. It must not call back.
+	Ended func()
+}
+
+// holder is a peer that has been asked about one blob.
+type holder struct {
+	source   *source
+	answer   uint8 // zero, kindHave or kindLack
+	digest   digest
+	inquired time.Time
+	asks     []*transport.Message
+}
+
+// part is the state of one piece.
+type part struct {
+	owedBy *source // may be nil
+	came   bool
+	data   []byte // unless there is a Dst
+}
+
+// Get starts a download. Those that began earlier go first.
+func (s *Service) Get(now time.Time, name Name, r Request) *Download {
+	d := &Download{service: s, name: name, Request: r}
+	s.downloads = append(s.downloads, d)
+	d.inquire(now)
+	s.transport.TickBy(now.Add(downloadTick))
+	return d
+}
+
+// Result reports whether the download has ended, and how.
+func (d *Download) Result() (done bool, err error) { return d.done, d.err }
+
+// Take returns the blob of a download that had no Dst and has succeeded. It copies all of it,
+// and may be called once, without the lock that guards the Service.
+func (d *Download) Take() []byte {
+	data := make([]byte, 0, d.got.size)
+	for _, p := range d.parts {
+		data = append(data, p.data...)
+	}
+	d.parts = nil
+	return data
+}
+
+// Cancel ends the download, unless it has ended.
+func (d *Download) Cancel() {
+	d.Ended = func() {}
+	d.end(ErrUnavailable)
+}
+
+func (d *Download) end(err error) {
+	if d.done {
+		return
+	}
+	for _, h := range d.holders {
+		d.takeBack(h)
+	}
+	s := d.service
+	s.downloads = slices.DeleteFunc(s.downloads, func(other *Download) bool { return other == d })
+	d.done, d.err, d.Dst, d.holders = true, err, nil, nil
+	if err != nil {
+		d.parts = nil
+	}
+	d.Ended()
+}
+
+func (d *Download) holder(host mesh.Host) *holder {
+	if i := slices.IndexFunc(d.holders, func(h *holder) bool { return h.source.host == host }); i >= 0 {
+		return d.holders[i]
+	}
+	return nil
+}
+
+// inquire asks the present peers who have not said whether they have the blob.
+func (d *Download) inquire(now time.Time) {
+	peers := d.Peers()
+	d.holders = slices.DeleteFunc(d.holders, func(h *holder) bool {
+		gone := !slices.Contains(peers, h.source.host)
+		if gone {
+			d.takeBack(h)
+		}
+		return gone
+	})
+	for _, host := range peers {
+		h := d.holder(host)
+		if h == nil {
+			h = &holder{source: d.service.source(host)}
+			d.holders = append(d.holders, h)
+		}
+		// The transport delivers the question, but the peer may restart before its answer has come.
+		if h.answer == 0 && d.unasked() && now.Sub(h.inquired) >= sourcePatience {
+			d.takeBack(h)
+			h.inquired = now
+			d.ask(now, h, 0, 0)
+		}
+	}
+	d.choose(now)
+}
+
+func (d *Download) ask(now time.Time, h *holder, first, count int) {
+	m := d.service.prepare(h.source.host, message{kind: kindAsk, name: d.name, first: first, count: count})
+	h.asks = append(h.asks, &m)
+	d.service.transport.Send(now, &m)
+}
+
+// unasked reports whether some piece has neither come nor been asked for.
+func (d *Download) unasked() bool {
+	return !d.chosen || len(d.askAgain) > 0 || len(d.parts) < d.want.pieces
+}
+
+// choose settles on the digest that most peers give, once most of them agree or all have had time to answer.
+// They agree unless callers have let their states drift, or one is damaged. It gives up if no peer is left.
+func (d *Download) choose(now time.Time) {
+	possible, most := 0, 0
+	for _, h := range d.holders {
+		if h.answer == 0 || (h.answer == kindHave && (!d.chosen || h.digest == d.want)) {
+			possible++
+		}
+		if alike := d.alike(h); !d.chosen && alike > most {
+			d.want, most = h.digest, alike
+		}
+	}
+	if possible == 0 {
+		d.end(ErrUnavailable)
+	}
+	if most > 0 && (2*most > possible || now.Sub(d.described) >= answerTime) {
+		d.chosen = true
+	}
+}
+
+// alike counts the peers that have the same blob as h.
+func (d *Download) alike(h *holder) (count int) {
+	for _, other := range d.holders {
+		if h.answer == kindHave && other.answer == kindHave && other.digest == h.digest {
+			count++
+		}
+	}
+	return count
+}
+
+// askMore asks a peer for the next few pieces in a row, and reports whether it had any to ask for.
+func (d *Download) askMore(now time.Time, h *holder) bool {
+	if h == nil || !d.chosen || h.answer != kindHave || h.digest != d.want || !d.unasked() {
+		return false
+	}
+	if len(d.askAgain) == 0 {
+		for range min(askPieces, d.want.pieces-len(d.parts)) {
+			d.askAgain, d.parts = append(d.askAgain, len(d.parts)), append(d.parts, part{})
+		}
+	}
+	first, count := d.askAgain[0], 0
+	for count < min(askPieces, len(d.askAgain)) && d.askAgain[count] == first+count {
+		d.parts[first+count].owedBy = h.source
+		count++
+	}
+	d.askAgain = d.askAgain[count:]
+	h.source.owe(now, count)
+	d.ask(now, h, first, count)
+	return true
+}
+
+// takeBack withdraws all that a peer has been asked, so that others can be.
+func (d *Download) takeBack(h *holder) {
+	for _, m := range h.asks {
+		d.service.transport.Cancel(m)
+	}
+	h.asks = nil
+	for i := range d.parts {
+		if p := &d.parts[i]; p.owedBy == h.source {
+			p.owedBy, d.askAgain = nil, append(d.askAgain, i)
+			h.source.owes--
+		}
+	}
+	slices.Sort(d.askAgain)
+}
+
+// hear takes in a peer's answer.
+func (d *Download) hear(now time.Time, h *holder, m message) {
+	switch {
+	case m.kind == kindPiece:
+		d.store(h.source, m)
+		return
+	case h.answer == kindLack:
+	case m.kind == kindLack, m.digest.pieces == 0, d.Dst != nil && m.digest.size != len(d.Dst):
+		h.answer = kindLack
+		d.takeBack(h)
+	default:
+		h.answer, h.digest = kindHave, m.digest
+		if d.described.IsZero() {
+			d.described = now
+		}
+	}
+	d.choose(now)
+}
+
+// store keeps a piece that is missing. Its sender need not owe it: on a crowded link pieces come after they were taken back.
+func (d *Download) store(from *source, m message) {
+	if m.digest != d.want || m.first >= len(d.parts) || d.parts[m.first].came || m.offset+len(m.body) > d.want.size {
+		return
+	}
+	p := &d.parts[m.first]
+	if p.owedBy != nil {
+		p.owedBy.owes--
+	} else {
+		d.askAgain = slices.DeleteFunc(d.askAgain, func(i int) bool { return i == m.first })
+	}
+	*p = part{came: true}
+	if d.Dst != nil {
+		copy(d.Dst[m.offset:], m.body)
+	} else {
+		p.data = bytes.Clone(m.body)
+	}
+	from.sent++
+	d.got.add(len(m.body), codec.Hash(m.first, m.body))
+	switch {
+	case d.got == d.want:
+		d.end(nil)
+	case d.got.pieces == d.want.pieces:
+		d.end(ErrUnavailable)
+	}
+}

@@ -1,0 +1,110 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const (
+	downloadTick = 100 * time.Millisecond
+	// answerTime is how long after the first answer the others are waited for: a few round trips.
+	answerTime = 600 * time.Millisecond
+	// A peer is kept busy with as many pieces as it sent in the last sourceWindow. So no rate
+	// is configured, a fast peer is asked for more, and a slow one does not hold up the end for long.
+	sourceWindow = 600 * time.Millisecond
+	leastPieces  = 2 * askPieces
+	// sourcePatience is how long a peer may send nothing before others are asked instead.
+	sourcePatience = 2 * time.Second
+)
+
+// source is one peer, as the sender of all this host's downloads.
+type source struct {
+	host          mesh.Host
+	owes          int // pieces
+	heard         time.Time
+	window        time.Time // when the present one began
+	earlier, sent int       // pieces that came in the last window, and in this
+}
+
+func (s *source) owe(now time.Time, pieces int) {
+	if s.owes == 0 {
+		s.heard = now
+	}
+	s.owes += pieces
+}
+
+func (s *source) hasRoom(now time.Time) bool {
+	if now.Sub(s.window) >= sourceWindow {
+		s.window, s.earlier, s.sent = now, s.sent, 0
+	}
+	return s.owes+askPieces <= min(max(leastPieces, s.earlier, 2*s.sent), maxUploads)
+}
+
+func (s *Service) source(h mesh.Host) *source {
+	i := slices.IndexFunc(s.sources, func(other *source) bool { return other.host == h })
+	if i < 0 {
+		i, s.sources = len(s.sources), append(s.sources, &source{host: h})
+	}
+	return s.sources[i]
+}
+
+// snapshot returns the downloads, for a loop in which some may end.
+func (s *Service) snapshot() []*Download { return slices.Clone(s.downloads) }
+
+// hear passes an answer to the downloads of its blob.
+func (s *Service) hear(now time.Time, from mesh.Host, m message) {
+	for _, d := range s.snapshot() {
+		if h := d.holder(from); h != nil && d.name == m.name {
+			d.hear(now, h, m)
+		}
+	}
+	for _, source := range s.sources {
+		if source.host == from && m.kind == kindPiece {
+			source.heard = now // even if it is a copy: what the peer still owes may be waiting behind it
+		}
+		if source.host == from || m.kind != kindPiece {
+			s.keepBusy(now, source)
+		}
+	}
+}
+
+func (s *Service) keepBusy(now time.Time, source *source) {
+	for _, d := range s.downloads {
+		if !source.hasRoom(now) {
+			return
+		}
+		for h := d.holder(source.host); source.hasRoom(now) && d.askMore(now, h); {
+		}
+	}
+}
+
+// giveUpOn takes back all that a silent peer owes. It must describe a blob again before it is asked for more.
+func (s *Service) giveUpOn(source *source) {
+	for _, d := range s.downloads {
+		if h := d.holder(source.host); h != nil && h.answer == kindHave {
+			d.takeBack(h)
+			*h = holder{source: source}
+		}
+	}
+}
+
+func (s *Service) tickDownloads(now time.Time) {
+	if len(s.downloads) == 0 {
+		s.sources = nil
+		return
+	}
+	for _, source := range s.sources {
+		if source.owes > 0 && now.Sub(source.heard) >= sourcePatience {
+			s.giveUpOn(source)
+		}
+	}
+	for _, d := range s.snapshot() {
+		d.inquire(now)
+	}
+	for _, source := range s.sources {
+		s.keepBusy(now, source)
+	}
+	s.transport.TickBy(now.Add(downloadTick))
+}

@@ -21,14 +21,16 @@ type elasticJob struct {
 	world *world
 	cfg   collective.JobConfig // with every site, and the hosts that each began with
 	training
-	listed    int // the sites after these have yet to join
-	stateSize int
-	steady    bool    // for a script: every host computes for exactly as long
-	observes  float64 // the share of steps in which a host uses a result before the commit
+	listed     int // the sites after these have yet to join
+	stateSize  int
+	steady     bool          // for a script: every host computes for exactly as long
+	replayTime time.Duration // for a script: how long a host computes for a step that has already committed
+	observes   float64       // the share of steps in which a host uses a result before the commit
 
 	posts    [][]*machine // by site and place: who is to run it now
 	trainers map[*machine]*elasticTrainer
 	pasts    map[uint64]*past // by founding
+	troubles troubles
 	tally    Result
 	spared   bool // some spare stands in
 	ended    bool // it has been whole again since the faults
@@ -39,8 +41,23 @@ type past struct {
 	commits []committedStep
 	aborted map[uint64]bool
 	votes   map[[3]uint64][]*elasticAttempt // by step, site and place
-	asked   map[uint64]bool                 // the steps that some caller wanted to abort
+	steps   map[uint64]*stepStory
+
+	memberships []membership
+	heardOf     uint64        // commits
+	decided     time.Duration // when a commit or a change of members was last heard of first
+	lost        bool
+	replays     map[replayName]bool // whether each committed
 }
+
+// stepStory is what callers have done in a step that could make it abort.
+type stepStory struct {
+	begun             time.Duration
+	asked, roots      mesh.SiteSet
+	expired, observed bool
+}
+
+func (p *past) step(number uint64) *stepStory { return p.steps[number] }
 
 type committedStep struct {
 	step    uint64
@@ -58,6 +75,7 @@ func (w *world) addElasticJob(cfg collective.JobConfig, t training, founders, st
 		j.posts = append(j.posts, machines)
 	}
 	w.elastic = j
+	j.startInspecting()
 	for _, m := range slices.Concat(j.posts...) {
 		j.enlist(m)
 	}
@@ -164,7 +182,8 @@ func (j *elasticJob) joined(t *elasticTrainer) *past {
 			j.world.violate("the job was founded anew at %v, while %v is still in the old one", t.process, other.process)
 		}
 	}
-	j.pasts[id] = &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, asked: map[uint64]bool{}}
+	j.pasts[id] = &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, steps: map[uint64]*stepStory{},
+		replays: map[replayName]bool{}}
 	return j.pasts[id]
 }
 
@@ -205,8 +224,12 @@ func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTraine
 	}
 	history := p.history(uint64(len(p.commits)))
 	for _, site := range c.members.Sites() {
+		proven := j.world.now
 		for place := range j.posts[site] {
 			attempts := p.votes[[3]uint64{c.step, uint64(site), uint64(place)}]
+			for _, a := range attempts {
+				proven = min(proven, a.begun)
+			}
 			switch {
 			case !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return a.step.Sealed() && !a.excluded }):
 				j.world.violate("step %d committed at %v, though host %d of site %d had not voted", c.step, witness.process, place, site)
@@ -214,7 +237,13 @@ func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTraine
 				j.world.violate("step %d committed, though site %d voted before it had caught up", c.step, site)
 			}
 		}
+		j.prove(site, proven)
 	}
+}
+
+func (j *elasticJob) prove(site mesh.Site, since time.Duration) {
+	s := &j.troubles.sites[site]
+	s.proven = max(s.proven, since)
 }
 
 func (p *past) find(step uint64) (c committedStep, committed bool) {
@@ -230,8 +259,7 @@ func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
 	if _, committed := p.find(step); committed {
 		j.world.violate("two memberships or outcomes: step %d aborted at %v, but has committed", step, a.trainer.process)
 	}
-	unasked := f.Cause == commit.Requested && len(p.asked) == 0
-	if unasked || f.Cause == commit.Mismatch || f.Cause == commit.Diverged {
+	if !j.abortHasCause(p, step, f) {
 		j.world.violate("step %d aborted at %v for no reason: %v", step, a.trainer.process, f)
 	}
 	p.aborted[step] = true
@@ -240,13 +268,30 @@ func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
 
 func (j *elasticJob) witnessExclusion(a *elasticAttempt) {
 	t := a.trainer
-	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) {
+	// A site may replay a step that it took part in before it fell behind. Failing at that says nothing of its old input.
+	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) && !a.step.Replayed() {
 		j.world.violate("%v was told that it was excluded from step %d, which committed with its input", t.process, c.step)
 	}
-	if j.world.faults == 0 && !j.ended {
-		j.world.violate("%v was excluded, though nothing has failed", t.process)
+	if j.onDuty(t) && !j.exclusionHasCause(a) {
+		j.world.violate("%v was excluded from step %d with no cause", t.process, a.step.Number())
 	}
 	j.tally.Exclusions++
+}
+
+// replayName is one step, as a site replays it after one fetch of the state.
+type replayName struct {
+	site          mesh.Site
+	team, commits uint64
+}
+
+// witnessReplay checks that a site's hosts agree on whether a replayed step has committed.
+func (j *elasticJob) witnessReplay(a *elasticAttempt, committed bool) {
+	t := a.trainer
+	name := replayName{t.site, a.team, a.commits}
+	if first, seen := t.past.replays[name]; seen && first != committed {
+		j.world.violate("the hosts of site %d disagree on step %d, which they replayed: committed is %v at %v", t.site, a.step.Number(), committed, t.process)
+	}
+	t.past.replays[name] = committed
 }
 
 func (j *elasticJob) onDuty(t *elasticTrainer) bool {

@@ -265,3 +265,93 @@ func TestTalkLeavesASlowLinkRoomForResults(t *testing.T) {
 	s.commitsAmong(j, s.everySite())
 	s.end()
 }
+
+// Members once dropped the state whenever they did not hear the site for a moment, so its fetch began again.
+func TestShortPausesOnlyDelayAFetch(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(3, 1, 2))
+	j := s.trainElastic(2, 12<<20, 50*time.Millisecond)
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	restart()
+	member, host := j.trainers[s.hostAt[0][0]].elastic, s.hostAt[2][1]
+	for began := s.now; member.Members() != s.everySite(); {
+		s.expect(s.now-began < time.Minute, "it is not a member yet")
+		s.wait(4 * time.Second)
+		s.pause(host)
+		s.wait(time.Second)
+		s.resume(host)
+	}
+	s.expect(j.tally.Fetches == 2, "its two hosts fetched %d states", j.tally.Fetches)
+	s.end()
+}
+
+// Sites that were seated before they had replayed once voted out the only two that had the state.
+func TestSitesThatLackTheStateHaveNoVote(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(5, 1, 1))
+	j := s.trainElastic(2, 1000, 50*time.Millisecond)
+	var restarts []func()
+	for site := mesh.Site(4); site >= 2; site-- {
+		restarts = append(restarts, s.killSite(site))
+		s.commitsAmong(j, 1<<site-1)
+	}
+	j.replayTime = 300 * time.Millisecond
+	for _, restart := range restarts {
+		restart()
+	}
+	for range 40 {
+		s.wait(100 * time.Millisecond)
+		for _, site := range j.trainers[s.hostAt[0][0]].elastic.Members().Sites() {
+			other := j.trainers[s.hostAt[site][0]]
+			s.expect(other.elastic.Applied()+1 >= uint64(j.tally.Commits), "site %d has a seat, and %v", site, other)
+		}
+	}
+	for site := range 2 {
+		s.pause(s.relayAt[site][0])
+		s.wait(3 * time.Second)
+		s.resume(s.relayAt[site][0])
+		s.wait(500 * time.Millisecond)
+	}
+	s.end()
+	s.expect(j.tally.Lost == 0, "the job was lost")
+}
+
+func TestMembersDoNotWaitForEverForASiteThatStopsReplaying(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(3, 1, 1))
+	j := s.trainElastic(2, 1000, 50*time.Millisecond)
+	restart := s.killSite(2)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	j.replayTime = time.Hour
+	restart()
+	for range 300 {
+		took := s.commitsAmong(j, mesh.SetOf(0, 1))
+		s.expect(took < 7*time.Second, "a step took %v", took)
+	}
+	s.expect(j.tally.Replays == 1, "it replayed %d steps", j.tally.Replays)
+}
+
+// Most members that wake from a pause have heard nobody, and must not take the one that ran on for silent.
+func TestMembersThatWerePausedLeaveNobodyOut(t *testing.T) {
+	t.Parallel()
+	cfg := cluster(3, 1, 1)
+	near := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := near(from, to)
+		spec.delay = time.Millisecond
+		if from == 2 || to == 2 {
+			spec.delay = 90 * time.Millisecond
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	for range 10 {
+		s.wait(s.between(time.Second, 2*time.Second))
+		s.jump(s.hostAt[0][0], 3*time.Second)
+		s.jump(s.hostAt[1][0], 3*time.Second)
+	}
+	s.end()
+	s.expect(j.tally.Regroupings == 0, "a site was left out")
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // closeTime is how long a host that leaves waits for the others to know, as in the root package.
@@ -28,7 +30,8 @@ type elasticTrainer struct {
 
 	history  uint64 // its state: a hash of every commit applied
 	attempt  *elasticAttempt
-	together int // steps committed with every site since the faults ended
+	behindAt time.Duration // when it began to catch up; zero unless it is
+	together int           // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -40,6 +43,8 @@ type elasticAttempt struct {
 	step             *collective.Step
 	calls            []*call
 	commits, history uint64 // of the state that it began with
+	begun            time.Duration
+	team             uint64 // that it replays with
 	excluded         bool
 }
 
@@ -76,6 +81,9 @@ func (t *elasticTrainer) work() {
 	if t.past == nil && t.core.Joined() {
 		t.past = t.job.joined(t)
 	}
+	if t.past != nil {
+		t.job.witnessMembers(t)
+	}
 	if a := t.attempt; a != nil {
 		if o, decided := a.step.Outcome(); decided {
 			a.conclude(o)
@@ -91,6 +99,7 @@ func (t *elasticTrainer) work() {
 			t.world.violate("the job failed at %v: %v", t.process, err)
 		}
 		t.world.logf("%v: %v", t.process, err)
+		t.job.judgeLoss(t)
 		t.job.tally.Lost = 1
 		t.leave(closeTime)
 	case t.past == nil, t.attempt != nil:
@@ -125,11 +134,16 @@ func (t *elasticTrainer) close() {
 }
 
 func (t *elasticTrainer) catchUp() {
+	t.behindAt = cmp.Or(t.behindAt, t.world.now)
 	t.elastic.CatchUp(t.now(), t.groups)
 	states := t.elastic.TakeStates()
 	if states == nil {
 		return
 	}
+	if !t.elastic.Behind() && !t.past.members().Has(t.site) { // a seat that it still has is its dead processes'
+		t.job.prove(t.site, t.behindAt)
+	}
+	t.behindAt = 0
 	commits := t.elastic.Applied()
 	t.world.logf("%v has the state after %d commits", t.process, commits)
 	if commits > uint64(len(t.past.commits)) {
@@ -155,22 +169,35 @@ func (t *elasticTrainer) begin() {
 	if s == nil {
 		return
 	}
-	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history}
+	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team()}
+	if t.past.step(s.Number()) == nil {
+		t.past.steps[s.Number()] = &stepStory{begun: w.now}
+	}
+	story := t.past.step(s.Number())
 	key := [3]uint64{s.Number(), uint64(t.site), uint64(t.place)}
 	t.attempt, t.past.votes[key] = a, append(t.past.votes[key], a)
 	for _, group := range t.groups {
 		for _, op := range j.operations(s.Number(), a.commits, group) {
+			if op.spec.Kind == collective.Broadcast {
+				story.roots = story.roots.With(mesh.Site(op.spec.Root))
+			}
 			a.calls = append(a.calls, &call{operation: op, dst: bytes.Repeat([]byte{0xA5}, op.spec.Size), src: bytes.Clone(op.input(int(t.site)))})
 		}
 	}
 	if !w.calm && w.chance(j.aborts) {
 		a.after(w.between(0, 500*time.Millisecond), func() {
-			t.past.asked[s.Number()] = true
+			story.asked = story.asked.With(t.site)
+			if s.Replayed() && !s.Sealed() { // its state will lack a step that has committed
+				j.troubles.sites[t.site].lost = w.now
+			}
 			s.Abort(t.now(), "the loss is not a number")
 		})
 	}
 	if j.deadline > 0 && !w.calm {
-		a.after(j.deadline, func() { s.Expire(t.now()) })
+		a.after(j.deadline, func() {
+			story.expired = true
+			s.Expire(t.now())
+		})
 		a.after(j.deadline+decisionTime, func() {
 			if s.Sealed() {
 				s.Detach()
@@ -197,6 +224,7 @@ func (a *elasticAttempt) submit(calls []*call) {
 			c.snapshot = bytes.Clone(c.dst)
 		})
 		if w.chance(t.job.observes) {
+			t.past.step(a.step.Number()).observed = true
 			c.op.Observe()
 		}
 		if t.job.stagger > 0 && w.chance(0.3) {
@@ -213,6 +241,9 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	t.attempt, a.excluded = nil, a.step.Excluded()
 	w.logf("%v: step %d: committed %v among %v, excluded %v %v", t.process, a.step.Number(), o.Committed, a.step.Members().Sites(), a.excluded, o.Fault)
 	a.checkBuffers(o.Committed)
+	if a.step.Replayed() {
+		j.witnessReplay(a, o.Committed)
+	}
 	switch {
 	case o.Committed:
 		j.witnessCommit(a)
@@ -240,12 +271,15 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 // compute rests before a step, unless the others have already committed that.
 func (t *elasticTrainer) compute() {
 	j := t.job
-	if t.elastic.Applied() < t.core.Ledger().Commits() {
-		return
+	rest := j.replayTime
+	if t.elastic.Applied() >= t.core.Ledger().Commits() {
+		rest = t.world.between(j.compute/2, j.compute)
+		if j.steady {
+			rest = j.compute
+		}
 	}
-	rest := t.world.between(j.compute/2, j.compute)
-	if j.steady {
-		rest = j.compute
+	if rest == 0 {
+		return
 	}
 	t.resting = true
 	t.after(rest, func() {

@@ -9,6 +9,9 @@ import (
 func (w *world) fault(format string, args ...any) {
 	w.faults++
 	w.logf("FAULT "+format, args...)
+	if w.elastic != nil {
+		w.after(0, func() { w.elastic.inspect(0) }) // it may be over before the next inspection
+	}
 }
 
 // kill ends a process. Its kernel closes its connections.

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,6 +33,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.TwoMemberships:   "two memberships",
 		plant.ExcludedInput:    "committed a wrong result at .* among",
 		plant.EarlyVote:        "voted before it had caught up",
+		plant.LostJob:          "the job was lost with no cause",
+		plant.FalseSilence:     "left out with no cause",
 		plant.AdderRepeats:     "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.AdderBitFlip:     "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.TermBitFlip:      "for no reason.*check of the sum failed at host .*not that of its terms",
@@ -40,7 +43,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			seeds := "TestSeeds"
-			if bug == plant.TwoMemberships || bug == plant.ExcludedInput || bug == plant.EarlyVote {
+			if slices.Contains([]plant.Bug{plant.TwoMemberships, plant.ExcludedInput, plant.EarlyVote, plant.LostJob, plant.FalseSilence}, bug) {
 				seeds = "TestElasticSeeds"
 			}
 			cmd := exec.Command(binary, "-test.run", seeds, "-test.v")

@@ -17,6 +17,7 @@
 //	streams.go                           promise 1
 //	trainer.go, job.go, operation.go     promise 2
 //	elastic.go, elastic_trainer.go       the same, as members change
+//	causes.go                            and that each bad outcome of that has a cause
 //	settle.go                            promises 3 and 4, and leaks
 //
 // random.go draws a cluster, a workload and faults from a seed.

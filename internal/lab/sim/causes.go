@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Every abort, exclusion and loss of an elastic job must have a cause. The judge finds the causes by
+// looking at the machines and links themselves, and never by asking the job whom it has not heard.
+
+const (
+	inspectEvery = 10 * time.Millisecond
+	// aftermath is how long traffic may still be held up once a relay or link is well again: lanes are dialled and probed anew.
+	aftermath = 5 * time.Second
+	never     = time.Duration(math.MinInt64 / 2)
+)
+
+// troubles holds the last moment at which each thing was wrong.
+type troubles struct {
+	sites  []siteTroubles
+	links  [][]time.Duration
+	epochs map[*process]time.Time
+}
+
+type siteTroubles struct {
+	lost     time.Duration // a host was without the state, through no fault of the job's
+	beheaded time.Duration // that host was the first
+	proven   time.Duration // all its hosts are known to have had the state since then
+	relays   time.Duration // one of them, or the way to them, was failing
+
+	frozen    time.Duration // some host had been stopped for half the job's patience
+	frozenFor time.Duration // in the present spell
+}
+
+// membership is who the members were from some time on.
+type membership struct {
+	number uint64
+	sites  mesh.SiteSet
+	seen   time.Duration
+}
+
+func (j *elasticJob) patience() time.Duration {
+	if j.cfg.Patience == 0 {
+		return commit.DefaultElasticPatience
+	}
+	return j.cfg.Patience
+}
+
+func (j *elasticJob) startInspecting() {
+	n := len(j.posts)
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n), epochs: map[*process]time.Time{}}
+	for range n {
+		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
+	}
+	var again func()
+	again = func() {
+		j.inspect(inspectEvery)
+		j.world.after(inspectEvery, again)
+	}
+	j.world.after(0, again)
+}
+
+// inspect notes all that is wrong now, and has been for so long.
+func (j *elasticJob) inspect(period time.Duration) {
+	w := j.world
+	for site := range j.posts {
+		s := &j.troubles.sites[site]
+		j.inspectHosts(s, j.posts[site], period)
+		failing := func(m *machine) bool {
+			return !m.running() || m.process.paused || m.lanCut || m.wanCut || m.estranged != nil || m.tamper > 0 ||
+				m.process.relay.draining || j.troubles.jumped(m.process) > 0
+		}
+		if slices.ContainsFunc(w.relayAt[site], failing) || slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
+			s.relays = w.now
+		}
+		for to, l := range w.links[site][:len(j.posts)] {
+			if l.cut || l.only[0] != nil || l.linkSpec != l.usual {
+				j.troubles.links[site][to], j.troubles.links[to][site] = w.now, w.now
+			}
+		}
+	}
+}
+
+func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time.Duration) {
+	now, stopped := j.world.now, time.Duration(0)
+	for place, m := range hosts {
+		if t := j.trainers[m]; t == nil || t.dead || t.leaving || t.past == nil {
+			s.lost = now
+			if place == 0 {
+				s.beheaded = now
+			}
+			continue
+		}
+		stopped = max(stopped, j.troubles.jumped(m.process))
+		if m.process.paused {
+			stopped = max(stopped, period)
+		}
+	}
+	s.frozenFor += stopped
+	if stopped == 0 {
+		s.frozenFor = max(s.frozenFor-period, 0) // pauses that follow each other closely add up
+	} else if s.frozenFor >= j.patience()/2 {
+		s.frozen, s.frozenFor = now, j.patience()/2
+	}
+}
+
+// jumped returns how far a process's clock has jumped since the last call. To the process that is a pause.
+func (t *troubles) jumped(p *process) time.Duration {
+	before, known := t.epochs[p]
+	t.epochs[p] = p.epoch
+	if !known {
+		return 0
+	}
+	return p.epoch.Sub(before)
+}
+
+// lostState reports whether a host of the site has been without the state since all last had it.
+func (j *elasticJob) lostState(site mesh.Site) bool {
+	s := &j.troubles.sites[site]
+	return s.lost >= s.proven
+}
+
+// wayFailed reports whether anything on the way between two sites has failed since a time.
+func (j *elasticJob) wayFailed(a, b mesh.Site, since time.Duration) bool {
+	t := &j.troubles
+	last := max(t.sites[a].relays, t.sites[b].relays, t.links[a][b])
+	if j.world.links[a][b].usual.capacity == 0 { // the way is through other sites
+		for site := range t.sites {
+			last = max(last, t.sites[site].relays, slices.Max(t.links[site]))
+		}
+	}
+	return last+aftermath >= since
+}
+
+// silenced reports whether, since a time, faults can have kept a host from its site, or the site from most members.
+func (j *elasticJob) silenced(site mesh.Site, members mesh.SiteSet, since time.Duration) bool {
+	s := &j.troubles.sites[site]
+	cutOff := 0
+	for _, other := range members.Sites() {
+		if other != site && j.wayFailed(site, other, since) {
+			cutOff++
+		}
+	}
+	return s.frozen+j.patience() >= since || s.relays+aftermath >= since || 2*cutOff >= members.Len()
+}
+
+// witnessMembers judges what a host has heard of the members, if it is the first to.
+func (j *elasticJob) witnessMembers(t *elasticTrainer) {
+	p, now := t.past, j.world.now
+	is := membership{t.elastic.Changes(), t.elastic.Members(), now}
+	if len(p.memberships) == 0 {
+		p.memberships, p.decided = append(p.memberships, is), now
+	}
+	if was := p.memberships[len(p.memberships)-1]; is.number > was.number {
+		j.inspect(0)
+		for _, site := range (was.sites &^ is.sites).Sites() {
+			// The last members are never given up for mere silence.
+			if !j.lostState(site) && (is.sites == 0 || !j.silenced(site, was.sites, p.decided)) {
+				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
+			}
+		}
+		p.memberships, p.decided = append(p.memberships, is), now
+	}
+	if commits := t.core.Ledger().Commits(); commits > p.heardOf {
+		p.heardOf, p.decided = commits, now
+	}
+}
+
+// judgeLoss allows a job to be lost if every member has lost a host's state, or most of them their first hosts'.
+func (j *elasticJob) judgeLoss(t *elasticTrainer) {
+	p := t.past
+	if p == nil || p.lost {
+		return
+	}
+	p.lost = true
+	j.inspect(0)
+	members, beheaded := p.members(), 0
+	for _, site := range members.Sites() {
+		if s := j.troubles.sites[site]; s.beheaded >= s.proven {
+			beheaded++
+		}
+	}
+	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(site) }) {
+		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
+	}
+}
+
+func (p *past) members() mesh.SiteSet { return p.memberships[len(p.memberships)-1].sites }
+
+// membersSince returns the sites that have been members throughout, and at all, and whether that has changed.
+func (p *past) membersSince(since time.Duration) (always, ever mesh.SiteSet, changed bool) {
+	always = ^always
+	for _, m := range slices.Backward(p.memberships) {
+		always, ever = always&m.sites, ever|m.sites
+		if m.seen < since {
+			break
+		}
+		changed = true
+	}
+	return always, ever, changed
+}
+
+// abortHasCause reports whether the reason that a host was given for an abort is true.
+func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
+	j.inspect(0)
+	s := p.step(step)
+	always, ever, changed := p.membersSince(s.begun)
+	switch f.Cause {
+	case commit.Requested:
+		return s.asked.Has(f.Site)
+	case commit.Late, commit.Silent:
+		return s.expired || strings.Contains(f.Detail, "too far behind")
+	case commit.Regrouped:
+		return (changed && s.observed) || (s.roots.Has(f.Site) && !always.Has(f.Site))
+	case commit.TooFew:
+		able := slices.DeleteFunc(always.Sites(), func(site mesh.Site) bool { return j.lostState(site) || j.silenced(site, ever, s.begun) })
+		return len(able) < j.cfg.MinSites
+	}
+	return false
+}
+
+// exclusionHasCause reports whether a host was rightly told that it must catch up. A member's
+// site must have been left out. One that replays may lose a host, or the members that served it.
+func (j *elasticJob) exclusionHasCause(a *elasticAttempt) bool {
+	j.inspect(0)
+	site := a.trainer.site
+	always, ever, changed := a.trainer.past.membersSince(j.troubles.sites[site].proven)
+	switch {
+	case j.lostState(site):
+		return true
+	case !a.step.Replayed():
+		return !always.Has(site) || changed
+	}
+	// Another site that has had to start again makes the members keep a newer state.
+	restarted := slices.ContainsFunc(j.troubles.sites, func(s siteTroubles) bool { return s.lost >= j.troubles.sites[site].proven })
+	return changed || restarted || j.silenced(site, ever, j.troubles.sites[site].proven)
+}

@@ -140,7 +140,7 @@ func (c *catchUp) conclude() {
 	held, ok := e.ledger.Held()
 	switch s := e.job.step; {
 	case !ok:
-	case c.offered && !c.loaded:
+	case c.offered && !c.loaded && held == c.commits:
 		c.loaded, e.current, e.applied, e.states = true, true, held, States{}
 		for i, group := range c.groups {
 			e.states[group] = c.state[i]

@@ -132,7 +132,7 @@ func (d *delegate) sumUpOutsider() {
 }
 
 func (d *delegate) sumUpMember() {
-	e, sum, state := d.host, d.host.own, &d.site.standing
+	sum, state := d.host.own, &d.site.standing
 	if d.presentSeatID() != state.seat { // a host has restarted, or gave up just as the site was seated
 		state.health, sum.voted = resigned, false
 	}
@@ -145,9 +145,6 @@ func (d *delegate) sumUpMember() {
 		if c.latest != nil {
 			state.health = max(state.health, c.latest.standing.health)
 		}
-		if e.post.outwaited(c, time.Time{}) {
-			state.health = max(state.health, missingHost)
-		}
 	}
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
@@ -156,7 +153,7 @@ func (d *delegate) sumUpMember() {
 	d.site.stage, _ = d.straggler()
 }
 
-// noteSilence finds the members that have used up this delegate's patience.
+// noteSilence finds the hosts and members that have used up this delegate's patience.
 func (d *delegate) noteSilence(a *assembly) {
 	p := d.host.post
 	if a.now.Sub(d.inTouchAt) >= p.quietTime() {
@@ -168,6 +165,9 @@ func (d *delegate) noteSilence(a *assembly) {
 	since := d.inTouchSince
 	if plant.On(plant.TwoMemberships) {
 		since = time.Time{}
+	}
+	if slices.ContainsFunc(d.hosts(), func(c *contact) bool { return p.outwaited(c, since) }) {
+		d.site.standing.health = max(d.site.standing.health, missingHost)
 	}
 	for _, m := range a.members {
 		c := p.remote(m.seat.Hosts[0])

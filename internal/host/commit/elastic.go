@@ -383,6 +383,9 @@ func (e *Elastic) hearSite(n siteNews) {
 	if s.holds == 0 {
 		return
 	}
+	if s.team == 0 { // it has fetched the state before its delegate has heard of its new incarnation
+		s.team = n.team
+	}
 	if n.replayed.team == s.team && s.health != resigned {
 		e.held = n.replayed.holds
 	}
@@ -435,7 +438,7 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 		e.history.extend(was.next, was.committed())
 		e.decided = was.next + 1
 	}
-	e.standing = standing{}
+	e.standing, e.site = standing{}, siteNews{}
 	e.exclusions++
 	e.post.renew()
 }

@@ -30,7 +30,6 @@ type troubles struct {
 type siteTroubles struct {
 	lost     time.Duration // a host was without the state, through no fault of the job's
 	beheaded time.Duration // that host was the first
-	proven   time.Duration // all its hosts are known to have had the state since then
 	relays   time.Duration // one of them, or the way to them, was failing
 
 	frozen    time.Duration // some host had been stopped for half the job's patience
@@ -120,9 +119,21 @@ func (t *troubles) jumped(p *process) time.Duration {
 }
 
 // lostState reports whether a host of the site has been without the state since all last had it.
-func (j *elasticJob) lostState(site mesh.Site) bool {
-	s := &j.troubles.sites[site]
-	return s.lost >= s.proven
+func (j *elasticJob) lostState(p *past, site mesh.Site) bool {
+	return j.troubles.sites[site].lost >= p.proven[site]
+}
+
+// witnessFetch notes that all the site's hosts have had the state since this one asked for it. Not so if
+// the site has a seat, or may get one by a decree that is under way: that would be its dead processes'.
+func (j *elasticJob) witnessFetch(t *elasticTrainer) {
+	p := t.past
+	if !t.elastic.Behind() && !p.members().Has(t.site) && (p.proven[t.site] == 0 || p.decided > j.troubles.sites[t.site].lost) {
+		p.prove(t.site, t.behindAt)
+	}
+}
+
+func (p *past) prove(site mesh.Site, since time.Duration) {
+	p.proven[site] = max(p.proven[site], since)
 }
 
 // wayFailed reports whether anything on the way between two sites has failed since a time.
@@ -159,8 +170,8 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 	if was := p.memberships[len(p.memberships)-1]; is.number > was.number {
 		j.inspect(0)
 		for _, site := range (was.sites &^ is.sites).Sites() {
-			// The last members are never given up for mere silence.
-			if !j.lostState(site) && (is.sites == 0 || !j.silenced(site, was.sites, p.decided)) {
+			last := is.sites == 0 && is.number == was.number+1 // those are never given up for mere silence
+			if !j.lostState(p, site) && (last || !j.silenced(site, was.sites, p.decided)) {
 				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
 			}
 		}
@@ -181,11 +192,11 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	j.inspect(0)
 	members, beheaded := p.members(), 0
 	for _, site := range members.Sites() {
-		if s := j.troubles.sites[site]; s.beheaded >= s.proven {
+		if s := j.troubles.sites[site]; s.beheaded >= p.proven[site] {
 			beheaded++
 		}
 	}
-	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(site) }) {
+	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
 		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
 	}
 }
@@ -218,7 +229,7 @@ func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
 	case commit.Regrouped:
 		return (changed && s.observed) || (s.roots.Has(f.Site) && !always.Has(f.Site))
 	case commit.TooFew:
-		able := slices.DeleteFunc(always.Sites(), func(site mesh.Site) bool { return j.lostState(site) || j.silenced(site, ever, s.begun) })
+		able := slices.DeleteFunc(always.Sites(), func(site mesh.Site) bool { return j.lostState(p, site) || j.silenced(site, ever, s.begun) })
 		return len(able) < j.cfg.MinSites
 	}
 	return false
@@ -228,15 +239,15 @@ func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
 // site must have been left out. One that replays may lose a host, or the members that served it.
 func (j *elasticJob) exclusionHasCause(a *elasticAttempt) bool {
 	j.inspect(0)
-	site := a.trainer.site
-	always, ever, changed := a.trainer.past.membersSince(j.troubles.sites[site].proven)
+	p, site := a.trainer.past, a.trainer.site
+	always, ever, changed := p.membersSince(p.proven[site])
 	switch {
-	case j.lostState(site):
+	case j.lostState(p, site):
 		return true
 	case !a.step.Replayed():
 		return !always.Has(site) || changed
 	}
 	// Another site that has had to start again makes the members keep a newer state.
-	restarted := slices.ContainsFunc(j.troubles.sites, func(s siteTroubles) bool { return s.lost >= j.troubles.sites[site].proven })
-	return changed || restarted || j.silenced(site, ever, j.troubles.sites[site].proven)
+	restarted := slices.ContainsFunc(j.troubles.sites, func(s siteTroubles) bool { return s.lost >= p.proven[site] })
+	return changed || restarted || j.silenced(site, ever, p.proven[site])
 }

@@ -43,6 +43,7 @@ type past struct {
 	votes   map[[3]uint64][]*elasticAttempt // by step, site and place
 	steps   map[uint64]*stepStory
 
+	proven      [mesh.MaxSites]time.Duration // since when all of a site's hosts are known to have had the state
 	memberships []membership
 	heardOf     uint64        // commits
 	decided     time.Duration // when a commit or a change of members was last heard of first
@@ -237,13 +238,8 @@ func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTraine
 				j.world.violate("step %d committed, though site %d voted before it had caught up", c.step, site)
 			}
 		}
-		j.prove(site, proven)
+		p.prove(site, proven)
 	}
-}
-
-func (j *elasticJob) prove(site mesh.Site, since time.Duration) {
-	s := &j.troubles.sites[site]
-	s.proven = max(s.proven, since)
 }
 
 func (p *past) find(step uint64) (c committedStep, committed bool) {

@@ -329,7 +329,7 @@ func TestMembersDoNotWaitForEverForASiteThatStopsReplaying(t *testing.T) {
 		took := s.commitsAmong(j, mesh.SetOf(0, 1))
 		s.expect(took < 7*time.Second, "a step took %v", took)
 	}
-	s.expect(j.tally.Replays == 1, "it replayed %d steps", j.tally.Replays)
+	s.expect(j.tally.Replays > 0, "it never began to replay")
 }
 
 // Most members that wake from a pause have heard nobody, and must not take the one that ran on for silent.

@@ -140,9 +140,7 @@ func (t *elasticTrainer) catchUp() {
 	if states == nil {
 		return
 	}
-	if !t.elastic.Behind() && !t.past.members().Has(t.site) { // a seat that it still has is its dead processes'
-		t.job.prove(t.site, t.behindAt)
-	}
+	t.job.witnessFetch(t)
 	t.behindAt = 0
 	commits := t.elastic.Applied()
 	t.world.logf("%v has the state after %d commits", t.process, commits)

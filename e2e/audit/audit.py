@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 
 import forge
 import judge
@@ -23,6 +24,7 @@ PLANTS = {
     "unchecked-bit-flip": "exact_streams",
     "no-quorum": "one_outcome",
     "excluded-input": "members_results",
+    "false-silence": "left_out_for_a_cause",
     "wrong-tree": "aborts_have_a_cause",
 }
 
@@ -42,6 +44,9 @@ def run(out, options):
             elif options.plant == "excluded-input":
                 episodes.demand()
                 episodes.episode_elastic_ranks_killed_before_they_vote()
+            elif options.plant == "false-silence":
+                episodes.demand()
+                time.sleep(20)  # with no fault, which would be an excuse
             elif options.plant:  # these need no more to show themselves
                 episodes.demand()
                 episodes.episode_relays_killed()

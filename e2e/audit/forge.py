@@ -61,6 +61,8 @@ FORGERIES = [
     *(("members_results", with_other_inputs(job)) for job in work.MIN_SITES),
     ("one_state", edit(like("sent"), lambda e: {"state": "0"})),
     ("members_abort_for_a_cause", edit(like("got"), lambda e: {"why": "the check of the sum failed"})),
+    ("members_abort_for_a_cause", drop(like("fault"))),
+    ("left_out_for_a_cause", drop(like("fault"))),
     ("most_sites_go_on", drop(like("got", site="east"))),
 ]
 

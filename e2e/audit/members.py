@@ -10,7 +10,7 @@ UNIT = 2.0**-24  # of rounding, in f32
 STEPS = {"int8": 254, "int4": 14}
 BLOCK = 32  # elements that share a scale
 LEAST_ROUNDED = 4096  # bytes
-CAUSES = [": regrouped", ": too few sites", "past the timeout"]
+AFTERMATH = 5  # seconds for which traffic may still be held up once a fault has been undone
 
 
 def debts(events, since, sites=work.SITES):
@@ -43,6 +43,20 @@ def truth(codec, iteration, nonces):
         sha = None if slack.any() else work.summary(total.astype(np.float32))["sha"]
         expected.append((sha, work.sample(total), work.sample(slack)))
     return expected
+
+
+def hampers(fault, site):
+    """Return whether a fault is on a site's relays or links."""
+    parts = [str(target).split("/") for target in fault.get("targets", ())]
+    return any(kind in ("relay", "link", "site") and site in rest for kind, *rest in parts)
+
+
+def strikes_host(fault, job, site):
+    """Return whether a fault stops the job's ranks at a site, or their agents."""
+    targets = fault.get("targets", ())
+    if fault["do"] == "kill" and fault.get("at") == site:
+        return fault["victim"] in (job, "agent")
+    return list(targets[:2]) in (["agent", site], [job, site]) or any(str(t).startswith(f"host/{site}/") for t in targets)
 
 
 class Rules:
@@ -100,10 +114,43 @@ class Rules:
             if not e["intact"]:
                 yield "the state was damaged", e
 
-    def members_abort_for_a_cause(self):
+    @functools.cached_property
+    def took_part(self):
+        """By job and site, for each step that committed with it: when that was known, and when it had begun the step."""
+        sent = {e["nonce"]: e["t"] for e in self.of["sent"]}
+        steps = collections.defaultdict(list)
+        for (job, iteration), (first, *_) in self.commits.items():
+            for site in first["members"]:
+                begun = [sent.get(self.counted.get((job, iteration, site, seat)), 0) for seat in "01"]
+                steps[job, site].append((first["t"], min(begun)))
+        return steps
+
+    def troubled(self, job, site, until):
+        """Return whether a fault can have put a site out of a job, since it began the last step that it took part in."""
+        since = max((begun for known, begun in self.took_part[job, site] if known < until), default=0)
+        faults = [f for f in self.faults if f["t"] <= until and f["until"] + AFTERMATH >= since]
+        hampered = {other for other in work.SITES if any(hampers(f, other) for f in faults)}
+        return site in hampered or 2 * len(hampered) >= work.MIN_SITES[job] + 1 or any(strikes_host(f, job, site) for f in faults)
+
+    def left_out_for_a_cause(self):
+        for (job, _), (first, *_) in self.commits.items():
+            for site in set(work.SITES) - set(first["members"]):
+                if not self.troubled(job, site, first["t"]):
+                    yield f"no fault explains why {site} took no part", first
         for e in self.of["got"]:
-            if "why" in e and not any(cause in e["why"] for cause in CAUSES):
-                yield "no member asked for this abort, and neither a change of members nor a deadline explains it", e
+            if e["outcome"] == "excluded" and not self.troubled(e["job"], e["site"], e["t"]):
+                yield "no fault explains this exclusion", e
+
+    def members_abort_for_a_cause(self):
+        sent = {e["nonce"]: e["t"] for e in self.of["sent"]}
+        for e in (e for e in self.of["got"] if "why" in e):
+            # A rank that lags reports an abort after the others have committed the retry.
+            times = sent[e["nonce"]], e["t"]
+            able = [site for site in work.SITES if not any(self.troubled(e["job"], site, t) for t in times)]
+            waited = ": regrouped" in e["why"] or "past the timeout" in e["why"]
+            too_few = ": too few sites" in e["why"] and len(able) < work.MIN_SITES[e["job"]]
+            if not (waited and able != work.SITES) and not too_few:
+                yield "no member asked for this abort, and no fault explains it", e
 
     def most_sites_go_on(self):
         for e in self.of["demand_members"]:

@@ -94,6 +94,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{plant.TwoMemberships, 3, 10, []check.Promise{check.OneMembership, check.OneOutcome}},
 		{plant.ExcludedInput, 3, 10, []check.Promise{check.ExactResults}},
 		{plant.EarlyVote, 3, 10, []check.Promise{check.CatchingUp}},
+		{plant.LostJob, 3, 3, []check.Promise{check.OneOutcome}},
+		{plant.FalseSilence, 3, 1, []check.Promise{check.OnlyDelay}},
 		// Members notice this one themselves, so it shows as steps that abort for no fault.
 		{plant.WrongTree, 3, 1, []check.Promise{check.OnlyDelay}},
 		{plant.UncheckedBitFlip, 3, 1, []check.Promise{check.ExactResults, check.ExactStreams}},

@@ -153,6 +153,7 @@ func Judge(dir string) (*Verdict, error) {
 	}
 	if j.elastic != nil {
 		j.elastic.judgeExclusions()
+		j.elastic.judgeSetbacks()
 	}
 	if in.Torn > j.Restarts {
 		j.violate(NoCrash, "%d lines of the record are torn, but only %d clients were killed", in.Torn, j.Restarts)
@@ -189,7 +190,7 @@ func (j *judge) observe(e record.Event) {
 		j.counted(e)
 	case record.Opened, record.Wrote, record.Read:
 		j.observeStream(e)
-	case record.Joined, record.Fetched, record.Entered, record.Summed, record.Finished, record.CaughtUp:
+	case record.Joined, record.Fetched, record.Entered, record.Summed, record.Finished, record.CaughtUp, record.Behind, record.Left:
 		if job := j.jobs[e.Job]; job != nil {
 			job.observe(e)
 		} else if j.elastic != nil {

@@ -1,8 +1,9 @@
 package check
 
 import (
+	"maps"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
 	"github.com/braid-net/braid/internal/lab/chaos/sample"
@@ -15,20 +16,32 @@ type elasticJob struct {
 	histories []uint64           // the state's hash after so many commits
 	excluded  map[*step][]record.Host
 	open      map[record.Host]record.Event // the step that each entered last
-	asked     bool                         // some host has aborted a step on purpose
+	asked     map[*step][]record.Host      // who aborted each on purpose
+	proven    map[string]time.Time         // see setback
+	absences  map[string][]absence         // by site
+	reasons   map[*step][]string           // that hosts were given for each abort
+	setbacks  []setback
 }
 
 func newElasticJob(j *judge, spec record.Job) *elasticJob {
 	return &elasticJob{job: newJob(j, spec), members: map[*step][]string{}, histories: []uint64{0},
-		open: map[record.Host]record.Event{}, excluded: map[*step][]record.Host{}}
+		open: map[record.Host]record.Event{}, excluded: map[*step][]record.Host{}, asked: map[*step][]record.Host{},
+		proven: map[string]time.Time{}, absences: map[string][]absence{}, reasons: map[*step][]string{}}
 }
 
 func (j *elasticJob) observe(e record.Event) {
+	if e.Kind == record.Left || e.Frozen > 0 {
+		j.absences[e.Host.Site] = append(j.absences[e.Host.Site], absence{e.At.Add(-e.Frozen - j.spec.Patience), e.At})
+	}
 	switch s := j.step(e.Step); e.Kind {
+	case record.Behind:
+		j.setbacks = append(j.setbacks, setback{e, maps.Clone(j.proven)})
 	case record.CaughtUp:
 		j.caughtUp(e)
 	case record.Entered:
-		j.asked = j.asked || e.Abort
+		if e.Abort {
+			j.asked[s] = append(j.asked[s], e.Host)
+		}
 		// A host that replays a step in which it once took part gives it no new input.
 		if _, again := s.entered[e.Host]; !again {
 			s.entered[e.Host] = e
@@ -61,7 +74,9 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	switch {
 	case e.Outcome == record.Excluded:
 		j.Exclusions++
-		j.excluded[s] = append(j.excluded[s], e.Host)
+		if !e.Replayed { // it may have taken part in the step before it fell behind
+			j.excluded[s] = append(j.excluded[s], e.Host)
+		}
 	case s.outcome != "" && s.outcome != e.Outcome:
 		j.violate(OneOutcome, "%s %s at %s and %s at %s", j.name(s), s.outcome, s.witness, e.Outcome, e.Host)
 	case e.Outcome == record.Aborted:
@@ -71,16 +86,15 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	}
 }
 
-// aborted allows the causes that the job's calls and faults can give: never a difference between sites.
 func (j *elasticJob) aborted(s *step, e record.Event) {
 	if s.outcome == "" {
 		j.Aborts++
 	}
-	s.outcome, s.witness = record.Aborted, e.Host.String()
-	says := func(cause string) bool { return strings.Contains(e.Error, ": "+cause) }
-	if !says("regrouped") && !says("too few sites") && !(says("requested") && j.asked) {
-		j.violate(OnlyDelay, "%s had no cause to abort: %s", j.name(s), e.Error)
+	if !slices.Contains(j.reasons[s], e.Error) {
+		j.reasons[s] = append(j.reasons[s], e.Error)
+		j.setbacks = append(j.setbacks, setback{e, maps.Clone(j.proven)})
 	}
+	s.outcome, s.witness = record.Aborted, e.Host.String()
 }
 
 func (j *elasticJob) committed(s *step, e record.Event) {
@@ -119,7 +133,13 @@ func (j *elasticJob) firstCommit(s *step, e record.Event) {
 		j.violate(OneMembership, "%s committed among only %v", j.name(s), e.Members)
 	}
 	history := j.histories[len(j.commits)]
+	for _, site := range e.Members {
+		j.proven[site] = e.At
+	}
 	for _, host := range j.hostsOf(e.Members) {
+		if at := s.entered[host].At; at.Before(j.proven[host.Site]) {
+			j.proven[host.Site] = at
+		}
 		switch entered, ok := s.entered[host]; {
 		case !ok || entered.Abort:
 			j.violate(OneOutcome, "%s committed at %s, though %s had not voted for it", j.name(s), e.Host, host)

@@ -23,17 +23,18 @@ const (
 // elasticTrainer is one host's part in the elastic job. Its state is a hash of every commit that it has applied.
 type elasticTrainer struct {
 	*client
-	spec    record.Job
-	job     *braid.Job
-	groups  map[int]*braid.Group
-	history uint64
-	whole   bool // its last commit was among all the sites
+	spec      record.Job
+	job       *braid.Job
+	groups    map[int]*braid.Group
+	history   uint64
+	accounted time.Time // until when the record says how long it was frozen
+	whole     bool      // its last commit was among all the sites
 }
 
 func (c *client) trainElastic(ctx context.Context, spec record.Job) {
 	var err error
 	for err == nil {
-		t := &elasticTrainer{client: c, spec: spec}
+		t := &elasticTrainer{client: c, spec: spec, accounted: time.Now()}
 		err = t.run(ctx)
 	}
 	c.add(record.Event{Kind: record.Failed, Job: spec.Name, Error: err.Error()})
@@ -65,8 +66,15 @@ func (t *elasticTrainer) run(ctx context.Context) (err error) {
 	}
 }
 
+// frozen returns for how long the process has not run since the last call.
+func (t *elasticTrainer) frozen() time.Duration {
+	since := t.accounted
+	t.accounted = time.Now()
+	return t.frost.since(since)
+}
+
 func (t *elasticTrainer) catchUp(ctx context.Context) error {
-	t.add(record.Event{Kind: record.Behind, Job: t.spec.Name})
+	t.add(record.Event{Kind: record.Behind, Job: t.spec.Name, Frozen: t.frozen()})
 	states, err := t.job.CatchUp(ctx)
 	if err != nil {
 		return err
@@ -109,14 +117,15 @@ func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
 		}
 	}
 	err = step.Commit(ctx)
-	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Commits: commits, Error: text(err)}
-	_, aborted := errors.AsType[*braid.AbortedError](err)
+	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Commits: commits, Error: text(err),
+		Replayed: step.Replayed(), Frozen: t.frozen()}
+	abort, aborted := errors.AsType[*braid.AbortedError](err)
 	switch {
 	case err == nil:
 		end.Outcome, end.Members = record.Committed, step.Members()
 		t.history = sample.After(t.history, end.Step, end.Members)
 	case aborted:
-		end.Outcome, err = record.Aborted, nil
+		end.Outcome, end.Blamed, err = record.Aborted, abort.Site, nil
 	case errors.Is(err, braid.ErrExcluded):
 		end.Outcome = record.Excluded
 	default:

@@ -75,6 +75,8 @@ type Event struct {
 	// Of the elastic job: the sites that a step committed among, and the hash of the state that it was entered with.
 	Members []string `json:"members,omitempty"`
 	History uint64   `json:"history,omitempty"`
+	// Replayed says that the step had committed before the host entered it.
+	Replayed bool `json:"replayed,omitempty"`
 	// Abort says that the client will abort this step or stream on purpose.
 	Abort bool `json:"abort,omitempty"`
 	// Overdue is how long after the caller's deadline Commit returned.

@@ -190,7 +190,14 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	}
 	p.lost = true
 	j.inspect(0)
-	members, beheaded := p.members(), 0
+	// A change that only the dead had heard of is forgotten.
+	latest, beheaded := t, 0
+	for _, m := range slices.Concat(j.posts...) {
+		if other := j.trainers[m]; other != nil && other.past == p && !other.dead && !other.closed && other.elastic.Changes() > latest.elastic.Changes() {
+			latest = other
+		}
+	}
+	members := latest.elastic.Members()
 	for _, site := range members.Sites() {
 		if s := j.troubles.sites[site]; s.beheaded >= p.proven[site] {
 			beheaded++

@@ -176,3 +176,31 @@ func abortAReplay(t *testing.T, commit bool) {
 		t.Errorf("it began the next step, with %v", err)
 	}
 }
+
+// Running a step again among new members rewrites it, which the race detector once saw Number read.
+func TestAStepKeepsItsNumberWhenItIsRunAgain(t *testing.T) {
+	t.Parallel()
+	members := joinAll(t, shared.endpoints, elasticConfig(t, 3, 2))
+	s := must(members[0].Begin(t.Context()))
+	s.Barrier(t.Context(), members[0].group)
+	var closed atomic.Bool
+	go func() { closed.Store(members[2].Close() == nil) }()
+	for !closed.Load() {
+		if s.Number() != 0 {
+			t.Fatal("the number has changed")
+		}
+	}
+}
+
+func TestASiteThatReturnsWithOtherRanksFailsToJoin(t *testing.T) {
+	t.Parallel()
+	cfg := elasticConfig(t, 3, 2)
+	cfg.Groups = 8
+	members := joinAll(t, shared.endpoints, cfg)
+	members[2].Close()
+	cfg.Groups = 4
+	if _, err := shared.endpoints[2].Join(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), "this site has 4 ranks") {
+		t.Errorf("it joined, with %v", err)
+	}
+	each(2, func(site int) { trainUntil(t, members[site], site, siteNames[:2]...) })
+}

@@ -223,3 +223,27 @@ def test_training_that_loses_and_regains_sites_ends_the_same_everywhere(lab, tmp
         optimizer.step()
         schedule.step()
     torch.testing.assert_close(ends[0], elastic_ranks.whole(model), atol=2e-3, rtol=0)
+
+
+def test_a_rank_that_waits_for_a_result_has_it_passed_on_at_its_sites_other_hosts(lab):
+    """Ranks put a result together from their shards, so one that waits needs its neighbours' too."""
+    places, name = [(site, host) for site in SITES for host in range(2)], uuid.uuid4().hex
+    jobs = each(lambda place: braid.join(name, min_sites=2, patience=PATIENT, agent=lab.env(*place)["BRAID_AGENT"]), places)
+    try:
+        steps = [job.step() for job in jobs]
+        handles = [step.all_reduce(np.ones(4, np.float32)) for step in steps]
+        for job in jobs:
+            job.timeout = 20
+        handles[0].wait()
+        assert (handles[1].wait(watch=False) == 3).all()
+        each(lambda step: step.commit(), steps)
+    finally:
+        each(lambda job: job.close(), jobs)
+
+
+def test_a_site_that_returns_with_another_local_size_is_refused(team):
+    *members, north, neighbour = team.join(local_size=2, min_sites=2)
+    each(lambda job: job.close(), [north, neighbour])
+    with pytest.raises(braid.BraidError, match="this site has 1 ranks"):
+        braid.join(team.name, agent=team.sockets["north"], **{**team.options, "local_size": 1})
+    assert all((total == 3).all() for total in each(add, members))

@@ -1,0 +1,243 @@
+package commit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// club runs an elastic job's hosts with no data, and no delay but a tick. The simulator has the rest of the stack.
+type club struct {
+	t      *testing.T
+	now    time.Time
+	roster [][]mesh.Host
+	hosts  map[mesh.Host]*Elastic
+	cut    map[mesh.Host]bool
+	mail   []func()
+	lives  uint64
+}
+
+const clubTick = 10 * time.Millisecond
+
+// newClub founds a job of sites with two hosts each.
+func newClub(t *testing.T, sites mesh.Site) *club {
+	c := &club{t: t, now: time.Unix(1e9, 0), hosts: map[mesh.Host]*Elastic{}, cut: map[mesh.Host]bool{}}
+	for site := range sites {
+		c.roster = append(c.roster, []mesh.Host{{Site: site}, {Site: site, ID: 1}})
+	}
+	for site := range sites {
+		c.start(site)
+	}
+	c.run(time.Second)
+	c.wantMembers(1<<sites - 1)
+	return c
+}
+
+func (c *club) start(site mesh.Site) {
+	for _, from := range c.roster[site] {
+		c.lives++
+		send := func(to mesh.Host, msg []byte) {
+			msg = slices.Clone(msg)
+			c.mail = append(c.mail, func() {
+				if !c.cut[from] && !c.cut[to] && c.hosts[to].Receive(c.now, from, msg) != nil {
+					c.t.Fatalf("%v could not read a notice of %v", to, from)
+				}
+			})
+		}
+		c.hosts[from] = NewElastic(ElasticConfig{MinSites: 1, Weight: 1,
+			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send}}, c.now)
+	}
+}
+
+func (c *club) at(site mesh.Site, place int) *Elastic { return c.hosts[c.roster[site][place]] }
+
+func (c *club) each(sites mesh.SiteSet, do func(*Elastic)) {
+	for _, site := range sites.Sites() {
+		do(c.at(site, 0))
+		do(c.at(site, 1))
+	}
+}
+
+func (c *club) run(d time.Duration) {
+	for end := c.now.Add(d); c.now.Before(end); c.now = c.now.Add(clubTick) {
+		mail := c.mail
+		c.mail = nil
+		for _, deliver := range mail {
+			deliver()
+		}
+		c.each(1<<len(c.roster)-1, func(e *Elastic) { e.Tick(c.now) })
+	}
+}
+
+// vote has some sites vote, and returns how many steps that commits.
+func (c *club) vote(sites mesh.SiteSet) uint64 {
+	before := c.at(0, 0).Commits()
+	c.each(sites, func(e *Elastic) { e.Vote(c.now, e.Next(), Digest{1, 2}) })
+	c.run(20 * clubTick)
+	return c.at(0, 0).Commits() - before
+}
+
+func (c *club) wantMembers(want mesh.SiteSet) {
+	c.t.Helper()
+	if got := c.at(0, 0).record.sites(); got != want {
+		c.t.Fatalf("the members are %v, not %v", got.Sites(), want.Sites())
+	}
+}
+
+var pair, third = mesh.SetOf(0, 1), mesh.SetOf(2)
+
+// returning has the third site restart, and hold a state that the others have since left two commits behind.
+func returning(t *testing.T, prepare func(*club)) (c *club, state uint64) {
+	c = newClub(t, 3)
+	prepare(c)
+	c.start(2)
+	c.run(time.Second)
+	c.wantMembers(pair)
+	c.each(third, func(e *Elastic) { e.Learn(c.now, 0) })
+	c.run(20 * clubTick)
+	c.vote(pair)
+	state, kept := c.at(2, 1).Kept()
+	if !kept || c.vote(pair)+c.vote(pair) != 2 {
+		t.Fatal("the members did not keep a state, and go on")
+	}
+	c.hold(state)
+	c.each(third, func(e *Elastic) { e.Ready(c.now) })
+	return c, state
+}
+
+func (c *club) hold(commits uint64) {
+	c.each(third, func(e *Elastic) { e.Hold(c.now, commits) })
+	c.run(20 * clubTick)
+}
+
+func TestMembersPauseForASiteThatCannotGainAndSeatItOnlyWhenLevel(t *testing.T) {
+	c, state := returning(t, func(*club) {})
+	for c.vote(pair) == 1 {
+		state++
+		c.hold(state)
+		c.wantMembers(pair)
+		if state > 100 {
+			t.Fatal("the members never paused")
+		}
+	}
+	for state < c.at(0, 0).Commits() {
+		c.wantMembers(pair)
+		state++
+		c.hold(state)
+	}
+	c.wantMembers(pair | third)
+	if c.vote(pair) != 0 || c.vote(third) != 1 {
+		t.Error("the open step did not wait for the new member, and then commit")
+	}
+}
+
+func TestADeadlineEndsAPauseWithACommit(t *testing.T) {
+	c, _ := returning(t, func(*club) {})
+	for c.vote(pair) == 1 {
+	}
+	e := c.at(1, 1)
+	step := e.Next()
+	e.Expire(c.now, step)
+	c.run(20 * clubTick)
+	if o, _ := e.Outcome(step); !o.Committed {
+		t.Errorf("the step ended as %+v", o)
+	}
+}
+
+func TestAReplayedStepCountsAtAllOfASitesHostsOrNone(t *testing.T) {
+	for name, allHold := range map[string]bool{"one gives up instead": false, "one gives up just after": true} {
+		t.Run(name, func(t *testing.T) {
+			c, state := returning(t, func(*club) {})
+			quitter, laggard := c.at(2, 0), c.at(2, 1)
+			laggard.Hold(c.now, state+1)
+			c.run(5 * clubTick)
+			c.cut[c.roster[2][1]] = true
+			if allHold {
+				state++
+				quitter.Hold(c.now, state)
+			}
+			if held, _ := quitter.Held(); held != state {
+				t.Errorf("the first host holds %d commits, not %d", held, state)
+			}
+			quitter.Resign(c.now)
+			c.run(5 * clubTick)
+			clear(c.cut)
+			c.run(time.Second)
+			if held, _ := laggard.Held(); held != state || laggard.Exclusions() != 1 {
+				t.Errorf("the other holds %d commits, not %d, and was excluded %d times", held, state, laggard.Exclusions())
+			}
+		})
+	}
+}
+
+func TestAHostThatHasClosedStillTellsOneThatWasCutOff(t *testing.T) {
+	w := joined(t, 1, 1, 1)
+	w.route = isolating(2)
+	w.each(func(n *node) { n.Open(w.now, 0) })
+	a, b, c := w.at(0, 0), w.at(1, 0), w.at(2, 0)
+	w.await("the abort", 2*patience, func(n *node) bool { return n == c || knows(0)(n) })
+	closed := a.Member
+	w.kill(a)
+	w.kill(b)
+	w.route = steady
+	c.cfg.Send = func(to mesh.Host, msg []byte) {
+		if to == a.host {
+			closed.Recall(w.now, c.host, msg)
+		}
+	}
+	w.await("the news", time.Second, func(n *node) bool { return n != c || knows(0)(n) })
+}
+
+// limits are where a counter would wrap in a narrower type or encoding, and where step numbers skip to.
+var limits = []uint64{1 << 16, era, 1 << 31, 1 << 32, 1 << 53, maxCounter - 1<<20}
+
+func TestAnElasticJobsCountersCrossTheirLimits(t *testing.T) {
+	for _, limit := range limits {
+		n := limit - 2
+		c, state := returning(t, func(c *club) {
+			c.mail = nil
+			c.each(pair|third, func(e *Elastic) {
+				e.record.round, e.record.view, e.record.steps = n, n, ledger{next: n, commits: n, since: n}
+				e.post.sequence = n
+			})
+		})
+		c.hold(state + 1)
+		c.hold(state + 2)
+		c.wantMembers(pair | third)
+		if c.vote(pair|third) != 1 || c.at(2, 1).Commits() != limit+2 {
+			t.Errorf("across %d, the job came to %d commits", limit, c.at(2, 1).Commits())
+		}
+	}
+}
+
+func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
+	for _, limit := range limits {
+		w, first := joined(t, 2, 1, 1), limit-2
+		w.each(func(n *node) {
+			n.ledger, n.sequence, n.judged = ledger{next: first, commits: first, since: first}, first, first
+			n.history = nil
+		})
+		for step := first; step < limit+3; step++ {
+			aborts := step == limit
+			w.each(func(n *node) {
+				if n.Skip(step) != step {
+					t.Fatalf("step %d is skipped", step)
+				}
+				if aborts {
+					for i := range n.round.sites {
+						n.round.sites[i].acceptor.promised = ballot(limit - 1) // so that the ballots cross it too
+					}
+					w.run(n, func() { n.Abort(w.now, step, Fault{}) })
+				} else {
+					w.vote(n)
+				}
+			})
+			w.await("the outcome", time.Minute, knows(step))
+			if o, _ := w.at(0, 1).Outcome(step); o.Committed == aborts {
+				t.Fatalf("step %d ended as %+v", step, o)
+			}
+		}
+	}
+}

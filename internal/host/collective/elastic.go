@@ -166,9 +166,13 @@ func (e *Elastic) reseat(now time.Time) {
 	s.resume(now, e.seen.view, again)
 }
 
+func (e *Elastic) knowsMembers() bool {
+	return !slices.ContainsFunc(e.ledger.Seats(), func(s commit.Seat) bool { return !e.job.engine.knows(s.Hosts...) })
+}
+
 func (e *Elastic) takeSeats(now time.Time) {
 	j, seats := e.job, e.ledger.Seats()
-	e.usable = e.seen.member && !slices.ContainsFunc(seats, func(s commit.Seat) bool { return !j.engine.knows(s.Hosts...) })
+	e.usable = e.seen.member && e.knowsMembers()
 	if !e.usable {
 		return
 	}
@@ -184,11 +188,9 @@ func (e *Elastic) takeSeats(now time.Time) {
 }
 
 func (e *Elastic) tick(now time.Time) {
-	if e.seen.member && !e.usable {
-		e.takeSeats(now) // the cluster file may have come
-		if e.usable {
-			e.job.Notify()
-		}
+	if e.seen.member && !e.usable && e.knowsMembers() { // the cluster file has come
+		e.reseat(now)
+		e.job.Notify()
 	}
 }
 

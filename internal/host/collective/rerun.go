@@ -65,7 +65,7 @@ func (s *Step) resume(now time.Time, view uint64, again []Op) {
 	for i := range again {
 		*s.ops[i] = again[i]
 	}
-	if again == nil || !j.elastic.usable || s.abandoned {
+	if again == nil || s.abandoned {
 		for _, o := range s.ops {
 			o.detach()
 		}

@@ -110,7 +110,7 @@ func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, d
 func (s *Step) launch(now time.Time, o *Op) {
 	j := s.job
 	o.spec = o.asked
-	if !o.rankRoot(now) {
+	if !j.takesPart() || !o.rankRoot(now) { // the first: it is run again when the cluster file names every member
 		s.pending++ // so that the step never votes
 		return
 	}

@@ -11,11 +11,12 @@ import (
 
 // delegate is the part of an elastic host that speaks for its site.
 type delegate struct {
-	host     *Elastic
-	site     news      // what it tells the other sites
-	openedAt time.Time // when any member was first known to have opened this round's step
-	acceptor acceptor[record]
-	proposer proposer
+	host       *Elastic
+	site       news      // what it tells the other sites
+	openedAt   time.Time // when any member was first known to have opened this round's step
+	acceptor   acceptor[record]
+	proposer   proposer
+	hopelessAt time.Time // since when the round has seemed so
 
 	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
 	// So others' silence counts only since it has been in touch with a quorum without a break.
@@ -28,7 +29,7 @@ type delegate struct {
 }
 
 func (d *delegate) beginRound() {
-	d.openedAt, d.acceptor, d.proposer = time.Time{}, acceptor[record]{}, proposer{}
+	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
 	}
@@ -50,7 +51,11 @@ func (d *delegate) work() (next record, chosen bool) {
 		next, chosen = d.agree(a)
 		d.site.acceptor = d.acceptor
 	}
-	if !chosen && d.hopeless(a) {
+	if chosen || !d.hopeless(a) {
+		d.hopelessAt = time.Time{}
+	} else if d.hopelessAt.IsZero() {
+		d.hopelessAt = a.now
+	} else if a.now.Sub(d.hopelessAt) >= e.cfg.Patience { // news of a later round may have been on its way
 		e.failure = lost
 	}
 	return next, chosen

@@ -215,6 +215,7 @@ func TestAnElasticJobsCountersCrossTheirLimits(t *testing.T) {
 func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
 	for _, limit := range limits {
 		w, first := joined(t, 2, 1, 1), limit-2
+		w.earlier = first
 		w.each(func(n *node) {
 			n.ledger, n.sequence, n.judged = ledger{next: first, commits: first, since: first}, first, first
 			n.history = nil

@@ -34,7 +34,8 @@ type world struct {
 	react func(*node)
 	sent  int
 
-	amnesia  bool // a majority of delegates may forget
+	earlier  uint64 // steps that are taken to have committed before it began
+	amnesia  bool   // a majority of delegates may forget
 	views    map[uint64]view
 	votes    map[attempt]map[*node]Digest
 	verdicts map[uint64][]verdict
@@ -377,7 +378,7 @@ func (w *world) judge(n *node) {
 		}
 		w.judgeOutcome(n.judged, verdict{o, n, n.Member, view})
 	}
-	var commits, last uint64
+	commits, last := w.earlier, max(w.earlier, 1)-1
 	for step, verdicts := range w.verdicts {
 		if step < n.Next() && slices.ContainsFunc(verdicts, func(v verdict) bool { return v.Committed }) {
 			commits, last = commits+1, max(last, step)

@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from conftest import PATIENT, SITES
+from conftest import PATIENT, SITES, eventually
 
 HOSTS = [(site, host) for site in SITES for host in range(2)]
 
@@ -46,3 +46,27 @@ def test_json_with_streams_and_a_restart(bare_lab):
 def test_a_lossy_codec_is_held_to_its_own_bound(bare_lab):
     table = outputs([start(bare_lab, *host, "-b", "1M", "-n", 2, "--codec", "int4") for host in HOSTS])[0]
     assert "codec int4" in table and "Out of bounds values : 0" in table
+
+
+def test_an_elastic_job_loses_a_site_and_takes_it_back(bare_lab):
+    flags = ["-b", "1M", "-n", 30, "-w", 0, "--rings", 3, "--min-sites", 2, "--state", "3M", "--json"]
+    programs = {host: start(bare_lab, *host, *flags) for host in HOSTS}
+    witness = map(json.loads, programs[HOSTS[0]].stdout)
+
+    def await_members(members):
+        assert any(r.get("members") == members for r in witness)
+
+    await_members(SITES)
+    programs[HOSTS[-1]].kill()
+    programs[HOSTS[-1]].wait()
+    await_members(SITES[:-1])
+
+    def status():
+        command = [bare_lab.binary, "status", "--config", bare_lab.env("east", 0)["BRAID_CONFIG"]]
+        return bare_lab.start("east", 0, command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).communicate()[0]
+
+    eventually(lambda: "members of a job: east, west\n" in (text := status()) and "north is not a member" in text)
+    programs[HOSTS[-1]] = start(bare_lab, *HOSTS[-1], *flags)
+    await_members(SITES)
+    records = [json.loads(line) for text in outputs(list(programs.values())[1:]) for line in text.splitlines()]
+    assert not any(r.get("wrong") for r in records) and programs[HOSTS[0]].wait(PATIENT) == 0

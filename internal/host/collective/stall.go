@@ -16,7 +16,8 @@ const stallTime = 7 * time.Second
 type motion struct {
 	commits uint64
 	missing int    // bytes of this host's results
-	backlog uint64 // bytes that the job's sites report
+	backlog uint64 // bytes that the job's sites report as without a result
+	unsent  uint64 // and as not yet sent to each other: behind a slow link only these move
 }
 
 // stallWatch times how long a job has wanted to move, and has not.
@@ -34,6 +35,11 @@ func (j *Job) motion() motion {
 	}
 	table := j.engine.transport.Uplink.Table
 	for _, site := range j.sites {
+		for to, b := range table[site].Work.To {
+			if j.set.Has(mesh.Site(to)) {
+				m.unsent += b.Tree + b.Routed
+			}
+		}
 		for _, work := range table[site].Work.Jobs {
 			if work.Sites == j.set {
 				m.backlog += work.Outstanding
@@ -51,6 +57,9 @@ func (j *Job) watchForStall(now time.Time) {
 	if now.Sub(w.checked) < period {
 		return
 	}
+	if j.elastic != nil {
+		j.elastic.reportOutsiders(now, now.Add(4*period))
+	}
 	slept := now.Sub(w.checked) > stallTime/2
 	_, inView := j.ledger.View()
 	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending > 0)))
@@ -63,5 +72,22 @@ func (j *Job) watchForStall(now time.Time) {
 		suspect := j.ledger.Suspect(now)
 		j.engine.transport.Uplink.Findings.RaiseUntil(now, now.Add(4*period), mesh.Diagnosis{Code: diagnosis.JobStalled, Subject: mesh.Subject{Site: suspect.Site},
 			Detail: fmt.Sprintf("has kept job %q stalled for %.0f s (%v)", j.cfg.Name, waited.Seconds(), suspect)})
+	}
+}
+
+// reportOutsiders tells operators of the sites that an elastic job goes on without. One host speaks for the job.
+func (e *Elastic) reportOutsiders(now, until time.Time) {
+	j := e.job
+	if !e.usable || j.engine.transport.Self() != j.cfg.Hosts[0][0] {
+		return
+	}
+	left, returning := e.ledger.Outsiders(now)
+	for _, site := range (left | returning).Sites() {
+		what := "is not a member of"
+		if returning.Has(site) {
+			what = "is catching up with"
+		}
+		j.engine.transport.Uplink.Findings.RaiseUntil(now, until, mesh.Diagnosis{Code: diagnosis.SiteLeftOut, Subject: mesh.Subject{Site: site},
+			Detail: fmt.Sprintf("%s job %q, which has %d members and needs %d", what, j.cfg.Name, len(j.sites), j.cfg.MinSites)})
 	}
 }

@@ -137,6 +137,20 @@ func (e *Elastic) View() (id uint64, ok bool) {
 // Seats returns the members, by ascending site. The caller must not modify them.
 func (e *Elastic) Seats() []Seat { return e.record.seats }
 
+// Outsiders returns the sites that have lost their seats, and those that are catching up. Only a delegate knows of these.
+func (e *Elastic) Outsiders(now time.Time) (left, returning mesh.SiteSet) {
+	e.post.now = now
+	for _, x := range e.record.exits {
+		left = left.With(x.site)
+	}
+	for _, c := range e.post.remotes {
+		if e.post.hears(c) && c.latest.standing.wants != 0 {
+			returning = returning.With(c.host.Site)
+		}
+	}
+	return left &^ e.record.sites(), returning &^ e.record.sites()
+}
+
 // Changes counts the changes of members.
 func (e *Elastic) Changes() uint64 { return e.record.view }
 

@@ -3,12 +3,15 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -354,4 +357,54 @@ func TestMembersThatWerePausedLeaveNobodyOut(t *testing.T) {
 	}
 	s.end()
 	s.expect(j.tally.Regroupings == 0, "a site was left out")
+}
+
+// findings returns the details of the diagnoses of one code that the table holds about a site.
+func (s *script) findings(code mesh.Code, site mesh.Site) (details string) {
+	for _, row := range s.hostAt[0][0].process.host.core.Uplink.Table {
+		for _, d := range row.Work.Diagnoses {
+			if d.Code == code && d.Subject.Site == site {
+				details += d.Detail
+			}
+		}
+	}
+	return details
+}
+
+func TestOperatorsAreToldWhoIsNotAMember(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(3, 1, 2))
+	s.trainElastic(2, 4<<20, 50*time.Millisecond)
+	told := func(what string) {
+		s.until("the table says: "+what, func() bool { return strings.HasPrefix(s.findings(diagnosis.SiteLeftOut, 2), what) })
+	}
+	restart := s.killSite(2)
+	told(`is not a member of job "elastic", which has 2 members`)
+	restart()
+	told("is catching up")
+	s.until("it is a member again", func() bool { return s.findings(diagnosis.SiteLeftOut, 2) == "" })
+	s.end()
+}
+
+// The first site has its whole result long before the second, behind the slow direction, has.
+func TestAStepBehindASlowLinkIsNotCalledStalled(t *testing.T) {
+	t.Parallel()
+	cfg := cluster(2, 1, 1)
+	fast := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := fast(from, to)
+		if from == 0 {
+			spec.capacity = 100e3
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	j := s.addJob(collective.JobConfig{Name: "train", Hosts: s.everyHost(), Codec: codec.Raw}, training{groups: 1,
+		work: func(uint64, uint32) []collective.Spec {
+			return []collective.Spec{{Kind: collective.Broadcast, Size: 2 << 20}}
+		}}, 1)
+	s.until("the step commits", func() bool {
+		s.expect(s.findings(diagnosis.JobStalled, 1) == "", "it %s", s.findings(diagnosis.JobStalled, 1))
+		return j.commits > 0
+	})
 }

@@ -19,6 +19,7 @@ type Snapshot struct {
 	Controller string              `json:"controller"` // "live", "absent", "none" if the file has none, or "unknown"
 	Problems   []diagnosis.Problem `json:"problems"`
 	Sites      []Site              `json:"sites"`
+	Jobs       []Job               `json:"jobs"`
 	Links      []Link              `json:"links"`
 	Routes     []Route             `json:"routes"`
 	Trees      []Tree              `json:"trees"` // for jobs that span the most sites; largest share first
@@ -41,6 +42,11 @@ type Site struct {
 	HostsUp      int     `json:"hosts_up"`
 	BacklogBytes uint64  `json:"backlog_bytes"`
 	Builds       []Build `json:"builds"`
+}
+
+// Job stands for the open jobs that have the same members. An elastic job's are those of the moment.
+type Job struct {
+	Members []string `json:"members"`
 }
 
 // Link is one direction of a trunk. Links that have never worked are left out.
@@ -97,7 +103,7 @@ func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Mi
 // Snapshot describes the sight.
 func (s Sight) Snapshot() Snapshot {
 	snap := Snapshot{Cluster: s.Cluster.Name, SeenFrom: s.name(s.From), Time: s.Now, Controller: s.controller(),
-		Problems: s.problems(), Links: []Link{}, Routes: []Route{}, Trees: []Tree{}, Ring: []string{}}
+		Problems: s.problems(), Jobs: s.jobs(), Links: []Link{}, Routes: []Route{}, Trees: []Tree{}, Ring: []string{}}
 	var sent mesh.Sent
 	for from := range s.Cluster.AllSites() {
 		sent.Add(s.Table[from].Sent)
@@ -122,6 +128,19 @@ func (s Sight) Snapshot() Snapshot {
 		snap.Ring, snap.Trees = s.Names(widest.Ring), s.trees(widest)
 	}
 	return snap
+}
+
+// jobs takes each job from its first member's row. One that is cut off may not know that it has been left out.
+func (s Sight) jobs() []Job {
+	jobs := []Job{}
+	for site := range s.Cluster.AllSites() {
+		for _, work := range s.Table[site].Work.Jobs {
+			if s.reachable(site) {
+				jobs = append(jobs, Job{s.Names(work.Sites.Sites())})
+			}
+		}
+	}
+	return jobs
 }
 
 func (s Sight) site(id mesh.Site) Site {

@@ -20,6 +20,7 @@ const (
 	BlackHole   mesh.Code = "mtu_black_hole"
 	UDPBlocked  mesh.Code = "udp_blocked"
 	JobStalled  mesh.Code = "job_stalled"
+	SiteLeftOut mesh.Code = "site_left_out"
 	RelaySick   mesh.Code = "relay_sick"
 	HostTaken   mesh.Code = "host_taken"
 	HostSlow    mesh.Code = "host_slow"
@@ -44,6 +45,7 @@ var catalogue = map[mesh.Code]advice{
 	BlackHole:        {Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries"},
 	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
 	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
+	SiteLeftOut:      {Warning, "the others go on; to bring it back, start its ranks again with the same job name"},
 	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},
 	HostTaken:        {Error, "stop one of them, or give it a host number that is free"},
 	HostSlow:         {Warning, "every step waits for it; check its network card, cable and other traffic"},

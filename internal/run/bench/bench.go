@@ -12,7 +12,8 @@
 //  3. work: the all-reduce, retried until it commits, beside the streams.
 //
 // Only the last is timed. Since every iteration is three commits, a host that
-// restarts finds its place from the job's count of them.
+// restarts finds its place from the job's count of them. So does one that an
+// elastic job has left out, once it has caught up (elastic.go).
 package bench
 
 import (
@@ -52,9 +53,12 @@ type runner struct {
 	job   *braid.Job
 	sites int
 
-	position, hosts int            // of this host at its site
-	control         []*braid.Group // the fewest groups that reach every host
+	position, hosts int                  // of this host at its site
+	control         []*braid.Group       // the fewest groups that reach every host
+	groups          map[int]*braid.Group // all of this host's
 	streams         *streams
+	wrong           int64 // so far
+	replaying       bool  // the last step had committed before this host began it, so the others are ahead
 	src, dst        []byte
 	gradients       *gradient.Step // the present iteration's
 }
@@ -78,7 +82,14 @@ func Run(ctx context.Context, endpoint *braid.Endpoint, opts Options, out Output
 	}
 	defer r.job.Close()
 	out.Begin(Header{Site: endpoint.Addr().Site, Host: r.position, Sites: r.job.Sites(), Rings: r.Rings, DType: opts.DType, Schedule: opts.Schedule, Codec: opts.Codec})
-	return r.iterate(ctx)
+	err = r.iterate(ctx)
+	for errors.Is(err, braid.ErrExcluded) {
+		err = r.catchUp(ctx)
+		if err == nil {
+			err = r.iterate(ctx)
+		}
+	}
+	return err
 }
 
 func (r *runner) join(ctx context.Context, endpoint *braid.Endpoint, hosts map[string][]int) error {
@@ -87,7 +98,7 @@ func (r *runner) join(ctx context.Context, endpoint *braid.Endpoint, hosts map[s
 	// Hosts that were given other options never meet, rather than compare unlike things.
 	name := fnv.New32a()
 	fmt.Fprintf(name, "%+v", r.Options)
-	cfg := braid.JobConfig{Name: fmt.Sprintf("%s-%08x", r.Name, name.Sum32()), Hosts: hosts}
+	cfg := braid.JobConfig{Name: fmt.Sprintf("%s-%08x", r.Name, name.Sum32()), Hosts: hosts, MinSites: r.MinSites}
 	cfg.Schedule, _ = braid.ParseSchedule(r.Schedule) // checked already
 	cfg.Codec, _ = braid.ParseCodec(r.Codec)
 	r.log.Info("waiting for every host", "job", cfg.Name)
@@ -106,13 +117,17 @@ func (r *runner) join(ctx context.Context, endpoint *braid.Endpoint, hosts map[s
 	if r.Rings == 0 {
 		r.Rings = most
 	}
-	for n := r.position; n < most; n += r.hosts {
+	r.groups = map[int]*braid.Group{}
+	for n := r.position; n < max(most, r.Rings); n += r.hosts {
 		group, err := r.job.Group(n)
 		if err != nil {
 			r.job.Close()
 			return err
 		}
-		r.control = append(r.control, group)
+		r.groups[n] = group
+		if n < most {
+			r.control = append(r.control, group)
+		}
 	}
 	return nil
 }
@@ -123,26 +138,22 @@ func (r *runner) iterate(ctx context.Context) error {
 	first := int(r.job.Commits() / stepsPerIteration)
 	var last Iteration
 	var row Row
-	var wrong int64
 	for i := first; i <= total; i++ {
 		var shards []shard
 		if i < total {
-			var err error
-			shards, err = r.prepare(i, sizes[i/each])
-			if err != nil {
-				return err
-			}
-			if err := sleepUntil(ctx, last.End.Add(r.Gap)); err != nil {
+			shards = r.prepare(i, sizes[i/each])
+			if err := r.restUntil(ctx, last.End.Add(r.Gap)); err != nil {
 				return err
 			}
 			r.streams.open(ctx, r.Timeout)
 		}
 		slowest, allWrong, err := r.report(ctx, last)
 		if err != nil {
+			r.wrong += last.Wrong // which the others will never hear of
 			return err
 		}
 		if i > first {
-			wrong += allWrong
+			r.wrong += allWrong
 			row.add(last, slowest, allWrong)
 			if i%each == 0 {
 				r.out.Row(row.finish(r.dtype().Size(), r.sites))
@@ -158,9 +169,9 @@ func (r *runner) iterate(ctx context.Context) error {
 		}
 		r.out.Iteration(last)
 	}
-	r.out.End(wrong)
-	if wrong > 0 {
-		return fmt.Errorf("%w: %d elements or streams", ErrWrong, wrong)
+	r.out.End(r.wrong)
+	if r.wrong > 0 {
+		return fmt.Errorf("%w: %d elements or streams", ErrWrong, r.wrong)
 	}
 	return nil
 }
@@ -173,7 +184,7 @@ type shard struct {
 }
 
 // prepare fills this host's shards with data new to the iteration.
-func (r *runner) prepare(iteration int, size int64) ([]shard, error) {
+func (r *runner) prepare(iteration int, size int64) []shard {
 	format, _ := gradient.ParseFormat(r.DType) // checked already
 	r.gradients = gradient.NewStep(format, gradient.Values(r.Values), r.sites, 0, iteration).Through(r.Codec)
 	width := int64(r.dtype().Size())
@@ -189,17 +200,13 @@ func (r *runner) prepare(iteration int, size int64) ([]shard, error) {
 	var shards []shard
 	src, dst := r.src, r.dst
 	for n := r.position; n < r.Rings && size > 0; n += r.hosts {
-		group, err := r.job.Group(n)
-		if err != nil {
-			return nil, err
-		}
 		length := lengths[n] * width
-		s := shard{group, n, src[:length:length], dst[:length:length]}
+		s := shard{r.groups[n], n, src[:length:length], dst[:length:length]}
 		r.gradients.Fill(s.src, n, r.job.Rank())
 		shards = append(shards, s)
 		src, dst = src[length:], dst[length:]
 	}
-	return shards, nil
+	return shards
 }
 
 // report returns the longest time and the wrong count of this host's peers.
@@ -214,22 +221,24 @@ func (r *runner) report(ctx context.Context, last Iteration) (slowest time.Durat
 
 // exchange gathers values from this host's peers, in the given step of the
 // iteration. If that committed before a restart, it returns the host's own.
+// It adds rather than gathers, which an elastic job cannot; a site that is left out gives zeros.
 func (r *runner) exchange(ctx context.Context, phase uint64, own []int64) ([]int64, error) {
 	if r.job.Commits()%stepsPerIteration > phase {
 		return own, nil
 	}
-	src, _ := binary.Append(nil, binary.LittleEndian, own) // fixed-size data cannot fail
+	all := make([]int64, r.sites*len(own))
+	copy(all[r.job.Rank()*len(own):], own)
+	src, _ := binary.Append(nil, binary.LittleEndian, all) // fixed-size data cannot fail
 	var dst []byte
-	_, err := r.commit(ctx, func(ctx context.Context, step *braid.Step) {
+	_, _, err := r.commit(ctx, func(ctx context.Context, step *braid.Step) {
 		for _, group := range r.control {
-			dst = make([]byte, r.sites*len(src))
-			step.AllGather(ctx, group, dst, src)
+			dst = make([]byte, len(src))
+			step.AllReduce(ctx, group, dst, src, braid.I64, braid.Sum)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	all := make([]int64, r.sites*len(own))
 	_, err = binary.Decode(dst, binary.LittleEndian, all)
 	return all, err
 }
@@ -241,7 +250,7 @@ func (r *runner) measure(ctx context.Context, it *Iteration, shards []shard) err
 	}
 	// A clock that is far ahead must not stall everyone.
 	wait := min(time.Until(time.Unix(0, slices.Max(ready)).Add(r.Lead)), r.Lead)
-	if err := sleepUntil(ctx, time.Now().Add(wait)); err != nil {
+	if err := r.restUntil(ctx, time.Now().Add(wait)); err != nil {
 		return err
 	}
 	it.Start, it.LateSeconds = time.Now(), max(0, -wait).Seconds()
@@ -249,7 +258,7 @@ func (r *runner) measure(ctx context.Context, it *Iteration, shards []shard) err
 	streamCtx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	streamsDone := r.streams.run(streamCtx, it.Index)
-	it.Attempts, err = r.commit(ctx, func(ctx context.Context, step *braid.Step) {
+	it.Attempts, it.Members, err = r.commit(ctx, func(ctx context.Context, step *braid.Step) {
 		for _, s := range shards {
 			step.AllReduce(ctx, s.group, s.dst, s.src, r.dtype(), braid.Sum)
 		}
@@ -269,6 +278,7 @@ func (r *runner) measure(ctx context.Context, it *Iteration, shards []shard) err
 	if it.Bytes == 0 {
 		it.elapsed = max(0, received.end.Sub(it.Start))
 	}
+	r.gradients = r.gradients.Among(r.ranksOf(it.Members))
 	it.Wrong += r.countWrong(shards)
 	return nil
 }
@@ -290,21 +300,23 @@ func (r *runner) countWrong(shards []shard) int64 {
 }
 
 // commit runs a step until it commits, and counts the attempts.
-func (r *runner) commit(ctx context.Context, operations func(context.Context, *braid.Step)) (attempts int, err error) {
+func (r *runner) commit(ctx context.Context, operations func(context.Context, *braid.Step)) (attempts int, members []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	for attempts = 1; ; attempts++ {
 		step, err := r.job.Begin(ctx)
 		if err != nil {
-			return attempts, fmt.Errorf("begin a step: %w", err)
+			return attempts, nil, fmt.Errorf("begin a step: %w", err)
 		}
 		operations(ctx, step)
 		err = step.Commit(ctx)
 		if _, doubt := errors.AsType[*braid.InDoubtError](err); doubt && ctx.Err() == nil {
 			err = step.Resolve(ctx)
 		}
+		r.replaying = step.Replayed()
+		r.shareState()
 		if _, aborted := errors.AsType[*braid.AbortedError](err); !aborted || sleepUntil(ctx, time.Now().Add(retryPause)) != nil {
-			return attempts, err
+			return attempts, step.Members(), err
 		}
 		r.log.Warn("retrying", "err", err)
 	}

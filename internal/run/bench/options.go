@@ -33,6 +33,8 @@ type Options struct {
 	Sites               []string // none means all
 	FirstHost           int      // the lowest at each site that takes part
 	Hosts               int      // this many at each site; 0 means all
+	MinSites            int      // if not 0, the job is elastic
+	StateBytes          int64    // that each host then hands to a site that comes back
 	Gap, Lead, Timeout  time.Duration
 }
 
@@ -95,6 +97,8 @@ func (o Options) check(sites []braid.Site, self braid.Addr) (map[string][]int, e
 		return nil, errors.New("-b is more than -e")
 	case o.MinBytes < o.MaxBytes && (o.MinBytes == 0 || !(o.Factor > 1)):
 		return nil, errors.New("a range of sizes needs -b above 0 and -f above 1")
+	case o.MinSites > 0 && len(o.Streams) > 0:
+		return nil, errors.New("--streams needs every site, so it cannot go with --min-sites")
 	case o.Iterations < 1 || o.Warmups < 0:
 		return nil, errors.New("-n must be at least 1, and -w at least 0")
 	case o.Rings < 0 || o.Rings > maxCount || o.Hosts < 0 || o.FirstHost < 0 || !(o.Skew >= 0):

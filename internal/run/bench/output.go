@@ -38,6 +38,7 @@ type Iteration struct {
 	SyncSeconds float64   `json:"sync_s"`   // from Start to End, retries included
 	LateSeconds float64   `json:"late_s"`   // past the agreed start; raise --lead if not 0
 	Attempts    int       `json:"attempts"` // 1 unless a step aborted
+	Members     []string  `json:"members"`  // whose inputs were summed; without this site if it was catching up
 	Wrong       int64     `json:"wrong"`    // elements, and streams that were not exact
 
 	Streams        int       `json:"streams"`        // received here

@@ -15,7 +15,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	var opts bench.Options
-	var nodeFile, minBytes, maxBytes string
+	var nodeFile, minBytes, maxBytes, stateBytes string
 	var streams []string
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -42,6 +42,10 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 			opts.MaxBytes, err = bench.ParseSize(cmp.Or(maxBytes, minBytes))
 			if err != nil {
 				return fmt.Errorf("-e: %w", err)
+			}
+			opts.StateBytes, err = bench.ParseSize(stateBytes)
+			if err != nil {
+				return fmt.Errorf("--state: %w", err)
 			}
 			for _, text := range streams {
 				set, err := bench.ParseStreamSet(text)
@@ -87,6 +91,8 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.StringSliceVar(&opts.Sites, "sites", nil, "the sites that take part (default: all)")
 	flags.IntVar(&opts.Hosts, "hosts", 0, "use `N` hosts of each site (default: all)")
 	flags.IntVar(&opts.FirstHost, "first-host", 0, "leave out each site's hosts below this `number`, as to try new ones while the rest train")
+	flags.IntVar(&opts.MinSites, "min-sites", 0, "run an elastic job, which goes on while `N` sites remain, and takes the others back")
+	flags.StringVar(&stateBytes, "state", "1M", "with --min-sites, the `size` of a site's state, which one that comes back must fetch")
 	flags.StringVar(&opts.Name, "name", "bench", "the job's name, to tell this run from an earlier one")
 	flags.BoolVar(&asJSON, "json", false, "write one JSON object a line: each iteration's times, and each size's row")
 	completeFlag(cmd, "dtype", "f32", "bf16", "f16")

@@ -127,6 +127,9 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 		}
 		fmt.Fprintf(w, "%s\t%d/%d\t%d/%d\t%.1f MB\n", s.Name, len(s.Relays)-len(s.RelaysDown), len(s.Relays), s.HostsUp, s.Hosts, float64(s.BacklogBytes)/1e6)
 	}
+	for _, j := range snap.Jobs {
+		fmt.Fprintf(w, "\nmembers of a job: %s\n", strings.Join(j.Members, ", "))
+	}
 	fmt.Fprint(w, "\nFROM\tTO\tSTATE\tMBIT/S\tCAPACITY\tRTT\tLOSS\tLANES\n")
 	for _, l := range snap.Links {
 		state := "up"

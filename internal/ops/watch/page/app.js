@@ -60,6 +60,10 @@ function map(state) {
   fill("map", lines, sites);
 }
 
+function jobs(state) {
+  fill("jobs", state.jobs.map(job => h("div", "Members of a job: ", h("b", job.members.join(", ")))));
+}
+
 function links(state) {
   const byPair = new Map(state.links.map(link => [`${link.from} ${link.to}`, link]));
   const cell = link => {
@@ -146,7 +150,7 @@ async function refresh() {
   setTimeout(refresh, refreshMs);
   document.body.classList.toggle("stale", !state);
   if (!state) return fill("verdict", h("span.pill.bad", "The controller, lab or braid page that serves this does not answer"));
-  for (const draw of [verdict, tiles, map, links, sent, incidents, steps, routes, trees]) {
+  for (const draw of [verdict, tiles, map, jobs, links, sent, incidents, steps, routes, trees]) {
     draw({steps: [], incidents: [], traffic_mbps: [], ...state});
   }
 }

@@ -15,8 +15,9 @@ import (
 
 const (
 	inspectEvery = 10 * time.Millisecond
-	// aftermath is how long traffic may still be held up once a relay or link is well again: lanes are dialled and probed anew.
-	aftermath = 5 * time.Second
+	// aftermath is how long traffic may still be held up once a relay or link is well again. A relay
+	// gives up a partner that has vanished after six seconds, and looks for it again every two.
+	aftermath = 8 * time.Second
 	never     = time.Duration(math.MinInt64 / 2)
 )
 

@@ -26,7 +26,7 @@ func (j *elasticJob) judgeSetbacks() {
 		switch {
 		case e.Kind == record.Behind:
 			if slices.Contains(able, e.Host.Site) {
-				j.violate(OnlyDelay, "%s was left out of the elastic job with no cause, at %s", e.Host, e.At.Format(time.StampMilli))
+				j.violate(OnlyDelay, "%s was left out of the elastic job with no cause, at %s", e.Host.Site, e.At.Format(time.StampMilli))
 			}
 		case says("regrouped") && len(able) < len(j.spec.Sites()):
 		case says("too few sites") && len(able) < j.spec.MinSites:

@@ -149,6 +149,11 @@ func (j *elasticJob) firstCommit(s *step, e record.Event) {
 	}
 	if last := len(j.commits) - 1; last >= 0 && !slices.Equal(j.members[j.commits[last]], e.Members) {
 		j.Regroupings++
+		for _, site := range j.members[j.commits[last]] {
+			if !slices.Contains(e.Members, site) { // it may never be told
+				j.setbacks = append(j.setbacks, setback{record.Event{Kind: record.Behind, At: e.At, Host: record.Host{Site: site}}, maps.Clone(j.proven)})
+			}
+		}
 	}
 	j.Commits++
 	j.commits, j.histories = append(j.commits, s), append(j.histories, sample.After(history, s.number, e.Members))

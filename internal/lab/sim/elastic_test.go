@@ -273,14 +273,14 @@ func TestTalkLeavesASlowLinkRoomForResults(t *testing.T) {
 func TestShortPausesOnlyDelayAFetch(t *testing.T) {
 	t.Parallel()
 	s := begin(t, cluster(3, 1, 2))
-	j := s.trainElastic(2, 12<<20, 50*time.Millisecond)
+	j := s.trainElastic(2, 24<<20, 50*time.Millisecond)
 	restart := s.killSite(2)
 	s.commitsAmong(j, mesh.SetOf(0, 1))
 	restart()
 	member, host := j.trainers[s.hostAt[0][0]].elastic, s.hostAt[2][1]
 	for began := s.now; member.Members() != s.everySite(); {
 		s.expect(s.now-began < time.Minute, "it is not a member yet")
-		s.wait(4 * time.Second)
+		s.wait(5 * time.Second)
 		s.pause(host)
 		s.wait(time.Second)
 		s.resume(host)

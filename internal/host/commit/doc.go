@@ -34,7 +34,7 @@
 // view with a final abort, which frees its members to form the next. Each host
 // notes a view before it can be installed, in case it never hears more (offer.go).
 //
-// Each step is one decree of Paxos among the delegates (round.go). The fast
+// Each step is one decree of Paxos among the delegates (paxos.go, round.go). The fast
 // ballot has no leader and can only carry commit: a delegate accepts it once it
 // sees every site's vote, so a commit takes two wide-area delays. An abort goes
 // through a led ballot, so that all hosts name the same site (blame.go, verdict.go).
@@ -45,9 +45,11 @@
 // # Elastic jobs
 //
 // An Elastic (elastic.go) is the same for a job whose members change. Each round
-// of Paxos (decree.go) chooses the job's whole next record (record.go): a step's
+// of the same Paxos chooses the job's whole next record (record.go): a step's
 // outcome, a new list of members, or both. The members of one record are the
 // acceptors of the next, so there is one membership at a time. Hosts repeat their
 // state here too (notice.go, post.go). A delegate sums up its site (delegate.go),
 // gathers what the members say (assembly.go), and works out what to propose (agenda.go).
+// A site is seated only once all its hosts hold the state after every commit. Until then
+// it has no vote, and if it cannot gain on the members it asks them to pause (chase.go).
 package commit

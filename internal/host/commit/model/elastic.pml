@@ -2,8 +2,8 @@
  * ROUNDS rounds of an elastic job among N sites (package commit's Elastic).
  *
  * Each round is one decree of Paxos among the sites of the roster that the round
- * before it chose. A decree may commit the step, and may name any new roster of
- * members and of sites that hold the state: that is more than the code ever proposes.
+ * before it chose. A decree may commit the step and leave out any member. Or, with no
+ * commit, it may also seat a site that holds the state after every commit so far.
  *
  * As in step.pml, the network is the set of everything ever said. A site that lags
  * plays on in its old round, and so does one that has been left out and not been told.
@@ -11,11 +11,12 @@
  *
  * Checked: no round is decided in two ways, so there is one membership at a time; and
  * a commit has the vote of each member, cast with all earlier commits applied, on a
- * result of exactly the members' inputs.
+ * result of exactly the members' inputs; and a site is seated only with the present state.
  *
- * Three switches plant bugs. TWO_MEMBERSHIPS counts a quorum among the sites that are
+ * Four switches plant bugs. TWO_MEMBERSHIPS counts a quorum among the sites that are
  * to stay. EXCLUDED_INPUT keeps a result through a change of roster. EARLY_VOTE lets
- * a site that was admitted vote before it has applied the last commit.
+ * a member vote before it has applied the last commit. EARLY_SEAT
+ * seats one that has any state, and is still replaying.
  */
 
 #ifndef N
@@ -59,7 +60,7 @@ byte report[ROUNDS * BALLOTS * N]; /* what a site had accepted when it promised 
 /* What each site remembers. */
 byte rounds[N], promises[N], accepts[N];
 byte results[N]; /* whose inputs are in the result that it holds */
-byte applied[N]; /* the commits in its state, or NONE */
+byte applied[N] = NONE; /* the commits in its state, or NONE */
 #define r        rounds[_pid]
 #define promised promises[_pid]
 #define accepted accepts[_pid]
@@ -67,9 +68,15 @@ byte applied[N]; /* the commits in its state, or NONE */
 #define roster   (r == 0 -> FOUNDERS : decided[r] & ALL)
 #define seated   (r < ROUNDS && (roster & ~gone[r] & ME))
 
-byte holders = FOUNDERS; /* sites that have said that they hold the state */
 byte restarts;
 hidden byte i, latest, choice;
+
+#ifdef EARLY_SEAT
+#define holds(s) (s < N && applied[s] != NONE)
+#else
+#define holds(s) (s < N && applied[s] == commits[r])
+#endif
+#define holders (holds(0) | holds(1) << 1 | holds(2) << 2 | holds(3) << 3)
 
 #define majority(s, all) (2 * size((s) & (all)) > size(all) || \
 	(2 * size((s) & (all)) == size(all) && within(all, (s) | gone[r])))
@@ -121,7 +128,11 @@ inline decide(b) {
 	assert(decided[r + 1] == 0 || decided[r + 1] == choice);
 	assert(!(choice & COMMIT) || voted[r] == roster);
 	if
-	:: decided[r + 1] == 0 -> gone[r + 1] = spoilt[at(b)]
+	:: decided[r + 1] == 0 ->
+		gone[r + 1] = spoilt[at(b)];
+		for (i : 0 .. N - 1) {
+			assert(!((choice & ~roster & ~gone[r + 1]) >> i & 1) || applied[i] == commits[r] + (choice & COMMIT -> 1 : 0))
+		}
 	:: else
 	fi;
 	decided[r + 1] = choice;
@@ -149,7 +160,7 @@ byte leader[ROUNDS * BALLOTS];
 
 #define PROPOSE(v) \
 	:: d_step { leads(v) -> propose(v) } \
-	:: d_step { leads(v) && voted[r] == roster -> propose((v) | COMMIT) }
+	:: d_step { leads(v) && within(v, roster) && voted[r] == roster -> propose((v) | COMMIT) }
 
 #define BALLOT(b) \
 	:: d_step { seated && b > FAST && promised < b && !leader[at(b)] -> leader[at(b)] = ME; promise(b) } \
@@ -177,11 +188,11 @@ end:	do
 	/* Anyone may copy a later record, apply a commit that it knows of, or fetch the state. */
 	:: d_step { r < ROUNDS && decided[r + 1] -> enter(r + 1) }
 	:: d_step { r < ROUNDS && applied[_pid] < commits[r] -> applied[_pid]++ }
-	:: d_step { r < ROUNDS && applied[_pid] == NONE -> applied[_pid] = commits[r]; holders = holders | ME }
+	:: d_step { r < ROUNDS && applied[_pid] == NONE -> applied[_pid] = commits[r] }
 	:: d_step { r < ROUNDS && restarts < RESTARTS ->
 		restarts++;
 		for (i : 0 .. ROUNDS) { gone[i] = gone[i] | (i == 0 || decided[i] -> ME : 0) }
 		for (i : 0 .. ROUNDS * BALLOTS - 1) { spoilt[i] = spoilt[i] | (value[i] & ME) }
-		applied[_pid] = NONE; holders = holders & ~ME; results[_pid] = 0; promised = 0; accepted = 0 }
+		applied[_pid] = NONE; results[_pid] = 0; promised = 0; accepted = 0 }
 	od
 }

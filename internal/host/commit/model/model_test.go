@@ -77,6 +77,7 @@ func TestElasticModelCatchesPlantedBugs(t *testing.T) {
 	for bug, assertion := range map[string]string{
 		"TWO_MEMBERSHIPS -DN=2 -DLED=2": "((decided[",
 		"EXCLUDED_INPUT":                "(results[",
+		"EARLY_SEAT -DN=2 -DFOUNDERS=1": "( !(((((choice",
 		"EARLY_VOTE":                    "(applied[",
 	} {
 		t.Run(bug, func(t *testing.T) {

@@ -1,5 +1,5 @@
 /*
- * One step of the commit protocol among the delegates of N sites (round.go and
+ * One step of the commit protocol among the delegates of N sites (paxos.go, round.go and
  * stranded.go in the parent package).
  *
  * The network is the set of everything ever said. A delegate may act on any part

@@ -24,7 +24,7 @@ const (
 	Int4 = Codec(codec.Int4)
 )
 
-// ParseCodec reads "lossless", "raw", "int8" or "int4".
+// ParseCodec reads a name such as "lossless", "raw", "int8" or "int4".
 func ParseCodec(name string) (Codec, error) {
 	c, err := codec.Parse(name)
 	return Codec(c), err

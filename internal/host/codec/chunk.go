@@ -5,7 +5,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/braid-net/braid/internal/host/codec/lossless"
 	"github.com/braid-net/braid/internal/host/codec/quantize"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -30,8 +29,6 @@ const (
 	// maxShift fits the sum of all of mesh.MaxSites inputs, each of the greatest weight, into the range of one,
 	// even if every partial sum has rounded up.
 	maxShift = 5 + 16 + 1
-	// A slice that does not shrink by one part in worthwhile goes raw, which spares its receivers the decoding.
-	worthwhile = 64
 )
 
 // What a check can find.
@@ -85,9 +82,8 @@ func (c *Chunk) seal(number int, values []byte) {
 
 // Worker is working memory for one goroutine. The zero value is ready, and grows as it is used.
 type Worker struct {
-	lossless lossless.Coder
-	quantize quantize.Coder
-	code     [wire.ChunkSize + lossless.Overhead]byte
+	coders   [len(table)]coder
+	feedback quantize.Coder          // for residuals, whatever the codec
 	exact    [wire.ChunkSize]byte    // a sum, before it is encoded
 	rounded  [wire.ChunkSize]byte    // and after
 	decoded  []*[wire.ChunkSize]byte // its terms
@@ -124,12 +120,15 @@ func (w *Worker) Unpack(dst, body []byte, s Slice) (Chunk, error) {
 // encodeExactly gives c a payload that decodes to values: themselves, if they do not shrink.
 func (w *Worker) encodeExactly(c *Chunk, room, values []byte, s Slice) {
 	c.head[0], c.Payload, c.Borrowed = byte(Raw), values, true
-	if s.Codec == Raw {
+	form := s.Codec
+	if form.Lossy() {
+		form = Lossless
+	}
+	if form == Raw {
 		return
 	}
-	n, shrank := w.lossless.Encode(w.code[:], values, s.Type == tensor.F16, len(values)-len(values)/worthwhile-1)
-	if shrank {
-		c.head[0], c.Payload, c.Borrowed = byte(Lossless), room[:copy(room, w.code[:n])], false
+	if code := w.coder(form).encode(room, values, s.Type); code != nil {
+		c.head[0], c.Payload, c.Borrowed = byte(form), code, false
 		plantInCode(c.Payload, s)
 	}
 }
@@ -150,10 +149,8 @@ func (w *Worker) decode(dst, payload []byte, form Codec, s Slice) (values []byte
 	switch {
 	case form == Raw:
 		return payload, len(payload) == len(dst)
-	case form == Lossless:
-		ok = w.lossless.Decode(dst, payload) == nil
-	case form == s.Codec: // so a job that did not ask for rounding never gets it
-		ok = w.quantize.Decode(dst, payload, s.Type, form.bits()) == nil
+	case form.Valid() && (!form.Lossy() || form == s.Codec): // so a job that did not ask for rounding never gets it
+		ok = w.coder(form).decode(dst, payload, s.Type) == nil
 	}
 	plantInDecoded(dst, s)
 	return dst, ok

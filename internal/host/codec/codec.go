@@ -2,7 +2,7 @@
 // partial sums that have come, adds them, checks the sum, and encodes it.
 //
 // It decides nothing and remembers nothing. Every method of a [Worker] is a function
-// of its arguments and allocates nothing, so slices may be given to any number of
+// of its arguments and allocates nothing after its first use, so slices may be given to any number of
 // workers in any order. Package collective decides what to add, and when.
 //
 // # The check of the sum
@@ -20,30 +20,57 @@
 //
 // # How to add a codec
 //
-//  1. Put its format in a package beside lossless and quantize. It must not allocate,
-//     must refuse any malformed code, and must decode to the same bits on every
-//     processor: give each assembly kernel a twin in Go, and a test that compares them.
-//  2. Add its name to the constants here. The number is a chunk's first byte.
-//  3. Give it a case in Worker.decode, and in Worker.encodeExactly or Worker.round. If it
-//     is lossy it must never raise the largest magnitude, or an average could overflow, and it
-//     must decline a slice that is not finite.
-//  4. Add it to the root package's constants and to Python's Codec. The commands, the
-//     tests here and the simulator take their lists from [All].
-//  5. State its bound in docs/promises.md, and write that bound again in the checkers that
-//     import none of this: lab/gradient, lab/chaos/check and sim.
+//  1. Write a [coder] in a file of its own, as in compressor.go; or a [rounder], as in quantizer.go.
+//  2. Add a row to the end of the table below.
+//
+// The commands, Python, ParseCodec and the tests here then know it by its name. The tests hold an exact codec to
+// the same bits, and fail a lossy one until its bound is written down for them. State that bound in docs/promises.md,
+// and again in the checkers that import none of this: bench/gradient, lab/chaos/record and lab/sim.
 package codec
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 
-	"github.com/braid-net/braid/internal/host/codec/quantize"
+	"github.com/braid-net/braid/internal/host/tensor"
 )
+
+// coder is a codec's working memory for one goroutine. It must not allocate, and must decode to the same
+// bits on every processor: give each assembly kernel a twin in Go, and a test that compares them.
+type coder interface {
+	// encode writes a code into room, which is as long as values, and returns it. It returns
+	// nil if the values do not suit it, and they then travel exactly. t is 0 for bytes that are not added.
+	encode(room, values []byte, t tensor.DType) []byte
+	// decode fills dst. It must refuse a malformed code, and never panic.
+	decode(dst, code []byte, t tensor.DType) error
+}
+
+// rounder is a coder that changes values, and is only given gradients. It must never raise the largest magnitude,
+// or an average could overflow. It must decline values that are not all finite, so that every site sees just where those are.
+type rounder interface {
+	coder
+	// within reports whether every element is within the codec's bound. It must not trust encode or decode.
+	within(rounded, exact []byte, t tensor.DType) bool
+}
+
+// table has a row for each codec. Its place is its number, which is a chunk's first byte.
+// A row makes either an exact coder or a lossy one; only Raw has none.
+var table = [...]struct {
+	name  string
+	exact func() coder
+	lossy func() rounder
+}{
+	Lossless: {name: "lossless", exact: newCompressor},
+	Raw:      {name: "raw"},
+	Int8:     {name: "int8", lossy: newQuantizer(8)},
+	Int4:     {name: "int4", lossy: newQuantizer(4)},
+}
 
 // Codec is a way for values to travel.
 type Codec uint8
 
-// The codecs. Any of them falls back to an exact one for a slice that does not suit it.
+// The codecs that other code speaks of. A new one needs no constant.
 const (
 	Lossless Codec = iota
 	Raw
@@ -51,37 +78,44 @@ const (
 	Int4
 )
 
-// Names has each codec's name, by its number.
-var Names = []string{Lossless: "lossless", Raw: "raw", Int8: "int8", Int4: "int4"}
-
-// All lists the codecs.
-var All = []Codec{Lossless, Raw, Int8, Int4}
+// All lists the codecs, and Names their names.
+var All, Names = func() (all []Codec, names []string) {
+	for i, row := range table {
+		all, names = append(all, Codec(i)), append(names, row.name)
+	}
+	return all, names
+}()
 
 // Parse returns the codec of that name.
 func Parse(name string) (Codec, error) {
 	i := slices.Index(Names, name)
 	if i < 0 {
-		return 0, fmt.Errorf("codec %q is unknown; use lossless, raw, int8 or int4", name)
+		return 0, fmt.Errorf("codec %q is unknown; use one of %s", name, strings.Join(Names, ", "))
 	}
 	return Codec(i), nil
 }
 
 // Valid reports whether c is a known codec.
-func (c Codec) Valid() bool { return int(c) < len(Names) }
+func (c Codec) Valid() bool { return int(c) < len(table) }
 
 func (c Codec) String() string {
 	if !c.Valid() {
 		return fmt.Sprintf("codec(%d)", uint8(c))
 	}
-	return Names[c]
+	return table[c].name
 }
 
 // Lossy reports whether the codec changes values.
-func (c Codec) Lossy() bool { return c == Int8 || c == Int4 }
+func (c Codec) Lossy() bool { return c.Valid() && table[c].lossy != nil }
 
-func (c Codec) bits() quantize.Bits {
-	if c == Int4 {
-		return 4
+// coder returns the worker's memory for any codec but Raw.
+func (w *Worker) coder(c Codec) coder {
+	switch {
+	case w.coders[c] != nil:
+	case c.Lossy():
+		w.coders[c] = table[c].lossy()
+	default:
+		w.coders[c] = table[c].exact()
 	}
-	return 8
+	return w.coders[c]
 }

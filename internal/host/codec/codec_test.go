@@ -178,12 +178,12 @@ func TestNoValuesRaiseAFalseAlarmOrPassTheirBound(t *testing.T) {
 			}
 			wantBounded(t, tr, result)
 		}
-		if tr.Codec == Lossless {
-			lossless, _ := tr.sum(w)
+		if exact := tr.Codec; !exact.Lossy() && exact != Raw {
+			coded, _ := tr.sum(w)
 			tr.Codec = Raw
 			raw, _ := tr.sum(w)
-			if !bytes.Equal(lossless, raw) {
-				t.Fatalf("seed %d: lossless and raw differ", seed)
+			if !bytes.Equal(coded, raw) {
+				t.Fatalf("seed %d: %v and raw differ", seed, exact)
 			}
 		}
 	}

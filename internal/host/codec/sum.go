@@ -120,7 +120,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	}
 	rounded := c.Payload != nil
 	if rounded && s.NextResidual != nil {
-		w.quantize.Residual(s.NextResidual, values, exact, s.Type, float32(scale))
+		w.feedback.Residual(s.NextResidual, values, exact, s.Type, float32(scale))
 	}
 	alone := all.alone(to)
 	check := all.expected
@@ -179,23 +179,22 @@ func (w *Worker) round(c *Chunk, exact []byte, s *Sum, to task) (values []byte, 
 	if !to.Codec.Lossy() {
 		return exact, nil
 	}
-	bits := s.Codec.bits()
-	size := bits.Size(len(exact) / s.Type.Size())
-	// A slice with an infinity or a NaN travels exactly, so that every site sees just where it is.
-	if size >= len(exact) || !w.quantize.Encode(to.room[:size], exact, s.Type, bits) {
+	r := w.coder(s.Codec).(rounder)
+	code := r.encode(to.room, exact, s.Type)
+	if code == nil {
 		if to.root() {
 			return to.dst[:copy(to.dst, exact)], nil
 		}
 		return exact, nil
 	}
-	c.head[0], c.Payload = byte(s.Codec), to.room[:size]
+	c.head[0], c.Payload = byte(s.Codec), code
 	plantInCode(c.Payload, s.Slice)
 	values = w.rounded[:len(exact)]
 	if to.root() {
 		values = to.dst
 	}
-	err = w.quantize.Decode(values, c.Payload, s.Type, bits)
-	if err != nil || (!unchecked() && !w.quantize.Within(values, exact, s.Type, bits)) {
+	err = r.decode(values, code, s.Type)
+	if err != nil || (!unchecked() && !r.within(values, exact, s.Type)) {
 		return nil, ErrRounding
 	}
 	return values, nil

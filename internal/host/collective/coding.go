@@ -27,7 +27,7 @@ func (o *Op) codec() codec.Codec {
 // coding says how this host is to treat a slice now.
 func (o *Op) coding(now time.Time, i int) codec.Slice {
 	s := codec.Slice{Number: i, Type: o.spec.Type, Codec: o.codec()}
-	if s.Codec == codec.Lossless && now.Before(o.step.job.rawUntil) {
+	if !s.Codec.Lossy() && now.Before(o.step.job.rawUntil) {
 		s.Codec = codec.Raw
 	}
 	return s

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,4 +103,4 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	return cmd
 }
 
-const codecUsage = "how values travel: lossless, raw, or rounded to int8 or int4"
+var codecUsage = "how values travel: " + strings.Join(codec.Names, ", ")

@@ -1,0 +1,28 @@
+package codec
+
+import (
+	"github.com/braid-net/braid/internal/host/codec/lossless"
+	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A slice that does not shrink by one part in worthwhile goes raw, which spares its receivers the decoding.
+const worthwhile = 64
+
+// compressor is the coder of Lossless.
+type compressor struct {
+	coder lossless.Coder
+	code  [wire.ChunkSize + lossless.Overhead]byte
+}
+
+func newCompressor() coder { return new(compressor) }
+
+func (c *compressor) encode(room, values []byte, t tensor.DType) []byte {
+	n, shrank := c.coder.Encode(c.code[:], values, t == tensor.F16, len(values)-len(values)/worthwhile-1)
+	if !shrank {
+		return nil
+	}
+	return room[:copy(room, c.code[:n])]
+}
+
+func (c *compressor) decode(dst, code []byte, _ tensor.DType) error { return c.coder.Decode(dst, code) }

@@ -23,7 +23,7 @@ LOOPS ?= 2000
 # How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
 PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
 
-.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs loops lint check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs loops lint portable check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -87,7 +87,12 @@ lint: ## Run gofmt, vet, staticcheck, and our own check for plain statements
 	go test tools/plain/*.go
 	go run tools/plain/main.go
 
-check: lint test ## Run what CI runs
+portable: ## Test the arithmetic and the codecs without assembly, and on arm64 under qemu
+	@scripts/install.sh qemu-user
+	go test -short -tags purego ./internal/host/codec/... ./internal/host/tensor
+	GOARCH=arm64 go test -short -exec qemu-aarch64 ./internal/host/codec/... ./internal/host/tensor
+
+check: lint test portable ## Run what CI runs
 	go test -race -short ./...
 
 fuzz: ## Run every fuzz target for FUZZTIME

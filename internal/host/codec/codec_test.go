@@ -127,17 +127,18 @@ func wantBounded(t *testing.T, tr *tree, result []byte) {
 		total += float64(weight)
 	}
 	for i := range sums {
-		var magnitude float64
+		var positive, negative float64 // of the finite inputs, which are rounded before they meet one that is not
 		for site, input := range tr.inputs {
 			v := value(input, tr.Type, i)
 			if tr.weights != nil {
 				v *= float64(tr.weights[site]) / total
 			}
-			sums[i], magnitude = sums[i]+v, magnitude+math.Abs(v)
+			sums[i] += v
+			if math.Abs(v) <= math.MaxFloat64 {
+				positive, negative = positive+max(v, 0), negative-min(v, 0)
+			}
 		}
-		if magnitude <= math.MaxFloat64 {
-			reach[i/32] = max(reach[i/32], (magnitude+math.Abs(sums[i]))/2)
-		}
+		reach[i/32] = max(reach[i/32], positive, negative)
 	}
 	each := map[Codec]float64{Int8: 1.0 / 254, Int4: 1.0 / 14}[tr.Codec] + 0x1p-20 + 2*tr.Type.Unit()
 	for i, sum := range sums {

@@ -107,6 +107,9 @@ func getFloat(b []byte, t DType) float64 {
 }
 
 func putFloat(b []byte, t DType, v float64) {
+	if math.IsNaN(v) { // processors differ on the sign of ∞-∞ and of 0×∞, and on which NaN's payload is kept
+		v = float64(math.Float32frombits(quietNaN))
+	}
 	switch t.Element() {
 	case F32:
 		binary.LittleEndian.PutUint32(b, math.Float32bits(float32(v)))

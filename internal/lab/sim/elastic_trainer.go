@@ -172,6 +172,11 @@ func (t *elasticTrainer) begin() {
 		t.past.steps[s.Number()] = &stepStory{begun: w.now}
 	}
 	story := t.past.step(s.Number())
+	for _, m := range t.past.memberships {
+		if m.number > t.elastic.Changes() { // to this host, the change is yet to come
+			story.begun = min(story.begun, m.seen)
+		}
+	}
 	key := [3]uint64{s.Number(), uint64(t.site), uint64(t.place)}
 	t.attempt, t.past.votes[key] = a, append(t.past.votes[key], a)
 	for _, group := range t.groups {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -54,6 +55,15 @@ func TestRenewalDropsNothing(t *testing.T) {
 		t.Errorf("new connections fail: %v\n%s", err, output)
 	}
 	l.finish()
+}
+
+func TestCertificatesThatExpireSoonAreNamedUntilAllAreRenewed(t *testing.T) {
+	t.Parallel()
+	l := startLoaded(t)
+	l.operate("cert", "renew", "relay-b-0", "host-b-0", "--days", "29", "--dir", l.first.Dir)
+	l.awaitNamed(diagnosis.CertificateExpiring, "b")
+	l.operate("cert", "renew", "--all", "--dir", l.first.Dir)
+	l.awaitNoProblem()
 }
 
 func TestRevokedRelayIsShutOutUntilReissued(t *testing.T) {

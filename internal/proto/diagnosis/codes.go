@@ -24,12 +24,18 @@ const (
 	RelaySick   mesh.Code = "relay_sick"
 	HostTaken   mesh.Code = "host_taken"
 	HostSlow    mesh.Code = "host_slow"
+
+	CertificateExpiring mesh.Code = "certificate_expiring"
+	CertificateExpired  mesh.Code = "certificate_expired"
+	ClockBehind         mesh.Code = "clock_behind"
 )
 
 type advice struct {
 	severity Severity
 	fix      string
 }
+
+const renewAll = "run braid cert renew --all, and copy each cert.pem to its machine; no restart is needed"
 
 var catalogue = map[mesh.Code]advice{
 	Blind:            {Error, "run braid doctor here, and start this site's relays"},
@@ -49,4 +55,8 @@ var catalogue = map[mesh.Code]advice{
 	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},
 	HostTaken:        {Error, "stop one of them, or give it a host number that is free"},
 	HostSlow:         {Warning, "every step waits for it; check its network card, cable and other traffic"},
+
+	CertificateExpiring: {Warning, renewAll},
+	CertificateExpired:  {Error, "no broken connection can be made again; " + renewAll},
+	ClockBehind:         {Error, "set that machine's clock, and that of the one where braid cert ran"},
 }

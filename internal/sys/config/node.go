@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -167,7 +168,10 @@ func (n *Node) loadCertificate() error {
 	if err := cmp.Or(certErr, keyErr); err != nil {
 		return fmt.Errorf("%w; copy this node's folder again, with braid export, and let the user that runs it read it", err)
 	}
-	if err := n.Credentials.SetCertificate(cert, key); err != nil {
+	err := n.Credentials.SetCertificate(cert, key)
+	if _, clock := errors.AsType[*pki.ClockError](err); clock {
+		return fmt.Errorf("%s: %w; set both clocks", n.path(certificateName), err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w; copy this node's folder again, after braid cert renew if it expired or braid cert issue if it was revoked",
 			n.path(certificateName), err)
 	}

@@ -1,5 +1,5 @@
 // Package contact remembers how a node's attempts to reach its peers have gone.
-// It logs those that keep failing, and diagnoses cluster files that disagree.
+// It logs those that keep failing, and diagnoses cluster files that disagree, certificates that run out and clocks that are wrong.
 package contact
 
 import (
@@ -98,6 +98,9 @@ func (b *Book) Raise(now time.Time, findings *mesh.Findings, newest uint32) {
 	for _, d := range b.Diagnoses(now) {
 		findings.Raise(now, d)
 	}
+	if d, due := b.expiry(now, b.node.Credentials.Expiry()); due {
+		findings.Raise(now, d)
+	}
 	self, ours := b.Subject(b.node.Identity), b.node.Latest().Revision
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -112,24 +115,39 @@ func (b *Book) Raise(now time.Time, findings *mesh.Findings, newest uint32) {
 	}
 }
 
+// expiry diagnoses a certificate that ends soon. Its subject is the whole site: certificates
+// are issued together, and one for each node would crowd every other diagnosis out of the row.
+func (b *Book) expiry(now, end time.Time) (d mesh.Diagnosis, due bool) {
+	d = mesh.Diagnosis{Code: diagnosis.CertificateExpiring, Subject: mesh.Subject{Site: b.Subject(b.node.Identity).Site},
+		Detail: fmt.Sprintf("has certificates that expire soon, that of %v on %s", b.node.Identity, end.Format(time.DateOnly))}
+	if now.After(end) {
+		d.Code = diagnosis.CertificateExpired
+		d.Detail = fmt.Sprintf("has certificates that have expired, that of %v on %s, and by its clock today is %s", b.node.Identity, end.Format(time.DateOnly), now.Format(time.DateOnly))
+	}
+	return d, !end.IsZero() && end.Sub(now) < config.ExpiryWarning
+}
+
 // Diagnoses returns what the node's connections have shown.
 func (b *Book) Diagnoses(now time.Time) []mesh.Diagnosis {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var disputes []*secure.FileError
-	agreeing := 0
+	list, agreeing := b.noticed.Standing(now), 0
 	byName := func(a, b pki.Identity) int { return strings.Compare(a.String(), b.String()) }
 	for _, peer := range slices.SortedFunc(maps.Keys(b.peers), byName) {
 		r := b.peers[peer]
 		file, _ := errors.AsType[*secure.FileError](r.err)
+		clock, _ := errors.AsType[*pki.ClockError](r.err)
 		switch {
 		case r.err == nil:
 			agreeing++
+		case clock != nil && now.Sub(r.last) < failureLife:
+			list = mesh.MergeDiagnoses(list, []mesh.Diagnosis{{Code: diagnosis.ClockBehind, Subject: b.Subject(b.node.Identity),
+				Detail: fmt.Sprintf("has a clock at least %.1f hours behind, by which the certificate of %v is not valid yet", clock.Behind.Hours(), peer)}})
 		case file != nil && now.Sub(r.last) < failureLife && (file.Contradiction || r.last.Sub(r.since) >= graceTime):
 			disputes = append(disputes, file)
 		}
 	}
-	list := b.noticed.Standing(now)
 	outnumbered := len(disputes) > max(agreeing, 1)
 	for _, dispute := range disputes {
 		list = mesh.MergeDiagnoses(list, b.blame(dispute, outnumbered))

@@ -1,11 +1,14 @@
 package contact
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
@@ -31,7 +34,7 @@ func TestTheOddOneOutIsBlamed(t *testing.T) {
 		"this node has been removed":      {[]*secure.FileError{refused(3), nil, nil}, graceTime, []uint16{0}},
 		"a removed node is still calling": {[]*secure.FileError{{InOurs: "x"}, nil, nil}, graceTime, nil},
 	} {
-		book := NewBook(&config.Node{Identity: relay(0), Cluster: cluster}, slog.New(slog.DiscardHandler))
+		book := NewBook(&config.Node{Identity: relay(0), Cluster: cluster, Credentials: new(pki.Credentials)}, slog.New(slog.DiscardHandler))
 		now := time.Unix(1e9, 0)
 		for _, now := range []time.Time{now.Add(-c.lasting), now} {
 			for i, dispute := range c.peers {
@@ -56,5 +59,20 @@ func TestTheOddOneOutIsBlamed(t *testing.T) {
 		if standing := findings.Standing(later); standing != nil {
 			t.Errorf("%s: with no more attempts, %v still stands", name, standing)
 		}
+	}
+}
+
+func TestCertificatesAndClocksAreNamed(t *testing.T) {
+	const day = 24 * time.Hour
+	self, now := pki.Identity{Role: pki.Relay, Site: "a"}, time.Unix(1e9, 0)
+	book := NewBook(&config.Node{Identity: self, Cluster: &config.Cluster{Sites: []config.Site{{Name: "a"}}}}, slog.New(slog.DiscardHandler))
+	for left, want := range map[time.Duration]mesh.Code{31 * day: "", 29 * day: diagnosis.CertificateExpiring, -time.Second: diagnosis.CertificateExpired} {
+		if d, due := book.expiry(now, now.Add(left)); due != (want != "") || (due && d.Code != want) {
+			t.Errorf("with %v left: %+v, %v", left, d, due)
+		}
+	}
+	book.Note(now, pki.Identity{Role: pki.Host, Site: "a"}, fmt.Errorf("handshake: %w", &pki.ClockError{Behind: 5 * time.Hour}))
+	if list := book.Diagnoses(now); len(list) != 1 || !strings.Contains(list[0].Detail, "at least 5.0 hours behind") {
+		t.Errorf("got %+v", list)
 	}
 }

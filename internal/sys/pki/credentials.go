@@ -154,7 +154,17 @@ func (c *Credentials) verifyPeer(state tls.ConnectionState) (Identity, error) {
 	return c.verify(state.PeerCertificates[0])
 }
 
+// ClockError means that by this machine's clock a sound certificate has not been issued yet.
+type ClockError struct{ Behind time.Duration } // at least
+
+func (e *ClockError) Error() string {
+	return fmt.Sprintf("certificate is not yet valid: this machine's clock is at least %.1f hours behind that of the one that issued it", e.Behind.Hours())
+}
+
 func (c *Credentials) verify(cert *x509.Certificate) (Identity, error) {
+	if early := time.Until(cert.NotBefore); early > 0 && cert.CheckSignatureFrom(c.authority) == nil {
+		return Identity{}, &ClockError{early + backdate}
+	}
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
 		return Identity{}, err
 	}

@@ -1,7 +1,7 @@
 // Package braid is a training host's end of a Braid overlay: byte streams and
 // collectives between distant sites, spread over every path that helps.
 //
-// [Open] starts an [Endpoint] from the node file that braid init wrote. One
+// [Open] starts an [Endpoint] from the node file that braid init wrote, and [Config.Open] from a value. One
 // endpoint serves a whole host, and all its methods are safe for concurrent use.
 //
 // # Streams
@@ -13,7 +13,7 @@
 // # Collectives
 //
 // Every host of a job calls [Endpoint.Join]. For each training step it calls
-// [Job.Begin], starts any number of operations such as [Step.AllReduce], and
+// [Job.Begin], starts any number of operations such as [AllReduce], and
 // calls [Step.Commit]. Results are provisional until Commit returns nil; then
 // every site holds the same bits, with every input counted once. A step that
 // aborts does so everywhere, leaves its inputs intact, and can be tried again.
@@ -79,16 +79,44 @@ func WithAdmin(addr string) Option { return func(o *options) { o.admin = addr } 
 // Open starts the endpoint that a host's node file describes. It returns at
 // once, and connects to the site's relays in the background.
 func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
-	o := options{log: slog.Default()}
-	for _, opt := range opts {
-		opt(&o)
-	}
 	node, err := config.LoadNode(nodeFile)
 	if err != nil {
 		return nil, err
 	}
 	if node.Role != pki.Host {
 		return nil, fmt.Errorf("%s is the file of %v: an endpoint needs a host's", nodeFile, node.Identity)
+	}
+	return open(node, opts)
+}
+
+// Config is a host's folder as a value, for a program that gets its secrets some other way than as files.
+// An endpoint that is opened from one never sees a renewal, a revocation or a new cluster file: open it again for those.
+type Config struct {
+	Site string
+	Host int
+
+	// The contents of the files that braid init wrote.
+	Cluster     []byte // cluster.yaml
+	Authority   []byte // ca.pem
+	Certificate []byte // cert.pem
+	Key         []byte // key.pem
+	Revocations []byte // revoked.pem
+}
+
+// Open is the package's [Open], from a value. The endpoint keeps the slices.
+func (c Config) Open(opts ...Option) (*Endpoint, error) {
+	node, err := config.NewNode(pki.Identity{Role: pki.Host, Site: c.Site, ID: c.Host},
+		config.Folder{Cluster: c.Cluster, Authority: c.Authority, Certificate: c.Certificate, Key: c.Key, Revocations: c.Revocations})
+	if err != nil {
+		return nil, err
+	}
+	return open(node, opts)
+}
+
+func open(node *config.Node, opts []Option) (*Endpoint, error) {
+	o := options{log: slog.Default()}
+	for _, opt := range opts {
+		opt(&o)
 	}
 	node.Admin = cmp.Or(o.admin, node.Admin)
 	var seed [32]byte

@@ -25,8 +25,26 @@ var (
 type AbortedError struct {
 	Step   uint64
 	Site   string // at fault
-	Reason string
+	Cause  Cause
+	Reason string // the cause and its particulars, for people
 }
+
+// Cause is the kind of reason for an abort.
+type Cause uint8
+
+// The causes. Trying again cannot help with Mismatch; with Diverged it may hide a failing machine.
+const (
+	Restarted = Cause(commit.Restarted) // a host lost its memory
+	Mismatch  = Cause(commit.Mismatch)  // members made different calls
+	Requested = Cause(commit.Requested) // a host called Abort, made a wrong call or closed the job
+	Diverged  = Cause(commit.Diverged)  // results differ, or the check of the sum failed
+	Silent    = Cause(commit.Silent)    // a host could not be heard
+	Late      = Cause(commit.Late)      // a host had not finished when a caller's context ended
+	Regrouped = Cause(commit.Regrouped) // an elastic job's members changed, and the step could not be run again
+	TooFew    = Cause(commit.TooFew)    // fewer than MinSites could take part
+)
+
+func (c Cause) String() string { return commit.Cause(c).String() }
 
 func (e *AbortedError) Error() string {
 	return fmt.Sprintf("step %d aborted because of %s: %s", e.Step, e.Site, e.Reason)

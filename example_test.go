@@ -2,11 +2,12 @@ package braid_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/braid-net/braid"
@@ -26,12 +27,13 @@ func Example() {
 			job := must(endpoint.Join(ctx, braid.JobConfig{Name: "example"}))
 			defer job.Close()
 
-			mine := must(binary.Append(nil, binary.LittleEndian, []float32{1, float32(10 * job.Rank())}))
-			total := make([]byte, len(mine))
-			if err := must(job.Group(0)).AllReduce(ctx, total, mine, braid.F32, braid.Sum); err != nil {
+			mine, total := []float32{1, float32(10 * job.Rank())}, make([]float32, 2)
+			step := must(job.Begin(ctx))
+			braid.AllReduce(ctx, step, must(job.Group(0)), total, mine, braid.Sum)
+			if err := step.Commit(ctx); err != nil {
 				log.Fatal(err)
 			}
-			fmt.Println(site, floats(total))
+			fmt.Println(site, total)
 		})
 	}
 	hosts.Wait()
@@ -56,13 +58,12 @@ func ExampleStep() {
 			job := must(endpoint.Join(ctx, braid.JobConfig{Name: "example"}))
 			defer job.Close()
 			group := must(job.Group(0))
-			gradient := must(binary.Append(nil, binary.LittleEndian, []float32{1, 2, 3, 4}))
-			total := make([]byte, len(gradient))
+			gradient, total := []float32{1, 2, 3, 4}, make([]float32, 4)
 
 			for attempt := 1; ; attempt++ {
 				step := must(job.Begin(ctx))
-				step.AllReduce(ctx, group, total[:8], gradient[:8], braid.F32, braid.Sum)
-				step.AllReduce(ctx, group, total[8:], gradient[8:], braid.F32, braid.Sum)
+				braid.AllReduce(ctx, step, group, total[:2], gradient[:2], braid.Sum)
+				braid.AllReduce(ctx, step, group, total[2:], gradient[2:], braid.Sum)
 				if site == "tokyo" && attempt == 1 {
 					step.Abort("a rehearsal")
 				}
@@ -71,21 +72,21 @@ func ExampleStep() {
 					err = step.Resolve(ctx) // apply nothing until the outcome is known
 				}
 				if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
-					fmt.Println(site, "retries because of", aborted.Site)
+					fmt.Println(site, "retries:", aborted.Cause, "at", aborted.Site)
 					continue
 				}
 				if err != nil {
 					log.Fatal(err)
 				}
-				fmt.Println(site, "commits", floats(total))
+				fmt.Println(site, "commits", total)
 				return
 			}
 		})
 	}
 	hosts.Wait()
 	// Unordered output:
-	// oregon retries because of tokyo
-	// tokyo retries because of tokyo
+	// oregon retries: requested at tokyo
+	// tokyo retries: requested at tokyo
 	// oregon commits [2 4 6 8]
 	// tokyo commits [2 4 6 8]
 }
@@ -117,15 +118,24 @@ func ExampleEndpoint_Dial() {
 	// Output: tokyo got 1048576 bytes
 }
 
+// An endpoint needs no files, if the program has their contents.
+func ExampleConfig() {
+	cluster := startCluster("oregon")
+	defer cluster.stop()
+	secret := func(name string) []byte { // in place of a store of secrets
+		return must(os.ReadFile(filepath.Join(filepath.Dir(cluster.nodeFile("oregon")), name)))
+	}
+
+	endpoint := must(braid.Config{Site: "oregon", Cluster: secret("cluster.yaml"), Authority: secret("ca.pem"),
+		Certificate: secret("cert.pem"), Key: secret("key.pem"), Revocations: secret("revoked.pem")}.Open())
+	defer endpoint.Close()
+	fmt.Println(endpoint.Addr().Site, endpoint.Ready(context.Background()))
+	// Output: oregon <nil>
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		log.Fatal(err)
 	}
 	return value
-}
-
-func floats(data []byte) []float32 {
-	values := make([]float32, len(data)/4)
-	must(binary.Decode(data, binary.LittleEndian, values))
-	return values
 }

@@ -246,7 +246,7 @@ func (s *Step) Resolve(ctx context.Context) error {
 	case s.core.Excluded():
 		err = ErrExcluded
 	case decided:
-		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Reason: outcome.Fault.String()}
+		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Cause: Cause(outcome.Fault.Cause), Reason: outcome.Fault.String()}
 	case ctx.Err() != nil && !j.closed && j.core.Ledger().Err() == nil:
 		return &InDoubtError{Step: s.Number(), Site: names[j.core.Ledger().Suspect(now).Site]}
 	}

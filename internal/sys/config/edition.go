@@ -21,7 +21,7 @@ func nextEdition(c *Cluster, folder string) (mesh.Numbering, error) {
 	if err != nil {
 		return given, err
 	}
-	last, err := loadPublished(filepath.Join(folder, clusterName))
+	last, err := loadPublished(filepath.Join(folder, clusterName), os.ReadFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		c.Revision = 1
 		return given, c.numberSites(&given)

@@ -48,6 +48,7 @@ type Node struct {
 	Forward     Forward // the TCP connections that a host carries
 
 	folder   string
+	readFile func(path string) ([]byte, error)
 	latest   atomic.Pointer[Cluster]
 	unusable atomic.Pointer[string] // why the cluster file on disk is not in force
 }
@@ -76,8 +77,24 @@ func folderName(id pki.Identity) string {
 }
 
 // LoadNode reads a node file, and the cluster file and credentials beside it.
-func LoadNode(path string) (*Node, error) {
-	data, err := os.ReadFile(path)
+func LoadNode(path string) (*Node, error) { return loadNode(path, os.ReadFile) }
+
+// Folder holds what a node's files would.
+type Folder struct{ Cluster, Authority, Certificate, Key, Revocations []byte }
+
+// NewNode is LoadNode for a node that has no files.
+func NewNode(id pki.Identity, f Folder) (*Node, error) {
+	settings, err := encodeYAML("", nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{nodeName: settings, clusterName: f.Cluster, authorityName: f.Authority,
+		certificateName: f.Certificate, keyName: f.Key, revocationsName: f.Revocations}
+	return loadNode(nodeName, func(path string) ([]byte, error) { return files[path], nil })
+}
+
+func loadNode(path string, readFile func(string) ([]byte, error)) (*Node, error) {
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read node file: %w; braid init writes one for each node of the cluster file, and braid export sends it to its site. If this host's number is too high, raise the site's hosts first", err)
 	}
@@ -85,8 +102,8 @@ func LoadNode(path string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	n := &Node{Identity: settings.identity(), Listen: settings.Listen, Admin: settings.Admin, folder: filepath.Dir(path)}
-	n.Cluster, err = loadPublished(n.path(clusterName))
+	n := &Node{Identity: settings.identity(), Listen: settings.Listen, Admin: settings.Admin, folder: filepath.Dir(path), readFile: readFile}
+	n.Cluster, err = loadPublished(n.path(clusterName), readFile)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +155,7 @@ func (n *Node) inheritAddresses() {
 func (n *Node) path(name string) string { return filepath.Join(n.folder, name) }
 
 func (n *Node) loadCredentials() error {
-	data, err := os.ReadFile(n.path(authorityName))
+	data, err := n.readFile(n.path(authorityName))
 	if err == nil {
 		n.Credentials, err = pki.NewCredentials(n.Identity, data)
 	}
@@ -152,7 +169,7 @@ func (n *Node) loadCredentials() error {
 }
 
 func (n *Node) loadRevocations() error {
-	data, err := os.ReadFile(n.path(revocationsName))
+	data, err := n.readFile(n.path(revocationsName))
 	if err == nil {
 		err = n.Credentials.SetRevocations(data)
 	}
@@ -163,8 +180,8 @@ func (n *Node) loadRevocations() error {
 }
 
 func (n *Node) loadCertificate() error {
-	cert, certErr := os.ReadFile(n.path(certificateName))
-	key, keyErr := os.ReadFile(n.path(keyName))
+	cert, certErr := n.readFile(n.path(certificateName))
+	key, keyErr := n.readFile(n.path(keyName))
 	if err := cmp.Or(certErr, keyErr); err != nil {
 		return fmt.Errorf("%w; copy this node's folder again, with braid export, and let the user that runs it read it", err)
 	}

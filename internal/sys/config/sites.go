@@ -97,8 +97,12 @@ func (c *Cluster) validateSiteIDs() error {
 }
 
 // loadPublished reads a node's copy of the cluster file, and puts its sites in the order of their IDs.
-func loadPublished(path string) (*Cluster, error) {
-	c, err := LoadCluster(path)
+func loadPublished(path string, readFile func(string) ([]byte, error)) (*Cluster, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	c, err := parseCluster(path, data)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"os"
 	"reflect"
 	"time"
 )
@@ -85,7 +84,7 @@ func (w *watcher) follow(load func() error, names ...string) {
 func (w *watcher) digest(names []string) [sha256.Size]byte {
 	var all []byte
 	for _, name := range names {
-		data, _ := os.ReadFile(w.node.path(name)) // unreadable counts as a change, and load reports it
+		data, _ := w.node.readFile(w.node.path(name)) // unreadable counts as a change, and load reports it
 		all = append(all, data...)
 	}
 	return sha256.Sum256(all)
@@ -93,7 +92,7 @@ func (w *watcher) digest(names []string) [sha256.Size]byte {
 
 func (w *watcher) loadCluster() error {
 	path := w.node.path(clusterName)
-	next, err := loadPublished(path)
+	next, err := loadPublished(path, w.node.readFile)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package braid_test
+package apitest
 
 import (
 	"bytes"

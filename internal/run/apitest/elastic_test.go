@@ -1,4 +1,4 @@
-package braid_test
+package apitest
 
 import (
 	"bytes"
@@ -32,7 +32,7 @@ func trainUntil(t *testing.T, m member, site int, members ...string) {
 		if m.group.StateWanted() {
 			m.group.ShareState(state())
 		}
-		if aborted, ok := errors.AsType[*braid.AbortedError](err); ok && strings.Contains(aborted.Reason, "too few sites") {
+		if aborted, ok := errors.AsType[*braid.AbortedError](err); ok && aborted.Cause == braid.TooFew {
 			continue
 		}
 		took := s.Members()

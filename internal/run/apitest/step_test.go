@@ -1,4 +1,4 @@
-package braid_test
+package apitest
 
 import (
 	"bytes"
@@ -387,4 +387,30 @@ func TestAnAbortMidwayNamesTheSiteThatAskedForIt(t *testing.T) {
 			t.Fatalf("%v: want %s named", aborted, want)
 		}
 	}
+}
+
+func TestEveryElementTypeAddsAsItself(t *testing.T) {
+	t.Parallel()
+	members := joinAll(t, shared.endpoints, jobConfig(t, 2, 0))
+	wantDouble[float32](t, members, 1.5, 3)
+	wantDouble[float64](t, members, 1.5, 3)
+	wantDouble[braid.BFloat16](t, members, 0x3fc0, 0x4040)
+	wantDouble[braid.Float16](t, members, 0x3e00, 0x4200)
+	wantDouble[uint8](t, members, 100, 200)
+	wantDouble[int8](t, members, -3, -6)
+	wantDouble[int16](t, members, 200, 400)
+	wantDouble[int32](t, members, 1<<15, 1<<16)
+	wantDouble[int64](t, members, 1<<31, 1<<32)
+}
+
+func wantDouble[T braid.Element](t *testing.T, members []member, value, want T) {
+	each(len(members), func(site int) {
+		m, src, whole, part := members[site], []T{value, value}, make([]T, 2), make([]T, 1)
+		s := must(m.Begin(t.Context()))
+		braid.AllReduce(t.Context(), s, m.group, whole, src, braid.Sum)
+		braid.ReduceScatter(t.Context(), s, m.group, part, src, braid.Sum)
+		if err := s.Commit(t.Context()); err != nil || whole[1] != want || part[0] != want {
+			t.Errorf("twice %v of %T gave %v and %v: %v", value, value, whole, part, err)
+		}
+	})
 }

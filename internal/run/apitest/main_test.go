@@ -1,4 +1,4 @@
-package braid_test
+package apitest
 
 import (
 	"context"
@@ -161,4 +161,11 @@ func step(t *testing.T, members []member, part func(rank int, s *braid.Step, g *
 		errs[rank] = err
 	})
 	return errs
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
 }

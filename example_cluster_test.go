@@ -24,9 +24,8 @@ func startCluster(sites ...string) *exampleCluster {
 	dir := must(os.MkdirTemp("", "braid-example"))
 	file := &config.Cluster{Name: "example"}
 	for _, site := range sites {
-		free := must(net.Listen("tcp", "127.0.0.1:0"))
-		file.Sites = append(file.Sites, config.Site{Name: site, Hosts: 1, Relays: []config.Relay{{Addr: free.Addr().String(), Listen: free.Addr().String()}}})
-		free.Close()
+		addr := freeAddr()
+		file.Sites = append(file.Sites, config.Site{Name: site, Hosts: 1, Relays: []config.Relay{{Addr: addr, Listen: addr}}})
 	}
 	if err := config.Init(file, dir); err != nil {
 		log.Fatal(err)
@@ -47,4 +46,17 @@ func startCluster(sites ...string) *exampleCluster {
 
 func (c *exampleCluster) nodeFile(site string) string {
 	return config.NodeFile(c.dir, pki.Identity{Role: pki.Host, Site: site})
+}
+
+// freeAddr returns a port that is free for both TCP and UDP, as a relay needs.
+func freeAddr() string {
+	for {
+		tcp := must(net.Listen("tcp", "127.0.0.1:0"))
+		udp, err := net.ListenPacket("udp", tcp.Addr().String())
+		tcp.Close()
+		if err == nil {
+			udp.Close()
+			return tcp.Addr().String()
+		}
+	}
 }

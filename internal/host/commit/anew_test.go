@@ -32,7 +32,7 @@ func (w *world) judgeNewBeginning(n *node) {
 		w.t.Fatalf("the job began anew at step %d, though no offer had lost most of its delegates:\n%s", n.view.first, w)
 	}
 	w.each(func(o *node) {
-		if o != n && o.Member != nil && o.veteran {
+		if o != n && o.Member != nil && o.hasJoined {
 			w.t.Fatalf("the job began anew while %v remembers it:\n%s", o.host, w)
 		}
 		if len(w.verdicts) > 0 && o.process == 1 && o.generation == 1 {

@@ -82,20 +82,8 @@ func (a *assembly) unanimous() bool {
 	return enough && a.allVoted() && !a.divergence().exists()
 }
 
-// divergence blames the site with the rarest digest, once all have voted.
 func (a *assembly) divergence() Fault {
-	if !a.allVoted() {
-		return Fault{}
-	}
-	var odd Fault
-	fewest := len(a.members) - 1
-	for _, m := range a.members {
-		alike := a.where(func(other attendee) bool { return other.share.digest == m.share.digest }).Len()
-		if alike <= fewest {
-			odd, fewest = Fault{m.seat.Site(), Diverged, "its results differ from another site's"}, alike
-		}
-	}
-	return odd
+	return divergence(a.all.Sites(), func(i int) *share { return &a.members[i].share })
 }
 
 // complaint returns the best reason that any member has to abort.

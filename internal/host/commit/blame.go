@@ -20,16 +20,6 @@ const (
 	finished
 )
 
-func (p *part) progress() stage {
-	switch {
-	case p.voted:
-		return finished
-	case p.opened:
-		return working
-	}
-	return unopened
-}
-
 // suspicion orders the stages from the most to blame.
 var suspicion = [...]int{absent: 3, unopened: 2, working: 1, finished: 0}
 
@@ -197,7 +187,7 @@ func (m *Member) fair(f Fault) Fault {
 }
 
 // missTime is half the silence that a charge takes, so that a true charge finds it already noted.
-func (m *Member) missTime() time.Duration { return m.quietTime() / 2 }
+func (m *Member) missTime() time.Duration { return m.cfg.quietTime() / 2 }
 
 // noteMissed records the delegates that this one cannot vouch for in this step.
 func (m *Member) noteMissed() {
@@ -218,26 +208,4 @@ func (m *Member) audible() mesh.SiteSet {
 		}
 	}
 	return set &^ m.gone(m.view)
-}
-
-// divergence blames the site with the rarest digest, once all have voted.
-func (m *Member) divergence() Fault {
-	sites := m.round.sites
-	odd, fewest := 0, len(sites)
-	for i := range sites {
-		if !sites[i].voted {
-			return Fault{}
-		}
-		alike := 0
-		for j := range sites {
-			alike += int(bit(sites[j].digest == sites[i].digest))
-		}
-		if alike <= fewest {
-			odd, fewest = i, alike
-		}
-	}
-	if fewest == len(sites) {
-		return Fault{}
-	}
-	return Fault{m.cfg.Hosts[odd][0].Site, Diverged, "its results differ from another site's"}
 }

@@ -142,11 +142,7 @@ func (d *delegate) sumUpMember() {
 		state.health, sum.voted = resigned, false
 	}
 	for _, c := range d.hosts() {
-		h := d.shareOf(c)
-		sum.opened, sum.voted, sum.expired = sum.opened || h.opened, sum.voted && h.voted, sum.expired || h.expired
-		sum.watched = sum.watched || h.watched
-		sum.digest = Digest{sum.digest[0] + h.digest[0], sum.digest[1] + h.digest[1]}
-		sum.complaint = sum.complaint.or(h.complaint)
+		sum.add(d.shareOf(c))
 		if c.latest != nil {
 			state.health = max(state.health, c.latest.standing.health)
 		}
@@ -161,7 +157,7 @@ func (d *delegate) sumUpMember() {
 // noteSilence finds the hosts and members that have used up this delegate's patience.
 func (d *delegate) noteSilence(a *assembly) {
 	p := d.host.post
-	if a.now.Sub(d.inTouchAt) >= p.quietTime() {
+	if a.now.Sub(d.inTouchAt) >= p.cfg.quietTime() {
 		d.inTouchSince = a.now
 	}
 	if a.quorum(a.audible) {
@@ -209,8 +205,6 @@ func (d *delegate) straggler() (stage, mesh.Host) {
 	}
 	return worst, who
 }
-
-func (s share) progress() stage { return (&part{opened: s.opened, voted: s.voted}).progress() }
 
 func (d *delegate) localSuspect() Fault {
 	s, h := d.straggler()
@@ -297,8 +291,7 @@ func (d *delegate) hopeless(a *assembly) bool {
 func (d *delegate) gossip() (busy bool) {
 	e := d.host
 	d.site.failure = e.failure
-	own, share := d.site.acceptor, d.site.share
-	pending := d.site.founding != 0 || share.voted || share.expired || share.complaint.exists() || own.promised != 0
+	pending := d.site.founding != 0 || d.site.share.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if len(d.hosts()) > 0 {
 		n := e.news()

@@ -26,6 +26,7 @@ type ElasticConfig struct {
 // Elastic is one host's state in a job whose members can change. It is used as a
 // Member is, and the methods that the two share mean the same.
 type Elastic struct {
+	calls
 	cfg      ElasticConfig
 	record   record
 	failure  failure
@@ -81,20 +82,13 @@ const (
 	resigned           // for good: it is leaving, or has lost a host's state
 )
 
-// share is a host's or a site's part in the step of one round.
-type share struct {
-	opened, watched bool
-	voted, expired  bool
-	digest          Digest
-	complaint       Fault
-}
-
 // NewElastic returns a host that knows nothing, as New does.
 func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	if cfg.Patience <= 0 {
 		cfg.Patience = DefaultElasticPatience
 	}
 	e := &Elastic{cfg: cfg, post: newPost(cfg, now), deadline: now}
+	e.calls = calls{e.act}
 	if e.post.place == 0 {
 		e.delegate = &delegate{host: e}
 	}
@@ -176,30 +170,15 @@ func (e *Elastic) Skip(step uint64) uint64 { return step }
 func (e *Elastic) Commits() uint64 { return e.record.steps.commits }
 
 // LastCommit returns the last step that committed, if any has.
-func (e *Elastic) LastCommit() (step uint64, ok bool) {
-	if e.record.steps.commits == 0 {
-		return 0, false
-	}
-	return e.record.steps.since - 1, true
-}
+func (e *Elastic) LastCommit() (step uint64, ok bool) { return e.record.steps.lastCommit() }
 
 // Outcome returns how a step ended that this host took part in.
 func (e *Elastic) Outcome(step uint64) (o Outcome, decided bool) {
-	if step >= e.decided {
-		return Outcome{}, false
-	}
-	o, decided = e.history.outcome(step)
-	if o.Fault.forgotten() {
-		o.Fault.Site = e.cfg.Self.Site
-	}
-	return o, decided
+	return e.history.outcome(step, e.decided, e.cfg.Self.Site)
 }
 
 // Err returns ErrLost or ErrSettings once the host has stopped for good.
 func (e *Elastic) Err() error { return e.failure.err() }
-
-// Open says that this host has begun work on the step.
-func (e *Elastic) Open(now time.Time, step uint64) { e.act(now, step, func(*share) {}) }
 
 // Watch says that this host's caller waits for a result before the commit.
 func (e *Elastic) Watch(now time.Time, step uint64) {
@@ -208,27 +187,6 @@ func (e *Elastic) Watch(now time.Time, step uint64) {
 
 // Watched reports whether any host of this site has said so of the open step.
 func (e *Elastic) Watched() bool { return e.site.watched }
-
-// Vote says that this host holds the step's whole result, as the present members
-// sum it. It is void once they change.
-func (e *Elastic) Vote(now time.Time, step uint64, digest Digest) {
-	e.act(now, step, func(s *share) {
-		if !s.voted && !s.expired && !s.complaint.exists() {
-			s.voted, s.digest = true, digest
-		}
-	})
-}
-
-// Abort asks for the step to abort. It too is void once the members change.
-func (e *Elastic) Abort(now time.Time, step uint64, f Fault) {
-	f.Detail = clip(f.Detail)
-	e.act(now, step, func(s *share) { s.complaint = s.complaint.or(f) })
-}
-
-// Expire is Abort for a caller whose deadline has passed.
-func (e *Elastic) Expire(now time.Time, step uint64) {
-	e.act(now, step, func(s *share) { s.expired = true })
-}
 
 func (e *Elastic) act(now time.Time, step uint64, change func(*share)) {
 	// One that is leaving has given its buffers back, and must not ask for an abort because it cannot run the step again.
@@ -464,8 +422,7 @@ func (e *Elastic) news() news { return news{failure: e.failure, record: e.record
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
 	n.standing, n.share = e.standing, e.own
-	pending := e.own.voted || e.own.expired || e.own.complaint.exists()
-	e.post.tell(&e.post.local, e.post.locals[:1], &n, pending, address{})
+	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {
 		e.post.askAround(e.record.seats, e.news()) // without its delegate, a host can still learn its fate
 	}

@@ -16,16 +16,12 @@ const (
 	idleRepeat  = 500 * time.Millisecond
 	quietAfter  = 3 * idleRepeat // without a word, a peer is no longer relied on
 
-	// handover is how long a newcomer bears with a veteran whose settings
+	// handover is how long a newcomer bears with an earlier member whose settings
 	// differ: it may belong to a job of the same name that is just closing.
 	handover = 5 * time.Second
 )
 
-func (m *Member) heartbeat() time.Duration {
-	return max(min(idleRepeat, m.cfg.Patience/8), time.Millisecond)
-}
-func (m *Member) quietTime() time.Duration { return min(quietAfter, m.cfg.Patience/2) }
-func (m *Member) quiet(p *peer) bool       { return m.reached(p.heard.Add(m.quietTime())) }
+func (m *Member) quiet(p *peer) bool { return m.reached(p.heard.Add(m.cfg.quietTime())) }
 
 // peer is a neighbour: one to whom this member repeats its state.
 type peer struct {
@@ -33,13 +29,29 @@ type peer struct {
 	local bool
 	index int // in Member.locals or Member.remotes
 
+	origin
+	state  *message // its latest, or nil if that was not written for this member
+	failed bool
+	heard  time.Time
+}
+
+// origin is what is known of the process that a host's messages come from, in both kinds of job.
+type origin struct {
 	incarnation          uint64 // zero if unknown
 	generation, sequence uint64
-	state                *message // its latest, or nil if that was not written for this member
-	failed               bool
-	heard                time.Time
+	sent                 time.Time // zero when a message is owed to it
+}
 
-	sent time.Time // zero when a message is owed
+// advance takes in the stamps of a message, and reports whether it is the newest.
+func (o *origin) advance(incarnation, generation, sequence uint64) bool {
+	if generation < o.generation || (generation == o.generation && sequence <= o.sequence) {
+		return false
+	}
+	if incarnation != o.incarnation {
+		o.sent = time.Time{}
+	}
+	o.incarnation, o.generation, o.sequence = incarnation, generation, sequence
+	return true
 }
 
 // outbox holds what sending needs between calls.
@@ -94,7 +106,7 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 // the outcomes that it has missed, so that one which was cut off is not left in doubt for ever.
 func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	msg, err := decode(b)
-	if err == nil && m.veteran && msg.inView() && msg.view.id == m.view.id && msg.ledger.next < m.ledger.next && !msg.answer {
+	if err == nil && m.hasJoined && msg.inView() && msg.view.id == m.view.id && msg.ledger.next < m.ledger.next && !msg.answer {
 		m.now = now
 		m.answer(from, msg)
 	}
@@ -108,13 +120,9 @@ func (m *Member) answer(to mesh.Host, msg *message) {
 
 // hear takes in a neighbour's message.
 func (m *Member) hear(p *peer, msg *message) {
-	if msg.generation < p.generation || (msg.generation == p.generation && msg.sequence <= p.sequence) {
+	if !p.advance(msg.incarnation, msg.generation, msg.sequence) {
 		return
 	}
-	if msg.incarnation != p.incarnation {
-		p.sent = time.Time{}
-	}
-	p.incarnation, p.generation, p.sequence = msg.incarnation, msg.generation, msg.sequence
 	p.state = nil
 	if msg.echo != m.cfg.Incarnation {
 		return
@@ -127,18 +135,18 @@ func (m *Member) hear(p *peer, msg *message) {
 	case m.failure != healthy:
 	case msg.settings != m.settings:
 		// A running job is not brought down by one badly configured newcomer.
-		if !m.veteran && (!msg.veteran || m.now.Sub(m.born) >= min(handover, m.cfg.Patience)) {
+		if !m.hasJoined && (!msg.hasJoined || m.now.Sub(m.born) >= min(handover, m.cfg.Patience)) {
 			m.failure = misconfigured
 			if uint8(msg.settings) != m.cfg.Codec {
 				m.failure = miscoded
 			}
 		}
-	case (msg.failure == misconfigured || msg.failure == miscoded) && !m.veteran:
+	case (msg.failure == misconfigured || msg.failure == miscoded) && !m.hasJoined:
 		m.failure = msg.failure
 	default:
 		if m.invitedBy(msg) {
 			m.enter(msg.view, msg.ledger)
-		} else if m.veteran && msg.veteran {
+		} else if m.hasJoined && msg.hasJoined {
 			m.adopt(msg.ledger)
 		}
 		m.hearOffers(msg.offers)
@@ -153,7 +161,7 @@ func (m *Member) hear(p *peer, msg *message) {
 // overhear takes in a message between a delegate and another site's plain host.
 // Such messages are not ordered, but whatever was once true of a view stays true.
 func (m *Member) overhear(msg *message) {
-	if m.failure != healthy || msg.settings != m.settings || !m.inView() || !msg.veteran || msg.view.id != m.view.id {
+	if m.failure != healthy || msg.settings != m.settings || !m.inView() || !msg.hasJoined || msg.view.id != m.view.id {
 		return
 	}
 	m.adopt(msg.ledger)
@@ -206,7 +214,7 @@ func (m *Member) gossipWide() {
 func (m *Member) gossipLocal() {
 	r := report{failure: m.failure, memory: m.pooled(m.neighbours), ready: m.free(), offers: m.openOffers()}
 	if r.inView() {
-		if gone := m.gone(r.view); m.headless(gone) {
+		if gone := m.gone(r.view); m.quorumLost(gone) {
 			r.gone = gone
 		}
 	}
@@ -223,17 +231,13 @@ func (m *Member) gossipLocal() {
 }
 
 func (m *Member) gossipUp() {
-	own := &m.round.own
-	r := report{
-		failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(),
-		opened: own.opened, voted: own.voted, digest: own.digest, expired: own.expired, complaint: own.complaint,
-	}
-	pending := !m.inView() || own.voted || own.expired || own.complaint.exists()
+	r := report{failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(), share: m.round.own}
+	pending := !m.inView() || r.pending()
 	if m.due(m.head, m.revise(&m.local, &r), pending, localRepeat) {
 		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local)
 	}
 	// Without its delegate, a host can still learn outcomes from the others.
-	if m.inView() && m.quiet(m.head) && m.reached(m.pleaded.Add(m.heartbeat())) {
+	if m.inView() && m.quiet(m.head) && m.reached(m.pleaded.Add(m.cfg.heartbeat())) {
 		m.pleaded = m.now
 		for i, hosts := range m.cfg.Hosts {
 			if i != m.site {
@@ -246,7 +250,7 @@ func (m *Member) gossipUp() {
 // behind reports whether the peer has yet to show that it knows r's view, ledger and offer.
 func (p *peer) behind(r *report) bool {
 	s := p.state
-	return s == nil || (r.inView() && s.view.id != r.view.id) || (s.veteran && s.ledger.next < r.ledger.next) ||
+	return s == nil || (r.inView() && s.view.id != r.view.id) || (s.hasJoined && s.ledger.next < r.ledger.next) ||
 		(r.offered.id != 0 && !s.covers(r.offered))
 }
 
@@ -262,7 +266,7 @@ func (m *Member) revise(last *[]byte, r *report) bool {
 
 // due reports whether p is to be sent a message now, and if so notes it as sent.
 func (m *Member) due(p *peer, changed, pending bool, repeat time.Duration) bool {
-	interval := m.heartbeat()
+	interval := m.cfg.heartbeat()
 	if pending && !m.quiet(p) {
 		interval = min(interval, repeat)
 	}

@@ -50,6 +50,8 @@ func (l ledger) committed() ledger {
 	return ledger{next: l.next + 1, commits: l.commits + 1, since: l.next + 1, closedAt: l.closedAt}
 }
 
+func (l ledger) lastCommit() (step uint64, ok bool) { return max(l.since, 1) - 1, l.commits > 0 }
+
 // aborted returns the ledger after one more abort. A final one ends the view.
 func (l ledger) aborted(f Fault, final bool) ledger {
 	if n := len(l.runs); n == 0 || l.runs[n-1].fault != f {
@@ -156,11 +158,15 @@ func (h history) runStart(step uint64) uint64 {
 	return h[i-1].from
 }
 
-// outcome looks up a step, which must have been decided.
-func (h history) outcome(step uint64) (Outcome, bool) {
+// outcome looks up a step, if it comes before the first that is undecided. A reason that has been forgotten names self.
+func (h history) outcome(step, undecided uint64, self mesh.Site) (Outcome, bool) {
 	i := sort.Search(len(h), func(i int) bool { return h[i].from > step })
-	if i == 0 {
+	if i == 0 || step >= undecided {
 		return Outcome{}, false
 	}
-	return Outcome{Committed: !h[i-1].fault.exists(), Fault: h[i-1].fault}, true
+	f := h[i-1].fault
+	if f.forgotten() {
+		f.Site = self
+	}
+	return Outcome{Committed: !f.exists(), Fault: f}, true
 }

@@ -28,6 +28,21 @@ type Config struct {
 	Protocol func(mesh.Host) wire.Protocol
 }
 
+// position returns this site's in Hosts.
+func (c *Config) position() int {
+	site := slices.IndexFunc(c.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, c.Self) })
+	if site < 0 {
+		panic("commit: this host is not one of the job's")
+	}
+	return site
+}
+
+// heartbeat and quietTime shrink to fit a short Patience.
+func (c *Config) heartbeat() time.Duration {
+	return max(min(idleRepeat, c.Patience/8), time.Millisecond)
+}
+func (c *Config) quietTime() time.Duration { return min(quietAfter, c.Patience/2) }
+
 func (c *Config) protocolWith(h mesh.Host) wire.Protocol {
 	if c.Protocol == nil {
 		return wire.Oldest
@@ -38,6 +53,7 @@ func (c *Config) protocolWith(h mesh.Host) wire.Protocol {
 // Member is one host's state in one job. Goroutines may not share it. Any method
 // that takes the time may send messages, decide steps and move the Deadline.
 type Member struct {
+	calls
 	cfg      Config
 	settings uint64       // cfg.Settings and cfg.Hosts together, above cfg.Codec
 	sites    mesh.SiteSet // the job's
@@ -73,10 +89,7 @@ func New(cfg Config, now time.Time) *Member {
 	}
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
 	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}}
-	m.site = slices.IndexFunc(cfg.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, cfg.Self) })
-	if m.site < 0 {
-		panic("commit: this host is not one of the job's")
-	}
+	m.calls, m.site = calls{m.act}, cfg.position()
 	m.settings = mix(0, cfg.Settings)
 	for _, hosts := range cfg.Hosts {
 		m.sites = m.sites.With(hosts[0].Site)
@@ -105,7 +118,7 @@ func New(cfg Config, now time.Time) *Member {
 
 // Tick does whatever is due.
 func (m *Member) Tick(now time.Time) {
-	m.now, m.alarm = now, now.Add(m.heartbeat())
+	m.now, m.alarm = now, now.Add(m.cfg.heartbeat())
 	switch {
 	case m.failure != healthy:
 	case m.delegate:
@@ -147,48 +160,19 @@ func (m *Member) Skip(step uint64) uint64 {
 func (m *Member) Commits() uint64 { return m.ledger.commits }
 
 // LastCommit returns the last step that committed, if any has.
-func (m *Member) LastCommit() (step uint64, ok bool) {
-	if m.ledger.commits == 0 {
-		return 0, false
-	}
-	return m.ledger.since - 1, true
-}
+func (m *Member) LastCommit() (step uint64, ok bool) { return m.ledger.lastCommit() }
 
 // Outcome returns how a step ended. It knows every decided step from the start
 // of this member's first view.
 func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
-	if step >= m.ledger.next {
-		return Outcome{}, false
-	}
-	o, decided = m.history.outcome(step)
-	if o.Fault.forgotten() {
-		o.Fault.Site = m.cfg.Self.Site
-	}
-	return o, decided
+	return m.history.outcome(step, m.ledger.next, m.cfg.Self.Site)
 }
 
 // Err returns ErrLost, ErrSettings or ErrCodec once the member has stopped for good. It
 // should still be run until Settled, so that it tells the others.
 func (m *Member) Err() error { return m.failure.err() }
 
-// Open says that this host has begun the step, which starts the count of
-// Patience. Open, Vote, Abort and Expire do nothing unless View is ok and step
-// is Next, and each of the others implies Open.
-func (m *Member) Open(now time.Time, step uint64) {
-	m.act(now, step, func(*part) {})
-}
-
-// Vote says that this host holds the step's whole result. It cannot be taken
-// back, and does nothing after Abort or Expire.
-func (m *Member) Vote(now time.Time, step uint64, digest Digest) {
-	m.act(now, step, func(p *part) {
-		if !p.voted && !p.expired && !p.complaint.exists() {
-			p.voted, p.digest = true, digest
-		}
-	})
-}
-
-// Abort asks for the step to abort. After Vote, it may commit all the same.
+// Abort asks for the step to abort. A fault that the others could not read is put down to this site.
 func (m *Member) Abort(now time.Time, step uint64, f Fault) {
 	if !f.Cause.valid() {
 		f.Cause = Requested
@@ -196,17 +180,10 @@ func (m *Member) Abort(now time.Time, step uint64, f Fault) {
 	if !m.sites.Has(f.Site) {
 		f.Site = m.cfg.Self.Site
 	}
-	f.Detail = clip(f.Detail)
-	m.act(now, step, func(p *part) { p.complaint = p.complaint.or(f) })
+	m.calls.Abort(now, step, f)
 }
 
-// Expire is Abort for a caller whose deadline has passed: it blames whoever the
-// step is waiting for.
-func (m *Member) Expire(now time.Time, step uint64) {
-	m.act(now, step, func(p *part) { p.expired = true })
-}
-
-func (m *Member) act(now time.Time, step uint64, change func(*part)) {
+func (m *Member) act(now time.Time, step uint64, change func(*share)) {
 	if _, ok := m.View(); !ok || step != m.ledger.next {
 		return
 	}
@@ -232,13 +209,13 @@ func (m *Member) Settled() bool {
 	for _, p := range m.neighbours {
 		switch s := p.state; {
 		case m.failure != healthy:
-			if !p.failed && m.now.Sub(p.heard) < m.quietTime() {
+			if !p.failed && m.now.Sub(p.heard) < m.cfg.quietTime() {
 				return false
 			}
-		case !m.veteran:
+		case !m.hasJoined:
 		case s == nil:
 			return false
-		case s.veteran && s.ledger.next < m.ledger.next, !s.veteran && !s.ready:
+		case s.hasJoined && s.ledger.next < m.ledger.next, !s.hasJoined && !s.ready:
 			return false
 		}
 	}
@@ -280,7 +257,7 @@ func (m *Member) follow() {
 	}
 }
 
-// adopt merges a ledger into a veteran's own.
+// adopt merges a ledger into that of a member that has been in a view.
 func (m *Member) adopt(other ledger) {
 	was, wasInView := m.ledger, m.inView()
 	l := was.merged(other)

@@ -54,15 +54,11 @@ type report struct {
 	spentAt uint64       // one more than a step that nobody at the site can decide
 
 	// The step ledger.next.
-	opened    bool
-	stage     stage
-	voted     bool
-	digest    Digest
-	expired   bool         // a plain host's deadline passed; its delegate finds whom to blame
-	complaint Fault        // a wish to abort
-	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
-	voters    mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
-	acceptor  acceptor[Fault]
+	share    // only a plain host says that it has expired; its delegate finds whom to blame
+	stage    stage
+	missed   mesh.SiteSet // the positions whose delegates it has failed to hear for a while
+	voters   mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
+	acceptor acceptor[Fault]
 }
 
 // failure says why a member has stopped.
@@ -88,7 +84,7 @@ func (e *envelope) append(b []byte, p wire.Protocol) []byte {
 
 func (r *report) append(b []byte) []byte {
 	b, draft := wire.Newest.Begin(b)
-	b = wire.AppendNumbers(b, uint64(r.failure), bit(r.veteran))
+	b = wire.AppendNumbers(b, uint64(r.failure), bit(r.hasJoined))
 	b = appendLedger(appendView(b, r.view), &r.ledger)
 	b = wire.AppendU64s(wire.AppendNumbers(b, bit(r.ready)), r.roster, r.proposal)
 	b = wire.AppendNumbers(appendView(b, r.offered), r.floor)
@@ -110,7 +106,7 @@ func decode(b []byte) (*message, error) {
 	d.Leave(outside)
 
 	outside = d.Enter()
-	m.failure, m.veteran = failure(d.Number(uint64(misconfigured))), d.flag()
+	m.failure, m.hasJoined = failure(d.Number(uint64(misconfigured))), d.flag()
 	m.view, m.ledger = d.view(), d.ledger()
 	l := &m.ledger
 	m.ready, m.roster, m.proposal = d.flag(), d.U64(), d.U64()
@@ -139,7 +135,7 @@ func (m *message) fits(sites mesh.SiteSet) bool {
 		}
 	}
 	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone|m.missed|m.voters)>>sites.Len() == 0 && (!m.veteran || len(m.view.seats) == sites.Len()) &&
+		uint64(m.gone|m.missed|m.voters)>>sites.Len() == 0 && (!m.hasJoined || len(m.view.seats) == sites.Len()) &&
 		(m.offered.id == 0 || len(m.offered.seats) == sites.Len())
 }
 

@@ -27,7 +27,7 @@ func largest() *message {
 		report{
 			lost, memory{true, v, l},
 			true, 7, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
-			true, working, true, Digest{9, 10}, true, f, 5, 6, acceptor[Fault]{big, big - 1, f},
+			share{opened: true, voted: true, digest: Digest{9, 10}, expired: true, complaint: f}, working, 5, 6, acceptor[Fault]{big, big - 1, f},
 		},
 	}
 }

@@ -88,7 +88,7 @@ func decodeNotice(b []byte) (*notice, error) {
 	n.failure, n.record = failure(d.Number(uint64(misconfigured))), d.record()
 	n.standing = standing{seat: d.U64(), progress: progress{team: d.U64()}, health: health(d.Number(uint64(resigned)))}
 	n.standing.wants, n.standing.holds, n.standing.ready = d.Number(maxCounter), d.Number(maxCounter), d.flag()
-	n.share = share{d.flag(), d.flag(), d.flag(), d.flag(), Digest{d.U64(), d.U64()}, d.fault()}
+	n.share = share{opened: d.flag(), watched: d.flag(), voted: d.flag(), expired: d.flag(), digest: Digest{d.U64(), d.U64()}, complaint: d.fault()}
 	n.team, n.replayed, n.outrun = d.U64(), progress{d.U64(), d.Number(maxCounter)}, d.flag()
 	n.offer, n.founding, n.listed = d.seat(), d.U64(), d.positions()
 	n.stage, n.unheard = stage(d.Number(uint64(finished))), d.positions()

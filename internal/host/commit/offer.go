@@ -37,7 +37,7 @@ func (m *Member) raiseFloor(floor uint64) {
 	if m.offered.first < m.floor {
 		m.offered = view{}
 	}
-	if m.veteran && m.ledger.next < m.floor {
+	if m.hasJoined && m.ledger.next < m.floor {
 		m.adopt(m.skippedToFloor(m.ledger))
 	}
 }
@@ -55,7 +55,7 @@ func (m *Member) skippedToFloor(l ledger) ledger {
 // whose view could have aborted steps that nobody remembers.
 func (m *Member) judgeOffers() {
 	judge := func(v view) {
-		if v.id != 0 && m.headless(m.gone(v)) {
+		if v.id != 0 && m.quorumLost(m.gone(v)) {
 			m.raiseFloor(nextEra(v.first))
 		}
 	}

@@ -37,22 +37,17 @@ type told struct {
 
 // contact is a host that this one repeats its state to.
 type contact struct {
-	host                 mesh.Host
-	incarnation          uint64 // zero if unknown
-	generation, sequence uint64
-	latest               *notice // nil unless written for this incarnation, under the same settings
-	last                 *notice // whoever it was written for
-	lastAt               time.Time
-	heard                time.Time // or when it became a contact
-	sent                 time.Time // zero when a notice is owed
+	host mesh.Host
+	origin
+	latest *notice // nil unless written for this incarnation, under the same settings
+	last   *notice // whoever it was written for
+	lastAt time.Time
+	heard  time.Time // or when it became a contact
 }
 
 func newPost(cfg ElasticConfig, now time.Time) *post {
 	p := &post{cfg: cfg.Config, settings: mix(mix(cfg.Settings, uint64(cfg.Codec)), uint64(cfg.MinSites)), incarnation: max(cfg.Incarnation, 1), now: now}
-	site := slices.IndexFunc(cfg.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, cfg.Self) })
-	if site < 0 {
-		panic("commit: this host is not one of the job's")
-	}
+	site := cfg.position()
 	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
 	p.locals = []*contact{{host: cfg.Hosts[site][0], heard: now}}
 	if p.place != 0 {
@@ -111,10 +106,8 @@ func (p *post) contacts() []*contact {
 
 // hears reports whether a contact has spoken to this incarnation lately.
 func (p *post) hears(c *contact) bool {
-	return c.latest != nil && p.now.Sub(c.heard) < p.quietTime()
+	return c.latest != nil && p.now.Sub(c.heard) < p.cfg.quietTime()
 }
-
-func (p *post) quietTime() time.Duration { return min(quietAfter, p.cfg.Patience/2) }
 
 // outwaited reports whether a contact has been silent for the job's patience, since the given time.
 func (p *post) outwaited(c *contact, since time.Time) bool {
@@ -123,11 +116,10 @@ func (p *post) outwaited(c *contact, since time.Time) bool {
 
 // interval returns how long may pass without a repeat.
 func (p *post) interval(pending bool) time.Duration {
-	heartbeat := max(min(idleRepeat, p.cfg.Patience/8), time.Millisecond)
 	if pending {
-		return min(heartbeat, wideRepeat)
+		return min(p.cfg.heartbeat(), wideRepeat)
 	}
-	return heartbeat
+	return p.cfg.heartbeat()
 }
 
 // forget drops all that a process said, now that another has taken its place.
@@ -151,17 +143,9 @@ func (p *post) renew() {
 // It is current if it is the sender's newest, and was written for this incarnation.
 func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	c = p.sender(from, n)
-	if c == nil {
-		return nil, false
-	}
-	stale := n.generation < c.generation || (n.generation == c.generation && n.sequence <= c.sequence)
-	if stale {
+	if c == nil || !c.advance(n.incarnation, n.generation, n.sequence) {
 		return c, false
 	}
-	if n.incarnation != c.incarnation {
-		c.sent = time.Time{}
-	}
-	c.incarnation, c.generation, c.sequence = n.incarnation, n.generation, n.sequence
 	c.latest, c.last, c.lastAt = nil, n, p.now
 	if n.echo != p.incarnation {
 		return c, false

@@ -7,13 +7,9 @@ import (
 	"github.com/braid-net/braid/internal/proto/plant"
 )
 
-// part is one host's or one site's share in a step.
+// part is a site's share in a step, and what its delegate adds to that.
 type part struct {
-	opened, voted, expired bool
-	digest                 Digest
-	complaint              Fault
-
-	// Of sites only.
+	share
 	stage    stage
 	suspect  Fault
 	missed   mesh.SiteSet
@@ -24,7 +20,7 @@ type part struct {
 // round is all that is known of the current step. It holds only what members of
 // the view said, and keeps that when they restart: a vote stays cast.
 type round struct {
-	own      part
+	own      share
 	openedAt time.Time // when any host was first known to have opened it
 
 	// A delegate's.
@@ -55,7 +51,7 @@ func (r *round) noteOpen(now time.Time) {
 func (m *Member) record(p *peer, msg *message) {
 	var slot *part
 	switch {
-	case !m.inView() || !msg.veteran || msg.view.id != m.view.id || msg.ledger.next != m.ledger.next:
+	case !m.inView() || !msg.hasJoined || msg.view.id != m.view.id || msg.ledger.next != m.ledger.next:
 		return
 	case p.local && m.enrolled(p):
 		slot = &m.round.hosts[p.index]
@@ -64,7 +60,7 @@ func (m *Member) record(p *peer, msg *message) {
 	default:
 		return
 	}
-	*slot = part{msg.opened, msg.voted, msg.expired, msg.digest, msg.complaint, msg.stage, msg.suspect, msg.missed, msg.voters, msg.acceptor}
+	*slot = part{msg.share, msg.stage, msg.suspect, msg.missed, msg.voters, msg.acceptor}
 	if msg.opened {
 		m.round.noteOpen(m.now)
 	}
@@ -76,11 +72,7 @@ func (m *Member) tally() {
 	site := &r.sites[m.site]
 	sum := r.own
 	for _, h := range r.hosts {
-		sum.voted = sum.voted && h.voted
-		sum.opened = sum.opened || h.opened
-		sum.expired = sum.expired || h.expired
-		sum.digest = Digest{sum.digest[0] + h.digest[0], sum.digest[1] + h.digest[1]}
-		sum.complaint = sum.complaint.or(h.complaint)
+		sum.add(h.share)
 	}
 	if sum.voted && !site.voted {
 		site.voted, site.digest = true, sum.digest
@@ -96,7 +88,8 @@ func (m *Member) tally() {
 	if sum.expired && !r.overdue.exists() {
 		r.overdue = m.fair(m.Suspect(m.now))
 	}
-	site.complaint = m.restart().or(sum.complaint).or(m.divergence()).or(m.silence()).or(r.overdue)
+	diverged := divergence(m.sites.Sites(), func(i int) *share { return &r.sites[i].share })
+	site.complaint = m.restart().or(sum.complaint).or(diverged).or(m.silence()).or(r.overdue)
 }
 
 // unanimous reports whether every site is known to have voted, with one digest.

@@ -6,8 +6,8 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// headless reports whether so many delegates have gone that no quorum is left.
-func (m *Member) headless(gone mesh.SiteSet) bool { return 2*gone.Len() > len(m.cfg.Hosts) }
+// quorumLost reports whether so many delegates have gone that no quorum is left.
+func (m *Member) quorumLost(gone mesh.SiteSet) bool { return 2*gone.Len() > len(m.cfg.Hosts) }
 
 // stranded returns a fault if this member should end the view on its own
 // authority. It may only while it holds back a vote that a commit would need,
@@ -18,7 +18,7 @@ func (m *Member) stranded() Fault {
 		s := m.head.state
 		switch {
 		case r.own.voted:
-		case s != nil && s.veteran && s.view.id == m.view.id && m.headless(s.gone):
+		case s != nil && s.hasJoined && s.view.id == m.view.id && m.quorumLost(s.gone):
 			return m.restartOf(s.gone)
 		case len(m.cfg.Hosts) == 1 && m.givenUp(m.head):
 			return absent.fault(m.head.host)
@@ -29,7 +29,7 @@ func (m *Member) stranded() Fault {
 	if site.voted {
 		return Fault{}
 	}
-	if gone := m.gone(m.view); m.headless(gone) || (gone != 0 && m.forgetfulMajority()) {
+	if gone := m.gone(m.view); m.quorumLost(gone) || (gone != 0 && m.forgetfulMajority()) {
 		return m.restartOf(gone)
 	}
 	// Two sites have no majority without each other. The last two conditions
@@ -52,7 +52,7 @@ func (m *Member) stranded() Fault {
 // otherwise use the step's number again.
 func (m *Member) forgetfulMajority() bool {
 	// A site that has just been reconnected may hear of the restart before it hears the rest.
-	if broken := m.round.brokenAt; broken.IsZero() || !m.reached(broken.Add(m.quietTime())) {
+	if broken := m.round.brokenAt; broken.IsZero() || !m.reached(broken.Add(m.cfg.quietTime())) {
 		return false
 	}
 	gone, talking := m.gone(m.view), 0
@@ -87,11 +87,11 @@ func (m *Member) givenUp(p *peer) bool {
 	return m.silent(p) || (wanted && m.quiet(p))
 }
 
-// spentAt returns one more than the current step if the view is headless and
+// spentAt returns one more than the current step if the view has lost its quorum and
 // no host of this site can decide that step, and otherwise zero.
 func (m *Member) spentAt() uint64 {
 	k := m.pooled(m.neighbours)
-	if !k.inView() || !m.headless(m.gone(k.view)) || (m.veteran && !m.round.sites[m.site].voted) {
+	if !k.inView() || !m.quorumLost(m.gone(k.view)) || (m.hasJoined && !m.round.sites[m.site].voted) {
 		return 0
 	}
 	for _, p := range m.locals {

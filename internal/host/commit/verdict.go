@@ -70,7 +70,7 @@ func (m *Member) lateness(b ballot, charged mesh.Site) Fault {
 	}
 	// In this time an answer or the last vote arrives, or the vouchers find that they have lost the site.
 	unsure := len(unanswered) > 0 || len(admitted) == 0
-	if unsure && !m.reached(m.round.ledAt.Add(m.quietTime())) {
+	if unsure && !m.reached(m.round.ledAt.Add(m.cfg.quietTime())) {
 		return Fault{}
 	}
 	if len(admitted) > 0 {

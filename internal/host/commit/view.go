@@ -29,31 +29,31 @@ type seat struct {
 	roster   uint64 // a hash of the other hosts'
 }
 
-// memory is what a restart wipes. Only veterans, who have been in a view, have
+// memory is what a restart wipes. Only members that have been in a view have
 // any. A new delegate passes on its neighbours' but keeps none of it, so that a
 // job's past ends with the last host that took part in it.
 type memory struct {
-	veteran bool
-	view    view // the last one entered
-	ledger  ledger
+	hasJoined bool
+	view      view // the last one entered
+	ledger    ledger
 }
 
 // inView reports whether the view is still open. A member outside one is free.
-func (k *memory) inView() bool { return k.veteran && k.ledger.closedAt <= k.view.first }
+func (k *memory) inView() bool { return k.hasJoined && k.ledger.closedAt <= k.view.first }
 
-// pooled adds to a delegate's memory those of the given peers. A veteran's has
+// pooled adds to a delegate's memory those of the given peers. One that has been in a view has
 // taken in all that matters as it arrived.
 func (m *Member) pooled(peers []*peer) memory {
 	k := m.memory
-	if m.veteran {
+	if m.hasJoined {
 		return k
 	}
 	for _, p := range peers {
-		if s := p.state; s != nil && s.veteran {
-			if !k.veteran || s.view.first > k.view.first {
+		if s := p.state; s != nil && s.hasJoined {
+			if !k.hasJoined || s.view.first > k.view.first {
 				k.view = s.view
 			}
-			k.veteran, k.ledger = true, k.ledger.merged(s.ledger)
+			k.hasJoined, k.ledger = true, k.ledger.merged(s.ledger)
 		}
 	}
 	return k
@@ -67,7 +67,7 @@ func (m *Member) siteReady() bool {
 
 func allReady(peers []*peer, next uint64) bool {
 	return !slices.ContainsFunc(peers, func(p *peer) bool {
-		return p.state == nil || !p.state.ready || (p.state.veteran && p.state.ledger.next != next)
+		return p.state == nil || !p.state.ready || (p.state.hasJoined && p.state.ledger.next != next)
 	})
 }
 
@@ -125,7 +125,7 @@ func (m *Member) formView() bool {
 // invitedBy reports whether a neighbour speaks of a new view with a place for
 // this member.
 func (m *Member) invitedBy(msg *message) bool {
-	if m.inView() || !msg.inView() || (m.veteran && msg.view.first <= m.view.first) {
+	if m.inView() || !msg.inView() || (m.hasJoined && msg.view.first <= m.view.first) {
 		return false
 	}
 	if m.delegate {
@@ -135,13 +135,13 @@ func (m *Member) invitedBy(msg *message) bool {
 }
 
 func (m *Member) enter(v view, l ledger) {
-	if m.veteran {
+	if m.hasJoined {
 		m.adopt(l)
 	} else {
 		m.ledger = l
 		m.history.extend(v.first, l)
 	}
-	m.veteran, m.view, m.offers, m.roster = true, v, offers{}, nil
+	m.hasJoined, m.view, m.offers, m.roster = true, v, offers{}, nil
 	if m.delegate && v.seats[m.site].roster == m.rosterHash() {
 		m.roster = make([]uint64, len(m.locals))
 		for i, p := range m.locals {
@@ -161,10 +161,10 @@ func (m *Member) enrolled(p *peer) bool {
 func (m *Member) gone(v view) mesh.SiteSet {
 	var set mesh.SiteSet
 	for i, p := range m.remotes {
-		// A veteran has heard the seated incarnation, so any other is later. A
+		// One that was in the view has heard the seated incarnation, so any other is later. A
 		// newcomer can be sure of that only of one that has heard the newcomer.
 		if (p == nil && v.seats[i].delegate != m.cfg.Incarnation) ||
-			(p != nil && v.seats[i].delegate != p.incarnation && (m.veteran || p.state != nil)) {
+			(p != nil && v.seats[i].delegate != p.incarnation && (m.hasJoined || p.state != nil)) {
 			set = set.With(mesh.Site(i))
 		}
 	}

@@ -350,7 +350,7 @@ func (w *world) judge(n *node) {
 	if n.Err() == ErrLost && !w.amnesia {
 		w.t.Fatalf("%v lost the job, though a majority has not forgotten:\n%s", n.host, w)
 	}
-	if !n.veteran {
+	if !n.hasJoined {
 		return
 	}
 	if w.views[n.view.id].id == 0 && w.beginsAnew(n) {

@@ -30,6 +30,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [parallel-host.md](parallel-host.md): a host's workers, copies, CPU and memory
 - [commit.md](commit.md): all or nothing, with no disk
 - [elastic.md](elastic.md), [catching-up.md](catching-up.md): going on without a site, and taking it back
+- [seats.md](seats.md): a site is seated only when level, the members pause for it, and its hosts go together
 - [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
 - [step-numbers.md](step-numbers.md): why no aborted step's number is used again
 - [lateness.md](lateness.md): whom a missed deadline names
@@ -51,6 +52,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [bugs-simulator.md](bugs-simulator.md), [bugs-chaos.md](bugs-chaos.md), [bugs-review.md](bugs-review.md)
 - [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
 - [one-writer.md](one-writer.md): a leak of the heap, packet numbers after 15 days, and control frames that starved chunks
+- [causes.md](causes.md): judges that demand a cause for every abort, exclusion and loss, and what they found
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 - [final-check.md](final-check.md): the promises checked afresh, and the soak
 - [second-round-check.md](second-round-check.md): an independent check of codecs, weights and elastic jobs

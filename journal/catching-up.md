@@ -5,6 +5,8 @@ steps through its ordinary loop, and the site is admitted when it is nearly leve
 the members never wait for the state, however large it is and however short their steps. They do wait for a site that replays too slowly to gain on them,
 since nothing else would ever let it in.
 
+The admission of a site that is only nearly level, and the protocol for fetching, have since been [replaced](seats.md).
+
 ## The problem
 
 The state is four times a gradient, and changes with every commit. It takes about two sync times to move, so it fits between two steps only if the job computes for longer than that.

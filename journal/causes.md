@@ -1,0 +1,40 @@
+# Every bad outcome needs a cause
+
+The simulator, chaos and the audit now match each abort, exclusion and loss of an elastic job to a fault that can explain it. They find that
+fault in what was done to the machines and links, and never in what the job says it heard. We chose this because a judge that accepts "some fault happened"
+accepts nearly anything: with "lose the job whenever a site is left out" planted, none of 1,350 seeds failed.
+
+## The rules
+
+| Outcome | Needs |
+| --- | --- |
+| a site is left out | a host of it lost its state; or one was stopped for half of `Patience`; or its relays failed, or its ways to half of the members |
+| the job is lost | every member lost a host's state, or most lost their first hosts' |
+| *requested*, *late* | that site's caller asked in that step; a deadline passed in that step |
+| *regrouped* | the members changed during the step and a result was seen, or a broadcast's root was not a member |
+| *too few sites* | fewer than `MinSites` members have no such trouble |
+
+A fault counts only since the last decision, or since the site last took part, and for 8 s after it has ended (5 s on real processes). Chaos and the audit
+see less than the simulator: they do not time a host's pause, and take any fault on a site's host, relay or link as a cause for that site.
+Two planted bugs, `lost-job` and `false-silence`, show that the judges can fail.
+
+## What they found
+
+- **A site that closed the job could abort a step.** It had given its buffers back, so when the members changed it asked for an abort, as any host does that cannot run the step again.
+- **Members that woke from a pause voted out the one that had run on.** They had heard nobody, and heard each other first. Silence now counts only while a delegate is in touch with a
+  quorum. The same goes for its own hosts: a site whose only relay had died used to declare itself incomplete just as it came back.
+- **A restarted host could call the job lost while it went on.** It had heard of the restarts before it heard of the decision that made them harmless. It now waits for `Patience`.
+- **Seating a site aborted the open step** at a host whose cluster file lacked that site. The step now waits for the file.
+- A relay that loses power is not met again by its partner for 6 to 8 s, though it is back at once. That is how lanes are meant to work, and is left as it is.
+
+A job is still lost in about one seed in ten. Those runs kill or close every remaining member, or most first hosts, in clusters of two to four sites.
+
+## Where the judges were wrong
+
+| Rule | What was wrong | Now |
+| --- | --- | --- |
+| no exclusion unless some fault has happened (seeds 64093 and 66174) | a caller's own abort of a replayed step puts its site behind, as documented | that abort is a cause, for that site alone |
+| nobody is excluded from a step that counted its input | a site may replay a step that it once took part in, and fail at that | only for steps that are not replayed. A site's hosts must agree on those that are |
+
+The new rules were wrong five times themselves, each time in calling a rightful outcome causeless. They took a fresh fetch as proof for a seat that dead processes still held;
+kept that proof across two foundings; judged a loss by members that only the dead had heard of; missed a change that a broadcast's root heard of late; and allowed 5 s where lanes take 8.

@@ -145,3 +145,17 @@ def test_waiting_for_a_host_that_has_left_times_out(team):
     for error in together(rank, jobs):
         assert isinstance(error, (braid.InDoubtError, AssertionError)), error
         assert getattr(error, "site", "north") == "north"
+
+
+def test_a_site_that_was_cut_off_is_told_though_the_others_have_closed_the_job(lab, team):
+    east, *others = team.join(patience=1)
+    cut = lab.fault("isolate", "site/east")
+    step = east.step()
+    step.barrier()
+    step.seal()
+    assert all(isinstance(outcome, braid.AbortedError) for outcome in together(lambda job: job.barrier(), others))
+    each(lambda job: job.close(), others)
+    time.sleep(12)  # longer than an agent waits for a site to hear the last outcome
+    lab.undo(cut)
+    with pytest.raises(braid.AbortedError):
+        step.commit()

@@ -206,8 +206,7 @@ func TestASiteIsAdmittedBeforeOneHostHasItInItsClusterFile(t *testing.T) {
 	s.end()
 }
 
-// Each result reaches it later than a step takes, so it begins every step after that has committed.
-func TestAFarSiteThatComputesAsLongAsTheMembersIsAdmitted(t *testing.T) {
+func twoNearOneFar() config {
 	cfg := cluster(3, 1, 1)
 	near := cfg.link
 	cfg.link = func(from, to int) linkSpec {
@@ -218,7 +217,12 @@ func TestAFarSiteThatComputesAsLongAsTheMembersIsAdmitted(t *testing.T) {
 		}
 		return spec
 	}
-	s := begin(t, cfg)
+	return cfg
+}
+
+// Each result reaches it later than a step takes, so it begins every step after that has committed.
+func TestAFarSiteThatComputesAsLongAsTheMembersIsAdmitted(t *testing.T) {
+	s := begin(t, twoNearOneFar())
 	j := s.trainElastic(2, 1000, 3*time.Second)
 	j.steady = true
 	restart := s.killSite(2)
@@ -338,17 +342,7 @@ func TestMembersDoNotWaitForEverForASiteThatStopsReplaying(t *testing.T) {
 // Most members that wake from a pause have heard nobody, and must not take the one that ran on for silent.
 func TestMembersThatWerePausedLeaveNobodyOut(t *testing.T) {
 	t.Parallel()
-	cfg := cluster(3, 1, 1)
-	near := cfg.link
-	cfg.link = func(from, to int) linkSpec {
-		spec := near(from, to)
-		spec.delay = time.Millisecond
-		if from == 2 || to == 2 {
-			spec.delay = 90 * time.Millisecond
-		}
-		return spec
-	}
-	s := begin(t, cfg)
+	s := begin(t, twoNearOneFar())
 	j := s.trainElastic(2, 1000, 10*time.Millisecond)
 	for range 10 {
 		s.wait(s.between(time.Second, 2*time.Second))

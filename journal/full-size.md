@@ -64,7 +64,7 @@ Over two steps, the busiest relay of each site sent 1.2 to 1.6 times what its me
 
 **Left unfixed: a host whose own network is full makes it worse.** Its credit comes from the lanes, and says nothing of the way to them. Under BBR, 160 connections overflowed a machine's
 queue, and one such machine sent for 20 s, more than twice its share of bytes. We suspect chunks timing out on their way to a relay, but did not count them. Connections inside a site now leave BBR by
-themselves (`internal/sys/lan/tune_linux.go`). On these machines only the system-wide setting was tried; in the lab it makes no difference (2.65, 2.68 and 2.72 s, against 2.68, 2.66 and 2.65).
+themselves (`internal/sys/lan/port.go`). On these machines only the system-wide setting was tried; in the lab it makes no difference (2.65, 2.68 and 2.72 s, against 2.68, 2.66 and 2.65).
 
 ### An idle relay: still over 2% on some machines
 

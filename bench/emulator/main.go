@@ -1,5 +1,3 @@
-//go:build linux
-
 // Emulator calibrates the lab's links: their delay, loss and capacity as ping and
 // iperf3 see them, and the emulator's own cost and lateness on a busy mesh.
 //

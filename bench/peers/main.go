@@ -1,5 +1,3 @@
-//go:build linux
-
 // Peers times Gloo and Open MPI on the lab's emulated links, with one process at
 // each site, and checks their sums. README.md has the details.
 package main

@@ -23,7 +23,10 @@ import (
 	"os"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
 // maxSocketPath is the size of sockaddr_un's path, less its terminator.
@@ -132,4 +135,18 @@ func (a *agent) jobNamed(spec jobSpec) *job {
 		close(j.closed)
 	})
 	return j
+}
+
+// checkPeer admits the agent's own user and root.
+func checkPeer(conn *net.UnixConn) error {
+	var peer *unix.Ucred
+	err := net.ErrClosed
+	rawio.Control(conn, func(fd int) { peer, err = unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if err != nil {
+		return fmt.Errorf("identify the peer: %w", err)
+	}
+	if peer.Uid != 0 && int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("process %d belongs to user %d, not to the agent's", peer.Pid, peer.Uid)
+	}
+	return nil
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/braid-net/braid"
 )
 
@@ -252,4 +254,28 @@ func (r *rank) resolve(s span) ([]byte, *segment, error) {
 	segment := r.segments[s.Segment]
 	memory, err := s.in(segment.memory)
 	return memory, segment, err
+}
+
+// readPacket reads one packet into buf, and the file sent with it, if any.
+func readPacket(conn *net.UnixConn, buf []byte) (packet []byte, file *os.File, err error) {
+	control := make([]byte, unix.CmsgSpace(4))
+	n, controlLen, flags, _, err := conn.ReadMsgUnix(buf, control)
+	if err != nil {
+		return nil, nil, err
+	}
+	messages, _ := unix.ParseSocketControlMessage(control[:controlLen]) // the kernel wrote it
+	for _, m := range messages {
+		fds, _ := unix.ParseUnixRights(&m)
+		for _, fd := range fds {
+			if file == nil {
+				file = os.NewFile(uintptr(fd), "segment")
+			} else {
+				unix.Close(fd)
+			}
+		}
+	}
+	if flags&unix.MSG_TRUNC != 0 {
+		n = 0 // half a request must not parse as a whole one
+	}
+	return buf[:n], file, nil
 }

@@ -1,8 +1,12 @@
 package agent
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // A segment is a rank's shared memory, mapped into the agent. It stays mapped
@@ -14,12 +18,19 @@ type segment struct {
 	used    int // how far operations have reached; owned by the rank's handling goroutine
 }
 
-// openSegment maps the memory file fd, which it borrows. The caller holds the
-// segment.
+// openSegment maps the memory file fd, which it borrows. The caller holds the segment.
 func openSegment(fd int) (*segment, error) {
-	memory, err := mapShared(fd)
+	// Touching a page of a file that has shrunk would kill the agent.
+	if seals, err := unix.FcntlInt(uintptr(fd), unix.F_GET_SEALS, 0); err != nil || seals&unix.F_SEAL_SHRINK == 0 {
+		return nil, errors.New("a segment must be a memfd sealed with F_SEAL_SHRINK")
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return nil, fmt.Errorf("size of a segment: %w", err)
+	}
+	memory, err := unix.Mmap(fd, 0, int(stat.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("map a segment of %d bytes: %w; raise the agent's limit on memory or address space (ulimit -v)", stat.Size, err)
 	}
 	s := &segment{memory: memory}
 	s.holders.Store(1)
@@ -39,7 +50,9 @@ func (s *segment) untouched(sp span) []byte {
 
 func (s *segment) release() {
 	if s.holders.Add(-1) == 0 {
-		unmap(s.memory)
+		if err := unix.Munmap(s.memory); err != nil {
+			panic("agent: unmapped a segment twice: " + err.Error())
+		}
 	}
 }
 
@@ -59,3 +72,7 @@ func (h holdings) release() {
 	}
 	clear(h)
 }
+
+// populate makes pages resident without changing them. Kernels before 5.14
+// refuse, which costs only time.
+func populate(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }

@@ -8,6 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
 // resetOnClose makes closing the connection send a reset. It is set from the
@@ -60,17 +64,19 @@ func (s *socket) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// dead reports whether the connection is known to be over, in both directions.
-func (s *socket) dead() bool {
-	_, over := kernelState(s.TCPConn)
-	return over || s.unreadable.Load()
+// over reports whether the kernel has done with the connection: it is reset, finished in both directions, or closed here.
+func (s *socket) over() bool {
+	state := rawio.TCPInfo(s.TCPConn).State
+	return state == 0 || state == unix.BPF_TCP_CLOSE
 }
 
+// dead reports whether the connection is known to be over, in both directions.
+func (s *socket) dead() bool { return s.over() || s.unreadable.Load() }
+
 // unsent returns how many written bytes may yet reach the program's machine.
-func (s *socket) unsent() int {
-	unacknowledged, over := kernelState(s.TCPConn)
-	if over {
-		return 0
+func (s *socket) unsent() (unacknowledged int) {
+	if !s.over() {
+		rawio.Control(s.TCPConn, func(fd int) { unacknowledged, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
 	}
 	return unacknowledged
 }

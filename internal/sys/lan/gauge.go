@@ -1,6 +1,10 @@
 package lan
 
-import "time"
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/sys/rawio"
+)
 
 const (
 	// gaugeEvery is how often a port that is writing asks the kernel how that is going.
@@ -60,8 +64,13 @@ func (p *Port) measure() {
 	if time.Since(p.gauge.last.at) < gaugeEvery { // only the writer changes it
 		return
 	}
-	r := read(p.conn.Socket())
-	r.at = time.Now()
+	info := rawio.TCPInfo(p.conn.Socket())
+	r := reading{at: time.Now(), delivered: info.Delivered, resent: info.Total_retrans - info.Dsack_dups}
+	r.refused = time.Duration(info.Rwnd_limited) * time.Microsecond
+	if info.Notsent_bytes > 0 {
+		windows := 1 + float64(info.Notsent_bytes)/max(float64(info.Snd_cwnd)*float64(info.Snd_mss), 1)
+		r.wait = time.Duration(windows*float64(info.Rtt)) * time.Microsecond
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.gauge.record(r)

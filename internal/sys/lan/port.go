@@ -2,14 +2,18 @@
 package lan
 
 import (
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/rawio"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
 
@@ -140,4 +144,24 @@ func release(frames []*wire.Frame) {
 		f.Release()
 		frames[i] = nil
 	}
+}
+
+// maxUnsent is the most that the kernel holds for a connection beyond what is in flight.
+// By itself it would hold megabytes, and on a slow network credit would wait for seconds behind them.
+const maxUnsent = 128 << 10
+
+// tune makes the kernel end a connection whose writes have gone unacknowledged for failAfter.
+func tune(conn net.Conn, failAfter time.Duration) {
+	rawio.Control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(failAfter.Milliseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
+		secure.Yield(fd) // in case it came from a dialer or a listener that had not
+	})
+}
+
+// acknowledge sends at once what TCP would delay. Between checkups a connection is silent,
+// so the far kernel would take their period for its round trip and pace to that: after
+// any loss, to 30 Mbit/s. A relay that had recovered would then never pass a padded checkup.
+func acknowledge(conn net.Conn) {
+	rawio.Control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 }

@@ -5,6 +5,11 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/proto/drive"
 )
 
 // A host or a relay under a light load is woken for every chunk, credit and acknowledgement, and on a
@@ -27,7 +32,7 @@ const (
 type napper struct {
 	round  time.Duration
 	wanted atomic.Bool
-	wake   chan struct{}
+	wake   drive.Signal
 }
 
 // hurried is set by Hurry, and cleared whenever the load is read.
@@ -39,10 +44,7 @@ func Hurry() { hurried.Store(true) }
 func (n *napper) want(wanted bool) {
 	n.wanted.Store(wanted)
 	if wanted {
-		select {
-		case n.wake <- struct{}{}:
-		default:
-		}
+		n.wake.Raise()
 	}
 }
 
@@ -71,5 +73,13 @@ func yieldUntilIdle() {
 		if time.Since(began) < nobodyRan {
 			return
 		}
+	}
+}
+
+// holdProcessor sleeps without telling the scheduler, which would hand the processor to a thread that waits on the sockets.
+func holdProcessor(d time.Duration) {
+	if d > 0 {
+		length := unix.NsecToTimespec(int64(d))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0) // a signal only shortens the nap
 	}
 }

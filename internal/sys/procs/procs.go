@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -43,7 +44,7 @@ func TuneHost(ctx context.Context) {
 func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound) }
 
 func followInRounds(ctx context.Context, round time.Duration) {
-	naps := &napper{round: round, wake: make(chan struct{}, 1)}
+	naps := &napper{round: round, wake: drive.NewSignal()}
 	var napping sync.WaitGroup
 	napping.Go(func() { naps.run(ctx) })
 	follow(ctx, naps)
@@ -51,10 +52,10 @@ func followInRounds(ctx context.Context, round time.Duration) {
 }
 
 func follow(ctx context.Context, naps *napper) {
-	used, ok := cpuTime()
-	if !ok || os.Getenv("GOMAXPROCS") != "" {
+	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
+	used := cpuTime()
 	g := governor{procs: 1, most: runtime.GOMAXPROCS(1)}
 	defer runtime.SetDefaultGOMAXPROCS()
 	for then, timer := time.Now(), time.NewTimer(period); ; {
@@ -64,7 +65,7 @@ func follow(ctx context.Context, naps *napper) {
 		case <-timer.C:
 		}
 		now := time.Now()
-		total, _ := cpuTime()
+		total := cpuTime()
 		load := float64(total-used) / float64(now.Sub(then))
 		then, used = now, total
 		if was := g.procs; g.observe(load) != was {
@@ -101,4 +102,11 @@ func (g *governor) observe(load float64) int {
 	}
 	g.calm, g.needed = 0, 0
 	return g.procs
+}
+
+// cpuTime returns what the process has used.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

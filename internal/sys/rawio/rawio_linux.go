@@ -8,12 +8,35 @@ package rawio
 
 import (
 	"io"
+	"net"
 	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// Control calls do with a connection's descriptor, for options that package net lacks.
+// It does nothing if the connection has none, or has closed.
+func Control(conn net.Conn, do func(fd int)) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { do(int(fd)) })
+	}
+}
+
+// TCPInfo returns what the kernel says of a connection; zeros if it has closed.
+func TCPInfo(conn net.Conn) (info unix.TCPInfo) {
+	Control(conn, func(fd int) {
+		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
+	return info
+}
 
 // Socket serves one reading and one writing goroutine, and allocates nothing.
 type Socket struct {

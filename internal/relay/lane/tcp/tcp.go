@@ -8,14 +8,18 @@ package tcp
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/sys/rawio"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
 
@@ -252,4 +256,14 @@ func Serve(conn *secure.Conn, deliver func(*wire.Frame)) error {
 			return err
 		}
 	}
+}
+
+// tune asks for BBR, which random loss does not slow, and keeps unsent data in
+// the relay's queue, where it can still take another connection. A kernel that
+// refuses is slower and no less correct; braid doctor says so.
+func tune(conn net.Conn) {
+	rawio.Control(conn, func(fd int) {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 32<<10)
+	})
 }

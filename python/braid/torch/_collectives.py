@@ -51,6 +51,7 @@ class Collective:
     prepare: Callable[[Channel], Sequence[Transfer | None]]
     finish: Callable[[Channel, Sequence[Tensor]], Sequence[Tensor]]
     blank: float | None = None
+    reduces: bool = False
 
     def __post_init__(self) -> None:
         check_tensors(self.inputs, self.outputs)
@@ -119,7 +120,7 @@ def all_reduce(inputs: Sequence[Tensor], op: Reduction, dtype: torch.dtype | Non
     def finish(site: Channel, shards: Sequence[Tensor]) -> Sequence[Tensor]:
         return _viewed(site.all_gather(shards, site.cut(size)), dtype).split(lengths(inputs))
 
-    return Collective(f"all_reduce {op} {size} {dtype} {_describe(inputs[0])}", inputs, inputs, prepare, finish)
+    return Collective(f"all_reduce {op} {size} {dtype} {_describe(inputs[0])}", inputs, inputs, prepare, finish, reduces=True)
 
 
 def all_reduce_in_parts(tensor: Tensor, op: Reduction) -> list[Collective]:
@@ -187,12 +188,7 @@ def all_gather(inputs: Sequence[Tensor], sites: int, row: Callable[[], Tensor] |
     return Collective(f"all_gather {size} {_describe(inputs[0])}", inputs, [], prepare, finish)
 
 
-def barrier() -> Collective:
-    """A site's ranks meet before any collective, so only the sites remain to meet."""
-    return Collective(
-        "barrier",
-        [],
-        [],
-        prepare=lambda site: [Transfer("barrier", torch.empty(0, device="cpu"), 0) for _ in site.mine],
-        finish=lambda site, nothing: [],
-    )
+def barrier(alone: bool) -> Collective:
+    """A site's ranks meet before any collective, so only the sites remain to meet. Alone in a step, its commit does that."""
+    transfer = None if alone else Transfer("barrier", torch.empty(0, device="cpu"), 0)
+    return Collective(f"barrier {alone}", [], [], lambda site: [transfer] * len(site.mine), lambda site, nothing: [])

@@ -155,6 +155,10 @@ def comm_hooks(ddp: DistributedDataParallel) -> list[Callable[..., Any]]:
     return [hook for hook, _ in ddp._comm_hooks]
 
 
+def may_reorder_buckets(ddp: DistributedDataParallel) -> bool:
+    return not ddp._has_rebuilt_buckets and (ddp.static_graph or not ddp.find_unused_parameters)
+
+
 def is_joining(ddp: DistributedDataParallel) -> bool:
     """Whether DDP.join() has been entered. DDP does not note that it has been left."""
     return ddp._join_config.enable

@@ -29,6 +29,7 @@ def watch_new_models() -> None:
 def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
     if isinstance(parent, DistributedDataParallel) and name == "module" and _sync_of(parent):
         parent.register_forward_pre_hook(_before_forward)
+        parent.register_forward_hook(_after_forward, always_call=True)
         _compat.bracket_joined_passes(_sync_of)
 
 
@@ -54,6 +55,15 @@ def _before_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
         watch.compares = False
     if ddp.require_backward_grad_sync:
         watch.expect_gradients()
+    # DDP acts at once on the broadcast that reorders its buckets, so that must have committed.
+    sync.enter_forward(not _compat.is_joining(ddp) and not _compat.may_reorder_buckets(ddp))
+
+
+@_compat.untraced_hook
+def _after_forward(ddp: DistributedDataParallel, inputs: Any, output: Any) -> None:
+    sync = _sync_of(ddp)
+    if sync is not None:
+        sync.enter_forward(False)
 
 
 def _refuse_old_gradients(parameters: list[torch.Tensor]) -> None:

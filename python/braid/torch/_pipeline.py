@@ -8,18 +8,25 @@ Each handles collectives in the order of the calls. Before either moves data wit
 site's ranks tell each other what they are about to do. At the first difference, that thread stops
 at every rank for the rest of the step. So ranks that leave a failed step at different points,
 as after a signal, still begin the next one in line.
+
+Lone calls that are outstanding together share a step. No rank can know which are at the others, since one
+may wait for a call before it makes the next. So a lone reduction's step also finds the least number
+of small calls that any rank has queued behind it, and so many share the next.
 """
 
 from __future__ import annotations
 
 import functools
+import itertools
 import zlib
+from collections import deque
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Callable, Sequence
 
 import torch
 
+from .._arrays import reduction
 from .._threads import Changes, Worker
 from .._undo import Undo
 from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError
@@ -30,9 +37,12 @@ from ._site import Site
 from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
-_END, _FAILED = -1, -2
+_END, _FAILED, _COUNT = -1, -2, -3
 
 _STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
+
+_MOST_SHARING, _SMALL_CALL = 256, 1 << 20  # calls in a shared step, and bytes in each: they bound its memory
+_LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
 
 
 @dataclass(eq=False)
@@ -46,6 +56,9 @@ class Attempt:
 
     round: int
     step: Step | None = None
+    alone: list[Operation] = field(default_factory=list)  # if it is one call, that call's, until they are sent
+    sharing: list[Attempt] = field(default_factory=list)  # later lone calls that are taken in its step
+    queued: Launched | None = None  # yields how many lone calls may share the next step
     skipped: bool = False
     failing: bool = False  # it cannot commit; the caller should end it
     ended: bool = False  # the outcome is known, or is in doubt
@@ -89,6 +102,10 @@ def _extent(tensor: torch.Tensor) -> range:
     return range(tensor.data_ptr(), tensor.data_ptr() + length)
 
 
+def _is_small(attempt: Attempt) -> bool:
+    return sum(tensor.nbytes for o in attempt.alone for tensor in (*o.collective.inputs, *o.collective.outputs)) <= _SMALL_CALL
+
+
 def _feeds(earlier: Collective, later: Collective) -> bool:
     """Whether the later one may read what the earlier one writes."""
     written, read = map(_extent, earlier.outputs), [_extent(tensor) for tensor in later.inputs]
@@ -96,11 +113,19 @@ def _feeds(earlier: Collective, later: Collective) -> bool:
 
 
 class Pipeline:
-    """Takes attempts one after another. Its methods return at once, and ``changes`` tells of progress."""
+    """Takes attempts one after another. Its methods return at once, and ``changes`` tells of progress.
+
+    Attributes:
+        awaited: Whether the caller is waiting, and so will queue nothing more.
+        shared: How many attempts have committed in an earlier one's step.
+    """
 
     def __init__(self, job: Job, site: Site) -> None:
         self.changes = Changes()
+        self.awaited, self.shared = False, 0
         self._job = job
+        self._unopened: deque[Attempt] = deque()  # the caller appends, and the sender takes
+        self._may_share = 0  # so many of those are lone and small at every rank
         self._site = site
         self._undo = Undo(shaped_like)
         self._previous: Attempt | None = None  # the sender's
@@ -110,15 +135,16 @@ class Pipeline:
         self._sender_streams, self._receiver_streams = Streams(), Streams()
 
     def open(self, attempt: Attempt) -> None:
+        self._unopened.append(attempt)
         self._sender.submit(self._guard, attempt, self._open, attempt)
 
+    def take_alone(self, attempt: Attempt) -> None:
+        """Open, start and end an attempt that is one call."""
+        self._unopened.append(attempt)
+        self._sender.submit(self._take_alone, attempt)
+
     def start(self, operation: Operation) -> None:
-        attempt, collective = operation.attempt, operation.collective
-        if operation.ready is not None:
-            attempt.gpus.add(operation.ready.device)
-        if collective.blank is not None:
-            attempt.blanks.append((collective.outputs, collective.blank))
-        self._sender.submit(self._guard, attempt, self._send, operation)
+        self._sender.submit(self._guard, operation.attempt, self._send, operation)
 
     def end(self, attempt: Attempt, abort: str | None = None) -> None:
         """Commit the attempt if it can be, or abort it for the given reason."""
@@ -159,7 +185,35 @@ class Pipeline:
 
     # The sender.
 
+    def _take_alone(self, attempt: Attempt) -> None:
+        if not attempt.alone:
+            return  # it was taken with an earlier one
+        self._guard(attempt, self._open, attempt)
+        attempt.sharing = [self._unopened.popleft() for _ in range(self._may_share - 1)]
+        self._may_share, operations = 0, []
+        for call in (attempt, *attempt.sharing):
+            operations += [replace(operation, attempt=attempt) for operation in call.alone]
+            call.alone = []
+        for operation in operations:
+            self._guard(attempt, self._send, operation)
+        # The count is a reduction itself, and would make a broadcast or a barrier slower.
+        if any(operation.collective.reduces for operation in operations) and not self._job.elastic:
+            self._guard(attempt, self._count_queued, attempt)
+        self._guard(attempt, self._send_end, attempt, None)
+        self._receiver.submit(self._conclude, attempt)
+
+    def _count_queued(self, attempt: Attempt) -> None:
+        if not self._agree(attempt, _COUNT):
+            return
+        self.changes.wait(lambda: self.awaited, _LINGER)
+        queued = itertools.takewhile(lambda later: later.alone and _is_small(later), list(self._unopened)[:_MOST_SHARING])
+        least = torch.tensor([min(self._site.sending.exchange(len(list(queued))))], device="cpu")
+        transfer = Transfer("all_reduce", least, 1, reduction("int64", "min"))
+        with suppress(BraidError):  # commit() will raise it again
+            attempt.queued, *_ = [self._launch(attempt.step, group, transfer) for group in self._site.groups]
+
     def _open(self, attempt: Attempt) -> None:
+        self._unopened.popleft()
         previous, self._previous = self._previous, attempt
         if previous is not None:
             self.changes.wait(lambda: previous.ended)
@@ -173,6 +227,10 @@ class Pipeline:
 
     def _send(self, operation: Operation) -> None:
         attempt, collective = operation.attempt, operation.collective
+        if operation.ready is not None:
+            attempt.gpus.add(operation.ready.device)
+        if collective.blank is not None:
+            attempt.blanks.append((collective.outputs, collective.blank))
         self._wait_for_inputs(operation)
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
@@ -291,6 +349,8 @@ class Pipeline:
         try:
             if attempt.error is None:
                 self._undo.forget()
+                self._may_share = int(attempt.queued.wait()) if attempt.queued else 0
+                self.shared += len(attempt.sharing)
             elif attempt.skipped or not isinstance(attempt.error, InDoubtError):
                 self._restore(attempt)
         except Exception as error:
@@ -298,7 +358,10 @@ class Pipeline:
         attempt.writers = []
         if not isinstance(attempt.error, InDoubtError):
             attempt.blanks = []  # they would keep the gradients alive
-        attempt.ended = True
+        for later in attempt.sharing:
+            later.error = attempt.error
+        for call in (attempt, *attempt.sharing):
+            call.ended = True
         self.changes.announce()
 
     def _restore(self, attempt: Attempt) -> None:

@@ -21,7 +21,7 @@ from .._arrays import Bytes
 Tensor = torch.Tensor
 
 _PORTABLE = 1  # cudaHostRegisterPortable: the pages are pinned for every GPU
-_pinned: set[int] = set()  # addresses
+_pinned: dict[int, int] = {}  # bytes, by address
 
 
 def raw(tensor: Tensor) -> Tensor:
@@ -50,12 +50,12 @@ def _pin(data: Bytes) -> None:
     failure = int(torch.cuda.cudart().cudaHostRegister(address, segment.nbytes, _PORTABLE))
     if failure:
         raise MemoryError(f"cannot pin {segment.nbytes} bytes (CUDA error {failure}): free memory, or raise ulimit -l")
-    _pinned.add(address)
+    _pinned[address] = segment.nbytes
     weakref.finalize(segment, _unpin, address).atexit = False
 
 
 def _unpin(address: int) -> None:
-    _pinned.discard(address)
+    del _pinned[address]
     torch.cuda.cudart().cudaHostUnregister(address)
 
 

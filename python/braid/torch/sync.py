@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import math
+import sys
 import time
 from collections import deque
 from contextlib import suppress
@@ -33,9 +34,9 @@ class Sync:
     their site groups. Without one, a rank reduces with its peers alone.
 
     The calls alone say what a step is, never the waiting. It is all from begin()
-    to commit(); or else all that one backward pass starts; or else one collective.
-    In the first two, results are provisional until the step's end. An abort puts
-    back every tensor that the step wrote to.
+    to commit(); or else all that one backward pass starts, with the forward pass of
+    a DDP model before it; or else one collective. In the first two, results are provisional
+    until the step's end. An abort puts back every tensor that the step wrote to.
 
     Attributes:
         waited: The seconds that its caller has spent waiting for results and commits.
@@ -59,12 +60,14 @@ class Sync:
         self._last: Attempt | None = None
         self._open: Attempt | None = None  # it takes more collectives
         self._explicit = False  # the open attempt ends at commit(), not with a backward pass
+        self._in_forward = False  # see enter_forward()
+        self._of_forward = False  # the open attempt was begun there, and no backward pass has joined it
         self._doubted: Attempt | None = None
         self._watched_pass = NO_PASS  # _end_backward is queued for it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._quiet_pass = NO_PASS  # it will raise as its last act, so nothing in it should
-        atexit.register(self._pipeline.stop)  # a thread left inside PyTorch would crash the exit
+        atexit.register(self._exit)
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
         """Start to reduce the tensor in place."""
@@ -76,7 +79,7 @@ class Sync:
 
     def barrier(self) -> Work:
         """Start to wait for every rank."""
-        return self.start(_collectives.barrier())
+        return self.start(_collectives.barrier(alone=not self.is_open()))
 
     def start(self, *collectives: Collective, outputs: Sequence[torch.Tensor] | None = None) -> Work:
         """Start collectives, in one step. Leave their tensors alone until they are complete.
@@ -104,14 +107,21 @@ class Sync:
 
     def is_open(self) -> bool:
         """Whether a call made now would join a step, and not be one by itself."""
-        return self._open is not None or in_backward()
+        return (self._open is not None and not self._of_forward) or self._in_forward or in_backward()
+
+    def enter_forward(self, entering: bool) -> None:
+        """Calls made in between leave their step open for the backward pass, which saves a commit for each.
+
+        If a lone call comes first, that step commits before it.
+        """
+        self._in_forward = entering
 
     @uninterrupted
     def begin(self) -> None:
         """Put all that follows into one step, until commit() or abort(), or until it fails."""
         if self._open is None:
             self._open_attempt()
-        self._explicit = True
+        self._explicit, self._of_forward = True, False
 
     def commit(self, async_op: bool = False) -> Work | None:
         """Commit the open step, across all its operations and all ranks, or raise its failure.
@@ -122,7 +132,7 @@ class Sync:
         last = self._last or Attempt(self._round, ended=True)
         self._end_open()
         if async_op:
-            return Work(self, Operation(last, _collectives.barrier(), None), [], alone=True)
+            return Work(self, Operation(last, _collectives.barrier(alone=True), None), [], alone=True)
         self._wait_for_end(last)
         if last.error is not None:
             self._report(last)
@@ -153,50 +163,68 @@ class Sync:
         return self._last.error is None
 
     def settle(self) -> int:
-        """End all that is under way, and return how many steps have committed.
+        """End all that is under way, and return how many steps have committed. Each lone call counts as one.
 
         Call it after any exception, such as a signal's. An open step aborts. Those that were already
         ended run their course; the first to fail is put back, and none after it is taken.
         May raise InDoubtError: call it again.
         """
+        self._in_forward = False
         self._end_open(abort="interrupted")
         if self._doubted is None:
             with suppress(AbortedError, ExcludedError, InDoubtError):
                 self.commit()
         if self._doubted is not None:
             self.resolve()
-        return self.job.commits
+        return self.job.commits + self._pipeline.shared
 
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
-        atexit.unregister(self._pipeline.stop)
+        atexit.unregister(self._exit)
+        if wait and self._of_forward:
+            self._end_open()
         if wait and self._open is None and self._last is not None:
             self._wait_for_end(self._last)  # the other ranks may need collectives that nobody here waited for
         self.job.close()
         self._pipeline.stop()
 
+    def _exit(self) -> None:
+        if self._of_forward and not hasattr(sys, "last_value"):
+            self.close()  # leaving would abort the step, and other ranks may still need its results
+        self._pipeline.stop()  # a thread left inside PyTorch would crash the exit
+
     @uninterrupted
     def _start(
         self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool
     ) -> Work:
-        if self._open is not None and not self._explicit and not watched:
-            raise BraidError("a backward pass that raised has left its step open: call settle()")
-        alone = self._open is None and not watched
-        attempt = self._open or self._open_attempt()
-        operations = [Operation(attempt, collective, ready) for collective in collectives]
-        for operation in operations:
-            self._pipeline.start(operation)
-        if alone:
+        joins = watched or self._in_forward
+        if self._of_forward and not joins:
             self._end_open()
+        if self._open is not None and not (self._explicit or self._of_forward or watched):
+            raise BraidError("a backward pass that raised has left its step open: call settle()")
+        alone = self._open is None and not joins
+        attempt = self._new_attempt() if alone else self._open or self._open_attempt()
+        operations = [Operation(attempt, collective, ready) for collective in collectives]
+        if alone:
+            attempt.alone = operations
+            self._pipeline.take_alone(attempt)
+        else:
+            self._of_forward = not (watched or self._explicit)
+            for operation in operations:
+                self._pipeline.start(operation)
         return Work(self, operations[-1], outputs, alone)
 
-    def _open_attempt(self) -> Attempt:
+    def _new_attempt(self) -> Attempt:
         if self._doubted is not None:
             raise self._doubted.error or BraidError("resolve() was interrupted: call settle()")
         while self._unreported and self._unreported[0].ended and self._unreported[0].error is None:
             self._unreported.popleft()
-        self._open = self._last = Attempt(self._round)
-        self._unreported.append(self._open)
+        self._last = Attempt(self._round)
+        self._unreported.append(self._last)
+        return self._last
+
+    def _open_attempt(self) -> Attempt:
+        self._open = self._new_attempt()
         self._pipeline.open(self._open)
         return self._open
 
@@ -204,7 +232,7 @@ class Sync:
     def _end_open(self, abort: str | None = None) -> None:
         if self._open is not None:
             self._pipeline.end(self._open, abort)
-        self._open, self._explicit, self._watched_pass = None, False, NO_PASS
+        self._open, self._explicit, self._of_forward, self._watched_pass = None, False, False, NO_PASS
         self._futures.clear()
         self._awaited = None
 
@@ -218,8 +246,11 @@ class Sync:
     def _wait_until(self, condition: Callable[[], bool], timeout: float = math.inf) -> bool:
         self._watch()
         began = time.monotonic()
+        self._pipeline.awaited = True
+        self._pipeline.changes.announce()
         with torch.profiler.record_function("braid::wait"):
             held = self._pipeline.changes.wait(condition, timeout)
+        self._pipeline.awaited = False
         self.waited += time.monotonic() - began
         return held
 
@@ -258,7 +289,7 @@ class Sync:
         if isinstance(doubted.error, InDoubtError):
             return
         self._doubted = None
-        if self._last is not doubted:
+        if self._last.skipped:
             self._last.error = AbortedError("the step was not taken, as an earlier one was in doubt")
 
     def _watch_backward(self) -> bool:

@@ -23,7 +23,7 @@ LOOPS ?= 2000
 # How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
 PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
 
-.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs loops lint portable check fuzz bench bench-torch loss-curves peers chart venv pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs loops lint portable check fuzz bench bench-torch bench-small bench-gpu loss-curves peers chart venv venv-oldest pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -70,7 +70,7 @@ audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a
 soak: build test-deps ## Run 300 steps with relay faults, and look for leaks (twenty minutes)
 	$(PYTHON) e2e/soak/soak.py
 
-python: build test-deps ## Test the Python package
+python: build test-deps venv-oldest ## Test the Python package
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile
 
 programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo, under aborts and signals
@@ -105,6 +105,13 @@ bench: build venv ## Measure against the targets, run the peers, and draw the ch
 bench-torch: build venv ## Time the main job under DDP and HSDP against Go and Gloo (a quarter of an hour)
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/versus_go.py
 
+bench-small: build venv ## Time small calls on links of 100 ms, on Braid and on Gloo (two minutes)
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/small.py
+
+bench-gpu: build venv ## Measure the memory and the time that a GPU's tensors take
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/memory.py
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/gpu.py
+
 loss-curves: build venv ## Train a small language model with every codec, and draw its losses (ten minutes on six cores)
 	OMP_NUM_THREADS=1 BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/loss_curves.py
 
@@ -118,9 +125,13 @@ venv: ## Install the pinned Python packages, PyTorch among them, into .venv
 	@scripts/install.sh python3 python3-venv util-linux
 	@scripts/venv.sh
 
-pins: venv ## Write python/requirements.txt, after a change to requirements.in
-	.venv/bin/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
-		python/requirements.in --output-file python/requirements.txt
+venv-oldest: venv ## Install the oldest PyTorch that the package declares into .venv-oldest
+	@scripts/venv.sh -oldest
+
+pins: venv ## Write python/requirements*.txt, after a change to a requirements*.in
+	for pins in python/requirements python/requirements-oldest; do \
+		.venv/bin/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
+			$$pins.in --output-file $$pins.txt || exit; done
 
 test-deps: venv
 	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium curl slurm-wlm munge

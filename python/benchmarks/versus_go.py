@@ -4,6 +4,8 @@ The Go run comes first. The PyTorch runs then start a backward pass at the same 
 traces, so that all meet the same network. These passes compute nothing, so all their time is waiting,
 and it includes the work inside a site, which Go does not have. Exits non-zero if either waits more than
 1.15 times as long as Go. Whole iterations, with compute to overlap, are then timed on Braid and on Gloo.
+
+The ranks have cores of their own, as they would have machines of their own; relays, agents and links share the rest.
 """
 
 import argparse
@@ -36,7 +38,7 @@ def run_torch(flags, args, mode, backend, starts=()):
         sizes = [RANKS, int(GRADIENT_BYTES / args.scale), args.iterations, BUCKET_MIB / args.scale, args.compute]
         moments = [lab.ready_at + start for start in starts]
         script = Path(__file__).with_name("rank.py")
-        command = ["nice", "-n", args.nice, sys.executable, script, mode, backend, Path(scratch, "store")]
+        command = ["taskset", "--cpu-list", args.cores_of_ranks, sys.executable, script, mode, backend, Path(scratch, "store")]
         layout = dict.fromkeys(lab.sites, range(RANKS))
         ranks = lab.start_world([*command, *sizes, *moments], layout, stdout=subprocess.PIPE)
         while any(rank.poll() is None for rank in ranks):
@@ -63,7 +65,7 @@ def show(name, seconds, note=""):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=10, help="every rank holds all the gradient, so 10 needs about 45 GB")
-    parser.add_argument("--nice", type=int, default=0, help="how far the ranks give way to the relays and agents")
+    parser.add_argument("--rank-cores", type=int, help="how many cores the ranks have to themselves (default: half)")
     parser.add_argument("--steps", type=int, default=12)
     parser.add_argument("--gap", type=float, default=3, help="seconds between steps")
     parser.add_argument("--start-at", type=float, default=40, help="seconds into the traces: time to load PyTorch")
@@ -73,6 +75,10 @@ def main():
     parser.add_argument("--backends", nargs="*", choices=["braid", "gloo"], default=["braid", "gloo"])
     parser.add_argument("--go-report", type=Path, help="keep the Go run's report here, or reuse the one that is")
     args = parser.parse_args()
+    cores = sorted(os.sched_getaffinity(0))
+    first = len(cores) - (args.rank_cores or len(cores) // 2)
+    args.cores_of_ranks = ",".join(map(str, cores[first:]))
+    os.sched_setaffinity(0, cores[:first])  # which the labs inherit, the Go run's too
     flags = ["--scenario", "larkspur", "--scale", args.scale, "--relays", 4, "--hosts", RANKS]
 
     ratios = []

@@ -113,7 +113,9 @@ def check(loop, model, history):
 
 
 def main():
-    init_at_site(STORE, ("gloo" if DEVICE == "cpu" else "cpu:gloo,cuda:nccl") if ELASTIC else "braid")
+    if DEVICE == "cuda":
+        torch.cuda.set_device(0)
+    init_at_site(STORE, ("gloo" if DEVICE == "cpu" else "nccl") if ELASTIC else "braid")
     mesh = init_device_mesh(DEVICE, (dist.get_world_size() // PER_SITE, PER_SITE), mesh_dim_names=("sites", "shards"))
     for seed in range(FIRST, FIRST + COUNT):
         loop = Loop(seed, ELASTIC)

@@ -150,7 +150,8 @@ def main():
             print(f"seed {seed}, rank {RANK} of {WORLD}, {program.dtype}:", *program.steps, sep="\n  ", file=sys.stderr)
             raise
     dist.barrier(gloo)
-    print(f"rank {RANK} of {WORLD}: {2 * COUNT} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}")
+    shared = dist.group.WORLD.sync._pipeline.shared
+    print(f"rank {RANK} of {WORLD}: {2 * COUNT} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}; {shared} calls shared a step")
 
 
 main()

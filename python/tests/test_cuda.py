@@ -3,6 +3,7 @@
 import pytest
 import torch
 from conftest import UNEQUAL, run_ranks, seats
+from test_loops import run_loops
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
@@ -29,3 +30,11 @@ def test_drawn_programs(lab, tmp_path, in_site):
         return {"PROGRAM_DEVICE": "cuda", **IN_SITE[in_site](rank)}
 
     run_ranks(lab, ["program_ranks.py", 1, 40, tmp_path / "store"], UNEQUAL, env=env)
+
+
+@pytest.mark.parametrize("kind", ["fixed", "elastic"])
+def test_drawn_loops(lab, tmp_path, kind):
+    def env(rank):
+        return {"PROGRAM_DEVICE": "cuda", "NVIDIA_TF32_OVERRIDE": "0", **IN_SITE["nccl"](rank)}
+
+    run_loops(lab, tmp_path, kind, seats(2), 1, 12, env=env)

@@ -5,13 +5,10 @@ import uuid
 from conftest import PATIENT, each, run_ranks, seats
 
 
-def run_loops(lab, folder, kind, layout, first, count, **options):
+def run_loops(lab, folder, kind, layout, first, count, env=lambda rank: {}):
     store = folder / uuid.uuid4().hex
-
-    def env(rank):
-        return {"BRAID_JOB": store.name, **options.get("env", lambda rank: {})(rank)}
-
-    run_ranks(lab, ["loop_ranks.py", kind, first, count, store], layout, PATIENT + 10 * count, env)
+    arguments = ["loop_ranks.py", kind, first, count, store]
+    run_ranks(lab, arguments, layout, PATIENT + 10 * count, lambda rank: {"BRAID_JOB": store.name, **env(rank)})
     assert len({hashes.read_text() for hashes in folder.glob(f"{store.name}.*")}) == 1
 
 

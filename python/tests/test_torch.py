@@ -12,7 +12,7 @@ import braid.torch
 # Those on one line share their processes, which take longer to start than to run.
 CASES = [
     "collectives,failure_raises,undo_and_polling,messages_and_misuse,subgroups_need_no_store_between_sites,large_tensors_travel_in_parts",
-    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,compiled_ddp,waits_show_in_a_profile",
+    "ddp_on_the_backend,ddp_with_uneven_inputs,hooks_that_wait,compiled_ddp,small_calls_share_steps,a_forward_pass_needs_no_backward_pass,waits_show_in_a_profile",
 ]
 
 
@@ -20,6 +20,10 @@ CASES = [
 @pytest.mark.parametrize("case", CASES)
 def test_ranks(lab, tmp_path, case, per_site):
     run_ranks(lab, ["torch_ranks.py", case, tmp_path / "store"], seats(per_site))
+
+
+def test_memory(lab, tmp_path):
+    run_ranks(lab, ["torch_ranks.py", "memory", tmp_path / "store"], {"east": [0]})
 
 
 def test_steps_behind_one_in_doubt_are_not_taken(lab, team):

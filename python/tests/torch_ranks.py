@@ -15,7 +15,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
-from braid.torch import _collectives
+from braid.torch import _collectives, _pipeline
 
 CASES, STORE = sys.argv[1:3]
 RANK, WORLD = map(int, sys.argv[3:])
@@ -196,14 +196,14 @@ def check_training(model, sync):
         assert all(torch.allclose(p.grad, torch.tensor(TOTAL / WORLD)) for p in model.module.weights)
 
     for explicit in (False, True):
-        loss = model(mine())
         before = sync.job.commits
+        loss = model(mine())
         if explicit:
             sync.begin()
         loss.backward()
         assert sync.job.commits == before + (not explicit)
         sync.commit()
-        assert sync.job.commits == before + 1, "all buckets share one step"
+        assert sync.job.commits == before + 1, "all buckets share one step, and so do the buffers"
 
 
 def ddp_on_the_backend():
@@ -280,6 +280,51 @@ def messages_and_misuse():
     assert not LAST or gathered == ["x" * rank for rank in range(WORLD)]
     assert (functional.all_reduce(mine(2), "sum", dist.group.WORLD) == TOTAL).all()
     assert functional.all_gather_tensor(mine(1), 0, dist.group.WORLD).tolist() == list(range(1, WORLD + 1))
+
+
+def small_calls_share_steps():
+    init()
+    sync, tensors = dist.group.WORLD.sync, [mine(1) * i for i in range(40)]
+    _pipeline._LINGER, usual = 60, _pipeline._LINGER  # however busy the machine, all are queued before they are counted
+    for work in [dist.all_reduce(tensor, async_op=True) for tensor in tensors]:
+        work.wait()
+    _pipeline._LINGER = usual
+    assert [int(tensor) for tensor in tensors] == [TOTAL * i for i in range(40)]
+    assert (sync.job.commits, braid.torch.settle()) == (2, 40)
+
+
+def a_forward_pass_needs_no_backward_pass():
+    init()
+    network = Scales()
+    network.register_buffer("count", torch.tensor(RANK))
+    model = DistributedDataParallel(network, find_unused_parameters=True)
+    for _ in range(2):
+        network.count += RANK
+        model(mine())
+        assert network.count == 0
+        dist.barrier()
+    model(mine())
+    dist.destroy_process_group()
+    init()
+
+
+def memory():
+    """The bounds of benchmarks/memory.py, as far as a CPU shows them: a GPU pins the segments, and a fork copies what is private."""
+
+    def private_bytes():
+        return int(Path("/proc/self/status").read_text().split("RssAnon:")[1].split()[0]) << 10
+
+    init()
+    gradient = torch.ones(100_000_000)
+    before = private_bytes()
+    for parts in (1, 1, 16, 16):  # as DDP's buckets come
+        braid.torch.begin()
+        for bucket in gradient.chunk(parts):
+            dist.all_reduce(bucket, async_op=True)
+        braid.torch.commit()
+    ranges = [line.split()[0].split("-") for line in Path("/proc/self/maps").read_text().splitlines() if "memfd:braid" in line]
+    assert sum(int(end, 16) - int(start, 16) for start, end in ranges) <= 3 * gradient.nbytes
+    assert private_bytes() - before < gradient.nbytes / 4
 
 
 def compiled_ddp():

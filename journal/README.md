@@ -38,6 +38,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 **Around it**
 - [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
 - [undo.md](undo.md): one undo for every collective, signals, and what makes a step in PyTorch
+- [one-world.md](one-world.md): one way to train, outages, small calls and memory
+- [guard.md](guard.md): sites that train different models, and retries that give wrong gradients
 - [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs
 - [backend.md](backend.md): every call of PyTorch's, unequal sites, and PyTorch's own tests
 - [certificates.md](certificates.md), [watching.md](watching.md): for operators

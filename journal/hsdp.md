@@ -4,6 +4,8 @@
 that in the background. All the ranks of the mesh share one job, so a backward pass is one step with one commit. It is an explicit
 line because the backend alone cannot do either safely. CUDA tensors are staged on Braid's own streams, and waiting blocks the CPU.
 
+[one-world.md](one-world.md) has since changed how it is launched, and what is pinned.
+
 ## The problem
 
 FSDP2 calls a blocking `all_reduce` for each layer, and at once divides, casts and accumulates the result. Over the world that is a

@@ -1,4 +1,4 @@
-"""Measure the memory that Braid takes for a DDP gradient of G bytes on a GPU, and what it adds to a fork.
+"""Measure the memory that Braid takes for a DDP gradient of G bytes on a GPU, what it adds to a fork, and a digest's time.
 
 Exits non-zero if a rank pins more than 3 G, or takes more than 0.5 G of the GPU.
 """
@@ -13,8 +13,9 @@ import time
 import torch
 import torch.distributed as dist
 
-import braid.torch
 from braid.lab import Lab
+from braid.torch import _staging
+from braid.torch._guard import digest
 
 LAYERS, GRADIENT_BYTES = 40, 1_000_000_000
 MOST_PINNED, MOST_OF_GPU = 3, 0.5
@@ -52,8 +53,12 @@ def run_rank():
         before = torch.cuda.memory_reserved()
         loss.backward()
         taken.append(torch.cuda.max_memory_reserved() - before)
-    pinned = sum(braid.torch._staging._pinned.values())
-    print(json.dumps({"pinned": pinned, "gpu": max(taken), "forks": [*forks, fork_seconds()]}))
+    pinned = sum(_staging._pinned.values())
+    began = time.monotonic()
+    for weight in network.weights:
+        digest(weight)
+    digesting = time.monotonic() - began
+    print(json.dumps({"digest": digesting, "pinned": pinned, "gpu": max(taken), "forks": [*forks, fork_seconds()]}))
     dist.destroy_process_group()
 
 
@@ -63,7 +68,8 @@ def measure(lab, ranks):
     by_rank = [json.loads(program.communicate()[0].splitlines()[-1]) for program in programs]
     pinned, gpu = (max(figures[name] for figures in by_rank) / GRADIENT_BYTES for name in ("pinned", "gpu"))
     before, after = by_rank[0]["forks"]
-    print(f"{ranks} at a site: pins {pinned:.2f} G, takes {gpu:.2f} G of the GPU; four forks take {after:.2f} s, and {before:.2f} s before")
+    print(f"{ranks} at a site: pins {pinned:.2f} G, and takes {gpu:.2f} G of the GPU")
+    print(f"  four forks take {after:.2f} s, and {before:.2f} s before; a digest takes {by_rank[0]['digest']:.3f} s", flush=True)
     return pinned <= MOST_PINNED and gpu <= MOST_OF_GPU
 
 

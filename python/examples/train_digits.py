@@ -1,7 +1,8 @@
 """An ordinary DDP script: one rank's part in learning to read handwritten digits.
 
 It takes RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT from the environment, as
-torchrun sets them. digits_in_lab.py starts it across a lab's sites.
+torchrun sets them. digits_in_lab.py starts it across a lab's sites. It retries
+only to show an abort, which it causes itself: a real script needs no such loop.
 """
 
 import argparse

@@ -2,6 +2,7 @@
 
 It takes RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT from the environment, as torchrun sets them.
 hsdp_in_lab.py starts it across a lab's sites. The lines marked "Braid" are all that differ from Gloo or NCCL.
+It retries only to show an abort, which it causes itself: a real script, like the README's, needs no such loop.
 """
 
 import argparse

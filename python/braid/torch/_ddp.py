@@ -33,9 +33,9 @@ def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
         _compat.bracket_joined_passes(_sync_of)
 
 
-def _reduced_parameters(module: torch.nn.Module, ignored: set[str]) -> dict[str, torch.Tensor]:
+def _reduced_parameters(module: torch.nn.Module, ignored: set[str]) -> list[tuple[str, torch.Tensor]]:
     """Not the buffers, which each rank's forward pass changes in its own way."""
-    return {name: parameter for name, parameter in module.named_parameters() if name not in ignored}
+    return [(name, parameter) for name, parameter in module.named_parameters() if name not in ignored]
 
 
 @_compat.untraced_hook
@@ -49,7 +49,7 @@ def _before_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     watch = _watches[ddp]
     if watch.attempt is not None and watch.attempt.error is not None:
         watch.attempt = None
-        _refuse_old_gradients([parameter for parameter in parameters().values() if parameter.requires_grad])
+        _refuse_old_gradients([parameter for _, parameter in parameters() if parameter.requires_grad])
     hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
     if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
         watch.compares = False

@@ -12,7 +12,7 @@ import math
 import os
 import time
 from collections import Counter
-from typing import Any, Callable, Iterable, Mapping
+from typing import Any, Callable, Iterable
 
 import torch
 
@@ -25,6 +25,7 @@ from ._work import Work
 from .sync import Sync
 
 Tensor = torch.Tensor
+Named = Iterable[tuple[str, Any]]  # names may repeat, as when FSDP2 has several roots
 
 _SHARE = 1 / 200  # of the time that comparisons may take: half the promised 1%, as iterations vary
 _SENDING_COST = 0.004  # seconds, about what any small call takes of a rank's threads
@@ -75,12 +76,13 @@ class Guard:
     def __init__(self, sync: Sync, teams: int) -> None:
         self.wait = 0
         self._sync, self._teams, self._team = sync, teams, sync.site.sending.rank % teams
-        self._digests: dict[str, int] = {}
+        self._names: list[str] = []
+        self._digests: list[int] = []
         self._summary: Tensor | None = None  # if this step compares
         self._work: Work | None = None
         self._steps, self._since = 0, time.monotonic()  # since the last comparison
 
-    def measure(self, state: Callable[[], Mapping[str, Any]]) -> None:
+    def measure(self, state: Callable[[], Named]) -> None:
         """Take the state's digests, if a comparison is due."""
         self._summary = self._work = None
         if self.wait > 0:
@@ -88,12 +90,13 @@ class Guard:
         if torch.cuda.is_initialized():
             torch.cuda.current_stream().synchronize()  # or the caller's kernels would count as our cost
         began = time.monotonic()
-        self._digests = {name: digest(value) for name, value in state().items()}
+        named = list(state())
+        self._names, self._digests = [name for name, _ in named], [digest(value) for _, value in named]
         cost = time.monotonic() - began + _SENDING_COST
         wait = math.floor(cost / _SHARE * self._steps / (began - self._since))
         self._steps, self._since = 0, time.monotonic()
         totals = torch.full((self._teams, 2), _NOTHING, device="cpu")
-        totals[self._team] = _with_negatives([_number(list(self._digests.values()))])[0]
+        totals[self._team] = _with_negatives([_number(self._digests)])[0]
         header = torch.tensor([wait, len(self._digests), len(self._sync.job.cluster)], device="cpu")
         self._summary = torch.cat([header, totals.flatten()])
 
@@ -123,12 +126,12 @@ class Guard:
         job, (_, tensors, sites) = self._sync.job, self._summary[:_HEADER].tolist()
         table = torch.full((tensors, sites, 2), _NOTHING, device="cpu")
         if team == self._team:
-            own = [*self._digests.values(), *[0] * (tensors - len(self._digests))]
+            own = [*self._digests, *[0] * (tensors - len(self._digests))]
             table[:, job.cluster.index(job.site)] = _with_negatives(own)
         self._sync.begin()
         self._sync.all_reduce(table, "max")
         self._sync.commit()
-        names = [*self._digests, *["a tensor that this site lacks"] * tensors]
+        names = [*self._names, *["a tensor that this site lacks"] * tensors]
         rows = [{site: (most, -least) for site, (most, least) in zip(job.cluster, row) if most >= 0} for row in table.tolist()]
         for name, by_site in zip(names, rows):
             usual = Counter(most for most, least in by_site.values() if most == least).most_common(1)
@@ -156,7 +159,7 @@ class Watch:
         attempt: The last such step.
     """
 
-    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Mapping[str, Tensor]]) -> None:
+    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Named]) -> None:
         self.attempt: Attempt | None = None
         self.compares = os.environ.get("BRAID_GUARD") != "0"
         self._sync, self._guard, self._parameters = sync, Guard(sync, teams), parameters

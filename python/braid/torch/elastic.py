@@ -119,9 +119,9 @@ class Elastic:
         """Leave the job. The process's end does so too."""
         self._sync.close()
 
-    def _named_state(self) -> dict[str, Any]:
+    def _named_state(self) -> list[tuple[str, Any]]:
         leaves = [leaf for name, part in self._state.items() for leaf in _leaves(name, part.state_dict())]
-        return dict(sorted(leaves, key=lambda leaf: leaf[0]))
+        return sorted(leaves, key=lambda leaf: leaf[0])
 
     def _ride(self, step: _pipeline.Attempt) -> None:
         self._replica.send()
@@ -225,7 +225,7 @@ class Elastic:
         if self._site.group is not None:
             dist.all_gather_object(everyones, mine["shared"], self._site.group)
         tensors = {number: tensor for shared in everyones for number, tensor in shared.items()}
-        sharded = [leaf for leaf in self._named_state().values() if hasattr(leaf, "to_local")]
+        sharded = [leaf for _, leaf in self._named_state() if hasattr(leaf, "to_local")]
         meshes = {_name_of(leaf.device_mesh): leaf.device_mesh for leaf in sharded}
         for number, (local, mesh, placements, shape, stride) in mine["shards"].items():
             tensors[number] = dist.tensor.DTensor.from_local(local, meshes[mesh], placements, shape=shape, stride=stride)

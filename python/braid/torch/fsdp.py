@@ -50,7 +50,7 @@ def hsdp(model: torch.nn.Module) -> Sync:
     group = _group_of(ranks)
     teams = [_count_teams(unit, ranks, group.layout) for unit in units]
     group.reserve_for_this_thread()
-    watch = Watch(group.sync, math.lcm(*teams), lambda: {n: p for unit in units for n, p in zip(unit.names, unit.parameters)})
+    watch = Watch(group.sync, math.lcm(*teams), lambda: [named for unit in units for named in zip(unit.names, unit.parameters)])
     for unit, count in zip(units, teams):
         _Reducer(unit, group.sync, count, _NoAllReduce(unit.replicas), watch.expect_gradients)
     return group.sync

@@ -134,7 +134,7 @@ pins: venv ## Write python/requirements*.txt, after a change to a requirements*.
 			$$pins.in --output-file $$pins.txt || exit; done
 
 test-deps: venv
-	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping util-linux prometheus chromium curl slurm-wlm munge
+	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping iproute2 nftables util-linux prometheus chromium curl slurm-wlm munge
 
 bench-deps: venv
 	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev

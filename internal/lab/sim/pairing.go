@@ -63,7 +63,7 @@ type laneCall struct {
 	lane    carrier // nil unless open
 }
 
-func (c *laneCall) OpenLane() bool {
+func (c *laneCall) OpenLane() {
 	if c.world.coarse {
 		c.lane = newCoarseLane(c.pairing, c.far)
 	} else {
@@ -80,7 +80,6 @@ func (c *laneCall) OpenLane() bool {
 	c.far.relay.onDrain = append(c.far.relay.onDrain, closed)
 	c.far.onKill = append(c.far.onKill, closed)
 	c.far.after(partner.CheckEvery, c.tellSeclusion)
-	return true
 }
 
 // tellSeclusion runs at the far end. News waits while it cannot pass, as it would in TCP.

@@ -62,19 +62,26 @@ func Examine(ctx context.Context, nodeFile string) []Finding {
 const lookTime = 2 * time.Second
 
 // cluster passes on what the running cluster says is wrong with it. That is only
-// a warning here, since this node may be able to work all the same.
+// a warning here, since this node may be able to work all the same, unless its site cannot be called.
 func cluster(ctx context.Context, node *config.Node) []Finding {
 	watcher := watch.Attach(node, nil, slog.New(slog.DiscardHandler))
 	defer watcher.Close()
 	ctx, cancel := context.WithTimeout(ctx, lookTime)
 	defer cancel()
 	sight := watcher.Await(ctx)
+	for ; sight.Uncalled() && ctx.Err() == nil; sight = watcher.Look() { // the others may only just have begun to call
+		time.Sleep(lookTime / 20)
+	}
 	if sight.Blind() {
 		return nil // reach has said why
 	}
 	var findings []Finding
 	for _, p := range sight.Snapshot().Problems {
 		findings = append(findings, Finding{string(p.Code), Warn, p.Text, p.Fix})
+	}
+	if sight.Uncalled() {
+		findings = append(findings, Finding{"inbound", Fail, "this site's relays reach other sites, but no other site reaches them",
+			"open their port for TCP and UDP, and check their addr; or, if they may only dial out, give each a lan and no addr in the cluster file"})
 	}
 	if len(findings) == 0 {
 		return []Finding{{Check: "cluster", Verdict: OK, Detail: "no node reports a problem"}}

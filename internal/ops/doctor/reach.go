@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/braid-net/braid/internal/sys/config"
@@ -17,7 +18,10 @@ import (
 func reach(ctx context.Context, node *config.Node) []Finding {
 	var sites []config.Site
 	for _, site := range node.Cluster.Sites {
-		if site.Name == node.Site || node.Role == pki.Relay {
+		if site.Name != node.Site {
+			site.Relays = slices.DeleteFunc(slices.Clone(site.Relays), config.Relay.DialsOut)
+		}
+		if site.Name == node.Site || (node.Role == pki.Relay && len(site.Relays) > 0) {
 			sites = append(sites, site)
 		}
 	}

@@ -20,7 +20,7 @@ func healthy(now time.Time) Sight {
 	s := Sight{Cluster: &config.Cluster{Controller: &config.Controller{Site: "a"}}, Now: now,
 		Plan: mesh.HeldPlan{Plan: &mesh.Plan{Packings: []mesh.Packing{{Sites: everySite, Rate: 1e6}}}, Published: now}}
 	for from, name := range []string{"a", "b", "c"} {
-		s.Cluster.Sites = append(s.Cluster.Sites, config.Site{Name: name, Hosts: 1, Relays: []config.Relay{{ID: 0}, {ID: 4}}})
+		s.Cluster.Sites = append(s.Cluster.Sites, config.Site{Name: name, Hosts: 1, Relays: []config.Relay{{ID: 0, Addr: name + ":0"}, {ID: 4, Addr: name + ":4"}}})
 		row := mesh.NewRow(3)
 		row.Relays, row.Hosts = []uint8{0, 4}, mesh.HostSet{1}
 		for to := range row.Links {

@@ -40,6 +40,17 @@ func SightOf(now time.Time, cluster *config.Cluster, from mesh.Site, up *uplink.
 // Blind reports whether the site's own relays have sent no table lately.
 func (s Sight) Blind() bool { return s.Table[s.From].Age >= mesh.RowLife }
 
+// Uncalled reports whether the site has a lane that works, and yet hears from no other site.
+func (s Sight) Uncalled() (sends bool) {
+	for site := range s.Cluster.AllSites() {
+		if site != s.From && s.Table[site].Age < mesh.RowLife {
+			return false
+		}
+		sends = sends || (site != s.From && s.Table[s.From].Links[site].Up)
+	}
+	return sends
+}
+
 func (s Sight) name(site mesh.Site) string { return s.Cluster.SiteName(site) }
 
 // Names returns the sites' names.
@@ -54,10 +65,11 @@ func (s Sight) Names(sites []mesh.Site) []string {
 // up takes the word of whichever end first sees a cut.
 func (s Sight) up(from, to mesh.Site) bool { return s.Table.Up(from, to) && s.Table.Up(to, from) }
 
-// known reports whether a link has ever worked: a mesh need not be complete.
+// known reports whether a link has ever worked, and still can: a mesh need not be complete.
 func (s Sight) known(from, to mesh.Site) bool {
 	l := s.Table[from].Links[to]
-	return from != to && (l.Up || l.RTT > 0 || l.Capacity > 0)
+	callable := slices.ContainsFunc(slices.Concat(s.Cluster.Site(from).Relays, s.Cluster.Site(to).Relays), func(r config.Relay) bool { return !r.DialsOut() })
+	return from != to && callable && (l.Up || l.RTT > 0 || l.Capacity > 0)
 }
 
 // Shortest returns the working path of fewest hops, or nil.

@@ -26,12 +26,10 @@ type Fallback struct {
 }
 
 // NewFallback makes both lanes, each with its own view of source.
-func NewFallback(source Source, preferred func(Source) (Lane, error), second func(Source) Lane) (*Fallback, error) {
+func NewFallback(source Source, preferred, second func(Source) Lane) *Fallback {
 	f := &Fallback{source: source, changed: drive.NewSignal()}
-	f.second = second(gate{f, secondLane})
-	var err error
-	f.preferred, err = preferred(gate{f, preferredLane})
-	return f, err
+	f.preferred, f.second = preferred(gate{f, preferredLane}), second(gate{f, secondLane})
+	return f
 }
 
 // Run implements Lane.

@@ -40,8 +40,8 @@ func TestTheSecondLaneStandsInWheneverThePreferredOneIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := endless{make(chan State, 8)}
 		preferred, second := &puppet{running: make(chan struct{}, 1)}, &puppet{running: make(chan struct{}, 1)}
-		f, _ := NewFallback(source,
-			func(s Source) (Lane, error) { preferred.Source = s; return preferred, nil },
+		f := NewFallback(source,
+			func(s Source) Lane { preferred.Source = s; return preferred },
 			func(s Source) Lane { second.Source = s; return second })
 		go f.Run(t.Context())
 		time.Sleep(2 * fallbackTime)

@@ -39,8 +39,8 @@ type Site[R comparable] interface {
 
 // Call is a connection to a far relay, from the first attempt on. It must be comparable.
 type Call interface {
-	// OpenLane starts a lane to a relay that has answered, and reports whether it could.
-	OpenLane() bool
+	// OpenLane starts a lane to a relay that has answered.
+	OpenLane()
 	// LaneUp reports whether that lane works.
 	LaneUp() bool
 	// HangUp comes once for every call. Its lane must have stopped when it returns.
@@ -130,12 +130,8 @@ func (s *Search[R]) Heard(now time.Time, call Call, secluded bool) {
 		s.round.calls[i] = nil
 		s.Close()
 		s.backoff, s.checkAt = stagger, now.Add(CheckEvery)
-		if call.OpenLane() {
-			s.partner, s.callAt = chosen, now.Add(ReturnEvery)
-		} else {
-			call.HangUp()
-			s.callAt = now.Add(stagger)
-		}
+		s.partner, s.callAt = chosen, now.Add(ReturnEvery)
+		call.OpenLane()
 	}
 }
 

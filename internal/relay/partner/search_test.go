@@ -18,7 +18,6 @@ type script struct {
 	latest     map[string]*call
 	log        []string
 	laneDown   bool
-	cannotOpen bool
 }
 
 type call struct {
@@ -55,9 +54,9 @@ func (s *script) Call(to string) Call {
 	return s.latest[to]
 }
 
-func (c *call) OpenLane() bool { c.note("open"); return !c.cannotOpen }
-func (c *call) LaneUp() bool   { return !c.laneDown }
-func (c *call) HangUp()        { c.note("drop") }
+func (c *call) OpenLane()    { c.note("open") }
+func (c *call) LaneUp() bool { return !c.laneDown }
+func (c *call) HangUp()      { c.note("drop") }
 
 func (c *call) note(verb string) {
 	c.log = append(c.log, fmt.Sprint(c.now.Sub(c.start), " ", verb, " ", c.to))
@@ -200,14 +199,6 @@ func TestLosingThePartnerEndsTheTryForABetterOne(t *testing.T) {
 	s.ends("b")
 	s.search.Heard(s.now, stale, false)
 	s.expect("2s call a, 2s drop a, 2s drop b, 2s call a")
-}
-
-func TestLaneThatCannotOpenIsTriedAgainAfterAPause(t *testing.T) {
-	s := newScript(t, "a")
-	s.cannotOpen = true
-	s.says("a", false)
-	s.wait(time.Second)
-	s.expect("0s call a, 0s open a, 0s drop a, 150ms call a")
 }
 
 func TestItFollowsTheListOfRelays(t *testing.T) {

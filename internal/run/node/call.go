@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -79,9 +80,16 @@ func (c *call) tell(n news) {
 
 func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, error) {
 	want := pki.Identity{Role: pki.Relay, Site: c.name, ID: c.with.ID}
-	conn, err := secure.Call{From: c.relay.node, To: want, Addr: c.with.Addr, Purpose: purpose}.Dial(ctx)
+	if c.with.DialsOut() {
+		return c.relay.offers.take(ctx, want, purpose)
+	}
+	return c.relay.dial(ctx, want, c.with.Addr, purpose)
+}
+
+func (r *Relay) dial(ctx context.Context, want pki.Identity, addr string, purpose secure.Purpose) (*secure.Conn, error) {
+	conn, err := secure.Call{From: r.node, To: want, Addr: addr, Purpose: purpose}.Dial(ctx)
 	if !errors.Is(ctx.Err(), context.Canceled) {
-		c.relay.book.Note(time.Now(), want, err)
+		r.book.Note(time.Now(), want, err)
 	}
 	return conn, err
 }
@@ -107,10 +115,7 @@ func (c *call) greet() (greeting, error) {
 // answerCall is the far end of a call, until the caller goes.
 func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 	gone := make(chan error, 1)
-	go func() {
-		_, err := conn.ReadByte()
-		gone <- err
-	}()
+	go func() { gone <- r.knockIfAsked(conn, laneID) }()
 	var greeter partner.Greeter
 	for {
 		var secluded bool
@@ -128,19 +133,14 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 	}
 }
 
-func (c *call) OpenLane() bool {
-	l, err := c.newLane()
-	if err != nil {
-		c.relay.log.Warn("cannot open a lane", "partner", c.conn.Peer.String(), "error", err)
-		return false
-	}
+func (c *call) OpenLane() {
+	l := c.newLane()
 	c.relay.log.Debug("paired", "partner", c.conn.Peer.String())
 	c.relay.driver.Do(func(time.Time) {
 		c.outlet.Paired(uint8(c.with.ID))
 		c.outlet.OnReady(l.Wake)
 	})
 	c.carrying.Go(func() { l.Run(c.ctx) })
-	return true
 }
 
 func (c *call) LaneUp() bool { return c.up.Load() }
@@ -150,33 +150,38 @@ func (c *call) HangUp() {
 	c.carrying.Wait()
 }
 
-func (c *call) newLane() (lane.Lane, error) {
+func (c *call) newLane() lane.Lane {
 	overTCP := func(source lane.Source) lane.Lane {
 		return tcp.New(source, func(ctx context.Context) (*secure.Conn, error) { return c.dial(ctx, secure.Carry) })
 	}
 	if c.relay.cluster.Load().Lanes == config.LanesTCP {
-		return overTCP(c.pairing), nil
+		return overTCP(c.pairing)
 	}
 	var preferred *udp.Lane
-	fallback, err := lane.NewFallback(c.pairing, func(source lane.Source) (_ lane.Lane, err error) {
-		addr := c.conn.Socket().RemoteAddr().(*net.TCPAddr)
-		preferred, err = udp.Dial(net.UDPAddrFromAddrPort(addr.AddrPort()), c.conn.PathMTU(), c.laneID, c.conn.Protocol, laneKeys(c.conn), source)
-		return preferred, err
+	fallback := lane.NewFallback(c.pairing, func(source lane.Source) lane.Lane {
+		preferred = udp.NewLane(c.conn.PathMTU(), c.laneID, c.conn.Protocol, keys(c.conn, laneLabel), source)
+		return preferred
 	}, overTCP)
-	if err != nil {
-		return nil, err
+	if c.with.DialsOut() {
+		c.askForKnocks(preferred)
+	} else {
+		preferred.Aim(addrOf(c.conn.Socket().RemoteAddr()))
 	}
 	c.carrying.Go(func() {
 		defer c.followMakeshifts(fallback, preferred)()
 		<-c.ctx.Done()
 	})
-	return fallback, nil
+	return fallback
 }
 
-// laneKeys derives a UDP lane's keys from the connection that paired its relays.
-func laneKeys(conn *secure.Conn) udp.Keys {
+func addrOf(a net.Addr) netip.AddrPort { return a.(*net.TCPAddr).AddrPort() }
+
+const laneLabel, knockLabel = "EXPORTER-braid-udp-lane", "EXPORTER-braid-udp-knock"
+
+// keys derives a UDP lane's keys, or its knocks', from the connection that paired its relays.
+func keys(conn *secure.Conn, label string) udp.Keys {
 	return func(acks bool, epoch uint32) []byte {
-		key, err := conn.Key("EXPORTER-braid-udp-lane", binary.BigEndian.AppendUint32(wire.AppendBool(nil, acks), epoch), udp.KeySize)
+		key, err := conn.Key(label, binary.BigEndian.AppendUint32(wire.AppendBool(nil, acks), epoch), udp.KeySize)
 		if err != nil {
 			panic("exporting a key from TLS 1.3: " + err.Error())
 		}

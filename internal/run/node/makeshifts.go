@@ -23,7 +23,7 @@ func (c *call) followMakeshifts(fallback *lane.Fallback, preferred *udp.Lane) (s
 	checks := 0
 	return drive.Every(contact.Period, func() {
 		d := mesh.Diagnosis{Subject: mesh.Subject{Role: mesh.LinksRole, Site: r.site}, Sites: mesh.SetOf(c.to)}
-		example := fmt.Sprintf("(as from %v to %v at %s)", r.node.Identity, c.conn.Peer, c.with.Addr)
+		example := fmt.Sprintf("(as from %v to %v at %s)", r.node.Identity, c.conn.Peer, c.conn.Socket().RemoteAddr())
 		switch size := preferred.Shrunk(c.conn.PathMTU()); {
 		case !c.LaneUp():
 		case size > 0:

@@ -89,6 +89,9 @@ func (p *pairing) run(ctx context.Context) {
 func (p *pairing) Candidates() []config.Relay {
 	c := p.relay.cluster.Load()
 	own, far := c.RelayIDs(p.relay.site), slices.Clone(c.Site(p.to).Relays)
+	if c.DialsOut(p.relay.node.Identity) {
+		far = slices.DeleteFunc(far, config.Relay.DialsOut)
+	}
 	slices.SortFunc(far, func(a, b config.Relay) int { return a.ID - b.ID })
 	slices.Sort(own)
 	return partner.OwnFirst(far, max(slices.Index(own, uint8(p.relay.node.ID)), 0), len(own))

@@ -25,12 +25,8 @@ import (
 	"github.com/braid-net/braid/internal/sys/secure"
 )
 
-const (
-	// drainTime is enough for partners to pair elsewhere, and for lanes to deliver what they hold.
-	drainTime = 1500 * time.Millisecond
-	// maxHandshakes bounds what strangers can make a relay hold.
-	maxHandshakes = 512
-)
+// drainTime is enough for partners to pair elsewhere, and for lanes to deliver what they hold.
+const drainTime = 1500 * time.Millisecond
 
 // Relay is a relay on the network.
 type Relay struct {
@@ -41,6 +37,7 @@ type Relay struct {
 	cluster  atomic.Pointer[config.Cluster]
 	listener net.Listener
 	packets  *udp.Server
+	offers   offers
 	driver   *drive.Driver
 	core     *relay.Relay // guarded by driver
 	refused  atomic.Uint64
@@ -116,6 +113,7 @@ func (r *Relay) Run(stop context.Context) {
 			partners.follow(ctx, c)
 		})
 	})
+	stopOffering := r.makeOffers(ctx)
 	r.wg.Go(func() { r.accept(ctx) })
 	r.wg.Go(func() { r.packets.Run(ctx) })
 	r.log.Info("relay is listening", "node", r.node.Identity.String(), "address", r.listener.Addr().String())
@@ -125,41 +123,51 @@ func (r *Relay) Run(stop context.Context) {
 	r.driver.Do(r.core.Drain)
 	r.drain()
 	time.Sleep(drainTime)
+	stopOffering()
 	cancel()
 	r.listener.Close()
 	r.wg.Wait()
+	r.offers.close()
 	siblings.Wait()
 	stopRaising()
 	r.driver.Stop()
 }
 
 func (r *Relay) accept(ctx context.Context) {
-	handshakes := make(chan struct{}, maxHandshakes)
+	var strangers lobby
 	for {
-		handshakes <- struct{}{}
 		raw, err := r.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			<-handshakes
 			r.log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
+		leave := strangers.enter(raw)
 		r.wg.Go(func() {
 			conn, err := secure.Accept(ctx, r.node, raw, r.admit)
-			<-handshakes
+			leave()
 			if err != nil {
 				r.turnedAway(err)
 				return
 			}
 			r.book.Note(time.Now(), conn.Peer, nil)
-			defer conn.Guard(ctx, r.node.Credentials)()
-			defer r.expelIfRemoved(conn)()
-			r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
+			r.host(ctx, conn)
 		})
 	}
+}
+
+// host takes over a connection that has been admitted.
+func (r *Relay) host(ctx context.Context, conn *secure.Conn) {
+	if conn.Purpose == secure.Offer {
+		r.offers.keep(conn)
+		return
+	}
+	defer conn.Guard(ctx, r.node.Credentials)()
+	defer r.expelIfRemoved(conn)()
+	r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
 }
 
 // expelIfRemoved closes a connection once its peer has left the cluster file.
@@ -195,7 +203,7 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 		return nil
 	case purpose == secure.Claim && local && peer.Role == pki.Host:
 		return r.checkVacant(uint16(peer.ID))
-	case (purpose == secure.Pair || purpose == secure.Carry) && !local && peer.Role == pki.Relay:
+	case (purpose == secure.Pair || purpose == secure.Carry || purpose == secure.Offer) && !local && peer.Role == pki.Relay:
 		if r.draining.Err() != nil {
 			return errors.New("it is draining")
 		}
@@ -232,7 +240,7 @@ func (r *Relay) serve(conn *secure.Conn) error {
 		return tcp.Serve(conn, deliver)
 	}
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
-	id, remove := r.packets.Add(conn.Protocol, laneKeys(conn), deliver)
+	id, remove := r.packets.Add(conn.Protocol, keys(conn, laneLabel), deliver)
 	defer remove()
 	defer r.followMishaps(from, id)()
 	return r.answerCall(conn, id)

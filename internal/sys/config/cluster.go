@@ -49,11 +49,14 @@ type Site struct {
 // Relay is one of a site's gateways.
 type Relay struct {
 	ID     int    `yaml:"id"`               // stable; holes are allowed
-	Addr   string `yaml:"addr"`             // as other sites reach it
+	Addr   string `yaml:"addr,omitempty"`   // as other sites reach it; empty if they cannot
 	LAN    string `yaml:"lan,omitempty"`    // as its own site reaches it
 	Listen string `yaml:"listen,omitempty"` // what it binds
 	Admin  string `yaml:"admin,omitempty"`  // HTTP for health and metrics; empty for none
 }
+
+// DialsOut reports whether no other site can reach the relay, so that it must open every connection.
+func (r Relay) DialsOut() bool { return r.Addr == "" }
 
 // Controller says where the controller runs.
 type Controller struct {
@@ -139,6 +142,13 @@ func (s Site) Relay(id int) (Relay, bool) {
 		return Relay{}, false
 	}
 	return s.Relays[i], true
+}
+
+// DialsOut reports whether a node is a relay of the cluster that only dials out.
+func (c *Cluster) DialsOut(id pki.Identity) bool {
+	site, _ := c.SiteID(id.Site)
+	relay, _ := c.Site(site).Relay(id.ID)
+	return id.Role == pki.Relay && c.Has(id) && relay.DialsOut()
 }
 
 // Nodes lists every relay and host, then the controller if there is one.

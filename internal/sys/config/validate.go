@@ -72,7 +72,7 @@ func (s Site) validate(advertised map[string]string) error {
 		if ids[relay.ID] {
 			return fmt.Errorf("relays[%d].id: %d is taken; give each relay of %s its own id", i, relay.ID, s.Name)
 		}
-		if owner, taken := advertised[relay.Addr]; taken {
+		if owner, taken := advertised[relay.Addr]; taken && !relay.DialsOut() {
 			return fmt.Errorf("relays[%d].addr: %s belongs to %s; give each relay its own address or port", i, relay.Addr, owner)
 		}
 		ids[relay.ID] = true
@@ -85,7 +85,8 @@ func (r Relay) validate() error {
 	if r.ID < 0 || r.ID >= mesh.MaxRelays {
 		return fmt.Errorf("id: %d is out of range; use 0 to %d", r.ID, mesh.MaxRelays-1)
 	}
-	if err := checkDial(r.Addr); err != nil {
+	onlyLAN := r.DialsOut() && r.LAN != ""
+	if err := checkDial(r.Addr); err != nil && !onlyLAN {
 		return fmt.Errorf("addr: %w", err)
 	}
 	if err := checkDial(r.LAN); err != nil {

@@ -7,8 +7,10 @@
 package rawio
 
 import (
+	"encoding/binary"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"syscall"
 	"unsafe"
@@ -57,6 +59,16 @@ type call struct {
 type Peer struct {
 	address unix.RawSockaddrAny
 	size    uint32
+}
+
+// AddrPort returns the address.
+func (p *Peer) AddrPort() netip.AddrPort {
+	v4, v6 := (*unix.RawSockaddrInet4)(unsafe.Pointer(&p.address)), (*unix.RawSockaddrInet6)(unsafe.Pointer(&p.address))
+	port := binary.BigEndian.Uint16(binary.NativeEndian.AppendUint16(nil, v4.Port))
+	if v4.Family == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4(v4.Addr), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16(v6.Addr).Unmap(), port)
 }
 
 // New wraps a TCP or UDP connection, whose deadlines and Close still apply.

@@ -37,7 +37,7 @@ const (
 // Between sites the first is already safe. That costs under 1% in headers, and
 // a hole that opens later goes unnoticed. Inside a site, jumbo frames save too much CPU to give up.
 func (p Purpose) segments() []int {
-	if p == Pair || p == Carry {
+	if p == Pair || p == Carry || p == Offer {
 		return []int{safeSegment, leastSegment}
 	}
 	return []int{fullSegment, safeSegment, leastSegment}

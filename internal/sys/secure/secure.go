@@ -39,6 +39,8 @@ const (
 	Watch
 	// Claim asks a relay whether a host may start. It fails with ErrTaken if that host is running already.
 	Claim
+	// Offer lets a far relay call one that only dials out. It becomes a Pair or a Carry when that relay says so.
+	Offer
 )
 
 // VersionError means that two nodes share no version of the protocol.

@@ -1,7 +1,11 @@
 package udp
 
 import (
+	"cmp"
+	"context"
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
@@ -12,6 +16,9 @@ const (
 	flowRate = 1.5e9 / 8
 	// maxFlows is more than one goroutine can fill.
 	maxFlows = 16
+	// portPatience is how long a pair of ports may go unanswered before another is tried.
+	// A broken route or a firewall's stale entry can swallow one pair and no other.
+	portPatience = 2 * time.Second
 )
 
 // flowsFor returns how many source ports a lane of some capacity takes turns on.
@@ -20,36 +27,60 @@ func flowsFor(capacity float64) int { return 1 + int(min(capacity/flowRate, maxF
 
 // outbound is the socket of one flow.
 type outbound struct {
-	conn   *net.UDPConn
-	socket *rawio.Socket
-	out    *batchWriter
+	conn  *net.UDPConn
+	to    *net.UDPAddr
+	out   *batchWriter
+	asked atomic.Int64 // when the first packet went that has had no answer since, on the sender's clock; else 0
 }
 
-func dialFlow(to *net.UDPAddr) (*outbound, error) {
-	conn, err := net.DialUDP("udp", nil, to)
-	if err != nil {
-		return nil, err
+// send writes a batch on the next of the first so many flows. What cannot be written is lost, like any other packet.
+func (l *Lane) send(ctx context.Context, now time.Duration, flows int, batch []byte, size int) {
+	l.turn = (l.turn + 1) % flows
+	if l.from != nil {
+		l.turn = 0 // the far firewall has let in one pair of ports
 	}
-	socket, err := rawio.New(conn)
+	f, to := l.flows[l.turn], l.to.Load()
+	if f != nil && (f.to != to || (l.from == nil && f.unanswered(now) > portPatience)) {
+		_ = f.conn.SetReadDeadline(time.Now().Add(packetLife)) // its packets may only be stuck in a queue
+		f = nil
+	}
+	if f == nil && to != nil {
+		f = l.open(ctx, to)
+	}
+	l.flows[l.turn] = f
+	f = cmp.Or(f, l.flows[0]) // out of descriptors or ports, so one that is open must do
+	if f != nil {
+		f.asked.CompareAndSwap(0, int64(now))
+		f.out.write(batch, size)
+	}
+}
+
+func (f *outbound) unanswered(now time.Duration) time.Duration {
+	return now - cmp.Or(time.Duration(f.asked.Load()), now)
+}
+
+// open returns a new flow, or nil. It is closed when ctx ends, or its read deadline passes.
+func (l *Lane) open(ctx context.Context, to *net.UDPAddr) *outbound {
+	var dialer net.Dialer
+	if l.from != nil {
+		dialer = net.Dialer{LocalAddr: l.from, Control: sharePort}
+	}
+	conn, err := dialer.Dial("udp", to.String())
+	if err != nil {
+		return nil
+	}
+	f := &outbound{conn: conn.(*net.UDPConn), to: to}
+	socket, err := rawio.New(f.conn)
 	if err != nil {
 		conn.Close()
-		return nil, err
+		return nil
 	}
-	tune(conn, false)
-	return &outbound{conn, socket, newBatchWriter(socket)}, nil
-}
-
-// nextFlow takes the first so many flows in turn, and opens them as they are needed.
-func (l *Lane) nextFlow(flows int) *outbound {
-	l.turn = (l.turn + 1) % flows
-	if l.turn == len(l.flows) {
-		f, err := dialFlow(l.to)
-		if err != nil { // out of descriptors or ports, so those that are open must do
-			l.turn = 0
-			return l.flows[0]
-		}
-		l.flows = append(l.flows, f)
-		l.readers.Go(func() { l.readAcks(f.socket) })
-	}
-	return l.flows[l.turn]
+	tune(f.conn, false)
+	f.out = newBatchWriter(socket)
+	l.readers.Go(func() {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		l.readAcks(f, socket)
+	})
+	return f
 }

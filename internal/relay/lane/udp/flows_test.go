@@ -38,10 +38,8 @@ func TestAFastLaneSendsFromSeveralPorts(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	l, err := Dial(far.LocalAddr().(*net.UDPAddr), 0, 1, wire.Newest, testKeys, fastSource{10000 * mbit})
-	if err != nil {
-		t.Fatal(err)
-	}
+	l := NewLane(0, 1, wire.Newest, testKeys, fastSource{10000 * mbit})
+	l.Aim(far.LocalAddr().(*net.UDPAddr).AddrPort())
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
@@ -19,8 +22,9 @@ const timerGrain = 2 * time.Millisecond
 
 // Lane is a Sender on sockets of its own. It is a lane.Lane.
 type Lane struct {
-	to      *net.UDPAddr
-	flows   []*outbound // only Run uses them
+	to      atomic.Pointer[net.UDPAddr]
+	from    *net.UDPAddr        // nil for any port
+	flows   [maxFlows]*outbound // only Run uses them
 	turn    int
 	readers sync.WaitGroup
 	wake    drive.Signal // from the source
@@ -30,16 +34,19 @@ type Lane struct {
 	sender *Sender
 }
 
-// Dial returns the lane to a Server that has given it an ID. mtu is what the kernel
-// believes of the path, or 0. The caller must then call Run.
-func Dial(to *net.UDPAddr, mtu int, id uint32, p wire.Protocol, keys Keys, source lane.Source) (*Lane, error) {
-	first, err := dialFlow(to)
-	if err != nil {
-		return nil, err
-	}
+// NewLane returns the lane to a Server that has given it an ID. mtu is what the kernel
+// believes of the path, or 0. The caller must then call Aim or AwaitKnocks, and Run.
+func NewLane(mtu int, id uint32, p wire.Protocol, keys Keys, source lane.Source) *Lane {
 	sender := NewSender(id, p, keys, source, time.Now())
 	sender.jumbo = mtu > ethernetPacket+ipOverhead
-	return &Lane{to: to, flows: []*outbound{first}, wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}, nil
+	return &Lane{wake: drive.NewSignal(), acked: drive.NewSignal(), sender: sender}
+}
+
+// Aim says where the lane's packets are to go from now on.
+func (l *Lane) Aim(to netip.AddrPort) {
+	if old := l.to.Load(); old == nil || old.AddrPort() != to {
+		l.to.Store(net.UDPAddrFromAddrPort(to))
+	}
 }
 
 // Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.
@@ -54,8 +61,6 @@ func (l *Lane) Wake() { l.wake.Raise() }
 
 // Run implements lane.Lane.
 func (l *Lane) Run(ctx context.Context) {
-	first := l.flows[0].socket
-	l.readers.Go(func() { l.readAcks(first) })
 	napper := newNapper()
 	defer napper.close()
 	buf, timer := make([]byte, MaxBatch), time.NewTimer(0)
@@ -64,12 +69,13 @@ func (l *Lane) Run(ctx context.Context) {
 		if woken {
 			l.sender.Wake()
 		}
-		batch, size := l.sender.Poll(time.Now(), buf)
+		now := time.Now()
+		batch, size := l.sender.Poll(now, buf)
 		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.capacity)
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {
-			l.nextFlow(flows).out.write(batch, size) // a packet that cannot be written is lost, like any other
+			l.send(ctx, now.Sub(l.sender.epoch), flows, batch, size)
 			continue
 		}
 		wait := time.Until(deadline)
@@ -87,19 +93,16 @@ func (l *Lane) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	for _, f := range l.flows {
-		f.conn.Close()
-	}
 	l.readers.Wait()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sender.Close(time.Now())
 }
 
-func (l *Lane) readAcks(socket *rawio.Socket) {
+func (l *Lane) readAcks(f *outbound, socket *rawio.Socket) {
 	for buf := make([]byte, MaxAck); ; {
 		n, _, err := socket.ReadMessage(buf, nil, nil)
-		if errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 		if err != nil {
@@ -109,6 +112,9 @@ func (l *Lane) readAcks(socket *rawio.Socket) {
 		err = l.sender.Receive(time.Now(), buf[:n])
 		stirred := l.sender.Stirred()
 		l.mu.Unlock()
+		if err == nil {
+			f.asked.Store(0)
+		}
 		if err == nil && stirred {
 			l.acked.Raise()
 		}

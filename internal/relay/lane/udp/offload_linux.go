@@ -58,6 +58,9 @@ func tune(conn *net.UDPConn, receiving bool) {
 			force, ask = unix.SO_RCVBUFFORCE, unix.SO_RCVBUF
 			_ = set(unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 			_ = set(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+			if set(unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) != nil { // which serves IPv4 too, on a socket of both
+				_ = set(unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+			}
 		}
 		if set(unix.SOL_SOCKET, force, socketBuffer) != nil {
 			_ = set(unix.SOL_SOCKET, ask, socketBuffer)
@@ -80,8 +83,9 @@ func cramped(conn *net.UDPConn) bool {
 }
 
 // describe returns the size of the packets that the kernel has joined into one
-// read of n bytes, and when it received them.
-func describe(control []byte, n int, now time.Time) (size int, arrived time.Time) {
+// read of n bytes, and when it received them. reply is the part of control that makes an answer leave
+// from the address that they came to: the kernel would choose the machine's first, and the sender ignore that.
+func describe(control []byte, n int, now time.Time) (size int, arrived time.Time, reply []byte) {
 	for len(control) >= unix.CmsgLen(0) {
 		h, data, rest, err := unix.ParseOneSocketControlMessage(control)
 		switch {
@@ -90,10 +94,16 @@ func describe(control []byte, n int, now time.Time) (size int, arrived time.Time
 			n = int(binary.NativeEndian.Uint32(data))
 		case h.Level == unix.SOL_SOCKET && h.Type == unix.SCM_TIMESTAMPNS && len(data) >= int(unsafe.Sizeof(unix.Timespec{})):
 			now = time.Unix((*unix.Timespec)(unsafe.Pointer(&data[0])).Unix())
+		case h.Level == unix.IPPROTO_IP && h.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
+			(*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Ifindex = 0 // the way back may be another
+			reply = control[:h.Len]
+		case h.Level == unix.IPPROTO_IPV6 && h.Type == unix.IPV6_PKTINFO && len(data) >= unix.SizeofInet6Pktinfo:
+			(*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Ifindex = 0
+			reply = control[:h.Len]
 		}
 		control = rest
 	}
-	return max(n, 1), now
+	return max(n, 1), now, reply
 }
 
 // batchWriter writes many packets in one call, where the kernel and the device can cut them apart.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ type Server struct {
 type incoming struct {
 	mu       sync.Mutex // before the lock of whatever it delivers to
 	receiver *Receiver
+	knocked  func(netip.AddrPort) // nil unless its packets are knocks
 }
 
 // Listen binds a port. The caller must then call Run.
@@ -55,12 +57,16 @@ func (s *Server) Rejected() uint64 { return s.rejected.Load() }
 
 // Add admits a lane until remove is called, and returns the ID that its packets must bear.
 func (s *Server) Add(p wire.Protocol, keys Keys, deliver func(*wire.Frame)) (id uint32, remove func()) {
+	return s.add(p, keys, deliver, nil)
+}
+
+func (s *Server) add(p wire.Protocol, keys Keys, deliver func(*wire.Frame), knocked func(netip.AddrPort)) (id uint32, remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id = rand.N[uint32](MaxLaneID); s.lanes[id] != nil; {
 		id = (id + 1) % MaxLaneID
 	}
-	s.lanes[id] = &incoming{receiver: NewReceiver(id, p, keys, deliver, time.Now())}
+	s.lanes[id] = &incoming{receiver: NewReceiver(id, p, keys, deliver, time.Now()), knocked: knocked}
 	return id, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -103,14 +109,16 @@ func (s *Server) read(conn *net.UDPConn) {
 		}
 		if err == nil {
 			now := time.Now()
-			size, stamp := describe(control[:controlSize], n, now)
-			s.receive(Arrival(now, now.Sub(stamp)), socket, &from, buf[:n], size, ack)
+			size, stamp, reply := describe(control[:controlSize], n, now)
+			if due := s.receive(Arrival(now, now.Sub(stamp)), &from, buf[:n], size, ack); len(due) > 0 {
+				_, _ = socket.WriteMessage(due, reply, &from) // the next acknowledgement repeats this one
+			}
 		}
 	}
 }
 
-// receive takes packets of one size that came together from one address.
-func (s *Server) receive(now time.Time, socket *rawio.Socket, from *rawio.Peer, batch []byte, size int, ack []byte) {
+// receive takes packets of one size that came together from one address, and appends to ack any answer that is due.
+func (s *Server) receive(now time.Time, from *rawio.Peer, batch []byte, size int, ack []byte) []byte {
 	id, ok := LaneID(batch)
 	s.mu.RLock()
 	lane := s.lanes[id]
@@ -118,11 +126,12 @@ func (s *Server) receive(now time.Time, socket *rawio.Socket, from *rawio.Peer, 
 	if !ok || lane == nil {
 		s.rejected.Add(1)
 		if len(batch) > size { // only the first may have been damaged
-			s.receive(now, socket, from, batch[size:], size, ack)
+			return s.receive(now, from, batch[size:], size, ack)
 		}
-		return
+		return nil
 	}
 	lane.mu.Lock()
+	defer lane.mu.Unlock()
 	genuine := false
 	for ; len(batch) > 0; batch = batch[min(size, len(batch)):] {
 		if lane.receiver.Receive(now, batch[:min(size, len(batch))]) == nil {
@@ -131,11 +140,12 @@ func (s *Server) receive(now time.Time, socket *rawio.Socket, from *rawio.Peer, 
 			s.rejected.Add(1)
 		}
 	}
-	if genuine {
-		ack = lane.receiver.Ack(now, ack)
+	if !genuine {
+		return nil
 	}
-	lane.mu.Unlock()
-	if len(ack) > 0 {
-		_, _ = socket.WriteMessage(ack, nil, from) // the next acknowledgement repeats this one
+	if lane.knocked != nil {
+		lane.knocked(from.AddrPort())
+		return nil
 	}
+	return lane.receiver.Ack(now, ack)
 }

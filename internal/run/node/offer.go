@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/relay/lane/udp"
+	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+// A relay that only dials out cannot be called. So it keeps one idle connection, an offer, with each far relay
+// that can. That one takes the offer where it would have dialled, and says its purpose. From then on it is as if it had dialled.
+
+// offers holds the offers that a relay has been made.
+type offers struct{ byPeer sync.Map }
+
+func (o *offers) of(peer pki.Identity) chan *secure.Conn {
+	held, _ := o.byPeer.LoadOrStore(peer, make(chan *secure.Conn, 1))
+	return held.(chan *secure.Conn)
+}
+
+// keep takes over an offer. Its relay has given up any earlier one.
+func (o *offers) keep(conn *secure.Conn) {
+	for held := o.of(conn.Peer); ; {
+		select {
+		case held <- conn:
+			return
+		default:
+			discard(held)
+		}
+	}
+}
+
+func discard(held chan *secure.Conn) {
+	select {
+	case conn := <-held:
+		conn.Close()
+	default:
+	}
+}
+
+func (o *offers) close() {
+	for _, held := range o.byPeer.Range {
+		discard(held.(chan *secure.Conn))
+	}
+}
+
+func (o *offers) take(ctx context.Context, peer pki.Identity, purpose secure.Purpose) (*secure.Conn, error) {
+	select {
+	case conn := <-o.of(peer):
+		_, _ = conn.Write([]byte{byte(purpose)}) // if this fails, so does the next use
+		conn.Purpose = purpose
+		return conn, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// makeOffers keeps up a relay's offers while the cluster file says that it only dials out, until stop is called.
+func (r *Relay) makeOffers(ctx context.Context) (stop func()) {
+	var offering sync.Map
+	return drive.Every(time.Second, func() {
+		c := r.cluster.Load()
+		if !c.DialsOut(r.node.Identity) || r.draining.Err() != nil {
+			return
+		}
+		for _, site := range c.Sites {
+			for _, far := range site.Relays {
+				if site.Name == r.node.Site || far.DialsOut() {
+					continue
+				}
+				peer := pki.Identity{Role: pki.Relay, Site: site.Name, ID: far.ID}
+				if _, busy := offering.LoadOrStore(peer, true); !busy {
+					r.wg.Go(func() {
+						defer offering.Delete(peer)
+						for r.offer(ctx, peer, far.Addr) == nil {
+						}
+					})
+				}
+			}
+		}
+	})
+}
+
+// offer makes one offer, and returns once it has been taken.
+func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error {
+	conn, err := r.dial(ctx, peer, addr, secure.Offer)
+	if err != nil {
+		return err
+	}
+	// Nothing else would tell that the far relay has lost the offer, as it does with its power.
+	_ = conn.Socket().(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 8})
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	purpose, err := conn.ReadByte()
+	stop()
+	conn.Purpose = secure.Purpose(purpose)
+	err = errors.Join(err, r.admit(peer, conn.Purpose))
+	if err != nil {
+		conn.Close()
+		return err
+	}
+	_ = conn.Socket().(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
+	r.wg.Go(func() { r.host(ctx, conn) })
+	return nil
+}
+
+// askForKnocks has the far relay open the way for a UDP lane, for as long as the call lasts.
+func (c *call) askForKnocks(l *udp.Lane) {
+	id, remove := c.relay.packets.AwaitKnocks(l, addrOf(c.conn.Socket().LocalAddr()).Addr(), c.conn.Protocol, keys(c.conn, knockLabel))
+	context.AfterFunc(c.ctx, remove)
+	_, _ = c.conn.Write(greeting{laneID: id}.encode(c.conn.Protocol)) // if this fails, the call ends
+}
+
+// knockIfAsked is the other end of that. It returns when the caller has gone.
+func (r *Relay) knockIfAsked(conn *secure.Conn, laneID uint32) error {
+	asked, err := readGreeting(conn)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	r.wg.Go(func() {
+		r.packets.Knock(ctx, laneID, addrOf(conn.Socket().RemoteAddr()), asked.laneID, conn.Protocol, keys(conn, knockLabel))
+	})
+	_, err = conn.ReadByte()
+	return err
+}

@@ -182,3 +182,23 @@ func TestASiteOutsideTheJobIsNotBlamed(t *testing.T) {
 		t.Errorf("the steps are %+v", steps)
 	}
 }
+
+func TestOneAnswerCallsARelayDownOnlyIfItStaysOutOfTheTable(t *testing.T) {
+	for missing, want := range map[time.Duration]int{600 * time.Millisecond: 0, time.Minute: 1} {
+		began := time.Unix(1e9, 0)
+		now := began
+		s := confirmed(t.Context(), func() Sight {
+			now = now.Add(10 * time.Millisecond)
+			s := healthy(now)
+			if now.Sub(began) < missing {
+				s.Table[1].Relays = []uint8{0}
+			} else {
+				s.Table[2].Relays = []uint8{4} // another lead has just taken over
+			}
+			return s
+		})
+		if got := s.problems(); len(got) != want {
+			t.Errorf("out of the table for %v: %v", missing, got)
+		}
+	}
+}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/uplink"
@@ -96,13 +98,30 @@ func (w *Watcher) Look() (s Sight) {
 	return s
 }
 
-// Await returns the first sight that is not blind, or a blind one once ctx ends.
+// Await returns a sight that is not blind, or a blind one once ctx ends.
 func (w *Watcher) Await(ctx context.Context) Sight {
-	for tick := time.Tick(10 * time.Millisecond); ; <-tick {
-		if s := w.Look(); !s.Blind() || ctx.Err() != nil {
-			return s
+	return confirmed(ctx, func() Sight {
+		time.Sleep(10 * time.Millisecond)
+		return w.Look()
+	})
+}
+
+// confirmed returns a sight that lacks only the relays which no table has listed for confirmTime.
+// A lead that is late, or has just taken over, leaves healthy relays out of a table or two.
+func confirmed(ctx context.Context, look func() Sight) Sight {
+	s := look()
+	for s.Blind() && ctx.Err() == nil {
+		s = look()
+	}
+	down := func(p diagnosis.Problem) bool { return p.Code == diagnosis.RelayDown }
+	for began := s.Now; slices.ContainsFunc(s.problems(), down) && s.Now.Sub(began) < confirmTime; {
+		last := s.Table
+		s = look()
+		for site, row := range last {
+			s.Table[site].Relays = slices.Concat(s.Table[site].Relays, row.Relays)
 		}
 	}
+	return s
 }
 
 // Echo times a frame along a route from the watcher's site, and back.

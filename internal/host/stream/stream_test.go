@@ -1,0 +1,137 @@
+package stream_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/stream"
+	"github.com/braid-net/braid/internal/lab/tabletop"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const port = 9
+
+type ends struct {
+	*tabletop.Network
+	t     *testing.T
+	muxes [2]*stream.Mux
+}
+
+func newEnds(t *testing.T) *ends {
+	e := &ends{Network: tabletop.New(t), t: t}
+	e.start(0)
+	e.start(1)
+	return e
+}
+
+func (e *ends) start(site int) {
+	e.muxes[site] = stream.New(e.Hosts[site].Transport)
+	e.Hosts[site].Above = e.muxes[site].Tick
+}
+
+func (e *ends) connect() (near, far *stream.Stream) {
+	l, err := e.muxes[1].Listen(port)
+	if err != nil {
+		e.t.Fatal(err)
+	}
+	near = e.muxes[0].Dial(e.Now, mesh.Host{Site: 1}, port)
+	e.Until("the stream is accepted", func() bool {
+		far = l.Accept()
+		return far != nil
+	})
+	return near, far
+}
+
+// carry writes data and then calls end, while it reads until the stream has ended.
+func (e *ends) carry(near, far *stream.Stream, data []byte, end func(time.Time)) (got []byte, err error) {
+	room := make([]byte, 100_000)
+	e.Until("the reader sees an end", func() bool {
+		if len(data) > 0 {
+			n, _ := near.Write(e.Now, data)
+			data = data[n:]
+		} else if end != nil {
+			end(e.Now)
+			end = nil
+		}
+		var n int
+		n, err = far.Read(e.Now, room)
+		got = append(got, room[:n]...)
+		return err != nil
+	})
+	return got, err
+}
+
+func noise(size int) []byte {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+func TestAReaderGetsExactlyWhatWasWritten(t *testing.T) {
+	for _, size := range []int{0, 1, 56 << 10, 5<<20 + 1} {
+		e := newEnds(t)
+		e.Loss, e.Repeat, e.Delay = 0.1, 0.2, 0.5
+		near, far := e.connect()
+		data := noise(size)
+		got, err := e.carry(near, far, data, near.Close)
+		if err != io.EOF || !bytes.Equal(got, data) {
+			t.Errorf("of %d bytes it read %d, and then %v", size, len(got), err)
+		}
+		far.Close(e.Now)
+		e.Until("both ends have forgotten it", func() bool { return e.muxes[0].Streams()+e.muxes[1].Streams() == 0 })
+		if held := e.muxes[0].Buffered() + e.muxes[1].Buffered(); held != 0 {
+			t.Errorf("%d bytes are still held", held)
+		}
+	}
+}
+
+func TestAStreamThatIsCutShortNeverEndsCleanly(t *testing.T) {
+	for _, how := range []string{"abort", "restart"} {
+		e := newEnds(t)
+		near, far := e.connect()
+		e.Loss = 0.3
+		data := noise(3 << 20)
+		got, err := e.carry(near, far, data, func(now time.Time) {
+			if how == "abort" {
+				near.Abort(now)
+				return
+			}
+			e.Restart(0)
+			e.start(0)
+		})
+		if !errors.Is(err, stream.ErrReset) || !bytes.HasPrefix(data, got) {
+			t.Errorf("%s: it read %d bytes, and then %v", how, len(got), err)
+		}
+	}
+}
+
+func TestAWriterWaitsForItsReader(t *testing.T) {
+	e := newEnds(t)
+	near, far := e.connect()
+	data, written := noise(64<<20), 0
+	for range 500 {
+		n, _ := near.Write(e.Now, data[written:])
+		written += n
+		e.Step()
+	}
+	if written == len(data) {
+		t.Fatalf("all %d bytes were taken, with none read", written)
+	}
+	got, err := e.carry(near, far, data[written:], near.Close)
+	if err != io.EOF || !bytes.Equal(got, data) {
+		t.Errorf("it read %d bytes, and then %v", len(got), err)
+	}
+}
+
+func TestDiallingAClosedPortIsRefused(t *testing.T) {
+	e := newEnds(t)
+	s := e.muxes[0].Dial(e.Now, mesh.Host{Site: 1}, port)
+	e.Until("it has an answer", func() bool { return s.Err() != nil })
+	if !errors.Is(s.Err(), stream.ErrRefused) {
+		t.Error(s.Err())
+	}
+}

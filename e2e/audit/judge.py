@@ -83,7 +83,7 @@ class Judge(members.Rules):
         self.faults = [{**e, "until": undone.get(e["fault"], self.stop)} for e in self.of["fault"]]
 
     def exact_streams(self):
-        for e in self.of["headless"]:
+        for e in self.of["no_header"]:
             yield "a clean end before the first byte", e
         for e in self.of["read"]:
             story = self.streams[e["stream"]]

@@ -60,7 +60,7 @@ def serve(conn, record):
         try:
             while len(head) < 8:
                 if not (data := conn.recv(8 - len(head))):
-                    return record("headless")
+                    return record("no_header")
                 head += data
         except OSError:
             return

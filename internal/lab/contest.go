@@ -33,9 +33,9 @@ type contest struct {
 
 	mu           sync.Mutex // a leaf
 	meeting      *meeting
-	begun, ended int          // steps, by the first cluster to say so
-	opened       wan.Carriage // when the present step began
-	carried      []float64    // by cluster, in bytes
+	begun, ended int         // steps, by the first cluster to say so
+	opened       wan.Carried // when the present step began
+	carried      []float64   // by cluster, in bytes
 	capacity     float64
 }
 
@@ -142,7 +142,7 @@ func (c *contest) beginStep(n int) {
 	defer c.mu.Unlock()
 	if c.begun == n {
 		c.begun++
-		c.opened = c.network.Carriage()
+		c.opened = c.network.Carried()
 	}
 }
 
@@ -157,7 +157,7 @@ func (c *contest) endStep(n int) {
 		return
 	}
 	c.ended++
-	now := c.network.Carriage()
+	now := c.network.Carried()
 	c.capacity += c.network.Capacity(c.opened, now)
 	for i := range c.carried {
 		c.carried[i] += float64(now.Bytes[i] - c.opened.Bytes[i])

@@ -60,7 +60,7 @@ func serve(conn *braid.Conn, record recorder) {
 	var head [8]byte
 	if _, err := io.ReadFull(conn, head[:]); err != nil {
 		if err == io.EOF || err == io.ErrUnexpectedEOF {
-			record("headless", nil)
+			record("no_header", nil)
 		}
 		conn.Abort()
 		return

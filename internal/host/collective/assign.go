@@ -65,8 +65,8 @@ func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
 	return j.ownMix
 }
 
-// share returns this host's part of its site's work, in a step that it leads.
-func (s *Step) share(now time.Time) float64 {
+// partOfSite returns this host's part of its site's work, in a step that it leads.
+func (s *Step) partOfSite(now time.Time) float64 {
 	j := s.job
 	if now.Sub(s.begun) > tableLag {
 		own := j.travelling(s.outstanding)
@@ -89,7 +89,7 @@ func (s *Step) assign(now time.Time) {
 	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := s.pace(now)
-		onLinks := s.share(now) * rate * (2*latency + lookahead).Seconds()
+		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
 			room = free

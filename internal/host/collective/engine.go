@@ -8,7 +8,7 @@
 // members agree whatever plans they have seen.
 //
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is
-// only decided how (coding.go, strain.go, feedback.go), and results are hashed once
+// only decided how (coding.go, overload.go, feedback.go), and results are hashed once
 // more before the vote (review.go). All such work is left to tasks, which may run in
 // parallel (task.go).
 //
@@ -66,7 +66,7 @@ type Engine struct {
 	earlyLimit int
 	tasks      tasks
 	worker     *codec.Worker // for RunTasks
-	strain     strain
+	load       load
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.

@@ -18,8 +18,8 @@ func (j *Job) deliver(now time.Time, from mesh.Host, m message) transport.Verdic
 	if m.from < 0 || m.from == j.rank || from != j.Member(m.group, m.from) || j.engine.transport.Self() != j.Member(m.group, j.rank) {
 		return transport.Invalid
 	}
-	if m.strained {
-		j.spareUntil(now.Add(strainHold))
+	if m.overloaded {
+		j.spareUntil(now.Add(rawHold))
 	}
 	view, ok := j.ledger.View()
 	next, s := j.ledger.Next(), j.step

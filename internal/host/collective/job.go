@@ -83,10 +83,10 @@ type Job struct {
 	seen     progress
 	stale    map[[3]uint32]message // only for plant.StaleChunk
 
-	shrinkage      shrinkage
-	rawUntil       time.Time // see strain.go
-	strainReported time.Time
-	residuals      map[residualName]*residual
+	shrinkage        shrinkage
+	rawUntil         time.Time // see overload.go
+	overloadReported time.Time
+	residuals        map[residualName]*residual
 }
 
 // protocol is this host in the commit protocol: a commit.Member or a commit.Elastic.

@@ -30,12 +30,12 @@ type message struct {
 	kind uint8
 	job  uint64
 	opName
-	spec     Spec
-	slice    uint32
-	trees    uint32       // a hash of the slice's trees, as the sender has them
-	ranks    mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
-	strained bool         // the sender is, or has heard as a leader that a member is: see strain.go
-	body     []byte       // of a partial sum or a result: a chunk of package codec
+	spec       Spec
+	slice      uint32
+	trees      uint32       // a hash of the slice's trees, as the sender has them
+	ranks      mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
+	overloaded bool         // the sender is, or has heard as a leader that a member is: see overload.go
+	body       []byte       // of a partial sum or a result: a chunk of package codec
 
 	from  int         // rank; not on the wire
 	frame *wire.Frame // that holds body
@@ -47,7 +47,7 @@ func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
-	return draft.End(wire.AppendBool(b, m.strained))
+	return draft.End(wire.AppendBool(b, m.overloaded))
 }
 
 func (s Spec) append(b []byte) []byte {
@@ -59,7 +59,7 @@ func decodeMessage(payload []byte) (message, error) {
 	outside := r.Enter()
 	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
 		spec:  Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
-		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), strained: r.Bool()}
+		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.body = r.Rest()
 	r.Require(m.kind >= kindBegun && m.kind <= kindResult && m.spec.Size >= 0 && m.spec.Size <= maxSize)

@@ -92,7 +92,7 @@ func addHash(d *commit.Digest, h xxh3.Uint128) { d[0], d[1] = d[0]+h.Lo, d[1]+h.
 // recordResult notes that a slice's result is in dst.
 func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	s := o.step
-	o.reportStrain(s.job.now)
+	o.reportOverload(s.job.now)
 	offset, result := o.result(i)
 	o.pieces[i] = transfer.Piece{Offset: offset, Size: len(result), Hash: hash}
 	s.unreviewed = append(s.unreviewed, finished{o, i})

@@ -45,7 +45,7 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	if s.unacked != nil {
 		s.unacked.prev = out
 	}
-	s.unacked, m.job, m.strained = out, s.job.id, s.job.saysStrained(now)
+	s.unacked, m.job, m.overloaded = out, s.job.id, s.job.saysOverloaded(now)
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))

@@ -231,7 +231,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 		}
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
-			s.sendChunk(now, rank, down, out, sl.carriage(sl.modes.spread, spreadLater))
+			s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, spreadLater))
 		}
 	}
 }
@@ -242,8 +242,8 @@ func (o *Op) chunk(kind uint8, i int) message {
 	return m
 }
 
-// carriage says how to carry a chunk of the slice that yields to others for a time.
-func (sl *slice) carriage(mode transport.Mode, yield time.Duration) transport.Message {
+// sending says how to carry a chunk of the slice that yields to others for a time.
+func (sl *slice) sending(mode transport.Mode, yield time.Duration) transport.Message {
 	if sl.size == 0 {
 		return transport.Message{Class: wire.Control}
 	}

@@ -212,6 +212,6 @@ func (t *Task) sendOn(now time.Time) {
 		up.ranks = t.ranks
 		parent := int(sl.trees.reduce[j.rank])
 		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		o.step.sendChunk(now, parent, up, &t.out, sl.carriage(sl.modes.reduce, 0))
+		o.step.sendChunk(now, parent, up, &t.out, sl.sending(sl.modes.reduce, 0))
 	}
 }

@@ -52,7 +52,7 @@ func (w *world) seated(n *node, v view) bool {
 	if n.Member == nil || v.id == 0 {
 		return false
 	}
-	s := v.seats[n.site]
+	s := v.entries[n.site]
 	return s.delegate == n.cfg.Incarnation || slices.Contains(w.rosters[s.roster], n.cfg.Incarnation)
 }
 
@@ -73,7 +73,7 @@ func (w *world) noteSkip(n *node) {
 		return
 	}
 	var restarted mesh.SiteSet
-	for i, s := range n.offered.seats {
+	for i, s := range n.offered.entries {
 		if d := w.at(i, 0); d.Member == nil || d.cfg.Incarnation != s.delegate {
 			restarted = restarted.With(mesh.Site(i))
 		}

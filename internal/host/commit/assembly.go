@@ -69,11 +69,11 @@ func (a *assembly) where(match func(attendee) bool) mesh.SiteSet {
 }
 
 func (a *assembly) opened() bool {
-	return a.where(func(m attendee) bool { return m.share.opened }) != 0
+	return a.where(func(m attendee) bool { return m.stepState.opened }) != 0
 }
 
 func (a *assembly) allVoted() bool {
-	return a.where(func(m attendee) bool { return m.share.voted }) == a.all
+	return a.where(func(m attendee) bool { return m.stepState.voted }) == a.all
 }
 
 // unanimous reports whether the step may commit: every member has voted, with one digest.
@@ -83,16 +83,16 @@ func (a *assembly) unanimous() bool {
 }
 
 func (a *assembly) divergence() Fault {
-	return divergence(a.all.Sites(), func(i int) *share { return &a.members[i].share })
+	return divergence(a.all.Sites(), func(i int) *stepState { return &a.members[i].stepState })
 }
 
 // complaint returns the best reason that any member has to abort.
 func (a *assembly) complaint() Fault {
 	f := a.divergence()
 	for _, m := range a.members {
-		f = f.or(m.share.complaint)
+		f = f.or(m.stepState.complaint)
 	}
-	if slices.ContainsFunc(a.members, func(m attendee) bool { return m.share.expired }) {
+	if slices.ContainsFunc(a.members, func(m attendee) bool { return m.stepState.expired }) {
 		f = f.or(a.suspect())
 	}
 	return f

@@ -91,7 +91,7 @@ func (d *delegate) sumUpSite() {
 		d.site.standing = e.standing
 		d.sumUpMember()
 	}
-	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.share.watched})
+	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.stepState.watched})
 }
 
 // sumUpOutsider finds how far the site has caught up. It makes an
@@ -142,7 +142,7 @@ func (d *delegate) sumUpMember() {
 		state.health, sum.voted = resigned, false
 	}
 	for _, c := range d.hosts() {
-		sum.add(d.shareOf(c))
+		sum.add(d.stateOf(c))
 		if c.latest != nil {
 			state.health = max(state.health, c.latest.standing.health)
 		}
@@ -150,7 +150,7 @@ func (d *delegate) sumUpMember() {
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
 	}
-	d.site.share, d.site.acceptor = sum, d.acceptor
+	d.site.stepState, d.site.acceptor = sum, d.acceptor
 	d.site.stage, _ = d.straggler()
 }
 
@@ -181,13 +181,13 @@ func (d *delegate) noteSilence(a *assembly) {
 	}
 }
 
-// shareOf returns what a host of this site has done in this round.
-func (d *delegate) shareOf(c *contact) share {
+// stateOf returns what a host of this site has done in this round.
+func (d *delegate) stateOf(c *contact) stepState {
 	e, n := d.host, c.latest
 	if n == nil || n.standing.seat != e.standing.seat || n.record.round != e.record.round {
-		return share{}
+		return stepState{}
 	}
-	return n.share
+	return n.stepState
 }
 
 // straggler returns this site's slowest host, and how far it has come.
@@ -195,7 +195,7 @@ func (d *delegate) straggler() (stage, mesh.Host) {
 	e := d.host
 	worst, who := e.own.progress(), e.cfg.Self
 	for _, c := range d.hosts() {
-		s := d.shareOf(c).progress()
+		s := d.stateOf(c).progress()
 		if !e.post.hears(c) {
 			s = absent
 		}
@@ -291,11 +291,11 @@ func (d *delegate) hopeless(a *assembly) bool {
 func (d *delegate) gossip() (busy bool) {
 	e := d.host
 	d.site.failure = e.failure
-	pending := d.site.founding != 0 || d.site.share.pending() || d.site.acceptor.promised != 0
+	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if len(d.hosts()) > 0 {
 		n := e.news()
-		n.team, n.replayed, n.share.watched = e.site.team, e.site.replayed, e.site.watched
+		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

@@ -31,7 +31,7 @@ type Elastic struct {
 	record   record
 	failure  failure
 	standing standing
-	own      share // in this round
+	own      stepState // in this round
 	history  history
 	// decided is the first step whose outcome this host does not know. A member
 	// knows all; one that has lost its seat knows none from then on.
@@ -182,13 +182,13 @@ func (e *Elastic) Err() error { return e.failure.err() }
 
 // Watch says that this host's caller waits for a result before the commit.
 func (e *Elastic) Watch(now time.Time, step uint64) {
-	e.act(now, step, func(s *share) { s.watched = true })
+	e.act(now, step, func(s *stepState) { s.watched = true })
 }
 
 // Watched reports whether any host of this site has said so of the open step.
 func (e *Elastic) Watched() bool { return e.site.watched }
 
-func (e *Elastic) act(now time.Time, step uint64, change func(*share)) {
+func (e *Elastic) act(now time.Time, step uint64, change func(*stepState)) {
 	// One that is leaving has given its buffers back, and must not ask for an abort because it cannot run the step again.
 	if _, ok := e.View(); !ok || step != e.Next() || e.post.leaving {
 		return
@@ -342,7 +342,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if !fromDelegate {
 		return
 	}
-	e.hearSite(siteNews{n.team, n.replayed, n.share.watched && n.record.round == e.record.round})
+	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round})
 	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
 		e.sit(seat)
 	}
@@ -370,7 +370,7 @@ func (e *Elastic) hearSite(n siteNews) {
 // adopt moves on to a later record.
 func (e *Elastic) adopt(next record) {
 	was, voted := e.record.steps, e.own.voted
-	e.record, e.own, e.site.watched = next, share{}, false
+	e.record, e.own, e.site.watched = next, stepState{}, false
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
 	case e.standing.seat == 0:
@@ -421,7 +421,7 @@ func (e *Elastic) news() news { return news{failure: e.failure, record: e.record
 // tellDelegate sends a plain host's state to its delegate.
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
-	n.standing, n.share = e.standing, e.own
+	n.standing, n.stepState = e.standing, e.own
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {
 		e.post.askAround(e.record.seats, e.news()) // without its delegate, a host can still learn its fate

@@ -185,7 +185,7 @@ func (m *Member) gossip() {
 
 func (m *Member) gossipWide() {
 	r := report{failure: m.failure, memory: m.pooled(m.locals), spentAt: m.spentAt()}
-	r.floor = m.openOffers().floor
+	r.leastStep = m.openOffers().leastStep
 	if m.inView() {
 		s := &m.round.sites[m.site]
 		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
@@ -231,7 +231,7 @@ func (m *Member) gossipLocal() {
 }
 
 func (m *Member) gossipUp() {
-	r := report{failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(), share: m.round.own}
+	r := report{failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(), stepState: m.round.own}
 	pending := !m.inView() || r.pending()
 	if m.due(m.head, m.revise(&m.local, &r), pending, localRepeat) {
 		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local)

@@ -183,7 +183,7 @@ func (m *Member) Abort(now time.Time, step uint64, f Fault) {
 	m.calls.Abort(now, step, f)
 }
 
-func (m *Member) act(now time.Time, step uint64, change func(*share)) {
+func (m *Member) act(now time.Time, step uint64, change func(*stepState)) {
 	if _, ok := m.View(); !ok || step != m.ledger.next {
 		return
 	}

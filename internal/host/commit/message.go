@@ -54,11 +54,11 @@ type report struct {
 	spentAt uint64       // one more than a step that nobody at the site can decide
 
 	// The step ledger.next.
-	share    // only a plain host says that it has expired; its delegate finds whom to blame
-	stage    stage
-	missed   mesh.SiteSet // the positions whose delegates it has failed to hear for a while
-	voters   mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
-	acceptor acceptor[Fault]
+	stepState // only a plain host says that it has expired; its delegate finds whom to blame
+	stage     stage
+	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
+	voters    mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
+	acceptor  acceptor[Fault]
 }
 
 // failure says why a member has stopped.
@@ -87,7 +87,7 @@ func (r *report) append(b []byte) []byte {
 	b = wire.AppendNumbers(b, uint64(r.failure), bit(r.hasJoined))
 	b = appendLedger(appendView(b, r.view), &r.ledger)
 	b = wire.AppendU64s(wire.AppendNumbers(b, bit(r.ready)), r.roster, r.proposal)
-	b = wire.AppendNumbers(appendView(b, r.offered), r.floor)
+	b = wire.AppendNumbers(appendView(b, r.offered), r.leastStep)
 	b = wire.AppendNumbers(b, uint64(r.gone), r.spentAt, bit(r.opened), uint64(r.stage), bit(r.voted))
 	b = wire.AppendU64s(b, r.digest[0], r.digest[1])
 	b = appendFault(wire.AppendNumbers(b, bit(r.expired)), r.complaint)
@@ -110,7 +110,7 @@ func decode(b []byte) (*message, error) {
 	m.view, m.ledger = d.view(), d.ledger()
 	l := &m.ledger
 	m.ready, m.roster, m.proposal = d.flag(), d.U64(), d.U64()
-	m.offered, m.floor = d.view(), d.Number(maxCounter)
+	m.offered, m.leastStep = d.view(), d.Number(maxCounter)
 	m.gone, m.spentAt = d.positions(), d.Number(maxCounter)
 	m.opened, m.stage, m.voted = d.flag(), stage(d.Number(uint64(finished))), d.flag()
 	m.digest = Digest{d.U64(), d.U64()}
@@ -135,8 +135,8 @@ func (m *message) fits(sites mesh.SiteSet) bool {
 		}
 	}
 	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone|m.missed|m.voters)>>sites.Len() == 0 && (!m.hasJoined || len(m.view.seats) == sites.Len()) &&
-		(m.offered.id == 0 || len(m.offered.seats) == sites.Len())
+		uint64(m.gone|m.missed|m.voters)>>sites.Len() == 0 && (!m.hasJoined || len(m.view.entries) == sites.Len()) &&
+		(m.offered.id == 0 || len(m.offered.entries) == sites.Len())
 }
 
 func bit(set bool) uint64 {
@@ -147,8 +147,8 @@ func bit(set bool) uint64 {
 }
 
 func appendView(b []byte, v view) []byte {
-	b = wire.AppendNumbers(wire.AppendU64s(b, v.id), v.first, uint64(len(v.seats)))
-	for _, s := range v.seats {
+	b = wire.AppendNumbers(wire.AppendU64s(b, v.id), v.first, uint64(len(v.entries)))
+	for _, s := range v.entries {
 		b = wire.AppendU64s(b, s.delegate, s.roster)
 	}
 	return b
@@ -180,9 +180,9 @@ func (d *decoder) positions() mesh.SiteSet { return mesh.SiteSet(d.Number(1<<mes
 
 func (d *decoder) view() view {
 	v := view{id: d.U64(), first: d.Number(maxCounter)}
-	v.seats = make([]seat, d.Number(mesh.MaxSites))
-	for i := range v.seats {
-		v.seats[i] = seat{d.U64(), d.U64()}
+	v.entries = make([]entry, d.Number(mesh.MaxSites))
+	for i := range v.entries {
+		v.entries[i] = entry{d.U64(), d.U64()}
 	}
 	return v
 }

@@ -21,13 +21,13 @@ func largest() *message {
 	for i := range 2 * maxRuns {
 		l = l.aborted(Fault{mesh.Site(i), f.Cause, f.Detail}, true)
 	}
-	v := view{4, big, slices.Repeat([]seat{{5, 6}}, mesh.MaxSites)}
+	v := view{4, big, slices.Repeat([]entry{{5, 6}}, mesh.MaxSites)}
 	return &message{
 		envelope{1, 2, 3, 1<<64 - 1, big, true, true, f},
 		report{
 			lost, memory{true, v, l},
 			true, 7, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
-			share{opened: true, voted: true, digest: Digest{9, 10}, expired: true, complaint: f}, working, 5, 6, acceptor[Fault]{big, big - 1, f},
+			stepState{opened: true, voted: true, digest: Digest{9, 10}, expired: true, complaint: f}, working, 5, 6, acceptor[Fault]{big, big - 1, f},
 		},
 	}
 }

@@ -27,10 +27,10 @@ type address struct {
 
 // news is the sender's state. Between delegates, it speaks for the whole site.
 type news struct {
-	failure  failure
-	record   record
-	standing standing
-	share    share // in the record's round
+	failure   failure
+	record    record
+	standing  standing
+	stepState stepState // in the record's round
 
 	// From a delegate to its hosts only.
 	team     uint64 // the id of the seat that its processes have, or would have
@@ -62,8 +62,8 @@ func (n *news) append(b []byte) []byte {
 	b = appendRecord(wire.AppendNumbers(b, uint64(n.failure)), &n.record)
 	s := &n.standing
 	b = wire.AppendNumbers(wire.AppendU64s(b, s.seat, s.team), uint64(s.health), s.wants, s.holds, bit(s.ready))
-	b = wire.AppendNumbers(b, bit(n.share.opened), bit(n.share.watched), bit(n.share.voted), bit(n.share.expired))
-	b = appendFault(wire.AppendU64s(b, n.share.digest[0], n.share.digest[1]), n.share.complaint)
+	b = wire.AppendNumbers(b, bit(n.stepState.opened), bit(n.stepState.watched), bit(n.stepState.voted), bit(n.stepState.expired))
+	b = appendFault(wire.AppendU64s(b, n.stepState.digest[0], n.stepState.digest[1]), n.stepState.complaint)
 	b = wire.AppendNumbers(wire.AppendU64s(b, n.team, n.replayed.team), n.replayed.holds, bit(n.outrun))
 	b = wire.AppendU64s(appendSeat(b, n.offer), n.founding)
 	b = wire.AppendNumbers(b, uint64(n.listed), uint64(n.stage), uint64(n.unheard), uint64(n.acceptor.promised), uint64(n.acceptor.accepted))
@@ -88,7 +88,7 @@ func decodeNotice(b []byte) (*notice, error) {
 	n.failure, n.record = failure(d.Number(uint64(misconfigured))), d.record()
 	n.standing = standing{seat: d.U64(), progress: progress{team: d.U64()}, health: health(d.Number(uint64(resigned)))}
 	n.standing.wants, n.standing.holds, n.standing.ready = d.Number(maxCounter), d.Number(maxCounter), d.flag()
-	n.share = share{opened: d.flag(), watched: d.flag(), voted: d.flag(), expired: d.flag(), digest: Digest{d.U64(), d.U64()}, complaint: d.fault()}
+	n.stepState = stepState{opened: d.flag(), watched: d.flag(), voted: d.flag(), expired: d.flag(), digest: Digest{d.U64(), d.U64()}, complaint: d.fault()}
 	n.team, n.replayed, n.outrun = d.U64(), progress{d.U64(), d.Number(maxCounter)}, d.flag()
 	n.offer, n.founding, n.listed = d.seat(), d.U64(), d.positions()
 	n.stage, n.unheard = stage(d.Number(uint64(finished))), d.positions()

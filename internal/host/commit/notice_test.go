@@ -22,7 +22,7 @@ func sampleNotice() *notice {
 	return &notice{
 		address{settings: mix(mix(0, 0), 1), incarnation: 5, echo: 7, generation: 2, sequence: 3, replaces: []uint16{0}},
 		news{record: r, standing: standing{seat: 6, health: missingHost, wants: 2, progress: progress{3, 4}, ready: true},
-			team: 1, replayed: progress{2, 3}, outrun: true, share: share{opened: true, watched: true, voted: true, digest: Digest{1, 2}},
+			team: 1, replayed: progress{2, 3}, outrun: true, stepState: stepState{opened: true, watched: true, voted: true, digest: Digest{1, 2}},
 			offer: seats[1], stage: working, unheard: 5, acceptor: acceptor[record]{33, 33, r.aborted(Fault{0, Late, ""})}},
 	}
 }

@@ -4,19 +4,19 @@ package commit
 // hearing of it. If all who did hear then restart, the rest would use those
 // steps' numbers again. So no delegate proposes a view until each of its hosts
 // has noted the offer of it, and a member keeps that note until it enters a view.
-// Whoever finds that most delegates of an offer have restarted raises the floor:
+// Whoever finds that most delegates of an offer have restarted raises leastStep:
 // the next view must begin in a later era.
 
 // offers is what a free member knows of the views that it may have been part of.
 type offers struct {
-	offered view   // the first offer since its last view, with the highest first step of any
-	floor   uint64 // no view may begin before this step
+	offered   view   // the first offer since its last view, with the highest first step of any
+	leastStep uint64 // no view may begin before this step
 }
 
-// noteOffer keeps the earliest offer's seats, since whoever has left a later
+// noteOffer keeps the earliest offer's entries, since whoever has left a later
 // offer's has left those too.
 func (o *offers) noteOffer(v view) {
-	if v.id == 0 || v.first < o.floor {
+	if v.id == 0 || v.first < o.leastStep {
 		return
 	}
 	if o.offered.id == 0 {
@@ -28,35 +28,35 @@ func (o *offers) noteOffer(v view) {
 // covers reports whether the offer that is kept stands for v too.
 func (o *offers) covers(v view) bool { return o.offered.id != 0 && o.offered.first >= v.first }
 
-// raiseFloor gives up the numbers before a step, if this member is between views.
-func (m *Member) raiseFloor(floor uint64) {
+// raiseLeastStep gives up the numbers before a step, if this member is between views.
+func (m *Member) raiseLeastStep(leastStep uint64) {
 	if m.inView() {
 		return
 	}
-	m.floor = max(m.floor, floor)
-	if m.offered.first < m.floor {
+	m.leastStep = max(m.leastStep, leastStep)
+	if m.offered.first < m.leastStep {
 		m.offered = view{}
 	}
-	if m.hasJoined && m.ledger.next < m.floor {
-		m.adopt(m.skippedToFloor(m.ledger))
+	if m.hasJoined && m.ledger.next < m.leastStep {
+		m.adopt(m.skippedToLeastStep(m.ledger))
 	}
 }
 
-// skippedToFloor gives the last fault again for the numbers that it passes over: a
+// skippedToLeastStep gives the last fault again for the numbers that it passes over: a
 // new one would show hosts the abort of a step that may never have begun.
-func (m *Member) skippedToFloor(l ledger) ledger {
-	if l.next >= m.floor {
+func (m *Member) skippedToLeastStep(l ledger) ledger {
+	if l.next >= m.leastStep {
 		return l
 	}
-	return l.skippedTo(m.floor, l.lastFault(m.cfg.Hosts[0][0].Site))
+	return l.skippedTo(m.leastStep, l.lastFault(m.cfg.Hosts[0][0].Site))
 }
 
-// judgeOffers raises the floor past every offer, of this delegate or its hosts,
+// judgeOffers raises leastStep past every offer, of this delegate or its hosts,
 // whose view could have aborted steps that nobody remembers.
 func (m *Member) judgeOffers() {
 	judge := func(v view) {
 		if v.id != 0 && m.quorumLost(m.gone(v)) {
-			m.raiseFloor(nextEra(v.first))
+			m.raiseLeastStep(nextEra(v.first))
 		}
 	}
 	judge(m.offered)
@@ -67,9 +67,9 @@ func (m *Member) judgeOffers() {
 	}
 }
 
-// hearOffers takes in a neighbour's floor, and a plain host its delegate's offer.
+// hearOffers takes in a neighbour's leastStep, and a plain host its delegate's offer.
 func (m *Member) hearOffers(o offers) {
-	m.raiseFloor(o.floor)
+	m.raiseLeastStep(o.leastStep)
 	if !m.delegate && !m.inView() {
 		m.noteOffer(o.offered)
 	}

@@ -7,9 +7,9 @@ import (
 	"github.com/braid-net/braid/internal/proto/plant"
 )
 
-// part is a site's share in a step, and what its delegate adds to that.
+// part is a site's stepState, and what its delegate adds to that.
 type part struct {
-	share
+	stepState
 	stage    stage
 	suspect  Fault
 	missed   mesh.SiteSet
@@ -20,7 +20,7 @@ type part struct {
 // round is all that is known of the current step. It holds only what members of
 // the view said, and keeps that when they restart: a vote stays cast.
 type round struct {
-	own      share
+	own      stepState
 	openedAt time.Time // when any host was first known to have opened it
 
 	// A delegate's.
@@ -55,12 +55,12 @@ func (m *Member) record(p *peer, msg *message) {
 		return
 	case p.local && m.enrolled(p):
 		slot = &m.round.hosts[p.index]
-	case !p.local && m.view.seats[p.index].delegate == p.incarnation:
+	case !p.local && m.view.entries[p.index].delegate == p.incarnation:
 		slot = &m.round.sites[p.index]
 	default:
 		return
 	}
-	*slot = part{msg.share, msg.stage, msg.suspect, msg.missed, msg.voters, msg.acceptor}
+	*slot = part{msg.stepState, msg.stage, msg.suspect, msg.missed, msg.voters, msg.acceptor}
 	if msg.opened {
 		m.round.noteOpen(m.now)
 	}
@@ -72,7 +72,7 @@ func (m *Member) tally() {
 	site := &r.sites[m.site]
 	sum := r.own
 	for _, h := range r.hosts {
-		sum.add(h.share)
+		sum.add(h.stepState)
 	}
 	if sum.voted && !site.voted {
 		site.voted, site.digest = true, sum.digest
@@ -88,7 +88,7 @@ func (m *Member) tally() {
 	if sum.expired && !r.overdue.exists() {
 		r.overdue = m.fair(m.Suspect(m.now))
 	}
-	diverged := divergence(m.sites.Sites(), func(i int) *share { return &r.sites[i].share })
+	diverged := divergence(m.sites.Sites(), func(i int) *stepState { return &r.sites[i].stepState })
 	site.complaint = m.restart().or(sum.complaint).or(diverged).or(m.silence()).or(r.overdue)
 }
 

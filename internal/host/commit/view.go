@@ -18,13 +18,13 @@ import (
 
 // view names the incarnations that run the steps from first on.
 type view struct {
-	id    uint64
-	first uint64
-	seats []seat // by position; never modified
+	id      uint64
+	first   uint64
+	entries []entry // by position; never modified
 }
 
-// seat is one site's place in a view.
-type seat struct {
+// entry is one site's place in a view.
+type entry struct {
 	delegate uint64 // its incarnation
 	roster   uint64 // a hash of the other hosts'
 }
@@ -84,17 +84,17 @@ func (m *Member) candidate() view {
 	if !m.free() {
 		return view{}
 	}
-	v := view{first: max(m.pooled(m.neighbours).ledger.next, m.floor)}
+	v := view{first: max(m.pooled(m.neighbours).ledger.next, m.leastStep)}
 	if !allReady(m.neighbours, v.first) {
 		return view{}
 	}
 	v.id = mix(m.settings, v.first)
 	for _, p := range m.remotes {
-		s := seat{m.cfg.Incarnation, m.rosterHash()}
+		s := entry{m.cfg.Incarnation, m.rosterHash()}
 		if p != nil {
-			s = seat{p.incarnation, p.state.roster}
+			s = entry{p.incarnation, p.state.roster}
 		}
-		v.seats = append(v.seats, s)
+		v.entries = append(v.entries, s)
 		v.id = mix(mix(v.id, s.delegate), s.roster)
 	}
 	v.id = max(v.id, 1)
@@ -118,7 +118,7 @@ func (m *Member) formView() bool {
 	if v.id == 0 || slices.ContainsFunc(m.remotes, func(p *peer) bool { return p != nil && p.state.proposal != v.id }) {
 		return false
 	}
-	m.enter(v, m.skippedToFloor(m.pooled(m.neighbours).ledger))
+	m.enter(v, m.skippedToLeastStep(m.pooled(m.neighbours).ledger))
 	return m.inView()
 }
 
@@ -129,7 +129,7 @@ func (m *Member) invitedBy(msg *message) bool {
 		return false
 	}
 	if m.delegate {
-		return msg.view.seats[m.site].delegate == m.cfg.Incarnation
+		return msg.view.entries[m.site].delegate == m.cfg.Incarnation
 	}
 	return msg.admitted
 }
@@ -142,7 +142,7 @@ func (m *Member) enter(v view, l ledger) {
 		m.history.extend(v.first, l)
 	}
 	m.hasJoined, m.view, m.offers, m.roster = true, v, offers{}, nil
-	if m.delegate && v.seats[m.site].roster == m.rosterHash() {
+	if m.delegate && v.entries[m.site].roster == m.rosterHash() {
 		m.roster = make([]uint64, len(m.locals))
 		for i, p := range m.locals {
 			m.roster[i] = p.incarnation
@@ -163,8 +163,8 @@ func (m *Member) gone(v view) mesh.SiteSet {
 	for i, p := range m.remotes {
 		// One that was in the view has heard the seated incarnation, so any other is later. A
 		// newcomer can be sure of that only of one that has heard the newcomer.
-		if (p == nil && v.seats[i].delegate != m.cfg.Incarnation) ||
-			(p != nil && v.seats[i].delegate != p.incarnation && (m.hasJoined || p.state != nil)) {
+		if (p == nil && v.entries[i].delegate != m.cfg.Incarnation) ||
+			(p != nil && v.entries[i].delegate != p.incarnation && (m.hasJoined || p.state != nil)) {
 			set = set.With(mesh.Site(i))
 		}
 	}

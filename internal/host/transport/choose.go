@@ -111,7 +111,7 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 	if len(r.shortest.sites) < 2 {
 		return nil, nil
 	}
-	rate := min(t.Uplink.Share(r.shortest.sites[1]), r.shortest.capacity)
+	rate := min(t.Uplink.Rate(r.shortest.sites[1]), r.shortest.capacity)
 	margin := detourMargin
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin

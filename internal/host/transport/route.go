@@ -195,5 +195,5 @@ func (t *Transport) Wait(to mesh.Site) time.Duration {
 	for _, q := range t.routes[to].queues[wire.Collective] {
 		bytes += q.bytes
 	}
-	return seconds(float64(bytes) / max(t.Uplink.Share(to), 1))
+	return seconds(float64(bytes) / max(t.Uplink.Rate(to), 1))
 }

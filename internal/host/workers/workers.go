@@ -25,8 +25,8 @@ const (
 	most = 12
 	// A worker takes batch tasks for each time that it takes the lock: about 100 µs of work.
 	batch = 4
-	// Another worker is woken for every share tasks that wait. Waking a thread costs as much as a task.
-	share = 2 * batch
+	// Another worker is woken for every tasksEach tasks that wait. Waking a thread costs as much as a task.
+	tasksEach = 2 * batch
 	// With crowded chunks waiting (32 MB) the endpoint stops reading, until half have been
 	// done. They have been acknowledged, so nothing else would hold their senders back.
 	crowded = 512
@@ -62,7 +62,7 @@ func Processors() int { return min(runtime.GOMAXPROCS(0), most) }
 // Dispatch wakes as many workers as the waiting tasks deserve. It needs the driver locked.
 func (p *Pool) Dispatch() {
 	waiting, _ := p.engine.Tasks()
-	for waiting > p.awake*share && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
+	for waiting > p.awake*tasksEach && len(p.idle) > 0 && (p.awake == 0 || p.awake < Processors()) {
 		last := len(p.idle) - 1
 		p.idle[last].Raise()
 		p.idle = p.idle[:last]

@@ -118,8 +118,8 @@ func (j *job) record(step uint64) *record {
 	return j.steps[step]
 }
 
-// headless reports whether more than half of the delegates have restarted.
-func (j *job) headless() bool {
+// mostDelegatesRestarted reports whether more than half of the delegates have restarted.
+func (j *job) mostDelegatesRestarted() bool {
 	restarted := 0
 	for _, hosts := range j.cfg.Hosts {
 		if m := j.world.hostAt[hosts[0].Site][hosts[0].ID]; m.lives > 1 || !m.running() {

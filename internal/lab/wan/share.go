@@ -122,15 +122,15 @@ func (t tally) share() *float64 {
 // MaxClusters is how many clusters' bytes a network can tell apart.
 const MaxClusters = 8
 
-// Carriage is what all links had carried for each cluster at a moment.
-type Carriage struct {
+// Carried is what all links had carried for each cluster at a moment.
+type Carried struct {
 	Bytes [MaxClusters]uint64
 	at    time.Duration
 }
 
-// Carriage returns what the links have carried so far.
-func (n *Network) Carriage() Carriage {
-	c := Carriage{at: n.now()}
+// Carried returns what the links have carried so far.
+func (n *Network) Carried() Carried {
+	c := Carried{at: n.now()}
 	for _, l := range n.links {
 		for i := range c.Bytes {
 			c.Bytes[i] += l.byCluster[i].Load()
@@ -140,7 +140,7 @@ func (n *Network) Carriage() Carriage {
 }
 
 // Capacity returns the bytes that all links could have carried between two moments.
-func (n *Network) Capacity(from, until Carriage) (bytes float64) {
+func (n *Network) Capacity(from, until Carried) (bytes float64) {
 	for _, l := range n.links {
 		bytes += n.capacityOf(l, from.at, until.at)
 	}

@@ -140,7 +140,7 @@ func TestTenantsShareTheQueueButNotTheCounts(t *testing.T) {
 	if l.TenantBytes != 40*linkMTU || l.TenantOverflowBytes != 0 || l.CarriedBytes > 10*linkMTU || l.CarriedBytes+l.OverflowBytes != 40*linkMTU {
 		t.Errorf("counted %+v", l)
 	}
-	if got := r.Carriage().Bytes; got != [MaxClusters]uint64{1: l.CarriedBytes} {
+	if got := r.Carried().Bytes; got != [MaxClusters]uint64{1: l.CarriedBytes} {
 		t.Errorf("the clusters have %v", got)
 	}
 }

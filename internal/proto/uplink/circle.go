@@ -140,7 +140,7 @@ func (c *Client) needLanes(now time.Time, to mesh.Site) {
 			break
 		}
 	}
-	slices.SortFunc(others, func(a, b *Relay) int { return cmp.Compare(c.dislike(a), c.dislike(b)) })
+	slices.SortFunc(others, func(a, b *Relay) int { return cmp.Compare(c.tieBreak(a), c.tieBreak(b)) })
 	for _, r := range others[:min(max(choices-have, 0), len(others))] {
 		c.need(now, r)
 	}

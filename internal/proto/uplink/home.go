@@ -41,7 +41,7 @@ type Client struct {
 func NewClient(site mesh.Site, sites int, relays []uint8, place int) *Client {
 	// The first host speaks to all the others in every commit. In a large site that is kept off the lead.
 	c := &Client{Set: New(site, sites, relays), Table: mesh.NewTable(sites), place: place + len(relays)/16}
-	c.taste = uint32(place + 1)
+	c.salt = uint32(place + 1)
 	return c
 }
 

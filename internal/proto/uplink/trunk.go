@@ -64,9 +64,9 @@ func (s *Set) Up(to mesh.Site) bool {
 	return false
 }
 
-// Share returns the bytes a second that this node can expect of a trunk, given
+// Rate returns the bytes a second that this node can expect of a trunk, given
 // who else is using it.
-func (s *Set) Share(to mesh.Site) float64 {
+func (s *Set) Rate(to mesh.Site) float64 {
 	var rate float64
 	for r := range s.active(to, nil) {
 		rate += r.status[to].Rate / float64(max(r.status[to].Senders, 1))
@@ -84,7 +84,7 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, r
 		l, queued := r.status[to], r.queued(to, class)
 		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
 		fits := queued == 0 || queued < Window(l)
-		wait := l.Wait.Seconds()/2 + s.dislike(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		wait := l.Wait.Seconds()/2 + s.tieBreak(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
 		if best == nil || (fits && !room) || (fits == room && wait < soonest) {
 			best, room, soonest = r, fits, wait
 		}
@@ -96,10 +96,10 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, r
 	return best, room && allQueued < max(allWindows, 2*wire.ChunkSize)
 }
 
-// dislike returns a factor from 1 to 1.5, fixed for this node and relay. Every host
+// tieBreak returns a factor from 1 to 1.5, fixed for this node and relay. Every host
 // hears the same of each lane, and would otherwise choose the same one of many equals.
-func (s *Set) dislike(r *Relay) float64 {
-	return 1 + float64(mix(s.taste, uint32(r.ID)+1))/(1<<33)
+func (s *Set) tieBreak(r *Relay) float64 {
+	return 1 + float64(mix(s.salt, uint32(r.ID)+1))/(1<<33)
 }
 
 // mix hashes two numbers, neither of them 0, into its high bits.

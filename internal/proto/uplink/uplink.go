@@ -105,7 +105,7 @@ type Set struct {
 	relays  []*Relay // ascending, alive or not
 	self    *Relay   // nil unless this node is one of them
 	widths  []int    // by far site
-	taste   uint32   // see dislike
+	salt    uint32   // see tieBreak
 	changes uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
 	reported []uint8

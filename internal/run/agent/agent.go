@@ -9,7 +9,7 @@
 //
 // Each connection is a rank (rank.go), whose tensors lie in segments (segment.go)
 // and go to the library in operations (operation.go). The ranks of one job sit in
-// its seats (seat.go), and the job (job.go) takes them through one step after
+// its places (place.go), and the job (job.go) takes them through one step after
 // another (step.go). Outside steps, ranks can send each other bytes (stream.go).
 package agent
 
@@ -102,9 +102,9 @@ func Serve(ctx context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, 
 	}
 }
 
-// seat gives a rank its place in the job, which it starts if this is the first
-// rank. If the rank's predecessor is still being cleared away, seat waits.
-func (a *agent) seat(ctx context.Context, spec jobSpec, localRank int) (*job, error) {
+// admit gives a rank its place in the job, which it starts if this is the first
+// rank. If the rank's predecessor is still being cleared away, it waits.
+func (a *agent) admit(ctx context.Context, spec jobSpec, localRank int) (*job, error) {
 	for {
 		j := a.jobNamed(spec)
 		retry, err := j.take(spec, localRank)

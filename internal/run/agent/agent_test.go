@@ -77,7 +77,7 @@ func TestSegmentMustNotShrink(t *testing.T) {
 func TestPlaceCountsHostsAsTheLibraryDoes(t *testing.T) {
 	sites := []braid.Site{{Name: "a", Hosts: 2}, {Name: "only relays"}, {Name: "b", Hosts: 2}}
 	for _, hosts := range []map[string][]int{nil, {"a": {0, 1}, "only relays": {}, "b": {0, 1}}, {"a": {1, 0, 0}, "b": {0, 1, 1}}} {
-		if position, count, err := place(braid.Addr{Site: "a", Host: 1}, nil, sites, hosts); position != 1 || count != 2 || err != nil {
+		if position, count, err := positionOf(braid.Addr{Site: "a", Host: 1}, nil, sites, hosts); position != 1 || count != 2 || err != nil {
 			t.Errorf("%v: got %d of %d, %v", hosts, position, count, err)
 		}
 	}
@@ -86,13 +86,13 @@ func TestPlaceCountsHostsAsTheLibraryDoes(t *testing.T) {
 func TestPlace(t *testing.T) {
 	sites := []braid.Site{{Name: "a", Hosts: 4}, {Name: "b", Hosts: 4}, {Name: "c", Hosts: 2}}
 	self := braid.Addr{Site: "a", Host: 3}
-	if position, count, err := place(self, nil, sites, map[string][]int{"a": {3, 1}, "c": {0, 1}}); position != 1 || count != 2 || err != nil {
+	if position, count, err := positionOf(self, nil, sites, map[string][]int{"a": {3, 1}, "c": {0, 1}}); position != 1 || count != 2 || err != nil {
 		t.Errorf("got %d of %d, %v", position, count, err)
 	}
-	if _, _, err := place(self, nil, sites, nil); err == nil {
+	if _, _, err := positionOf(self, nil, sites, nil); err == nil {
 		t.Error("paired up sites of different sizes")
 	}
-	if _, _, err := place(self, nil, sites, map[string][]int{"a": {0}, "b": {0}}); err == nil {
+	if _, _, err := positionOf(self, nil, sites, map[string][]int{"a": {0}, "b": {0}}); err == nil {
 		t.Error("placed a host that is not in the job")
 	}
 }

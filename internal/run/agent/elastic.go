@@ -49,13 +49,13 @@ func (j *job) awaitCatchUp() (c *catchUp, last bool) {
 		j.catchUp.ctx, j.catchUp.cancel = context.WithCancel(j.ctx)
 	}
 	j.catchUp.waiting++
-	return j.catchUp, j.catchUp.waiting == len(j.seats)
+	return j.catchUp, j.catchUp.waiting == len(j.places)
 }
 
 // runCatchUp fetches every rank's state, and puts them all in the same step.
 func (j *job) runCatchUp(ctx context.Context, c *catchUp) {
 	defer close(c.done)
-	for rank := range j.seats {
+	for rank := range j.places {
 		// Steps that some ranks entered before they knew are not the others' concern.
 		for s := j.stepOf(rank); isClosed(s.wanted); s = j.stepOf(rank) {
 			s.abort(j.rankName(rank) + " is catching up")

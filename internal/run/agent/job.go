@@ -20,7 +20,7 @@ type job struct {
 
 	ctx    context.Context // ends when the job is to close
 	cancel context.CancelFunc
-	full   chan struct{} // closed once every seat has been taken
+	full   chan struct{} // closed once every place has been taken
 	joined chan struct{} // closed once the next three fields are set
 	closed chan struct{} // closed once the name is free again
 
@@ -29,7 +29,7 @@ type job struct {
 	groups  []int // by local rank
 
 	mu      sync.Mutex // after agent.mu; also guards the job's steps
-	seats   []seat
+	places  []place
 	catchUp *catchUp // while ranks of an elastic job wait for their state
 }
 
@@ -37,12 +37,12 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 	j := &job{
 		spec: spec, self: self, log: log.With("job", spec.Name),
 		full: make(chan struct{}), joined: make(chan struct{}), closed: make(chan struct{}),
-		seats: make([]seat, spec.LocalSize),
+		places: make([]place, spec.LocalSize),
 	}
 	j.ctx, j.cancel = context.WithCancel(ctx)
 	first := newStep(j)
-	for i := range j.seats {
-		j.seats[i].step = first
+	for i := range j.places {
+		j.places[i].step = first
 	}
 	return j
 }
@@ -51,7 +51,7 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 // they have all gone.
 func (j *job) run(endpoint *braid.Endpoint) {
 	j.mu.Lock()
-	s := j.seats[0].step
+	s := j.places[0].step
 	j.mu.Unlock()
 	j.joinErr = j.join(endpoint)
 	close(j.joined)
@@ -59,7 +59,7 @@ func (j *job) run(endpoint *braid.Endpoint) {
 		j.cancel()
 		return
 	}
-	j.log.Info("joined", "ranks", len(j.seats), "commits", j.lib.Commits())
+	j.log.Info("joined", "ranks", len(j.places), "commits", j.lib.Commits())
 
 	var committed holdings // peers may fetch the last committed step's results
 	var last error
@@ -112,7 +112,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		return err
 	}
 	if j.elastic() && j.spec.Members == nil {
-		_, hosts, _ := place(j.self, j.spec.Spares, endpoint.Sites(), j.spec.Hosts) // groupsOf has checked it
+		_, hosts, _ := positionOf(j.self, j.spec.Spares, endpoint.Sites(), j.spec.Hosts) // groupsOf has checked it
 		cfg.Groups = hosts * j.spec.LocalSize
 	}
 	j.lib, err = endpoint.Join(j.ctx, cfg)
@@ -123,7 +123,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, err error) {
 	if spec.Members == nil {
 		// The library deals groups to a site's hosts in turn.
-		position, hosts, err := place(self, spec.Spares, sites, spec.Hosts)
+		position, hosts, err := positionOf(self, spec.Spares, sites, spec.Hosts)
 		for rank := range spec.LocalSize {
 			groups = append(groups, rank*hosts+position)
 		}
@@ -140,9 +140,9 @@ func groupsOf(self braid.Addr, sites []braid.Site, spec jobSpec) (groups []int, 
 	return groups, nil
 }
 
-// place finds this host among the job's hosts at its site. Ranks pair up across
+// positionOf finds this host among the job's hosts at its site. Ranks pair up across
 // sites by that position, so all sites that take part must have the same number of hosts.
-func place(self braid.Addr, spares map[string]map[int]int, sites []braid.Site, hosts map[string][]int) (position, count int, err error) {
+func positionOf(self braid.Addr, spares map[string]map[int]int, sites []braid.Site, hosts map[string][]int) (position, count int, err error) {
 	for dead, spare := range spares[self.Site] {
 		if spare == self.Host {
 			self.Host = dead // whose place it has

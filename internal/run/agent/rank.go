@@ -182,7 +182,7 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if spec.LocalSize < 1 || spec.LocalSize > maxLocalRanks || index < 0 || index >= spec.LocalSize {
 		return reply{}, fmt.Errorf("local rank %d of %d: need 0 <= local_rank < local_size <= %d", index, spec.LocalSize, maxLocalRanks)
 	}
-	j, err := r.agent.seat(r.ctx, spec, index)
+	j, err := r.agent.admit(r.ctx, spec, index)
 	if err != nil {
 		return reply{}, err
 	}

@@ -213,7 +213,7 @@ func (s *step) vote(rank int) {
 	defer s.job.mu.Unlock()
 	closeOnce(s.wanted)
 	s.voted[rank] = true
-	if len(s.voted) == len(s.job.seats) {
+	if len(s.voted) == len(s.job.places) {
 		closeOnce(s.gathered)
 	}
 }

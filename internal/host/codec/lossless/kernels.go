@@ -29,7 +29,7 @@ func mergePortable(dst []byte, planes *[4]plane, at int) {
 
 // siftPortable fills codes from as many groups of p as they have room for, and closes up
 // at p's start the bytes that fall through. It returns how many did.
-func siftPortable(codes []byte, p *plane, s *sieve) (fallen int) {
+func siftPortable(codes []byte, p *plane, s *sieve) (missed int) {
 	var codeOf [256]uint8
 	for code := 1; code < 1<<s.width; code++ {
 		codeOf[s.symbols[code]] = uint8(code) // of a symbol that is listed twice, the greater
@@ -40,19 +40,19 @@ func siftPortable(codes []byte, p *plane, s *sieve) (fallen int) {
 			for i, b := range [8]byte(p[at+8*part:]) {
 				code := codeOf[b]
 				eight |= uint64(code) << (8 * i)
-				p[fallen] = b
-				fallen += int((uint32(code) - 1) >> 31)
+				p[missed] = b
+				missed += int((uint32(code) - 1) >> 31)
 			}
 			for bit := range s.width {
 				codes[4*bit+part] = gatherBits(eight >> bit)
 			}
 		}
 	}
-	return fallen
+	return missed
 }
 
-// unsiftPortable undoes siftPortable, and returns how many bytes it took from fallen.
-func unsiftPortable(p *plane, codes []byte, fallen *plane, s *sieve) (taken int) {
+// unsiftPortable undoes siftPortable, and returns how many bytes it took from missed.
+func unsiftPortable(p *plane, codes []byte, missed *plane, s *sieve) (taken int) {
 	for at := 0; len(codes) > 0; at, codes = at+groupLen, codes[4*s.width:] {
 		for part := range groupLen / 8 {
 			var eight uint64
@@ -63,7 +63,7 @@ func unsiftPortable(p *plane, codes []byte, fallen *plane, s *sieve) (taken int)
 			for i := range out {
 				code := uint32(eight>>(8*i)) % (1 << maxWidth)
 				fell := (code - 1) >> 31
-				out[i] = s.symbols[code] | fallen[taken]&byte(-fell)
+				out[i] = s.symbols[code] | missed[taken]&byte(-fell)
 				taken += int(fell)
 			}
 		}

@@ -46,11 +46,11 @@ func sift(codes []byte, p *plane, s *sieve) int {
 	return siftPortable(codes, p, s)
 }
 
-func unsift(p *plane, codes []byte, fallen *plane, s *sieve) int {
+func unsift(p *plane, codes []byte, missed *plane, s *sieve) int {
 	if useAVX2 {
-		return unsiftAVX2(p, codes, fallen, s, &openOut)
+		return unsiftAVX2(p, codes, missed, s, &openOut)
 	}
-	return unsiftPortable(p, codes, fallen, s)
+	return unsiftPortable(p, codes, missed, s)
 }
 
 //go:noescape
@@ -63,4 +63,4 @@ func mergeAVX2(dst []byte, planes *byte)
 func siftAVX2(codes []byte, p *plane, s *sieve, shuffles *[256][8]byte) int
 
 //go:noescape
-func unsiftAVX2(p *plane, codes []byte, fallen *plane, s *sieve, shuffles *[256][8]byte) int
+func unsiftAVX2(p *plane, codes []byte, missed *plane, s *sieve, shuffles *[256][8]byte) int

@@ -195,13 +195,13 @@ done:
 	ADDQ    DX, SI;          \
 	SHRL    $8, AX
 
-// func unsiftAVX2(p *plane, codes []byte, fallen *plane, s *sieve, shuffles *[256][8]byte) int
+// func unsiftAVX2(p *plane, codes []byte, missed *plane, s *sieve, shuffles *[256][8]byte) int
 TEXT ·unsiftAVX2(SB), NOSPLIT, $0-64
 	MOVQ           p+0(FP), DI
 	MOVQ           codes_base+8(FP), R8
 	MOVQ           codes_len+16(FP), R9
 	ADDQ           R8, R9
-	MOVQ           fallen+32(FP), SI
+	MOVQ           missed+32(FP), SI
 	MOVQ           s+40(FP), R10
 	MOVQ           shuffles+48(FP), R11
 	MOVQ           sieve_width(R10), CX
@@ -242,7 +242,7 @@ bit:
 	JMP          group
 
 done:
-	SUBQ fallen+32(FP), SI
+	SUBQ missed+32(FP), SI
 	MOVQ SI, ret+56(FP)
 	VZEROUPPER
 	RET

@@ -8,6 +8,6 @@ func merge(dst []byte, planes *[4]plane, at int) { mergePortable(dst, planes, at
 
 func sift(codes []byte, p *plane, s *sieve) int { return siftPortable(codes, p, s) }
 
-func unsift(p *plane, codes []byte, fallen *plane, s *sieve) int {
-	return unsiftPortable(p, codes, fallen, s)
+func unsift(p *plane, codes []byte, missed *plane, s *sieve) int {
+	return unsiftPortable(p, codes, missed, s)
 }

@@ -13,7 +13,7 @@ import (
 //
 //	plane = stored bytes
 //	      | constant byte
-//	      | width symbols codes fallen(2) plane
+//	      | width symbols codes missed(2) plane
 //	      | halves plane plane        the top five bits of each byte, then the low three
 //
 // The codes of a group of 32 are w words, each holding one bit of all of them.
@@ -49,7 +49,7 @@ func appendPlane(out []byte, p *plane, n int) []byte {
 		if bytes.Equal(p[:n-1], p[1:n]) {
 			return append(out, constant, p[0])
 		}
-		// A plan comes from a sample. If much has fallen through it, the sample missed something.
+		// A plan comes from a sample. If much has missed through it, the sample missed something.
 		if len(planned) == 0 && n > whole/16 {
 			planned = plan(room[:0], p[:n])
 		}
@@ -117,13 +117,13 @@ func readPlane(r *reader, p, spare *plane, n, sieves int) {
 		s := sieve{width: kind}
 		copy(s.symbols[1:], r.take(1<<s.width-1))
 		codes := r.take(codesSize(n, s.width))
-		fallen := int(r.byte()) | int(r.byte())<<8
-		r.require(fallen <= n)
+		missed := int(r.byte()) | int(r.byte())<<8
+		r.require(missed <= n)
 		if r.bad {
 			return
 		}
-		readPlane(r, spare, p, fallen, sieves-1)
-		r.require(unsift(p, codes, spare, &s) == fallen)
+		readPlane(r, spare, p, missed, sieves-1)
+		r.require(unsift(p, codes, spare, &s) == missed)
 	default:
 		r.require(false)
 	}

@@ -7,14 +7,14 @@ import (
 	"time"
 )
 
-// A seat is one local rank's place. It outlasts the process that sits in it.
-type seat struct {
+// A place is one local rank's part in a job. It outlasts the process that sits in it.
+type place struct {
 	taken    bool
 	clearing chan struct{} // not nil while its rank is gone but a step is still being settled for it
 	step     *step         // the first whose outcome the rank has not seen
 }
 
-// take seats a rank. It returns a channel instead if the caller should try
+// take gives a rank its place. It returns a channel instead if the caller should try
 // again once that is closed.
 func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	j.mu.Lock()
@@ -25,16 +25,16 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 		return j.closed, nil
 	case !same:
 		return nil, fmt.Errorf("another rank of this host joined job %q with other settings: %+v, not %+v", spec.Name, j.spec, spec)
-	case j.seats[rank].clearing != nil:
-		return j.seats[rank].clearing, nil
-	case j.seats[rank].taken:
+	case j.places[rank].clearing != nil:
+		return j.places[rank].clearing, nil
+	case j.places[rank].taken:
 		return nil, fmt.Errorf("local rank %d of job %q is taken by another process", rank, spec.Name)
 	}
-	seat := &j.seats[rank]
-	seat.taken = true
-	// Steps that aborted while the seat was empty are not the newcomer's concern.
-	for isClosed(seat.step.decided) && seat.step.next != seat.step {
-		seat.step = seat.step.next
+	place := &j.places[rank]
+	place.taken = true
+	// Steps that aborted while the place was empty are not the newcomer's concern.
+	for isClosed(place.step.decided) && place.step.next != place.step {
+		place.step = place.step.next
 	}
 	if j.vacancyLocked() < 0 && !isClosed(j.full) {
 		close(j.full)
@@ -42,29 +42,29 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	return nil, nil
 }
 
-// vacancyLocked returns a seat that nobody has taken, or -1.
+// vacancyLocked returns a place that nobody has taken, or -1.
 func (j *job) vacancyLocked() int {
-	return slices.IndexFunc(j.seats, func(s seat) bool { return !s.taken })
+	return slices.IndexFunc(j.places, func(s place) bool { return !s.taken })
 }
 
 // abandonedLocked reports whether the job has had ranks and none is alive.
 func (j *job) abandonedLocked() bool {
-	alive := slices.ContainsFunc(j.seats, func(s seat) bool { return s.taken && s.clearing == nil })
-	return !alive && slices.ContainsFunc(j.seats, func(s seat) bool { return s.taken })
+	alive := slices.ContainsFunc(j.places, func(s place) bool { return s.taken && s.clearing == nil })
+	return !alive && slices.ContainsFunc(j.places, func(s place) bool { return s.taken })
 }
 
 // stepOf returns the step that a rank is in.
 func (j *job) stepOf(rank int) *step {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.seats[rank].step
+	return j.places[rank].step
 }
 
 // advance moves a rank past its step, which must be decided.
 func (j *job) advance(rank int) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.seats[rank].step = j.seats[rank].step.next
+	j.places[rank].step = j.places[rank].step.next
 }
 
 // vacate clears a rank away. One that died aborts a step, even between steps,
@@ -74,7 +74,7 @@ func (j *job) vacate(rank int, died bool) {
 	cleared := make(chan struct{})
 	defer close(cleared)
 	j.mu.Lock()
-	j.seats[rank].clearing = cleared
+	j.places[rank].clearing = cleared
 	j.mu.Unlock()
 
 	if isClosed(j.joined) && j.joinErr == nil {
@@ -98,8 +98,8 @@ func (j *job) vacate(rank int, died bool) {
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.seats[rank].taken, j.seats[rank].clearing = false, nil
-	if !slices.ContainsFunc(j.seats, func(s seat) bool { return s.taken }) {
+	j.places[rank].taken, j.places[rank].clearing = false, nil
+	if !slices.ContainsFunc(j.places, func(s place) bool { return s.taken }) {
 		j.cancel()
 	}
 }

@@ -8,39 +8,39 @@ import (
 )
 
 // Compression saves a sixth of the links' time, and is no gain to a host whose CPU
-// is the limit. Such a host is strained. It says so in every message, and for a while
+// is the limit. Such a host is overloaded. It says so in every message, and for a while
 // the job's members that hear it send raw what they would have sent lossless.
 const (
-	// A host is strained if its slices took over half of a strainWindow on each of its
+	// A host is overloaded if its slices took over half of a loadWindow on each of its
 	// processors. Sealing and copying take as long again, so it then has no time left.
-	strainWindow = 250 * time.Millisecond
-	// strainHold is how long until compression is tried again.
-	strainHold = 2 * time.Second
+	loadWindow = 250 * time.Millisecond
+	// rawHold is how long until compression is tried again.
+	rawHold = 2 * time.Second
 	// longestSlice is ten times what a slice takes. Any more is a wait for the processor,
-	// of which one would otherwise be enough to call the host strained.
+	// of which one would otherwise be enough to call the host overloaded.
 	longestSlice = time.Millisecond
 )
 
-// strain measures the share of its time that a host spends on slices.
-type strain struct {
+// load measures the share of its time that a host spends on slices.
+type load struct {
 	since time.Time
 	spent time.Duration
 	limit time.Duration
-	until time.Time // it is strained
+	until time.Time // it is overloaded
 }
 
 // noteWork counts the time that a task took.
 func (j *Job) noteWork(now time.Time, took time.Duration) {
-	s := &j.engine.strain
-	if now.Sub(s.since) >= strainWindow {
+	s := &j.engine.load
+	if now.Sub(s.since) >= loadWindow {
 		s.since, s.spent, s.limit = now, 0, 0
 	}
 	s.spent += min(took, longestSlice)
 	if s.spent > s.limit { // the processors may have grown with the load
-		s.limit = time.Duration(j.engine.Processors()) * strainWindow / 2
+		s.limit = time.Duration(j.engine.Processors()) * loadWindow / 2
 	}
 	if s.spent > s.limit {
-		s.until = now.Add(strainHold)
+		s.until = now.Add(rawHold)
 	}
 	j.spareUntil(s.until)
 }
@@ -51,21 +51,21 @@ func (j *Job) spareUntil(when time.Time) {
 	}
 }
 
-// saysStrained reports whether this host's messages ask for raw chunks. A leader passes on what
+// saysOverloaded reports whether this host's messages ask for raw chunks. A leader passes on what
 // it has heard, because in a ring a host's chunks go to one neighbour and come from the other.
 // No other member does, or the news would go round for ever.
-func (j *Job) saysStrained(now time.Time) bool {
+func (j *Job) saysOverloaded(now time.Time) bool {
 	if j.rank == 0 {
 		return now.Before(j.rawUntil)
 	}
-	return now.Before(j.engine.strain.until)
+	return now.Before(j.engine.load.until)
 }
 
-// reportStrain makes sure that an operation's leader hears, by saying again that this member has begun it.
-func (o *Op) reportStrain(now time.Time) {
+// reportOverload makes sure that an operation's leader hears, by saying again that this member has begun it.
+func (o *Op) reportOverload(now time.Time) {
 	j := o.step.job
-	if j.rank != 0 && j.saysStrained(now) && now.Sub(j.strainReported) >= strainHold/2 {
-		j.strainReported = now
+	if j.rank != 0 && j.saysOverloaded(now) && now.Sub(j.overloadReported) >= rawHold/2 {
+		j.overloadReported = now
 		o.step.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
 	}
 }

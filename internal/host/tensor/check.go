@@ -3,7 +3,6 @@ package tensor
 import (
 	"encoding/binary"
 	"math"
-	"unsafe"
 
 	"github.com/braid-net/braid/internal/proto/plant"
 )
@@ -91,7 +90,7 @@ func (r *Rounding) note(b *block, t DType) {
 		return
 	}
 	var narrow [2 * blockLen]byte
-	sums := (*[4 * blockLen]byte)(unsafe.Pointer(b))[:] // every processor that Braid runs on is little-endian
+	sums := b.bytes()
 	r.before.add(sums)
 	Narrow(narrow[:], sums, t)
 	r.after.addNarrow(narrow[:], t)

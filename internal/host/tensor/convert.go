@@ -1,6 +1,9 @@
 package tensor
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // Largest returns the type's largest finite value.
 func (t DType) Largest() float64 {
@@ -37,8 +40,14 @@ func Narrow(dst, f32 []byte, t DType) {
 }
 
 func widenPortable(f32, src []byte, t DType) {
+	if t == BF16 {
+		for at := 0; at < len(src); at += 2 {
+			putF32(f32[2*at:], fromBF16(binary.LittleEndian.Uint16(src[at:])))
+		}
+		return
+	}
 	for at := 0; at < len(src); at += 2 {
-		putF32(f32[2*at:], get(src[at:], t))
+		putF32(f32[2*at:], fromF16(binary.LittleEndian.Uint16(src[at:])))
 	}
 }
 

@@ -3,8 +3,6 @@
 package tensor
 
 import (
-	"unsafe"
-
 	"github.com/klauspost/cpuid/v2"
 )
 
@@ -84,21 +82,20 @@ func (b *block) addFast(src []byte, t DType, factor int) bool {
 	return useAVX2
 }
 
-// storeFast is block.store, if it reports true. It must not round as Narrow does, which
-// checks it: see Rounding.note. So F16, for which there is only one instruction, is left to Go.
-func (b *block) storeFast(dst []byte, t DType, divisor int) bool {
-	if !useAVX2 || t == F16 {
-		return false
-	}
-	if divisor > 1 {
-		divideAVX2(b, float32(divisor))
-	}
-	if t == F32 {
-		copy(dst[:4*blockLen], (*[4 * blockLen]byte)(unsafe.Pointer(b))[:])
+func (b *block) divide(by float32) {
+	if useAVX2 {
+		divideAVX2(b, by)
 	} else {
+		b.dividePortable(by)
+	}
+}
+
+// storeFast rounds the block into dst, if it reports true. F16 has only one instruction, which is Narrow's.
+func (b *block) storeFast(dst []byte, t DType) bool {
+	if useAVX2 && t == BF16 {
 		storeBF16AVX2(b, (*[2 * blockLen]byte)(dst))
 	}
-	return true
+	return useAVX2 && t == BF16
 }
 
 // carriesFast does what it can of allFinite's search, and returns how many bytes of p that was.

@@ -10,7 +10,9 @@ func narrowFast(_, _ []byte, _ DType) (done int) { return 0 }
 
 func (b *block) addFast([]byte, DType, int) bool { return false }
 
-func (b *block) storeFast([]byte, DType, int) bool { return false }
+func (b *block) divide(by float32) { b.dividePortable(by) }
+
+func (b *block) storeFast([]byte, DType) bool { return false }
 
 func carriesFast(_ []byte, _, _, _ uint64) (found bool, done int) { return false, 0 }
 

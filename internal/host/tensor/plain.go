@@ -95,30 +95,20 @@ func combineIntegers(rule Rule, a, b int64) int64 {
 }
 
 func getFloat(b []byte, t DType) float64 {
-	switch t.Element() {
-	case F32:
-		return float64(math.Float32frombits(binary.LittleEndian.Uint32(b)))
-	case BF16:
-		return float64(fromBF16(binary.LittleEndian.Uint16(b)))
-	case F16:
-		return float64(fromF16(binary.LittleEndian.Uint16(b)))
+	if t.Element() == F64 {
+		return math.Float64frombits(binary.LittleEndian.Uint64(b))
 	}
-	return math.Float64frombits(binary.LittleEndian.Uint64(b))
+	return float64(get(b, t.Element()))
 }
 
 func putFloat(b []byte, t DType, v float64) {
 	if math.IsNaN(v) { // processors differ on the sign of ∞-∞ and of 0×∞, and on which NaN's payload is kept
 		v = float64(math.Float32frombits(quietNaN))
 	}
-	switch t.Element() {
-	case F32:
-		binary.LittleEndian.PutUint32(b, math.Float32bits(float32(v)))
-	case BF16:
-		binary.LittleEndian.PutUint16(b, toBF16(float32(v)))
-	case F16:
-		binary.LittleEndian.PutUint16(b, toF16(float32(v)))
-	default:
+	if t.Element() == F64 {
 		binary.LittleEndian.PutUint64(b, math.Float64bits(v))
+	} else {
+		put(b, t.Element(), float32(v))
 	}
 }
 

@@ -3,6 +3,7 @@ package tensor
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 )
 
 // blockLen elements are summed at a time: few enough that the running sums
@@ -131,18 +132,36 @@ func (b *block) addScaled(src []byte, t DType, factor int) {
 	if b.addFast(src, t, factor) {
 		return
 	}
-	if factor == 1 {
-		b.add(src, t)
-		return
-	}
-	var values block
-	values.reset()
-	values.add(src, t)
+	var room [4 * blockLen]byte
+	values := (*block)(unsafe.Pointer(&Widen(room[:], src[:blockLen*t.Size()], t)[0]))
 	scale := float32(factor)
-	for i, v := range &values {
+	for i, v := range values {
 		b[i] += float32(v * scale) // the conversion forbids fusing, which only some processors do
 	}
 }
+
+// store divides the sums and rounds them into the first blockLen elements of dst.
+// It must not round as Narrow's kernels do, since those check it: see Rounding.note.
+func (b *block) store(dst []byte, t DType, divisor int) {
+	if divisor > 1 {
+		b.divide(float32(divisor))
+	}
+	switch {
+	case t == F32:
+		copy(dst, b.bytes())
+	case !b.storeFast(dst, t):
+		narrowPortable(dst[:2*blockLen], b.bytes(), t)
+	}
+}
+
+func (b *block) dividePortable(by float32) {
+	for i := range b {
+		b[i] /= by
+	}
+}
+
+// bytes returns the block as F32. Every processor that Braid runs on is little-endian.
+func (b *block) bytes() []byte { return (*[4 * blockLen]byte)(unsafe.Pointer(b))[:] }
 
 // negativeZeros is the identity of addition. Positive zero is not: it would
 // lose the sign of a sum of negative zeros.
@@ -157,70 +176,3 @@ func (b *block) reset() { *b = negativeZeros }
 
 func getF32(p []byte) float32    { return math.Float32frombits(binary.LittleEndian.Uint32(p)) }
 func putF32(p []byte, f float32) { binary.LittleEndian.PutUint32(p, math.Float32bits(f)) }
-
-// add adds the first blockLen elements of src.
-func (b *block) add(src []byte, t DType) {
-	switch t {
-	case F32:
-		in := (*[4 * blockLen]byte)(src)
-		for i := 0; i < blockLen; i += 8 {
-			s, p := (*[8]float32)(b[i:i+8]), (*[32]byte)(in[4*i:4*i+32])
-			s[0] += getF32(p[0:])
-			s[1] += getF32(p[4:])
-			s[2] += getF32(p[8:])
-			s[3] += getF32(p[12:])
-			s[4] += getF32(p[16:])
-			s[5] += getF32(p[20:])
-			s[6] += getF32(p[24:])
-			s[7] += getF32(p[28:])
-		}
-	case BF16:
-		in := (*[2 * blockLen]byte)(src)
-		for i := 0; i < blockLen; i += 4 {
-			s, four := (*[4]float32)(b[i:i+4]), binary.LittleEndian.Uint64(in[2*i:2*i+8])
-			s[0] += fromBF16(uint16(four))
-			s[1] += fromBF16(uint16(four >> 16))
-			s[2] += fromBF16(uint16(four >> 32))
-			s[3] += fromBF16(uint16(four >> 48))
-		}
-	case F16:
-		in := (*[2 * blockLen]byte)(src)
-		for i := range b {
-			b[i] += fromF16(binary.LittleEndian.Uint16(in[2*i : 2*i+2]))
-		}
-	}
-}
-
-// store divides the sums and rounds them into the first blockLen elements of dst.
-func (b *block) store(dst []byte, t DType, divisor int) {
-	if b.storeFast(dst, t, divisor) {
-		return
-	}
-	if divisor > 1 {
-		by := float32(divisor)
-		for i := range b {
-			b[i] /= by
-		}
-	}
-	switch t {
-	case F32:
-		out := (*[4 * blockLen]byte)(dst)
-		for i := 0; i < blockLen; i += 4 {
-			s, p := (*[4]float32)(b[i:i+4]), (*[16]byte)(out[4*i:4*i+16])
-			putF32(p[0:], s[0])
-			putF32(p[4:], s[1])
-			putF32(p[8:], s[2])
-			putF32(p[12:], s[3])
-		}
-	case BF16:
-		out := (*[2 * blockLen]byte)(dst)
-		for i := range b {
-			binary.LittleEndian.PutUint16(out[2*i:2*i+2], toBF16(b[i]))
-		}
-	case F16:
-		out := (*[2 * blockLen]byte)(dst)
-		for i := range b {
-			binary.LittleEndian.PutUint16(out[2*i:2*i+2], toF16(b[i]))
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -95,17 +96,13 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: j.spec.Spares,
 		Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
 	var err error
-	if j.spec.Schedule != "" {
-		cfg.Schedule, err = braid.ParseSchedule(j.spec.Schedule)
-		if err != nil {
-			return err
-		}
+	cfg.Schedule, err = braid.ParseSchedule(cmp.Or(j.spec.Schedule, "auto"))
+	if err != nil {
+		return err
 	}
-	if j.spec.Codec != "" {
-		cfg.Codec, err = braid.ParseCodec(j.spec.Codec)
-		if err != nil {
-			return err
-		}
+	cfg.Codec, err = braid.ParseCodec(cmp.Or(j.spec.Codec, "lossless"))
+	if err != nil {
+		return err
 	}
 	j.groups, err = groupsOf(j.self, endpoint.Sites(), j.spec)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 
 	"github.com/braid-net/braid"
 )
@@ -58,7 +57,10 @@ func (r *rank) dial(req arrival) error {
 }
 
 func (r *rank) connect(req arrival, open func() (net.Conn, error), carry func(socket, stream net.Conn)) error {
-	socket, err := socketOf(req.file)
+	if req.file == nil {
+		return fmt.Errorf("%s: it must carry a socket", req.Type)
+	}
+	socket, err := net.FileConn(req.file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", req.Type, err)
 	}
@@ -72,13 +74,6 @@ func (r *rank) connect(req arrival, open func() (net.Conn, error), carry func(so
 		r.agent.carry(socket, stream, carry)
 	})
 	return nil
-}
-
-func socketOf(file *os.File) (net.Conn, error) {
-	if file == nil {
-		return nil, errors.New("it must carry a socket")
-	}
-	return net.FileConn(file)
 }
 
 // carry runs a copy between the two until it ends or the agent stops, and closes them.

@@ -25,9 +25,10 @@ func TestEveryWrongElementIsCountedOnce(t *testing.T) {
 func TestVerifyAcceptsOnlyTheExactStream(t *testing.T) {
 	for _, length := range []int{0, 5, 8, block, 2*block + 3} {
 		data := make([]byte, length+16)
-		fillStream(data, 7, 0)
+		content := gradient.NewStream(7, 0, 0)
+		content.Fill(data)
 		exact := func(n int) bool {
-			ok, _ := verify(bytes.NewReader(data[:n]), 7, int64(length))
+			ok, _ := verify(bytes.NewReader(data[:n]), content, int64(length))
 			return ok
 		}
 		if !exact(length) || exact(length+1) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 // state makes a group's shard of the state, as it is after the job's commits so far.
@@ -13,7 +15,7 @@ func (r *runner) state(group int) []byte {
 		return nil
 	}
 	state := make([]byte, r.StateBytes/int64(r.Rings)/8*8)
-	fillStream(state, seedOf(int(r.job.Commits()), group), 0)
+	gradient.NewStream(1, int(r.job.Commits()), group).Fill(state)
 	return state
 }
 

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
 const (
@@ -26,7 +26,9 @@ const (
 // a clean end once it has checked it all.
 type streamID struct{ Iteration, Index uint32 }
 
-func (id streamID) seed() uint64 { return ^seedOf(int(id.Iteration), int(id.Index)) }
+func (id streamID) content() gradient.Stream {
+	return gradient.NewStream(0, int(id.Iteration), int(id.Index))
+}
 
 // A flow is a stream that this host sends in every iteration.
 type flow struct {
@@ -170,7 +172,7 @@ func send(ctx context.Context, conn *braid.Conn, id streamID, length int64) (err
 	}
 	buf := bufferFor(length)
 	for offset := int64(0); offset < length; offset += block {
-		fillStream(buf, id.seed(), offset)
+		id.content().From(offset).Fill(buf)
 		if _, err := conn.Write(buf[:min(block, length-offset)]); err != nil {
 			return err
 		}
@@ -192,7 +194,7 @@ func (s *streams) receive(conn *braid.Conn) {
 	}
 	exact := false
 	if err == nil {
-		exact, err = verify(conn, id.seed(), length)
+		exact, err = verify(conn, id.content(), length)
 	}
 	finish(conn, err)
 	if err != nil {
@@ -214,13 +216,12 @@ func (s *streams) receive(conn *braid.Conn) {
 }
 
 // verify reads to the clean end, and reports whether exactly the right bytes came.
-func verify(r io.Reader, seed uint64, length int64) (exact bool, err error) {
-	got, want := bufferFor(length), bufferFor(length)
+func verify(r io.Reader, want gradient.Stream, length int64) (exact bool, err error) {
+	got := bufferFor(length)
 	exact = true
 	for offset := int64(0); ; {
 		n, err := io.ReadFull(r, got)
-		fillStream(want, seed, offset)
-		exact = exact && bytes.Equal(got[:n], want[:n])
+		exact = exact && want.From(offset).Check(got[:n]) == nil
 		offset += int64(n)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return exact && offset == length, nil

@@ -18,6 +18,8 @@ package lossless
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
@@ -120,30 +122,30 @@ func nonzeroGroups(src []byte) (present groups, count int) {
 
 // Decode fills dst from its code. After an error dst holds anything.
 func (c *Coder) Decode(dst, code []byte) error {
-	r := reader{rest: code}
-	for len(dst) >= groupSize && !r.bad {
+	r := wire.NewReader(code)
+	for len(dst) >= groupSize && r.Err() == nil {
 		size := min(len(dst)/groupSize*groupSize, sectionSize)
 		c.readSection(&r, dst[:size])
 		dst = dst[size:]
 	}
-	if r.bad || len(r.rest) != len(dst) {
+	if r.Err() != nil || r.Len() != len(dst) {
 		return ErrMalformed
 	}
-	copy(dst, r.rest)
+	copy(dst, r.Rest())
 	return nil
 }
 
-func (c *Coder) readSection(r *reader, dst []byte) {
+func (c *Coder) readSection(r *wire.Reader, dst []byte) {
 	count := len(dst) / groupSize
-	kind := r.byte()
+	kind := r.U8()
 	if kind == dense {
 		c.readPlanes(r, count*groupLen)
 		merge(dst, &c.planes, 0)
 		return
 	}
-	r.require(kind == sparse)
+	r.Require(kind == sparse)
 	var present groups
-	copy(present[:], r.take(len(present)))
+	copy(present[:], r.Bytes(len(present)))
 	kept := 0
 	for i := range count {
 		if present.has(i) {
@@ -161,30 +163,4 @@ func (c *Coder) readSection(r *reader, dst []byte) {
 		}
 		from = to
 	}
-}
-
-// reader takes bytes from a code. Once bad it stays so, and returns nothing.
-type reader struct {
-	rest []byte
-	bad  bool
-}
-
-func (r *reader) require(ok bool) { r.bad = r.bad || !ok }
-
-func (r *reader) take(n int) []byte {
-	r.require(n <= len(r.rest))
-	if r.bad {
-		return nil
-	}
-	b := r.rest[:n]
-	r.rest = r.rest[n:]
-	return b
-}
-
-func (r *reader) byte() byte {
-	b := r.take(1)
-	if b == nil {
-		return 0
-	}
-	return b[0]
 }

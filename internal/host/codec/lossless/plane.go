@@ -3,6 +3,8 @@ package lossless
 import (
 	"bytes"
 	"encoding/binary"
+
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // A sieve of width w gives w bits to each byte of a plane: 1 to 2^w-1 for its own
@@ -86,15 +88,15 @@ func (c *Coder) appendHalves(out []byte, p *plane, n int) []byte {
 	return appendPlane(appendPlane(append(out, halves), p, n), low, n)
 }
 
-func (c *Coder) readPlanes(r *reader, n int) {
+func (c *Coder) readPlanes(r *wire.Reader, n int) {
 	le := binary.LittleEndian
 	for i := range c.planes {
 		p, low, spare := &c.planes[i], &c.spare[0], &c.spare[1]
-		if len(r.rest) == 0 || r.rest[0] != halves {
+		if ahead := *r; ahead.U8() != halves {
 			readPlane(r, p, spare, n, maxSieves)
 			continue
 		}
-		r.byte()
+		r.U8()
 		readPlane(r, p, spare, n, maxSieves)
 		readPlane(r, low, spare, n, maxSieves)
 		for i := 0; i < n; i += 8 {
@@ -104,27 +106,27 @@ func (c *Coder) readPlanes(r *reader, n int) {
 }
 
 // readPlane decodes n bytes into p, through at most so many sieves.
-func readPlane(r *reader, p, spare *plane, n, sieves int) {
-	switch kind := int(r.byte()); {
+func readPlane(r *wire.Reader, p, spare *plane, n, sieves int) {
+	switch kind := int(r.U8()); {
 	case kind == stored:
-		copy(p[:], r.take(n))
+		copy(p[:], r.Bytes(n))
 	case kind == constant:
-		p[0] = r.byte()
+		p[0] = r.U8()
 		for filled := 1; filled < n; {
 			filled += copy(p[filled:n], p[:filled])
 		}
 	case kind <= maxWidth && sieves > 0:
 		s := sieve{width: kind}
-		copy(s.symbols[1:], r.take(1<<s.width-1))
-		codes := r.take(codesSize(n, s.width))
-		missed := int(r.byte()) | int(r.byte())<<8
-		r.require(missed <= n)
-		if r.bad {
+		copy(s.symbols[1:], r.Bytes(1<<s.width-1))
+		codes := r.Bytes(codesSize(n, s.width))
+		missed := int(r.U8()) | int(r.U8())<<8
+		r.Require(missed <= n)
+		if r.Err() != nil {
 			return
 		}
 		readPlane(r, spare, p, missed, sieves-1)
-		r.require(unsift(p, codes, spare, &s) == missed)
+		r.Require(unsift(p, codes, spare, &s) == missed)
 	default:
-		r.require(false)
+		r.Require(false)
 	}
 }

@@ -8,6 +8,9 @@ import (
 // These are the kernels in plain Go. Those in assembly must give the same bits.
 // All take whole blocks of F32.
 
+// The kernels in use.
+var encode, decode, within, subtract = encodePortable, decodePortable, withinPortable, subtractPortable
+
 const (
 	signBit = 1 << 31
 	// halfBias makes an int4 step count fit four bits without a sign.

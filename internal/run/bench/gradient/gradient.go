@@ -146,9 +146,11 @@ func (s *Step) slack() float64 {
 	return worst / (1 - worst)
 }
 
+const stride = 0x9e3779b97f4a7c15
+
 // draw returns the n'th number of the SplitMix64 sequence that starts at key.
 func draw(key uint64, n int) uint64 {
-	x := key + uint64(n+1)*0x9e3779b97f4a7c15
+	x := key + uint64(n+1)*stride
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31

@@ -13,6 +13,9 @@ func NewStream(seed uint64, step, id int) Stream {
 	return Stream{derive(derive(^seed, step), id)}
 }
 
+// From returns what follows the stream's first bytes, which must be a multiple of 8.
+func (s Stream) From(offset int64) Stream { return Stream{s.key + uint64(offset/8)*stride} }
+
 // Fill writes the stream's first len(dst) bytes.
 func (s Stream) Fill(dst []byte) {
 	words := len(dst) / 8

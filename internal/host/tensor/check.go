@@ -46,10 +46,9 @@ func CheckOf(data []byte, t DType) Check {
 
 // addNarrow adds elements of 16 bits.
 func (l *laneSums) addNarrow(data []byte, t DType) {
-	data = data[l.addNarrowFast(data, t):]
-	for ; len(data) > 0; data = data[min(2*blockLen, len(data)):] {
-		var wide [4 * blockLen]byte
-		l.add(Widen(wide[:], data[:min(2*blockLen, len(data))], t))
+	var wide [4 * blockLen]byte
+	for at := 0; at < len(data); at += 2 * blockLen {
+		l.add(Widen(wide[:], data[at:min(at+2*blockLen, len(data))], t))
 	}
 }
 

@@ -6,10 +6,7 @@ import (
 	"github.com/klauspost/cpuid/v2"
 )
 
-var (
-	useAVX2   = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
-	useAVX512 = cpuid.CPU.Supports(cpuid.AVX512F)
-)
+var useAVX2 = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
 
 // whole returns how many of n bytes a kernel that takes so many at a time can do.
 func whole(n, step int) int {
@@ -21,24 +18,10 @@ func whole(n, step int) int {
 
 func (l *laneSums) add(f32 []byte) {
 	done := whole(len(f32), 4*Lanes)
-	switch {
-	case done == 0:
-	case useAVX512:
-		addLanesAVX512(l, f32[:done])
-	default:
+	if done > 0 {
 		addLanesAVX2(l, f32[:done])
 	}
 	l.addPortable(f32[done:])
-}
-
-// addNarrowFast does what it can of addNarrow, and returns how many bytes that was.
-func (l *laneSums) addNarrowFast(data []byte, t DType) (done int) {
-	done = whole(len(data), 2*Lanes)
-	if done == 0 || t != BF16 || !useAVX512 {
-		return 0
-	}
-	addLanesBF16AVX512(l, data[:done])
-	return done
 }
 
 // widenFast does what it can of Widen, and returns how many bytes of src that was.
@@ -67,19 +50,12 @@ func narrowFast(dst, f32 []byte, t DType) (done int) {
 	return done
 }
 
-// addFast is block.addScaled, if it reports true.
-func (b *block) addFast(src []byte, t DType, factor int) bool {
-	first := &src[: blockLen*t.Size() : len(src)][0]
-	switch {
-	case !useAVX2:
-	case t == F32:
-		addF32AVX2(b, first, float32(factor))
-	case t == BF16:
-		addBF16AVX2(b, first, float32(factor))
-	default:
-		addF16AVX2(b, first, float32(factor))
+func (b *block) add(f32 *[4 * blockLen]byte, scale float32) {
+	if useAVX2 {
+		addF32AVX2(b, &f32[0], scale)
+	} else {
+		b.addPortable(f32, scale)
 	}
-	return useAVX2
 }
 
 func (b *block) divide(by float32) {
@@ -125,12 +101,6 @@ func narrowF16AVX2(dst, f32 []byte)
 func addF32AVX2(b *block, src *byte, scale float32)
 
 //go:noescape
-func addBF16AVX2(b *block, src *byte, scale float32)
-
-//go:noescape
-func addF16AVX2(b *block, src *byte, scale float32)
-
-//go:noescape
 func divideAVX2(b *block, by float32)
 
 //go:noescape
@@ -140,9 +110,3 @@ func carriesAVX2(p []byte, mask, ones, signs uint64) bool
 //
 //go:noescape
 func storeBF16AVX2(b *block, dst *[2 * blockLen]byte)
-
-//go:noescape
-func addLanesAVX512(l *laneSums, f32 []byte)
-
-//go:noescape
-func addLanesBF16AVX512(l *laneSums, bf16 []byte)

@@ -124,11 +124,6 @@ next:
 	JB   next;      \
 	VZEROUPPER
 
-// Adds Y1 to the block.
-#define ADD_TO_BLOCK \
-	VADDPS  (DI)(AX*1), Y1, Y1; \
-	VMOVUPS Y1, (DI)(AX*1)
-
 // func addF32AVX2(b *block, src *byte, scale float32)
 TEXT ·addF32AVX2(SB), NOSPLIT, $0-20
 	MOVQ         b+0(FP), DI
@@ -137,39 +132,9 @@ TEXT ·addF32AVX2(SB), NOSPLIT, $0-20
 	XORQ         AX, AX
 
 next:
-	VMULPS (SI)(AX*1), Y0, Y1
-	ADD_TO_BLOCK
-	NEXT_OF_BLOCK
-	RET
-
-// func addBF16AVX2(b *block, src *byte, scale float32)
-TEXT ·addBF16AVX2(SB), NOSPLIT, $0-20
-	MOVQ         b+0(FP), DI
-	MOVQ         src+8(FP), SI
-	VBROADCASTSS scale+16(FP), Y0
-	XORQ         AX, AX
-
-next:
-	VPMOVZXWD (SI), Y1
-	VPSLLD    $16, Y1, Y1
-	VMULPS    Y1, Y0, Y1
-	ADD_TO_BLOCK
-	ADDQ      $16, SI
-	NEXT_OF_BLOCK
-	RET
-
-// func addF16AVX2(b *block, src *byte, scale float32)
-TEXT ·addF16AVX2(SB), NOSPLIT, $0-20
-	MOVQ         b+0(FP), DI
-	MOVQ         src+8(FP), SI
-	VBROADCASTSS scale+16(FP), Y0
-	XORQ         AX, AX
-
-next:
-	VCVTPH2PS (SI), Y1
-	VMULPS    Y1, Y0, Y1
-	ADD_TO_BLOCK
-	ADDQ      $16, SI
+	VMULPS  (SI)(AX*1), Y0, Y1
+	VADDPS  (DI)(AX*1), Y1, Y1
+	VMOVUPS Y1, (DI)(AX*1)
 	NEXT_OF_BLOCK
 	RET
 
@@ -235,73 +200,5 @@ next:
 	ADDQ      $32, AX
 	CMPQ      AX, $1024
 	JB        next
-	VZEROUPPER
-	RET
-
-// func addLanesAVX512(l *laneSums, f32 []byte)
-TEXT ·addLanesAVX512(SB), NOSPLIT, $0-32
-	MOVQ         l+0(FP), DI
-	MOVQ         f32_base+8(FP), SI
-	MOVQ         f32_len+16(FP), CX
-	MOVQ         $0x7fffffffffffffff, AX
-	VPBROADCASTQ AX, Z9
-	VMOVUPD      0(DI), Z0
-	VMOVUPD      64(DI), Z1
-	VMOVUPD      128(DI), Z2
-	VMOVUPD      192(DI), Z3
-
-next:
-	PREFETCHT0 AHEAD(SI)
-	VCVTPS2PD 0(SI), Z4
-	VCVTPS2PD 32(SI), Z5
-	VADDPD    Z4, Z0, Z0
-	VADDPD    Z5, Z1, Z1
-	VPANDQ    Z9, Z4, Z4
-	VPANDQ    Z9, Z5, Z5
-	VADDPD    Z4, Z2, Z2
-	VADDPD    Z5, Z3, Z3
-	ADDQ      $64, SI
-	SUBQ      $64, CX
-	JNZ       next
-	VMOVUPD   Z0, 0(DI)
-	VMOVUPD   Z1, 64(DI)
-	VMOVUPD   Z2, 128(DI)
-	VMOVUPD   Z3, 192(DI)
-	VZEROUPPER
-	RET
-
-// func addLanesBF16AVX512(l *laneSums, bf16 []byte)
-TEXT ·addLanesBF16AVX512(SB), NOSPLIT, $0-32
-	MOVQ         l+0(FP), DI
-	MOVQ         bf16_base+8(FP), SI
-	MOVQ         bf16_len+16(FP), CX
-	MOVQ         $0x7fffffffffffffff, AX
-	VPBROADCASTQ AX, Z9
-	VMOVUPD      0(DI), Z0
-	VMOVUPD      64(DI), Z1
-	VMOVUPD      128(DI), Z2
-	VMOVUPD      192(DI), Z3
-
-next:
-	PREFETCHT0 AHEAD(SI)
-	VPMOVZXWD  0(SI), Y4
-	VPMOVZXWD  16(SI), Y5
-	VPSLLD     $16, Y4, Y4
-	VPSLLD     $16, Y5, Y5
-	VCVTPS2PD  Y4, Z4
-	VCVTPS2PD  Y5, Z5
-	VADDPD     Z4, Z0, Z0
-	VADDPD     Z5, Z1, Z1
-	VPANDQ     Z9, Z4, Z4
-	VPANDQ     Z9, Z5, Z5
-	VADDPD     Z4, Z2, Z2
-	VADDPD     Z5, Z3, Z3
-	ADDQ       $32, SI
-	SUBQ       $32, CX
-	JNZ        next
-	VMOVUPD    Z0, 0(DI)
-	VMOVUPD    Z1, 64(DI)
-	VMOVUPD    Z2, 128(DI)
-	VMOVUPD    Z3, 192(DI)
 	VZEROUPPER
 	RET

@@ -37,12 +37,6 @@ func TestSumsMatchTheirPortableTwin(t *testing.T) {
 	}
 }
 
-func TestLaneSumsWithoutAVX512(t *testing.T) {
-	defer func(had bool) { useAVX512 = had }(useAVX512)
-	useAVX512 = false
-	TestLaneSumsMatchTheirPortableTwin(t)
-}
-
 func TestChecksOfBF16MatchTheirPortableTwin(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for elements := range 2*blockLen + 40 {

@@ -8,12 +8,10 @@ func widenFast(_, _ []byte, _ DType) (done int) { return 0 }
 
 func narrowFast(_, _ []byte, _ DType) (done int) { return 0 }
 
-func (b *block) addFast([]byte, DType, int) bool { return false }
+func (b *block) add(f32 *[4 * blockLen]byte, scale float32) { b.addPortable(f32, scale) }
 
 func (b *block) divide(by float32) { b.dividePortable(by) }
 
 func (b *block) storeFast([]byte, DType) bool { return false }
 
 func carriesFast(_ []byte, _, _, _ uint64) (found bool, done int) { return false, 0 }
-
-func (l *laneSums) addNarrowFast([]byte, DType) (done int) { return 0 }

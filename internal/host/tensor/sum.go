@@ -129,14 +129,16 @@ func (b *block) sumPadded(out []byte, terms []Term, at int, t DType, divisor int
 
 // addScaled adds the first blockLen elements of src, times a factor.
 func (b *block) addScaled(src []byte, t DType, factor int) {
-	if b.addFast(src, t, factor) {
-		return
+	if t != F32 {
+		var wide [4 * blockLen]byte
+		src = Widen(wide[:], src[:2*blockLen], t)
 	}
-	var room [4 * blockLen]byte
-	values := (*block)(unsafe.Pointer(&Widen(room[:], src[:blockLen*t.Size()], t)[0]))
-	scale := float32(factor)
-	for i, v := range values {
-		b[i] += float32(v * scale) // the conversion forbids fusing, which only some processors do
+	b.add((*[4 * blockLen]byte)(src), float32(factor))
+}
+
+func (b *block) addPortable(f32 *[4 * blockLen]byte, scale float32) {
+	for i := range b {
+		b[i] += float32(getF32(f32[4*i:4*i+4]) * scale) // the conversion forbids fusing, which only some processors do
 	}
 }
 

@@ -63,7 +63,7 @@ func readWork(net *network, rows mesh.Table) work {
 // keeps the link busy.
 func needsRoute(direct mesh.Link, backlog float64) bool {
 	if !direct.Up {
-		return backlog > defaultCapacity*trivialWork.Seconds()
+		return backlog > mesh.AssumedCapacity*trivialWork.Seconds()
 	}
 	busy := direct.Full || direct.Rate > direct.Capacity/2
 	return backlog > direct.Capacity*trivialWork.Seconds() || (busy && backlog > 0)

@@ -25,9 +25,8 @@ const (
 	maxCapacity = 1e12
 	maxDelay    = 2.0
 
-	// Stand-ins for a link that has not been measured, when no other has been.
-	defaultCapacity = 12.5e6
-	defaultDelay    = 0.05
+	// defaultDelay stands in for a link's, while none has been measured.
+	defaultDelay = 0.05
 )
 
 // freshRows returns a table of exactly sites rows of sites links and backlogs,
@@ -65,14 +64,10 @@ type estimator struct {
 	updated  time.Time
 	capacity []float64 // by link; 0 until measured
 	delay    []float64
-	uplinks  *uplinkFinder
 }
 
 func newEstimator(sites int) *estimator {
-	return &estimator{
-		sites: sites, capacity: make([]float64, sites*sites), delay: make([]float64, sites*sites),
-		uplinks: newUplinkFinder(sites),
-	}
+	return &estimator{sites: sites, capacity: make([]float64, sites*sites), delay: make([]float64, sites*sites)}
 }
 
 // update takes in fresh rows and returns the network as now believed.
@@ -93,10 +88,8 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 			}
 		}
 	}
-	net.capacity = fillUnknown(e.capacity, 0.5, defaultCapacity)
+	net.capacity = fillUnknown(e.capacity, 0.5, mesh.AssumedCapacity)
 	net.delay = fillUnknown(e.delay, 1, defaultDelay)
-	e.uplinks.observe(now, rows)
-	e.uplinks.apply(net)
 	return net
 }
 

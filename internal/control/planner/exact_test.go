@@ -13,7 +13,6 @@ import (
 type exactCase struct {
 	Capacity, Stream, Tree [][]float64
 	RTT                    [][]int `json:"rtt_ms"`
-	Uplink                 []float64
 	Unassigned             float64
 	TreeRate               float64 `json:"tree_rate"`
 	TreeTime               float64 `json:"tree_time"`
@@ -31,7 +30,7 @@ func exactCases(t *testing.T) (cases []exactCase) {
 	return cases
 }
 
-// start returns the mesh's table and a planner that already believes its uplinks.
+// start returns the mesh's table and a planner.
 func (c *exactCase) start(t *testing.T) (*harness, mesh.Table) {
 	n := len(c.Capacity)
 	h, table := newHarness(t, n, allSites(n)), newTable(n)
@@ -40,26 +39,13 @@ func (c *exactCase) start(t *testing.T) (*harness, mesh.Table) {
 			table[from].Links[to] = mesh.Link{Up: capacity > 0, Capacity: capacity * megabyte, RTT: time.Duration(c.RTT[from][to]) * time.Millisecond}
 		}
 	}
-	for i := range h.estimator.uplinks.uplinks {
-		if u := &h.estimator.uplinks.uplinks[i]; c.Uplink[i%n] > 0 {
-			u.limit, u.trades, u.lastTrade = c.Uplink[i%n]*megabyte, tradesNeeded, epoch
-		}
-	}
 	return h, table
 }
 
-// timeFor returns how long the busiest link or uplink needs for a load in MB.
+// timeFor returns how long the busiest link needs for a load in MB.
 func (c *exactCase) timeFor(load map[[2]mesh.Site]float64) (longest float64) {
-	sent, received := make([]float64, len(c.Uplink)), make([]float64, len(c.Uplink))
 	for link, bytes := range load {
 		longest = max(longest, bytes/c.Capacity[link[0]][link[1]])
-		sent[link[0]] += bytes
-		received[link[1]] += bytes
-	}
-	for s, limit := range c.Uplink {
-		if limit > 0 {
-			longest = max(longest, sent[s]/limit, received[s]/limit)
-		}
 	}
 	return longest
 }
@@ -81,7 +67,7 @@ func compareWithExact(t *testing.T, worstAllowed, meanAllowed float64, measure f
 	for i := range cases {
 		ratio := measure(&cases[i])
 		if !(ratio > 0.9999 && ratio <= worstAllowed) {
-			t.Errorf("case %d, %d sites: %.4f times the optimum", i, len(cases[i].Uplink), ratio)
+			t.Errorf("case %d, %d sites: %.4f times the optimum", i, len(cases[i].Capacity), ratio)
 		}
 		mean, worst = mean+ratio/float64(len(cases)), max(worst, ratio)
 	}

@@ -29,8 +29,8 @@ type flow struct {
 // flowProgram finds the flows that finish a set of demands soonest:
 //
 //	maximise    pace − Σ cost·flow
-//	subject to  each link and uplink:  Σ flow ≤ capacity
-//	            each demand:           share·pace ≤ Σ its flows
+//	subject to  each link:    Σ flow ≤ capacity
+//	            each demand:  share·pace ≤ Σ its flows
 //
 // Paths are added as the prices of the links make them attractive.
 type flowProgram struct {
@@ -211,9 +211,8 @@ func (lim *limits) fill(flows []flow) []flow {
 		for i, f := range flows {
 			scale := math.Inf(1)
 			for _, l := range f.route {
-				for _, row := range lim.rowsOf[l] {
-					scale = min(scale, lim.capacity[row]/load[row])
-				}
+				row := lim.rowOf[l]
+				scale = min(scale, lim.capacity[row]/load[row])
 			}
 			flows[i].rate *= scale
 		}

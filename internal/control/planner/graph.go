@@ -22,7 +22,6 @@ type jobGraph struct {
 	limits limits
 	routes []route   // by edge, from*nodes + to; nil if there is no such edge
 	delay  []float64 // by edge
-	haste  float64   // how many times the usual cost a tree's height has: see stepSize
 }
 
 func (g *jobGraph) nodes() int { return len(g.sites) }

@@ -15,15 +15,9 @@ type network struct {
 	up       []bool    // by link; the same in both directions
 	capacity []float64 // by link, positive; for a link that is down, a guess
 	delay    []float64 // by link: one way, with no queue
-	uplink   []float64 // what each site can send, then what each can receive; 0 for no limit
 }
 
 func (n *network) link(from, to int) int { return from*n.sites + to }
-
-// uplinksOf returns the two uplinks that a link's traffic passes through.
-func (n *network) uplinksOf(link int) [2]int {
-	return [2]int{link / n.sites, n.sites + link%n.sites}
-}
 
 // route is a chain of links.
 type route []int
@@ -115,37 +109,26 @@ func (n *network) slowness() []float64 {
 	return cost
 }
 
-// limits numbers the links and uplinks that a linear program must respect.
+// limits numbers the links that a linear program must respect.
 type limits struct {
 	unit     float64   // bytes a second that count as one
 	capacity []float64 // by row, in units
-	rowsOf   [][]int   // by link: its own row, then its uplinks'; nil if it is left out
+	rowOf    []int     // by link; unused if it is left out
 }
 
-// limitsOf gives a row to each link that is in use, and to their uplinks.
+const unused = -1
+
+// limitsOf gives a row to each link that is in use.
 func (n *network) limitsOf(inUse []bool) limits {
-	lim := limits{rowsOf: make([][]int, len(inUse))}
+	lim := limits{rowOf: slices.Repeat([]int{unused}, len(inUse))}
 	for l, used := range inUse {
 		if used {
-			lim.rowsOf[l] = append(make([]int, 0, 3), len(lim.capacity))
+			lim.rowOf[l] = len(lim.capacity)
 			lim.capacity = append(lim.capacity, n.capacity[l])
 			lim.unit += math.Log(n.capacity[l])
 		}
 	}
 	lim.unit = math.Exp(lim.unit / float64(max(1, len(lim.capacity))))
-	uplinkRow := make([]int, len(n.uplink))
-	for l, used := range inUse {
-		for _, u := range n.uplinksOf(l) {
-			if !used || n.uplink[u] == 0 {
-				continue
-			}
-			if uplinkRow[u] == 0 {
-				uplinkRow[u] = len(lim.capacity)
-				lim.capacity = append(lim.capacity, n.uplink[u])
-			}
-			lim.rowsOf[l] = append(lim.rowsOf[l], uplinkRow[u])
-		}
-	}
 	for row := range lim.capacity {
 		lim.capacity[row] /= lim.unit
 	}
@@ -155,9 +138,7 @@ func (n *network) limitsOf(inUse []bool) limits {
 // appendEntries appends what one unit sent along a route uses.
 func (lim *limits) appendEntries(entries []simplex.Entry, r route) []simplex.Entry {
 	for _, l := range r {
-		for _, row := range lim.rowsOf[l] {
-			entries = append(entries, simplex.Entry{Row: row, Coef: 1})
-		}
+		entries = append(entries, simplex.Entry{Row: lim.rowOf[l], Coef: 1})
 	}
 	return entries
 }
@@ -165,16 +146,14 @@ func (lim *limits) appendEntries(entries []simplex.Entry, r route) []simplex.Ent
 // addLoad adds an amount sent along a route to the load of each row it uses.
 func (lim *limits) addLoad(load []float64, r route, amount float64) {
 	for _, l := range r {
-		for _, row := range lim.rowsOf[l] {
-			load[row] += amount
-		}
+		load[lim.rowOf[l]] += amount
 	}
 }
 
 // price returns what the solution would pay for one unit along a route.
 func (lim *limits) price(lp *simplex.Problem, r route) (sum float64) {
 	for _, l := range r {
-		for _, row := range lim.rowsOf[l] {
+		if row := lim.rowOf[l]; row != unused {
 			sum += lp.Price(row)
 		}
 	}

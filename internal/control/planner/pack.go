@@ -25,8 +25,8 @@ type weighted struct {
 // packProgram finds the mix of trees that finishes a job's work soonest:
 //
 //	maximise    pace − Σ heightCost·height·tree
-//	subject to  each link and uplink:  Σ trees on it + committed·pace ≤ capacity
-//	            each root:             Σ its reduce trees ≤ Σ its spread trees
+//	subject to  each link:  Σ trees on it + committed·pace ≤ capacity
+//	            each root:  Σ its reduce trees ≤ Σ its spread trees
 //	            pace ≤ Σ reduce trees
 //
 // where committed is the bytes already bound for a link for each byte of work.
@@ -51,7 +51,7 @@ func newPackProgram(g *jobGraph, committed []float64, warm []half) *packProgram 
 
 	// However long the links, delay must never outweigh sending at all.
 	first := g.shallowest(reducing, 0)
-	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay)) * max(g.haste, 1)
+	p.heightCost = min(heightCost, 0.05/g.height(&first, hopDelay))
 	for root := range g.nodes() {
 		for ph := range phases {
 			p.add(g.shallowest(ph, root))

@@ -7,7 +7,7 @@
 //
 // One call to Plan goes through these stages:
 //
-//	estimate.go, uplink.go   the table becomes a network of believed capacities
+//	estimate.go              the table becomes a network of believed capacities
 //	packer.go                for each job's sites: trees (pack.go) and a ring (ring.go)
 //	demand.go                backlogs become a steady pattern of demand
 //	router.go                paths for that demand (flow.go), replaced only for a real gain

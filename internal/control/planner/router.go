@@ -110,18 +110,12 @@ func leftoverFlows(net *network, lim *limits, demands []demand, flows []flow, bu
 		return nil
 	}
 	left := *net
-	left.up, left.capacity, left.uplink = slices.Clone(net.up), slices.Clone(net.capacity), slices.Clone(net.uplink)
+	left.up, left.capacity = slices.Clone(net.up), slices.Clone(net.capacity)
 	load := lim.load(flows)
-	for l, rows := range lim.rowsOf {
-		if rows == nil {
-			continue
-		}
-		left.capacity[l] -= load[rows[0]] * lim.unit
-		for _, row := range rows {
-			left.up[l] = left.up[l] && load[row] < lim.capacity[row]*(1-leastLeftover)
-		}
-		for _, u := range net.uplinksOf(l) {
-			left.uplink[u] = max(0, left.uplink[u]-load[rows[0]]*lim.unit)
+	for l, row := range lim.rowOf {
+		if row != unused {
+			left.capacity[l] -= load[row] * lim.unit
+			left.up[l] = load[row] < lim.capacity[row]*(1-leastLeftover)
 		}
 	}
 	extra := newFlowProgram(&left, elastic).solve(nil, budget)

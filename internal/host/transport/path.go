@@ -20,8 +20,6 @@ const (
 	maxWindow = 512 << 20
 	// After this long unused, a path's window starts again from the plan.
 	windowLife = time.Second
-	// assumedRate stands in for a link's capacity until it has been measured.
-	assumedRate = 2.5e6
 	// controlAhead is a packet, which is the least that a control message may wait for.
 	controlAhead = 1500
 )
@@ -61,9 +59,7 @@ func (p *path) survey(table mesh.Table, hosts int) {
 	for i := 1; i < len(p.sites); i++ {
 		row := table[p.sites[i-1]]
 		l := row.Links[p.sites[i]]
-		if l.Capacity == 0 {
-			l.Capacity = assumedRate
-		}
+		l.Capacity = l.CapacityOrAssumed()
 		p.rtt += l.RTT + 2*l.Lag
 		p.delay += l.RTT/2 + l.Lag + l.Wait
 		p.backlog += seconds(float64(row.Work.To[p.sites[i]].Total()) / l.Capacity)

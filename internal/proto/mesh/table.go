@@ -1,6 +1,9 @@
 package mesh
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Table is the network as last heard, with one row for each site. Each site's
 // lead relay writes its own row and gossips the whole table to its neighbours.
@@ -41,6 +44,13 @@ type Link struct {
 
 	Inbound Mishaps // seen lately in the other direction, which only this end can tell
 }
+
+// AssumedCapacity stands in for a link's until it has been measured. It is low, since
+// too much would flood a slow link, while too little only slows the first moments.
+const AssumedCapacity = 2.5e6
+
+// CapacityOrAssumed never returns zero.
+func (l Link) CapacityOrAssumed() float64 { return cmp.Or(l.Capacity, AssumedCapacity) }
 
 // Shared reports whether other tenants fill the link, so that Capacity is Braid's share of it.
 func (l Link) Shared() bool { return l.Whole > 0 }

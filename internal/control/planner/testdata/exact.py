@@ -15,13 +15,9 @@ from scipy.sparse import coo_matrix
 
 def least_time(mesh, users, rows, backlog):
     """Minimises "time". users lists each link's variables; a row (terms, b) means terms <= b."""
-    n, cap = len(mesh["capacity"]), mesh["capacity"]
-    groups = [([e], cap[e[0]][e[1]]) for e in users]
-    groups += [([e for e in users if e[end] == s], mesh["uplink"][s])
-               for s in range(n) for end in (0, 1) if mesh["uplink"][s]]
-    for links, limit in groups:
-        terms = {v: 1 for e in links for v in users[e]}
-        rows.append(({**terms, "time": -limit}, -sum(backlog.get(e, 0) for e in links)))
+    cap = mesh["capacity"]
+    for e, variables in users.items():
+        rows.append(({**dict.fromkeys(variables, 1), "time": -cap[e[0]][e[1]]}, -backlog.get(e, 0)))
     index = {"time": 0}
     cells = [(k, i, index.setdefault(v, len(index))) for i, (terms, _) in enumerate(rows) for v, k in terms.items()]
     k, i, j = zip(*cells)
@@ -49,7 +45,7 @@ def flow_time(mesh, links, work):
     return least_time(mesh, {e: [(s, e) for s in range(n)] for e in links}, rows, {})
 
 
-def draw(rng, n, missing, uplinks):
+def draw(rng, n, missing):
     place = [(rng.uniform(0, 170), rng.uniform(0, 100)) for _ in range(n)]
     spine = {(rng.randrange(s), s) for s in range(1, n)}
     cap, rtt, stream, tree = ([[0] * n for _ in range(n)] for _ in range(4))
@@ -57,16 +53,14 @@ def draw(rng, n, missing, uplinks):
         if (a, b) in spine or rng.random() >= missing:
             rtt[a][b] = rtt[b][a] = 20 + round(abs(complex(*place[a]) - complex(*place[b])))
             cap[a][b], cap[b][a] = (round(rng.uniform(0.3, 1) * 1250 * min(1, 70 / rtt[a][b])) for _ in range(2))
-    mesh = {"capacity": cap, "rtt_ms": rtt,
-            "uplink": [round(sum(row) * rng.uniform(0.4, 0.9)) if rng.random() < uplinks else 0 for row in cap]}
+    mesh = {"capacity": cap, "rtt_ms": rtt}
     links = [e for e in itertools.permutations(range(n), 2) if cap[e[0]][e[1]]]
     pairs = list(itertools.permutations(range(n), 2))
     for a, b in rng.sample(pairs, rng.choice([1, n, len(pairs)])):
         stream[a][b] = rng.randrange(500, 5000)
     rate = 1000 / tree_time(mesh, links, 1000, {})
-    if not any(mesh["uplink"]):
-        for a, b in links:
-            tree[a][b] = round(cap[a][b] * rng.uniform(0.1, 0.6))
+    for a, b in links:
+        tree[a][b] = round(cap[a][b] * rng.uniform(0.1, 0.6))
     unassigned = round(0.5 * rate)
     return {**mesh, "tree_rate": round(rate, 3), "stream": stream, "stream_time": flow_time(mesh, links, stream),
             "tree": tree, "unassigned": unassigned,
@@ -75,6 +69,6 @@ def draw(rng, n, missing, uplinks):
 
 if __name__ == "__main__":
     rng = random.Random(1)
-    shapes = itertools.product((3, 4, 6, 6, 6, 8, 10, 12, 12), (0, 0.3, 0.7), (0, 0.4))
+    shapes = itertools.product((3, 4, 6, 6, 6, 8, 10, 12, 12), (0, 0, 0.3, 0.3, 0.7, 0.7))
     lines = (json.dumps(draw(rng, *shape), separators=(",", ":")) for shape in shapes)
     pathlib.Path(__file__).with_name("exact.json").write_text("[\n" + ",\n".join(lines) + "\n]\n")

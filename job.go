@@ -26,7 +26,7 @@ const (
 	// Ring passes each slice round all the sites twice, in the order that suits the links best.
 	Ring = Schedule(collective.Ring)
 	// Trees sums each slice on its way, over the mix of trees that the controller
-	// plans. A job that has never heard from a controller uses the ring.
+	// plans. Without a controller, the job makes rougher trees of its own.
 	Trees = Schedule(collective.Trees)
 )
 

@@ -15,7 +15,7 @@ func BenchmarkPlan(b *testing.B) {
 		for _, load := range []string{"cold", "idle", "trees", "everything"} {
 			b.Run(fmt.Sprintf("%d/%s", sites, load), func(b *testing.B) {
 				rng := rand.New(rand.NewPCG(1, 1))
-				truth, config := fullMesh(rng, sites), Config{Sites: sites, JobSites: allSites(sites)}
+				truth, config := fullMesh(rng, sites), Config{Sites: sites, JobSites: mesh.Below(sites)}
 				planner, now, worst := New(config), epoch, time.Duration(0)
 				for b.Loop() {
 					table := cloneTable(truth)

@@ -33,7 +33,7 @@ func exactCases(t *testing.T) (cases []exactCase) {
 // start returns the mesh's table and a planner.
 func (c *exactCase) start(t *testing.T) (*harness, mesh.Table) {
 	n := len(c.Capacity)
-	h, table := newHarness(t, n, allSites(n)), newTable(n)
+	h, table := newHarness(t, n, mesh.Below(n)), newTable(n)
 	for from := range n {
 		for to, capacity := range c.Capacity[from] {
 			table[from].Links[to] = mesh.Link{Up: capacity > 0, Capacity: capacity * megabyte, RTT: time.Duration(c.RTT[from][to]) * time.Millisecond}
@@ -95,7 +95,7 @@ func TestPackingOverBacklogIsNearExactOptimum(t *testing.T) {
 	compareWithExact(t, 1.03, 1.01, func(c *exactCase) float64 {
 		h, table := c.start(t)
 		h.run(table, 0)
-		table[0].Work.Jobs = []mesh.JobWork{{Sites: allSites(len(table)), Unassigned: uint64(c.Unassigned * megabyte), Outstanding: 1}}
+		table[0].Work.Jobs = []mesh.JobWork{{Sites: mesh.Below(len(table)), Unassigned: uint64(c.Unassigned * megabyte), Outstanding: 1}}
 		eachLink(table, func(from, to int, link *mesh.Link) {
 			table[from].Work.To[to].Tree = uint64(c.Tree[from][to] * megabyte)
 			link.RTT = time.Millisecond // the exact program counts bytes, not delay

@@ -48,7 +48,7 @@ func wildTable(rng *rand.Rand, sites int, chance float64) mesh.Table {
 			row.Work.To = append(row.Work.To, mesh.Backlog{Stream: bytes(), Routed: bytes(), Tree: bytes()})
 		}
 		if rng.IntN(sites+1) < 2 {
-			set := []mesh.SiteSet{allSites(sites), mesh.SiteSet(rng.Uint32()) & allSites(sites), mesh.SiteSet(rng.Uint32())}[rng.IntN(3)]
+			set := []mesh.SiteSet{mesh.Below(sites), mesh.SiteSet(rng.Uint32()) & mesh.Below(sites), mesh.SiteSet(rng.Uint32())}[rng.IntN(3)]
 			row.Work.Jobs = []mesh.JobWork{{Sites: set, Unassigned: bytes() + 1, Outstanding: bytes()}}
 		}
 	}
@@ -63,7 +63,7 @@ func FuzzPlan(f *testing.F) {
 	f.Add(uint64(1), uint8(mesh.MaxSites), uint8(5))
 	f.Fuzz(func(t *testing.T, seed uint64, sites, wildness uint8) {
 		rng, n := rand.New(rand.NewPCG(seed, 0)), int(sites)%(mesh.MaxSites+1)
-		config := Config{Sites: n, JobSites: mesh.SiteSet(rng.Uint32()|rng.Uint32()) & allSites(n)}
+		config := Config{Sites: n, JobSites: mesh.SiteSet(rng.Uint32()|rng.Uint32()) & mesh.Below(n)}
 		first, second, now := New(config), New(config), epoch
 		var table mesh.Table
 		for i := range 2 + 32/(n+1) {

@@ -141,7 +141,7 @@ func (g *jobGraph) shallowest(ph phase, root int) half {
 
 // bySite converts a tree to a table of parents over all of a cluster's sites.
 func (g *jobGraph) bySite(h *half, sites int) []mesh.Site {
-	table := allSites(sites).Sites()
+	table := mesh.Below(sites).Sites()
 	for v, s := range g.sites {
 		table[s] = g.sites[h.parent[v]]
 	}

@@ -66,7 +66,7 @@ func runHerd(t *testing.T, greedy, swinging bool) (slowdown, churn float64) {
 		ticksPerSecond    = 10
 	)
 	rng, truth := rand.New(rand.NewPCG(1, 1)), herdTable()
-	h := newHarness(t, len(truth), allSites(len(truth)))
+	h := newHarness(t, len(truth), mesh.Below(len(truth)))
 	naive := newGreedy(len(truth))
 	tables, plans := slices.Repeat([]mesh.Table{cloneTable(truth)}, 3*lag), slices.Repeat([]*mesh.Plan{{}}, lag)
 	advance := func() [herdSenders][herdDst]float64 {

@@ -45,14 +45,14 @@ type Planner struct {
 // New returns a planner that knows nothing of the network yet.
 func New(config Config) *Planner {
 	config.Sites = min(max(config.Sites, 0), mesh.MaxSites)
-	config.JobSites &= allSites(config.Sites)
+	config.JobSites &= mesh.Below(config.Sites)
 	return &Planner{config: config, estimator: newEstimator(config.Sites), demand: newDemandTracker(config.Sites)}
 }
 
 // SetSites changes what Config said of the sites. A new number of them renumbers
 // the links, so the planner then starts afresh from the next table.
 func (p *Planner) SetSites(sites int, jobSites mesh.SiteSet) {
-	p.config.JobSites = jobSites & allSites(sites)
+	p.config.JobSites = jobSites & mesh.Below(sites)
 	if sites != p.config.Sites {
 		p.config.Sites = sites
 		fresh := New(p.config)
@@ -99,7 +99,7 @@ func (p *Planner) jobs(rows mesh.Table) []mesh.JobWork {
 	}
 	for _, row := range rows {
 		for _, job := range row.Work.Jobs {
-			if job.Sites == 0 || job.Sites&^allSites(p.config.Sites) != 0 {
+			if job.Sites == 0 || job.Sites&^mesh.Below(p.config.Sites) != 0 {
 				continue
 			}
 			i := slices.IndexFunc(jobs, func(j mesh.JobWork) bool { return j.Sites == job.Sites })
@@ -140,5 +140,3 @@ func (p *Planner) rings(plan *mesh.Plan) [][]mesh.Site {
 	}
 	return rings
 }
-
-func allSites(n int) mesh.SiteSet { return mesh.SiteSet(uint64(1)<<n - 1) }

@@ -96,7 +96,7 @@ func TestCutsAreFollowedAtOnce(t *testing.T) {
 }
 
 func TestNoiseChangesNoRoute(t *testing.T) {
-	rng, h := rand.New(rand.NewPCG(1, 1)), newHarness(t, 6, allSites(6))
+	rng, h := rand.New(rand.NewPCG(1, 1)), newHarness(t, 6, mesh.Below(6))
 	first := h.run(continents(), 5*time.Second)
 	for range 100 {
 		table := continents()
@@ -108,7 +108,7 @@ func TestNoiseChangesNoRoute(t *testing.T) {
 }
 
 func TestIdleRoutesAreThoseOfTheLastBurst(t *testing.T) {
-	h, table := newHarness(t, 6, allSites(6)), herdTable()
+	h, table := newHarness(t, 6, mesh.Below(6)), herdTable()
 	checkRoutesMatchRing(t, h.run(table, time.Second))
 	for left := 4; left >= 0; left-- {
 		table[0].Work.To[herdDst].Stream = uint64(left) * 2e9
@@ -138,7 +138,7 @@ func circle(order ...int) mesh.Table {
 }
 
 func TestRingChangesOnlyWhileIdle(t *testing.T) {
-	h := newHarness(t, 6, allSites(6))
+	h := newHarness(t, 6, mesh.Below(6))
 	ring := h.run(circle(0, 1, 2, 3, 4, 5), 5*time.Second).Packings[0].Ring
 	table := circle(0, 2, 4, 1, 5, 3)
 	busy := cloneTable(table)
@@ -180,9 +180,9 @@ func TestRingIsNearTheBestOfAllOrders(t *testing.T) {
 			score, _ := ringScore(net, order, &budget)
 			return score
 		}
-		order, best := allSites(6).Sites(), 0.0
+		order, best := mesh.Below(6).Sites(), 0.0
 		permutations(order, 1, func() { best = max(best, score(order)) })
-		got := score(newHarness(t, 6, allSites(6)).run(table, 2*time.Second).Packings[0].Ring) / best
+		got := score(newHarness(t, 6, mesh.Below(6)).run(table, 2*time.Second).Packings[0].Ring) / best
 		mean += got / meshes
 		if got < 0.92 {
 			t.Errorf("ring scores %.3f of the best", got)
@@ -211,10 +211,10 @@ func TestTreesUseRelayedEdgesOnlyToConnect(t *testing.T) {
 }
 
 func TestTreesAvoidASwampedLinkAndStayFast(t *testing.T) {
-	h, table := newHarness(t, 6, allSites(6)), continents()
+	h, table := newHarness(t, 6, mesh.Below(6)), continents()
 	idle := h.run(table, 0).Packings[0]
 	table[0].Work.To[1].Tree = 100e9
-	table[0].Work.Jobs = []mesh.JobWork{{Sites: allSites(6), Unassigned: 1e9, Outstanding: 2e9}}
+	table[0].Work.Jobs = []mesh.JobWork{{Sites: mesh.Below(6), Unassigned: 1e9, Outstanding: 2e9}}
 	busy := h.run(table, 0).Packings[0]
 	if busy.Rate != idle.Rate {
 		t.Errorf("rate %v, was %v", busy.Rate, idle.Rate)
@@ -227,7 +227,7 @@ func TestTreesAvoidASwampedLinkAndStayFast(t *testing.T) {
 }
 
 func TestEachReportedJobHasAPacking(t *testing.T) {
-	h, table := newHarness(t, 6, allSites(6)), continents()
+	h, table := newHarness(t, 6, mesh.Below(6)), continents()
 	table[1].Work.Jobs = []mesh.JobWork{{Sites: mesh.SetOf(1)}, {Sites: mesh.SetOf(1, 4, 5)}, {Sites: mesh.SetOf(1, 9)}}
 	if plan := h.run(table, 0); len(plan.Packings) != 3 {
 		t.Errorf("got %d packings", len(plan.Packings))

@@ -106,7 +106,7 @@ func runStep(peak mesh.Table, seed uint64, settings stepSettings) (took, floor f
 	n := len(peak)
 	m := &stepModel{
 		stepSettings: settings, peak: peak, heard: cloneTable(peak), rng: rand.New(rand.NewPCG(seed, 1)),
-		planner: New(Config{Sites: n, JobSites: allSites(n)}), events: make(map[int][]func()),
+		planner: New(Config{Sites: n, JobSites: mesh.Below(n)}), events: make(map[int][]func()),
 	}
 	m.drawCapacities(rand.New(rand.NewPCG(seed, 0)))
 	for ; m.delivered < modelSlices*n; m.tick++ {
@@ -175,7 +175,7 @@ func (m *stepModel) report() {
 
 func (m *stepModel) plan() {
 	unassigned := uint64(float64(modelSlices-m.assigned) * modelGradient / modelSlices)
-	m.heard[0].Work.Jobs = []mesh.JobWork{{Sites: allSites(len(m.peak)), Unassigned: unassigned, Outstanding: 1}}
+	m.heard[0].Work.Jobs = []mesh.JobWork{{Sites: mesh.Below(len(m.peak)), Unassigned: unassigned, Outstanding: 1}}
 	packing := m.planner.Plan(epoch.Add(time.Duration(m.tick)*time.Millisecond), m.heard).Packings[0]
 	adopt := func() { m.packing, m.deficit = packing, make([]float64, len(packing.Trees)) }
 	if m.tick == 0 {
@@ -323,7 +323,7 @@ func (m *stepModel) floor() float64 {
 			}
 		})
 		net := newEstimator(len(mean)).update(epoch, mean)
-		g, budget := newJobGraph(net, allSites(len(mean))), planBudget(mesh.MaxSites)
+		g, budget := newJobGraph(net, mesh.Below(len(mean))), planBudget(mesh.MaxSites)
 		clear(g.delay)
 		floor = modelGradient / g.rateOf(pairUp(g, newPackProgram(g, nil, nil).solve(&budget)))
 	}

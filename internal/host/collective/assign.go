@@ -2,11 +2,10 @@ package collective
 
 import (
 	"math"
-	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/plant"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -44,27 +43,6 @@ func (s *Step) lead(now time.Time, o *Op) {
 	s.outstanding += o.spec.Size
 }
 
-// packing returns the controller's trees for the job, or nil if it is not to use any.
-func (j *Job) packing() *mesh.Packing {
-	k := j.engine.transport.Uplink.Plan.Packing(j.set)
-	if !j.planned || k == nil || !slices.ContainsFunc(k.Trees, func(t mesh.Tree) bool { return t.Weight > 0 }) {
-		return j.standInPacking()
-	}
-	return k
-}
-
-// mix returns the packing to deal slices by: the controller's own, for as long as it lives.
-func (j *Job) mix(k *mesh.Packing) *mesh.Packing {
-	up := j.engine.transport.Uplink
-	if up.Plan.Live(j.now) && k != j.standIn {
-		return k
-	}
-	if j.now.Sub(j.improvised) >= improviseEvery {
-		j.ownMix, j.improvised = improvise(k, up.Table), j.now
-	}
-	return j.ownMix
-}
-
 // partOfSite returns this host's part of its site's work, in a step that it leads.
 func (s *Step) partOfSite(now time.Time) float64 {
 	j := s.job
@@ -86,9 +64,8 @@ func (s *Step) assign(now time.Time) {
 	}
 	j := s.job
 	room := s.unassigned + 1
-	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
-		rate, latency := s.pace(now)
+		rate, latency := j.scheduler.Pace(now)
 		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
@@ -119,28 +96,28 @@ func (s *Step) assign(now time.Time) {
 // atTail reports whether a lost packet's round trip would now delay the step: what is
 // left is no more than the last window, and the time that it takes to cross its trees.
 func (s *Step) atTail() bool {
-	k := s.job.packing()
-	return k == nil || s.endsWithin(3*k.Latency+lookahead)
+	_, latency := s.job.scheduler.Pace(s.job.now)
+	return s.endsWithin(3*latency + lookahead)
 }
 
 // endsWithin reports whether the links can bring this host's missing results in that time.
 func (s *Step) endsWithin(span time.Duration) bool {
 	j := s.job
-	k := j.packing()
-	return k == nil || float64(j.travelling(s.missing)) <= k.Rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
+	rate, _ := j.scheduler.Pace(j.now)
+	return float64(j.travelling(s.missing)) <= rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
 }
 
 // assign chooses the trees of the slices before upTo, and tells every member.
 func (o *Op) assign(now time.Time, upTo int) {
 	s, j := o.step, o.step.job
-	choose, how := o.schedule()
+	choose, how := o.treesFor(now)
 	for o.assigned < upTo {
-		first, chosen := o.assigned, []*trees(nil)
+		first, chosen := o.assigned, []*schedule.Trees(nil)
 		m := o.message(kindAssign, first)
 		m.body = []byte{byte(how.reduce), byte(how.spread)}
 		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
 			t := choose(o.slices[o.assigned].owner)
-			chosen, m.body = append(chosen, t), t.append(m.body)
+			chosen, m.body = append(chosen, t), t.Append(m.body)
 		}
 		for rank := 1; rank < len(j.sites); rank++ {
 			// It is small, and until it comes the member sends nothing on any link.
@@ -152,16 +129,13 @@ func (o *Op) assign(now time.Time, upTo int) {
 	}
 }
 
-// schedule decides what kind of trees an operation's next slices get.
-func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
+// treesFor decides what kind of trees an operation's next slices get.
+func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, how modes) {
 	s, j := o.step, o.step.job
-	n, k, cfg := len(j.sites), j.packing(), j.cfg
-	little := littleBytes
-	how = modes{transport.Direct, transport.Direct}
-	if k != nil {
-		little = max(little, int(k.Rate*littleTime.Seconds())/len(cfg.Hosts[0]))
-		how = modes{transport.Planned, transport.Planned}
-	}
+	n, cfg := len(j.sites), j.cfg
+	rate, _ := j.scheduler.Pace(now)
+	little := max(littleBytes, int(rate*littleTime.Seconds())/len(cfg.Hosts[0]))
+	how = modes{transport.Planned, transport.Planned}
 	rooted := func(owner, otherwise int) int {
 		if owner == anyRoot {
 			return otherwise
@@ -169,21 +143,20 @@ func (o *Op) schedule() (choose func(owner int) *trees, how modes) {
 		return owner
 	}
 	inTurn := func() int { j.turn++; return j.turn % n }
-	ring := func(owner int) *trees { return chain(rooted(owner, inTurn()), s.ringOrder(k)) }
-	stars := func(owner int) *trees { return star(rooted(owner, inTurn()), n) }
+	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), s.ringOrder()) }
+	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
 	switch {
-	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0:
-		centre := j.centre()
-		return func(owner int) *trees { return star(rooted(owner, centre), n) }, how
-	case o.spec.Kind == AllReduce && k != nil && cfg.Schedule != Ring:
-		// A star adds the same terms in the same order wherever its root is.
-		j.chooser.use(j.mix(k), j.sites, cfg.Reproducible)
+	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0, n == 1:
+		centre := j.scheduler.Centre()
+		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
+	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
 		how.spread = transport.Edge
 		if !cfg.Reproducible {
 			how.reduce = transport.Edge
 		}
 		slow := o.slowMember()
-		return func(int) *trees { return j.chooser.next().sparing(slow) }, how
+		// A star adds the same terms in the same order wherever its root is.
+		return func(int) *schedule.Trees { return j.scheduler.Next(now, cfg.Reproducible).Sparing(slow) }, how
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how
 	case o.spec.Kind == AllReduce, o.spec.Kind == Broadcast, cfg.Schedule == Ring:
@@ -200,16 +173,40 @@ func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
 		return transport.Invalid
 	}
 	for i := int(m.slice); r.Len() > 0; i++ {
-		t := readTrees(&r, len(j.sites))
-		if t == nil || i >= len(o.slices) || (o.slices[i].owner != anyRoot && o.slices[i].owner != t.root) {
+		t := schedule.ReadTrees(&r, len(j.sites))
+		if t == nil || i >= len(o.slices) || (o.slices[i].owner != anyRoot && o.slices[i].owner != t.Root) {
 			return transport.Invalid
 		}
 		if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
-			t = star(t.root, len(j.sites))
+			t = schedule.Star(t.Root, len(j.sites))
 		}
 		if o.slices[i].trees == nil {
 			o.setTrees(now, i, t, how)
 		}
 	}
 	return transport.Used
+}
+
+// slowMember returns the rank of the one member of the operation's group whose own
+// network is its limit, or -1. If there are several, none is better placed to help.
+func (o *Op) slowMember() int {
+	j, slow := o.step.job, -1
+	for rank := range j.sites {
+		if !j.engine.transport.Uplink.Table.Lag(j.Member(o.name.group, rank)).Choked {
+			continue
+		}
+		if slow >= 0 {
+			return -1
+		}
+		slow = rank
+	}
+	return slow
+}
+
+// ringOrder is the same for all of a step's slices.
+func (s *Step) ringOrder() []int {
+	if s.ring == nil {
+		s.ring = s.job.scheduler.Ring(s.job.engine.transport.Multipath())
+	}
+	return s.ring
 }

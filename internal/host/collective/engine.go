@@ -4,7 +4,7 @@
 // An operation is cut into slices (spec.go). Each slice is summed up a tree to
 // its root, and the root's bits are spread down another (slice.go). A ring is
 // the case where both trees are chains. A group's first member, its leader,
-// gives each slice its trees, a little ahead of need (assign.go, trees.go), so
+// gives each slice its trees, a little ahead of need (assign.go, and package schedule), so
 // members agree whatever plans they have seen.
 //
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is

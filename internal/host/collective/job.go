@@ -10,6 +10,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -66,22 +67,13 @@ type Job struct {
 	last    *Step  // the last that committed
 	early   map[opName][]message
 	watched []mesh.Host
-	planned bool // a controller has been alive since the job began
-	created time.Time
 	stall   stallWatch
 
-	// Without a controller.
-	ownMix     *mesh.Packing // see improvise
-	improvised time.Time
-	ringPace   ringPace
-	standIn    *mesh.Packing // see standInPacking
-	guessed    time.Time
-
-	chooser  chooser
-	diverted diversions
-	turn     int // the root of the next slice of a ring
-	seen     progress
-	stale    map[[3]uint32]message // only for plant.StaleChunk
+	scheduler *schedule.Scheduler
+	diverted  diversions
+	turn      int // the root of the next slice of a ring
+	seen      progress
+	stale     map[[3]uint32]message // only for plant.StaleChunk
 
 	shrinkage        shrinkage
 	rawUntil         time.Time // see overload.go
@@ -123,7 +115,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	if cfg.SliceSize == 0 {
 		cfg.SliceSize = DefaultSliceSize
 	}
-	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, created: now, early: make(map[opName][]message)}
+	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[opName][]message)}
 	if e.job(j.id) != nil {
 		return nil, ErrJoined
 	}
@@ -177,7 +169,7 @@ func (j *Job) setMembers(hosts [][]mesh.Host, weights []int) {
 	j.weights = newWeights(weights, len(j.sites))
 	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
 	clear(j.residuals)
-	j.chooser, j.ownMix, j.standIn, j.improvised = chooser{}, nil, nil, time.Time{}
+	j.scheduler = schedule.New(j.engine.transport.Uplink, j.sites)
 }
 
 // takesPart reports whether this host is one of the job's members.
@@ -303,7 +295,6 @@ func (j *Job) Close() {
 
 func (j *Job) tick(now time.Time) {
 	j.now = now
-	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
 	if !now.Before(j.ledger.Deadline()) {
 		j.ledger.Tick(now)
 	}

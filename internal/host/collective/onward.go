@@ -70,7 +70,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			if !others.Has(mesh.Site(rank)) {
 				continue
 			}
-			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.spreadsTo(newest, rank)
+			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			if !planned {
 				at += toll + j.diverted.seconds[newest*n+rank]
 			}
@@ -98,7 +98,7 @@ func (j *Job) toll(sl *slice, others mesh.SiteSet) float64 {
 		return math.Inf(1)
 	}
 	for rank, site := range j.sites {
-		if others.Has(mesh.Site(rank)) && sl.trees.spreadsTo(j.rank, rank) && j.engine.transport.Wait(site).Seconds() > longWait {
+		if others.Has(mesh.Site(rank)) && sl.trees.SpreadsTo(j.rank, rank) && j.engine.transport.Wait(site).Seconds() > longWait {
 			return pressedToll
 		}
 	}
@@ -117,8 +117,8 @@ func (j *Job) crossing(ready float64, from, to int) float64 {
 
 // noteEdge counts a result that is to cross an edge, if it was not planned to.
 func (j *Job) noteEdge(sl *slice, from, to int) {
-	if !sl.trees.spreadsTo(from, to) {
+	if !sl.trees.SpreadsTo(from, to) {
 		l := j.engine.transport.Uplink.Table[j.sites[from]].Links[j.sites[to]]
-		j.diverted.seconds[from*len(j.sites)+to] += alike * float64(sl.expected*len(j.cfg.Hosts[j.rank])) / capacityOf(l)
+		j.diverted.seconds[from*len(j.sites)+to] += alike * float64(sl.expected*len(j.cfg.Hosts[j.rank])) / l.CapacityOrAssumed()
 	}
 }

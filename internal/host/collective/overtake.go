@@ -14,7 +14,7 @@ const overtakeTime = 500 * time.Millisecond
 // begunBy records, at a leader, that a member has an operation.
 func (o *Op) begunBy(now time.Time, rank int) {
 	o.begun = o.begun.With(mesh.Site(rank))
-	if o.ready.IsZero() && o.begun == everyRank(len(o.step.job.sites)) {
+	if o.ready.IsZero() && o.begun == mesh.Below(len(o.step.job.sites)) {
 		o.ready = now
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/plant"
@@ -16,7 +17,7 @@ type slice struct {
 	owner        int // the rank that must be its root, or anyRoot
 	offset, size int
 
-	trees    *trees // nil until assigned
+	trees    *schedule.Trees // nil until assigned
 	modes    modes
 	priority int64
 	onward   mesh.SiteSet // this member, and those that it is to pass the result on to
@@ -77,20 +78,20 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 }
 
 // setTrees gives a slice its trees, and counts the chunks that this member now owes.
-func (o *Op) setTrees(now time.Time, i int, t *trees, how modes) {
+func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	s, j, sl := o.step, o.step.job, &o.slices[i]
 	sl.trees, sl.modes, sl.priority = t, how, int64(now.Sub(s.begun))
-	sl.onward = everyRank(len(j.sites)) // unless the result comes from another
+	sl.onward = mesh.Below(len(j.sites)) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
-	if o.spec.reduces() && t.root != j.rank {
-		*s.backlog(j.sites[t.reduce[j.rank]], how.reduce) += uint64(sl.expected)
+	if o.spec.reduces() && t.Root != j.rank {
+		*s.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
 	for rank, site := range j.sites {
-		if o.spec.spreads() && t.spreadsTo(j.rank, rank) {
+		if o.spec.spreads() && t.SpreadsTo(j.rank, rank) {
 			*s.backlog(site, how.spread) += uint64(sl.expected)
 		}
 	}
-	if !o.spec.reduces() && t.root == j.rank {
+	if !o.spec.reduces() && t.Root == j.rank {
 		o.originate(now, i)
 	}
 	o.advance(now, i)
@@ -133,8 +134,8 @@ func (o *Op) advance(now time.Time, i int) {
 // takeResult has a result decoded into dst and passed on. It takes over the frame.
 func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 	j, sl := o.step.job, &o.slices[i]
-	strangers := in.ranks &^ everyRank(len(j.sites))
-	if in.trees != sl.trees.hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
+	strangers := in.ranks &^ mesh.Below(len(j.sites))
+	if in.trees != sl.trees.Hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
 		o.broken(now, in.from, i, "a result came by another tree")
 		in.frame.Release()
 		return
@@ -156,8 +157,8 @@ func (o *Op) sum(now time.Time, i int) {
 		return
 	}
 	sl.summed = true
-	atRoot := sl.trees.root == j.rank
-	if atRoot && ranks != everyRank(len(j.sites)) {
+	atRoot := sl.trees.Root == j.rank
+	if atRoot && ranks != mesh.Below(len(j.sites)) {
 		o.broken(now, j.rank, i, "the sum lacks an input")
 		return
 	}
@@ -196,7 +197,7 @@ func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh
 	j, sl := o.step.job, &o.slices[i]
 	ranks = mesh.SetOf(mesh.Site(j.rank))
 	for rank := range j.sites {
-		child := rank != j.rank && int(sl.trees.reduce[rank]) == j.rank
+		child := rank != j.rank && int(sl.trees.Reduce[rank]) == j.rank
 		if sl.partials == nil || sl.partials[rank].frame == nil {
 			if child {
 				return nil, 0, false
@@ -204,7 +205,7 @@ func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh
 			continue
 		}
 		m := &sl.partials[rank]
-		if !child || m.trees != sl.trees.hash || m.ranks&ranks != 0 {
+		if !child || m.trees != sl.trees.Hash || m.ranks&ranks != 0 {
 			o.broken(now, rank, i, "a partial sum came by another tree")
 			return nil, 0, false
 		}
@@ -226,7 +227,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	j.shrinkage.note(sl.size, out.size())
 	onward, down := o.divide(now, sl), o.chunk(kindResult, i)
 	for rank, site := range j.sites {
-		if sl.trees.spreadsTo(j.rank, rank) {
+		if sl.trees.SpreadsTo(j.rank, rank) {
 			*s.backlog(site, sl.modes.spread) -= uint64(sl.expected)
 		}
 		if onward[rank] != 0 {
@@ -238,7 +239,7 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 
 func (o *Op) chunk(kind uint8, i int) message {
 	m := o.message(kind, i)
-	m.trees = o.slices[i].trees.hash
+	m.trees = o.slices[i].trees.Hash
 	return m
 }
 

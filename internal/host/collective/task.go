@@ -204,13 +204,13 @@ func (t *Task) sendOn(now time.Time) {
 		o.damaged(now, j.rank, i, t.err)
 	case t.err != nil:
 		o.damaged(now, t.inputs[t.culprit].from, i, t.err)
-	case t.ranks == 0 || sl.trees.root == j.rank:
+	case t.ranks == 0 || sl.trees.Root == j.rank:
 		o.spread(now, i, &t.out)
 	default:
 		j.shrinkage.note(sl.size, t.out.size())
 		up := o.chunk(kindPartial, i)
 		up.ranks = t.ranks
-		parent := int(sl.trees.reduce[j.rank])
+		parent := int(sl.trees.Reduce[j.rank])
 		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
 		o.step.sendChunk(now, parent, up, &t.out, sl.sending(sl.modes.reduce, 0))
 	}

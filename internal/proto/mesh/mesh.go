@@ -40,6 +40,9 @@ func SetOf(sites ...Site) SiteSet {
 	return set
 }
 
+// Below returns the set of the sites, or ranks, below n.
+func Below(n int) SiteSet { return SiteSet(uint64(1)<<n - 1) }
+
 // With returns the set with s added.
 func (set SiteSet) With(s Site) SiteSet { return set | 1<<s }
 

@@ -1,4 +1,4 @@
-package collective
+package schedule
 
 import (
 	"math/rand/v2"
@@ -22,14 +22,14 @@ func TestASparedRankIsALeafOfTreesThatStillSpan(t *testing.T) {
 	for range 2000 {
 		ranks := 3 + r.IntN(5)
 		root, slow := r.IntN(ranks), r.IntN(ranks)
-		got := newTrees(root, draw(root, ranks), draw(root, ranks)).sparing(slow)
-		for _, parents := range [][]mesh.Site{got.reduce, got.spread} {
-			if !mesh.Spans(parents, mesh.Site(got.root), everyRank(ranks)) || slices.Contains(parents, mesh.Site(slow)) {
+		got := newTrees(root, draw(root, ranks), draw(root, ranks)).Sparing(slow)
+		for _, parents := range [][]mesh.Site{got.Reduce, got.Spread} {
+			if !mesh.Spans(parents, mesh.Site(got.Root), mesh.Below(ranks)) || slices.Contains(parents, mesh.Site(slow)) {
 				t.Fatalf("sparing %d gave %+v", slow, got)
 			}
 		}
 		// A reproducible sum needs its star.
-		if got := star(root, ranks).sparing(slow); !slices.Equal(got.reduce, starParents(got.root, ranks)) {
+		if got := Star(root, ranks).Sparing(slow); !slices.Equal(got.Reduce, starParents(got.Root, ranks)) {
 			t.Fatalf("sparing %d made a star into %+v", slow, got)
 		}
 	}

@@ -1,4 +1,4 @@
-package collective
+package schedule
 
 import (
 	"math"
@@ -8,23 +8,17 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// ringOrder returns the ranks in the order of the step's ring: the controller's
+// Ring returns the ranks in the order of a ring: the controller's
 // if the ring may take detours, and otherwise the best on direct links.
-func (s *Step) ringOrder(k *mesh.Packing) []int {
-	if s.ring != nil {
-		return s.ring
-	}
-	j, t := s.job, s.job.engine.transport
-	var sites []mesh.Site
-	if k != nil && len(k.Ring) > 0 && t.Multipath() {
+func (s *Scheduler) Ring(multipath bool) (ranks []int) {
+	sites := directRing(s.uplink.Table, s.sites)
+	if k := s.uplink.Plan.Packing(s.set); k != nil && len(k.Ring) > 0 && multipath {
 		sites = k.Ring
-	} else {
-		sites = directRing(t.Uplink.Table, j.sites)
 	}
 	for _, site := range sites {
-		s.ring = append(s.ring, slices.Index(j.sites, site))
+		ranks = append(ranks, slices.Index(s.sites, site))
 	}
-	return s.ring
+	return ranks
 }
 
 // directRing orders sites so that the ring's slowest link is fast, by moving one
@@ -56,13 +50,13 @@ func directRing(table mesh.Table, sites []mesh.Site) []mesh.Site {
 	return best
 }
 
-// centre returns the rank whose furthest peer is nearest.
-func (j *Job) centre() int {
-	table := j.engine.transport.Uplink.Table
+// Centre returns the rank whose furthest peer is nearest.
+func (s *Scheduler) Centre() int {
+	table := s.uplink.Table
 	best, least := 0, time.Duration(0)
-	for rank, from := range j.sites {
+	for rank, from := range s.sites {
 		var furthest time.Duration
-		for _, to := range j.sites {
+		for _, to := range s.sites {
 			furthest = max(furthest, table[from].Links[to].RTT)
 			if to != from && !table.Up(from, to) {
 				furthest += time.Second

@@ -1,4 +1,4 @@
-package collective
+package schedule
 
 import (
 	"testing"

@@ -1,15 +1,13 @@
-package collective
+package schedule
 
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 const (
-	improviseEvery = 100 * time.Millisecond
 	// A mix is made for improviseHorizon of work, in improviseParts equal parts.
 	improviseHorizon = 0.8 // seconds
 	improviseParts   = 96
@@ -19,8 +17,8 @@ const (
 	hopToll = 1
 )
 
-// improvise stands in for a dead controller's mix of trees, which the links' swings
-// soon make a poor one. Each part of the work takes the trees that are cheapest
+// improvise stands in for a controller's mix of trees. A dead one's last mix will not do: the
+// links' swings soon make it a poor one. Each part of the work takes the trees that are cheapest
 // after the parts before it: far cruder than the planner, and far less work.
 func improvise(old *mesh.Packing, table mesh.Table) *mesh.Packing {
 	links := newTolls(table, old.Sites.Sites(), old.Rate*improviseHorizon/improviseParts)
@@ -42,34 +40,6 @@ func improvise(old *mesh.Packing, table mesh.Table) *mesh.Packing {
 		k.Trees = append(k.Trees, best)
 	}
 	return &k
-}
-
-// standInPacking returns nil, unless the job is elastic. Its members may have changed since the
-// last plan, or have lost the controller with its site, and a ring is far slower than
-// improvised trees. Those need only a rate and a delay, for which a rough guess will do.
-func (j *Job) standInPacking() *mesh.Packing {
-	if j.elastic == nil || len(j.sites) < 2 {
-		return nil
-	}
-	if j.standIn != nil && j.now.Sub(j.guessed) < improviseEvery {
-		return j.standIn
-	}
-	const leastRate = 10e3 // bytes a second, for links that have not been measured
-	table := j.engine.transport.Uplink.Table
-	narrowest, longest := math.Inf(1), time.Duration(0)
-	for _, to := range j.sites {
-		var inflow float64
-		for _, from := range j.sites {
-			if from != to && table.Up(from, to) {
-				inflow += table[from].Links[to].Capacity
-				longest = max(longest, table[from].Links[to].RTT)
-			}
-		}
-		narrowest = min(narrowest, inflow)
-	}
-	// The narrowest site takes in every result and a share of the sums, and a slice makes about three hops.
-	j.standIn, j.guessed = &mesh.Packing{Sites: j.set, Rate: max(narrowest*2/3, leastRate), Latency: longest * 3 / 2}, j.now
-	return j.standIn
 }
 
 // tolls prices one more part of the work on each link, by when the link would then finish.

@@ -1,4 +1,4 @@
-package collective
+package schedule
 
 import (
 	"math/rand/v2"
@@ -38,7 +38,7 @@ func TestImprovisedTreesFollowTheLinks(t *testing.T) {
 	table[0].Links[1].Capacity = 1e6
 	table[2].Work.To[3].Tree = 20e6
 	table[4].Links[5].Up = false
-	for pair, load := range loads(improvise(&mesh.Packing{Sites: everyRank(6), Rate: 27e6}, table)) {
+	for pair, load := range loads(improvise(&mesh.Packing{Sites: mesh.Below(6), Rate: 27e6}, table)) {
 		most := 0.45 // 10 edges a slice over 27 links is 0.37
 		switch pair {
 		case [2]mesh.Site{0, 1}:
@@ -63,7 +63,7 @@ func TestImprovisedTreesSpanWhateverTheTableSays(t *testing.T) {
 				row.Work.To[to].Tree = random.Uint64() >> random.IntN(64)
 			}
 		}
-		sites := mesh.SiteSet(1 + random.IntN(int(everyRank(len(table)))))
+		sites := mesh.SiteSet(1 + random.IntN(int(mesh.Below(len(table)))))
 		for _, tree := range improvise(&mesh.Packing{Sites: sites, Rate: wild()}, table).Trees {
 			if !mesh.Spans(tree.Reduce, tree.Root, sites) || !mesh.Spans(tree.Spread, tree.Root, sites) {
 				t.Fatalf("%+v does not span %v", tree, sites.Sites())
@@ -75,6 +75,6 @@ func TestImprovisedTreesSpanWhateverTheTableSays(t *testing.T) {
 func BenchmarkImproviseTwelveSites(b *testing.B) {
 	table := evenTable(12, 10e6)
 	for b.Loop() {
-		improvise(&mesh.Packing{Sites: everyRank(12), Rate: 60e6}, table)
+		improvise(&mesh.Packing{Sites: mesh.Below(12), Rate: 60e6}, table)
 	}
 }

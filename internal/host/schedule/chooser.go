@@ -1,4 +1,4 @@
-package collective
+package schedule
 
 import (
 	"slices"
@@ -11,18 +11,18 @@ import (
 // a plan may be replaced before a host has dealt one slice to each of them.
 type chooser struct {
 	packing *mesh.Packing
-	trees   []*trees
+	trees   []*Trees
 	load    []float64 // by edge: the share of slices that the plan sends over it
 	owed    []float64 // by edge: slices planned for it and not dealt
 }
 
 // edges calls visit with the index of each edge of t.
-func (t *trees) edges(visit func(edge int)) {
-	n := len(t.reduce)
+func (t *Trees) edges(visit func(edge int)) {
+	n := len(t.Reduce)
 	for rank := range n {
-		if rank != t.root {
-			visit(rank*n + int(t.reduce[rank]))
-			visit(n*n + int(t.spread[rank])*n + rank)
+		if rank != t.Root {
+			visit(rank*n + int(t.Reduce[rank]))
+			visit(n*n + int(t.Spread[rank])*n + rank)
 		}
 	}
 }
@@ -68,11 +68,11 @@ func (c *chooser) use(packing *mesh.Packing, sites []mesh.Site, starsUp bool) {
 }
 
 // next returns the tree whose edges are furthest behind, each in its own measure.
-func (c *chooser) next() *trees {
+func (c *chooser) next() *Trees {
 	for e, load := range c.load {
 		c.owed[e] += load
 	}
-	var best *trees
+	var best *Trees
 	var most float64
 	for _, t := range c.trees {
 		var behind float64

@@ -1,0 +1,88 @@
+// Package schedule decides which way each slice of an operation takes (trees.go).
+//
+// It deals slices to the controller's mix of trees (chooser.go), or with no live
+// controller to a mix of its own (improvise.go). It also orders rings (order.go).
+//
+// It is a state machine, and not safe for concurrent use.
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+)
+
+// reviseEvery is how long a guess or an improvised mix is used for.
+const reviseEvery = 100 * time.Millisecond
+
+// Scheduler serves one job, for as long as its sites stay the same.
+type Scheduler struct {
+	uplink  *uplink.Client // for the table and the plan
+	sites   []mesh.Site    // by rank
+	set     mesh.SiteSet
+	chooser chooser
+
+	guess, mix          *mesh.Packing
+	guessed, improvised time.Time
+}
+
+// New returns the scheduler of these sites, which are ascending.
+func New(up *uplink.Client, sites []mesh.Site) *Scheduler {
+	return &Scheduler{uplink: up, sites: sites, set: mesh.SetOf(sites...)}
+}
+
+// planned returns the last plan's packing, or nil if that has no trees for these sites.
+func (s *Scheduler) planned() *mesh.Packing {
+	k := s.uplink.Plan.Packing(s.set)
+	if k == nil || !slices.ContainsFunc(k.Trees, func(t mesh.Tree) bool { return t.Weight > 0 }) {
+		return nil
+	}
+	return k
+}
+
+// Pace returns how many bytes a second the sites can all-reduce, and how long a slice takes from leaf to leaf.
+func (s *Scheduler) Pace(now time.Time) (rate float64, latency time.Duration) {
+	k := s.estimate(now)
+	return k.Rate, k.Latency
+}
+
+// estimate returns the last plan's packing, or else one with no trees and a rough guess of the pace.
+func (s *Scheduler) estimate(now time.Time) *mesh.Packing {
+	if k := s.planned(); k != nil {
+		return k
+	}
+	if now.Sub(s.guessed) < reviseEvery {
+		return s.guess
+	}
+	table := s.uplink.Table
+	narrowest, longest := math.Inf(1), time.Duration(0)
+	for _, to := range s.sites {
+		var inflow float64
+		for from, row := range table {
+			if table.Up(mesh.Site(from), to) {
+				inflow += row.Links[to].CapacityOrAssumed()
+				longest = max(longest, row.Links[to].RTT)
+			}
+		}
+		narrowest = min(narrowest, inflow)
+	}
+	// The narrowest site takes in every result and a share of the sums, and a slice makes about three hops.
+	s.guess, s.guessed = &mesh.Packing{Sites: s.set, Rate: max(narrowest*2/3, 1), Latency: longest * 3 / 2}, now
+	return s.guess
+}
+
+// Next returns the trees of the next slice of an all-reduce. With starsUp, every site sends its input straight to the root.
+func (s *Scheduler) Next(now time.Time, starsUp bool) *Trees {
+	k := s.planned()
+	if k == nil || !s.uplink.Plan.Live(now) {
+		if now.Sub(s.improvised) >= reviseEvery {
+			s.mix, s.improvised = improvise(s.estimate(now), s.uplink.Table), now
+		}
+		k = s.mix
+	}
+	s.chooser.use(k, s.sites, starsUp)
+	return s.chooser.next()
+}

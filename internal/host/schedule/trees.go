@@ -1,0 +1,95 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Trees is the way of one slice. It is a mesh.Tree by rank, not by site, and is never modified.
+type Trees struct {
+	Root           int
+	Reduce, Spread []mesh.Site // each rank's parent
+	Hash           uint32
+}
+
+func newTrees(root int, reduce, spread []mesh.Site) *Trees {
+	t := &Trees{Root: root, Reduce: reduce, Spread: spread}
+	var room [2*mesh.MaxSites + 3]byte
+	t.Hash = uint32(xxh3.Hash(t.Append(room[:0])))
+	return t
+}
+
+// Append encodes t for ReadTrees.
+func (t *Trees) Append(b []byte) []byte {
+	return wire.AppendSites(wire.AppendSites(append(b, byte(t.Root)), t.Reduce), t.Spread)
+}
+
+// ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
+func ReadTrees(r *wire.Reader, ranks int) *Trees {
+	root, reduce, spread := r.Site(ranks), r.Sites(ranks), r.Sites(ranks)
+	r.Require(len(reduce) == ranks && len(spread) == ranks &&
+		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
+	if r.Err() != nil {
+		return nil
+	}
+	return newTrees(int(root), reduce, spread)
+}
+
+// SpreadsTo reports whether one rank is to pass the result to another.
+func (t *Trees) SpreadsTo(from, to int) bool { return to != t.Root && int(t.Spread[to]) == from }
+
+func starParents(root, ranks int) []mesh.Site {
+	return slices.Repeat([]mesh.Site{mesh.Site(root)}, ranks)
+}
+
+// Star has every rank talk to the root: the fewest hops.
+func Star(root, ranks int) *Trees {
+	parents := starParents(root, ranks)
+	return newTrees(root, parents, parents)
+}
+
+// Chain is one slice of a ring in the given order of ranks: the sum goes round
+// to the root, and the result goes round again.
+func Chain(root int, order []int) *Trees {
+	n := len(order)
+	reduce, spread := make([]mesh.Site, n), make([]mesh.Site, n)
+	for i, rank := range order {
+		reduce[rank], spread[rank] = mesh.Site(order[(i+1)%n]), mesh.Site(order[(i+n-1)%n])
+	}
+	reduce[root], spread[root] = mesh.Site(root), mesh.Site(root)
+	return newTrees(root, reduce, spread)
+}
+
+// Sparing returns t with a rank made a leaf of both trees, so that it sends and
+// receives each slice just once. The plan is for sites, and knows nothing of hosts.
+// A star stays a star.
+func (t *Trees) Sparing(rank int) *Trees {
+	if rank < 0 || len(t.Reduce) <= 2 {
+		return t
+	}
+	root, spared := t.Root, mesh.Site(rank)
+	for child, parent := range t.Reduce {
+		if root == rank && child != rank && parent == spared {
+			root = child
+		}
+	}
+	bypass := func(parents []mesh.Site) []mesh.Site {
+		heir := parents[rank]
+		if t.Root == rank {
+			heir = mesh.Site(root)
+		}
+		parents = slices.Clone(parents)
+		for child, parent := range parents {
+			if parent == spared {
+				parents[child] = heir
+			}
+		}
+		parents[root], parents[rank] = mesh.Site(root), heir
+		return parents
+	}
+	return newTrees(root, bypass(t.Reduce), bypass(t.Spread))
+}

@@ -164,7 +164,7 @@ func (s *summing) travelled() float64 {
 func TestThePlannerIsToldTheBytesThatTravel(t *testing.T) {
 	const size = 1 << 20
 	for c, want := range map[codec.Codec]float64{codec.Raw: 1, codec.Lossless: 0.853, codec.Int8: 8.5 / 32, codec.Int4: 4.5 / 32} {
-		s := newSumming(t, collective.JobConfig{Codec: c}, collective.AllReduce, size)
+		s := newSumming(t, collective.JobConfig{Codec: c, Schedule: collective.Ring}, collective.AllReduce, size)
 		near := func(what string, got float64) {
 			if got < want-0.005 || got > want+0.005 {
 				t.Errorf("%v: %s %.3f of the raw bytes, want %.3f", c, what, got, want)
@@ -193,7 +193,7 @@ func TestThePlannerIsToldTheBytesThatTravel(t *testing.T) {
 }
 
 func TestAHostThatIsShortOfCPUHasItsJobSendRaw(t *testing.T) {
-	s := newSumming(t, collective.JobConfig{}, collective.AllReduce, 32<<20)
+	s := newSumming(t, collective.JobConfig{Schedule: collective.Ring}, collective.AllReduce, 32<<20)
 	var late time.Duration
 	slow := s.sites[1].Collectives
 	slow.Clock = func() time.Time {

@@ -32,7 +32,6 @@ type elasticJob struct {
 	pasts    map[uint64]*past // by founding
 	troubles troubles
 	tally    Result
-	spared   bool // some spare stands in
 	ended    bool // it has been whole again since the faults
 }
 
@@ -420,13 +419,12 @@ func (j *elasticJob) useSpare() func() {
 		w.pause(old)
 	}
 	w.fault("%v stands in for %v", spare, old)
-	posts[place], j.spared = spare, true
+	posts[place] = spare
 	j.enlist(spare)
 	return func() { w.resume(old) }
 }
 
-// retire stops the hosts that spares have replaced, as an operator would in the end. A late
-// site that has found nobody may know only of those, so it is started again with the new lists.
+// retire stops the hosts that spares have replaced, as an operator would in the end.
 func (j *elasticJob) retire() {
 	if j == nil {
 		return
@@ -434,8 +432,6 @@ func (j *elasticJob) retire() {
 	for _, m := range slices.Concat(j.world.hostAt...) {
 		if t := j.trainers[m]; t != nil && !t.dead && !j.onDuty(t) {
 			j.world.kill(m)
-		} else if t != nil && t.past == nil && int(m.site) >= j.listed && j.spared {
-			t.after(0, func() { t.leave(closeTime) })
 		}
 	}
 }

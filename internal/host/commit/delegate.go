@@ -293,6 +293,9 @@ func (d *delegate) gossip() (busy bool) {
 	d.site.failure = e.failure
 	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
+	if e.standing.seat == 0 && !e.post.leaving && e.cfg.ClusterHosts != nil {
+		e.post.seek(e.cfg.ClusterHosts(), e.news())
+	}
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched

@@ -21,6 +21,8 @@ type ElasticConfig struct {
 	Weight   int // this site's
 	// Replaces lists the hosts of this site that have stopped for good, and that spares stand in for.
 	Replaces []mesh.Host
+	// ClusterHosts, if set, returns how many hosts the cluster has at each site. Any may be a spare.
+	ClusterHosts func() []int
 }
 
 // Elastic is one host's state in a job whose members can change. It is used as a

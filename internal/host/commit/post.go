@@ -26,7 +26,8 @@ type post struct {
 	sequence      uint64
 	wide, local   told // to other sites, and within this one
 	scratch, wire []byte
-	asked         time.Time // when a plain host last turned to the other sites
+	asked         time.Time // when it last turned to hosts that are not contacts
+	sought        int       // how often it has looked for spares
 }
 
 // told is the news that was last sent.
@@ -159,7 +160,8 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 // sender finds or adds the contact that a notice is from.
 func (p *post) sender(from mesh.Host, n *notice) *contact {
 	if from.Site != p.cfg.Self.Site {
-		if p.place == 0 && n.place == 0 && !n.answer {
+		sought := func(id uint16) bool { return p.remote(mesh.Host{Site: from.Site, ID: id}) != nil }
+		if p.place == 0 && n.place == 0 && (!n.answer || (p.remote(from) == nil && slices.ContainsFunc(n.replaces, sought))) {
 			p.meet(from)
 			return p.remote(from)
 		}
@@ -209,6 +211,22 @@ func (p *post) askAround(seats []Seat, n news) {
 	}
 }
 
+// seek looks for the spares of silent delegates, asking one more host of each such site at every heartbeat. A spare
+// may never have heard of this site: say, if this one came late, and knows only the founder that the spare replaced.
+func (p *post) seek(hosts []int, n news) {
+	if p.now.Sub(p.asked) < p.interval(false) {
+		return
+	}
+	p.asked, p.scratch = p.now, n.append(p.scratch[:0])
+	p.sought++
+	for _, c := range p.remotes {
+		if site := c.host.Site; p.speaker(site) == nil && p.outwaited(c, time.Time{}) && int(site) < len(hosts) {
+			// It asks as a plain host, which nobody makes a contact: another job of the same name may run there.
+			p.send(mesh.Host{Site: site, ID: uint16(p.sought % max(hosts[site], 1))}, address{place: 1}, p.scratch)
+		}
+	}
+}
+
 // answer replies to one who is not a contact.
 func (p *post) answer(to mesh.Host, n news) {
 	p.scratch = n.append(p.scratch[:0])
@@ -218,7 +236,7 @@ func (p *post) answer(to mesh.Host, n news) {
 func (p *post) send(to mesh.Host, a address, news []byte) {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
-	a.place, a.replaces, a.leaving = p.place, p.replaces, p.leaving
+	a.place, a.replaces, a.leaving = max(a.place, p.place), p.replaces, p.leaving
 	p.wire = append(a.append(p.wire[:0], p.cfg.protocolWith(to)), news...)
 	p.cfg.Send(to, p.wire)
 }

@@ -280,10 +280,11 @@ type replayName struct {
 }
 
 // witnessReplay checks that a site's hosts agree on whether a replayed step has committed.
+// As promised, that holds while its first host lives: it may die between telling one host and the next.
 func (j *elasticJob) witnessReplay(a *elasticAttempt, committed bool) {
 	t := a.trainer
 	name := replayName{t.site, a.team, a.commits}
-	if first, seen := t.past.replays[name]; seen && first != committed {
+	if first, seen := t.past.replays[name]; seen && first != committed && !a.firstHost.dead {
 		j.world.violate("the hosts of site %d disagree on step %d, which they replayed: committed is %v at %v", t.site, a.step.Number(), committed, t.process)
 	}
 	t.past.replays[name] = committed

@@ -402,3 +402,23 @@ func TestAStepBehindASlowLinkIsNotCalledStalled(t *testing.T) {
 		return j.commits > 0
 	})
 }
+
+// The spare is given only its own site, so neither end has the other's address.
+func TestALateSiteFindsTheSpareOfTheOnlyFounder(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		s := begin(t, cluster(2, 1, 2))
+		work := training{groups: 1, compute: 10 * time.Second, work: func(uint64, uint32) []collective.Spec {
+			return []collective.Spec{{Kind: collective.Barrier}}
+		}}
+		cfg := collective.JobConfig{Name: "elastic", Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}}, Weights: []int{1, 1}, MinSites: 1}
+		j := s.addElasticJob(cfg, work, 1, 1000)
+		if heard {
+			s.until("the late site knows of the job", func() bool { return j.trainers[s.hostAt[1][0]].past != nil })
+		}
+		s.kill(s.hostAt[0][0])
+		j.posts[0][0], j.listed = s.hostAt[0][1], 1
+		j.enlist(s.hostAt[0][1])
+		s.commitsAmong(j, s.everySite())
+		s.end()
+	}
+}

@@ -44,7 +44,8 @@ type elasticAttempt struct {
 	calls            []*call
 	commits, history uint64 // of the state that it began with
 	begun            time.Duration
-	team             uint64 // that it replays with
+	team             uint64   // that it replays with
+	firstHost        *process // of its site, when it began
 	excluded         bool
 }
 
@@ -167,7 +168,8 @@ func (t *elasticTrainer) begin() {
 	if s == nil {
 		return
 	}
-	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team()}
+	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team(),
+		firstHost: t.job.posts[t.site][0].process}
 	if t.past.step(s.Number()) == nil {
 		t.past.steps[s.Number()] = &stepStory{begun: w.now}
 	}

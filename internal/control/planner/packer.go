@@ -28,7 +28,7 @@ const repackDrift = 0.01
 // packer plans the all-reduce of one set of sites.
 type packer struct {
 	sites mesh.SiteSet
-	ring  ringSearch
+	ring  []mesh.Site
 
 	// The fastest mix on empty links, and the graph that it was found for.
 	graph     *jobGraph
@@ -55,9 +55,12 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 		bytes := min(max(float64(job.Unassigned), minHorizon*rate), maxHorizon*rate)
 		mix = p.findCorrected(g, g.queued(net, w.tree), bytes, rate, &budget)
 	}
+	if p.ring == nil || (job.Outstanding == 0 && !w.collective) { // a step keeps its order
+		p.ring = orderRing(net, p.sites, p.ring)
+	}
 	return mesh.Packing{
 		Sites:   p.sites,
-		Ring:    p.ring.update(net, p.sites, job.Outstanding == 0 && !w.collective, budget/2),
+		Ring:    p.ring,
 		Trees:   g.publish(mix, net.sites),
 		Rate:    rate,
 		Latency: time.Duration(g.latencyOf(mix) * float64(time.Second)),

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/control/planner/simplex"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -232,4 +233,22 @@ func TestEachReportedJobHasAPacking(t *testing.T) {
 	if plan := h.run(table, 0); len(plan.Packings) != 3 {
 		t.Errorf("got %d packings", len(plan.Packings))
 	}
+}
+
+// ringStep is the length of step, in seconds, against which a ring's delay is weighed: a slice goes round twice.
+const ringStep = 4.0
+
+// ringScore returns an order's relayed throughput, discounted for its delay,
+// and whether the budget was enough to find it.
+func ringScore(net *network, order []mesh.Site, budget *simplex.Budget) (score float64, ok bool) {
+	if budget.Spent() {
+		return 0, false
+	}
+	demands := ringDemands(order)
+	flows := newFlowProgram(net, demands).solve(nil, budget)
+	rates, lap := totals(flows, len(demands)), 0.0
+	for _, f := range flows {
+		lap += f.route.along(net.delay) * f.rate / rates[f.demand]
+	}
+	return slices.Min(rates) / (1 + 2*lap/ringStep), !budget.Spent()
 }

@@ -21,33 +21,14 @@ func (s *Scheduler) Ring(multipath bool) (ranks []int) {
 	return ranks
 }
 
-// directRing orders sites so that the ring's slowest link is fast, by moving one
-// site at a time for as long as that helps.
+// directRing orders sites so that the ring's slowest link is fast.
 func directRing(table mesh.Table, sites []mesh.Site) []mesh.Site {
-	// A high power lets the slowest link decide, and the others break ties.
-	slowness := func(ring []mesh.Site) (sum float64) {
-		for i, from := range ring {
-			to, capacity := ring[(i+1)%len(ring)], 1.0
-			if table.Up(from, to) {
-				capacity = max(table[from].Links[to].Capacity, 2)
-			}
-			sum += math.Pow(capacity, -8)
+	return mesh.ShortRing(sites, func(from, to mesh.Site) float64 {
+		if !table.Up(from, to) {
+			return 1
 		}
-		return sum
-	}
-	best, least := sites, slowness(sites)
-	for improved := true; improved; {
-		improved = false
-		for from := range best {
-			for to := range best {
-				moved := slices.Insert(slices.Delete(slices.Clone(best), from, from+1), to, best[from])
-				if cost := slowness(moved); cost < 0.99*least {
-					best, least, improved = moved, cost, true
-				}
-			}
-		}
-	}
-	return best
+		return math.Pow(max(table[from].Links[to].Capacity, 2), -8) // the slowest link decides, and the others break ties
+	})
 }
 
 // Centre returns the rank whose furthest peer is nearest.

@@ -135,3 +135,28 @@ func (t Table) Revision() (newest uint32) {
 	}
 	return newest
 }
+
+// RingLength adds up the hops of a ring.
+func RingLength(ring []Site, hop func(from, to Site) float64) (length float64) {
+	for i, from := range ring {
+		length += hop(from, ring[(i+1)%len(ring)])
+	}
+	return length
+}
+
+// ShortRing orders sites into a ring, by moving one at a time for as long as that shortens it.
+func ShortRing(sites []Site, hop func(from, to Site) float64) []Site {
+	best, least := sites, RingLength(sites, hop)
+	for improved := true; improved; {
+		improved = false
+		for from := range best {
+			for to := range best {
+				moved := slices.Insert(slices.Delete(slices.Clone(best), from, from+1), to, best[from])
+				if length := RingLength(moved, hop); length < 0.99*least {
+					best, least, improved = moved, length, true
+				}
+			}
+		}
+	}
+	return best
+}

@@ -3,58 +3,81 @@
 Why Braid is built as it is: each problem, the options with their numbers, and the wrong guesses.
 Numbers here are of the day, and name their commit where it matters. The current ones are in [figures.md](figures.md).
 
-**Results**
+**Figures**
 - [figures.md](figures.md): every target beside what was measured
-- [baseline.md](baseline.md): the first whole version
-- [peers.md](peers.md): Gloo and Open MPI on the same links
-- [cpu.md](cpu.md): CPU, and the figures at full rate
-- [relay-cpu.md](relay-cpu.md): what a relay spends, several flows in a lane, and jumbo frames
-- [circles.md](circles.md): hosts that attach to only some relays
+- [baseline.md](baseline.md): the first whole version, which later ones are measured against
+- [peers.md](peers.md): Gloo and Open MPI on the same links, tuned as well as we could
 - [full-size.md](full-size.md): up to 625 processes on 337 virtual machines
-- [scale-simulated.md](scale-simulated.md): 1,000 nodes in the simulator
+- [scale-simulated.md](scale-simulated.md): how each cost grows, up to 1,000 nodes
 
-**The data path**
+**Crossing a link**
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
-- [rate-control.md](rate-control.md): how a lane finds its rate
-- [back-pressure.md](back-pressure.md): queues, path choice, head-of-line blocking
-- [sick-machines.md](sick-machines.md): relays and hosts that are alive, and ill
-- [schedule.md](schedule.md): who picks a slice's tree, and when
-- [delay.md](delay.md): the delay of a step, and results that choose their own way
-- [planner.md](planner.md): packing trees and routing without herding
-- [no-controller.md](no-controller.md): trees when the controller is dead
-- [subsets.md](subsets.md): trees for a job on some of the sites
-- [black-holes.md](black-holes.md): paths that drop large packets, or UDP
-- [averages.md](averages.md): partial sums that cannot overflow
-- [compression.md](compression.md), [rounding.md](rounding.md): fewer bytes, without loss and with
-- [check-of-the-sum.md](check-of-the-sum.md): catching a wrong adder, codec or memory
-- [parallel-host.md](parallel-host.md): a host's workers, copies, CPU and memory
-- [commit.md](commit.md): all or nothing, with no disk
-- [elastic.md](elastic.md), [catching-up.md](catching-up.md): going on without a site, and taking it back
-- [seats.md](seats.md): a site is seated only when level, the members pause for it, and its hosts go together
-- [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
-- [step-numbers.md](step-numbers.md): why no aborted step's number is used again
-- [lateness.md](lateness.md): whom a missed deadline names
+- [rate-control.md](rate-control.md): how a link's rate is found, beside other tenants
+- [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
+- [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking
+- [sick-machines.md](sick-machines.md): relays examine each other over the LAN, and avoid one that does worse
+- [circles.md](circles.md): in a large site a host attaches to only some relays
 
-**Around it**
-- [agent.md](agent.md), [pytorch.md](pytorch.md): the clients
-- [undo.md](undo.md): one undo for every collective, signals, and what makes a step in PyTorch
-- [one-world.md](one-world.md): one way to train, outages, small calls and memory
-- [guard.md](guard.md): sites that train different models, and retries that give wrong gradients
+**Choosing the way**
+- [planner.md](planner.md): one small simplex packs trees and routes streams, without herding
+- [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
+- [delay.md](delay.md): a result may leave its planned tree
+- [no-controller.md](no-controller.md): without a controller, a job improvises its trees
+- [subsets.md](subsets.md): a job on some of the sites gets trees of its own
+
+**The sum**
+- [averages.md](averages.md): a partial sum is scaled so that it cannot overflow
+- [compression.md](compression.md): lossless by default, with two-bit codes for exponents
+- [rounding.md](rounding.md): 8 or 4 bits, with scales that are rounded down
+- [check-of-the-sum.md](check-of-the-sum.md): hashes and a linear check catch a wrong adder, codec or memory
+
+**Agreeing**
+- [commit.md](commit.md): one decree of Paxos for each step, with no disk
+- [step-numbers.md](step-numbers.md): no aborted step's number is used again
+- [lateness.md](lateness.md): a site is called late only on its own word
+- [elastic.md](elastic.md): each decree chooses a job's whole next record, members included
+- [catching-up.md](catching-up.md): a returning site fetches one state, and replays the steps since
+- [seats.md](seats.md): it gets a seat only when level, and the members pause if it cannot gain on them
+
+**CPU and memory**
+- [cpu.md](cpu.md): processors follow the load
+- [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
+- [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes
+
+**PyTorch**
+- [agent.md](agent.md): one agent for a host, and shared memory
+- [pytorch.md](pytorch.md): the first design
+- [undo.md](undo.md): one log undoes whatever an aborted step wrote
+- [backend.md](backend.md): every call of PyTorch's, made from a few operations
 - [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs
-- [backend.md](backend.md): every call of PyTorch's, unequal sites, and PyTorch's own tests
-- [certificates.md](certificates.md), [watching.md](watching.md): for operators
-- [shipping.md](shipping.md): the wheel, Slurm and Kubernetes
-- [host-keys.md](host-keys.md): hosts' identities when a scheduler picks the machines
-- [diagnoses.md](diagnoses.md): naming the machine or setting at fault
-- [site-ids.md](site-ids.md): permanent site IDs, and a cluster that changes while it runs
-- [upgrades.md](upgrades.md): one encoding that can grow, and which protocol is in force
-- [emulator.md](emulator.md), [floor.md](floor.md), [checking-results.md](checking-results.md): the lab
+- [one-world.md](one-world.md): each site's own launch joins one world
+- [guard.md](guard.md): ranks compare digests of their training state
 
-**Bugs, by what found them**
-- [bugs-simulator.md](bugs-simulator.md), [bugs-chaos.md](bugs-chaos.md), [bugs-review.md](bugs-review.md)
-- [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
-- [one-writer.md](one-writer.md): a leak of the heap, packet numbers after 15 days, and control frames that starved chunks
-- [causes.md](causes.md): judges that demand a cause for every abort, exclusion and loss, and what they found
+**Operating**
+- [certificates.md](certificates.md): our own small authority, renewed and revoked while nodes run
+- [host-keys.md](host-keys.md): a host stays a number with a key, though a scheduler picks the machine
+- [site-ids.md](site-ids.md): a site keeps its number for good, so a cluster can change while it runs
+- [upgrades.md](upgrades.md): one encoding that can grow
+- [shipping.md](shipping.md): one wheel, Slurm and Kubernetes
+- [watching.md](watching.md): all that operators see comes from the table and the plan
+- [diagnoses.md](diagnoses.md): whichever node finds a trouble names the machine or setting at fault
+
+**The code**
+- [smaller.md](smaller.md): what was taken out because it showed no gain, and what had to stay
+
+**The lab and the judges**
+- [emulator.md](emulator.md): links that are true at high rates
+- [floor.md](floor.md): the least time that the links allow a step
+- [checking-results.md](checking-results.md): checking every element without sending the inputs
+- [causes.md](causes.md): judges demand a cause for every abort, exclusion and loss
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
+
+**Bugs, and the checks that found them**
+- [bugs-simulator.md](bugs-simulator.md): by the simulator
+- [bugs-chaos.md](bugs-chaos.md): by chaos
+- [bugs-review.md](bugs-review.md): by reading
+- [bugs-memory.md](bugs-memory.md): buffers kept too long, copied too eagerly or shared
+- [endings.md](endings.md): resets through `braid forward`, closed streams, and checks on rows and plans
+- [one-writer.md](one-writer.md): a leak of the heap, packet numbers after 15 days, and control frames that starved chunks
 - [final-check.md](final-check.md): the promises checked afresh, and the soak
 - [second-round-check.md](second-round-check.md): an independent check of codecs, weights and elastic jobs

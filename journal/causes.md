@@ -25,6 +25,8 @@ Two planted bugs, `lost-job` and `false-silence`, show that the judges can fail.
   quorum. The same goes for its own hosts: a site whose only relay had died used to declare itself incomplete just as it came back.
 - **A restarted host could call the job lost while it went on.** It had heard of the restarts before it heard of the decision that made them harmless. It now waits for `Patience`.
 - **Seating a site aborted the open step** at a host whose cluster file lacked that site. The step now waits for the file.
+- **A late site never found the job** if a spare replaced the only founder before the two had met (seed 46037). The simulator used to restart such a site, as an operator would.
+  A site with no seat now asks a silent site's other hosts in turn, and believes only one that says it replaces the host that was sought: another job of the same name may run on the rest.
 - A relay that loses power is not met again by its partner for 6 to 8 s, though it is back at once. That is how lanes are meant to work, and is left as it is.
 
 A job is still lost in about one seed in ten. Those runs kill or close every remaining member, or most first hosts, in clusters of two to four sites.
@@ -35,6 +37,9 @@ A job is still lost in about one seed in ten. Those runs kill or close every rem
 | --- | --- | --- |
 | no exclusion unless some fault has happened (seeds 64093 and 66174) | a caller's own abort of a replayed step puts its site behind, as documented | that abort is a cause, for that site alone |
 | nobody is excluded from a step that counted its input | a site may replay a step that it once took part in, and fail at that | only for steps that are not replayed. A site's hosts must agree on those that are |
+
+The rule for replayed steps was also stricter than its promise, which holds only while the site's first host lives. In seed 2057 that host committed, and lost power before its
+neighbour heard. No protocol could do better, so the rule now has the promise's limit.
 
 The new rules were wrong five times themselves, each time in calling a rightful outcome causeless. They took a fresh fetch as proof for a seat that dead processes still held;
 kept that proof across two foundings; judged a loss by members that only the dead had heard of; missed a change that a broadcast's root heard of late; and allowed 5 s where lanes take 8.

@@ -52,7 +52,7 @@ It has since been [deleted](one-writer.md); c445439 has it.
 | sealing 1,400 bytes | 2.2 | 6.0 |
 | sealing 56 KiB | 2.8 | 8.7 |
 
-The adder now uses AVX2, and the check of the sum AVX-512. The adder's rounding to bfloat16 is deliberately other arithmetic than the
+The adder now uses AVX2, and the check of the sum AVX-512 ([since](smaller.md) AVX2 too). The adder's rounding to bfloat16 is deliberately other arithmetic than the
 check's, which would otherwise explain its own faults. For float16 there is only one instruction, so that rounding stays in Go.
 
 ## What a lightly loaded host pays for

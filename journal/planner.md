@@ -1,6 +1,7 @@
 # The planner
 
 Every number here comes from the tests and models in `internal/control/planner`, not from the lab.
+Inferring shared uplinks, and the linear programs for the ring's order, have since been [removed](smaller.md).
 
 ## One solver for routes and trees
 

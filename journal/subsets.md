@@ -2,7 +2,7 @@
 
 **Decision.** A job stays in its site's row for as long as it is open, and a new one is gossiped at once. A step that has no
 plan assigns only a window of its slices, so the rest take up trees when they come. If a controller is alive and the job is under 1.5 s old,
-that window is 256 kB: waiting for the plan is quicker than starting without it.
+that window is 256 kB: waiting for the plan is quicker than starting without it. (Such a step [now improvises](smaller.md) its trees, and does not wait.)
 
 ## The problem
 

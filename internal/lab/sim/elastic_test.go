@@ -324,19 +324,23 @@ func TestSitesThatLackTheStateHaveNoVote(t *testing.T) {
 	s.expect(j.tally.Lost == 0, "the job was lost")
 }
 
+// The state takes many steps to come, so the site is still far behind when it stops.
 func TestMembersDoNotWaitForEverForASiteThatStopsReplaying(t *testing.T) {
 	t.Parallel()
 	s := begin(t, cluster(3, 1, 1))
-	j := s.trainElastic(2, 1000, 50*time.Millisecond)
+	j := s.trainElastic(2, 16<<20, 50*time.Millisecond)
 	restart := s.killSite(2)
 	s.commitsAmong(j, mesh.SetOf(0, 1))
-	j.replayTime = time.Hour
+	j.replayTime = 50 * time.Millisecond
 	restart()
+	s.until("it begins to replay", func() bool { return j.tally.Replays > 0 })
+	j.replayTime = time.Hour
+	var longest time.Duration
 	for range 300 {
-		took := s.commitsAmong(j, mesh.SetOf(0, 1))
-		s.expect(took < 7*time.Second, "a step took %v", took)
+		longest = max(longest, s.commitsAmong(j, mesh.SetOf(0, 1)))
+		s.expect(longest < 7*time.Second, "a step took %v", longest)
 	}
-	s.expect(j.tally.Replays > 0, "it never began to replay")
+	s.expect(longest > 2*time.Second, "the members never paused for it")
 }
 
 // Most members that wake from a pause have heard nobody, and must not take the one that ran on for silent.

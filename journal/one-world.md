@@ -51,18 +51,23 @@ For the second I first gave the gradients the separate job, as on Gloo. But `beg
 
 | seconds | before | after | Gloo |
 | --- | --- | --- | --- |
-| a scalar | 0.27 | 0.26 | 0.25 |
-| a barrier | 0.26 | 0.11 | 0.20 |
-| ten asynchronous scalars | 2.66 | 0.59 | 1.27 |
-| an iteration with BatchNorm, a logged loss and a barrier | 1.12 | 0.64 | 0.97 |
+| a scalar | 0.27 | 0.21 | 0.25 |
+| a barrier | 0.26 | 0.10 | 0.20 |
+| ten asynchronous scalars | 2.66 | 0.42 | 1.27 |
+| an iteration with BatchNorm, a logged loss and a barrier | 1.12 | 0.57 | 0.97 |
 
 - A commit is a barrier, so a lone barrier sends nothing else.
 - DDP's two broadcasts of buffers leave their step open for the gradients. Not in the pass that reorders the buckets: DDP acts on that broadcast at once, and an abort could leave ranks with different layouts.
 - Ranks cannot know which calls are outstanding at the others. Putting in all that one has queued, and falling back after a mismatch, would save one more step, but makes aborts a normal event.
   So each lone reduction carries the least number of calls that any rank has queued, and so many share the next step. Ten calls take two steps.
+- An operation of up to 1 KiB takes a star round the leader, which every member knows without being told. That saves one delay: the iteration took 0.62 s without it.
 
-**The iteration misses its target of 0.56 s.** What is left is two reductions of five one-way delays each, and a commit of two. One of the five is the leader's message that assigns a tree; a tiny operation could do without it,
-or be sent to all and added at each. Completing a call before its commit would also do, and would break the promise that a complete call has committed.
+**The iteration just misses its target of 0.56 s,** at 0.568. Completing a call before its commit would save more, and would break the promise that a complete call has committed.
+
+## Beside Go
+
+`versus_go.py --scale 150 --rank-cores 2 --steps 8 --start-at 70 --iterations 0 --backends braid` at 9a40725, on seven cores: Go waits 3.05 s, DDP 3.04 (1.00 x) and HSDP 3.09 (1.01 x).
+That scale says nothing of the work inside a site, which missed the limit [at 1/10](hsdp.md). At 1/50, with three cores for the lab, Go's own steps took 4 to 12 s, so no ratio was taken.
 
 ## Memory
 

@@ -18,6 +18,8 @@ const (
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
+	// An operation of tinyBytes fits one packet.
+	tinyBytes = 1 << 10
 	// assignBatches is how many messages a leader takes to refill its window.
 	assignBatches = 24
 	maxRun        = 64 // slices in one message
@@ -129,6 +131,10 @@ func (o *Op) assign(now time.Time, upTo int) {
 	}
 }
 
+// tiny reports whether every member knows the operation's trees without being told: stars round the leader.
+// That is never slower than waiting for its word, and then using a star round the centre.
+func (o *Op) tiny() bool { return o.step.job.cfg.Schedule == Auto && o.spec.Size <= tinyBytes }
+
 // treesFor decides what kind of trees an operation's next slices get.
 func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, how modes) {
 	s, j := o.step, o.step.job
@@ -146,6 +152,8 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), s.ringOrder()) }
 	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
 	switch {
+	case o.tiny():
+		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, 0), n) }, how
 	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0, n == 1:
 		centre := j.scheduler.Centre()
 		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how

@@ -56,6 +56,12 @@ func (o *Op) start(now time.Time) {
 	} else {
 		s.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
 	}
+	if j.rank != 0 && o.tiny() {
+		choose, how := o.treesFor(now)
+		for i := range o.slices {
+			o.setTrees(now, i, choose(o.slices[i].owner), how)
+		}
+	}
 }
 
 func (o *Op) message(kind uint8, slice int) message {

@@ -141,7 +141,11 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	n, cfg := len(j.sites), j.cfg
 	rate, _ := j.scheduler.Pace(now)
 	little := max(littleBytes, int(rate*littleTime.Seconds())/len(cfg.Hosts[0]))
-	how = modes{transport.Planned, transport.Planned}
+	routed, edge := transport.Planned, transport.Edge
+	if !j.planned { // the routes of a controller that died before the job began were made for other work
+		routed, edge = transport.Direct, transport.Direct
+	}
+	how = modes{routed, routed}
 	rooted := func(owner, otherwise int) int {
 		if owner == anyRoot {
 			return otherwise
@@ -158,9 +162,9 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 		centre := j.scheduler.Centre()
 		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
-		how.spread = transport.Edge
+		how.spread = edge
 		if !cfg.Reproducible {
-			how.reduce = transport.Edge
+			how.reduce = edge
 		}
 		slow := o.slowMember()
 		// A star adds the same terms in the same order wherever its root is.
@@ -214,7 +218,7 @@ func (o *Op) slowMember() int {
 // ringOrder is the same for all of a step's slices.
 func (s *Step) ringOrder() []int {
 	if s.ring == nil {
-		s.ring = s.job.scheduler.Ring(s.job.engine.transport.Multipath())
+		s.ring = s.job.scheduler.Ring(s.job.planned && s.job.engine.transport.Multipath())
 	}
 	return s.ring
 }

@@ -67,6 +67,7 @@ type Job struct {
 	last    *Step  // the last that committed
 	early   map[opName][]message
 	watched []mesh.Host
+	planned bool // a controller has been alive since the job began
 	stall   stallWatch
 
 	scheduler *schedule.Scheduler
@@ -309,6 +310,7 @@ func (j *Job) tick(now time.Time) {
 // settle acts on whatever the last input has changed.
 func (j *Job) settle(now time.Time) {
 	j.now = now
+	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
 	j.followMembers(now) // first, or the step could vote among new members on what the old ones summed
 	if j.step != nil {
 		j.step.advance(now)

@@ -87,3 +87,29 @@ func TestOnlyAJobThatDoesNotMoveIsStalled(t *testing.T) {
 	s.resume(s.hostAt[2][0])
 	s.until("the diagnosis ends", func() bool { return stalled() == nil })
 }
+
+// The last plan's routes are for work that has ended, and its trees for links as they once were.
+func TestAJobThatNeverHadAControllerUsesTreesOnDirectPaths(t *testing.T) {
+	t.Parallel()
+	const size = 16 << 20
+	cfg := cluster(4, 1, 1)
+	fast := cfg.link
+	cfg.link = func(from, to int) linkSpec {
+		spec := fast(from, to)
+		if from+to == 1 {
+			spec.capacity /= 20
+		}
+		return spec
+	}
+	s := begin(t, cfg)
+	s.pause(s.controllers[0])
+	s.wait(mesh.PlanLife + time.Second)
+	j := s.trainFirst(size, training{})
+	s.commits(j, 2)
+	for _, hosts := range s.hostAt {
+		for _, use := range hosts[0].process.host.core.Paths() {
+			s.expect(len(use.Sites) == 2, "%d bytes went by %v", use.Bytes, use.Sites)
+		}
+	}
+	s.end()
+}

@@ -26,8 +26,8 @@ const (
 	// A shared link is probed by pulsing for sharedProbe, and only below sharedSlump of its peak.
 	sharedProbe = 6 * pulseTime
 	sharedSlump = 0.3
-	// A lane that has slumped below this share of its peak probes as soon as it meets no queue.
-	slumpShare = 0.75
+	// A lane sends no more probes than this, ever.
+	lifetimeProbes = 4
 )
 
 // probe is the state of measuring a link by a burst.
@@ -87,7 +87,7 @@ func (c *Control) BeginProbe(now time.Duration) bool {
 	if (now >= p.boostUntil && p.boost > slumpGain) || now >= p.until+firstRest {
 		p.padding = 0
 	}
-	due := p.asked != 0 && now-p.asked <= IdleTime && p.allowed > 0 && p.padding == 0
+	due := p.asked != 0 && now-p.asked <= IdleTime && p.allowed > 0 && p.padding == 0 && p.sent < lifetimeProbes
 	inSeries := p.allowed < maxProbes
 	if due && c.share.on {
 		return c.beginPulses(now)
@@ -165,13 +165,10 @@ func (c *Control) followCrawl(now time.Duration, m Mark) {
 
 // followProbe asks for another probe, if a sample suggests that there is more to find.
 func (c *Control) followProbe(now time.Duration, s *sample, full bool, before float64) {
-	slumped := c.capacity < slumpShare*c.peak && c.room == 2*targetQueue
 	switch {
 	case s.to.Probing && (!full || c.Crowded()) && c.capacity > probeGrowth*before:
 		c.probe.asked = now
 	case s.to.Probing:
 		c.measured = true
-	case slumped && c.calmSince != 0 && c.calmSince < now && now > c.probe.until+c.RTT():
-		c.AskProbe(now)
 	}
 }

@@ -40,6 +40,8 @@ func (p *pairing) Candidates() []*machine {
 
 func (p *pairing) Sick(far *machine) bool { return p.relay.core.FarSick(p.now(), p.to, uint8(far.id)) }
 
+func (p *pairing) Busy() bool { return p.relay.core.Table(p.now()).Busy() }
+
 func (p *pairing) Call(to *machine) partner.Call {
 	c := &laneCall{pairing: p}
 	p.dial(to, func(far *process) {

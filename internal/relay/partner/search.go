@@ -22,6 +22,9 @@ const (
 	giveUpTime = 6 * time.Second
 	// ReturnEvery is how often a relay tries to leave a stand-in, or a secluded partner.
 	ReturnEvery = 2 * time.Second
+	// A change of partner sends again all that is in flight, so a stand-in is left only
+	// between steps, unless there has been no such lull for lullPatience.
+	lullPatience = 30 * time.Second
 	// CheckEvery is how often one end looks at its lane, and the other at its own seclusion.
 	CheckEvery = 500 * time.Millisecond
 )
@@ -33,6 +36,8 @@ type Site[R comparable] interface {
 	Candidates() []R
 	// Sick reports whether the far site says that one is ill.
 	Sick(R) bool
+	// Busy reports whether any site has work.
+	Busy() bool
 	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
 	Call(R) Call
 }
@@ -66,10 +71,10 @@ type Search[R comparable] struct {
 }
 
 type partner[R comparable] struct {
-	relay    R
-	call     Call
-	secluded bool
-	wasUp    time.Time
+	relay        R
+	call         Call
+	secluded     bool
+	since, wasUp time.Time
 }
 
 // round calls some relays one after another, and takes the first to answer.
@@ -126,7 +131,7 @@ func (s *Search[R]) Heard(now time.Time, call Call, secluded bool) {
 	case secluded && !s.round.secludedToo:
 		s.Ended(now, call)
 	default:
-		chosen := &partner[R]{relay: s.round.relays[i], call: call, secluded: secluded, wasUp: now}
+		chosen := &partner[R]{relay: s.round.relays[i], call: call, secluded: secluded, since: now, wasUp: now}
 		s.round.calls[i] = nil
 		s.Close()
 		s.backoff, s.checkAt = stagger, now.Add(CheckEvery)
@@ -182,7 +187,7 @@ func (s *Search[R]) startOver(now time.Time) {
 
 func (s *Search[R]) beginRound(now time.Time) {
 	s.round = new(round[R])
-	s.round.relays, s.round.secludedToo = s.worthCalling()
+	s.round.relays, s.round.secludedToo = s.worthCalling(now)
 	if s.callsLeft() {
 		s.callNext(now)
 	} else {
@@ -193,7 +198,7 @@ func (s *Search[R]) beginRound(now time.Time) {
 // worthCalling returns the relays that would be better than what it has. A secluded
 // partner is left for the next that answers; should all be secluded, each gets its turn.
 // A sick one is left for any that is well, and is itself called last.
-func (s *Search[R]) worthCalling() (relays []R, secludedToo bool) {
+func (s *Search[R]) worthCalling(now time.Time) (relays []R, secludedToo bool) {
 	all := s.site.Candidates()
 	well := slices.DeleteFunc(slices.Clone(all), s.site.Sick)
 	all = slices.Concat(well, slices.DeleteFunc(slices.Clone(all), func(r R) bool { return slices.Contains(well, r) }))
@@ -205,6 +210,7 @@ func (s *Search[R]) worthCalling() (relays []R, secludedToo bool) {
 		return slices.Concat(all[i+1:], all[:i]), true
 	case i >= len(well):
 		return well, false
+	case i > 0 && s.partner.call.LaneUp() && s.site.Busy() && now.Sub(s.partner.since) < lullPatience:
 	case i != 0 && len(all) > 0:
 		return all[:1], false
 	}

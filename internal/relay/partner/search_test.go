@@ -18,6 +18,7 @@ type script struct {
 	latest     map[string]*call
 	log        []string
 	laneDown   bool
+	busy       bool
 }
 
 type call struct {
@@ -45,6 +46,8 @@ func paired(t *testing.T, with string, relays ...string) *script {
 }
 
 func (s *script) Sick(relay string) bool { return slices.Contains(s.sick, relay) }
+
+func (s *script) Busy() bool { return s.busy }
 
 func (s *script) Candidates() []string { return s.relays }
 
@@ -151,6 +154,20 @@ func TestStandInIsLeftForTheOwnPartnerUnlessThatIsSecluded(t *testing.T) {
 	s.expect("2s call a, 3s drop a, 5s call a")
 	s.says("a", false)
 	s.expect("5s drop c, 5s open a")
+}
+
+func TestAWorkingStandInIsLeftInALullIfThereIsOne(t *testing.T) {
+	s := paired(t, "b", "a", "b")
+	s.busy = true
+	s.wait(5 * time.Second)
+	s.busy = false
+	s.wait(ReturnEvery)
+	s.expect("6s call a")
+
+	s = paired(t, "b", "a", "b")
+	s.busy = true
+	s.wait(lullPatience + time.Second)
+	s.expect("30s call a")
 }
 
 func TestSecludedRelaysTakeTurns(t *testing.T) {

@@ -103,6 +103,12 @@ func (p *pairing) Sick(far config.Relay) bool {
 	return p.relay.core.FarSick(now, p.to, uint8(far.ID))
 }
 
+func (p *pairing) Busy() bool {
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.relay.core.Table(now).Busy()
+}
+
 func (p *pairing) Call(to config.Relay) partner.Call {
 	c := &call{pairing: p, with: to}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

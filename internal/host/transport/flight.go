@@ -187,8 +187,7 @@ func (t *Transport) rescue(now time.Time) {
 			continue
 		}
 		t.route(now, r.to)
-		unjammed := func(p *path) bool { return p != nil && !p.jammed() }
-		alternative := unjammed(r.shortest) || slices.ContainsFunc(r.detours, unjammed)
+		alternative := r.shortest.clear() || slices.ContainsFunc(r.detours, (*path).clear)
 		for _, p := range r.paths {
 			working := t.working(p.sites)
 			for i := range p.flights.Len() {

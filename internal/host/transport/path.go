@@ -18,6 +18,7 @@ const (
 	calmWait  = 8 * time.Millisecond
 	minWindow = 2 * wire.ChunkSize
 	maxWindow = 512 << 20
+	jamTime   = 500 * time.Millisecond
 	// After this long unused, a path's window starts again from the plan.
 	windowLife = time.Second
 	// controlAhead is a packet, which is the least that a control message may wait for.
@@ -88,7 +89,13 @@ func (p *path) firstWindow() float64 {
 }
 
 // jammed reports whether the path's queues are so long that it holds up more than it carries.
-func (p *path) jammed() bool { return p.delay-p.rtt/2 > 500*time.Millisecond }
+func (p *path) jammed() bool { return p.delay-p.rtt/2 > jamTime }
+
+// clear reports whether the path could take a chunk without jamming. Where all links
+// are so slow that one chunk does, it would be rescued from each in turn, for ever.
+func (p *path) clear() bool {
+	return p != nil && p.delay-p.rtt/2+seconds(wire.ChunkSize/p.capacity) <= jamTime
+}
 
 // shuns reports whether the path's first lane from a relay is one to avoid.
 func (p *path) shuns(r *uplink.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }

@@ -46,7 +46,7 @@ func (o *Outlet) checkAiling(now time.Time) {
 }
 
 // carrying reports whether the lane has enough traffic for its loss to be up to date.
-func (o *Outlet) carrying() bool { return o.active && o.state.Rate > o.state.Capacity/4 }
+func (o *Outlet) carrying() bool { return o.active && o.delivered.rate > o.Capacity()/4 }
 
 // trip returns the round trip to compare with siblings'. Other tenants' queue is in all of them alike.
 func (o *Outlet) trip() time.Duration { return cmp.Or(o.state.Trip, o.state.RTT) }
@@ -70,10 +70,7 @@ func (r *Relay) compareLanes(now time.Time) {
 			o.comparison = checkup.Lane{}
 		case o.state.Up: // a bad lane goes down now and then, and comes back no better
 			theirs := other.Lane(o.to)
-			own := o.trip()
-			if o.state.Unsteady { // a queue that comes and goes is the link's, whichever lane happened to meet it
-				own = min(own, theirs.RTT)
-			}
+			own := o.trip() - o.state.Spread // a queue that comes and goes is the link's, whichever lane happened to meet it
 			o.comparison.Compare(now, checkup.LaneReading{RTT: own, Loss: o.state.Loss, Carrying: o.carrying()},
 				checkup.LaneReading{RTT: theirs.RTT, Loss: theirs.Loss, Carrying: theirs.Carrying})
 			working++

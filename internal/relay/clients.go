@@ -48,7 +48,7 @@ type Client struct {
 	work   mesh.Work // if this is its home
 	workAt time.Time
 
-	report   mesh.Row // a sibling's, if this is the lead
+	report   wire.Report // a sibling's, if this is the lead
 	reportAt time.Time
 }
 

@@ -1,34 +1,31 @@
 package relay
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
-
-// settleTime is how long lanes need to hear of a new width and report their new shares.
-const settleTime = 3 * uplink.BusyPeriod
 
 // hurryAge is the age from which a row is passed on at once. Waiting an idle
 // period at every site, it would expire before the end of a long chain.
 const hurryAge = uplink.IdlePeriod * 3 / 2
 
-// leadState is what only the lead uses. A new lead rebuilds it within a period.
+// leadState is what only the lead uses. A new lead begins from the table.
 type leadState struct {
-	probes  []uint8
-	prober  prober
-	resized []time.Time // by far site
-	peak    []float64   // each trunk's highest recent capacity
-	peakAt  time.Time
+	links  []*rate.Link // by far site; nil until it has a lane
+	paces  []mesh.Pace  // likewise
+	budget rate.Budget
+	work   uint64 // the bytes of chunks that the site had sent when the budget last earned
+	rhythm rhythm
+	soon   bool
 }
 
 func newLeadState(sites int) leadState {
-	return leadState{probes: make([]uint8, sites), prober: newProber(sites),
-		resized: make([]time.Time, sites), peak: make([]float64, sites)}
+	return leadState{links: make([]*rate.Link, sites), paces: make([]mesh.Pace, sites)}
 }
 
 // toLead takes gossip or a plan that has reached the site. A sibling that cannot hear the
@@ -45,19 +42,21 @@ func (r *Relay) toLead(now time.Time, f *wire.Frame) {
 }
 
 func (r *Relay) takeReport(now time.Time, c *Client, body []byte) error {
-	row, err := wire.DecodeRow(body, r.cfg.Sites)
+	report, err := wire.DecodeReport(body, r.cfg.Sites)
 	if err != nil {
 		return err
 	}
+	row, last := report.Row, c.report.Row
 	r.Widen(row.Width())
 	if c.reportAt.IsZero() {
 		r.sendPlan(now, c)
 	}
 	sameUp := func(a, b mesh.Link) bool { return a.Up == b.Up }
-	if !slices.EqualFunc(row.Links, c.report.Links, sameUp) || !row.Work.SameJobs(c.report.Work) || (row.Work.Busy() && !r.site.busy) {
+	if !slices.EqualFunc(row.Links, last.Links, sameUp) || !row.Work.SameJobs(last.Work) || (row.Work.Busy() && !r.site.busy) {
 		r.hurry(now)
 	}
-	c.report, c.reportAt = row, now
+	r.takeFeedback(now, report.Lanes)
+	c.report, c.reportAt = report, now
 	return nil
 }
 
@@ -97,25 +96,25 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 // leadSite writes the site's row, and sends the table to the site and to its neighbours.
 func (r *Relay) leadSite(now time.Time) {
 	s := &r.site
+	s.clock.lead()
 	s.rows[r.cfg.Site], s.written[r.cfg.Site] = r.siteRow(now), now
 	if r.Secluded(now) {
 		s.written[r.cfg.Site] = now.Add(-secludedAge)
 	}
 	r.forgetDamagedRows()
-	s.clock.lead()
 	table := r.Table(now)
-	if next := r.lead.prober.run(now, table, r.cfg.Site, r.lead.peak, r.lead.probes); !next.IsZero() {
-		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))
-		r.tickBy(next)
-	}
-	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Probes: r.lead.probes, Clock: s.clock.read(now), Table: table})
+	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Paces: r.lead.paces, Clock: s.clock.read(now), Table: table})
 	r.publishView(now, s.scratch, allSiblings)
-	if s.busy {
-		s.reported = now
+	if next := r.lead.rhythm.next; next.After(now) && !s.busy {
+		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))
 	}
 	for to, l := range table[r.cfg.Site].Links {
-		if l.Up {
-			r.gossip(now, mesh.Site(to), l.Capacity, wire.TableOfView(s.scratch))
+		if !l.Up {
+			continue
+		}
+		gossip := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}, wire.TableOfView(s.scratch))
+		if gossip != nil {
+			r.forward(now, gossip)
 		}
 	}
 }
@@ -142,71 +141,37 @@ func minTime(a, b time.Time) time.Time {
 // siteRow sums the reports of the site's live relays.
 func (r *Relay) siteRow(now time.Time) mesh.Row {
 	row, own := mesh.NewRow(r.cfg.Sites), r.ownReport(now)
-	var reports [mesh.MaxRelays]*mesh.Row
+	var reports siteReports
 	reports[r.cfg.ID] = &own
-	row.Work.Add(own.Work)
+	r.takeFeedback(now, own.Lanes)
+	row.Work.Add(own.Row.Work)
 	life := homeLife
-	if r.site.busy && now.Sub(r.lead.prober.busySince) > uplink.IdlePeriod {
+	r.lead.soon = r.lead.rhythm.beat(now, r.site.busy)
+	if r.site.busy && now.Sub(r.lead.rhythm.busySince) > uplink.IdlePeriod {
 		life = 2 * workLife
 	}
 	for _, c := range r.clients {
 		if age := now.Sub(c.reportAt); c.role == Sibling && age < life && r.siblings.Relay(uint8(c.id)) != nil {
 			reports[uint8(c.id)] = &c.report
 			if age < workLife {
-				row.Work.Add(c.report.Work)
+				row.Work.Add(c.report.Row.Work)
 			} else {
-				row.Work.Add(c.report.Work.AtRest())
+				row.Work.Add(c.report.Row.Work.AtRest())
 			}
 		}
 	}
 	for id, report := range reports {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
-			row.Hosts.AddAll(report.Hosts)
-			row.Sent.Add(report.Sent)
+			row.Hosts.AddAll(report.Row.Hosts)
+			row.Sent.Add(report.Row.Sent)
 		}
 	}
 	row.Sick = r.health.sick
-	const peakLife = time.Minute
-	decay := math.Exp(-float64(now.Sub(r.lead.peakAt)) / float64(peakLife))
-	r.lead.peakAt = now
+	r.lead.budget.Earn(r.site.clock.read(now), float64(row.Sent[mesh.First]-min(r.lead.work, row.Sent[mesh.First])))
+	r.lead.work = row.Sent[mesh.First]
 	for to := range mesh.Site(r.cfg.Sites) {
-		var lanes []mesh.Link
-		for _, relay := range r.siblings.Trunk(to, func(s *uplink.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Links[to].Up }) {
-			lanes = append(lanes, reports[relay.ID].Links[to])
-		}
-		row.Links[to] = r.sumTrunk(now, to, lanes)
-		r.lead.peak[to] = max(r.lead.peak[to]*decay, row.Links[to].Capacity)
+		row.Links[to] = r.governTrunk(now, to, &reports)
 	}
 	return row
-}
-
-// sumTrunk describes a trunk, given its working lanes in the order that they take its traffic.
-func (r *Relay) sumTrunk(now time.Time, to mesh.Site, lanes []mesh.Link) mesh.Link {
-	last := r.site.rows[r.cfg.Site].Links[to]
-	if len(lanes) == 0 {
-		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}
-	}
-	active := lanes[:min(max(int(last.Width), 1), len(lanes))]
-	trunk := r.outlets[to].trunk.Sum(active)
-	for _, l := range lanes {
-		trunk.Rate += l.Rate
-		trunk.Inbound |= l.Inbound
-	}
-	settling := settleTime
-	if !r.site.busy {
-		settling += uplink.IdlePeriod
-	}
-	if now.Sub(r.lead.resized[to]) < settling || trunk.Capacity == 0 {
-		trunk.Capacity = last.Capacity
-	}
-	// Few fast lanes batch and measure better than many slow ones. A trunk
-	// widens at once, and narrows only when it has long had too many.
-	need := func(rate float64) int { return int(math.Ceil(rate / r.cfg.LaneRate)) }
-	width := max(need(trunk.Capacity), min(int(last.Width), need(1.5*max(r.lead.peak[to], trunk.Capacity))), 1)
-	trunk.Width = uint8(min(width, len(lanes), math.MaxUint8))
-	if trunk.Width != max(last.Width, 1) {
-		r.lead.resized[to] = now
-	}
-	return trunk
 }

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/fifo"
@@ -10,7 +12,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/checkup"
 	"github.com/braid-net/braid/internal/relay/lane"
-	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
 const (
@@ -24,8 +25,6 @@ const (
 	// collectiveWeight is how many bytes of collectives go for each of bulk
 	// streams, when both wait.
 	collectiveWeight = 7
-	// unmeasuredRate is assumed of a lane that has not measured its link.
-	unmeasuredRate = 2.5e6
 )
 
 // Outlet is the queue for the lane to one site. It is that lane's lane.Source.
@@ -41,16 +40,13 @@ type Outlet struct {
 
 	gossipFree, planFree time.Time // until when those sent have used up their share
 
-	state    lane.State
-	advice   lane.Advice
-	adopting bool      // the lane has yet to hear of its share
-	width    int       // of the trunk
-	active   bool      // this is one of the lanes that carry it
-	probe    uint8     // the lead's counter, as last seen
-	probeAt  time.Time // zero if none is due
-	gossip   gossipBudget
-	trunk    rate.Trunk
-	sent     meter
+	state     lane.State
+	slots     []mesh.Slot // that the lead has yet to hear of
+	pace      mesh.Pace
+	width     int  // of the trunk
+	active    bool // this is one of the lanes that carry it
+	probing   bool // the lead is waiting for the result
+	delivered meter
 
 	partner       uint8 // the far relay
 	partnerSickAt time.Time
@@ -74,21 +70,17 @@ func (o *Outlet) OnReady(wake func()) { o.wake = wake }
 // State returns what the lane last reported.
 func (o *Outlet) State() lane.State { return o.state }
 
-func (o *Outlet) rate() float64 {
-	if o.state.Capacity == 0 {
-		return unmeasuredRate
-	}
-	return o.state.Capacity
-}
+// Capacity returns the bytes a second that the lane's part of the link carries.
+func (o *Outlet) Capacity() float64 { return cmp.Or(o.pace.Capacity, mesh.AssumedCapacity) }
 
 func (o *Outlet) wait() time.Duration {
-	return time.Duration(float64(o.queued) / o.rate() * float64(time.Second))
+	return time.Duration(float64(o.queued) / o.Capacity() * float64(time.Second))
 }
 
 func (o *Outlet) status() wire.LaneStatus {
 	// All hosts may begin on an idle lane in the same instant, each taking the window it was last told.
 	senders := cmp.Or(o.senders, len(o.relay.hosts))
-	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.rate(), Wait: o.wait(),
+	return wire.LaneStatus{Up: o.state.Up && !o.relay.draining, Ailing: o.ailing, Senders: uint16(senders), Rate: o.Capacity(), Wait: o.wait(),
 		Carrying: o.carrying(), RTT: o.trip(), Loss: o.state.Loss}
 }
 
@@ -153,7 +145,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	if ahead > burst {
 		return false
 	}
-	*free = now.Add(ahead + min(time.Duration(float64(len(f.B))/(share*o.rate())*float64(time.Second)), longest))
+	*free = now.Add(ahead + min(time.Duration(float64(len(f.B))/(share*o.Capacity())*float64(time.Second)), longest))
 	return true
 }
 
@@ -206,11 +198,9 @@ func (o *Outlet) Return(now time.Time, f *wire.Frame) {
 func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	changed := s.Up != o.state.Up
 	o.relay.stats.Link.Add(s.Sent)
-	s.Sent = mesh.Sent{}
+	o.delivered.bytes += s.Delivered
+	o.keep(now, s.Feedback)
 	o.state = s
-	if o.adopting {
-		o.state.Capacity, o.adopting = o.advice.Capacity, false
-	}
 	if changed {
 		o.relay.lanesChanged(now)
 	}
@@ -219,75 +209,70 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 			o.relay.forward(now, o.pop(now, class))
 		}
 	}
+	return lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now)}
+}
+
+func (o *Outlet) policy() mesh.Policy {
 	if policies := o.relay.cfg.Policies; int(o.to) < len(policies) {
-		o.advice.Policy = policies[o.to]
-		o.advice.Cap /= float64(o.width)
+		return policies[o.to]
 	}
-	o.advice.Clock = o.relay.site.clock.read(now)
-	return o.advice
+	return mesh.Policy{}
 }
 
-// delivering returns the lane's rate. The lane itself times only its bursts,
-// which overstates one of many that take turns.
-func (o *Outlet) delivering(now time.Time) float64 {
-	if sent := o.sent.read(now, o.relay.stats.Sent[o.to]); o.width > 1 && sent < 0.7*o.state.Rate {
-		return sent
+// keep holds a lane's slots until the relay's next report. At rest that is hurried for the result of a probe.
+func (o *Outlet) keep(now time.Time, f mesh.Feedback) {
+	for _, s := range f.Slots {
+		o.slots = mesh.AddSlot(o.slots, s)
 	}
-	return o.state.Rate
+	if excess := len(o.slots) - mesh.MaxSlots; excess > 0 {
+		o.slots = slices.Delete(o.slots, 0, excess)
+	}
+	if slot := o.pace.Probe.Slot; o.probing && len(f.Slots) > 0 && f.Slots[len(f.Slots)-1].Number >= slot && cmp.Or(f.Through, math.MaxInt64) > slot {
+		o.probing = false
+		o.relay.hurry(now)
+	}
 }
 
-// meter measures the rate at which a counter of bytes grows.
+// takeFeedback returns what the lead is to hear of the lane.
+func (o *Outlet) takeFeedback(now time.Time) mesh.Feedback {
+	f := o.state.Feedback
+	f.Through = cmp.Or(f.Through, mesh.SlotAt(o.relay.site.clock.read(now)))
+	f.Slots, o.slots = mesh.SplitSlots(o.slots, f.Through)
+	return f
+}
+
+// meter measures the rate at which bytes come.
 type meter struct {
+	bytes int // since at
 	at    time.Time
-	bytes uint64
 	rate  float64
 }
 
-func (m *meter) read(now time.Time, bytes uint64) float64 {
+func (m *meter) read(now time.Time) float64 {
 	const shortest = 30 * time.Millisecond
 	if elapsed := now.Sub(m.at); elapsed >= shortest {
-		*m = meter{now, bytes, float64(bytes-m.bytes) / elapsed.Seconds()}
+		*m = meter{0, now, float64(m.bytes) / elapsed.Seconds()}
 	}
 	return m.rate
 }
 
-// probeStagger spaces the probes of a site's trunks, so that each measures its
-// own link and not the site's uplink or a relay's processor.
-const probeStagger = 40 * time.Millisecond
-
-// leastCredible is less than any lane measures, so a lower capacity is a damaged figure.
-// A new lane that adopted it would have no better past, and never be seen to have slumped.
-const leastCredible = 1000
-
 // follow takes the lead's word on the trunk.
-func (o *Outlet) follow(now time.Time, trunk mesh.Link, probe uint8) {
-	r, width := o.relay, max(int(trunk.Width), 1)
-	wasActive, resized := o.active, width != o.width
-	// The row that widens a trunk has the capacity that the narrower one found. Without
-	// it, a fast link would be bounded by what one lane found before its last probe.
-	measured := trunk
-	measured.Width = uint8(o.width)
-	o.trunk.Observe(now, measured)
-	o.width, o.active = width, false
+func (o *Outlet) follow(width int, pace mesh.Pace) {
+	r := o.relay
+	o.width, o.active = max(width, 1), false
 	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || (s.Alive() && s.Lane(o.to).Up) }
 	for n, s := range r.siblings.Trunk(o.to, carries) {
-		o.active = o.active || (n < width && s.ID == r.cfg.ID)
+		o.active = o.active || (n < o.width && s.ID == r.cfg.ID)
 	}
-	// A lane that stands by knows nothing of the link, and must be ready to take over.
-	if trunk.Capacity >= leastCredible && (!wasActive || resized || o.state.Capacity == 0) {
-		o.advice.Capacity, o.advice.Shared = trunk.Capacity/float64(width), trunk.Shared()
-		o.advice.Adoptions++
-		o.state.Capacity, o.adopting = o.advice.Capacity, true
-		if o.active {
-			o.wake()
-		}
+	if !o.active {
+		pace.Probe = mesh.Probe{}
 	}
-	if probe != o.probe && o.active {
-		turn := (int(o.to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites
-		o.probeAt = now.Add(time.Duration(turn) * probeStagger)
-		r.tickBy(o.probeAt)
+	asked := pace.Probe.Slot > o.pace.Probe.Slot
+	o.pace = pace
+	if asked {
+		o.probing = true
+		o.wake()
 	}
-	o.probe = probe
 }
 
 func (o *Outlet) tick(now time.Time) {
@@ -297,13 +282,5 @@ func (o *Outlet) tick(now time.Time) {
 			o.relay.drop(now, o.pop(now, class), Congested)
 		}
 	}
-	switch {
-	case o.probeAt.IsZero():
-	case now.Before(o.probeAt):
-		o.relay.tickBy(o.probeAt)
-	default:
-		o.probeAt = time.Time{}
-		o.advice.Probes++
-		o.wake()
-	}
+
 }

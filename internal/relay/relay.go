@@ -238,7 +238,8 @@ func (r *Relay) Tick(now time.Time) {
 	r.tickClients(now)
 	if r.stats.Queued > 0 || r.site.busy {
 		r.tickBy(now.Add(busyTick))
-	} else if due := r.site.reportDue(); due.After(now) {
+	}
+	if due := r.site.reportDue(); due.After(now) {
 		r.tickBy(due)
 	}
 }

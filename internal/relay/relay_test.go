@@ -56,7 +56,8 @@ func newRig(t testing.TB) *rig {
 }
 
 func (r *rig) setLane(to mesh.Site, up bool) {
-	r.Outlet(to).Report(r.now, lane.State{Up: up, Capacity: 1e7})
+	r.Outlet(to).Report(r.now, lane.State{Up: up})
+	r.Outlet(to).pace.Capacity = 1e7
 }
 
 // drain takes all that waits for a lane, and counts it by kind.
@@ -186,11 +187,11 @@ func FuzzFrames(f *testing.F) {
 	}
 	const byLane, fromSibling = 4, 5
 	f.Add(uint8(Host), packet(here, 2), uint8(byLane), packet(0, here, 2))
-	f.Add(uint8(Host), frame(wire.KindWork, wire.AppendWork(nil, wire.Newest, row.Work)), uint8(Sibling), frame(wire.KindReport, wire.AppendRow(nil, row)))
+	f.Add(uint8(Host), frame(wire.KindWork, wire.AppendWork(nil, wire.Newest, row.Work)), uint8(Sibling), frame(wire.KindReport, wire.AppendReport(nil, wire.Report{Row: row})))
 	f.Add(uint8(Controller), frame(wire.KindPlan, plan, here), uint8(byLane), frame(wire.KindGossip, wire.AppendTable(nil, table), 0, here))
 	f.Add(uint8(Watcher), wire.Echo([]mesh.Site{here, 2}, 1).B, uint8(byLane), wire.Echo([]mesh.Site{0, here}, 1).B)
 	f.Add(uint8(fromSibling), wire.Status{{Up: true}, {}, {Up: true, Rate: 1e9}}.Frame(wire.Newest).B, uint8(byLane), packet(0, here, 2))
-	f.Add(uint8(fromSibling), frame(wire.KindView, wire.AppendView(nil, wire.View{Probes: []uint8{1, 1, 1}, Table: table})), uint8(fromSibling), frame(wire.KindPlan, plan))
+	f.Add(uint8(fromSibling), frame(wire.KindView, wire.AppendView(nil, wire.View{Paces: []mesh.Pace{{Rate: 1}, {Rate: 1e9, Probe: mesh.Probe{Slot: 1}}, {}}, Table: table})), uint8(fromSibling), frame(wire.KindPlan, plan))
 	f.Fuzz(func(t *testing.T, way1 uint8, first []byte, way2 uint8, second []byte) {
 		r := newRig(t)
 		for i, raw := range [][]byte{first, second} {

@@ -174,7 +174,8 @@ func (r *Relay) takeView(now time.Time, from uint8, body []byte) error {
 	}
 	r.site.viewed = now
 	r.site.clock.follow(now, view.Clock)
-	copy(r.lead.probes, view.Probes) // so that taking the lead asks for no probe
+	copy(r.lead.paces, view.Paces)
+	clear(r.lead.links) // if this relay takes the lead, what it once knew will be out of date
 	// As the lead passes from a sick relay and back, two may each rely on the other.
 	// A view can go round only by passing to a lower ID, so there it stops.
 	if from > r.cfg.ID {
@@ -191,7 +192,7 @@ func (r *Relay) publishView(now time.Time, view []byte, to audience) {
 	r.siblings.SetWidths(own)
 	for far, o := range r.outlets {
 		o.checkAiling(now)
-		o.follow(now, own.Links[far], r.lead.probes[far])
+		o.follow(int(own.Links[far].Width), r.lead.paces[far])
 	}
 	r.site.busy = r.Table(now).Busy()
 	if r.site.busy {
@@ -264,12 +265,12 @@ func (r *Relay) Noticed(now time.Time, from mesh.Site, mishaps mesh.Mishaps) {
 }
 
 // ownReport describes this relay's lanes, and the work of the clients whose home it is.
-func (r *Relay) ownReport(now time.Time) mesh.Row {
-	row := mesh.NewRow(r.cfg.Sites)
+func (r *Relay) ownReport(now time.Time) wire.Report {
+	row, lanes := mesh.NewRow(r.cfg.Sites), make([]mesh.Feedback, r.cfg.Sites)
 	for to, o := range r.outlets {
 		s := o.state
-		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Lag: s.Lag, Wait: o.wait() + s.Queue,
-			Loss: s.Loss, Capacity: s.Capacity, Whole: s.Whole, Rate: o.delivering(now)}
+		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait(), Rate: o.delivered.read(now)}
+		lanes[to] = o.takeFeedback(now)
 		if now.Sub(o.mishapAt) < mishapLife {
 			row.Links[to].Inbound = o.mishaps
 		}
@@ -291,22 +292,23 @@ func (r *Relay) ownReport(now time.Time) mesh.Row {
 			row.Hosts.Add(c.id)
 		}
 	}
-	return row
+	return wire.Report{Row: row, Lanes: lanes}
 }
 
 // reportDue returns when the next report is due, or the lead's next view.
 //
-// At rest a report goes just before a view is expected. So the lead wakes once
-// for all its siblings, and the view is its answer to each.
+// A report goes just before a view is expected. So the lead wakes once for all
+// its siblings, decides on the freshest news, and the view is its answer to each.
 func (s *siteState) reportDue() time.Time {
-	switch {
-	case s.busy:
-		return s.reported.Add(uplink.BusyPeriod)
-	case s.lead == nil:
-		return s.reported.Add(uplink.IdlePeriod)
+	period := uplink.IdlePeriod
+	if s.busy {
+		period = uplink.BusyPeriod
 	}
-	latest := s.reported.Add(uplink.IdlePeriod + uplink.AnswerTime)
-	if cue := s.viewed.Add(uplink.IdlePeriod - uplink.AnswerTime/2); cue.After(s.reported) {
+	if s.lead == nil {
+		return s.reported.Add(period)
+	}
+	latest := s.reported.Add(period + uplink.AnswerTime)
+	if cue := s.viewed.Add(period - uplink.AnswerTime/4); cue.After(s.reported) {
 		return minTime(cue, latest)
 	}
 	return latest
@@ -338,6 +340,6 @@ func (r *Relay) tickSite(now time.Time) {
 		r.leadSite(now)
 		return
 	}
-	s.scratch = wire.AppendRow(s.scratch[:0], r.ownReport(now))
+	s.scratch = wire.AppendReport(s.scratch[:0], r.ownReport(now))
 	lead.Send(now, wire.With(wire.Header{Kind: wire.KindReport}, s.scratch))
 }

@@ -1,6 +1,9 @@
 package relay
 
-import "github.com/braid-net/braid/internal/proto/mesh"
+import (
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
 
 // Widen makes room for at least so many sites. The relay also does so by itself
 // when it reads of more, so that one whose cluster file is old can still lead
@@ -16,15 +19,9 @@ func (r *Relay) Widen(sites int) {
 	r.siblings.Widen(sites)
 	r.status, r.stats.Sent = mesh.Pad(r.status, sites), mesh.Pad(r.stats.Sent, sites)
 	r.site.rows, r.site.written = r.site.rows.Padded(sites), mesh.Pad(r.site.written, sites)
-	r.lead.widen(sites)
+	r.lead.links, r.lead.paces = mesh.Pad(r.lead.links, sites), mesh.Pad(r.lead.paces, sites)
 	for _, c := range r.clients {
-		c.accounts, c.report = mesh.Pad(c.accounts, sites), c.report.Padded(sites)
+		c.accounts = mesh.Pad(c.accounts, sites)
+		c.report = wire.Report{Row: c.report.Row.Padded(sites), Lanes: mesh.Pad(c.report.Lanes, sites)}
 	}
-}
-
-func (l *leadState) widen(sites int) {
-	l.probes, l.resized, l.peak = mesh.Pad(l.probes, sites), mesh.Pad(l.resized, sites), mesh.Pad(l.peak, sites)
-	p := &l.prober
-	p.owed, p.widths = mesh.Pad(p.owed, sites), mesh.Pad(p.widths, sites)
-	p.probed, p.settled = mesh.Pad(p.probed, sites), mesh.Pad(p.settled, sites)
 }

@@ -31,7 +31,6 @@ type coarseLane struct {
 	held      []*heldFrame // in order of sending; some are done
 	heard     time.Duration
 	pinged    time.Duration
-	reported  time.Duration
 	delivered int
 	pulled    time.Duration // when it last took a chunk
 	pulling   bool          // a pull of chunks is scheduled
@@ -71,10 +70,8 @@ func (l *coarseLane) report() {
 	w, s := l.world, &l.state
 	s.RTT, s.Loss = w.roundTrip(l.machine, l.far.machine), l.link.loss
 	s.Up = w.now-l.heard < coarseSilence+2*s.RTT
-	s.Rate = float64(l.delivered) / max(w.now-l.reported, time.Millisecond).Seconds()
-	s.Full, s.Queue = l.pulling, l.link.backlog(w.now)
-	s.Capacity = l.link.capacity * goodput * (1 - l.link.loss) / float64(max(l.relay.core.Table(l.now())[l.site].Links[l.to].Width, 1))
-	l.reported, l.delivered = w.now, 0
+	s.Delivered, s.Full = l.delivered, l.pulling
+	l.delivered = 0
 	l.Report(l.now(), *s)
 	if !s.Up {
 		l.giveBack()

@@ -22,7 +22,7 @@ func (w *world) describe() {
 			core := p.relay.core
 			for _, pair := range p.relay.pairings {
 				if pair != nil && pair.partner != nil {
-					state += fmt.Sprintf(", lane to %v up %v at %.0f", pair.partner, pair.State().Up, pair.State().Capacity)
+					state += fmt.Sprintf(", lane to %v up %v at %.0f", pair.partner, pair.State().Up, pair.Capacity())
 				}
 			}
 			w.logf("%s; %+v; %s; %s", state, core.Stats(), describeTable(core.Table(p.now())), describePlan(p, core.Plan()))

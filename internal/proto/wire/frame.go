@@ -39,7 +39,7 @@ const (
 	KindPlan                    // routed, controller to lead; then over the LAN: a mesh.Plan
 	KindStatus                  // relay to client: a Status
 	KindWork                    // client to its home relay: a mesh.Work
-	KindReport                  // relay to lead: a mesh.Row of its own lanes
+	KindReport                  // relay to lead: a Report
 	KindView                    // lead to relay to client: a View
 	KindCheckup                 // relay to sibling or host, and back: a Checkup
 	KindAccused                 // relay to client: the siblings that it finds ill

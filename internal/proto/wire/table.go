@@ -13,15 +13,19 @@ const maxJobs = 16
 
 // View is what a lead relay tells its site.
 type View struct {
-	Probes []uint8       // by far site: a change asks the trunk's lanes to measure it, all at once
-	Clock  time.Duration // the lead's, as the time since 1970: lanes pulse by it
-	Table  mesh.Table
+	Paces []mesh.Pace   // by far site
+	Clock time.Duration // the lead's, as the time since 1970: slots are counted by it
+	Table mesh.Table
 }
 
 // AppendView appends v.
 func AppendView(b []byte, v View) []byte {
 	b = appendSealed(b, Newest, v, func(b []byte, v View) []byte {
-		return binary.BigEndian.AppendUint64(append(append(b, byte(len(v.Probes))), v.Probes...), uint64(v.Clock))
+		b = append(b, byte(len(v.Paces)))
+		for _, p := range v.Paces {
+			b = appendPace(b, p)
+		}
+		return binary.BigEndian.AppendUint64(b, uint64(v.Clock))
 	})
 	return AppendTable(b, v.Table)
 }
@@ -33,10 +37,10 @@ func TableOfView(view []byte) []byte { return view[len(firstBlock(view)):] }
 func DecodeView(body []byte, sites int) (View, error) {
 	r := NewReader(body)
 	v, _ := readSealed(&r, func(r *Reader) View {
-		return View{Probes: list(r, r.width(), r.U8), Clock: time.Duration(r.U64())}
+		return View{Paces: list(r, r.width(), func() mesh.Pace { return readPace(r) }), Clock: time.Duration(r.U64())}
 	})
 	v.Table = readTable(&r, sites)
-	v.Probes = mesh.Pad(v.Probes, len(v.Table))
+	v.Paces = mesh.Pad(v.Paces, len(v.Table))
 	return v, r.Err()
 }
 
@@ -73,7 +77,7 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 
 // rowShare is the size of a row's fields at which a view would just fit a frame.
 func rowShare(sites int) int {
-	const headers, seals = 128, 20
+	const headers, seals = 128, 20 + paceSize
 	return (MaxFrame-headers)/max(sites, 1) - seals
 }
 

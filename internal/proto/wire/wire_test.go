@@ -77,6 +77,8 @@ func forgetEncoding(value any) {
 		v.Sealed = nil
 	case **mesh.Plan:
 		(*v).Sealed = nil
+	case *Report:
+		forgetEncoding(&v.Row)
 	case *View:
 		forgetEncoding(&v.Table)
 	case *mesh.Table:
@@ -99,7 +101,7 @@ func FuzzRow(f *testing.F)   { fuzzCodec(f, sampleRow(), appending(AppendRow), D
 func FuzzTable(f *testing.F) { fuzzCodec(f, sampleTable(), appending(AppendTable), DecodeTable) }
 
 func FuzzView(f *testing.F) {
-	fuzzCodec(f, View{Probes: []uint8{1, 2, 3}, Table: sampleTable()}, appending(AppendView), DecodeView)
+	fuzzCodec(f, View{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}, appending(AppendView), DecodeView)
 }
 
 func FuzzPlan(f *testing.F) {
@@ -227,7 +229,7 @@ func TestTheLargestViewFitsAFrame(t *testing.T) {
 		row.Work.AddJob(mesh.JobWork{Sites: set + 1})
 	}
 	row.Work.Diagnoses = slices.Repeat([]mesh.Diagnosis{{Detail: strings.Repeat("x", 300)}}, mesh.MaxDiagnoses)
-	view := View{Probes: make([]uint8, mesh.MaxSites)}
+	view := View{Paces: make([]mesh.Pace, mesh.MaxSites)}
 	for range mesh.MaxSites {
 		view.Table = append(view.Table, row)
 	}
@@ -264,7 +266,7 @@ func TestReleasingTwiceIsLoud(t *testing.T) {
 }
 
 func TestNoFlippedBitGivesAWrongViewPlanOrReport(t *testing.T) {
-	wantNoFlipDecodes(t, AppendView(nil, View{Probes: []uint8{1, 2, 3}, Table: sampleTable()}), DecodeView)
+	wantNoFlipDecodes(t, AppendView(nil, View{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}), DecodeView)
 	wantNoFlipDecodes(t, AppendPlan(nil, samplePlan(), time.Second), decodePlanAlone)
 	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), DecodeRow)
 	wantNoFlipDecodes(t, AppendWork(nil, Newest, sampleRow().Work), DecodeWork)
@@ -285,4 +287,12 @@ func wantNoFlipDecodes[T any](t *testing.T, whole []byte, decode func(body []byt
 func decodePlanAlone(body []byte, sites int) (*mesh.Plan, error) {
 	p, _, err := DecodePlan(body)
 	return p, err
+}
+
+func sampleFeedback() []mesh.Feedback {
+	return []mesh.Feedback{{}, {Through: 9, Payload: 0.5, Slots: []mesh.Slot{{Number: 8, Sent: 3000, Lost: 1500, Timed: true, Queue: time.Millisecond}}}}
+}
+
+func FuzzReport(f *testing.F) {
+	fuzzCodec(f, Report{sampleTable()[0], append(sampleFeedback(), mesh.Feedback{})}, appending(AppendReport), DecodeReport)
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// MinRate is the least rate that a lane chooses by itself, in bytes a second.
-const MinRate = 4e3
-
 // Lane is the sending end of a lane of either kind.
 type Lane interface {
 	// Run carries frames until ctx ends. It then reports the lane as down, and
@@ -35,20 +32,19 @@ type Source interface {
 	Report(now time.Time, s State) Advice
 }
 
-// State is what a lane has measured. Rates are frame bytes a second.
+// State is what a lane has measured.
 type State struct {
-	Up       bool
-	Full     bool          // there is a queue on the link
-	RTT      time.Duration // with no queue
-	Trip     time.Duration // the least round trip of the last second or two, queues included; 0 to go by RTT
-	Unsteady bool          // the round trips of that time differ widely, so a queue is part of them
-	Lag      time.Duration // what jitter, and other tenants' queue and overflow, add to a frame's way
-	Queue    time.Duration // on the link, one way
-	Loss     float64       // share of packets lost at random
-	Capacity float64       // what this lane gets when it pushes; 0 until measured
-	Whole    float64       // what it would get without the link's other tenants; 0 if there are none
-	Rate     float64       // delivered just now
-	Sent     mesh.Sent     // since its last report
+	Up     bool
+	RTT    time.Duration // with no queue
+	Trip   time.Duration // the least round trip of the last second or two, queues included; 0 to go by RTT
+	Spread time.Duration // by how much the longest of those was longer
+	Loss   float64       // share of packets lost at random
+	Full   bool          // of a lane that the kernel paces: it has more to send than it can
+
+	// Since its last report. The slots are borrowed, and Through is 0 if nothing is in flight.
+	Feedback  mesh.Feedback
+	Sent      mesh.Sent
+	Delivered int // bytes of frames
 }
 
 // PurposeOf returns what a frame's own bytes count as.
@@ -62,14 +58,9 @@ func PurposeOf(f *wire.Frame) mesh.Purpose {
 	return mesh.First
 }
 
-// Advice is what the trunk as a whole knows. Each counter asks for its action
-// once, by changing.
+// Advice is how a lane is to send.
 type Advice struct {
-	mesh.Policy               // the operator's, with the cap divided among the lanes
-	Clock       time.Duration // the site's, as the time since 1970
-
-	Capacity  float64 // the trunk's, divided by its width; 0 if unknown
-	Shared    bool    // other tenants fill the link
-	Adoptions uint32  // adopt those two
-	Probes    uint32  // measure the link, if it is idle
+	Pace  mesh.Pace     // the zero value, until the lead has spoken
+	Cap   float64       // the lane's part of the operator's, in bytes a second; 0 for none
+	Clock time.Duration // the site's, as the time since 1970
 }

@@ -1,23 +1,33 @@
-// Package rate decides how fast a lane sends, and what its link can carry.
+// Package rate decides how fast a link is sent on, and what it can carry.
 //
-// The model: a link is one queue, served in order. While that queue is not
-// empty, packets arrive at exactly the rate that the link gives them, so a lane
-// sends at the rate at which its packets arrive, a little faster or slower to
-// keep the queue short. If the queue stays long though the lane gives way, it
-// is someone else's. The lane then pulses its rate, and the answer of the queue
-// tells it how large the whole link is; it sends no less than its share of that.
-// Every lane of every Braid pulses in step, by the clock, so what each measures
-// is the share of them all: together they take half, and never fight each other.
+// A link has one rate, decided in one place. Each lane's Meter counts what became of its
+// packets. The site's lead adds those counts up in a Link, which tells every lane its part.
 //
-//	control.go   the rate, from samples of the packets' journeys (sample.go)
-//	delay.go     how much of a delay is queue, and how much the path and its jitter
-//	loss.go      how much of the loss is overflow, and how much chance
-//	yield.go     whose queue it is, if giving way does not shorten it
-//	share.go     the pulses, and the share of a link that others fill
-//	probe.go     measuring a link that has no work
-//	trunk.go     adding up the lanes of one link
+// The model: a link is a token bucket and then one queue. While that queue is not empty,
+// or overflows, packets arrive at exactly the link's capacity:
 //
-// Times are durations since any start that is well before the first packet.
-// Rates are bytes a second as the link counts them, headers included. Nothing
-// here is safe for concurrent use.
+//	capacity = bytes served / (time spent sending them + growth of the queue)
+//	rate     = capacity x (1 + (target - queue + tokens) / (1.5 x time to hear of it) + haste)
+//
+// So tokens are a negative queue, and haste is added only while the link is not full.
+//
+// When capacity falls, either the link has shrunk or another tenant has come. Pulses tell which
+// (share.go). Beside tenants the rate is at least the operator's share of the whole link.
+//
+//	            first full              fell by a quarter, and still full
+//	starting ----------------> own -----------------------------------------> testing
+//	                           ^ ^      the pulses find nobody else             | |
+//	                           | +----------------------------------------------+ |
+//	                           |        the tenants have gone                     | they find tenants
+//	                           +------------------------------------- shared <----+
+//
+//	meter.go    one lane's packets: their queue, their loss, and the pace that it was told
+//	link.go     the modes, the capacity and the rate
+//	slots.go    adding up the lanes' reports
+//	loss.go     how much of the loss is overflow, and how much chance
+//	share.go    the pulses
+//	probe.go    measuring a link that has no work, and the budget for that
+//
+// Rates are bytes a second as the link counts them, headers included. Times are durations
+// since any start. Nothing here is safe for concurrent use.
 package rate

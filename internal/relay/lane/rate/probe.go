@@ -1,174 +1,168 @@
 package rate
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
 
 const (
-	// A probe, or the opening of a burst, is probeTime at probeGain times the
-	// capacity: the queue that this builds measures the link in one round trip.
-	// Under jitter a probe is longer, by probeSmoothing times the jitter.
-	probeTime      = 12 * time.Millisecond
-	probeSmoothing = 3
-	probeGain      = 2
-	// The gain is firstGain until anything is known, and up to slumpGain after a slump.
-	firstGain  = 3
-	slumpGain  = 6
-	leastProbe = 24 * 1500
-	// A probe that finds a quarter more is followed by another, up to maxProbes in a row.
-	probeGrowth = 1.25
-	maxProbes   = 10
-	// On a very slow link probes are rare: at first firstRest apart, and at most restRatio times their length.
-	firstRest = 4 * time.Second
-	restRatio = 8
-	// crawlRest is between the probes of a busy lane that has fallen too low to pulse.
-	crawlRest = 2 * firstRest
-	// A ping follows a probe within probeTail, and belongs to it.
-	probeTail = 12 * time.Millisecond
-	// A shared link is probed by pulsing for sharedProbe, and only below sharedSlump of its peak.
-	sharedProbe = 6 * pulseTime
-	sharedSlump = 0.3
-	// A lane sends no more probes than this, ever.
-	lifetimeProbes = 4
+	// A probe sends faster than the link is thought to carry. Its lead-in starts a queue or empties
+	// the bucket, and the rest shows the capacity, if it is slowed to slowedShare of its rate.
+	slowedShare = 0.85
+	// Of a link that is not known, each part takes a slot, at firstGain times what has been found.
+	firstGain = 2.5
+	// Of one that is, they are as short as the lanes' timers allow.
+	probeGain   = 2
+	probeLeadIn = 3 * time.Millisecond
+	probeLength = 10 * time.Millisecond
+	leastProbe  = 16 * packetSize
+	// A probe finds no more than the last if the lanes were changing, or their machines are the limit.
+	mostFailures = 4
+
+	// The plan starves a link whose capacity has slumped below slumpShare of its peak, so only a probe will see it recover.
+	slumpShare = 0.5
+	// Such probes are probeEvery apart, and restRatio times as long as the link took to carry the last.
+	probeEvery = time.Second
+	restRatio  = 8
+
+	// Work earns paddingShare of its bytes. The budget holds what work has earned in the last budgetMemory or so.
+	paddingShare = 0.028
+	budgetMemory = time.Minute
 )
+
+// Budget is the bytes that all of a site's links may yet spend on probes. Only a new link's
+// first probes are free: there has been no work, and the first step should not start blind.
+type Budget struct {
+	bytes float64
+	at    time.Duration
+}
+
+// Earn takes bytes of chunks that the site has sent.
+func (b *Budget) Earn(clock time.Duration, work float64) {
+	b.bytes = b.bytes*(1-weight(max(clock-b.at, 0), budgetMemory)) + paddingShare*work
+	b.at = clock
+}
 
 // probe is the state of measuring a link by a burst.
 type probe struct {
-	boost      float64 // the gain until boostUntil
-	boostUntil time.Duration
-	padding    int // bytes of the probe that are still to go
-
-	asked   time.Duration // 0 if none is due
-	allowed int           // in this series
-	sent    int           // ever
-	rested  time.Duration // what the last one had to wait, after the one before
-	until   time.Duration // when its ping has gone
-
-	forCrawl, afterCrawl bool // whether followCrawl asked for the next one, and for the last
-	// wasFast says that the link has delivered enough to pulse with. The peak may be only the
-	// first guess, and on a link that has always been slow those probes would just overflow.
-	wasFast bool
+	mesh.Probe // the last
+	budget     *Budget
+	series     bool          // another is to follow, until one fills the link
+	failures   int           // of a new link's
+	next       time.Duration // no other is due before this
 }
 
-// Open begins a burst after idleness.
-func (c *Control) Open(now time.Duration) {
-	c.calmSince = 0
-	// A lane whose bursts are each too brief to judge a rival by sinks in every one. Once
-	// it has fallen its samples are seconds apart, and to begin the attempt again would silence it for too long.
-	if !c.fallen() {
-		c.yielding = yielding{}
-	}
-	if !c.share.on && c.rest.occupied() {
-		c.share.begin(c.capacity)
-	}
-	c.rest, c.squeeze, c.creep = rest{}, squeeze{}, squeeze{}
-	if c.share.on {
-		c.setCapacity(c.share.aim * c.share.whole)
-		c.share.doubt(restedPulses)
+func (p *probe) covers(slot int64) bool { return slot == p.Slot || slot == p.Slot-1 }
+
+// Probing reports whether the link is waiting for a probe's result, which should be hurried.
+func (l *Link) Probing() bool { return l.probe.series || l.awaitsProbe() }
+
+func (l *Link) awaitsProbe() bool { return uint64(l.probe.Slot-l.history.next) < pastSlots }
+
+// probeIsIn reports whether the lanes have accounted for a probe, or never will. At rest
+// they report seldom, so the lead may not know of them all, and counts bytes instead.
+func (l *Link) probeIsIn() bool {
+	p, h := &l.probe, &l.history
+	overdue := time.Duration(h.now-p.Slot)*mesh.SlotTime > l.trunk.RTT+probeEvery/4
+	return overdue || h.at(p.Slot-1).Sent+h.at(p.Slot).Sent >= slowedShare*p.Rate*(p.LeadIn+p.Length).Seconds()
+}
+
+// considerProbe orders a probe, if one is due.
+func (l *Link) considerProbe() {
+	p := &l.probe
+	if l.awaitsProbe() || !(p.series || l.probeDue()) {
 		return
 	}
-	c.probe.boost, c.probe.boostUntil = probeGain, now+probeTime
+	next := mesh.Probe{Slot: l.history.now + 3, LeadIn: mesh.SlotTime, Length: mesh.SlotTime, Rate: firstGain * l.capacity}
+	if l.mode != starting {
+		next.Slot += int64(l.trunk.Turn)
+		next.Length = min(probeLength+3*l.jitter, mesh.SlotTime)
+		// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
+		next.Rate = max(min(max(l.best()*3/2, probeGain*l.capacity), 3*probeGain*l.capacity), leastProbe/mesh.SlotTime.Seconds())
+		next.Length = min(max(next.Length, seconds(leastProbe/next.Rate)), mesh.SlotTime)
+		next.LeadIn = probeLeadIn + scale(l.bucket, l.capacity/(next.Rate-l.capacity))
+		p.budget.bytes -= next.Rate * (next.LeadIn + next.Length).Seconds()
+	}
+	next.Rate = l.limited(next.Rate)
+	p.Probe = next
 }
 
-// AskProbe asks for the link to be measured, if it is not full.
-func (c *Control) AskProbe(now time.Duration) { c.probe.allowed, c.probe.asked = maxProbes, now }
+// best returns what the link may come back to. One that has always been slow may be new to being fast.
+func (l *Link) best() float64 { return l.limited(max(l.peak, firstRate)) }
 
-// Padding returns how many bytes of a probe are still to go. Frames go in their place, as far as there are any.
-func (c *Control) Padding() int { return c.probe.padding }
-
-// Spend takes bytes that have been sent off the probe.
-func (c *Control) Spend(bytes int) { c.probe.padding = max(c.probe.padding-bytes, 0) }
-
-// Crawling reports whether the lane believes its link so slow that control frames alone may fill it.
-func (c *Control) Crawling() bool { return c.TimeFor(leastProbe) > time.Second }
-
-// BeginProbe begins a probe if one is due, and reports whether it did.
-func (c *Control) BeginProbe(now time.Duration) bool {
-	p := &c.probe
-	// One packet at the slumped rate would outlast a fast probe, and one that was crowded out must not bar the next.
-	if (now >= p.boostUntil && p.boost > slumpGain) || now >= p.until+firstRest {
-		p.padding = 0
-	}
-	due := p.asked != 0 && now-p.asked <= IdleTime && p.allowed > 0 && p.padding == 0 && p.sent < lifetimeProbes
-	inSeries := p.allowed < maxProbes
-	if due && c.share.on {
-		return c.beginPulses(now)
-	}
-	if !due || (now-c.fullAt < IdleTime/2 && !inSeries) {
+// probeDue reports whether work would gain from the link's being measured again.
+func (l *Link) probeDue() bool {
+	now := l.trunk.Clock
+	// A probe that a bucket lets through shows nothing.
+	if now < l.probe.next || l.bucket+probeLeadIn > mesh.SlotTime {
 		return false
 	}
-	// On a very slow link even the smallest probe is long, and must be rare. But only
-	// a probe will show that the link is no longer slow, so they become rare by degrees.
-	rest := min(restRatio*(c.TimeFor(leastProbe)-4*probeTime), max(2*p.rested, firstRest))
-	if p.forCrawl || p.afterCrawl { // the lane's own must not bar the one that finds an idle link restored
-		rest = 0
+	// Pulses measure a link beside tenants, unless it is too slow for them. Then it is always full, and has chunks to probe with.
+	if l.capacity <= leastPulsing && l.trunk.Busy && leastPulsing < slumpShare*l.peak && l.aim() > mesh.SpareShare {
+		return true
 	}
-	if c.measured && now-p.until < rest {
+	if l.pulsing() && l.capacity > 4*leastPulsing {
 		return false
 	}
-	p.afterCrawl, p.forCrawl = p.forCrawl, false
-	p.boost = c.probeBoost()
-	c.measured = c.measured || p.sent > maxProbes // a guess is better than no figure at all
-	rate := c.limited(c.capacity * p.boost)
-	length := probeTime + scale(probeSmoothing*c.delay.jitter(), probeGain/p.boost)
-	p.padding = max(int(rate*length.Seconds()), leastProbe)
-	p.boostUntil = now + scale(time.Second, float64(p.padding)/rate)
-	p.until, p.rested, p.asked = p.boostUntil+probeTail, rest, 0
-	p.sent++
-	p.allowed--
-	return true
+	starved := l.trunk.Busy && max(l.capacity, l.claim()/l.aim()) < slumpShare*l.best()
+	return l.probe.budget.bytes >= 0 && now-l.fullAt > probeEvery && (starved || l.trunk.Soon)
 }
 
-// beginPulses probes a shared link. The plan feeds a link only what it is believed
-// to carry, so a share that has slumped may never be given enough to pulse with.
-func (c *Control) beginPulses(now time.Duration) bool {
-	p := &c.probe
-	p.asked = 0
-	if c.share.claim() > sharedSlump*c.peak {
-		return false
+// learnProbe takes a slot of a probe, and with the second learns from both.
+func (l *Link) learnProbe(s *slot) {
+	p, leadIn := &l.probe, l.history.at(l.probe.Slot-1)
+	if s == leadIn {
+		return
 	}
-	p.padding, p.until = int(c.share.claim()*sharedProbe.Seconds()), now
-	return true
+	l.sample = sample{}
+	before, filled := l.capacity, false
+	if s.Timed {
+		sending := max(mesh.SlotTime-s.Early+leadIn.Early, p.Length/2)
+		growth := s.Queue - cmp.Or(leadIn.Queue, l.jitter)
+		// What the lead-in sent after its timed packet is in that growth too.
+		behind := min(leadIn.Early.Seconds()/p.LeadIn.Seconds(), 1) * l.loss.passed(s.Sent, s.Lost) / max(s.Sent, 1) * leadIn.Sent
+		rate := (l.loss.passed(s.Sent, s.Lost) + behind) / (sending + max(growth, 0)).Seconds()
+		// If a new link's bucket ran out only after the lead-in, part of that rate was tokens.
+		primed := l.mode != starting || leadIn.Queue > noQueue || l.loss.excessive(leadIn.Sent, leadIn.Lost)
+		filled = primed && rate*sending.Seconds() < slowedShare*(s.Sent+behind)
+		l.takeProbe(rate, filled, leadIn, s)
+	} else if l.mode == starting {
+		// The lead-in alone was too much for the link, or even took its lane down.
+		l.setCapacity(l.capacity / (firstGain * firstGain))
+	}
+	grew := l.capacity > before*(1+pulseDepth)
+	if !grew {
+		p.failures++
+	}
+	if l.mode == starting {
+		p.series = grew || p.failures < mostFailures
+	} else {
+		p.series = grew && !filled && l.capacity < l.best()
+	}
+	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
 }
 
-// Probing reports whether a packet that is sent now belongs to a burst that is measured as a whole.
-func (c *Control) Probing(now time.Duration, ping bool) bool {
-	return !c.share.on && (c.probe.padding > 0 || (ping && now < c.probe.until))
-}
-
-func (c *Control) probeBoost() float64 {
+// takeProbe takes the rate at which a probe arrived. Unless it filled the link, that is only the least that it carries.
+func (l *Link) takeProbe(rate float64, filled bool, leadIn, s *slot) {
 	switch {
-	case !c.measured:
-		return firstGain
-	case c.probe.allowed == maxProbes && c.capacity >= c.peak/2:
-		return probeGain
+	case !filled:
+		l.setCapacity(max(l.capacity, rate))
+	case l.mode == starting:
+		l.setCapacity(rate)
+		l.depth = 1
+		if s.Queue < longQueue && l.loss.excessive(s.Sent, s.Lost) {
+			l.depth = -1
+		}
+		l.setBucket(seconds(l.loss.passed(leadIn.Sent, leadIn.Lost)/rate) - mesh.SlotTime - leadIn.Queue)
+	default:
+		l.setCapacity(l.capacity + (rate-l.capacity)*weight(l.probe.Length, l.jitter))
 	}
-	// A link that has slumped most often comes right back. The smallest probe costs the same at any speed.
-	most := max(slumpGain, float64(c.TimeFor(leastProbe))/float64(probeTime))
-	return min(max(c.peak/c.capacity, probeGain), most)
-}
-
-// fallen reports whether the lane is too slow to pulse, though it lately was not.
-func (c *Control) fallen() bool {
-	return c.capacity < leastClaim && c.probe.wasFast && c.peak > leastClaim
-}
-
-// followCrawl asks for a probe now and then, while a busy lane is too slow to pulse. Such a lane
-// cannot tell a slow link from a rival's queue, and the slowest never complete a sample. Either
-// would stay for good where a storm has left it.
-func (c *Control) followCrawl(now time.Duration, m Mark) {
-	busy := m.Starved == c.sample.to.Starved && !m.Probing
-	c.probe.wasFast = c.probe.wasFast || c.arriving > leastClaim
-	if busy && c.fallen() && now > c.probe.until+crawlRest {
-		c.probe.allowed, c.probe.asked = maxProbes-1, now // as part of a series, it goes though the link is full
-		c.probe.forCrawl = true
+	if filled {
+		l.peak = max(l.peak, l.capacity)
 	}
-}
-
-// followProbe asks for another probe, if a sample suggests that there is more to find.
-func (c *Control) followProbe(now time.Duration, s *sample, full bool, before float64) {
-	switch {
-	case s.to.Probing && (!full || c.Crowded()) && c.capacity > probeGrowth*before:
-		c.probe.asked = now
-	case s.to.Probing:
-		c.measured = true
+	if (l.mode != starting && l.capacity > l.whole) || (filled && l.mode != shared) {
+		l.become(own)
 	}
 }

@@ -30,10 +30,8 @@ const (
 	pingTime   = 200 * time.Millisecond
 	// silence is how long the lane may go unanswered, beyond four round trips.
 	// It must outlast TCP's retransmission timer.
-	silence = 700 * time.Millisecond
-	// firstCapacity is claimed until traffic shows better: TCP offers no cheap probe.
-	firstCapacity = 10e6
-	sampleTime    = 250 * time.Millisecond
+	silence    = 700 * time.Millisecond
+	sampleTime = 250 * time.Millisecond
 	// maxUnanswered bounds the frames that one connection holds: 32 MB of chunks.
 	maxUnanswered = 512
 )
@@ -49,7 +47,7 @@ type Lane struct {
 	state     lane.State
 	advice    lane.Advice
 	heard     time.Time
-	delivered int       // bytes, since sampled
+	carried   bool      // a frame has been answered since sampled
 	sampled   time.Time // when the last sample ended
 	starved   bool      // a connection has found nothing to send since then
 	busyUntil time.Time // by the operator's cap
@@ -58,8 +56,7 @@ type Lane struct {
 
 // New returns a lane that opens its connections with dial.
 func New(source lane.Source, dial func(context.Context) (*secure.Conn, error)) *Lane {
-	return &Lane{source: source, dial: dial, control: drive.NewSignal(), data: drive.NewSignal(),
-		state: lane.State{Capacity: firstCapacity}}
+	return &Lane{source: source, dial: dial, control: drive.NewSignal(), data: drive.NewSignal()}
 }
 
 // Wake implements lane.Lane.
@@ -104,23 +101,12 @@ func (l *Lane) report(now time.Time) {
 	defer l.mu.Unlock()
 	s := &l.state
 	s.Up = now.Sub(l.heard) < silence+4*s.RTT
-	if elapsed := now.Sub(l.sampled); elapsed >= sampleTime {
-		s.Rate, s.Full = float64(l.delivered)/elapsed.Seconds(), !l.starved && l.delivered > 0
-		if s.Full {
-			s.Capacity += (s.Rate - s.Capacity) / 4
-		}
-		s.Capacity = max(s.Capacity, s.Rate)
-		l.sampled, l.delivered, l.starved = now, 0, false
+	if now.Sub(l.sampled) >= sampleTime {
+		s.Full = l.carried && !l.starved
+		l.sampled, l.carried, l.starved = now, false, false
 	}
-	if l.advice.Cap > 0 {
-		s.Capacity = min(s.Capacity, l.advice.Cap)
-	}
-	advice := l.source.Report(now, *s)
-	s.Sent = mesh.Sent{}
-	if advice.Adoptions != l.advice.Adoptions {
-		s.Capacity = advice.Capacity
-	}
-	l.advice = advice
+	l.advice = l.source.Report(now, *s)
+	s.Sent, s.Delivered = mesh.Sent{}, 0
 }
 
 // unanswered is a frame that has been written.
@@ -234,7 +220,8 @@ func (l *Lane) answered(sent *fifo.Queue[unanswered]) bool {
 	if rtt := l.heard.Sub(u.since); l.state.RTT == 0 || rtt < l.state.RTT {
 		l.state.RTT = rtt
 	}
-	l.delivered += len(u.frame.B)
+	l.state.Delivered += len(u.frame.B)
+	l.carried = l.carried || len(u.frame.B) > 0
 	u.frame.Release()
 	return true
 }

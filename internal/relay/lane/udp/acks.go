@@ -5,7 +5,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
 const (
@@ -29,11 +28,10 @@ const (
 
 // history is the packets whose fate is not known.
 type history struct {
-	sent    fifo.Queue[packet]
-	first   uint64 // the number of the oldest
-	awaited int    // shards and padding
-	total   uint64 // bytes ever sent
-	starved uint32 // counts the times that there was room and nothing to send
+	sent     fifo.Queue[packet]
+	first    uint64 // the number of the oldest
+	awaited  int    // shards and padding
+	inFlight int    // bytes
 
 	lastAck   uint64 // the highest acknowledgement's own number
 	newest    uint64 // the highest packet acknowledged
@@ -47,8 +45,6 @@ type history struct {
 type packet struct {
 	shard    shardOf
 	at       time.Duration
-	total    uint64
-	stamp    rate.Stamp
 	size     uint16
 	why      purpose
 	resolved bool
@@ -57,20 +53,14 @@ type packet struct {
 // record notes a packet that is being sent, and returns its number.
 func (s *Sender) record(shard shardOf, size int, why purpose) uint64 {
 	s.count(shard.purpose, size)
-	if why != sentProbe {
-		s.total += uint64(size + ipOverhead)
-	}
 	if !s.up && s.sent.Len() > 0 && s.now-s.sent.At(0).at > packetLife {
 		s.forget()
 	}
 	if why <= sentPadding {
 		s.awaited++
 	}
-	s.rate.InFlight += size
-	stamp := s.rate.Stamp(s.now)
-	stamp.Starved = s.starved
-	stamp.Probing = s.rate.Probing(s.now, why == sentPing)
-	s.sent.Push(packet{shard: shard, at: s.now, total: s.total, stamp: stamp, size: uint16(size), why: why})
+	s.inFlight += size
+	s.sent.Push(packet{shard: shard, at: s.now, size: uint16(size), why: why})
 	return s.first + uint64(s.sent.Len()) - 1
 }
 
@@ -92,7 +82,7 @@ func (s *Sender) forget() {
 			s.settle(p.shard)
 		}
 	}
-	s.rate.InFlight, s.awaited = 0, 0
+	s.inFlight, s.awaited = 0, 0
 }
 
 // Receive takes an acknowledgement, which it borrows and overwrites.
@@ -120,7 +110,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	newest := *s.sent.At(int(a.newest - s.first))
 	if a.newest > s.newest {
 		s.newest = a.newest
-		s.rate.Observe(s.now, rate.Mark{Stamp: newest.stamp, Sent: newest.at, Arrived: a.arrived, SentBytes: newest.total, ArrivedBytes: a.bytes})
+		s.rate.Time(s.now, newest.at, a.arrived)
 	}
 	overtaken := newest.at
 	if s.now-s.reordered < reorderMemory {
@@ -151,10 +141,13 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 
 func (s *Sender) resolve(p *packet, arrived bool) {
 	p.resolved = true
-	s.rate.InFlight -= int(p.size)
+	s.inFlight -= int(p.size)
 	s.mtu.watchForChoking(s.now, int(p.size), arrived, p.why == sentProbe)
 	if arrived || p.at > s.revived {
 		s.mtu.observe(s.now, int(p.size), arrived, p.why == sentProbe)
+	}
+	if p.why != sentProbe && (arrived || p.at > s.revived) {
+		s.rate.Count(p.at, int(p.size)+ipOverhead, arrived)
 	}
 	if p.why <= sentPadding {
 		s.awaited--
@@ -172,6 +165,7 @@ func (s *Sender) resolve(p *packet, arrived bool) {
 	case f.frame == nil:
 	case f.complete():
 		s.held -= cap(f.frame.B)
+		s.delivered += len(f.frame.B)
 		f.frame.Release()
 		f.frame = nil
 	case f.pending == 0:

@@ -71,7 +71,7 @@ func (l *Lane) Run(ctx context.Context) {
 		}
 		now := time.Now()
 		batch, size := l.sender.Poll(now, buf)
-		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.capacity)
+		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {

@@ -138,7 +138,6 @@ func (w *window) add(n uint64) {
 type ack struct {
 	newest  uint64        // the highest packet number received
 	arrived time.Duration // when, on the receiver's clock
-	bytes   uint64        // received in all, as the link counts them
 	late    uint32        // packets that came after a higher number
 	words   []byte        // which packets have come: 64 a word, from the word of newest back
 }
@@ -154,7 +153,7 @@ const (
 func decodeAck(payload []byte) (ack, error) {
 	r := wire.NewReader(payload)
 	outside := r.Enter()
-	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), bytes: r.U64(), late: r.U32()}
+	a := ack{newest: r.U64(), arrived: time.Duration(r.U64() % (1 << 62)), late: r.U32()}
 	r.Leave(outside)
 	a.words = r.Rest()
 	return a, r.Err()

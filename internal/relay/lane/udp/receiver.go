@@ -31,7 +31,6 @@ type Receiver struct {
 
 	packets  window
 	arrived  time.Time // of the newest
-	bytes    uint64
 	late     uint32
 	lateAt   time.Time
 	unacked  int
@@ -87,7 +86,6 @@ func (r *Receiver) Receive(now time.Time, packet []byte) error {
 		r.tally.Reordered++
 	}
 	r.packets.add(number)
-	r.bytes += uint64(len(packet) + ipOverhead)
 	r.unacked++
 	h := wire.NewReader(packet[prefixSize:headerSize])
 	id, length, index, data := h.U32(), int(h.U16()), int(h.U8()), int(h.U8())
@@ -182,7 +180,7 @@ func (r *Receiver) Ack(now time.Time, dst []byte) []byte {
 	start := len(dst)
 	dst, draft := r.out.protocol.Begin(dst)
 	dst = be.AppendUint64(be.AppendUint64(dst, newest), uint64(r.arrived.Sub(r.epoch)))
-	dst = draft.End(be.AppendUint32(be.AppendUint64(dst, r.bytes), r.late))
+	dst = draft.End(be.AppendUint32(dst, r.late))
 	for i := range words {
 		dst = be.AppendUint64(dst, *r.packets.word(newest/64 - i))
 	}

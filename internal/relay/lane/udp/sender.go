@@ -51,7 +51,7 @@ type Sender struct {
 	precedence lane.Precedence
 
 	history
-	rate  rate.Control
+	rate  rate.Meter
 	mtu   mtuSearch
 	jumbo bool // this machine's own network carries jumbo frames
 
@@ -60,12 +60,12 @@ type Sender struct {
 	pace       time.Duration // when the next batch may go
 	unfed      time.Duration // when that last ended: such time is not made up for
 	lastSent   time.Duration
+	probed     time.Duration // when the last probe began
 	lastData   time.Duration
 	lastPing   time.Duration
-	advice     lane.Advice
 	reported   time.Duration
-	unreported mesh.Sent
-	capacity   float64 // as then reported
+	unreported mesh.Sent // since then
+	delivered  int       // likewise
 	deadline   time.Duration
 	scratch    [maxPacket]byte
 }
@@ -91,14 +91,16 @@ func NewSender(id uint32, p wire.Protocol, keys Keys, source lane.Source, now ti
 	// Starting well after zero makes every zero time long ago.
 	epoch := now.Add(-time.Hour)
 	return &Sender{out: box{id: id, protocol: p, keys: keys}, in: box{id: id, protocol: p, keys: keys, acks: true}, source: source,
-		epoch: epoch, history: history{first: 1}, rate: rate.New(), mtu: mtuSearch{size: minPacket}}
+		epoch: epoch, history: history{first: 1}, rate: rate.NewMeter(), mtu: mtuSearch{size: minPacket}}
 }
 
 // Deadline returns when Poll is next due, if neither a frame nor an acknowledgement comes first.
 func (s *Sender) Deadline() time.Time { return s.epoch.Add(s.deadline) }
 
-// Precise reports whether the deadline should be met to a fraction of a millisecond.
-func (s *Sender) Precise() bool { return s.deadline == s.pace && s.rate.Crowded() }
+// Precise reports whether the deadline should be met to a fraction of a millisecond, because batches are that short.
+func (s *Sender) Precise() bool {
+	return s.deadline == s.pace && s.rate.TimeFor(s.rate.Batch()) < timerGrain*3/4
+}
 
 // Wake says that the source may have new advice.
 func (s *Sender) Wake() {
@@ -131,7 +133,7 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 
 // charge moves the pace on by a batch that has just gone.
 func (s *Sender) charge(bytes int) {
-	takes := time.Duration(float64(bytes) / s.rate.Pacing(s.now) * float64(time.Second))
+	takes := time.Duration(float64(bytes) / s.rate.Rate(s.now) * float64(time.Second))
 	s.pace = max(s.pace, s.now-catchUp, s.unfed) + takes
 }
 
@@ -139,11 +141,10 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 	s.deadline = s.pingAt()
 	if s.up {
 		s.deadline = min(s.deadline, s.downAt()+1)
-		if s.rate.Crawling() && s.rate.BeginProbe(s.now) {
-			s.pace = s.now // at such a rate control frames alone may keep the lane in debt for good
-		}
-		if s.awaited > 0 && s.rate.NewSlot(s.lastSent, s.now) {
-			return s.ping(buf)
+		if at := s.rate.ProbeAt(); at > s.now {
+			s.deadline = min(s.deadline, at)
+		} else if at > s.probed+mesh.SlotTime {
+			s.probed, s.pace = at, s.now // on a very slow link, the debt of one packet would outlast the probe
 		}
 		if batch, size := s.ahead(now, buf); len(batch) > 0 {
 			return batch, size
@@ -169,10 +170,12 @@ func (s *Sender) ahead(now time.Time, buf []byte) ([]byte, int) {
 	}
 	for s.control.Len() < maxSegments && s.pull(now, true) {
 	}
-	batch, size := s.batch(buf, &s.control, min(max(s.rate.Batch(s.now), 4*s.mtu.size), MaxBatch))
-	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Pacing(s.now)*float64(time.Second)))
+	batch, size := s.batch(buf, &s.control, s.burst())
+	s.precedence.Spend(now, time.Duration(float64(len(batch))/s.rate.Rate(s.now)*float64(time.Second)))
 	return batch, size
 }
+
+func (s *Sender) burst() int { return min(max(s.rate.Batch(), s.mtu.size), MaxBatch) }
 
 func (s *Sender) ping(buf []byte) ([]byte, int) {
 	s.lastPing = s.now
@@ -185,14 +188,13 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.deadline = min(s.deadline, s.pace)
 		return nil, 0
 	}
-	if s.rate.InFlight > s.rate.Window()+2*MaxBatch {
+	if s.inFlight > s.rate.Window(s.now)+2*MaxBatch {
 		return nil, 0
 	}
 	if s.drained {
 		s.drained, s.unfed = false, s.now
 	}
-	s.rate.BeginProbe(s.now)
-	burst := min(max(s.rate.Batch(s.now), s.mtu.size), MaxBatch)
+	burst := s.burst()
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
 	}
@@ -200,23 +202,19 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		if s.fresh.Len() == 0 { // no chunk is waiting
 			return s.batch(buf, &s.control, burst)
 		}
-		if s.now-s.lastData > rate.IdleTime {
-			s.rate.Open(s.now)
-		}
 		s.lastData = s.now
 		if batch, size := s.batch(buf, &s.fresh, burst); len(batch) > 0 {
-			s.rate.Spend(len(batch))
 			return batch, size
 		}
 	}
-	if s.rate.Padding() == 0 {
-		s.starved, s.drained = s.starved+1, true
+	// A lane that is behind its pace is on a busy machine, which padding would only load more.
+	if !s.rate.Probing(s.now) || s.now-max(s.pace, s.unfed) > catchUp {
+		s.drained = true
 		s.deadline = min(s.deadline, s.pingAt())
 		return nil, 0
 	}
-	for size := s.mtu.size; s.rate.Padding() > 0 && len(buf)+size <= burst && len(buf) < maxSegments*size; {
+	for size := s.mtu.size; len(buf)+size <= burst && len(buf) < maxSegments*size; {
 		buf = s.filler(buf, shardPadding, size, sentPadding)
-		s.rate.Spend(size)
 	}
 	return buf, s.mtu.size
 }
@@ -258,7 +256,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	switch {
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), urgentMargin)
-	case s.rate.Crowded(): // nearly every frame would need the parity anyway, a round trip later
+	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
 		shards = shardsFor(f.data, s.rate.Loss(), 0)
 	}
 	f.pad()
@@ -389,18 +387,12 @@ func (s *Sender) unref(f *outgoing) {
 }
 
 func (s *Sender) report(now time.Time) {
-	s.reported = s.now
-	payload := float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
-	state := s.rate.State(s.now, payload)
-	state.Up, s.capacity = s.up, state.Capacity
-	state.Sent, s.unreported = s.unreported, mesh.Sent{}
-	advice := s.source.Report(now, state)
-	s.rate.Follow(s.now, advice)
-	if advice.Adoptions != s.advice.Adoptions {
-		s.rate.Adopt(advice.Capacity/s.rate.Yield(payload), advice.Shared)
+	state := s.rate.State()
+	state.Up, state.Sent, state.Delivered = s.up, s.unreported, s.delivered
+	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
+	if s.sent.Len() > 0 {
+		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)
 	}
-	if advice.Probes != s.advice.Probes {
-		s.rate.AskProbe(s.now)
-	}
-	s.advice = advice
+	s.reported, s.unreported, s.delivered = s.now, mesh.Sent{}, 0
+	s.rate.Follow(s.now, s.source.Report(now, state))
 }

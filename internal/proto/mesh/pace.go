@@ -1,0 +1,84 @@
+package mesh
+
+import "time"
+
+// A link has one rate. Lanes report what became of their packets, the site's
+// lead relay decides, and each lane paces its part. These are the two messages.
+
+// SlotTime is the unit in which packets are counted, by when they were sent on the site's clock.
+// Two slots are less than the time in which another tenant's TCP can react.
+const SlotTime = 25 * time.Millisecond
+
+// SlotAt returns the number of the slot that a time on the site's clock falls in.
+func SlotAt(clock time.Duration) int64 { return int64(clock / SlotTime) }
+
+// Slot is what became of some of the packets that were sent in one slot.
+type Slot struct {
+	Number     int64
+	Sent, Lost float64 // bytes, as the link counts them
+	// If Timed, one of them waited Queue on the link, and was sent Early before the slot's end.
+	Timed        bool
+	Queue, Early time.Duration
+}
+
+// Add takes in another lane's packets of the same slot. It keeps the timing that best tells the queue at
+// the slot's end: that of a late packet, unless it was held up by something that spared the other lane.
+func (s *Slot) Add(more Slot) {
+	const steepest = 3 // a queue grows by no more than this many times the time that passes
+	s.Sent += more.Sent
+	s.Lost += more.Lost
+	if more.Timed && (!s.Timed || more.Queue+steepest*more.Early < s.Queue+steepest*s.Early) {
+		s.Timed, s.Queue, s.Early = true, more.Queue, more.Early
+	}
+}
+
+// AddSlot adds a lane's later packets to its list's entry for their slot, or to a new one.
+func AddSlot(slots []Slot, more Slot) []Slot {
+	const looks = 4 // packets come nearly in order, and a second entry does no harm
+	for i := len(slots) - 1; i >= max(len(slots)-looks, 0); i-- {
+		if slots[i].Number == more.Number {
+			slots[i].Timed = slots[i].Timed && !more.Timed
+			slots[i].Add(more)
+			return slots
+		}
+	}
+	return append(slots, more)
+}
+
+// SplitSlots returns a lane's slots before through, and the rest. A slot's timing is of no use until it has ended.
+func SplitSlots(slots []Slot, through int64) (finished, rest []Slot) {
+	n := len(slots)
+	for n > 0 && slots[n-1].Number == through {
+		n--
+	}
+	return slots[:n:n], slots[n:]
+}
+
+// MaxSlots is the most that one report has for a lane.
+const MaxSlots = 64
+
+// Feedback is what one lane has learnt since its relay's last report.
+type Feedback struct {
+	Slots   []Slot
+	Through int64   // the first slot of which more may come
+	Payload float64 // the share of a full packet that is frames; 0 for a lane that the kernel paces
+}
+
+// Pace is how the lead tells each lane of a link to send. Rates are bytes a second, as the link counts them.
+type Pace struct {
+	Rate     float64
+	Capacity float64 // the lane's part of what the link delivers
+	Batch    float64 // bytes to send at once
+	Loss     float64 // to provide parity for
+	Jitter   time.Duration
+	Shared   bool  // other tenants fill the link, and make it overflow
+	Pulsing  bool  // send more in some slots and less in others
+	Probe    Probe // the latest
+}
+
+// Probe asks a lane to send at a rate, with padding if it has no chunks, from LeadIn before a slot begins until Length after.
+type Probe struct {
+	Slot           int64
+	LeadIn, Length time.Duration
+	Rate           float64
+}

@@ -1,0 +1,395 @@
+package rate
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const (
+	// targetQueue is the delay that a busy link is kept at. It hides the lanes' timers, and shows at once any change in capacity.
+	targetQueue = 12 * time.Millisecond
+	// Less than noQueue may be a batch or two, or a busy machine.
+	noQueue = 5 * time.Millisecond
+	// Nor is the time that ownQueue bytes take. On a slow link that is the packets' own, and it lets a
+	// cluster that has less of a link bear a longer queue than one that has more, so that they draw level.
+	ownQueue = 2 * packetSize
+	// A link that overflows with less than longQueue is shallow.
+	longQueue = 2 * targetQueue
+	// decideTime is about how long a slot takes to end, be reported, and be answered.
+	decideTime = 2 * mesh.SlotTime
+
+	// The capacity is averaged over capacityMemory, and for longer by jitterSmoothing times the jitter.
+	capacityMemory  = 30 * time.Millisecond
+	jitterSmoothing = 5
+	jitterMemory    = 500 * time.Millisecond
+	mostJitter      = 40 * time.Millisecond
+	peakMemory      = time.Minute
+	// A link is fed if the lanes sent fedShare of what they were allowed.
+	fedShare = 0.7
+	// It is at rest if they sent less than restShare.
+	restShare = 0.1
+
+	// The rate is the capacity times a gain within these bounds.
+	leastGain = 0.25
+	mostGain  = 1.5
+	// overflowGain empties a queue that is too short to show as delay.
+	overflowGain = 0.92
+	// Haste starts at one of these, and doubles each time that a fed link is heard not to be full.
+	// A shallow link gives no warning before it overflows.
+	deepHaste       = 0.1
+	shallowHaste    = 0.02
+	shallowDoubling = 400 * time.Millisecond
+
+	// mostBucket is the most that a bucket is believed to hold, as time at the link's capacity.
+	mostBucket = 300 * time.Millisecond
+
+	// A link that is never at rest is drained for drainTime in each basePeriod, so that its lanes see
+	// their delay with no queue. That goes by the clock, or another cluster would fill the gap.
+	drainTime = 80 * time.Millisecond
+
+	// A batch is batchTime of the whole link: large enough to be cheap, and small beside the queue. A full or
+	// shallow queue takes of each batch only what has come free since the one before, so there it is shortBatch.
+	batchTime  = 2 * time.Millisecond
+	shortBatch = 350 * time.Microsecond
+	// All lanes may send at the same moment, which must come to no more than togetherLanes such batches.
+	togetherLanes = 5
+
+	firstRate = mesh.AssumedCapacity
+	leastRate = 4e3
+	leastPart = 1e3 // of one lane
+)
+
+type mode uint8
+
+const (
+	starting mode = iota // the link has never been seen full
+	own                  // nobody else is known to press on it
+	testing              // its capacity has fallen, and pulses are finding out why
+	shared               // other tenants fill it
+)
+
+// Trunk is what the lead knows of a link's lanes when it decides.
+type Trunk struct {
+	mesh.Policy
+	Clock   time.Duration // the site's
+	Through int64         // the first slot that some lane has yet to finish
+	RTT     time.Duration
+	Busy    bool // some site has work
+	Soon    bool // a step is about to begin
+	Turn    int  // the slots by which to put off a probe, so that it measures this link and not the site's uplink
+}
+
+// Link is the rate control of one direction between two sites. Make it with NewLink.
+type Link struct {
+	trunk   Trunk // as last told
+	history history
+	sample  sample // being gathered
+	mode    mode
+
+	capacity float64       // the rate at which the link serves Braid when it is full
+	averaged time.Duration // the time that it is an average over; 0 if the link has just filled
+	whole    float64       // the same, with no other tenants
+	peak     float64       // of the capacity, lately
+	fullAt   time.Duration
+	restedAt time.Duration // when it was last not fed
+	calm     time.Duration // for which it has been fed, and not full
+
+	reported, growth time.Duration // the queue that the lanes last saw, and how it had changed
+	untimed          time.Duration // since they saw it
+	queue, jitter    time.Duration // smoothed
+
+	ahead          time.Duration // see setBucket
+	bucket, tokens time.Duration // as time at the capacity
+	depth          int           // 1 after a long queue, less 1 for each overflow without one; shallow if negative
+	fullSamples    int           // since the link last rested for long enough to fill any bucket
+	unused         time.Duration
+
+	sightings int // see lookAtRest
+
+	loss  loss
+	share share
+	probe probe
+}
+
+// NewLink returns the control of a link. known is what the table says of it, if anything.
+func NewLink(known mesh.Link, budget *Budget) *Link {
+	l := &Link{capacity: firstRate, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget, series: true}}
+	if known.Capacity > 0 {
+		l.setCapacity(known.Capacity)
+		l.whole, l.peak, l.probe.series = max(known.Whole, l.capacity), l.capacity, false
+		l.become(own)
+	}
+	if known.Shared() {
+		l.whole = known.Whole
+		l.become(shared)
+	}
+	return l
+}
+
+// become is the one place where the mode changes.
+func (l *Link) become(next mode) {
+	switch {
+	case next == own:
+		l.whole = l.capacity
+	case !l.pulsing():
+		l.share.begin(l.whole, l.loss.recent)
+	}
+	l.mode = next
+}
+
+func (l *Link) pulsing() bool { return l.mode == testing || l.mode == shared }
+func (l *Link) shallow() bool { return l.depth < 0 && l.mode != shared }
+
+func (l *Link) setCapacity(capacity float64) { l.capacity = l.limited(max(capacity, leastRate)) }
+
+func (l *Link) limited(rate float64) float64 {
+	if l.trunk.Cap > 0 {
+		return min(rate, l.trunk.Cap)
+	}
+	return rate
+}
+
+// feedbackTime returns how long a change of rate takes to show in the samples.
+func (l *Link) feedbackTime() time.Duration {
+	return l.trunk.RTT + decideTime + 3*l.jitter + seconds(leastSample/l.capacity)
+}
+
+// Learn takes in all that the lanes have reported.
+func (l *Link) Learn(t Trunk) {
+	l.trunk = t
+	l.history.advance(mesh.SlotAt(t.Clock))
+	l.setCapacity(l.capacity)
+	l.judge(t.Through)
+	l.considerProbe()
+}
+
+// Pace decides the link's rate, and returns the part of each of so many lanes.
+func (l *Link) Pace(width int) mesh.Pace {
+	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
+	batch := rate * batchTime.Seconds()
+	switch {
+	case l.Probing():
+		batch = max(rate, l.probe.Rate) * shortBatch.Seconds()
+	case l.shallow(), l.pulsing():
+		batch = rate * shortBatch.Seconds()
+	}
+	present := l.history.at(l.history.now)
+	present.order = order{rate, rate < l.capacity, l.pulsing()}
+	pace := mesh.Pace{Rate: rate / lanes, Capacity: l.capacity / lanes, Batch: batch * min(1, togetherLanes/lanes), Jitter: l.jitter,
+		Loss: l.loss.chance, Shared: l.mode == shared, Pulsing: l.pulsing(), Probe: l.probe.Probe}
+	pace.Probe.Rate /= lanes
+	if l.mode == shared {
+		pace.Loss = min(l.loss.recent, 2*mostChance)
+	}
+	return pace
+}
+
+// gain returns the ratio of rate to capacity.
+func (l *Link) gain() float64 {
+	target, now := targetQueue, l.trunk.Clock
+	trips := float64(l.calm) / float64(l.feedbackTime())
+	haste := deepHaste * math.Exp2(trips)
+	switch {
+	case l.mode == shared && l.share.vacant < 2:
+		target, haste = 0, 0
+	case l.shallow():
+		target, haste = 0, shallowHaste*(math.Exp2(float64(l.calm)/float64(shallowDoubling))-1.5)
+	}
+	queue := max(l.queue-l.withheld(), 0)
+	// Acting over one and a half times the feedback's delay keeps the loop well damped.
+	gain := 1 + float64(target+l.jitter/3-queue+l.tokens)/float64(l.feedbackTime()*3/2)
+	switch {
+	case l.loss.overflowing:
+		gain = min(gain, overflowGain)
+	case now-l.restedAt > basePeriod && now%basePeriod < drainTime:
+		gain /= 2
+	case !l.empty(), l.loss.lead > 1:
+	case l.mode == starting:
+		return 2
+	default:
+		gain += haste
+	}
+	return min(max(gain, leastGain), mostGain)
+}
+
+// empty reports whether the last samples met no queue to speak of.
+func (l *Link) empty() bool { return l.queue < noQueue+l.jitter/3 }
+
+func (l *Link) longQueue() bool { return l.queue > longQueue+l.jitter/3 }
+
+// learn takes a sample.
+func (l *Link) learn(s sample) {
+	if s.sent > 0 && s.lost == s.sent {
+		return // an outage says nothing of the link that returns
+	}
+	now, wasEmpty, wasOverflowing := l.trunk.Clock, l.empty(), l.loss.overflowing
+	l.untimed += s.span
+	since := l.untimed
+	growth := l.learnQueue(s)
+	span := s.span + growth
+	fed := s.sent >= fedShare*s.ordered
+	overflowed := l.loss.observe(s, l.reported > longQueue+2*l.jitter, l.pulsing() || (l.shallow() && (l.loss.chance > usualChance || (fed && !s.gaveWay))))
+	if overflowed && !wasOverflowing && !l.longQueue() {
+		l.depth--
+	}
+	served := s.sent // packets that chance loses have taken their turn
+	if overflowed || l.pulsing() {
+		served = l.loss.passed(s.sent, s.lost)
+	}
+	// A trickle's arrivals are no measure of the link, unless even it takes twice as long to arrive as to send.
+	slowed := growth > since+2*l.jitter
+	full := (overflowed || (!wasEmpty && !l.empty())) && (fed || slowed)
+	// On a slow link one sample is a few packets, and says little alone.
+	memory := capacityMemory + jitterSmoothing*l.jitter + seconds(2*leastSample/l.capacity)
+	if l.pulsing() {
+		memory += recentMemory / 2
+	}
+	if full {
+		l.averaged = scale(cmp.Or(l.averaged, memory+s.span), 1-weight(s.span, memory))
+		l.setCapacity((l.capacity*l.averaged.Seconds() + served) / (l.averaged + max(span, 0)).Seconds())
+		l.averaged += max(span, 0)
+		// Tenants' overflow goes on however little is sent. But a link is no slower than its packets' delay shows.
+		l.setCapacity(max(l.capacity, min(packetSize/(l.reported+1).Seconds(), leastPulsing, l.peak*slumpShare)))
+		l.learnLimits()
+		l.fullAt, l.calm, l.tokens = now, 0, 0
+	} else {
+		l.spendTokens(min(l.loss.passed(s.sent, s.lost), s.ordered), max(span, s.span), memory)
+		l.calm, l.averaged = max(l.calm-s.span, 0), 0
+		if fed && l.empty() {
+			l.calm += 2 * s.span
+		}
+	}
+	if !fed {
+		l.restedAt = now
+	}
+	l.peak *= 1 - weight(s.span, peakMemory)
+	l.reconsider(full, s.gaveWay)
+	if s.timed && s.sent < restShare*s.ordered {
+		l.lookAtRest()
+	}
+}
+
+// lookAtRest takes a queue that a trickle has met. A long one is not Braid's, so a step can claim its share from the start.
+func (l *Link) lookAtRest() {
+	l.sightings = max(l.sightings-1, 0)
+	if l.queue > targetQueue+noQueue+l.jitter && l.trunk.Clock > max(l.fullAt+probeEvery/2, l.probe.next) && !l.Probing() {
+		l.sightings += 3
+	}
+	if l.sightings > 4 && l.mode != shared { // two in a row, or nearly
+		l.whole, l.sightings = max(l.whole, l.capacity), 0
+		l.setCapacity(l.aim() * l.whole)
+		l.become(shared)
+	}
+}
+
+// reconsider changes the mode after a sample. gaveWay says that it was sent more slowly than the link serves.
+func (l *Link) reconsider(full, gaveWay bool) {
+	switch {
+	case l.mode == starting && full:
+		l.become(own)
+	case l.mode != own || !full:
+	case l.capacity > l.whole*fallenShare:
+		l.whole = max(l.whole, l.capacity)
+	case gaveWay:
+		l.whole = min(l.whole, l.capacity*heldShare/max(l.aim(), mesh.DefaultShare))
+		l.become(testing)
+	}
+}
+
+// learnQueue takes a sample's delay, and returns by how much the queue has grown.
+func (l *Link) learnQueue(s sample) (growth time.Duration) {
+	switch {
+	case s.timed:
+		growth, l.untimed = s.queue-l.reported, 0
+	case s.sent == 0:
+		growth = -min(s.span, l.reported)
+	}
+	if s.timed && s.sent >= fedShare*s.ordered && !l.pulsing() {
+		// A queue grows or shrinks steadily, and jitter does not. A machine that stalls once is no jitter either.
+		jump := min(2*min(growth.Abs(), (growth-l.growth).Abs()), 3*(l.jitter+noQueue), mostJitter)
+		l.jitter = max(l.jitter+scale(jump-noQueue/2-l.jitter, weight(mesh.SlotTime, jitterMemory)), 0)
+	}
+	l.reported, l.growth = l.reported+growth, growth
+	l.queue += scale(l.reported-l.jitter-seconds(ownQueue/l.capacity)-l.queue, weight(s.span, 3*l.jitter))
+	if l.longQueue() {
+		l.depth = 1
+	}
+	return growth
+}
+
+// spendTokens takes the bytes that a link passed while it was not full. What its bucket does not explain, its capacity must.
+func (l *Link) spendTokens(passed float64, span, memory time.Duration) {
+	spent := seconds(passed/l.capacity) - span
+	l.tokens = min(l.tokens-spent, l.bucket)
+	if l.tokens < 0 {
+		l.setCapacity(l.capacity * (1 - float64(l.tokens)/float64(span+memory/2+l.jitter)))
+		l.tokens = 0
+	}
+	l.unused = max(l.unused-spent, 0)
+	if l.unused > mostBucket {
+		l.fullSamples, l.unused = 0, mostBucket
+	}
+}
+
+// learnLimits takes a sample that found the link full, and learns its peak and its bucket.
+func (l *Link) learnLimits() {
+	const settled = 4 // samples, after which the capacity is known
+	l.fullSamples, l.unused = l.fullSamples+1, 0
+	if l.fullSamples >= settled {
+		l.peak = max(l.peak, l.capacity)
+	}
+	if l.fullSamples != settled || l.pulsing() {
+		return
+	}
+	// The bucket is the most by which the link has lately run ahead of its capacity, and of its queue.
+	var ahead, most time.Duration
+	for h, n := &l.history, l.history.next; n > h.now-pastSlots; n-- {
+		ahead += seconds(l.loss.passed(h.at(n).Sent, h.at(n).Lost)/l.capacity) - mesh.SlotTime
+		most = max(most, ahead-l.reported)
+	}
+	l.setBucket(most)
+}
+
+// setBucket takes the time by which the link has run ahead. A little is only the error of measuring it.
+func (l *Link) setBucket(ahead time.Duration) {
+	l.bucket, l.ahead = min(ahead, l.ahead, mostBucket), ahead // a link that shrinks looks the same, but seldom twice
+	if l.bucket < noQueue+2*l.jitter || (l.bucket < longQueue && !l.shallow()) {
+		l.bucket = 0
+	}
+}
+
+// Carried takes the rate that lanes which the kernel paces have delivered, and whether they had more to send.
+func (l *Link) Carried(t Trunk, rate float64, full bool) {
+	const firstGuess, memory = 10e6, 750 * time.Millisecond // TCP offers no cheap probe
+	elapsed := min(max(t.Clock-l.trunk.Clock, 0), memory)
+	l.trunk = t
+	if l.mode == starting {
+		l.capacity = firstGuess
+	}
+	if full {
+		l.capacity += (rate - l.capacity) * weight(elapsed, memory)
+		l.fullAt = t.Clock
+	}
+	l.setCapacity(max(l.capacity, rate))
+	l.peak, l.probe.series = l.capacity, false
+	l.become(own)
+}
+
+// Describe returns the link as the table has it, given the share of its bytes that are frames.
+func (l *Link) Describe(payload float64) mesh.Link {
+	yield := payload * (1 - l.loss.chance)
+	// A claim is won only by sending, so the plan must offer the link somewhat more than it has had.
+	expected := l.capacity + max(l.claim()-l.capacity, 0)/4
+	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter, Loss: l.loss.chance, Capacity: l.limited(expected) * yield}
+	if link.Full {
+		link.Wait = max(l.queue, 0)
+	}
+	if l.mode == shared {
+		link.Whole = max(l.whole*yield, link.Capacity)
+		link.Lag += l.share.lag
+	}
+	return link
+}

@@ -1,0 +1,198 @@
+package rate
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/relay/lane"
+)
+
+const (
+	// The least delay is taken over the last two periods of this length, so that it follows a longer route and drifting clocks.
+	basePeriod = 3 * time.Second
+	// tripPeriod holds two or three of an idle lane's pings.
+	tripPeriod = time.Second
+	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
+	stallTime = 50 * time.Millisecond
+	// A lane's own loss is averaged over lossPackets.
+	lossPackets = 3000
+)
+
+// Meter is one lane's end of the rate control. Make it with NewMeter.
+type Meter struct {
+	pace  mesh.Pace
+	limit float64       // the operator's; 0 for none
+	clock time.Duration // added to a time, gives the site's clock
+
+	slots []mesh.Slot // not yet reported
+
+	delays, trips window        // for the base
+	recent        window        // of the round trips
+	roundTrip     time.Duration // smoothed, queues included
+	queue         time.Duration
+	stalled       bool
+	delay         time.Duration // of the last packet
+
+	loss, packets float64
+	lostLast      bool
+}
+
+// window is the least and the most of a figure, in this period and the one before.
+type window struct {
+	least, most [2]time.Duration
+	until       time.Duration
+}
+
+func (w *window) add(now, period, value time.Duration) {
+	switch {
+	case w.until == 0:
+		*w = window{[2]time.Duration{value, value}, [2]time.Duration{value, value}, now + period}
+	case now >= w.until:
+		*w = window{[2]time.Duration{value, w.least[0]}, [2]time.Duration{value, w.most[0]}, now + period}
+	}
+	w.least[0], w.most[0] = min(w.least[0], value), max(w.most[0], value)
+}
+
+func (w *window) min() time.Duration { return min(w.least[0], w.least[1]) }
+func (w *window) max() time.Duration { return max(w.most[0], w.most[1]) }
+
+// NewMeter returns the meter of a lane that has been told nothing.
+func NewMeter() Meter {
+	return Meter{pace: mesh.Pace{Rate: firstRate, Capacity: firstRate, Loss: firstLoss}, loss: firstLoss, packets: firstWeight / packetSize}
+}
+
+// Follow takes the relay's latest word.
+func (m *Meter) Follow(now time.Duration, advice lane.Advice) {
+	m.limit, m.clock = advice.Cap, advice.Clock-now
+	if advice.Pace.Rate > 0 {
+		m.pace = advice.Pace
+	}
+}
+
+// Slot returns the number of the slot that a time falls in.
+func (m *Meter) Slot(at time.Duration) int64 { return mesh.SlotAt(at + m.clock) }
+
+// Rate returns how fast to send now.
+func (m *Meter) Rate(now time.Duration) float64 {
+	rate := m.pace.Rate
+	switch {
+	case m.Probing(now):
+		rate = m.pace.Probe.Rate
+	case m.pace.Pulsing:
+		rate *= 1 + pulseDepth*pulseOf(m.Slot(now))
+	}
+	if m.limit > 0 {
+		rate = min(rate, m.limit)
+	}
+	return max(rate, leastPart)
+}
+
+// Probing reports whether the lane is to send now even if it has no chunks.
+func (m *Meter) Probing(now time.Duration) bool {
+	since := now - m.ProbeAt()
+	return since >= 0 && since < m.pace.Probe.LeadIn+m.pace.Probe.Length
+}
+
+// ProbeAt returns when the last probe that was asked for begins.
+func (m *Meter) ProbeAt() time.Duration {
+	return time.Duration(m.pace.Probe.Slot)*mesh.SlotTime - m.pace.Probe.LeadIn - m.clock
+}
+
+// Batch returns how many bytes to send at once.
+func (m *Meter) Batch() int { return int(m.pace.Batch) }
+
+// Capacity returns the lane's part of the link's.
+func (m *Meter) Capacity() float64 { return max(m.pace.Capacity, leastPart) }
+
+// TimeFor returns how long the lane's part of the link takes to carry bytes.
+func (m *Meter) TimeFor(bytes int) time.Duration {
+	return seconds(float64(bytes) / m.Capacity())
+}
+
+// Window bounds the bytes in flight. It slows a lane whose own way has become worse than the link, or whose lead is silent.
+func (m *Meter) Window(now time.Duration) int {
+	trip := m.RTT()
+	if m.pace.Pulsing {
+		trip = m.roundTrip // the queue is the tenants'
+	}
+	return int(2 * max(m.pace.Capacity, m.Rate(now)) * (trip + 4*targetQueue + 2*m.pace.Jitter).Seconds())
+}
+
+// Time takes the newest packet of an acknowledgement: when it was sent, and when it arrived on the far clock.
+func (m *Meter) Time(now, sent, arrived time.Duration) {
+	trip, delay := max(now-sent, 1), arrived-sent
+	m.trips.add(now, basePeriod, trip)
+	m.recent.add(now, tripPeriod, trip)
+	m.delays.add(now, basePeriod, delay)
+	// One acknowledgement that waited out a pause must not count for much.
+	m.roundTrip = cmp.Or(m.roundTrip, trip)
+	m.roundTrip += (min(trip, 2*m.roundTrip+stallTime) - m.roundTrip) / 8
+
+	// A far machine that was not running reads all that has waited at once, so each packet is less late
+	// than the one before. On a link that has collapsed each is later, and the second one counts.
+	queue := delay - m.delays.min()
+	if m.stalled {
+		m.stalled = delay < m.delay && queue > m.queue+noQueue
+	} else {
+		m.stalled = queue > m.queue+stallTime
+	}
+	m.delay = delay
+	if !m.stalled {
+		m.queue = queue
+		early := mesh.SlotTime - (sent+m.clock)%mesh.SlotTime
+		m.slots = mesh.AddSlot(m.slots, mesh.Slot{Number: m.Slot(sent), Timed: true, Queue: queue, Early: early})
+	}
+}
+
+// Count takes a packet whose fate is known.
+func (m *Meter) Count(sent time.Duration, bytes int, arrived bool) {
+	slot := mesh.Slot{Number: m.Slot(sent), Sent: float64(bytes)}
+	if !arrived {
+		slot.Lost = slot.Sent
+	}
+	m.slots = mesh.AddSlot(m.slots, slot)
+	// Outages and overflow lose runs of packets, which parity cannot mend. A run counts as one.
+	if !m.lostLast && !m.pace.Pulsing && m.queue < longQueue && !m.Probing(sent) {
+		m.packets = min(m.packets+1, lossPackets)
+		m.loss += (slot.Lost/slot.Sent - m.loss) / m.packets
+	}
+	m.lostLast = !arrived
+}
+
+// RTT returns the round trip with no queue.
+func (m *Meter) RTT() time.Duration { return m.trips.min() }
+
+// RoundTrip returns how long an acknowledgement takes just now.
+func (m *Meter) RoundTrip() time.Duration { return max(m.roundTrip, m.RTT()+m.queue) }
+
+// Queue returns how long the last packet waited on the link.
+func (m *Meter) Queue() time.Duration { return m.queue }
+
+// Loss returns the share of packets to provide parity for. The lane's own figure
+// counts its overflow, and the link's counts outages; parity mends neither.
+func (m *Meter) Loss() float64 {
+	if m.pace.Shared {
+		return m.pace.Loss
+	}
+	return min(m.loss, m.pace.Loss)
+}
+
+// Overflows reports whether other tenants make the link lose so much that every frame needs parity.
+func (m *Meter) Overflows() bool { return m.pace.Shared }
+
+// State describes the lane. Its slots are good until the meter next takes a packet, and are not given again.
+func (m *Meter) State() lane.State {
+	least := m.recent.min()
+	s := lane.State{RTT: m.RTT(), Trip: least, Loss: m.loss, Feedback: mesh.Feedback{Slots: m.slots},
+		Spread: m.recent.max() - least}
+	m.slots = m.slots[:0]
+	return s
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// weight returns how far something that lasted for span moves an average with the given memory.
+func weight(span, memory time.Duration) float64 { return float64(span) / float64(span+memory) }

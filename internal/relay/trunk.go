@@ -1,0 +1,101 @@
+package relay
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
+)
+
+// siteReports is the latest report of each live relay, by ID.
+type siteReports [mesh.MaxRelays]*wire.Report
+
+// takeFeedback passes what a relay's lanes have learnt to their links.
+func (r *Relay) takeFeedback(now time.Time, lanes []mesh.Feedback) {
+	for to, f := range lanes {
+		if link := r.lead.links[to]; link != nil && len(f.Slots) > 0 {
+			link.Take(r.site.clock.read(now), f.Slots)
+			if link.Probing() && !r.site.busy {
+				r.hurry(now)
+			}
+		}
+	}
+}
+
+// governTrunk decides a link's rate and its trunk's width, and describes it for the table.
+func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) mesh.Link {
+	last := r.site.rows[r.cfg.Site].Links[to]
+	lanes := r.sumLanes(to, max(int(last.Width), 1), reports)
+	if lanes.working == 0 {
+		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}
+	}
+	if r.lead.links[to] == nil {
+		r.lead.links[to] = rate.NewLink(last, &r.lead.budget)
+	}
+	control := r.lead.links[to]
+	state := rate.Trunk{Policy: r.outlets[to].policy(), Clock: r.site.clock.read(now), Through: lanes.through, RTT: lanes.RTT,
+		Busy: r.site.busy, Soon: r.lead.soon, Turn: (int(to) - int(r.cfg.Site) - 1 + r.cfg.Sites) % r.cfg.Sites}
+	var link mesh.Link
+	if lanes.paced > 0 {
+		control.Learn(state)
+		// Lanes that the kernel paces are taken to carry as much as the others.
+		link = control.Describe(lanes.payload * float64(lanes.active) / float64(lanes.paced))
+	} else {
+		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)
+		link = control.Describe(1)
+	}
+	link.RTT, link.Wait, link.Rate, link.Inbound = lanes.RTT, link.Wait+lanes.Wait, lanes.Rate, lanes.Inbound
+
+	// Few fast lanes cost less than many slow ones, and a chunk crosses one sooner. Lanes hold no state
+	// of the link's, so the width can follow its capacity. The slack only keeps it from flickering.
+	const slack = 1.5
+	need := func(rate float64) int { return int(math.Ceil(rate / r.cfg.LaneRate)) }
+	width := min(max(need(link.Capacity), min(int(last.Width), need(slack*link.Capacity)), 1), lanes.working, math.MaxUint8)
+	link.Width = uint8(width)
+	// Lanes that the trunk has just lost have their queues to send.
+	r.lead.paces[to] = control.Pace(max(width, lanes.sending) - (lanes.active-lanes.paced)*min(lanes.paced, 1))
+	return link
+}
+
+// laneSum is the lanes of one link, added up.
+type laneSum struct {
+	mesh.Link
+	working, active int
+	paced, full     int // of the active ones
+	sending         int // up to the last that has chunks waiting
+	payload         float64
+	through         int64
+}
+
+func (r *Relay) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum {
+	sum := laneSum{through: math.MaxInt64}
+	works := func(s *uplink.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Row.Links[to].Up }
+	for n, relay := range r.siblings.Trunk(to, works) {
+		l, feedback := reports[relay.ID].Row.Links[to], reports[relay.ID].Lanes[to]
+		sum.working++
+		sum.Rate += l.Rate
+		sum.Inbound |= l.Inbound
+		if l.Wait > 0 {
+			sum.sending = n + 1
+		}
+		if n >= width {
+			continue
+		}
+		sum.active++
+		sum.RTT = min(cmp.Or(sum.RTT, l.RTT), l.RTT)
+		sum.Wait += (l.Wait - sum.Wait) / time.Duration(sum.active)
+		if l.Full {
+			sum.full++
+		}
+		if feedback.Payload > 0 {
+			sum.paced++
+			sum.payload += (feedback.Payload - sum.payload) / float64(sum.paced)
+			sum.through = min(sum.through, feedback.Through)
+		}
+	}
+	return sum
+}

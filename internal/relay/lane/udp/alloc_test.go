@@ -23,7 +23,7 @@ func (c chunks) Next(_ time.Time, controlOnly bool) *wire.Frame {
 }
 func (chunks) Return(_ time.Time, f *wire.Frame) { f.Release() }
 func (chunks) Report(time.Time, lane.State) lane.Advice {
-	return lane.Advice{Policy: mesh.Policy{Cap: 500 * mbit}}
+	return lane.Advice{Pace: mesh.Pace{Rate: 500 * mbit, Capacity: 500 * mbit, Batch: MaxBatch}}
 }
 
 // The race detector makes pools forget, so this file is built without it.

@@ -64,7 +64,7 @@ func TestReplayedPacketsDoNothing(t *testing.T) {
 }
 
 func TestReplayedAndReflectedAcknowledgementsAreRejected(t *testing.T) {
-	f := &flow{link: newLink(t, mbit, ms)}
+	f := &flow{link: newLink(t, mbit, ms), lead: new(lead)}
 	s, r := NewSender(7, wire.Newest, testKeys, f, origin), NewReceiver(7, wire.Newest, testKeys, f.deliver, origin)
 	ping, _ := s.Poll(origin, f.link.buf)
 	if s.Receive(origin, bytes.Clone(ping)) == nil {
@@ -94,7 +94,7 @@ func TestKeysChangeWithTheEpoch(t *testing.T) {
 		used[[2]any{acks, epoch}] = true
 		return testKeys(acks, epoch)
 	}
-	f := &flow{link: l, size: anySize(l)}
+	f := &flow{link: l, lead: l.lead, size: anySize(l)}
 	f.sender, f.receiver = NewSender(1, wire.Newest, keys, f, f.now()), NewReceiver(1, wire.Newest, keys, f.deliver, f.farNow())
 	f.sender.first, f.receiver.acks = start, start
 	f.offer(2000)
@@ -110,7 +110,7 @@ func TestPacketNumbersOutgrowTheirPlaceInTheHeader(t *testing.T) {
 	l := newLink(t, 100*mbit, 30*ms)
 	l.loss, l.reorder = 0.02, 0.2
 	const start = 1<<numberBits - 100
-	f := &flow{link: l, size: anySize(l)}
+	f := &flow{link: l, lead: l.lead, size: anySize(l)}
 	f.sender, f.receiver = NewSender(2, wire.Newest, testKeys, f, f.now()), NewReceiver(2, wire.Newest, testKeys, f.deliver, f.farNow())
 	f.sender.first, f.receiver.packets.newest = start, start-1
 	f.sender.lastAck, f.receiver.acks = start, start

@@ -7,17 +7,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
 )
 
-// fastSource has no frames, and tells its lane to adopt a capacity.
+// fastSource has no frames, and tells its lane its capacity.
 type fastSource struct{ capacity float64 }
 
 func (fastSource) Next(time.Time, bool) *wire.Frame { return nil }
 func (fastSource) Return(time.Time, *wire.Frame)    {}
 func (s fastSource) Report(time.Time, lane.State) lane.Advice {
-	return lane.Advice{Capacity: s.capacity, Adoptions: 1}
+	return lane.Advice{Pace: mesh.Pace{Rate: s.capacity, Capacity: s.capacity}}
 }
 
 func TestALaneHeldToAFlowsCapOpensAnother(t *testing.T) {

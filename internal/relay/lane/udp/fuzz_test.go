@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
 // FuzzReceiver plays a sender that has the keys and obeys no rule. Each 12 bytes
@@ -71,7 +70,7 @@ func FuzzSender(f *testing.F) {
 		}
 		lane.offer(100)
 		l.run(time.Second)
-		if s := lane.state; math.IsNaN(s.Capacity+s.Rate+s.Loss) || s.Capacity > rate.Max || s.Loss < 0 || s.Loss >= 1 || s.RTT < 0 {
+		if s := l.lead.trunk; math.IsNaN(s.Capacity+s.Loss) || s.Capacity > 10*l.rate || s.Loss < 0 || s.Loss >= 1 || lane.state.RTT < 0 {
 			t.Fatalf("it reports %+v", s)
 		}
 		lane.sender.Close(lane.now())

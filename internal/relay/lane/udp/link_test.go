@@ -55,6 +55,7 @@ type link struct {
 	posted int
 	buf    []byte
 	flows  []*flow
+	lead   *lead // of the flows that are added next
 
 	free, tenantAt time.Duration
 	tokens         float64
@@ -100,9 +101,30 @@ func (e *events) Pop() any {
 }
 
 func newLink(t *testing.T, rate float64, rtt time.Duration) *link {
-	return &link{t: t, rate: rate, delay: rtt / 2, buffer: 100 * ms, mtu: 1472, jitter: ms,
+	l := &link{t: t, rate: rate, delay: rtt / 2, buffer: 100 * ms, mtu: 1472, jitter: ms,
 		rand: rand.New(rand.NewPCG(1, uint64(rtt))), buf: make([]byte, MaxBatch)}
+	l.newCluster()
+	return l
 }
+
+// newCluster gives the flows that are added from now on a lead of their own.
+func (l *link) newCluster() {
+	own := new(lead)
+	l.lead = own
+	var decide func()
+	decide = func() {
+		probe := own.decide(l.clock())
+		for _, f := range l.flows {
+			if probe && f.lead == own {
+				f.wake()
+			}
+		}
+		l.at(l.now+leadPeriod, decide)
+	}
+	l.at(l.now, decide)
+}
+
+func (l *link) clock() time.Duration { return time.Hour + l.now }
 
 func (l *link) at(when time.Duration, do func()) {
 	l.posted++
@@ -215,10 +237,9 @@ type flow struct {
 	flags    wire.Flags
 	alterAck func(ack []byte) []byte
 	returned []*wire.Frame
-	advice   lane.Advice
+	lead     *lead
 	state    lane.State
 	downs    int
-	skew     time.Duration // of its site's clock
 
 	sizes   []int // of the frames made
 	arrived []int // how often each has
@@ -229,7 +250,7 @@ type flow struct {
 const endless = 1 << 30
 
 func (l *link) addFlow() *flow {
-	f := &flow{link: l, size: func() int { return wire.ChunkSize }}
+	f := &flow{link: l, lead: l.lead, size: func() int { return wire.ChunkSize }}
 	id := uint32(len(l.flows))
 	f.sender, f.receiver = NewSender(id, wire.Newest, testKeys, f, f.now()), NewReceiver(id, wire.Newest, testKeys, f.deliver, f.farNow())
 	l.flows = append(l.flows, f)
@@ -338,9 +359,8 @@ func (f *flow) Report(_ time.Time, s lane.State) lane.Advice {
 	if f.state.Up && !s.Up {
 		f.downs++
 	}
-	f.state = s
-	f.advice.Clock = f.link.now + f.skew
-	return f.advice
+	f.lead.waiting = f.lead.waiting || f.backlog > 0
+	return f.lead.report(f.link.clock(), &f.state, s)
 }
 
 func (f *flow) deliver(frame *wire.Frame) {

@@ -58,7 +58,7 @@ func TestFillsALossyLink(t *testing.T) {
 				got := l.run(6 * time.Second)
 				wantFull(t, l, got, l.rate, 0.94-loss/2)
 				wantShortQueue(t, got)
-				if s := f.state; s.Loss < 0.7*loss || s.Loss > 1.3*loss+0.002 || (s.RTT-rtt).Abs() > 3*ms || f.downs > 0 ||
+				if s := l.lead.trunk; s.Loss < 0.7*loss || s.Loss > 1.3*loss+0.002 || (f.state.RTT-rtt).Abs() > 3*ms || f.downs > 0 ||
 					s.Capacity < 0.9*l.best(l.rate) || s.Capacity > 1.1*l.best(l.rate) {
 					t.Errorf("it reports %+v, and went down %d times", s, f.downs)
 				}
@@ -90,7 +90,8 @@ func TestTakesOnlyWhatIsSpareIfToldTo(t *testing.T) {
 	eachRTT(t, func(t *testing.T, rtt time.Duration) {
 		l := newLink(t, 100*mbit, rtt)
 		l.loss = 0.005
-		busyLane(l).advice.Share = mesh.SpareShare
+		busyLane(l)
+		l.lead.policy.Share = mesh.SpareShare
 		for _, share := range []float64{0.5, 0.8, 0} {
 			l.tenant = share * l.rate
 			l.run(3 * time.Second)
@@ -245,14 +246,9 @@ func TestAProbeMeasuresAnIdleLink(t *testing.T) {
 	for _, rate := range []float64{10, 100, 1000} {
 		l := newLink(t, rate*mbit, 100*ms)
 		l.loss = 0.01
-		f := l.addFlow()
-		l.run(time.Second)
-		for range 3 {
-			f.advice.Probes++
-			f.wake()
-			l.run(time.Second)
-		}
-		if ratio := f.state.Capacity / l.best(l.rate); ratio < 0.8 || ratio > 1.2 {
+		l.addFlow()
+		l.run(4 * time.Second)
+		if ratio := l.lead.trunk.Capacity / l.best(l.rate); ratio < 0.8 || ratio > 1.2 {
 			t.Errorf("at %v Mbit/s it measures %.2f of the capacity", rate, ratio)
 		}
 	}
@@ -263,15 +259,15 @@ func TestKeepsToTheOperatorsCap(t *testing.T) {
 		l := newLink(t, 200*mbit, rtt)
 		l.loss = 0.01
 		f := busyLane(l)
-		f.flags, f.advice.Cap = wire.Urgent, 40*mbit // parity counts against it too
+		f.flags, l.lead.policy.Cap = wire.Urgent, 40*mbit // parity counts against it too
 		l.run(100 * ms)
-		if got := l.run(5 * time.Second); float64(got.offered) > 1.01*5*f.advice.Cap || float64(got.offered) < 0.95*5*f.advice.Cap {
+		if got := l.run(5 * time.Second); float64(got.offered) > 1.01*5*l.lead.policy.Cap || float64(got.offered) < 0.95*5*l.lead.policy.Cap {
 			t.Errorf("it sent %.1f Mbit/s", float64(got.offered)/5/mbit)
 		}
-		if f.state.Capacity > f.advice.Cap {
-			t.Errorf("it reports a capacity of %.1f Mbit/s", f.state.Capacity/mbit)
+		if l.lead.trunk.Capacity > l.lead.policy.Cap {
+			t.Errorf("it reports a capacity of %.1f Mbit/s", l.lead.trunk.Capacity/mbit)
 		}
-		f.flags, f.advice.Cap = 0, 0
+		f.flags, l.lead.policy.Cap = 0, 0
 		l.run(3 * time.Second)
 		wantFull(t, l, l.run(2*time.Second), l.rate, 0.9)
 	})

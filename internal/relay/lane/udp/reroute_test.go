@@ -24,6 +24,7 @@ type rerouted struct {
 	free          time.Time // when the link's queue is empty
 	data, acks    []inTransit
 
+	lead      lead
 	busy      bool
 	state     lane.State
 	failures  int
@@ -58,8 +59,8 @@ func (r *rerouted) Report(_ time.Time, s lane.State) lane.Advice {
 	if r.state.Up && !s.Up {
 		r.failures++
 	}
-	r.state = s
-	return lane.Advice{Clock: time.Duration(r.now.UnixNano())}
+	r.lead.busy = r.busy
+	return r.lead.report(time.Duration(r.now.UnixNano()), &r.state, s)
 }
 
 func (r *rerouted) carry(way *[]inTransit, at time.Time, packet []byte) {
@@ -73,6 +74,9 @@ func (r *rerouted) carry(way *[]inTransit, at time.Time, packet []byte) {
 func (r *rerouted) run(span time.Duration) float64 {
 	buffer, before := make([]byte, MaxBatch), r.delivered
 	for end := r.now.Add(span); r.now.Before(end); r.now = r.now.Add(500 * time.Microsecond) {
+		if clock := time.Duration(r.now.UnixNano()); clock%leadPeriod == 0 && r.lead.decide(clock) {
+			r.sender.Wake()
+		}
 		for ; len(r.data) > 0 && !r.data[0].at.After(r.now); r.data = r.data[1:] {
 			_ = r.receiver.Receive(r.now, r.data[0].packet)
 		}

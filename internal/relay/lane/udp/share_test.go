@@ -59,8 +59,9 @@ func eachCrowd(t *testing.T, crowds []crowd, test func(t *testing.T, l *link)) {
 
 // busyTrunk adds lanes that rest for a moment, as a relay's do before a step, and then push.
 func busyTrunk(l *link, lanes int, share float64) {
+	l.lead.policy.Share = share
 	for range lanes {
-		l.addFlow().advice.Share = share
+		l.addFlow()
 	}
 	l.run(2 * time.Second)
 	for _, f := range l.flows {
@@ -106,7 +107,7 @@ func TestTakesAboutHalfBesideRivalsAndGivesItBack(t *testing.T) {
 func TestReportsItsShareUntilTheRivalsLeave(t *testing.T) {
 	eachCrowd(t, usualCrowds, func(t *testing.T, l *link) {
 		busyTrunk(l, 1, 0)
-		state := &l.flows[0].state
+		state := &l.lead.trunk
 		if whole := state.Whole / l.best(l.rate); whole < 0.6 || whole > 1.4 || state.Capacity > 0.8*state.Whole {
 			t.Errorf("it reports %+v of a link of %.0f", *state, l.best(l.rate))
 		}
@@ -171,7 +172,7 @@ func TestBearsJitterAndBurstsOfLoss(t *testing.T) {
 		l.roughen()
 		busyTrunk(l, 1, 0)
 		wantShares(t, l, l.run(15*time.Second), 0.75, 1, 0)
-		if f := l.flows[0]; f.downs > 0 || f.state.Capacity < 0.6*l.best(l.rate) {
+		if f := l.flows[0]; f.downs > 0 || l.lead.trunk.Capacity < 0.6*l.best(l.rate) {
 			t.Errorf("it reports %+v, and went down %d times", f.state, f.downs)
 		}
 	})

@@ -16,7 +16,7 @@ func TestAStalledReceiverIsNotTakenForACollapsedLink(t *testing.T) {
 			l.run(stall)
 			for range 100 {
 				l.run(10 * ms)
-				if f.state.Capacity < l.best(l.rate)/2 {
+				if l.lead.trunk.Capacity < l.best(l.rate)/2 {
 					t.Fatalf("after a stall of %v it reports %+v", stall, f.state)
 				}
 			}
@@ -65,7 +65,7 @@ func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
 		f := busyLane(l)
 		l.rate, l.buffer = 0.2*mbit, time.Second
 		l.run(15 * time.Second)
-		if f.state.Capacity > 2*l.rate {
+		if l.lead.trunk.Capacity > 2*l.rate {
 			t.Fatalf("on a link of %v bytes a second it reports %+v", l.rate, f.state)
 		}
 		f.backlog, f.returned = 0, nil // as a plan would, which leaves only probes to find out
@@ -73,12 +73,9 @@ func TestALinkThatReallyCollapsesIsMeasuredAndSeenToRecover(t *testing.T) {
 			l.run(10 * time.Second)
 		}
 		l.rate = 40 * mbit
-		for range 4 {
-			f.advice.Probes++
-			f.wake()
-			l.run(350 * ms)
-		}
-		if f.state.Capacity < l.best(l.rate)/2 {
+		l.lead.busy = true
+		l.run(4 * 350 * ms)
+		if l.lead.trunk.Capacity < l.best(l.rate)/2 {
 			t.Errorf("after the link's return it reports %+v", f.state)
 		}
 	})
@@ -92,18 +89,18 @@ func TestALaneAtTheLeastRateFindsItsLinkAgain(t *testing.T) {
 				l := newLink(t, 16*mbit, rtt)
 				f := busyLane(l)
 				f.backlog = 0
-				ask := func(times int) { // as a relay does of a trunk that has slumped
+				ask := func(times int) { // while some site has work
+					l.lead.busy = true
 					for range times {
-						f.advice.Probes++
 						f.chatter += chatter
 						f.wake()
 						l.run(350 * ms)
 					}
 				}
 				ask(6)
-				f.advice.Capacity, f.advice.Adoptions = 1e-37, 1
+				l.lead.trunk.Capacity, l.lead.link = 1e-37, nil // a new lead
 				ask(40)
-				if f.state.Capacity < l.best(l.rate)/4 {
+				if l.lead.trunk.Capacity < l.best(l.rate)/4 {
 					t.Errorf("after 14 s it reports %+v", f.state)
 				}
 			})

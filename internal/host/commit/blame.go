@@ -157,7 +157,7 @@ func (m *Member) restart() Fault {
 	if r.brokenAt.IsZero() {
 		r.brokenAt = m.now
 	}
-	if voted && !m.reached(r.brokenAt.Add(min(reprieve, m.cfg.Patience))) {
+	if voted && !m.reachedOrWakeAt(r.brokenAt.Add(min(reprieve, m.cfg.Patience))) {
 		return Fault{}
 	}
 	return f
@@ -175,7 +175,7 @@ func (m *Member) silence() Fault {
 
 func (m *Member) silent(p *peer) bool {
 	opened := m.round.openedAt
-	return !opened.IsZero() && m.reached(later(opened, p.heard).Add(m.cfg.Patience))
+	return !opened.IsZero() && m.reachedOrWakeAt(later(opened, p.heard).Add(m.cfg.Patience))
 }
 
 // fair turns a charge of silence on this site if it is the one cut off.
@@ -192,7 +192,7 @@ func (m *Member) missTime() time.Duration { return m.cfg.quietTime() / 2 }
 // noteMissed records the delegates that this one cannot vouch for in this step.
 func (m *Member) noteMissed() {
 	for i, p := range m.remotes {
-		if p != nil && m.reached(p.heard.Add(m.missTime())) {
+		if p != nil && m.reachedOrWakeAt(p.heard.Add(m.missTime())) {
 			site := &m.round.sites[m.site]
 			site.missed = site.missed.With(mesh.Site(i))
 		}

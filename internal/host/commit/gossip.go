@@ -21,7 +21,7 @@ const (
 	handover = 5 * time.Second
 )
 
-func (m *Member) quiet(p *peer) bool { return m.reached(p.heard.Add(m.cfg.quietTime())) }
+func (m *Member) quiet(p *peer) bool { return m.reachedOrWakeAt(p.heard.Add(m.cfg.quietTime())) }
 
 // peer is a neighbour: one to whom this member repeats its state.
 type peer struct {
@@ -199,7 +199,7 @@ func (m *Member) gossipWide() {
 	changed := m.revise(&m.wide, &r)
 	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != 0
 	for _, p := range m.remotes {
-		if p != nil && m.due(p, changed, pending || p.behind(&r), wideRepeat) {
+		if p != nil && m.claimTurn(p, changed, pending || p.behind(&r), wideRepeat) {
 			e := envelope{echo: p.incarnation}
 			if m.inView() {
 				e.suspect = m.localSuspect()
@@ -221,7 +221,7 @@ func (m *Member) gossipLocal() {
 	changed := m.revise(&m.local, &r)
 	var suspect Fault
 	for _, p := range m.locals {
-		if m.due(p, changed, p.behind(&r), localRepeat) {
+		if m.claimTurn(p, changed, p.behind(&r), localRepeat) {
 			if !suspect.exists() {
 				suspect = m.Suspect(m.now)
 			}
@@ -233,11 +233,11 @@ func (m *Member) gossipLocal() {
 func (m *Member) gossipUp() {
 	r := report{failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(), stepState: m.round.own}
 	pending := !m.inView() || r.pending()
-	if m.due(m.head, m.revise(&m.local, &r), pending, localRepeat) {
+	if m.claimTurn(m.head, m.revise(&m.local, &r), pending, localRepeat) {
 		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local)
 	}
 	// Without its delegate, a host can still learn outcomes from the others.
-	if m.inView() && m.quiet(m.head) && m.reached(m.pleaded.Add(m.cfg.heartbeat())) {
+	if m.inView() && m.quiet(m.head) && m.reachedOrWakeAt(m.pleaded.Add(m.cfg.heartbeat())) {
 		m.pleaded = m.now
 		for i, hosts := range m.cfg.Hosts {
 			if i != m.site {
@@ -264,17 +264,17 @@ func (m *Member) revise(last *[]byte, r *report) bool {
 	return true
 }
 
-// due reports whether p is to be sent a message now, and if so notes it as sent.
-func (m *Member) due(p *peer, changed, pending bool, repeat time.Duration) bool {
+// claimTurn reports whether p is to be sent a message now, and if so notes it as sent.
+func (m *Member) claimTurn(p *peer, changed, pending bool, repeat time.Duration) bool {
 	interval := m.cfg.heartbeat()
 	if pending && !m.quiet(p) {
 		interval = min(interval, repeat)
 	}
-	if !changed && !p.sent.IsZero() && !m.reached(p.sent.Add(interval)) {
+	if !changed && !p.sent.IsZero() && !m.reachedOrWakeAt(p.sent.Add(interval)) {
 		return false
 	}
 	p.sent = m.now
-	m.reached(m.now.Add(interval))
+	m.wakeAt(m.now.Add(interval))
 	return true
 }
 

@@ -286,15 +286,17 @@ func (m *Member) adopt(other ledger) {
 	}
 }
 
-// reached reports whether t has come, and if not sees that Tick is due by then.
-func (m *Member) reached(t time.Time) bool {
-	if !m.now.Before(t) {
-		return true
-	}
-	if t.Before(m.alarm) {
+// reachedOrWakeAt reports whether t has come, and if not sees that Tick is due by then.
+// So whoever asks about a timeout is ticked when the answer changes, and no list of timers can go stale.
+func (m *Member) reachedOrWakeAt(t time.Time) bool {
+	m.wakeAt(t)
+	return !m.now.Before(t)
+}
+
+func (m *Member) wakeAt(t time.Time) {
+	if t.After(m.now) && t.Before(m.alarm) {
 		m.alarm = t
 	}
-	return false
 }
 
 func later(a, b time.Time) time.Time {

@@ -133,7 +133,7 @@ func (m *Member) agree() (value Fault, decided bool) {
 		f := m.verdict(b)
 		return f, f.exists()
 	}})
-	m.reached(r.turnAt)
+	m.wakeAt(r.turnAt)
 	if plant.On(plant.NoQuorum) && r.sites[m.site].voted && (unanimous || complained || d.audible != d.all) {
 		return Fault{}, true
 	}

@@ -52,7 +52,7 @@ func (m *Member) stranded() Fault {
 // otherwise use the step's number again.
 func (m *Member) forgetfulMajority() bool {
 	// A site that has just been reconnected may hear of the restart before it hears the rest.
-	if broken := m.round.brokenAt; broken.IsZero() || !m.reached(broken.Add(m.cfg.quietTime())) {
+	if broken := m.round.brokenAt; broken.IsZero() || !m.reachedOrWakeAt(broken.Add(m.cfg.quietTime())) {
 		return false
 	}
 	gone, talking := m.gone(m.view), 0

@@ -64,13 +64,13 @@ func (m *Member) lateness(b ballot, charged mesh.Site) Fault {
 	// A site that everyone has lost comes first: the rest may only lack its data.
 	for _, i := range unanswered {
 		p := m.remotes[i]
-		if m.vouchers(b, i) == 0 && m.reached(p.heard.Add(m.missTime())) {
+		if m.vouchers(b, i) == 0 && m.reachedOrWakeAt(p.heard.Add(m.missTime())) {
 			return absent.fault(p.host)
 		}
 	}
 	// In this time an answer or the last vote arrives, or the vouchers find that they have lost the site.
 	unsure := len(unanswered) > 0 || len(admitted) == 0
-	if unsure && !m.reached(m.round.ledAt.Add(m.cfg.quietTime())) {
+	if unsure && !m.reachedOrWakeAt(m.round.ledAt.Add(m.cfg.quietTime())) {
 		return Fault{}
 	}
 	if len(admitted) > 0 {

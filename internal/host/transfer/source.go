@@ -35,10 +35,13 @@ func (s *source) owe(now time.Time, pieces int) {
 	s.owes += pieces
 }
 
-func (s *source) hasRoom(now time.Time) bool {
+func (s *source) rollWindow(now time.Time) {
 	if now.Sub(s.window) >= sourceWindow {
 		s.window, s.earlier, s.sent = now, s.sent, 0
 	}
+}
+
+func (s *source) hasRoom() bool {
 	return s.owes+askPieces <= min(max(leastPieces, s.earlier, 2*s.sent), maxUploads)
 }
 
@@ -72,10 +75,11 @@ func (s *Service) hear(now time.Time, from mesh.Host, m message) {
 
 func (s *Service) keepBusy(now time.Time, source *source) {
 	for _, d := range s.downloads {
-		if !source.hasRoom(now) {
+		source.rollWindow(now)
+		if !source.hasRoom() {
 			return
 		}
-		for h := d.holder(source.host); source.hasRoom(now) && d.askMore(now, h); {
+		for h := d.holder(source.host); source.hasRoom() && d.askMore(now, h); {
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (t *Transport) first(p *path, m *Message) (*uplink.Relay, bool) {
 
 // room returns the relay that can take m along p now, or nil.
 func (t *Transport) room(now time.Time, p *path, m *Message) *uplink.Relay {
-	if !p.open(now) {
+	if !p.askWindow(now) {
 		return nil
 	}
 	if relay, ok := t.first(p, m); ok {

@@ -100,8 +100,8 @@ func (p *path) clear() bool {
 // shuns reports whether the path's first lane from a relay is one to avoid.
 func (p *path) shuns(r *uplink.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
 
-// open reports whether the window has room.
-func (p *path) open(now time.Time) bool {
+// askWindow reports whether the window has room, and notes it if not. A window that has rested starts afresh.
+func (p *path) askWindow(now time.Time) bool {
 	if p.inFlight == 0 && now.Sub(p.used) > windowLife {
 		p.window = p.firstWindow()
 	}

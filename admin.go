@@ -19,7 +19,7 @@ func (e *Endpoint) health() admin.Health {
 		h.Warnings = append(h.Warnings, admin.NoController)
 	}
 	e.driver.Do(func(now time.Time) {
-		h.Problems = diagnosis.Explain(e.core.Uplink.Diagnoses(now, mesh.HostSubject(e.core.Self())), e.cluster.SiteName)
+		h.Problems = diagnosis.Explain(e.core.Access.Diagnoses(now, mesh.HostSubject(e.core.Self())), e.cluster.SiteName)
 	})
 	return h
 }

@@ -33,9 +33,9 @@ import (
 	"github.com/braid-net/braid/internal/host/endpoint"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/host/workers"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/admin"
 	"github.com/braid-net/braid/internal/sys/config"
@@ -125,7 +125,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e := &Endpoint{node: node, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
-	e.core.Uplink.Revision = c.Revision
+	e.core.Access.Revision = c.Revision
 	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
 	e.driver = drive.New(e.core, e.core.Flush)
 	stopAdmin, err := admin.Serve(node, o.log, admin.Source{Health: e.health, Metrics: e.metrics})
@@ -138,23 +138,23 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.closed, e.stop = context.WithCancel(context.Background())
 	book := contact.NewBook(node, o.log)
 	stopRaising := drive.Every(contact.Period, func() {
-		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Uplink.Findings, e.core.Uplink.Table.Revision()) })
+		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Access.Findings, e.core.Access.Table.Revision()) })
 	})
 	choice := new(lan.Choice)
-	e.driver.Do(func(now time.Time) { e.core.Uplink.Choose(now, uint16(node.ID), choice.Set) })
+	e.driver.Do(func(now time.Time) { e.core.Access.Choose(now, uint16(node.ID), choice.Set) })
 	relays := lan.Dial(e.closed, node, book, lan.Handler{
 		Choice:  choice,
-		Attach:  func(id uint8, port uplink.Port) { e.driver.Do(func(time.Time) { e.core.Uplink.Attach(id, port) }) },
+		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
 		Receive: e.receive,
 	})
 	e.running.Go(func() {
 		node.Watch(e.closed, o.log, func(c *config.Cluster) {
 			e.driver.Do(func(time.Time) {
-				e.core.Uplink.SetRelays(c.RelayIDs(site))
+				e.core.Access.SetRelays(c.RelayIDs(site))
 				e.core.SetHosts(c.HostCounts())
 				e.names.Learn(c.Numbering())
 				e.core.Collectives.Learn(e.names)
-				e.core.Uplink.Revision, e.cluster = c.Revision, c
+				e.core.Access.Revision, e.cluster = c.Revision, c
 			})
 			relays.Follow(c)
 		})

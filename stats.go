@@ -38,7 +38,7 @@ func (e *Endpoint) Stats() Stats {
 	for _, backlog := range e.core.Work().To {
 		s.Queued += int64(backlog.Total())
 	}
-	for _, r := range e.core.Uplink.Relays() {
+	for _, r := range e.core.Access.Relays() {
 		if r.Alive() {
 			s.Relays++
 		}
@@ -53,4 +53,4 @@ func (e *Endpoint) Stats() Stats {
 	return s
 }
 
-func (e *Endpoint) planned(now time.Time) bool { return e.core.Uplink.Plan.Live(now) }
+func (e *Endpoint) planned(now time.Time) bool { return e.core.Access.Plan.Live(now) }

@@ -1,7 +1,7 @@
 # Circles: a host attaches to only some relays
 
 In a site of at least 32 hosts and 16 relays, each host attaches to one relay in every few, its *circle*, and to whichever others it turns out to need
-(`internal/proto/uplink/circle.go`). A relay then has 16 hosts, or a host 8 relays, whichever makes more connections. Before, every host attached to every
+(`internal/proto/access/circle.go`). A relay then has 16 hosts, or a host 8 relays, whichever makes more connections. Before, every host attached to every
 relay: 2,560 connections in a site of 64 and 40, and 360,000 in one of 1,400 and 256, whose circles make 11,200. Smaller sites work as they did.
 
 ## How

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/relay/checkup"
 )
 
@@ -52,8 +52,8 @@ func (o *Outlet) carrying() bool { return o.active && o.delivered.rate > o.Capac
 func (o *Outlet) trip() time.Duration { return cmp.Or(o.state.Trip, o.state.RTT) }
 
 // understudy returns the sibling whose lane would take this one's traffic, or nil.
-func (o *Outlet) understudy() *uplink.Relay {
-	for _, sibling := range o.relay.siblings.Trunk(o.to, func(s *uplink.Relay) bool { return s.Alive() && s.Lane(o.to).Up }) {
+func (o *Outlet) understudy() *access.Relay {
+	for _, sibling := range o.relay.siblings.Trunk(o.to, func(s *access.Relay) bool { return s.Alive() && s.Lane(o.to).Up }) {
 		return sibling
 	}
 	return nil

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/checkup"
 )
@@ -30,7 +30,7 @@ const senderLife = 100 * time.Millisecond
 type Client struct {
 	role     Role
 	id       uint16
-	port     uplink.Port
+	port     access.Port
 	accounts []account // by next site
 	attached time.Time
 	told     time.Time // of the last status
@@ -42,7 +42,7 @@ type Client struct {
 
 	lag        mesh.Lag // a host's
 	ownLag     mesh.Lag // as it last reported
-	strain     checkup.Strain
+	checkup    checkup.Host
 	unanswered int // checkups
 
 	work   mesh.Work // if this is its home
@@ -61,7 +61,7 @@ type account struct {
 }
 
 // Attach adds a client. A host's new connection takes its traffic from any old one.
-func (r *Relay) Attach(now time.Time, role Role, id uint16, port uplink.Port) *Client {
+func (r *Relay) Attach(now time.Time, role Role, id uint16, port access.Port) *Client {
 	c := &Client{role: role, id: id, port: port, attached: now, accounts: make([]account, r.cfg.Sites)}
 	r.clients = append(r.clients, c)
 	if role == Host {
@@ -167,7 +167,7 @@ func (r *Relay) absorbed(now time.Time, f *wire.Frame, err error) {
 
 func (r *Relay) owe(now time.Time, c *Client) {
 	c.owed = true
-	r.tickBy(now.Add(uplink.AnswerTime))
+	r.tickBy(now.Add(access.AnswerTime))
 }
 
 // credit gives a client back the room that a frame took. It is told at once
@@ -180,7 +180,7 @@ func (r *Relay) credit(now time.Time, c *Client, o *Outlet, f *wire.Frame) {
 	a.released[f.Class()] += uint32(len(f.B))
 	a.queued -= len(f.B)
 	a.untold += len(f.B)
-	if a.untold >= uplink.Window(o.status())/2 {
+	if a.untold >= access.Window(o.status())/2 {
 		r.tell(now, c)
 	} else {
 		r.owe(now, c)
@@ -234,7 +234,7 @@ func (r *Relay) tickClients(now time.Time) {
 	for _, o := range r.outlets {
 		o.senders = 0
 	}
-	lately, nextBeat := now.Add(-senderLife), drive.NextBeat(now, uplink.Heartbeat)
+	lately, nextBeat := now.Add(-senderLife), drive.NextBeat(now, access.Heartbeat)
 	r.tickBy(nextBeat)
 	for _, c := range r.clients {
 		if c.sending {
@@ -247,10 +247,10 @@ func (r *Relay) tickClients(now time.Time) {
 			}
 		}
 		switch quiet := now.Sub(c.told); {
-		case nextBeat.Sub(c.told) > uplink.Heartbeat+uplink.AnswerTime, c.owed && quiet >= uplink.AnswerTime:
+		case nextBeat.Sub(c.told) > access.Heartbeat+access.AnswerTime, c.owed && quiet >= access.AnswerTime:
 			r.tell(now, c)
 		case c.owed:
-			r.tickBy(c.told.Add(uplink.AnswerTime))
+			r.tickBy(c.told.Add(access.AnswerTime))
 		}
 	}
 }

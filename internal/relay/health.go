@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/checkup"
 )
 
 // cutOffAfter is longer than a site at rest leaves a relay alone.
-const cutOffAfter = uplink.IdlePeriod * 3 / 2
+const cutOffAfter = access.IdlePeriod * 3 / 2
 
 // healthState is the relay's part in finding sick machines: see package checkup.
 type healthState struct {
@@ -24,7 +24,7 @@ type healthState struct {
 	ids      []uint8 // scratch
 }
 
-func (r *Relay) self() *uplink.Relay { return r.siblings.Relay(r.cfg.ID) }
+func (r *Relay) self() *access.Relay { return r.siblings.Relay(r.cfg.ID) }
 
 // Sick reports whether the relay's siblings have found it so.
 func (r *Relay) Sick() bool { return slices.Contains(r.health.sick, r.cfg.ID) }
@@ -79,7 +79,7 @@ func (r *Relay) ask(now time.Time, question checkup.Question) {
 func (r *Relay) yardstick() *Client {
 	for i := range r.clients {
 		c := r.clients[(i+int(r.cfg.ID))%len(r.clients)]
-		if c.role == Host && !c.strain.Slow() && c.unanswered < maxUnanswered {
+		if c.role == Host && !c.checkup.Slow() && c.unanswered < maxUnanswered {
 			return c
 		}
 	}
@@ -158,11 +158,11 @@ func (r *Relay) takePulse(now time.Time) {
 		h.pulse.CutOff(now)
 	}
 	for _, sibling := range r.siblings.Relays() {
-		delivered, resent := uplink.TakeLosses(sibling.Port())
+		delivered, resent := access.TakeLosses(sibling.Port())
 		h.pulse.Count(now, mesh.RelaySubject(r.cfg.Site, sibling.ID), delivered, resent)
 	}
 	for _, c := range r.clients {
-		delivered, resent := uplink.TakeLosses(c.port)
+		delivered, resent := access.TakeLosses(c.port)
 		switch c.role {
 		case Sibling:
 			h.pulse.Count(now, mesh.RelaySubject(r.cfg.Site, uint8(c.id)), delivered, resent)
@@ -188,13 +188,13 @@ func (r *Relay) hostSubject(c *Client) mesh.Subject {
 
 // weighHost joins what the relay sees of a host's connection to what the host says of its own.
 func (r *Relay) weighHost(now time.Time, c *Client) {
-	wait, choked := uplink.Backlog(c.port)
+	wait, choked := access.Backlog(c.port)
 	choked = choked && r.health.examiner.Clear() && !r.Sick()
 	if now.Sub(c.workAt) < workLife {
 		wait, choked = max(wait, c.ownLag.Wait), choked || c.ownLag.Choked
 	}
-	c.strain.Sample(now, choked, r.site.busy)
-	c.lag = mesh.Lag{Host: c.id, Wait: wait, Choked: c.strain.Slow()}
+	c.checkup.Sample(now, choked, r.site.busy)
+	c.lag = mesh.Lag{Host: c.id, Wait: wait, Choked: c.checkup.Slow()}
 }
 
 // nameSlowHosts names none if all of several are choked: then it is how the site was built.

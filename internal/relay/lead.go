@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
 // hurryAge is the age from which a row is passed on at once. Waiting an idle
 // period at every site, it would expire before the end of a long chain.
-const hurryAge = uplink.IdlePeriod * 3 / 2
+const hurryAge = access.IdlePeriod * 3 / 2
 
 // leadState is what only the lead uses. A new lead begins from the table.
 type leadState struct {
@@ -84,7 +84,7 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 			}
 		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(s.written[i]) {
 			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) || !row.Work.SameJobs(s.rows[i].Work) ||
-				!slices.Equal(row.Sick, s.rows[i].Sick) || (row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > uplink.IdlePeriod/2) {
+				!slices.Equal(row.Sick, s.rows[i].Sick) || (row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > access.IdlePeriod/2) {
 				r.hurry(now)
 			}
 			s.rows[i], s.written[i] = row, written
@@ -98,21 +98,21 @@ func (r *Relay) leadSite(now time.Time) {
 	s := &r.site
 	s.clock.lead()
 	s.rows[r.cfg.Site], s.written[r.cfg.Site] = r.siteRow(now), now
-	if r.Secluded(now) {
-		s.written[r.cfg.Site] = now.Add(-secludedAge)
+	if r.Alone(now) {
+		s.written[r.cfg.Site] = now.Add(-aloneAge)
 	}
 	r.forgetDamagedRows()
 	table := r.Table(now)
-	s.scratch = wire.AppendView(s.scratch[:0], wire.View{Paces: r.lead.paces, Clock: s.clock.read(now), Table: table})
-	r.publishView(now, s.scratch, allSiblings)
+	s.scratch = wire.AppendBulletin(s.scratch[:0], wire.Bulletin{Paces: r.lead.paces, Clock: s.clock.read(now), Table: table})
+	r.publishBulletin(now, s.scratch, allSiblings)
 	if next := r.lead.rhythm.next; next.After(now) && !s.busy {
-		s.reported = minTime(now, next.Add(-uplink.IdlePeriod))
+		s.reported = minTime(now, next.Add(-access.IdlePeriod))
 	}
 	for to, l := range table[r.cfg.Site].Links {
 		if !l.Up {
 			continue
 		}
-		gossip := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}, wire.TableOfView(s.scratch))
+		gossip := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}, wire.TableOfBulletin(s.scratch))
 		if gossip != nil {
 			r.forward(now, gossip)
 		}
@@ -147,7 +147,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 	row.Work.Add(own.Row.Work)
 	life := homeLife
 	r.lead.soon = r.lead.rhythm.beat(now, r.site.busy)
-	if r.site.busy && now.Sub(r.lead.rhythm.busySince) > uplink.IdlePeriod {
+	if r.site.busy && now.Sub(r.lead.rhythm.busySince) > access.IdlePeriod {
 		life = 2 * workLife
 	}
 	for _, c := range r.clients {

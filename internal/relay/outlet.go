@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/checkup"
 	"github.com/braid-net/braid/internal/relay/lane"
@@ -53,8 +53,8 @@ type Outlet struct {
 	comparison    checkup.Lane
 	ailing        bool
 
-	mishaps  mesh.Mishaps // of packets from the far site
-	mishapAt time.Time
+	defects  mesh.Defects // of packets from the far site
+	defectAt time.Time
 }
 
 type entry struct {
@@ -85,7 +85,7 @@ func (o *Outlet) status() wire.LaneStatus {
 }
 
 // beats reports whether a frame should take this lane rather than a sibling's.
-func (o *Outlet) beats(sibling *uplink.Relay, class wire.Class) bool {
+func (o *Outlet) beats(sibling *access.Relay, class wire.Class) bool {
 	const lanHop = 5 * time.Millisecond // not worth the two copies for less
 	if shunned := o.ailing || o.relay.Sick(); shunned != sibling.Shunned(o.to) && o.status().Up {
 		return !shunned
@@ -260,7 +260,7 @@ func (m *meter) read(now time.Time) float64 {
 func (o *Outlet) follow(width int, pace mesh.Pace) {
 	r := o.relay
 	o.width, o.active = max(width, 1), false
-	carries := func(s *uplink.Relay) bool { return s.ID == r.cfg.ID || (s.Alive() && s.Lane(o.to).Up) }
+	carries := func(s *access.Relay) bool { return s.ID == r.cfg.ID || (s.Alive() && s.Lane(o.to).Up) }
 	for n, s := range r.siblings.Trunk(o.to, carries) {
 		o.active = o.active || (n < o.width && s.ID == r.cfg.ID)
 	}

@@ -16,9 +16,9 @@ package relay
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/plant"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -77,7 +77,7 @@ type Relay struct {
 	clients  []*Client // in order of arrival
 	hosts    map[uint16]*Client
 	roll     uint32      // counts changes to hosts
-	siblings *uplink.Set // its own entry stands for its own lanes, and is never alive
+	siblings *access.Set // its own entry stands for its own lanes, and is never alive
 	status   wire.Status // scratch
 	stats    Stats
 	draining bool
@@ -94,7 +94,7 @@ func New(cfg Config, now time.Time) *Relay {
 	r := &Relay{
 		cfg:      cfg,
 		hosts:    make(map[uint16]*Client),
-		siblings: uplink.New(cfg.Site, cfg.Sites, cfg.Relays),
+		siblings: access.New(cfg.Site, cfg.Sites, cfg.Relays),
 		status:   make(wire.Status, cfg.Sites),
 		stats:    Stats{Sent: make([]uint64, cfg.Sites)},
 		deadline: now,
@@ -171,7 +171,7 @@ func (r *Relay) forward(now time.Time, f *wire.Frame) {
 	own.push(now, f, nil)
 }
 
-func (r *Relay) pass(now time.Time, sibling *uplink.Relay, f *wire.Frame) {
+func (r *Relay) pass(now time.Time, sibling *access.Relay, f *wire.Frame) {
 	f.Set(wire.Passed)
 	if !sibling.Send(now, f) {
 		r.stats.Dropped[Congested]++

@@ -3,28 +3,28 @@ package relay
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
 	// A client that stops reporting has moved home: its work soon stops
 	// counting, and later it gets no more tables.
-	workLife = 5 * uplink.BusyPeriod
-	homeLife = 3 * uplink.IdlePeriod
+	workLife = 5 * access.BusyPeriod
+	homeLife = 3 * access.IdlePeriod
 	// hostLife is how long a host may be silent before operators are told.
-	hostLife = 2 * uplink.IdlePeriod
-	// mishapLife joins the mishaps of one burst of traffic into one report.
-	mishapLife = 4 * time.Second
+	hostLife = 2 * access.IdlePeriod
+	// defectLife joins the defects of one burst of traffic into one report.
+	defectLife = 4 * time.Second
 	// startGrace lets a new relay find its siblings and its lanes their
 	// partners, before it takes the lead and reports the site as cut off.
 	startGrace = 500 * time.Millisecond
-	// secludedAfter is three missed reports or views.
-	secludedAfter = 3 * uplink.IdlePeriod
-	// secludedAge is added to the age of a secluded relay's row, so that the row
+	// aloneAfter is three missed reports or bulletins.
+	aloneAfter = 3 * access.IdlePeriod
+	// aloneAge is added to the age of the row of a relay that is alone, so that the row
 	// from the rest of its site, if there is one, is always the younger.
-	secludedAge = 2 * uplink.IdlePeriod
+	aloneAge = 2 * access.IdlePeriod
 )
 
 // siteState is what every relay knows of its site and the network.
@@ -35,9 +35,9 @@ type siteState struct {
 	written  []time.Time // by site, on this clock; zero if never
 	plan     mesh.HeldPlan
 	planHeld bool          // it has yet to be passed on
-	lead     *uplink.Relay // nil if this relay leads
+	lead     *access.Relay // nil if this relay leads
 	reported time.Time
-	viewed   time.Time // when the lead's last view came
+	informed time.Time // when the lead's last bulletin came
 	busy     bool      // some site has work
 	urgent   bool      // report now
 	clock    siteClock
@@ -64,15 +64,15 @@ func (r *Relay) Diagnoses(now time.Time) []mesh.Diagnosis {
 // Plan returns the last plan that the relay saw.
 func (r *Relay) Plan() mesh.HeldPlan { return r.site.plan }
 
-// Secluded reports whether the relay has siblings, yet hears no node of its
+// Alone reports whether the relay has siblings, yet hears no node of its
 // site. It may be cut off from its LAN, so other sites should send it nothing
 // while they have a choice; or it may be the last one alive, so it carries on.
-func (r *Relay) Secluded(now time.Time) bool {
-	return len(r.cfg.Relays) > 1 && now.Sub(r.site.heard) > secludedAfter
+func (r *Relay) Alone(now time.Time) bool {
+	return len(r.cfg.Relays) > 1 && now.Sub(r.site.heard) > aloneAfter
 }
 
 // AttachSibling records this relay's connection to another of its site, or with a nil port its end.
-func (r *Relay) AttachSibling(now time.Time, id uint8, port uplink.Port) {
+func (r *Relay) AttachSibling(now time.Time, id uint8, port access.Port) {
 	r.siblings.Attach(id, port)
 	r.tickBy(now)
 }
@@ -92,10 +92,10 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 		err = r.takeAnswer(now, id, f.Body())
 	case f.Kind() == wire.KindAccused:
 		r.followVerdict(now)
-	case f.Kind() == wire.KindView && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
-		err = r.takeView(now, id, f.Body())
-	case f.Kind() == wire.KindView:
-		r.mediate(now, id, wire.KindGossip, wire.TableOfView(f.Body()))
+	case f.Kind() == wire.KindBulletin && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
+		err = r.takeBulletin(now, id, f.Body())
+	case f.Kind() == wire.KindBulletin:
+		r.mediate(now, id, wire.KindGossip, wire.TableOfBulletin(f.Body()))
 	case f.Kind() == wire.KindPlan:
 		r.mediate(now, id, wire.KindPlan, f.Body())
 		err = r.takePlan(now, f.Body(), reportingSiblings)
@@ -157,37 +157,37 @@ func (c *Client) claim(reported []mesh.Build) []mesh.Build {
 	return []mesh.Build{build}
 }
 
-// hurry makes the next report or view go out at once.
+// hurry makes the next report or bulletin go out at once.
 func (r *Relay) hurry(now time.Time) {
 	r.site.urgent = true
 	r.tickBy(now.Add(busyTick))
 }
 
-func (r *Relay) takeView(now time.Time, from uint8, body []byte) error {
-	view, err := wire.DecodeView(body, r.cfg.Sites)
+func (r *Relay) takeBulletin(now time.Time, from uint8, body []byte) error {
+	bulletin, err := wire.DecodeBulletin(body, r.cfg.Sites)
 	if err != nil {
 		return err
 	}
-	r.Widen(len(view.Table))
-	for i, row := range view.Table {
+	r.Widen(len(bulletin.Table))
+	for i, row := range bulletin.Table {
 		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
 	}
-	r.site.viewed = now
-	r.site.clock.follow(now, view.Clock)
-	copy(r.lead.paces, view.Paces)
+	r.site.informed = now
+	r.site.clock.follow(now, bulletin.Clock)
+	copy(r.lead.paces, bulletin.Paces)
 	clear(r.lead.links) // if this relay takes the lead, what it once knew will be out of date
 	// As the lead passes from a sick relay and back, two may each rely on the other.
-	// A view can go round only by passing to a lower ID, so there it stops.
+	// A bulletin can go round only by passing to a lower ID, so there it stops.
 	if from > r.cfg.ID {
-		r.publishView(now, body, noSiblings)
+		r.publishBulletin(now, body, noSiblings)
 	} else {
-		r.publishView(now, body, reportingSiblings)
+		r.publishBulletin(now, body, reportingSiblings)
 	}
 	return nil
 }
 
-// publishView acts on the table, and passes the view on to those who rely on this relay for it.
-func (r *Relay) publishView(now time.Time, view []byte, to audience) {
+// publishBulletin acts on the table, and passes the bulletin on to those who rely on this relay for it.
+func (r *Relay) publishBulletin(now time.Time, bulletin []byte, to audience) {
 	own := r.site.rows[r.cfg.Site]
 	r.siblings.SetWidths(own)
 	for far, o := range r.outlets {
@@ -204,13 +204,13 @@ func (r *Relay) publishView(now time.Time, view []byte, to audience) {
 		if held && relies(now, c, to) && c.role != Controller {
 			r.sendPlan(now, c)
 		}
-		if relies(now, c, to) && send(c, wire.With(wire.Header{Kind: wire.KindView}, view)) && c.role == Sibling {
-			c.owed = c.owed && (r.stats.Queued > 0 || c.roll != r.roll) // the view answers its report
+		if relies(now, c, to) && send(c, wire.With(wire.Header{Kind: wire.KindBulletin}, bulletin)) && c.role == Sibling {
+			c.owed = c.owed && (r.stats.Queued > 0 || c.roll != r.roll) // the bulletin answers its report
 		}
 	}
 }
 
-// audience says which siblings get a view or a plan, besides the clients whose home this is.
+// audience says which siblings get a bulletin or a plan, besides the clients whose home this is.
 type audience uint8
 
 const (
@@ -232,7 +232,7 @@ func (r *Relay) takePlan(now time.Time, body []byte, to audience) error {
 	if err != nil || !r.site.plan.Offer(now, plan, age) {
 		return err
 	}
-	// At rest a routine plan goes with the next view, which halves the lead's writes.
+	// At rest a routine plan goes with the next bulletin, which halves the lead's writes.
 	r.site.planHeld = to == allSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller &&
 		len(old.Packings) == len(plan.Packings)
 	if r.site.planHeld {
@@ -253,15 +253,15 @@ func (r *Relay) sendPlan(now time.Time, c *Client) {
 }
 
 // Noticed records what the link from a site has just done to packets.
-func (r *Relay) Noticed(now time.Time, from mesh.Site, mishaps mesh.Mishaps) {
+func (r *Relay) Noticed(now time.Time, from mesh.Site, defects mesh.Defects) {
 	if len(r.site.rows[from].Sick) > 0 {
 		return // a late relay's packets overtake each other as it recovers, and the link is innocent
 	}
 	o := r.outlets[from]
-	if now.Sub(o.mishapAt) >= mishapLife {
-		o.mishaps = 0
+	if now.Sub(o.defectAt) >= defectLife {
+		o.defects = 0
 	}
-	o.mishaps, o.mishapAt = o.mishaps|mishaps, now
+	o.defects, o.defectAt = o.defects|defects, now
 }
 
 // ownReport describes this relay's lanes, and the work of the clients whose home it is.
@@ -271,8 +271,8 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 		s := o.state
 		row.Links[to] = mesh.Link{Up: o.status().Up, Full: s.Full, RTT: s.RTT, Wait: o.wait(), Rate: o.delivered.read(now)}
 		lanes[to] = o.takeFeedback(now)
-		if now.Sub(o.mishapAt) < mishapLife {
-			row.Links[to].Inbound = o.mishaps
+		if now.Sub(o.defectAt) < defectLife {
+			row.Links[to].Inbound = o.defects
 		}
 	}
 	row.Sent = r.stats.Link
@@ -295,27 +295,27 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 	return wire.Report{Row: row, Lanes: lanes}
 }
 
-// reportDue returns when the next report is due, or the lead's next view.
+// reportDue returns when the next report is due, or the lead's next bulletin.
 //
-// A report goes just before a view is expected. So the lead wakes once for all
-// its siblings, decides on the freshest news, and the view is its answer to each.
+// A report goes just before a bulletin is expected. So the lead wakes once for all
+// its siblings, decides on the freshest news, and the bulletin is its answer to each.
 func (s *siteState) reportDue() time.Time {
-	period := uplink.IdlePeriod
+	period := access.IdlePeriod
 	if s.busy {
-		period = uplink.BusyPeriod
+		period = access.BusyPeriod
 	}
 	if s.lead == nil {
 		return s.reported.Add(period)
 	}
-	latest := s.reported.Add(period + uplink.AnswerTime)
-	if cue := s.viewed.Add(period - uplink.AnswerTime/4); cue.After(s.reported) {
+	latest := s.reported.Add(period + access.AnswerTime)
+	if cue := s.informed.Add(period - access.AnswerTime/4); cue.After(s.reported) {
 		return minTime(cue, latest)
 	}
 	return latest
 }
 
 // outranks reports whether this relay, rather than a sibling, should lead: the lowest that is well does.
-func (r *Relay) outranks(sibling *uplink.Relay) bool {
+func (r *Relay) outranks(sibling *access.Relay) bool {
 	if r.Sick() != sibling.Sick() {
 		return sibling.Sick()
 	}

@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
@@ -73,7 +73,7 @@ type laneSum struct {
 
 func (r *Relay) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum {
 	sum := laneSum{through: math.MaxInt64}
-	works := func(s *uplink.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Row.Links[to].Up }
+	works := func(s *access.Relay) bool { return reports[s.ID] != nil && reports[s.ID].Row.Links[to].Up }
 	for n, relay := range r.siblings.Trunk(to, works) {
 		l, feedback := reports[relay.ID].Row.Links[to], reports[relay.ID].Lanes[to]
 		sum.working++

@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 )
 
 // Running reports whether some process has lately reported to this relay as the host.
 func (r *Relay) Running(now time.Time, host uint16) bool {
 	return slices.ContainsFunc(r.clients, func(c *Client) bool {
-		return c.role == Host && c.id == host && now.Sub(c.workAt) < uplink.HostLife
+		return c.role == Host && c.id == host && now.Sub(c.workAt) < access.HostLife
 	})
 }
 
@@ -20,7 +20,7 @@ func (r *Relay) Running(now time.Time, host uint16) bool {
 // a newer connection took its name is not that process's past, but a second process.
 func (r *Relay) noticeTwin(now time.Time, c *Client) {
 	newest := r.hosts[c.id]
-	if c.role != Host || newest == nil || newest == c || now.Sub(newest.attached) < uplink.HostLife {
+	if c.role != Host || newest == nil || newest == c || now.Sub(newest.attached) < access.HostLife {
 		return
 	}
 	r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.HostTaken, Subject: mesh.HostSubject(mesh.Host{Site: r.cfg.Site, ID: c.id}),

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -24,12 +24,12 @@ func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 	if !r.Running(r.now, 0) || r.Running(r.now, 1) {
 		t.Error("host 0 alone should be running")
 	}
-	if r.Running(r.now.Add(uplink.HostLife), 0) {
+	if r.Running(r.now.Add(access.HostLife), 0) {
 		t.Error("a frozen host keeps its number")
 	}
 	second := r.Attach(r.now, Host, 0, &port{t: t})
 	report(first) // which was on its way
-	r.now = r.now.Add(uplink.HostLife)
+	r.now = r.now.Add(access.HostLife)
 	report(second)
 	if named() {
 		t.Error("a successor was taken for a twin")

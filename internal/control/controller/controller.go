@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/control/planner"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -29,7 +29,7 @@ type Config struct {
 
 // Controller is one controller.
 type Controller struct {
-	Uplink *uplink.Client
+	Access *access.Client
 
 	cfg      Config
 	planner  *planner.Planner
@@ -41,7 +41,7 @@ type Controller struct {
 // New returns a controller that knows nothing.
 func New(cfg Config, now time.Time) *Controller {
 	return &Controller{
-		Uplink: uplink.NewClient(cfg.Site, len(cfg.Hosts), cfg.Relays, 0),
+		Access: access.NewClient(cfg.Site, len(cfg.Hosts), cfg.Relays, 0),
 		cfg:    cfg,
 		planner: planner.New(planner.Config{Sites: len(cfg.Hosts), JobSites: sitesWith(cfg.Hosts),
 			Controller: uint64(now.UnixNano())}),
@@ -61,7 +61,7 @@ func sitesWith(hosts []int) (sites mesh.SiteSet) {
 // SetHosts changes how many hosts each site has, and may add sites.
 func (c *Controller) SetHosts(hosts []int) {
 	c.cfg.Hosts = hosts
-	c.Uplink.Widen(len(hosts))
+	c.Access.Widen(len(hosts))
 }
 
 // Plan returns the last plan published.
@@ -72,7 +72,7 @@ func (c *Controller) Rejected() uint64 { return c.rejected }
 
 // FromRelay takes a frame from one of the site's relays.
 func (c *Controller) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
-	if c.Uplink.Receive(now, relay, f) != nil {
+	if c.Access.Receive(now, relay, f) != nil {
 		c.rejected++
 	}
 	f.Release()
@@ -83,7 +83,7 @@ func (c *Controller) Deadline() time.Time { return c.deadline }
 
 // Tick publishes a plan, unless the controller has lost sight of the network.
 func (c *Controller) Tick(now time.Time) {
-	up := c.Uplink
+	up := c.Access
 	up.Tick(now)
 	up.Report(now, false, func() mesh.Work { return mesh.NewWork(len(c.cfg.Hosts)) })
 	c.deadline = now.Add(Period)

@@ -50,7 +50,7 @@ func (s *Step) partOfSite(now time.Time) float64 {
 	j := s.job
 	if now.Sub(s.begun) > tableLag {
 		own := j.travelling(s.outstanding)
-		for _, w := range j.engine.transport.Uplink.Table[j.sites[0]].Work.Jobs {
+		for _, w := range j.engine.transport.Access.Table[j.sites[0]].Work.Jobs {
 			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
 				return float64(own) / float64(w.Outstanding)
 			}
@@ -204,7 +204,7 @@ func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
 func (o *Op) slowMember() int {
 	j, slow := o.step.job, -1
 	for rank := range j.sites {
-		if !j.engine.transport.Uplink.Table.Lag(j.Member(o.name.group, rank)).Choked {
+		if !j.engine.transport.Access.Table.Lag(j.Member(o.name.group, rank)).Choked {
 			continue
 		}
 		if slow >= 0 {

@@ -142,7 +142,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		j.ledger = commit.New(ledger, now)
 	}
 	e.jobs = append(e.jobs, j)
-	e.transport.Uplink.ReportSoon() // so that the controller plans for these sites before the first step
+	e.transport.Access.ReportSoon() // so that the controller plans for these sites before the first step
 	e.transport.TickBy(now)
 	// Meet the likely peers now, so that the first step does not wait for it.
 	j.Prepare(now, uint32(slices.Index(cfg.Hosts[j.rank], self)))
@@ -170,7 +170,7 @@ func (j *Job) setMembers(hosts [][]mesh.Host, weights []int) {
 	j.weights = newWeights(weights, len(j.sites))
 	// An average's residuals are in units of the old weights: from 999:1000:1000 to 1:1 they would count a thousand times.
 	clear(j.residuals)
-	j.scheduler = schedule.New(j.engine.transport.Uplink, j.sites)
+	j.scheduler = schedule.New(j.engine.transport.Access, j.sites)
 }
 
 // takesPart reports whether this host is one of the job's members.
@@ -310,7 +310,7 @@ func (j *Job) tick(now time.Time) {
 // settle acts on whatever the last input has changed.
 func (j *Job) settle(now time.Time) {
 	j.now = now
-	j.planned = j.planned || j.engine.transport.Uplink.Plan.Live(now)
+	j.planned = j.planned || j.engine.transport.Access.Plan.Live(now)
 	j.followMembers(now) // first, or the step could vote among new members on what the old ones summed
 	if j.step != nil {
 		j.step.advance(now)

@@ -107,7 +107,7 @@ func (j *Job) toll(sl *slice, others mesh.SiteSet) float64 {
 
 // crossing returns when a chunk that is ready at a time will have crossed an edge, in seconds from now.
 func (j *Job) crossing(ready float64, from, to int) float64 {
-	table, a, b := j.engine.transport.Uplink.Table, j.sites[from], j.sites[to]
+	table, a, b := j.engine.transport.Access.Table, j.sites[from], j.sites[to]
 	l := &table[a].Links[b]
 	if !table.Up(a, b) || l.Capacity == 0 {
 		return ready + unknownWait
@@ -118,7 +118,7 @@ func (j *Job) crossing(ready float64, from, to int) float64 {
 // noteEdge counts a result that is to cross an edge, if it was not planned to.
 func (j *Job) noteEdge(sl *slice, from, to int) {
 	if !sl.trees.SpreadsTo(from, to) {
-		l := j.engine.transport.Uplink.Table[j.sites[from]].Links[j.sites[to]]
+		l := j.engine.transport.Access.Table[j.sites[from]].Links[j.sites[to]]
 		j.diverted.seconds[from*len(j.sites)+to] += alike * float64(sl.expected*len(j.cfg.Hosts[j.rank])) / l.CapacityOrAssumed()
 	}
 }

@@ -15,14 +15,14 @@ func holder() (*Op, mesh.Table) {
 	t := transport.New(transport.Config{Hosts: []int{1, 1, 1, 1}, Relays: []uint8{0}, Rand: rand.New(rand.NewPCG(1, 1))}, time.Time{})
 	j := &Job{engine: &Engine{transport: t}}
 	j.setMembers([][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}, {{Site: 3}}}, nil)
-	for from := range t.Uplink.Table {
-		row := &t.Uplink.Table[from]
+	for from := range t.Access.Table {
+		row := &t.Access.Table[from]
 		row.Age = 0
 		for to := range row.Links {
 			row.Links[to] = mesh.Link{Up: from != to, Capacity: 1e6, RTT: 50 * time.Millisecond}
 		}
 	}
-	return &Op{step: &Step{job: j}}, t.Uplink.Table
+	return &Op{step: &Step{job: j}}, t.Access.Table
 }
 
 func TestAResultLeavesItsTreeOnlyForARealGain(t *testing.T) {

@@ -33,7 +33,7 @@ func (j *Job) motion() motion {
 	if j.step != nil {
 		m.missing = j.step.missing
 	}
-	table := j.engine.transport.Uplink.Table
+	table := j.engine.transport.Access.Table
 	for _, site := range j.sites {
 		for to, b := range table[site].Work.To {
 			if j.set.Has(mesh.Site(to)) {
@@ -70,7 +70,7 @@ func (j *Job) watchForStall(now time.Time) {
 	w.last, w.checked = latest, now
 	if waited := now.Sub(w.since); waited >= stallTime {
 		suspect := j.ledger.Suspect(now)
-		j.engine.transport.Uplink.Findings.RaiseUntil(now, now.Add(4*period), mesh.Diagnosis{Code: diagnosis.JobStalled, Subject: mesh.Subject{Site: suspect.Site},
+		j.engine.transport.Access.Findings.RaiseUntil(now, now.Add(4*period), mesh.Diagnosis{Code: diagnosis.JobStalled, Subject: mesh.Subject{Site: suspect.Site},
 			Detail: fmt.Sprintf("has kept job %q stalled for %.0f s (%v)", j.cfg.Name, waited.Seconds(), suspect)})
 	}
 }
@@ -87,7 +87,7 @@ func (e *Elastic) reportOutsiders(now, until time.Time) {
 		if returning.Has(site) {
 			what = "is catching up with"
 		}
-		j.engine.transport.Uplink.Findings.RaiseUntil(now, until, mesh.Diagnosis{Code: diagnosis.SiteLeftOut, Subject: mesh.Subject{Site: site},
+		j.engine.transport.Access.Findings.RaiseUntil(now, until, mesh.Diagnosis{Code: diagnosis.SiteLeftOut, Subject: mesh.Subject{Site: site},
 			Detail: fmt.Sprintf("%s job %q, which has %d members and needs %d", what, j.cfg.Name, len(j.sites), j.cfg.MinSites)})
 	}
 }

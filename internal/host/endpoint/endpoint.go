@@ -44,7 +44,7 @@ func (e *Endpoint) Tick(now time.Time) {
 	e.Streams.Tick(now)
 	e.Collectives.Tick(now)
 	e.Flush(now)
-	e.Uplink.Report(now, e.busy(), e.Work)
+	e.Access.Report(now, e.busy(), e.Work)
 }
 
 func (e *Endpoint) busy() bool {
@@ -65,7 +65,7 @@ func (e *Endpoint) Work() mesh.Work {
 		}
 	}
 	e.Collectives.AddWork(&w)
-	if lag := e.Uplink.OwnLag(e.Self().ID); lag.Wait > 0 {
+	if lag := e.Access.OwnLag(e.Self().ID); lag.Wait > 0 {
 		w.Lags = []mesh.Lag{lag}
 	}
 	return w
@@ -73,9 +73,9 @@ func (e *Endpoint) Work() mesh.Work {
 
 // Reaches reports whether there is a path to every site, over links that have been measured.
 func (e *Endpoint) Reaches() bool {
-	table := e.Uplink.Table
+	table := e.Access.Table
 	for to := range mesh.Site(len(table)) {
-		if int(to) < len(e.Hosts()) && e.Hosts()[to] > 0 && (e.Uplink.PathTo(to) == nil || table[to].Age >= mesh.RowLife) {
+		if int(to) < len(e.Hosts()) && e.Hosts()[to] > 0 && (e.Access.PathTo(to) == nil || table[to].Age >= mesh.RowLife) {
 			return false
 		}
 		for _, l := range table[to].Links {

@@ -49,7 +49,7 @@ func newOverlay(t testing.TB, sites int) *overlay {
 		s := &site{status: slices.Repeat(wire.Status{{Up: true, Rate: 1e9}}, sites), last: make(map[mesh.Site]wire.Packet)}
 		s.Endpoint = endpoint.New(transport.Config{Self: mesh.Host{Site: i}, Hosts: slices.Repeat([]int{1}, sites),
 			Relays: []uint8{0}, Multipath: true, Lend: true, Rand: rand.New(rand.NewPCG(1, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
-		s.Uplink.Attach(0, s)
+		s.Access.Attach(0, s)
 		o.sites = append(o.sites, s)
 	}
 	o.step()

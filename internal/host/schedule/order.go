@@ -11,8 +11,8 @@ import (
 // Ring returns the ranks in the order of a ring: the controller's
 // if the ring may take detours, and otherwise the best on direct links.
 func (s *Scheduler) Ring(multipath bool) (ranks []int) {
-	sites := directRing(s.uplink.Table, s.sites)
-	if k := s.uplink.Plan.Packing(s.set); k != nil && len(k.Ring) > 0 && multipath {
+	sites := directRing(s.access.Table, s.sites)
+	if k := s.access.Plan.Packing(s.set); k != nil && len(k.Ring) > 0 && multipath {
 		sites = k.Ring
 	}
 	for _, site := range sites {
@@ -33,7 +33,7 @@ func directRing(table mesh.Table, sites []mesh.Site) []mesh.Site {
 
 // Centre returns the rank whose furthest peer is nearest.
 func (s *Scheduler) Centre() int {
-	table := s.uplink.Table
+	table := s.access.Table
 	best, least := 0, time.Duration(0)
 	for rank, from := range s.sites {
 		var furthest time.Duration

@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 )
 
 // reviseEvery is how long a guess or an improvised mix is used for.
@@ -20,7 +20,7 @@ const reviseEvery = 100 * time.Millisecond
 
 // Scheduler serves one job, for as long as its sites stay the same.
 type Scheduler struct {
-	uplink  *uplink.Client // for the table and the plan
+	access  *access.Client // for the table and the plan
 	sites   []mesh.Site    // by rank
 	set     mesh.SiteSet
 	chooser chooser
@@ -30,13 +30,13 @@ type Scheduler struct {
 }
 
 // New returns the scheduler of these sites, which are ascending.
-func New(up *uplink.Client, sites []mesh.Site) *Scheduler {
-	return &Scheduler{uplink: up, sites: sites, set: mesh.SetOf(sites...)}
+func New(up *access.Client, sites []mesh.Site) *Scheduler {
+	return &Scheduler{access: up, sites: sites, set: mesh.SetOf(sites...)}
 }
 
 // planned returns the last plan's packing, or nil if that has no trees for these sites.
 func (s *Scheduler) planned() *mesh.Packing {
-	k := s.uplink.Plan.Packing(s.set)
+	k := s.access.Plan.Packing(s.set)
 	if k == nil || !slices.ContainsFunc(k.Trees, func(t mesh.Tree) bool { return t.Weight > 0 }) {
 		return nil
 	}
@@ -57,7 +57,7 @@ func (s *Scheduler) estimate(now time.Time) *mesh.Packing {
 	if now.Sub(s.guessed) < reviseEvery {
 		return s.guess
 	}
-	table := s.uplink.Table
+	table := s.access.Table
 	narrowest, longest := math.Inf(1), time.Duration(0)
 	for _, to := range s.sites {
 		var inflow float64
@@ -77,9 +77,9 @@ func (s *Scheduler) estimate(now time.Time) *mesh.Packing {
 // Next returns the trees of the next slice of an all-reduce. With starsUp, every site sends its input straight to the root.
 func (s *Scheduler) Next(now time.Time, starsUp bool) *Trees {
 	k := s.planned()
-	if k == nil || !s.uplink.Plan.Live(now) {
+	if k == nil || !s.access.Plan.Live(now) {
 		if now.Sub(s.improvised) >= reviseEvery {
-			s.mix, s.improvised = improvise(s.estimate(now), s.uplink.Table), now
+			s.mix, s.improvised = improvise(s.estimate(now), s.access.Table), now
 		}
 		k = s.mix
 	}

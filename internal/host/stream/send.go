@@ -207,7 +207,7 @@ func (s *Stream) issue(now time.Time) {
 		if c.last {
 			kind = kindLast
 		}
-		s.planned = s.planned || t.Uplink.Plan.Live(now)
+		s.planned = s.planned || t.Access.Plan.Live(now)
 		if s.planned {
 			mode = transport.Planned
 		}

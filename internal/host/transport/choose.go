@@ -3,8 +3,8 @@ package transport
 import (
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -20,7 +20,7 @@ const (
 )
 
 // choose returns the way for a queue's first message; a nil relay means wait.
-func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Relay) {
+func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *access.Relay) {
 	m := q.messages[0]
 	switch {
 	case r.shortest == nil:
@@ -48,16 +48,16 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *uplink.Re
 
 // first returns the relay that should take m along p, and whether it has room. A message
 // avoids the relay that failed it, but turns to a sick one only when it has failed many times.
-func (t *Transport) first(p *path, m *Message) (*uplink.Relay, bool) {
-	relay, room := t.Uplink.First(p.sites, m.Class, m.avoidRelay)
+func (t *Transport) first(p *path, m *Message) (*access.Relay, bool) {
+	relay, room := t.Access.First(p.sites, m.Class, m.avoidRelay)
 	if m.avoidRelay != nil && m.failures < desperateAfter && relay != nil && p.shuns(relay) {
-		return t.Uplink.First(p.sites, m.Class, nil)
+		return t.Access.First(p.sites, m.Class, nil)
 	}
 	return relay, room
 }
 
 // room returns the relay that can take m along p now, or nil.
-func (t *Transport) room(now time.Time, p *path, m *Message) *uplink.Relay {
+func (t *Transport) room(now time.Time, p *path, m *Message) *access.Relay {
 	if !p.askWindow(now) {
 		return nil
 	}
@@ -70,7 +70,7 @@ func (t *Transport) room(now time.Time, p *path, m *Message) *uplink.Relay {
 // choosePlanned shares a queue among the planned paths by weight, as far as they
 // have room. The last messages of a burst, and resends, go only where they
 // arrive no later than by waiting for the quickest path.
-func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path, first *uplink.Relay) {
+func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path, first *access.Relay) {
 	m := q.messages[0]
 	quickest, rate := r.planned[0], 0.0
 	for _, p := range r.planned {
@@ -107,11 +107,11 @@ func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
 
 // chooseDetour finds an unplanned path for a queue that its direct link will
 // take much longer to clear, counting the work that the detour's links already have.
-func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path, first *uplink.Relay) {
+func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path, first *access.Relay) {
 	if len(r.shortest.sites) < 2 {
 		return nil, nil
 	}
-	rate := min(t.Uplink.Rate(r.shortest.sites[1]), r.shortest.capacity)
+	rate := min(t.Access.Rate(r.shortest.sites[1]), r.shortest.capacity)
 	margin := detourMargin
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin

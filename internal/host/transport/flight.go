@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -21,7 +21,7 @@ const (
 type flight struct {
 	message *Message
 	path    *path
-	relay   *uplink.Relay
+	relay   *access.Relay
 	sent    time.Time
 	jammed  bool // its path already was, when it was sent
 	shunned bool // and so its first lane
@@ -35,7 +35,7 @@ type delay struct {
 	until   time.Time
 }
 
-func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *uplink.Relay) {
+func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *access.Relay) {
 	h := wire.Header{Class: m.Class, Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
 	if m.Twice && !m.sent && t.cfg.Multipath {
 		t.postCopy(now, m, p)
@@ -230,8 +230,8 @@ func (t *Transport) tickFlights(now time.Time) {
 // slowEnds returns the time to allow for the two hosts' own networks. A copy
 // would only wait in the same queue, and lengthen it.
 func (t *Transport) slowEnds(f *flight) time.Duration {
-	table := t.Uplink.Table
-	own, _ := uplink.Backlog(f.relay.Port())
+	table := t.Access.Table
+	own, _ := access.Backlog(f.relay.Port())
 	wait := max(own, table.Lag(t.cfg.Self).Wait) + table.Lag(f.message.To).Wait
 	return 2 * wait // the queues may be growing, and the news of them is old
 }

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -85,7 +85,7 @@ func (p *path) firstWindow() float64 {
 	case 2:
 		return maxWindow // credit is enough, until something bounces
 	}
-	return max(p.rate*(p.rtt+uplink.QueueTime+2*transitWait).Seconds(), minWindow)
+	return max(p.rate*(p.rtt+access.QueueTime+2*transitWait).Seconds(), minWindow)
 }
 
 // jammed reports whether the path's queues are so long that it holds up more than it carries.
@@ -98,7 +98,7 @@ func (p *path) clear() bool {
 }
 
 // shuns reports whether the path's first lane from a relay is one to avoid.
-func (p *path) shuns(r *uplink.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
+func (p *path) shuns(r *access.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
 
 // askWindow reports whether the window has room, and notes it if not. A window that has rested starts afresh.
 func (p *path) askWindow(now time.Time) bool {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -164,16 +164,16 @@ func (t *Transport) postInTurn(now time.Time, p *peer, unanswered int, typ Type,
 	if way == nil {
 		return
 	}
-	var avoid *uplink.Relay
+	var avoid *access.Relay
 	if turn := unanswered - usualHellos; turn > 0 && turn%2 == 1 {
-		avoid, _ = t.Uplink.First(way.sites, wire.Control, nil)
+		avoid, _ = t.Access.First(way.sites, wire.Control, nil)
 		way = r.other(turn / 2)
 	}
 	t.postBy(now, way, avoid, p, typ, head, body)
 }
 
-func (t *Transport) postBy(now time.Time, way *path, avoid *uplink.Relay, p *peer, typ Type, head, body []byte) {
-	if relay, _ := t.Uplink.First(way.sites, wire.Control, avoid); relay != nil {
+func (t *Transport) postBy(now time.Time, way *path, avoid *access.Relay, p *peer, typ Type, head, body []byte) {
+	if relay, _ := t.Access.First(way.sites, wire.Control, avoid); relay != nil {
 		relay.Send(now, wire.Seal(
 			wire.Header{Source: t.cfg.Self.ID, Dest: p.host.ID, Route: way.sites},
 			wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body))

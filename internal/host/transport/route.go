@@ -97,17 +97,17 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 	}
 	for _, p := range r.paths {
 		if p.flights.Len() > 0 { // it matters even if it is no longer planned
-			p.survey(t.Uplink.Table, t.cfg.Hosts[self])
+			p.survey(t.Access.Table, t.cfg.Hosts[self])
 		}
 	}
-	if sites := t.Uplink.PathTo(to); sites != nil {
+	if sites := t.Access.PathTo(to); sites != nil {
 		r.shortest = t.path(r, sites)
 	}
 	if to == self {
 		return r
 	}
 	for via := range mesh.Site(len(t.routes)) {
-		if via != self && via != to && t.Uplink.LinkUp(self, via) && t.Uplink.LinkUp(via, to) {
+		if via != self && via != to && t.Access.LinkUp(self, via) && t.Access.LinkUp(via, to) {
 			r.detours = append(r.detours, t.path(r, []mesh.Site{self, via, to}))
 		}
 	}
@@ -123,7 +123,7 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 }
 
 func (t *Transport) plannedPaths(to mesh.Site) []mesh.Path {
-	if plan := t.Uplink.Plan.Plan; plan != nil {
+	if plan := t.Access.Plan.Plan; plan != nil {
 		for _, r := range plan.Routes {
 			if r.From == t.cfg.Self.Site && r.To == to {
 				return r.Paths
@@ -135,7 +135,7 @@ func (t *Transport) plannedPaths(to mesh.Site) []mesh.Path {
 
 func (t *Transport) working(sites []mesh.Site) bool {
 	for i := 1; i < len(sites); i++ {
-		if !t.Uplink.LinkUp(sites[i-1], sites[i]) {
+		if !t.Access.LinkUp(sites[i-1], sites[i]) {
 			return false
 		}
 	}
@@ -148,7 +148,7 @@ func (t *Transport) path(r *route, sites []mesh.Site) *path {
 	if i < 0 {
 		i, r.paths = len(r.paths), append(r.paths, &path{sites: slices.Clone(sites)})
 	}
-	r.paths[i].survey(t.Uplink.Table, t.cfg.Hosts[t.cfg.Self.Site])
+	r.paths[i].survey(t.Access.Table, t.cfg.Hosts[t.cfg.Self.Site])
 	return r.paths[i]
 }
 
@@ -195,5 +195,5 @@ func (t *Transport) Wait(to mesh.Site) time.Duration {
 	for _, q := range t.routes[to].queues[wire.Collective] {
 		bytes += q.bytes
 	}
-	return seconds(float64(bytes) / max(t.Uplink.Rate(to), 1))
+	return seconds(float64(bytes) / max(t.Access.Rate(to), 1))
 }

@@ -16,8 +16,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -82,7 +82,7 @@ type Message struct {
 	numbers    []uint64 // of its flights
 	first      [1]uint64
 	avoidPath  *path
-	avoidRelay *uplink.Relay
+	avoidRelay *access.Relay
 	queue      *queue // that it waits in, if any
 	place      int    // in that
 	peer       *peer
@@ -144,7 +144,7 @@ type Stats struct {
 
 // Transport is one endpoint's transport.
 type Transport struct {
-	Uplink *uplink.Client
+	Access *access.Client
 	// Unqueued, if set, gives the bulk bytes for a site that will follow those queued.
 	Unqueued func(to mesh.Site) int
 
@@ -172,7 +172,7 @@ type Transport struct {
 // New returns a transport with no connections.
 func New(cfg Config, now time.Time) *Transport {
 	t := &Transport{
-		Uplink:      uplink.NewClient(cfg.Self.Site, len(cfg.Hosts), cfg.Relays, int(cfg.Self.ID)),
+		Access:      access.NewClient(cfg.Self.Site, len(cfg.Hosts), cfg.Relays, int(cfg.Self.ID)),
 		cfg:         cfg,
 		incarnation: cfg.Rand.Uint64() | 1,
 		peers:       make(map[mesh.Host]*peer),
@@ -195,8 +195,8 @@ func (t *Transport) Hosts() []int { return t.cfg.Hosts }
 // SetHosts changes how many hosts each site has, and may add sites.
 func (t *Transport) SetHosts(hosts []int) {
 	t.cfg.Hosts = mesh.Pad(hosts, len(t.routes))
-	t.Uplink.Widen(len(hosts))
-	t.Uplink.SetBlock(uplink.Block(t.cfg.Hosts[t.cfg.Self.Site], len(t.Uplink.Relays())))
+	t.Access.Widen(len(hosts))
+	t.Access.SetBlock(access.Block(t.cfg.Hosts[t.cfg.Self.Site], len(t.Access.Relays())))
 	for to := len(t.routes); to < len(hosts); to++ {
 		t.routes = append(t.routes, &route{to: mesh.Site(to), stale: true})
 	}
@@ -265,7 +265,7 @@ func (t *Transport) Post(now time.Time, to mesh.Host, typ Type, head, body []byt
 // FromRelay takes a frame from one of the site's relays.
 func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 	verdict := Used
-	if t.Uplink.Receive(now, relay, f) != nil {
+	if t.Access.Receive(now, relay, f) != nil {
 		verdict = Invalid
 	} else {
 		switch f.Kind() {
@@ -275,7 +275,7 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 			t.bounced(now, f.Body())
 		case wire.KindStatus:
 			t.dirty = true
-		case wire.KindView, wire.KindPlan:
+		case wire.KindBulletin, wire.KindPlan:
 			t.stale = true
 		}
 	}
@@ -325,7 +325,7 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 
 // Flush sends all that there is room for. Call it after any other method.
 func (t *Transport) Flush(now time.Time) {
-	if changes := t.Uplink.Changes(); t.stale || changes != t.changes {
+	if changes := t.Access.Changes(); t.stale || changes != t.changes {
 		t.stale, t.changes, t.dirty = false, changes, true
 		for _, r := range t.routes {
 			r.stale = true
@@ -359,7 +359,7 @@ func (t *Transport) Tick(now time.Time) {
 		t.graceUntil = now.Add(retryDelay) // after a pause, the acknowledgements are waiting to be read
 	}
 	t.ticked, t.deadline = now, now.Add(idleTick)
-	t.Uplink.Tick(now)
+	t.Access.Tick(now)
 	t.tickPeers(now)
 	t.tickFlights(now)
 	if len(t.flights) > 0 || len(t.delayed) > 0 {

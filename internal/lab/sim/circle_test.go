@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/access"
 )
 
 // attached returns the relays that a host is connected to.
 func attached(host *process) (ids []uint8) {
-	for _, r := range host.host.core.Uplink.Relays() {
+	for _, r := range host.host.core.Access.Relays() {
 		if r.Port() != nil {
 			ids = append(ids, r.ID)
 		}
@@ -38,7 +38,7 @@ func beginCircles(t *testing.T) *script {
 func TestConnectionsGrowAsHostsPlusRelays(t *testing.T) {
 	for _, size := range [][2]int{{64, 40}, {1400, 256}, {4096, 256}, {4096, 16}} {
 		hosts, relays := size[0], size[1]
-		if got := hosts * relays / uplink.Block(hosts, relays); got > 16*(hosts+relays) {
+		if got := hosts * relays / access.Block(hosts, relays); got > 16*(hosts+relays) {
 			t.Errorf("%d hosts and %d relays make %d connections", hosts, relays, got)
 		}
 	}

@@ -28,10 +28,10 @@ func (w *world) describe() {
 			w.logf("%s; %+v; %s; %s", state, core.Stats(), describeTable(core.Table(p.now())), describePlan(p, core.Plan()))
 		case hostRole:
 			core := p.host.core
-			w.logf("%s; %+v; %s; %s", state, core.Stats(), describeTable(core.Uplink.Table), describePlan(p, core.Uplink.Plan))
+			w.logf("%s; %+v; %s; %s", state, core.Stats(), describeTable(core.Access.Table), describePlan(p, core.Access.Plan))
 		default:
 			core := p.controller.core
-			w.logf("%s; %s; %s", state, describeTable(core.Uplink.Table), describePlan(p, core.Plan()))
+			w.logf("%s; %s; %s", state, describeTable(core.Access.Table), describePlan(p, core.Plan()))
 		}
 	}
 }

@@ -359,7 +359,7 @@ func TestMembersThatWerePausedLeaveNobodyOut(t *testing.T) {
 
 // findings returns the details of the diagnoses of one code that the table holds about a site.
 func (s *script) findings(code mesh.Code, site mesh.Site) (details string) {
-	for _, row := range s.hostAt[0][0].process.host.core.Uplink.Table {
+	for _, row := range s.hostAt[0][0].process.host.core.Access.Table {
 		for _, d := range row.Work.Diagnoses {
 			if d.Code == code && d.Subject.Site == site {
 				details += d.Detail

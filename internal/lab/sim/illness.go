@@ -133,14 +133,14 @@ func (p *pipe) lateness(size int) (delay time.Duration) {
 	return delay
 }
 
-// TakeLosses implements uplink.Gauged.
+// TakeLosses implements access.Gauged.
 func (p *pipe) TakeLosses() (delivered, resent int) {
 	delivered, resent = p.delivered, p.resent
 	p.delivered, p.resent = 0, 0
 	return delivered, resent
 }
 
-// Backlog implements uplink.Gauged.
+// Backlog implements access.Gauged.
 func (p *pipe) Backlog() (wait time.Duration, choked bool) {
 	if chunks := &p.waiting[1]; chunks.Len() > 0 {
 		return p.from.world.now - chunks.At(0).since + p.cardWait, true

@@ -5,8 +5,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/fifo"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
 )
@@ -15,7 +15,7 @@ import (
 const (
 	firstRetry  = 50 * time.Millisecond
 	lastRetry   = time.Second
-	userTimeout = 2 * uplink.Heartbeat
+	userTimeout = 2 * access.Heartbeat
 	portLimit   = 24 << 20
 )
 
@@ -24,7 +24,7 @@ const (
 	retransmission = 200 * time.Millisecond
 )
 
-// pipe is one direction of a LAN connection, and an uplink.Port. As TCP does, it
+// pipe is one direction of a LAN connection, and an access.Port. As TCP does, it
 // keeps order, and holds what it cannot deliver for as long as it is open.
 type pipe struct {
 	from, to *process
@@ -56,7 +56,7 @@ func newPipe(from, to *process, receive func(*wire.Frame)) *pipe {
 
 func (*pipe) Protocol() wire.Protocol { return wire.Newest }
 
-// Send implements uplink.Port.
+// Send implements access.Port.
 func (p *pipe) Send(f *wire.Frame) bool {
 	w := p.from.world
 	if p.closed || p.bytes >= portLimit {
@@ -110,7 +110,7 @@ func (p *pipe) release() {
 type attachment struct {
 	*process
 	target  *machine
-	attach  func(relay uint8, port uplink.Port)
+	attach  func(relay uint8, port access.Port)
 	receive func(relay uint8, f *wire.Frame)
 	wait    time.Duration
 	spared  bool   // the node wants no connection
@@ -133,7 +133,7 @@ func (a *attachment) want(wanted bool) {
 }
 
 // attachAll connects a process to every relay of its site but itself, and returns the attachments in order.
-func (p *process) attachAll(attach func(uint8, uplink.Port), receive func(uint8, *wire.Frame)) (all []*attachment) {
+func (p *process) attachAll(attach func(uint8, access.Port), receive func(uint8, *wire.Frame)) (all []*attachment) {
 	for _, m := range p.world.relayAt[p.site] {
 		if m != p.machine {
 			a := &attachment{process: p, target: m, attach: attach, receive: receive, wait: firstRetry}
@@ -199,16 +199,16 @@ func (a *attachment) serve(far *process) {
 	}
 	a.hangUp = hangUp
 	a.onKill = append(a.onKill, closeUp)
-	a.onDark = append(a.onDark, func() { far.after(uplink.Heartbeat+userTimeout, detach) })
+	a.onDark = append(a.onDark, func() { far.after(access.Heartbeat+userTimeout, detach) })
 	far.onKill = append(far.onKill, func() { a.after(2*lanDelay, hangUp) })
 	var watch func()
 	watch = func() {
 		if heard && !down.closed {
 			heard = false
-			a.after(2*uplink.Heartbeat, watch)
+			a.after(2*access.Heartbeat, watch)
 		} else {
 			hangUp()
 		}
 	}
-	a.after(2*uplink.Heartbeat, watch)
+	a.after(2*access.Heartbeat, watch)
 }

@@ -18,11 +18,11 @@ type linkSpec struct {
 	queue    time.Duration // the longest wait, beyond which packets are dropped
 	bucket   time.Duration // of its capacity, which passes at once after a rest
 	routes   time.Duration // how much more delay the longest of its routes has than the shortest
-	mishaps
+	defects
 }
 
-// mishaps is what befalls packets, each as a share of them.
-type mishaps struct {
+// defects is what befalls packets, each as a share of them.
+type defects struct {
 	loss, duplicate, reorder, corrupt float64
 }
 

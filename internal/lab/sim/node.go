@@ -8,8 +8,8 @@ import (
 	"github.com/braid-net/braid/internal/control/controller"
 	"github.com/braid-net/braid/internal/host/endpoint"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
 )
@@ -92,7 +92,7 @@ func (p *process) startRelay(relays []uint8) {
 	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate}, p.now())
 	p.relay = &relayNode{core: core, pairings: make([]*pairing, w.sites())}
 	p.drive(core)
-	p.attachAll(func(id uint8, port uplink.Port) { core.AttachSibling(p.now(), id, port) },
+	p.attachAll(func(id uint8, port access.Port) { core.AttachSibling(p.now(), id, port) },
 		func(id uint8, f *wire.Frame) { core.FromSibling(p.now(), id, f) })
 	for to := range w.sites() {
 		if to != p.site {
@@ -105,7 +105,7 @@ func (p *process) startController(relays []uint8) {
 	core := controller.New(controller.Config{Site: p.site, Hosts: p.world.hosts, Relays: relays}, p.now())
 	p.controller = &controllerNode{core}
 	p.drive(core)
-	p.attachAll(core.Uplink.Attach, func(id uint8, f *wire.Frame) { core.FromRelay(p.now(), id, f) })
+	p.attachAll(core.Access.Attach, func(id uint8, f *wire.Frame) { core.FromRelay(p.now(), id, f) })
 }
 
 func (p *process) startHost(relays []uint8) {
@@ -130,16 +130,16 @@ func (p *process) startHost(relays []uint8) {
 			t.do()
 		}
 	}
-	attachments := p.attachAll(core.Uplink.Attach, func(id uint8, f *wire.Frame) {
+	attachments := p.attachAll(core.Access.Attach, func(id uint8, f *wire.Frame) {
 		if w.hooks.toHost != nil {
 			w.hooks.toHost(p, f)
 		}
 		core.FromRelay(p.now(), id, f)
 	})
 	if w.block > 0 {
-		core.Uplink.SetBlock(w.block)
+		core.Access.SetBlock(w.block)
 	}
-	core.Uplink.Choose(p.now(), uint16(p.id), func(id uint8, wanted bool) { attachments[id].want(wanted) })
+	core.Access.Choose(p.now(), uint16(p.id), func(id uint8, wanted bool) { attachments[id].want(wanted) })
 	for _, f := range w.flows {
 		f.hostStarted(p)
 	}

@@ -50,9 +50,9 @@ func (p *pairing) Call(to *machine) partner.Call {
 			p.search.Ended(p.now(), c)
 			return
 		}
-		secluded := far.secluded()
-		c.greeter.MustTell(secluded)
-		p.search.Heard(p.now(), c, secluded)
+		alone := far.alone()
+		c.greeter.Update(alone)
+		p.search.Heard(p.now(), c, alone)
 	})
 	return c
 }
@@ -81,18 +81,18 @@ func (c *laneCall) OpenLane() {
 	}
 	c.far.relay.onDrain = append(c.far.relay.onDrain, closed)
 	c.far.onKill = append(c.far.onKill, closed)
-	c.far.after(partner.CheckEvery, c.tellSeclusion)
+	c.far.after(partner.CheckEvery, c.tellIfAlone)
 }
 
-// tellSeclusion runs at the far end. News waits while it cannot pass, as it would in TCP.
-func (c *laneCall) tellSeclusion() {
+// tellIfAlone runs at the far end. News waits while it cannot pass, as it would in TCP.
+func (c *laneCall) tellIfAlone() {
 	if c.lane == nil || c.dead {
 		return
 	}
-	if secluded := c.far.secluded(); c.world.passes(c.far.machine, c.machine) && c.greeter.MustTell(secluded) {
-		c.fromFar(func() { c.search.Heard(c.now(), c, secluded) })
+	if alone := c.far.alone(); c.world.passes(c.far.machine, c.machine) && c.greeter.Update(alone) {
+		c.fromFar(func() { c.search.Heard(c.now(), c, alone) })
 	}
-	c.far.after(partner.CheckEvery, c.tellSeclusion)
+	c.far.after(partner.CheckEvery, c.tellIfAlone)
 }
 
 func (c *laneCall) fromFar(arrived func()) { c.after(c.world.links[c.to][c.site].delay, arrived) }
@@ -106,7 +106,7 @@ func (c *laneCall) HangUp() {
 	}
 }
 
-func (p *process) secluded() bool { return !p.dead && !p.paused && p.relay.core.Secluded(p.now()) }
+func (p *process) alone() bool { return !p.dead && !p.paused && p.relay.core.Alone(p.now()) }
 
 // fromLane gives a relay a frame that has crossed a link. No lane's checks can see what happens to it here.
 func (p *process) fromLane(from mesh.Site, f *wire.Frame) {

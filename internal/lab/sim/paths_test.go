@@ -68,7 +68,7 @@ func TestOnlyPathCrossesOtherSites(t *testing.T) {
 			// An idle cluster gossips slowly, and must not forget its far end.
 			s.wait(10 * time.Second)
 			for range 100 {
-				s.expect(from.process.host.core.Uplink.PathTo(to.site) != nil, "an idle host has lost the path")
+				s.expect(from.process.host.core.Access.PathTo(to.site) != nil, "an idle host has lost the path")
 				s.wait(50 * time.Millisecond)
 			}
 			s.delivered(s.stream(from, to, 1))
@@ -130,7 +130,7 @@ func TestControllerIsOptional(t *testing.T) {
 
 			lose(s, s.controllers[0])
 			s.wait(mesh.PlanLife + time.Second)
-			held, detoured := &from.process.host.core.Uplink.Plan, sentVia(from, 0, 2, 1)
+			held, detoured := &from.process.host.core.Access.Plan, sentVia(from, 0, 2, 1)
 			s.expect(held.Plan != nil && !held.Live(from.process.now()), "the host should hold a dead controller's plan")
 			s.delivered(old)
 			s.expect(sentVia(from, 0, 2, 1) > detoured+1<<20, "the last routes were not kept")

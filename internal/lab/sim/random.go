@@ -118,7 +118,7 @@ func randomConfig(r *rand.Rand) config {
 
 func randomLink(r *rand.Rand, delay time.Duration) linkSpec {
 	return linkSpec{capacity: oneOf(r, 1e6, 2e6, 4e6), delay: delay, queue: oneOf[time.Duration](r, 20, 50, 200) * time.Millisecond,
-		mishaps: mishaps{loss: oneOf(r, 0, 0.001, 0.02), duplicate: oneOf(r, 0, 0, 0.01), reorder: oneOf(r, 0, 0, 0.01)}}
+		defects: defects{loss: oneOf(r, 0, 0.001, 0.02), duplicate: oneOf(r, 0, 0, 0.01), reorder: oneOf(r, 0, 0, 0.01)}}
 }
 
 func (w *world) anyHost() *machine { return oneOf(w.rand, slices.Concat(w.hostAt...)...) }
@@ -312,10 +312,10 @@ func (w *world) narrowLink() func() {
 // storm gives every link out of a site bad weather, and less capacity.
 func (w *world) storm() func() {
 	site, r := w.anySite(), w.rand
-	bad := mishaps{loss: oneOf(r, 0, 0.1, 0.5), duplicate: oneOf(r, 0, 0.3), reorder: oneOf(r, 0, 0.3), corrupt: oneOf(r, 0, 0.1)}
+	bad := defects{loss: oneOf(r, 0, 0.1, 0.5), duplicate: oneOf(r, 0, 0.3), reorder: oneOf(r, 0, 0.3), corrupt: oneOf(r, 0, 0.1)}
 	w.fault("site %d sends into %+v", site, bad)
 	for _, l := range w.links[site] {
-		l.mishaps, l.capacity = bad, l.usual.capacity*oneOf(r, 1, 0.1)
+		l.defects, l.capacity = bad, l.usual.capacity*oneOf(r, 1, 0.1)
 	}
 	return func() {
 		for _, l := range w.links[site] {

@@ -38,9 +38,9 @@ func TestDamagedPlanDoesNotLockTheControllerOut(t *testing.T) {
 	s := begin(t, cluster(2, 1, 1))
 	s.until("there is a plan", func() bool { return s.planPending() == nil })
 	p := s.hostAt[1][0].process
-	damaged := *p.host.core.Uplink.Plan.Plan
+	damaged := *p.host.core.Access.Plan.Plan
 	damaged.Version |= 1 << 40
-	p.host.core.Uplink.Plan.Offer(p.now(), &damaged, 0)
+	p.host.core.Access.Plan.Offer(p.now(), &damaged, 0)
 	s.wait(mesh.PlanLife)
 	s.end()
 }

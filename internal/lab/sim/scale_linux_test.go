@@ -51,7 +51,7 @@ func beginScale(t *testing.T, coarse bool) *script {
 	cfg.link = func(from, to int) linkSpec {
 		r := rand.New(rand.NewPCG(mix(1, uint64(min(from, to)), uint64(max(from, to))), 0))
 		return linkSpec{capacity: (1 + 9*r.Float64()*r.Float64()) * 1e9 / 8, delay: seconds(0.015 + 0.075*r.Float64()),
-			queue: 50 * time.Millisecond, mishaps: mishaps{loss: 0.001 + 0.019*r.Float64()}}
+			queue: 50 * time.Millisecond, defects: defects{loss: 0.001 + 0.019*r.Float64()}}
 	}
 	s := &script{newWorld(1, cfg), t}
 	s.boot(time.Second)

@@ -243,7 +243,7 @@ func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
 	mbps, _ := l.Mbps.At(at, sc.PeriodS)
 	return linkSpec{capacity: mbps * bytesPerMbit, delay: scenario.Milliseconds(l.RTTMs / 2),
 		queue:  scenario.Milliseconds(l.Queue() * l.Mbps.Peak() / max(mbps, 1)),
-		bucket: scenario.Milliseconds(l.BucketMs), routes: scenario.Milliseconds(l.RoutesMs), mishaps: mishaps{loss: l.LossPct / 100}}
+		bucket: scenario.Milliseconds(l.BucketMs), routes: scenario.Milliseconds(l.RoutesMs), defects: defects{loss: l.LossPct / 100}}
 }
 
 func (s *script) addUplinks(sc *scenario.Scenario) {

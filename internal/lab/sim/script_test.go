@@ -22,7 +22,7 @@ type script struct {
 func cluster(sites, relays, hosts int) config {
 	return config{relays: slices.Repeat([]int{relays}, sites), hosts: slices.Repeat([]int{hosts}, sites), laneRate: 60e6,
 		link: func(int, int) linkSpec {
-			return linkSpec{capacity: 2e6, delay: 20 * time.Millisecond, queue: 100 * time.Millisecond, mishaps: mishaps{loss: 0.005}}
+			return linkSpec{capacity: 2e6, delay: 20 * time.Millisecond, queue: 100 * time.Millisecond, defects: defects{loss: 0.005}}
 		}}
 }
 

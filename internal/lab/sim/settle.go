@@ -69,7 +69,7 @@ func (w *world) planPending() error {
 	}
 	var followed uint64
 	for _, p := range w.live(hostRole) {
-		plan := p.host.core.Uplink.Plan
+		plan := p.host.core.Access.Plan
 		if !plan.Live(p.now()) || !authors[plan.Controller] || (followed != 0 && plan.Controller != followed) {
 			return fmt.Errorf("%v does not follow the controller", p)
 		}

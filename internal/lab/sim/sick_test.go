@@ -17,7 +17,7 @@ const namedWithin = 10 * time.Second
 
 // named returns the machines that the table says are ill, as the last site's first host has it.
 func (s *script) named() (texts []string) {
-	for _, row := range s.hostAt[s.sites()-1][0].process.host.core.Uplink.Table {
+	for _, row := range s.hostAt[s.sites()-1][0].process.host.core.Access.Table {
 		for _, p := range diagnosis.Explain(row.Work.Diagnoses, func(site mesh.Site) string { return fmt.Sprint(site) }) {
 			if p.Code == diagnosis.RelaySick || p.Code == diagnosis.HostSlow {
 				texts = append(texts, p.Text)
@@ -60,7 +60,7 @@ func (s *script) diagnosed(m *machine, symptom string) {
 // shunned returns the relays that any host avoids.
 func (s *script) shunned() (relays []*machine) {
 	for _, host := range s.live(hostRole) {
-		for _, r := range host.host.core.Uplink.Relays() {
+		for _, r := range host.host.core.Access.Relays() {
 			if m := s.relayAt[host.site][r.ID]; r.Sick() && !slices.Contains(relays, m) {
 				relays = append(relays, m)
 			}

@@ -67,7 +67,7 @@ func TestOnlyAJobThatDoesNotMoveIsStalled(t *testing.T) {
 	t.Parallel()
 	s := begin(t, cluster(4, 1, 1))
 	stalled := func() (blamed []mesh.Site) {
-		for _, row := range s.hostAt[0][0].process.host.core.Uplink.Table {
+		for _, row := range s.hostAt[0][0].process.host.core.Access.Table {
 			for _, d := range row.Work.Diagnoses {
 				if d.Code == diagnosis.JobStalled && !slices.Contains(blamed, d.Subject.Site) {
 					blamed = append(blamed, d.Subject.Site)

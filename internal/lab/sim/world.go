@@ -38,7 +38,7 @@ type config struct {
 	controller    int     // its site
 	laneRate      float64 // see relay.Config
 	memory        int     // if not 0, the size of each of an endpoint's pools, so that little work can fill them
-	block         int     // if not 0, in place of uplink.Block, so that a small site has circles
+	block         int     // if not 0, in place of access.Block, so that a small site has circles
 	direct        bool    // no detours for speed
 	steady        bool    // nothing will fail, so coarse lanes need keep no copies
 	coarse        bool    // lanes carry whole frames: see coarse.go

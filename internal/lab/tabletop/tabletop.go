@@ -49,7 +49,7 @@ func (n *Network) Restart(site mesh.Site) {
 	h := &Host{network: n, status: wire.Status{{Up: true, Rate: 1e8}, {Up: true, Rate: 1e8}}}
 	h.Transport = transport.New(transport.Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Relays: []uint8{0},
 		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0))}, n.Now)
-	h.Uplink.Attach(0, port{h})
+	h.Access.Attach(0, port{h})
 	n.Hosts[site] = h
 }
 

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -21,7 +21,7 @@ const (
 	// claimPause is the wait before asking again.
 	claimPause = 250 * time.Millisecond
 	// handoverTime outlasts a predecessor that has just frozen, or is closing its jobs.
-	handoverTime = uplink.HostLife + 5*time.Second
+	handoverTime = access.HostLife + 5*time.Second
 )
 
 // CheckVacant fails if another process is running as the node's host. Relays that

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/sys/admin"
 )
 
@@ -54,7 +54,7 @@ type Observer struct {
 
 // Run observes what look returns, as often as tables change, until ctx ends.
 func (o *Observer) Run(ctx context.Context, look func() Sight) {
-	for tick := time.Tick(uplink.BusyPeriod); ; {
+	for tick := time.Tick(access.BusyPeriod); ; {
 		o.Observe(look())
 		select {
 		case <-ctx.Done():

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -41,7 +41,7 @@ type scene struct {
 
 func (sc *scene) play(d time.Duration, change func(*Sight)) Snapshot {
 	for end := sc.now.Add(d); sc.now.Before(end); {
-		sc.now = sc.now.Add(uplink.BusyPeriod)
+		sc.now = sc.now.Add(access.BusyPeriod)
 		s := healthy(sc.now)
 		change(&s)
 		sc.Observe(s)

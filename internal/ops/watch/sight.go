@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -28,8 +28,8 @@ type Sight struct {
 	Local   []mesh.Diagnosis // what the onlooker has found itself, which matters when it is blind
 }
 
-// SightOf returns what an uplink at a site knows.
-func SightOf(now time.Time, cluster *config.Cluster, from mesh.Site, up *uplink.Client) Sight {
+// SightOf returns what a client at a site knows.
+func SightOf(now time.Time, cluster *config.Cluster, from mesh.Site, up *access.Client) Sight {
 	table := slices.Clone(up.Table).Padded(cluster.Width())
 	for i := range table {
 		table[i].Age += min(now.Sub(up.TableAt), mesh.NeverHeard)
@@ -136,7 +136,7 @@ func (s Sight) problems() []diagnosis.Problem {
 		}
 		for from, l := range s.Table[site].Links {
 			if l.Inbound != 0 {
-				add(diagnosis.LinkMishap, site, fmt.Sprintf("link %s → %s", s.name(mesh.Site(from)), s.name(site)), describe(l.Inbound))
+				add(diagnosis.LinkDefect, site, fmt.Sprintf("link %s → %s", s.name(mesh.Site(from)), s.name(site)), describe(l.Inbound))
 			}
 		}
 		reached = append(reached, site)
@@ -172,10 +172,10 @@ func isEcho(d mesh.Diagnosis, all []mesh.Diagnosis) bool {
 	return d.Subject.Role == mesh.LinksRole && d.Sites&^explained == 0
 }
 
-func describe(mishaps mesh.Mishaps) string {
+func describe(defects mesh.Defects) string {
 	var verbs []string
 	for bit, verb := range []string{"corrupts", "duplicates", "reorders"} {
-		if mishaps&(mesh.Damaged<<bit) != 0 {
+		if defects&(mesh.Damaged<<bit) != 0 {
 			verbs = append(verbs, verb+" packets")
 		}
 	}

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
@@ -33,7 +33,7 @@ type Watcher struct {
 }
 
 type watcherCore struct {
-	*uplink.Client
+	*access.Client
 	deadline time.Time
 	echoes   map[uint64]chan<- time.Time
 }
@@ -60,7 +60,7 @@ func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
 // Attach starts connecting to the relays of the node's site, through dialer if it is not nil.
 func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher {
 	w := &Watcher{site: node.SiteID(), cluster: node.Cluster, book: contact.NewBook(node, log)}
-	w.core = &watcherCore{Client: uplink.NewClient(w.site, node.Cluster.Width(), node.Cluster.RelayIDs(w.site), 0),
+	w.core = &watcherCore{Client: access.NewClient(w.site, node.Cluster.Width(), node.Cluster.RelayIDs(w.site), 0),
 		echoes: map[uint64]chan<- time.Time{}}
 	w.driver = drive.New(w.core, nil)
 	ctx, stop := context.WithCancel(context.Background())
@@ -68,7 +68,7 @@ func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher 
 	relays := lan.Dial(ctx, node, w.book, lan.Handler{
 		Watch:   true,
 		Dialer:  dialer,
-		Attach:  func(id uint8, port uplink.Port) { w.driver.Do(func(time.Time) { w.core.Attach(id, port) }) },
+		Attach:  func(id uint8, port access.Port) { w.driver.Do(func(time.Time) { w.core.Attach(id, port) }) },
 		Receive: func(id uint8, f *wire.Frame) { w.driver.Do(func(now time.Time) { w.core.receive(now, id, f) }) },
 	})
 	w.running.Go(func() {

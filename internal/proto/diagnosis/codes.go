@@ -9,7 +9,7 @@ const (
 	SiteUnreachable  mesh.Code = "site_unreachable"
 	RelayDown        mesh.Code = "relay_down"
 	LinkDown         mesh.Code = "link_down"
-	LinkMishap       mesh.Code = "link_mishap"
+	LinkDefect       mesh.Code = "link_defect"
 	ControllerAbsent mesh.Code = "controller_absent"
 	HostSilent       mesh.Code = "host_silent"
 
@@ -42,7 +42,7 @@ var catalogue = map[mesh.Code]advice{
 	SiteUnreachable:  {Error, "run braid doctor on one of that site's relays"},
 	RelayDown:        {Error, "read its log and restart it"},
 	LinkDown:         {Error, "traffic goes round it; run braid doctor on a relay at each end"},
-	LinkMishap:       {Warning, "the lanes repair this; tell the link's provider"},
+	LinkDefect:       {Warning, "the lanes repair this; tell the link's provider"},
 	ControllerAbsent: {Error, "start braid controller again; it needs only its folder"},
 	HostSilent:       {Error, "restart the host's agent or trainer"},
 	FileDiffers:      {Error, "give it the cluster.yaml that braid init last wrote, and restart it if its site ids were wrong"},

@@ -42,7 +42,7 @@ type Link struct {
 	Whole    float64 // what it would carry without its other tenants; 0 unless they fill it
 	Rate     float64 // chunk bytes a second delivered just now
 
-	Inbound Mishaps // seen lately in the other direction, which only this end can tell
+	Inbound Defects // seen lately in the other direction, which only this end can tell
 }
 
 // AssumedCapacity stands in for a link's until it has been measured. It is low, since
@@ -106,12 +106,12 @@ type JobWork struct {
 	Outstanding uint64 // gradient bytes that have no result yet
 }
 
-// Mishaps is a set of things, besides loss, that a link does to packets.
-type Mishaps uint8
+// Defects is a set of things, besides loss, that a link does to packets.
+type Defects uint8
 
 // Lanes repair all of these, so they matter only to operators.
 const (
-	Damaged Mishaps = 1 << iota
+	Damaged Defects = 1 << iota
 	Repeated
 	Reordered
 )

@@ -146,7 +146,7 @@ func list[T any](r *Reader, n int, item func() T) []T {
 const maxAmount = 1 << 50
 
 // AppendAmount appends a rate or a size, as a float32 rounded to its first three bytes.
-// That is exact up to 65,536, and with a fourth byte the largest view would not fit a frame.
+// That is exact up to 65,536, and with a fourth byte the largest bulletin would not fit a frame.
 func AppendAmount[T float64 | uint64](b []byte, amount T) []byte {
 	v := float64(amount)
 	if !(v > 0) {

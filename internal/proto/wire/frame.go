@@ -32,18 +32,18 @@ type Kind uint8
 
 // Frames with a route cross sites; the others cross one LAN connection.
 const (
-	KindPacket  Kind = iota + 1 // routed, endpoint to endpoint: a Packet
-	KindBounce                  // routed, relay to source: the number of a packet it gave up on
-	KindGossip                  // routed, lead to lead: a mesh.Table
-	KindEcho                    // routed, watcher to a site and back: a ping
-	KindPlan                    // routed, controller to lead; then over the LAN: a mesh.Plan
-	KindStatus                  // relay to client: a Status
-	KindWork                    // client to its home relay: a mesh.Work
-	KindReport                  // relay to lead: a Report
-	KindView                    // lead to relay to client: a View
-	KindCheckup                 // relay to sibling or host, and back: a Checkup
-	KindAccused                 // relay to client: the siblings that it finds ill
-	KindHosts                   // relay to sibling: the hosts that are attached to it
+	KindPacket   Kind = iota + 1 // routed, endpoint to endpoint: a Packet
+	KindBounce                   // routed, relay to source: the number of a packet it gave up on
+	KindGossip                   // routed, lead to lead: a mesh.Table
+	KindEcho                     // routed, watcher to a site and back: a ping
+	KindPlan                     // routed, controller to lead; then over the LAN: a mesh.Plan
+	KindStatus                   // relay to client: a Status
+	KindWork                     // client to its home relay: a mesh.Work
+	KindReport                   // relay to lead: a Report
+	KindBulletin                 // lead to relay to client: a Bulletin
+	KindCheckup                  // relay to sibling or host, and back: a Checkup
+	KindAccused                  // relay to client: the siblings that it finds ill
+	KindHosts                    // relay to sibling: the hosts that are attached to it
 )
 
 // Class is a frame's priority in every queue.

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 )
 
-// Work, reports, tables, views and plans are each a series of sealed blocks:
+// Work, reports, tables, bulletins and plans are each a series of sealed blocks:
 //
 //	a message | its CRC-32C (4)
 //
@@ -67,7 +67,7 @@ func Reseal(f *Frame) {
 		return
 	}
 	switch f.Kind() {
-	case KindGossip, KindPlan, KindWork, KindReport, KindView:
+	case KindGossip, KindPlan, KindWork, KindReport, KindBulletin:
 		reseal(f.Body())
 	}
 }

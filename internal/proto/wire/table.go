@@ -11,16 +11,16 @@ import (
 // maxJobs bounds the distinct sets of sites that one report or plan describes.
 const maxJobs = 16
 
-// View is what a lead relay tells its site.
-type View struct {
+// Bulletin is what a lead relay tells its site.
+type Bulletin struct {
 	Paces []mesh.Pace   // by far site
 	Clock time.Duration // the lead's, as the time since 1970: slots are counted by it
 	Table mesh.Table
 }
 
-// AppendView appends v.
-func AppendView(b []byte, v View) []byte {
-	b = appendSealed(b, Newest, v, func(b []byte, v View) []byte {
+// AppendBulletin appends v.
+func AppendBulletin(b []byte, v Bulletin) []byte {
+	b = appendSealed(b, Newest, v, func(b []byte, v Bulletin) []byte {
 		b = append(b, byte(len(v.Paces)))
 		for _, p := range v.Paces {
 			b = appendPace(b, p)
@@ -30,14 +30,14 @@ func AppendView(b []byte, v View) []byte {
 	return AppendTable(b, v.Table)
 }
 
-// TableOfView returns the part of an encoded view that is its table, unchecked.
-func TableOfView(view []byte) []byte { return view[len(firstBlock(view)):] }
+// TableOfBulletin returns the part of an encoded bulletin that is its table, unchecked.
+func TableOfBulletin(bulletin []byte) []byte { return bulletin[len(firstBlock(bulletin)):] }
 
-// DecodeView decodes a view, padded to at least the given number of sites.
-func DecodeView(body []byte, sites int) (View, error) {
+// DecodeBulletin decodes a bulletin, padded to at least the given number of sites.
+func DecodeBulletin(body []byte, sites int) (Bulletin, error) {
 	r := NewReader(body)
-	v, _ := readSealed(&r, func(r *Reader) View {
-		return View{Paces: list(r, r.width(), func() mesh.Pace { return readPace(r) }), Clock: time.Duration(r.U64())}
+	v, _ := readSealed(&r, func(r *Reader) Bulletin {
+		return Bulletin{Paces: list(r, r.width(), func() mesh.Pace { return readPace(r) }), Clock: time.Duration(r.U64())}
 	})
 	v.Table = readTable(&r, sites)
 	v.Paces = mesh.Pad(v.Paces, len(v.Table))
@@ -75,14 +75,14 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 	return appendSealed(b, Newest, row, appendRowFields)
 }
 
-// rowShare is the size of a row's fields at which a view would just fit a frame.
-func rowShare(sites int) int {
+// rowLimit is the size of a row's fields at which a bulletin would just fit a frame.
+func rowLimit(sites int) int {
 	const headers, seals = 128, 20 + paceSize
 	return (MaxFrame-headers)/max(sites, 1) - seals
 }
 
 func appendRowFields(b []byte, row mesh.Row) []byte {
-	limit := len(b) + rowShare(len(row.Links))
+	limit := len(b) + rowLimit(len(row.Links))
 	b = append(b, byte(len(row.Links)))
 	for _, l := range row.Links {
 		b = append(AppendBool(AppendBool(b, l.Up), l.Full), l.Width, byte(l.Inbound))
@@ -116,7 +116,7 @@ func readRow(r *Reader) mesh.Row {
 func readRowFields(r *Reader) mesh.Row {
 	var row mesh.Row
 	row.Links = list(r, r.width(), func() mesh.Link {
-		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Mishaps(r.U8()),
+		return mesh.Link{Up: r.Bool(), Full: r.Bool(), Width: r.U8(), Inbound: mesh.Defects(r.U8()),
 			RTT: r.Duration(), Lag: r.Duration(), Wait: r.Duration(),
 			Loss: min(r.Amount(), 1), Capacity: r.Amount(), Whole: r.Amount(), Rate: r.Amount()}
 	})
@@ -136,7 +136,7 @@ func readRowFields(r *Reader) mesh.Row {
 
 // AppendWork appends w, which has a backlog for every site.
 func AppendWork(b []byte, p Protocol, w mesh.Work) []byte {
-	return appendSealed(b, p, w, func(b []byte, w mesh.Work) []byte { return appendWorkFields(b, w, len(b)+rowShare(len(w.To))) })
+	return appendSealed(b, p, w, func(b []byte, w mesh.Work) []byte { return appendWorkFields(b, w, len(b)+rowLimit(len(w.To))) })
 }
 
 // appendWorkFields leaves out the diagnoses and builds that would make b longer than limit.

@@ -79,7 +79,7 @@ func forgetEncoding(value any) {
 		(*v).Sealed = nil
 	case *Report:
 		forgetEncoding(&v.Row)
-	case *View:
+	case *Bulletin:
 		forgetEncoding(&v.Table)
 	case *mesh.Table:
 		for i := range *v {
@@ -100,8 +100,8 @@ func FuzzWork(f *testing.F)  { fuzzCodec(f, sampleRow().Work, encodeWork, Decode
 func FuzzRow(f *testing.F)   { fuzzCodec(f, sampleRow(), appending(AppendRow), DecodeRow) }
 func FuzzTable(f *testing.F) { fuzzCodec(f, sampleTable(), appending(AppendTable), DecodeTable) }
 
-func FuzzView(f *testing.F) {
-	fuzzCodec(f, View{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}, appending(AppendView), DecodeView)
+func FuzzBulletin(f *testing.F) {
+	fuzzCodec(f, Bulletin{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}, appending(AppendBulletin), DecodeBulletin)
 }
 
 func FuzzPlan(f *testing.F) {
@@ -221,7 +221,7 @@ func TestDecodePlanRejects(t *testing.T) {
 	}
 }
 
-func TestTheLargestViewFitsAFrame(t *testing.T) {
+func TestTheLargestBulletinFitsAFrame(t *testing.T) {
 	row := mesh.NewRow(mesh.MaxSites)
 	row.Relays = make([]uint8, mesh.MaxRelays)
 	row.Hosts.Add(mesh.MaxHosts - 1)
@@ -229,11 +229,11 @@ func TestTheLargestViewFitsAFrame(t *testing.T) {
 		row.Work.AddJob(mesh.JobWork{Sites: set + 1})
 	}
 	row.Work.Diagnoses = slices.Repeat([]mesh.Diagnosis{{Detail: strings.Repeat("x", 300)}}, mesh.MaxDiagnoses)
-	view := View{Paces: make([]mesh.Pace, mesh.MaxSites)}
+	bulletin := Bulletin{Paces: make([]mesh.Pace, mesh.MaxSites)}
 	for range mesh.MaxSites {
-		view.Table = append(view.Table, row)
+		bulletin.Table = append(bulletin.Table, row)
 	}
-	if body := AppendView(nil, view); With(Header{Kind: KindView}, body) == nil {
+	if body := AppendBulletin(nil, bulletin); With(Header{Kind: KindBulletin}, body) == nil {
 		t.Errorf("it has %d bytes", len(body))
 	}
 }
@@ -265,8 +265,8 @@ func TestReleasingTwiceIsLoud(t *testing.T) {
 	f.Release()
 }
 
-func TestNoFlippedBitGivesAWrongViewPlanOrReport(t *testing.T) {
-	wantNoFlipDecodes(t, AppendView(nil, View{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}), DecodeView)
+func TestNoFlippedBitGivesAWrongBulletinPlanOrReport(t *testing.T) {
+	wantNoFlipDecodes(t, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}), DecodeBulletin)
 	wantNoFlipDecodes(t, AppendPlan(nil, samplePlan(), time.Second), decodePlanAlone)
 	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), DecodeRow)
 	wantNoFlipDecodes(t, AppendWork(nil, Newest, sampleRow().Work), DecodeWork)

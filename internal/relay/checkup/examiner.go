@@ -10,7 +10,7 @@
 //
 // Loss and a starved processor are best measured by the relay itself, and come
 // with its answers (pulse.go). A host whose network is slow is known by the
-// queues on its connections (strain.go). Lanes are compared too (lane.go).
+// queues on its connections (host.go). Lanes are compared too (lane.go).
 //
 // All of it is state machines, and not safe for concurrent use.
 package checkup

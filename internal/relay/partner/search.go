@@ -20,12 +20,12 @@ const (
 	// A partner is given up when its lane has been down for giveUpTime.
 	// That outlasts the queues of a collapsed link, whose late answers are worth having.
 	giveUpTime = 6 * time.Second
-	// ReturnEvery is how often a relay tries to leave a stand-in, or a secluded partner.
+	// ReturnEvery is how often a relay tries to leave a stand-in, or a partner that is alone.
 	ReturnEvery = 2 * time.Second
 	// A change of partner sends again all that is in flight, so a stand-in is left only
 	// between steps, unless there has been no such lull for lullPatience.
 	lullPatience = 30 * time.Second
-	// CheckEvery is how often one end looks at its lane, and the other at its own seclusion.
+	// CheckEvery is how often one end looks at its lane, and the other at whether it is alone.
 	CheckEvery = 500 * time.Millisecond
 )
 
@@ -73,15 +73,15 @@ type Search[R comparable] struct {
 type partner[R comparable] struct {
 	relay        R
 	call         Call
-	secluded     bool
+	alone        bool
 	since, wasUp time.Time
 }
 
 // round calls some relays one after another, and takes the first to answer.
 type round[R comparable] struct {
-	relays      []R
-	calls       []Call // to the first of relays; nil where one has failed
-	secludedToo bool
+	relays   []R
+	calls    []Call // to the first of relays; nil where one has failed
+	aloneToo bool
 }
 
 // NewSearch returns a search that begins at its first tick.
@@ -122,16 +122,16 @@ func (s *Search[R]) Tick(now time.Time) {
 	}
 }
 
-// Heard takes a far relay's greeting, or its later news. See relay.Relay.Secluded.
-func (s *Search[R]) Heard(now time.Time, call Call, secluded bool) {
+// Heard takes a far relay's greeting, or its later news. See relay.Relay.Alone.
+func (s *Search[R]) Heard(now time.Time, call Call, alone bool) {
 	switch i := s.round.index(call); {
 	case s.isPartner(call):
-		s.partner.secluded = secluded
+		s.partner.alone = alone
 	case i < 0: // already hung up
-	case secluded && !s.round.secludedToo:
+	case alone && !s.round.aloneToo:
 		s.Ended(now, call)
 	default:
-		chosen := &partner[R]{relay: s.round.relays[i], call: call, secluded: secluded, since: now, wasUp: now}
+		chosen := &partner[R]{relay: s.round.relays[i], call: call, alone: alone, since: now, wasUp: now}
 		s.round.calls[i] = nil
 		s.Close()
 		s.backoff, s.checkAt = stagger, now.Add(CheckEvery)
@@ -187,7 +187,7 @@ func (s *Search[R]) startOver(now time.Time) {
 
 func (s *Search[R]) beginRound(now time.Time) {
 	s.round = new(round[R])
-	s.round.relays, s.round.secludedToo = s.worthCalling(now)
+	s.round.relays, s.round.aloneToo = s.worthCalling(now)
 	if s.callsLeft() {
 		s.callNext(now)
 	} else {
@@ -195,10 +195,10 @@ func (s *Search[R]) beginRound(now time.Time) {
 	}
 }
 
-// worthCalling returns the relays that would be better than what it has. A secluded
-// partner is left for the next that answers; should all be secluded, each gets its turn.
+// worthCalling returns the relays that would be better than what it has. A partner
+// that is alone is left for the next that answers; should all be alone, each gets its turn.
 // A sick one is left for any that is well, and is itself called last.
-func (s *Search[R]) worthCalling(now time.Time) (relays []R, secludedToo bool) {
+func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 	all := s.site.Candidates()
 	well := slices.DeleteFunc(slices.Clone(all), s.site.Sick)
 	all = slices.Concat(well, slices.DeleteFunc(slices.Clone(all), func(r R) bool { return slices.Contains(well, r) }))
@@ -206,7 +206,7 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, secludedToo bool) {
 		return all, true
 	}
 	switch i := slices.Index(all, s.partner.relay); {
-	case i >= 0 && s.partner.secluded:
+	case i >= 0 && s.partner.alone:
 		return slices.Concat(all[i+1:], all[:i]), true
 	case i >= len(well):
 		return well, false

@@ -65,8 +65,8 @@ func (c *call) note(verb string) {
 	c.log = append(c.log, fmt.Sprint(c.now.Sub(c.start), " ", verb, " ", c.to))
 }
 
-func (s *script) says(relay string, secluded bool) { s.search.Heard(s.now, s.latest[relay], secluded) }
-func (s *script) ends(relay string)                { s.search.Ended(s.now, s.latest[relay]) }
+func (s *script) says(relay string, alone bool) { s.search.Heard(s.now, s.latest[relay], alone) }
+func (s *script) ends(relay string)             { s.search.Ended(s.now, s.latest[relay]) }
 
 func (s *script) wait(d time.Duration) {
 	end := s.now.Add(d)
@@ -146,7 +146,7 @@ func TestFailedRoundsBackOffUntilOneSucceeds(t *testing.T) {
 	s.expect("3.05s open a, 3.05s drop a, 3.05s call a, 3.05s drop a, 3.2s call a")
 }
 
-func TestStandInIsLeftForTheOwnPartnerUnlessThatIsSecluded(t *testing.T) {
+func TestStandInIsLeftForTheOwnPartnerUnlessThatIsAlone(t *testing.T) {
 	s := paired(t, "c", "a", "b", "c")
 	s.wait(3 * time.Second)
 	s.says("a", true)
@@ -170,7 +170,7 @@ func TestAWorkingStandInIsLeftInALullIfThereIsOne(t *testing.T) {
 	s.expect("30s call a")
 }
 
-func TestSecludedRelaysTakeTurns(t *testing.T) {
+func TestAloneRelaysTakeTurns(t *testing.T) {
 	s := paired(t, "b", "a", "b", "c")
 	s.says("b", true)
 	s.wait(ReturnEvery)
@@ -183,7 +183,7 @@ func TestSecludedRelaysTakeTurns(t *testing.T) {
 	s.expect("")
 }
 
-func TestSecludedPartnerIsBetterThanNone(t *testing.T) {
+func TestAlonePartnerIsBetterThanNone(t *testing.T) {
 	s := newScript(t, "a")
 	s.says("a", true)
 	s.wait(time.Minute)
@@ -246,8 +246,8 @@ func TestOwnFirstSpreadsLanes(t *testing.T) {
 func TestGreeterTellsAtOnceAndThenOnlyChanges(t *testing.T) {
 	var g Greeter
 	var told []bool
-	for _, secluded := range []bool{false, false, true, true, false} {
-		told = append(told, g.MustTell(secluded))
+	for _, alone := range []bool{false, false, true, true, false} {
+		told = append(told, g.Update(alone))
 	}
 	if !slices.Equal(told, []bool{true, false, true, false, true}) {
 		t.Fatal(told)

@@ -82,8 +82,8 @@ func (c *Controller) Admin() admin.Source {
 
 func (c *Controller) look() (s watch.Sight) {
 	c.Inspect(func(now time.Time, core *controller.Controller) {
-		s = watch.SightOf(now, c.node.Latest(), c.node.SiteID(), core.Uplink)
-		s.Plan, s.Local = core.Plan(), core.Uplink.Findings.Standing(now)
+		s = watch.SightOf(now, c.node.Latest(), c.node.SiteID(), core.Access)
+		s.Plan, s.Local = core.Plan(), core.Access.Findings.Standing(now)
 	})
 	return s
 }

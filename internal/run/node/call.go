@@ -25,8 +25,8 @@ import (
 // Both ends of the connection that pairs two relays. The one that is called
 // sends a greeting, and another whenever that changes.
 type greeting struct {
-	laneID   uint32
-	secluded bool
+	laneID uint32
+	alone  bool
 }
 
 // maxGreeting leaves room for what later protocols add.
@@ -34,7 +34,7 @@ const maxGreeting = 1 << 10
 
 func (g greeting) encode(p wire.Protocol) []byte {
 	b, draft := p.Begin(nil)
-	return draft.End(wire.AppendBool(binary.BigEndian.AppendUint32(b, g.laneID), g.secluded))
+	return draft.End(wire.AppendBool(binary.BigEndian.AppendUint32(b, g.laneID), g.alone))
 }
 
 func readGreeting(from io.Reader) (greeting, error) {
@@ -67,7 +67,7 @@ func (c *call) run() {
 	}
 	defer c.conn.Guard(c.ctx, c.relay.node.Credentials)()
 	for ; err == nil; heard, err = readGreeting(c.conn) {
-		c.tell(news{call: c, secluded: heard.secluded})
+		c.tell(news{call: c, alone: heard.alone})
 	}
 }
 
@@ -118,10 +118,10 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 	go func() { gone <- r.knockIfAsked(conn, laneID) }()
 	var greeter partner.Greeter
 	for {
-		var secluded bool
-		r.driver.Do(func(now time.Time) { secluded = r.core.Secluded(now) })
-		if greeter.MustTell(secluded) {
-			if _, err := conn.Write(greeting{laneID, secluded}.encode(conn.Protocol)); err != nil {
+		var alone bool
+		r.driver.Do(func(now time.Time) { alone = r.core.Alone(now) })
+		if greeter.Update(alone) {
+			if _, err := conn.Write(greeting{laneID, alone}.encode(conn.Protocol)); err != nil {
 				conn.Close()
 			}
 		}
@@ -168,7 +168,7 @@ func (c *call) newLane() lane.Lane {
 		preferred.Aim(addrOf(c.conn.Socket().RemoteAddr()))
 	}
 	c.carrying.Go(func() {
-		defer c.followMakeshifts(fallback, preferred)()
+		defer c.followFallbacks(fallback, preferred)()
 		<-c.ctx.Done()
 	})
 	return fallback

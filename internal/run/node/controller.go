@@ -9,8 +9,8 @@ import (
 
 	"github.com/braid-net/braid/internal/control/controller"
 	"github.com/braid-net/braid/internal/ops/watch"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
@@ -35,7 +35,7 @@ func NewController(node *config.Node, log *slog.Logger) (*Controller, error) {
 	}
 	core := controller.New(controller.Config{Site: node.SiteID(), Hosts: node.Cluster.HostCounts(),
 		Relays: node.Cluster.RelayIDs(node.SiteID())}, time.Now())
-	core.Uplink.Revision = node.Cluster.Revision
+	core.Access.Revision = node.Cluster.Revision
 	c := &Controller{node: node, log: log, core: core, driver: drive.New(core, nil)}
 	return c, nil
 }
@@ -50,11 +50,11 @@ func (c *Controller) Run(ctx context.Context) {
 	defer c.driver.Stop()
 	book := contact.NewBook(c.node, c.log)
 	defer drive.Every(contact.Period, func() {
-		c.driver.Do(func(now time.Time) { book.Raise(now, &c.core.Uplink.Findings, c.core.Uplink.Table.Revision()) })
+		c.driver.Do(func(now time.Time) { book.Raise(now, &c.core.Access.Findings, c.core.Access.Table.Revision()) })
 	})()
 	relays := lan.Dial(ctx, c.node, book, lan.Handler{
-		Attach: func(id uint8, port uplink.Port) {
-			c.driver.Do(func(time.Time) { c.core.Uplink.Attach(id, port) })
+		Attach: func(id uint8, port access.Port) {
+			c.driver.Do(func(time.Time) { c.core.Access.Attach(id, port) })
 		},
 		Receive: func(id uint8, f *wire.Frame) {
 			c.driver.Do(func(now time.Time) { c.core.FromRelay(now, id, f) })
@@ -66,9 +66,9 @@ func (c *Controller) Run(ctx context.Context) {
 	c.log.Info("controller is running", "site", c.node.Site)
 	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
 		c.driver.Do(func(time.Time) {
-			c.core.Uplink.SetRelays(cluster.RelayIDs(c.node.SiteID()))
+			c.core.Access.SetRelays(cluster.RelayIDs(c.node.SiteID()))
 			c.core.SetHosts(cluster.HostCounts())
-			c.core.Uplink.Revision = cluster.Revision
+			c.core.Access.Revision = cluster.Revision
 		})
 		relays.Follow(cluster)
 	})

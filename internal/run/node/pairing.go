@@ -27,8 +27,8 @@ type pairing struct {
 
 // news is what a call has to tell the search.
 type news struct {
-	call            *call
-	ended, secluded bool
+	call         *call
+	ended, alone bool
 }
 
 func newPairing(r *Relay, to mesh.Site, name string) *pairing {
@@ -80,7 +80,7 @@ func (p *pairing) run(ctx context.Context) {
 			if n.ended {
 				search.Ended(time.Now(), n.call)
 			} else {
-				search.Heard(time.Now(), n.call, n.secluded)
+				search.Heard(time.Now(), n.call, n.alone)
 			}
 		}
 	}

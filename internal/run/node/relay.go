@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
 	"github.com/braid-net/braid/internal/relay/lane/tcp"
@@ -88,7 +88,7 @@ func (r *Relay) Refused() uint64 { return r.refused.Load() + r.packets.Rejected(
 func (r *Relay) Run(stop context.Context) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	siblings := lan.Dial(ctx, r.node, r.book, lan.Handler{
-		Attach: func(id uint8, port uplink.Port) {
+		Attach: func(id uint8, port access.Port) {
 			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
 		},
 		Receive: func(id uint8, f *wire.Frame) {
@@ -242,7 +242,7 @@ func (r *Relay) serve(conn *secure.Conn) error {
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
 	id, remove := r.packets.Add(conn.Protocol, keys(conn, laneLabel), deliver)
 	defer remove()
-	defer r.followMishaps(from, id)()
+	defer r.followDefects(from, id)()
 	return r.answerCall(conn, id)
 }
 

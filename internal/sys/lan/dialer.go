@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
@@ -25,7 +25,7 @@ const (
 
 // Handler is the node that a Dialer serves. Its functions are called from many goroutines.
 type Handler struct {
-	Attach  func(relay uint8, port uplink.Port) // with a nil port when the connection ends
+	Attach  func(relay uint8, port access.Port) // with a nil port when the connection ends
 	Receive func(relay uint8, f *wire.Frame)    // keeps the frame
 	Watch   bool                                // attach only to look: see secure.Watch
 	Dialer  secure.Dialer                       // may be nil
@@ -132,7 +132,7 @@ func (d *Dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn)
 			select {
 			case <-stop:
 				return
-			case <-drive.Beat(2 * uplink.Heartbeat):
+			case <-drive.Beat(2 * access.Heartbeat):
 				if !heard.Swap(false) {
 					conn.Close()
 				}

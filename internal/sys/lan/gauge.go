@@ -33,7 +33,7 @@ func (g *gauge) record(r reading) {
 	g.last = r
 }
 
-// TakeLosses implements uplink.Gauged.
+// TakeLosses implements access.Gauged.
 func (p *Port) TakeLosses() (delivered, resent int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -45,7 +45,7 @@ func (p *Port) TakeLosses() (delivered, resent int) {
 	return int(last.delivered - before.delivered), resent
 }
 
-// Backlog implements uplink.Gauged.
+// Backlog implements access.Gauged.
 func (p *Port) Backlog() (wait time.Duration, choked bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

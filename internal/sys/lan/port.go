@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/fifo"
-	"github.com/braid-net/braid/internal/proto/uplink"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/rawio"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -29,7 +29,7 @@ const (
 
 var processMemory atomic.Int64
 
-// Port is a connection with a bounded queue of frames to write. It is an uplink.Port.
+// Port is a connection with a bounded queue of frames to write. It is an access.Port.
 type Port struct {
 	conn *secure.Conn
 	wake drive.Signal
@@ -49,14 +49,14 @@ type queued struct {
 // NewPort returns a port that queues frames until Run writes them.
 func NewPort(conn *secure.Conn) *Port {
 	// Until its connection ends, a relay hands a host's frames to nobody else.
-	tune(conn.Socket(), 2*uplink.Heartbeat)
+	tune(conn.Socket(), 2*access.Heartbeat)
 	return &Port{conn: conn, wake: drive.NewSignal()}
 }
 
-// Protocol implements uplink.Port.
+// Protocol implements access.Port.
 func (p *Port) Protocol() wire.Protocol { return p.conn.Protocol }
 
-// Send implements uplink.Port.
+// Send implements access.Port.
 func (p *Port) Send(f *wire.Frame) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/braid-net/braid/internal/proto/uplink"
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
@@ -62,7 +62,7 @@ func TestPortEndsWhenItsPeerVanishes(t *testing.T) {
 	port := NewPort(atRelay)
 	// Without the option, the rest would take a quarter of an hour to pass.
 	onSocket(t, atRelay, func(fd int) {
-		if ms, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); int64(ms) != (2 * uplink.Heartbeat).Milliseconds() {
+		if ms, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); int64(ms) != (2 * access.Heartbeat).Milliseconds() {
 			t.Fatalf("the socket's timeout is %d ms (error: %v)", ms, err)
 		}
 	})

@@ -128,7 +128,7 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 		for {
 			answer, err := conn.ReadFrame()
 			answer.Release()
-			if err != nil || !l.answered(&sent) {
+			if err != nil || !l.freeOldest(&sent) {
 				return
 			}
 			<-slots
@@ -208,8 +208,8 @@ func (l *Lane) charge(now time.Time, f *wire.Frame, control bool) time.Duration 
 	return wait
 }
 
-// answered frees the oldest frame, and reports whether there was one.
-func (l *Lane) answered(sent *fifo.Queue[unanswered]) bool {
+// freeOldest frees the oldest frame, and reports whether there was one.
+func (l *Lane) freeOldest(sent *fifo.Queue[unanswered]) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if sent.Len() == 0 {

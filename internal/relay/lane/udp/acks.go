@@ -127,7 +127,7 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	for s.frames.Len() > 0 && (*s.frames.At(0)).frame == nil {
 		s.unref(s.frames.Pop())
 	}
-	if s.mtu.shrunk() {
+	if s.mtu.restartIfShrunk() {
 		s.returnAll(now) // to be cut again, smaller
 	}
 	if s.mtu.choked {

@@ -153,8 +153,8 @@ func (m *mtuSearch) shortOf(believed int) int {
 	return m.size + ipOverhead
 }
 
-// shrunk starts the search again if the path no longer carries the size found, and reports whether it did.
-func (m *mtuSearch) shrunk() bool {
+// restartIfShrunk starts the search again if the path no longer carries the size found, and reports whether it did.
+func (m *mtuSearch) restartIfShrunk() bool {
 	if m.lost < blackHolePackets {
 		return false
 	}

@@ -20,7 +20,7 @@ func (s *Server) Tally(id uint32) Tally {
 
 // Since says what the link has done to packets since an earlier tally. Any
 // damage is news; every network repeats and reorders a few.
-func (t Tally) Since(earlier Tally) (m mesh.Mishaps) {
+func (t Tally) Since(earlier Tally) (m mesh.Defects) {
 	often := func(n uint64) bool { return n >= 5 && n*100 >= t.Taken-earlier.Taken }
 	if t.Damaged > earlier.Damaged {
 		m |= mesh.Damaged

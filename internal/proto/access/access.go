@@ -1,8 +1,8 @@
-// Package uplink is a node's side of its LAN connections to its site's relays.
+// Package access is a node's side of its LAN connections to its site's relays.
 // It knows which relays are alive, which of them carry each trunk, and how much
 // room they have. Endpoints, the controller and relays themselves all use it.
 // It is a state machine, and not safe for concurrent use.
-package uplink
+package access
 
 import (
 	"slices"

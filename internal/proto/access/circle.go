@@ -1,4 +1,4 @@
-package uplink
+package access
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 // frame is passed once over the LAN.
 //
 // The circle only saves work. A host adds relays wherever it would otherwise do worse,
-// and attaches to all of them while it has any doubt of its own view.
+// and attaches to all of them while it has any doubt of its own bulletin.
 
 const (
 	// A site has circles only if they leave each relay leastHosts, whose bursts
@@ -27,9 +27,9 @@ const (
 	choices = 2
 	// dialTime is how long a relay that has just been wanted is expected to answer in.
 	dialTime = 250 * time.Millisecond
-	// doubtTime lets a host that has just started hear its first view.
+	// doubtTime lets a host that has just started hear its first bulletin.
 	doubtTime = time.Second
-	// homeSilence is three missed views at rest.
+	// homeSilence is three missed bulletins at rest.
 	homeSilence = 3 * IdlePeriod
 	// lingerTime keeps a trunk whose width wavers from costing a handshake each time.
 	lingerTime = 10 * time.Second
@@ -45,12 +45,12 @@ type circle struct {
 	host     int
 	block    int // see Block; 0 for a client that is not a host
 	want     func(relay uint8, wanted bool)
-	sure     time.Time // when the host last had a good view, or started
+	sure     time.Time // when the host last had a good bulletin, or started
 	reviewed time.Time
 	changes  uint64 // as of then
 }
 
-// Choose makes this the uplink of a host. It calls want, which must not block or call
+// Choose makes this the access of a host. It calls want, which must not block or call
 // back, when it comes to want a connection to a relay or ceases to. At first it wants all.
 func (c *Client) Choose(now time.Time, host uint16, want func(relay uint8, wanted bool)) {
 	c.circle.host, c.circle.want, c.circle.sure = int(host), want, now
@@ -90,14 +90,14 @@ func (c *Client) Tick(now time.Time) {
 
 func (c *Client) reviewCircle(now time.Time) {
 	row := c.Table[c.site]
-	viewed := row.Age < mesh.RowLife && now.Sub(c.TableAt) < homeSilence
+	informed := row.Age < mesh.RowLife && now.Sub(c.TableAt) < homeSilence
 	sound := 0
 	for place, r := range c.relays {
 		if c.circle.includes(place) && r.alive && !r.sick {
 			sound++
 		}
 	}
-	if viewed && sound >= choices {
+	if informed && sound >= choices {
 		c.circle.sure = now
 	}
 	doubting := now.Sub(c.circle.sure) >= doubtTime
@@ -109,7 +109,7 @@ func (c *Client) reviewCircle(now time.Time) {
 	for place, r := range c.relays {
 		// One that the lead does not hear may be dead, or may be cut off from it and hold the only lane.
 		listed := slices.Contains(row.Relays, r.ID)
-		if c.circle.includes(place) || doubting || (viewed && !listed) {
+		if c.circle.includes(place) || doubting || (informed && !listed) {
 			c.need(now, r)
 		}
 		dialling := !c.circle.includes(place) && now.Sub(r.wantedSince) < dialTime

@@ -16,9 +16,9 @@ import (
 // outage TCP may come up just before UDP does, and large packets be lost by chance.
 const confirmChecks = 3
 
-// followMakeshifts tells operators, until stop is called, while a lane works
+// followFallbacks tells operators, until stop is called, while a lane works
 // only by falling back to TCP or to small packets.
-func (c *call) followMakeshifts(fallback *lane.Fallback, preferred *udp.Lane) (stop func()) {
+func (c *call) followFallbacks(fallback *lane.Fallback, preferred *udp.Lane) (stop func()) {
 	r := c.relay
 	checks := 0
 	return drive.Every(contact.Period, func() {
@@ -38,5 +38,18 @@ func (c *call) followMakeshifts(fallback *lane.Fallback, preferred *udp.Lane) (s
 		if checks >= confirmChecks {
 			r.driver.Do(func(now time.Time) { r.core.Findings.Raise(now, d) })
 		}
+	})
+}
+
+// followDefects tells the relay, each second until stop is called, what the
+// link from a site is doing to one lane's packets.
+func (r *Relay) followDefects(from mesh.Site, lane uint32) (stop func()) {
+	var last udp.Tally
+	return drive.Every(time.Second, func() {
+		tally := r.packets.Tally(lane)
+		if defects := tally.Since(last); defects != 0 {
+			r.driver.Do(func(now time.Time) { r.core.Noticed(now, from, defects) })
+		}
+		last = tally
 	})
 }

@@ -1,4 +1,4 @@
-package uplink
+package access
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ const (
 // is frozen, or whose machine is lost, is still attached, yet must be replaceable.
 const HostLife = 2 * IdlePeriod
 
-// Client is the uplink of an endpoint or the controller. It reports its work to
+// Client is the access of an endpoint or the controller. It reports its work to
 // one home relay, which in return keeps it supplied with tables and plans.
 type Client struct {
 	*Set
@@ -37,7 +37,7 @@ type Client struct {
 	circle   circle
 }
 
-// NewClient returns the uplink of a site's place'th client.
+// NewClient returns the access of a site's place'th client.
 func NewClient(site mesh.Site, sites int, relays []uint8, place int) *Client {
 	// The first host speaks to all the others in every commit. In a large site that is kept off the lead.
 	c := &Client{Set: New(site, sites, relays), Table: mesh.NewTable(sites), place: place + len(relays)/16}
@@ -52,19 +52,19 @@ func (c *Client) Widen(sites int) {
 }
 
 // Receive validates a frame from a relay, and absorbs it if it is a status, a
-// view or a plan. It borrows the frame.
+// bulletin or a plan. It borrows the frame.
 func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
 	switch f.Kind() {
-	case wire.KindView:
-		view, err := wire.DecodeView(f.Body(), len(c.Table))
+	case wire.KindBulletin:
+		bulletin, err := wire.DecodeBulletin(f.Body(), len(c.Table))
 		if err != nil {
 			return err
 		}
-		c.Table, c.TableAt = view.Table, now
-		c.SetWidths(view.Table[c.site])
+		c.Table, c.TableAt = bulletin.Table, now
+		c.SetWidths(bulletin.Table[c.site])
 		c.checkHome(now)
 	case wire.KindPlan:
 		plan, age, err := wire.DecodePlan(f.Body())

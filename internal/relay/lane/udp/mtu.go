@@ -19,6 +19,9 @@ const (
 	// to operators. That size alone is tried often, so that the report ends soon after the fault.
 	usualPacket = 1392
 	usualEvery  = 5 * time.Second
+	// A burst of loss can take a whole search. So the report waits until usualTries more, usualGap apart, are lost too.
+	usualTries = 10
+	usualGap   = 200 * time.Millisecond
 	// When nothing as large as a lost packet has arrived for doubtTime, the size
 	// is tried again every doubtEvery. The path has shrunk if blackHolePackets such tries are lost.
 	doubtTime        = 400 * time.Millisecond
@@ -41,7 +44,8 @@ type mtuSearch struct {
 	round int
 	due   time.Duration
 
-	usualDue time.Duration
+	usualDue  time.Duration
+	usualLost int // its tries, since the first search ended
 
 	doubted int           // the largest packet lost since one as large arrived; 0 if none
 	retry   time.Duration // when to try size again
@@ -63,6 +67,9 @@ func (m *mtuSearch) probe(now, rtt time.Duration, jumbo bool) int {
 	}
 	if m.round >= searchRounds && m.size < usualPacket && now >= m.usualDue {
 		m.usualDue = now + usualEvery
+		if m.usualLost < usualTries {
+			m.usualDue = now + usualGap
+		}
 		return usualPacket
 	}
 	if now < m.due {
@@ -78,7 +85,6 @@ func (m *mtuSearch) probe(now, rtt time.Duration, jumbo bool) int {
 	m.next, m.round, m.due = 0, m.round+1, now+2*rtt
 	if m.round%searchRounds == 0 {
 		m.due = now + searchEvery
-		m.usualDue = now + usualEvery
 	}
 	return 0
 }
@@ -96,6 +102,9 @@ func (m *mtuSearch) observe(now time.Duration, size int, arrived, probe bool) {
 			m.doubted, m.lost = 0, 0
 		}
 	case probe:
+		if size == usualPacket && m.round >= searchRounds {
+			m.usualLost++
+		}
 		if size == m.size && m.doubted > 0 {
 			m.lost++
 		}
@@ -147,7 +156,7 @@ func (m *mtuSearch) shortOf(believed int) int {
 		return 576 // as TCP will use
 	}
 	next := slices.IndexFunc(packetSizes[:], func(size int) bool { return size > m.size })
-	if m.round < searchRounds || m.size >= usualPacket || packetSizes[next]+ipv6Headers > believed {
+	if m.usualLost < usualTries || m.size >= usualPacket || packetSizes[next]+ipv6Headers > believed {
 		return 0
 	}
 	return m.size + ipOverhead

@@ -28,10 +28,11 @@ type elasticTrainer struct {
 	groups  []uint32
 	past    *past // once it has joined
 
-	history  uint64 // its state: a hash of every commit applied
-	attempt  *elasticAttempt
-	behindAt time.Duration // when it began to catch up; zero unless it is
-	together int           // steps committed with every site since the faults ended
+	history   uint64 // its state: a hash of every commit applied
+	attempt   *elasticAttempt
+	behindAt  time.Duration // when it began to catch up; zero unless it is
+	intruding bool          // see takeIntruders
+	together  int           // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's

@@ -41,5 +41,6 @@ A job is still lost in about one seed in ten. Those runs kill or close every rem
 The rule for replayed steps was also stricter than its promise, which holds only while the site's first host lives. In seed 2057 that host committed, and lost power before its
 neighbour heard. No protocol could do better, so the rule now has the promise's limit.
 
-The new rules were wrong five times themselves, each time in calling a rightful outcome causeless. They took a fresh fetch as proof for a seat that dead processes still held;
-kept that proof across two foundings; judged a loss by members that only the dead had heard of; missed a change that a broadcast's root heard of late; and allowed 5 s where lanes take 8.
+The new rules were wrong six times themselves, each time in calling a rightful outcome causeless. They took a fresh fetch as proof for a seat that dead processes still held;
+kept that proof across two foundings; judged a loss by members that only the dead had heard of; missed a change that a broadcast's root heard of late; allowed 5 s where lanes take 8;
+and overlooked a replaced host that had woken, been seated in its spare's place, and died (seed 16543).

@@ -29,6 +29,8 @@ A row's diagnoses get what is left of its share of a frame, and number at most 1
 - **One site's firewall** is met by every other site. A report about links is dropped if the far ends have a wider one.
   For a few tenths of a second, before that site's own report arrives, the others' links to it are listed instead.
 - **A relay is down** only if no table has listed it for 0.7 s. The page always waited so long, but `status` believed a single table, and once [called healthy relays down](sick-machines.md).
+- **A black hole** was reported when three tries of a packet size, a few round trips apart, were all lost. A second of loss does that, and the next try came after the alarm. Ten more,
+  over two seconds, must now be lost too. We take this for the soak's false alarm and the policer's, but have reproduced it only in a lane's own test.
 - **A stalled job** is one whose caller waits, with no commit, no result arriving and no change in the bytes outstanding, for 7 s.
   A timer on the step alone would accuse every long step. The site named is the one that the commit protocol is waiting for.
 

@@ -28,12 +28,19 @@ func (k flowKey) hash() uint64 {
 // flowCaps polices each flow of a link, as clouds do. It holds when each one's debt will be paid.
 type flowCaps map[flowKey]time.Duration
 
-// charge counts a segment of p against its flow, or returns false if that is over its cap.
-func (caps flowCaps) charge(now time.Duration, p *packet, bytes int, mbps float64) bool {
+// admit counts a segment of p against its flow's cap and UDP's, or returns false if it is over either.
+func (caps flowCaps) admit(now time.Duration, p *packet, bytes int, opt *Options) bool {
 	if !p.hasTransportHeader() {
 		return true
 	}
-	key := p.flow()
+	var allUDP flowKey
+	return caps.charge(now, p.flow(), bytes, opt.FlowMbps) && (p.protocol() != protocolUDP || caps.charge(now, allUDP, bytes, opt.UDPMbps))
+}
+
+func (caps flowCaps) charge(now time.Duration, key flowKey, bytes int, mbps float64) bool {
+	if mbps == 0 {
+		return true
+	}
 	paid := max(caps[key], now)
 	if paid-now > flowBurst {
 		return false

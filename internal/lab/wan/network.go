@@ -33,6 +33,8 @@ type Options struct {
 	MTU int
 	// FlowMbps, if not 0, is the most that one pair of ports may send over a link.
 	FlowMbps float64
+	// UDPMbps, if not 0, is the most UDP that a link passes.
+	UDPMbps float64
 	// Unshaped asks for plain loopback.
 	Unshaped bool
 	// ThreadsPerSite share the work on a site's packets, flow by flow. The default

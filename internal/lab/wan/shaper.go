@@ -109,7 +109,7 @@ func (s *shaper) cross(l *link, f flight) {
 		if c.cut || size > c.mtu {
 			fate = outage
 		}
-		if limit := s.network.options.FlowMbps; limit > 0 && fate == accepted && !l.flows.charge(sent, &f.packet, size, limit) {
+		if fate == accepted && !l.flows.admit(sent, &f.packet, size, &s.network.options) {
 			fate = overflowed
 		}
 		if fate == accepted && s.site.uplink != nil {

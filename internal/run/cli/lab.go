@@ -99,6 +99,7 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 	flags.Uint64Var(&setup.Network.Seed, "seed", 1, "seed of the data, the late sites and the links' losses")
 	flags.BoolVar(&setup.Network.BlockUDP, "block-udp", false, "drop all UDP between sites")
 	flags.IntVar(&setup.Network.MTU, "mtu", 1500, "the largest IP packet between sites, in `bytes`")
+	flags.Float64Var(&setup.Network.UDPMbps, "udp-mbps", 0, "the most UDP that a link passes; not scaled (default: no limit)")
 	flags.Float64Var(&setup.Network.FlowMbps, "flow-mbps", 0, "the most that one pair of ports may send between sites; not scaled (default: no limit)")
 	flags.BoolVar(&setup.Network.Unshaped, "unshaped", false, "run on plain loopback, with no emulated links")
 	flags.StringVar(&setup.Name, "name", "", "what other commands call this lab (default: its process ID)")

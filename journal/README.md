@@ -14,6 +14,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
 - [rate-control.md](rate-control.md): how a link's rate is found, beside other tenants
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
+- [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
 - [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking
 - [sick-machines.md](sick-machines.md): relays examine each other over the LAN, and avoid one that does worse
 - [circles.md](circles.md): in a large site a host attaches to only some relays

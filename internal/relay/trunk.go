@@ -2,10 +2,12 @@ package relay
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/rate"
@@ -47,6 +49,11 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) m
 	} else {
 		control.Carried(state, lanes.Rate, 2*lanes.full >= lanes.active)
 		link = control.Describe(1)
+	}
+	control.Compare(lanes.Rate, lanes.paced == 0)
+	if udp, tcp, limited := control.LimitsUDP(); limited {
+		r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.UDPLimited, Subject: mesh.Subject{Role: mesh.LinksRole, Site: r.cfg.Site}, Sites: mesh.SetOf(to),
+			Detail: fmt.Sprintf("to %s carry TCP much faster than UDP, so lanes use TCP (one carried %.0f Mbit/s against %.0f)", mesh.SitesMark, tcp*8/1e6, udp*8/1e6)})
 	}
 	link.RTT, link.Wait, link.Rate, link.Inbound = lanes.RTT, link.Wait+lanes.Wait, lanes.Rate, lanes.Inbound
 

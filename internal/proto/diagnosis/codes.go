@@ -19,6 +19,7 @@ const (
 	FileIgnored mesh.Code = "cluster_file_ignored"
 	BlackHole   mesh.Code = "mtu_black_hole"
 	UDPBlocked  mesh.Code = "udp_blocked"
+	UDPLimited  mesh.Code = "udp_limited"
 	JobStalled  mesh.Code = "job_stalled"
 	SiteLeftOut mesh.Code = "site_left_out"
 	RelaySick   mesh.Code = "relay_sick"
@@ -50,6 +51,7 @@ var catalogue = map[mesh.Code]advice{
 	FileIgnored:      {Warning, "copy the cluster.yaml that braid init last wrote into its folder, or stop the node if it has been removed"},
 	BlackHole:        {Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries"},
 	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
+	UDPLimited:       {Warning, "lift the firewalls' limit on UDP, which is tried again each hour, or set lanes: tcp"},
 	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
 	SiteLeftOut:      {Warning, "the others go on; to bring it back, start its ranks again with the same job name"},
 	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},

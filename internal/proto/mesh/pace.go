@@ -74,7 +74,18 @@ type Pace struct {
 	Shared   bool  // other tenants fill the link, and make it overflow
 	Pulsing  bool  // send more in some slots and less in others
 	Probe    Probe // the latest
+	Way      Way
 }
+
+// Way is how a UDP lane is to cross a link.
+type Way uint8
+
+// The ways, in the order in which they are tried.
+const (
+	FewPorts Way = iota
+	ManyPorts
+	OverTCP
+)
 
 // Probe asks a lane to send at a rate, with padding if it has no chunks, from LeadIn before a slot begins until Length after.
 type Probe struct {

@@ -42,17 +42,17 @@ func readFeedback(r *Reader) mesh.Feedback {
 	return lane
 }
 
-const paceSize = 36
+const paceSize = 37
 
 func appendPace(b []byte, p mesh.Pace) []byte {
 	b = AppendAmount(AppendAmount(AppendAmount(AppendAmount(b, p.Rate), p.Capacity), p.Batch), p.Loss)
 	b = AppendBool(AppendBool(AppendDuration(b, p.Jitter), p.Shared), p.Pulsing)
 	b = AppendDuration(AppendDuration(AppendU64s(b, uint64(p.Probe.Slot)), p.Probe.LeadIn), p.Probe.Length)
-	return AppendAmount(b, p.Probe.Rate)
+	return append(AppendAmount(b, p.Probe.Rate), byte(p.Way))
 }
 
 func readPace(r *Reader) mesh.Pace {
 	return mesh.Pace{Rate: r.Amount(), Capacity: r.Amount(), Batch: r.Amount(), Loss: min(r.Amount(), 1),
 		Jitter: r.Duration(), Shared: r.Bool(), Pulsing: r.Bool(),
-		Probe: mesh.Probe{Slot: int64(r.U64()), LeadIn: r.Duration(), Length: r.Duration(), Rate: r.Amount()}}
+		Probe: mesh.Probe{Slot: int64(r.U64()), LeadIn: r.Duration(), Length: r.Duration(), Rate: r.Amount()}, Way: mesh.Way(r.U8())}
 }

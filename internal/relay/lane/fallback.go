@@ -7,19 +7,21 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // fallbackTime is how long the preferred lane has to come up, or back, alone.
 const fallbackTime = time.Second
 
-// Fallback is a preferred lane, and a second that stands in while the first is down. It is a Lane.
+// Fallback is a preferred lane, and a second that stands in while the first is down, or the advice is mesh.OverTCP. It is a Lane.
 type Fallback struct {
 	source            Source
 	preferred, second Lane
-	changed           drive.Signal // the preferred lane has come up or gone down
+	changed           drive.Signal // the preferred lane has come up or gone down, or advised has changed
 	preferredUp       atomic.Bool
 	secondRuns        atomic.Bool
+	secondUp, advised atomic.Bool
 
 	mu     sync.Mutex // orders the two lanes' reports; after their locks, before the source's
 	advice [2]Advice  // the last that each was given
@@ -38,7 +40,9 @@ func (f *Fallback) Run(ctx context.Context) {
 	wg.Go(func() { f.preferred.Run(ctx) })
 	for ctx.Err() == nil {
 		var overdue <-chan time.Time
-		if !f.preferredUp.Load() {
+		if f.advised.Load() {
+			overdue = time.After(0)
+		} else if !f.preferredUp.Load() {
 			overdue = time.After(fallbackTime)
 		}
 		select {
@@ -51,22 +55,24 @@ func (f *Fallback) Run(ctx context.Context) {
 	wg.Wait()
 }
 
-// standIn runs the second lane until the preferred one comes up.
+// standIn runs the second lane for as long as it is wanted.
 func (f *Fallback) standIn(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	f.secondRuns.Store(true)
 	running.Go(func() { f.second.Run(ctx) })
-	select {
-	case <-ctx.Done():
-	case <-f.changed:
+	for ctx.Err() == nil && (f.advised.Load() || !f.preferredUp.Load()) {
+		select {
+		case <-ctx.Done():
+		case <-f.changed:
+		}
 	}
 	cancel()
 	running.Wait()
 	f.secondRuns.Store(false)
 }
 
-// StandingIn reports whether it is the second lane that speaks to the source.
+// StandingIn reports whether the second lane speaks to the source because the preferred one is down.
 func (f *Fallback) StandingIn() bool { return f.secondRuns.Load() && !f.preferredUp.Load() }
 
 // Wake implements Lane.
@@ -88,7 +94,9 @@ type gate struct {
 	lane int
 }
 
-func (g gate) open() bool { return (g.lane == secondLane) == g.StandingIn() }
+func (g gate) open() bool {
+	return (g.lane == secondLane) == (g.StandingIn() || (g.advised.Load() && g.secondUp.Load()))
+}
 
 func (g gate) Next(now time.Time, controlOnly bool) *wire.Frame {
 	if !g.open() {
@@ -106,8 +114,15 @@ func (g gate) Report(now time.Time, s State) Advice {
 		g.preferredUp.Store(s.Up)
 		g.changed.Raise()
 	}
+	if g.lane == secondLane {
+		g.secondUp.Store(s.Up)
+	}
 	if g.open() {
 		g.advice[g.lane] = g.source.Report(now, s)
+		if advised := g.advice[g.lane].Pace.Way == mesh.OverTCP; advised != g.advised.Load() {
+			g.advised.Store(advised)
+			g.changed.Raise()
+		}
 	}
 	return g.advice[g.lane]
 }

@@ -26,6 +26,7 @@
 //	slots.go    adding up the lanes' reports
 //	loss.go     how much of the loss is overflow, and how much chance
 //	share.go    the pulses
+//	way.go      whether more ports, or TCP, get past a policer
 //	probe.go    measuring a link that has no work, and the budget for that
 //
 // Rates are bytes a second as the link counts them, headers included. Times are durations

@@ -112,6 +112,7 @@ type Link struct {
 	loss  loss
 	share share
 	probe probe
+	ways  ways
 }
 
 // NewLink returns the control of a link. known is what the table says of it, if anything.
@@ -179,7 +180,7 @@ func (l *Link) Pace(width int) mesh.Pace {
 	present := l.history.at(l.history.now)
 	present.order = order{rate, rate < l.capacity, l.pulsing()}
 	pace := mesh.Pace{Rate: rate / lanes, Capacity: l.capacity / lanes, Batch: batch * min(1, togetherLanes/lanes), Jitter: l.jitter,
-		Loss: l.loss.chance, Shared: l.mode == shared, Pulsing: l.pulsing(), Probe: l.probe.Probe}
+		Loss: l.loss.chance, Shared: l.mode == shared, Pulsing: l.pulsing(), Probe: l.probe.Probe, Way: l.ways.present}
 	pace.Probe.Rate /= lanes
 	if l.mode == shared {
 		pace.Loss = min(l.loss.recent, 2*mostChance)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/sys/procs"
@@ -72,6 +73,9 @@ func (l *Lane) Run(ctx context.Context) {
 		now := time.Now()
 		batch, size := l.sender.Poll(now, buf)
 		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
+		if l.sender.rate.Way() == mesh.ManyPorts {
+			flows = maxFlows
+		}
 		l.mu.Unlock()
 		woken = false
 		if len(batch) > 0 {

@@ -1,0 +1,51 @@
+package rate
+
+import (
+	"slices"
+	gotest "testing" // a mode has that name
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+func TestEachWayGetsOneTurnAnHour(t *gotest.T) {
+	const few, many, tcp = mesh.FewPorts, mesh.ManyPorts, mesh.OverTCP
+	for name, c := range map[string]struct {
+		carries [3]float64 // MB/s on each way; at 10 the link itself is full, and queues
+		tenants bool
+		want    []mesh.Way
+	}{
+		"no policer":           {[3]float64{10, 10, 10}, false, []mesh.Way{few}},
+		"one for all traffic":  {[3]float64{4, 5, 9}, false, []mesh.Way{few, many, tcp, few}},
+		"one for each flow":    {[3]float64{2, 10, 10}, false, []mesh.Way{few, many}},
+		"that, and one in all": {[3]float64{2, 6, 6}, false, []mesh.Way{few, many, tcp, many}},
+		"one for UDP":          {[3]float64{1, 1, 7}, false, []mesh.Way{few, many, tcp}},
+		"tenants":              {[3]float64{1, 1, 7}, true, []mesh.Way{few}},
+	} {
+		l := NewLink(mesh.Link{}, new(Budget))
+		for hour := range 2 {
+			var got []mesh.Way
+			for end := l.trunk.Clock + wayLife/2; l.trunk.Clock < end; l.trunk.Clock += decideTime {
+				way := l.ways.present
+				got = slices.Compact(append(got, way))
+				l.capacity, l.mode, l.depth = c.carries[way]*1e6, own, 1
+				if c.carries[way] < 10 {
+					l.depth = -1
+				}
+				if c.tenants {
+					l.mode = shared
+				}
+				if l.trunk.Clock%(25*time.Second) < 2*time.Second {
+					l.Compare(l.capacity, way == tcp)
+				} else {
+					l.Compare(0, way == tcp)
+				}
+			}
+			if !slices.Equal(got, c.want) {
+				t.Errorf("%s, in hour %d: took ways %v, want %v", name, hour, got, c.want)
+			}
+			l.trunk.Clock += wayLife
+			l.Compare(0, false)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+# Firewalls, policers and strangers
+
+A relay with no `addr` only dials out: it leaves idle connections with the far relays, and knocks for their UDP. A pair of ports that goes unanswered is replaced.
+On a link that drops and never queues, the lead gives many ports and then TCP one turn each, and keeps the best for an hour.
+
+## The problem
+
+A new operator's trial of some fifty conditions found six that Braid did not survive, or survived slowly. Each came from one rule.
+
+| condition | the rule that caused it | now |
+| --- | --- | --- |
+| a site may only dial out | a lane's sender opens it | it takes an offer, and is aimed by knocks |
+| a floating address | the kernel chose an acknowledgement's source | the packet's own destination is handed back to it |
+| one pair of ports is swallowed | a lane kept its first socket for life | a flow that has no answer for 2 s gets a new port |
+| 1,600 idle strangers | the relay stopped accepting at 512 handshakes | the address that has most under way loses its oldest |
+| a policer for each flow | a lane under 1.5 Gbit/s kept to one port | a turn on 16 ports |
+| a limit on UDP | TCP stood in only for a lane that was down | a turn on TCP |
+
+## Dialling out
+
+Only this design was built. `e2e/lab/firewall_test.go` runs it behind Linux's connection tracking, with a NAT that gives every flow a random port.
+
+- **It is declared, not detected.** Detection needs a timer, and a race between dialling and waiting. An address that nobody can dial is simply left out, and `doctor` fails where one should have been.
+- **An offer to every far relay,** not only to the partner. That is relays × far relays idle connections at such a site, but the search for a partner, and all that it does about faults, is unchanged.
+- **TCP alone** would have needed no knocks, but is slower: 3.56 s a step against 2.44 s on the link below.
+- **The lane leaves from the relay's own port,** by a second, connected socket on it. Punching a hole from any other port fails behind that NAT.
+  So such a lane is one flow, and neither a fast lane's extra ports nor the turn on many reach it.
+
+At 0.5% loss a step took 2.47 to 2.50 s before one site was walled in, and 2.46 to 2.51 s after. A wrong guess: `status` called the link between two such sites down for good, since it had once worked.
+
+## Policers
+
+Two sites, 200 Mbit/s, 100 ms, 0.1% loss, 50 MB uncompressed, so a floor of 2.0 s. One run each, beside other work.
+
+| seconds a step | before | the first step | later ones |
+| --- | --- | --- | --- |
+| no policer | 2.44; on TCP lanes 3.56 | | |
+| `--udp-mbps 20` | 22.2 | 8.7 | 3.3 to 3.7 |
+| the same, at 180 ms and 1% loss | 23.6; on TCP lanes 4.9 | 13.3 | 4.1 to 4.7 |
+| `--flow-mbps 50` | 9.07 | 6.7 | 2.8, then 2.5 |
+| a policer for all traffic, 1% loss | 2.58 | | 2.5 to 3.1, and one of 3.9 for TCP's turn |
+
+- **Always using 16 ports** needs no turns, and lost: where a flow's route depends on its ports, by up to 30 ms, a step took 4.38 s against 2.49 s. It was a change of one character, and was not committed.
+- **The lead decides,** so all of a link's lanes change together, and one figure is compared.
+- **Nothing is tried beside tenants.** TCP would win by taking more than the operator's share.
+- Two mistakes each kept a link on UDP. I first left the gaps between frames out of the rate, which made 2 Mbit/s look like 10. And I began TCP's turn when it was ordered, though at 180 ms its connections took half the turn to open.
+
+A limit on UDP that queues, and does not drop, looks like an ordinary slow link, and is not found.

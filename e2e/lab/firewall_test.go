@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -173,4 +175,42 @@ func TestStrangersLeaveRoomForMembers(t *testing.T) {
 	l.restart("relay/a/*")
 	l.awaitUDP("a")
 	l.finish(relaysOf("a")...)
+}
+
+func TestLanesLeaveUDPWhereItIsLimited(t *testing.T) {
+	t.Parallel()
+	l := startLoadedOn(t, pair(), "--udp-mbps", "2")
+	eventually(t, "status names both links, and nothing else", func() bool {
+		problems, ok := l.problems()
+		return ok && len(problems) == 2 && problems[0].Code == diagnosis.UDPLimited && problems[1].Code == diagnosis.UDPLimited
+	})
+	l.awaitSteps(20)
+	for _, relay := range []string{"relay/a/0", "relay/b/0"} {
+		if log := l.shell("cat "+l.node(relay).Log, relay); strings.Count(log, "code=udp_limited") != 1 {
+			t.Errorf("%s did not choose TCP once and keep to it:\n%s", relay, log)
+		}
+	}
+	l.finish()
+}
+
+func TestLanesUseManyPortsWhereEachFlowIsLimited(t *testing.T) {
+	t.Parallel()
+	need(t, "ss")
+	l := startLoadedOn(t, pair(), "--flow-mbps", "2")
+	l.awaitSteps(20)
+	for _, site := range []string{"a", "b"} {
+		if ports := l.shell("ss -Hun dport 7400", relaysOf(site)...); strings.Count(ports, "\n") < 16 {
+			t.Errorf("%s sends from only these ports:\n%s", site, ports)
+		}
+		l.awaitUDP(site)
+	}
+	l.finish()
+}
+
+// pair returns the first two sites of the triangle.
+func pair() *scenario.Scenario {
+	sc := triangle()
+	sc.Sites = sc.Sites[:2]
+	sc.Links = slices.DeleteFunc(sc.Links, func(l scenario.Link) bool { return l.From == "c" || l.To == "c" })
+	return sc
 }

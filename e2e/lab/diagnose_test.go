@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,9 +28,9 @@ func (l *loaded) problems() (problems []diagnosis.Problem, ok bool) {
 	return snap.Problems, err == nil
 }
 
-// awaitNamed waits until status names one subject and nothing else, and then
+// awaitNamed waits until status names one subject and nothing else, in the given words if any, and then
 // expects the page, doctor, the controller's log and its metrics to do so too.
-func (l *loaded) awaitNamed(code mesh.Code, subject string) diagnosis.Problem {
+func (l *loaded) awaitNamed(code mesh.Code, subject string, words ...string) diagnosis.Problem {
 	l.t.Helper()
 	began := time.Now()
 	var named diagnosis.Problem
@@ -44,7 +45,8 @@ func (l *loaded) awaitNamed(code mesh.Code, subject string) diagnosis.Problem {
 			return false
 		}
 		named = problems[0]
-		return ok == (named.Severity == diagnosis.Warning)
+		lacks := func(word string) bool { return !strings.Contains(named.Text, word) }
+		return ok == (named.Severity == diagnosis.Warning) && !slices.ContainsFunc(words, lacks)
 	})
 	l.awaitProblem(subject)
 	l.awaitLog("controller", "code="+string(code))
@@ -134,7 +136,7 @@ func TestConnectionsComeUpAcrossABlackHoleBetweenSites(t *testing.T) {
 			l.awaitSteps(3)
 			l.restart("relay/b/*")
 			if lanes == config.LanesUDP { // TCP lanes never send a packet that large
-				mustContain(t, l.awaitNamed(diagnosis.BlackHole, "the links from b").Text, "to a, c", "1280 bytes")
+				l.awaitNamed(diagnosis.BlackHole, "the links from b", "to a, c", "1280 bytes")
 			}
 			l.awaitSteps(3)
 			l.do(t, "undo", hole)
@@ -170,7 +172,7 @@ func TestBlockedUDPIsNamed(t *testing.T) {
 		}
 	}
 	firewall("add")
-	mustContain(t, l.awaitNamed(diagnosis.UDPBlocked, "the links from b").Text, "to a, c")
+	l.awaitNamed(diagnosis.UDPBlocked, "the links from b", "to a, c")
 	l.awaitLog("relay/b/0", "fallen back to TCP")
 	mustContain(t, l.get("relay/b/1", "/readyz"), "ready\n", "block UDP")
 	l.awaitSteps(3)

@@ -158,12 +158,27 @@ func TestALaneLeavesPortsThatAreSwallowed(t *testing.T) {
 	l.finish()
 }
 
+// strangers hold 1,600 connections that say nothing, and come back whenever they are thrown out.
+const strangers = `
+import asyncio, contextlib, resource, sys
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+async def hold():
+    while True:
+        with contextlib.suppress(OSError):
+            reader, writer = await asyncio.open_connection(sys.argv[1], 7400)
+            await reader.read()
+            writer.close()
+        await asyncio.sleep(0.5)
+async def main():
+    await asyncio.gather(*[hold() for _ in range(1600)])
+asyncio.run(main())`
+
 func TestStrangersLeaveRoomForMembers(t *testing.T) {
 	t.Parallel()
+	need(t, "python3")
 	l := startLoaded(t)
 	for _, relay := range relaysOf("b") {
-		l.background("c", "bash", "-c", fmt.Sprintf(`
-			while (for i in {1..32}; do (for j in {1..50}; do exec {fd}<>/dev/tcp/%v/7400; done; sleep 3) & done; wait); do :; done`, l.node(relay).Addr))
+		l.background("c", "python3", "-c", strangers, fmt.Sprint(l.node(relay).Addr))
 		eventually(t, "strangers are refused", func() bool {
 			return regexp.MustCompile(`refused\S* \d{4}`).MatchString(l.get(relay, "/metrics"))
 		})

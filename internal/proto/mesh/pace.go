@@ -21,24 +21,15 @@ type Slot struct {
 	Queue, Early time.Duration
 }
 
-// Add takes in another lane's packets of the same slot. It keeps the timing that best tells the queue at
-// the slot's end: that of a late packet, unless it was held up by something that spared the other lane.
-func (s *Slot) Add(more Slot) {
-	const steepest = 3 // a queue grows by no more than this many times the time that passes
-	s.Sent += more.Sent
-	s.Lost += more.Lost
-	if more.Timed && (!s.Timed || more.Queue+steepest*more.Early < s.Queue+steepest*s.Early) {
-		s.Timed, s.Queue, s.Early = true, more.Queue, more.Early
-	}
-}
-
 // AddSlot adds a lane's later packets to its list's entry for their slot, or to a new one.
 func AddSlot(slots []Slot, more Slot) []Slot {
 	const looks = 4 // packets come nearly in order, and a second entry does no harm
 	for i := len(slots) - 1; i >= max(len(slots)-looks, 0); i-- {
-		if slots[i].Number == more.Number {
-			slots[i].Timed = slots[i].Timed && !more.Timed
-			slots[i].Add(more)
+		if s := &slots[i]; s.Number == more.Number {
+			s.Sent, s.Lost = s.Sent+more.Sent, s.Lost+more.Lost
+			if more.Timed {
+				s.Timed, s.Queue, s.Early = true, more.Queue, more.Early
+			}
 			return slots
 		}
 	}

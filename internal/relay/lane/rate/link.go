@@ -242,7 +242,9 @@ func (l *Link) learn(s sample) {
 	}
 	// A trickle's arrivals are no measure of the link, unless even it takes twice as long to arrive as to send.
 	slowed := growth > since+2*l.jitter
-	full := (overflowed || (!wasEmpty && !l.empty())) && (fed || slowed)
+	// Where nobody else is known, bursts that overflow show the limit even if there are gaps between them.
+	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
+	full := (overflowed || (!wasEmpty && !l.empty())) && (fed || slowed || bursting)
 	// On a slow link one sample is a few packets, and says little alone.
 	memory := capacityMemory + jitterSmoothing*l.jitter + seconds(2*leastSample/l.capacity)
 	if l.pulsing() {
@@ -359,6 +361,8 @@ func (l *Link) setBucket(ahead time.Duration) {
 	l.bucket, l.ahead = min(ahead, l.ahead, mostBucket), ahead // a link that shrinks looks the same, but seldom twice
 	if l.bucket < noQueue+2*l.jitter || (l.bucket < longQueue && !l.shallow()) {
 		l.bucket = 0
+	} else {
+		l.peak = l.capacity // any more that probes have found was tokens
 	}
 }
 

@@ -156,6 +156,7 @@ func (l *Link) takeProbe(rate float64, filled bool, leadIn, s *slot) {
 			l.depth = -1
 		}
 		l.setBucket(seconds(l.loss.passed(leadIn.Sent, leadIn.Lost)/rate) - mesh.SlotTime - leadIn.Queue)
+		l.ahead = mostBucket // so short a probe cannot show that there is no bucket
 	default:
 		l.setCapacity(l.capacity + (rate-l.capacity)*weight(l.probe.Length, l.jitter))
 	}

@@ -1,6 +1,8 @@
 package rate
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -21,6 +23,24 @@ const (
 type slot struct {
 	mesh.Slot
 	order
+	timings []mesh.Slot // the lanes' own, until it is judged
+}
+
+// settle gives the slot the queue that its median byte met. The least would be that of an idle lane's
+// ping, where each machine has a queue of its own; the mean would be spoilt by one machine that stalled.
+func (s *slot) settle() {
+	slices.SortFunc(s.timings, func(a, b mesh.Slot) int { return cmp.Compare(a.Queue, b.Queue) })
+	var half float64
+	for _, lane := range s.timings {
+		half += lane.Sent / 2
+	}
+	for _, lane := range s.timings {
+		s.Timed, s.Queue, s.Early = true, lane.Queue, lane.Early
+		half -= lane.Sent
+		if half <= 0 {
+			break
+		}
+	}
 }
 
 // order is how a slot was to be sent.
@@ -46,7 +66,7 @@ func (h *history) advance(to int64) {
 	}
 	for h.now < to {
 		h.now++
-		*h.at(h.now) = slot{Slot: mesh.Slot{Number: h.now}, order: last.order}
+		*h.at(h.now) = slot{Slot: mesh.Slot{Number: h.now}, order: last.order, timings: h.at(h.now).timings[:0]}
 	}
 	h.next = max(h.next, h.now-pastSlots+1)
 }
@@ -60,8 +80,11 @@ func (l *Link) Take(clock time.Duration, slots []mesh.Slot) {
 			continue
 		}
 		number := min(max(s.Number, h.next), h.now)
-		s.Lost, s.Timed = min(s.Lost, s.Sent), s.Timed && number == s.Number
-		h.at(number).Add(s)
+		sum := h.at(number)
+		sum.Sent, sum.Lost = sum.Sent+s.Sent, sum.Lost+min(s.Lost, s.Sent)
+		if s.Timed && number == s.Number && len(sum.timings) < mesh.MaxRelays {
+			sum.timings = append(sum.timings, s)
+		}
 		h.reached = max(h.reached, number+1)
 	}
 }
@@ -71,6 +94,7 @@ func (l *Link) judge(through int64) {
 	h := &l.history
 	for end := min(max(through, h.reached-lateSlots), h.now); h.next < end; h.next++ {
 		s := h.at(h.next)
+		s.settle()
 		if l.probe.covers(s.Number) {
 			if !l.probeIsIn() {
 				return

@@ -256,7 +256,7 @@ func (l *Link) learn(s sample) {
 		l.averaged += max(span, 0)
 		// Tenants' overflow goes on however little is sent. But a link is no slower than its packets' delay shows.
 		l.setCapacity(max(l.capacity, min(packetSize/(l.reported+1).Seconds(), leastPulsing, l.peak*slumpShare)))
-		l.learnLimits()
+		l.learnLimits(s.gaveWay)
 		l.fullAt, l.calm, l.tokens = now, 0, 0
 	} else {
 		l.spendTokens(min(l.loss.passed(s.sent, s.lost), s.ordered), max(span, s.span), memory)
@@ -338,13 +338,18 @@ func (l *Link) spendTokens(passed float64, span, memory time.Duration) {
 }
 
 // learnLimits takes a sample that found the link full, and learns its peak and its bucket.
-func (l *Link) learnLimits() {
-	const settled = 4 // samples, after which the capacity is known
-	l.fullSamples, l.unused = l.fullSamples+1, 0
+// Until the lanes have given way, the capacity may still be falling from what a bucket made it seem.
+func (l *Link) learnLimits(gaveWay bool) {
+	const settled = 3 // samples
+	l.unused = 0
+	if !gaveWay && l.fullSamples == 0 {
+		return
+	}
+	l.fullSamples++
 	if l.fullSamples >= settled {
 		l.peak = max(l.peak, l.capacity)
 	}
-	if l.fullSamples != settled || l.pulsing() {
+	if l.fullSamples != 1 || l.pulsing() {
 		return
 	}
 	// The bucket is the most by which the link has lately run ahead of its capacity, and of its queue.
@@ -362,7 +367,8 @@ func (l *Link) setBucket(ahead time.Duration) {
 	if l.bucket < noQueue+2*l.jitter || (l.bucket < longQueue && !l.shallow()) {
 		l.bucket = 0
 	} else {
-		l.peak = l.capacity // any more that probes have found was tokens
+		// A probe that a bucket lets through shows nothing, and any more that probes have found was tokens.
+		l.peak, l.whole, l.probe.fooled = l.capacity, l.capacity, l.trunk.Clock+peakMemory
 	}
 }
 

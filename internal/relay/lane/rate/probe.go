@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A probe sends faster than the link is thought to carry. Its lead-in starts a queue or empties
-	// the bucket, and the rest shows the capacity, if it is slowed to slowedShare of its rate.
+	// A probe sends faster than the link is thought to carry. Its lead-in starts a queue,
+	// and the rest shows the capacity, if it is slowed to slowedShare of its rate.
 	slowedShare = 0.85
 	// Of a link that is not known, each part takes a slot, at firstGain times what has been found.
 	firstGain = 2.5
@@ -52,6 +52,7 @@ type probe struct {
 	series     bool          // another is to follow, until one fills the link
 	failures   int           // of a new link's
 	next       time.Duration // no other is due before this
+	fooled     time.Duration // nor this, since a bucket was seen
 }
 
 func (p *probe) covers(slot int64) bool { return slot == p.Slot || slot == p.Slot-1 }
@@ -82,7 +83,7 @@ func (l *Link) considerProbe() {
 		// A link that has slumped most often comes right back, but one that has collapsed would take seconds over such a probe.
 		next.Rate = max(min(max(l.best()*3/2, probeGain*l.capacity), 3*probeGain*l.capacity), leastProbe/mesh.SlotTime.Seconds())
 		next.Length = min(max(next.Length, seconds(leastProbe/next.Rate)), mesh.SlotTime)
-		next.LeadIn = probeLeadIn + scale(l.bucket, l.capacity/(next.Rate-l.capacity))
+		next.LeadIn = probeLeadIn
 		p.budget.bytes -= next.Rate * (next.LeadIn + next.Length).Seconds()
 	}
 	next.Rate = l.limited(next.Rate)
@@ -95,8 +96,7 @@ func (l *Link) best() float64 { return l.limited(max(l.peak, firstRate)) }
 // probeDue reports whether work would gain from the link's being measured again.
 func (l *Link) probeDue() bool {
 	now := l.trunk.Clock
-	// A probe that a bucket lets through shows nothing.
-	if now < l.probe.next || l.bucket+probeLeadIn > mesh.SlotTime {
+	if now < max(l.probe.next, l.probe.fooled) {
 		return false
 	}
 	// Pulses measure a link beside tenants, unless it is too slow for them. Then it is always full, and has chunks to probe with.

@@ -358,7 +358,9 @@ func (l *Link) learnLimits(gaveWay bool) {
 		ahead += seconds(l.loss.passed(h.at(n).Sent, h.at(n).Lost)/l.capacity) - mesh.SlotTime
 		most = max(most, ahead-l.reported)
 	}
-	l.setBucket(most)
+	if most < 3*mostBucket { // more is a link that has shrunk
+		l.setBucket(most)
+	}
 }
 
 // setBucket takes the time by which the link has run ahead. A little is only the error of measuring it.

@@ -13,6 +13,8 @@ const (
 	// A turn is turnTime and turnTrips of work, in which TCP reaches its height.
 	turnTime  = time.Second
 	turnTrips = 12
+	// Turns begin only after longWork with no pause. A turn at a worse way can triple a step as short as itself.
+	longWork = 5 * time.Second
 	// The choice is kept for wayLife, since policers are seldom changed and the turns cost some seconds.
 	wayLife = time.Hour
 )
@@ -23,11 +25,11 @@ var worthIt = [...]float64{mesh.ManyPorts: 1.5, mesh.OverTCP: 3}
 
 // ways chooses a link's way. The zero value has FewPorts.
 type ways struct {
-	present, best mesh.Way
-	connecting    bool          // TCP's turn has come, and UDP still carries
-	policed       float64       // the capacity that set the turns off; 0 outside them
-	worked        time.Duration // in this turn
-	at, chosen    time.Duration // on the site's clock
+	present, best      mesh.Way
+	connecting         bool          // TCP's turn has come, and UDP still carries
+	policed            float64       // the capacity that set the turns off; 0 outside them
+	worked             time.Duration // in this turn
+	at, chosen, paused time.Duration // on the site's clock
 
 	recent float64                   // the rate delivered
 	peaks  [mesh.OverTCP + 1]float64 // of that, in each way's turn
@@ -41,14 +43,16 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 	w.recent += (delivered - w.recent) * weight(elapsed, turnTime/2) // a slow link delivers a frame only now and then
 	switch {
 	case w.chosen != 0 && now-w.chosen > wayLife:
-		*w = ways{}
+		*w = ways{paused: now}
 	case l.pulsing(): // beside tenants, the operator's share is the limit
 	case w.policed > 0 && w.present == mesh.OverTCP && !overTCP:
 		w.connecting = true
 	case w.connecting: // hosts offer a link no more than its capacity
 		w.connecting = false
 		l.setCapacity(2 * worthIt[mesh.OverTCP] * w.policed)
-	case w.policed == 0 && w.chosen == 0 && l.depth < 0:
+	case w.policed == 0 && w.recent < l.capacity/4:
+		w.paused = now
+	case w.policed == 0 && w.chosen == 0 && l.depth < 0 && now-w.paused > longWork:
 		w.policed = l.capacity
 	case w.policed > 0 && w.recent > min(l.capacity, w.policed)/4: // less is a pause in the work
 		w.worked += elapsed
@@ -63,7 +67,7 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 	w.worked, w.recent = 0, 0
 	switch {
 	case w.present == mesh.FewPorts && l.depth >= 0: // it has shown a queue after all
-		*w = ways{}
+		*w = ways{paused: now}
 	case w.present == mesh.FewPorts:
 		w.present, l.depth, l.mode = mesh.ManyPorts, 0, starting
 	case w.present == mesh.ManyPorts && l.depth < 0:

@@ -13,14 +13,16 @@ func TestEachWayGetsOneTurnAnHour(t *gotest.T) {
 	for name, c := range map[string]struct {
 		carries [3]float64 // MB/s on each way; at 10 the link itself is full, and queues
 		tenants bool
+		step    time.Duration
 		want    []mesh.Way
 	}{
-		"no policer":           {[3]float64{10, 10, 10}, false, []mesh.Way{few}},
-		"one for all traffic":  {[3]float64{4, 5, 9}, false, []mesh.Way{few, many, tcp, few}},
-		"one for each flow":    {[3]float64{2, 10, 10}, false, []mesh.Way{few, many}},
-		"that, and one in all": {[3]float64{2, 6, 6}, false, []mesh.Way{few, many, tcp, many}},
-		"one for UDP":          {[3]float64{1, 1, 7}, false, []mesh.Way{few, many, tcp}},
-		"tenants":              {[3]float64{1, 1, 7}, true, []mesh.Way{few}},
+		"no policer":           {[3]float64{10, 10, 10}, false, 8 * time.Second, []mesh.Way{few}},
+		"one for all traffic":  {[3]float64{4, 5, 9}, false, 8 * time.Second, []mesh.Way{few, many, tcp, few}},
+		"one for each flow":    {[3]float64{2, 10, 10}, false, 8 * time.Second, []mesh.Way{few, many}},
+		"that, and one in all": {[3]float64{2, 6, 6}, false, 8 * time.Second, []mesh.Way{few, many, tcp, many}},
+		"one for UDP":          {[3]float64{1, 1, 7}, false, 8 * time.Second, []mesh.Way{few, many, tcp}},
+		"short steps":          {[3]float64{4, 5, 9}, false, 3 * time.Second, []mesh.Way{few}},
+		"tenants":              {[3]float64{1, 1, 7}, true, 8 * time.Second, []mesh.Way{few}},
 	} {
 		l := NewLink(mesh.Link{}, new(Budget))
 		for hour := range 2 {
@@ -35,7 +37,7 @@ func TestEachWayGetsOneTurnAnHour(t *gotest.T) {
 				if c.tenants {
 					l.mode = shared
 				}
-				if l.trunk.Clock%(25*time.Second) < 2*time.Second {
+				if l.trunk.Clock%(25*time.Second) < c.step {
 					l.Compare(l.capacity, way == tcp)
 				} else {
 					l.Compare(0, way == tcp)

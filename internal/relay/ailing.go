@@ -26,7 +26,7 @@ func (r *Relay) FarSick(now time.Time, site mesh.Site, id uint8) bool {
 // Paired records which far relay the lane now leads to.
 func (o *Outlet) Paired(far uint8) {
 	if far != o.partner {
-		o.partner, o.partnerSickAt, o.comparison = far, time.Time{}, checkup.Lane{}
+		o.partner, o.partnerSickAt = far, time.Time{}
 	}
 }
 

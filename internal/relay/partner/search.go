@@ -128,7 +128,7 @@ func (s *Search[R]) Heard(now time.Time, call Call, alone bool) {
 	case s.isPartner(call):
 		s.partner.alone = alone
 	case i < 0: // already hung up
-	case alone && !s.round.aloneToo:
+	case alone && !s.round.aloneToo, s.awaitsLull(now): // a step may have begun since the call
 		s.Ended(now, call)
 	default:
 		chosen := &partner[R]{relay: s.round.relays[i], call: call, alone: alone, since: now, wasUp: now}
@@ -210,11 +210,18 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 		return slices.Concat(all[i+1:], all[:i]), true
 	case i >= len(well):
 		return well, false
-	case i > 0 && s.partner.call.LaneUp() && s.site.Busy() && now.Sub(s.partner.since) < lullPatience:
+	case s.awaitsLull(now):
 	case i != 0 && len(all) > 0:
 		return all[:1], false
 	}
 	return nil, false
+}
+
+// awaitsLull reports whether the partner is a sound stand-in that has work just now.
+func (s *Search[R]) awaitsLull(now time.Time) bool {
+	p := s.partner
+	return p != nil && now.Sub(p.since) < lullPatience && s.site.Busy() && p.call.LaneUp() &&
+		!p.alone && !s.site.Sick(p.relay) && slices.Contains(s.site.Candidates(), p.relay)
 }
 
 func (s *Search[R]) callNext(now time.Time) {

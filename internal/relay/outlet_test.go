@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
@@ -20,5 +21,33 @@ func TestALaneWithRoomForAChunkGetsOneThoughControlFramesWait(t *testing.T) {
 	got := []wire.Class{o.Next(now, true).Class(), o.Next(now, false).Class(), o.Next(now, false).Class()}
 	if want := []wire.Class{wire.Control, wire.Bulk, wire.Control}; !slices.Equal(got, want) {
 		t.Errorf("it gave classes %v, want %v", got, want)
+	}
+}
+
+func TestGossipTakesLittleOfASlowLink(t *testing.T) {
+	const size, span = 250, 100 * time.Second
+	for _, c := range []struct {
+		capacity    float64
+		period      time.Duration
+		least, most int // tables a second; a row expires if three seconds bring none
+	}{
+		{0, access.BusyPeriod, 25, 25},
+		{1e6, access.BusyPeriod, 25, 25},
+		{10e3, access.BusyPeriod, 1, 2},
+		{100, access.BusyPeriod, 1, 1},
+		{100, access.IdlePeriod, 1, 1},
+	} {
+		start, sent := time.Unix(1e9, 0), 0
+		o := Outlet{pace: mesh.Pace{Capacity: c.capacity}}
+		table := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{0, 1}}, make([]byte, size))
+		for now := start; now.Sub(start) < span; now = now.Add(c.period) {
+			allowed := o.affords(now, table)
+			if allowed {
+				sent++
+			}
+		}
+		if rate := sent / int(span.Seconds()); rate < c.least || rate > c.most {
+			t.Errorf("%+v: %d tables a second", c, rate)
+		}
 	}
 }

@@ -70,7 +70,7 @@ func FuzzSender(f *testing.F) {
 		}
 		lane.offer(100)
 		l.run(time.Second)
-		if s := l.lead.trunk; math.IsNaN(s.Capacity+s.Loss) || s.Capacity > 10*l.rate || s.Loss < 0 || s.Loss >= 1 || lane.state.RTT < 0 {
+		if s := l.lead.trunk; math.IsNaN(s.Capacity+s.Loss+l.lead.pace.Rate) || s.Capacity > 10*l.rate || s.Loss < 0 || s.Loss >= 1 || lane.state.RTT < 0 {
 			t.Fatalf("it reports %+v", s)
 		}
 		lane.sender.Close(lane.now())

@@ -29,7 +29,7 @@ var _ lane.Source = (*pairing)(nil)
 
 func newPairing(p *process, to mesh.Site) *pairing {
 	pair := &pairing{process: p, Outlet: p.relay.core.Outlet(to), to: to}
-	pair.search = partner.NewSearch(pair, p.now())
+	pair.search = partner.NewSearch(pair, p.now().Add(partner.StartDelay))
 	p.drive(pair.search)
 	return pair
 }

@@ -17,6 +17,9 @@ const (
 	// called too, each stagger after the last.
 	headStart = time.Second
 	stagger   = 150 * time.Millisecond
+	// StartDelay lets relays that are started together all listen before any calls.
+	// Otherwise half would pair with stand-ins, and change partners during the first steps.
+	StartDelay = 100 * time.Millisecond
 	// A partner is given up when its lane has been down for giveUpTime.
 	// That outlasts the queues of a collapsed link, whose late answers are worth having.
 	giveUpTime = 6 * time.Second
@@ -84,7 +87,7 @@ type round[R comparable] struct {
 	aloneToo bool
 }
 
-// NewSearch returns a search that begins at its first tick.
+// NewSearch returns a search that begins at the given time.
 func NewSearch[R comparable](site Site[R], now time.Time) *Search[R] {
 	return &Search[R]{site: site, callAt: now, checkAt: now, backoff: stagger}
 }

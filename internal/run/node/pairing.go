@@ -68,7 +68,7 @@ func (ps *pairings) follow(ctx context.Context, c *config.Cluster) {
 }
 
 func (p *pairing) run(ctx context.Context) {
-	search := partner.NewSearch(p, time.Now())
+	search := partner.NewSearch(p, time.Now().Add(partner.StartDelay))
 	defer search.Close()
 	for {
 		select {

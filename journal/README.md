@@ -12,7 +12,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 
 **Crossing a link**
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
-- [rate-control.md](rate-control.md): how a link's rate is found, beside other tenants
+- [one-rate.md](one-rate.md): a link has one rate, decided by its site's lead, and padding has one budget
+- [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
 - [back-pressure.md](back-pressure.md): bounded queues that cannot deadlock, and no head-of-line blocking

@@ -1,5 +1,7 @@
 # A UDP lane's rate control
 
+Each lane had a control of its own then. [one-rate.md](one-rate.md) replaced that, and kept the model and the pulses.
+
 ## The problem
 
 The first design held 15 ms of queue over the least delay. So it gave way to anyone who kept a longer queue, and took jitter for one. A step that

@@ -11,6 +11,7 @@
 //
 // So tokens are a negative queue, and haste is added only while the link is not full.
 //
+// A long queue at rest makes a link shared at once, from any mode.
 // When capacity falls, either the link has shrunk or another tenant has come. Pulses tell which
 // (share.go). Beside tenants the rate is at least the operator's share of the whole link.
 //

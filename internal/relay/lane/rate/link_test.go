@@ -1,0 +1,182 @@
+package rate
+
+import (
+	"math"
+	gotest "testing" // a mode has that name
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// These tests pour a fluid through a link, with no packets and no noise.
+// Package udp tests the whole control with real packets, beside models of TCP.
+
+const (
+	ms       = time.Millisecond
+	fluidRTT = 4 * mesh.SlotTime
+)
+
+// fluid is a bucket and a queue, and the Link that sends into them.
+type fluid struct {
+	*Link
+	budget        Budget
+	capacity      float64
+	depth, bucket time.Duration
+	others        time.Duration // a queue that is there whatever is sent
+	idleLane      bool          // which has a queue of its own, and pings
+
+	now                time.Duration
+	pace               mesh.Pace
+	backlog            time.Duration // negative for tokens
+	flight             []mesh.Slot
+	work, padded, lost float64
+}
+
+func newFluid(capacity float64, depth, bucket time.Duration) *fluid {
+	f := &fluid{capacity: capacity, depth: depth, bucket: bucket, now: time.Hour}
+	f.Link = NewLink(mesh.Link{}, &f.budget)
+	f.run(3*time.Second, false)
+	return f
+}
+
+// run sends for a while, flat out or only probes and pings, and returns the share of the link that work got.
+func (f *fluid) run(span time.Duration, busy bool) float64 {
+	const ping = 60
+	f.work, f.padded, f.lost = 0, 0, 0
+	for end := f.now + span; f.now < end; f.now += mesh.SlotTime {
+		f.decide(busy, false)
+		number, probe := mesh.SlotAt(f.now), f.pace.Probe
+		rate, sending := ping/mesh.SlotTime.Seconds(), mesh.SlotTime
+		switch {
+		case busy && f.pace.Pulsing:
+			rate = f.pace.Rate * (1 + pulseDepth*pulseOf(number))
+		case busy:
+			rate = f.pace.Rate
+		case number == probe.Slot-1:
+			rate, sending = probe.Rate, probe.LeadIn
+			f.pour(0, mesh.SlotTime-sending)
+		case number == probe.Slot:
+			rate, sending = probe.Rate, probe.Length
+		}
+		s := mesh.Slot{Number: number, Sent: rate * sending.Seconds(), Lost: f.pour(rate, sending), Timed: true, Queue: max(f.backlog, f.others)}
+		if number == probe.Slot {
+			s.Early = mesh.SlotTime - sending
+			f.pour(0, s.Early)
+		}
+		f.flight = append(f.flight, s)
+		if busy {
+			f.work, f.lost = f.work+s.Sent, f.lost+s.Lost
+			f.budget.Earn(f.now, s.Sent)
+		} else {
+			f.padded += s.Sent
+		}
+	}
+	return (f.work - f.lost) / span.Seconds() / f.capacity
+}
+
+// pour returns the bytes that overflow.
+func (f *fluid) pour(rate float64, span time.Duration) float64 {
+	f.backlog = max(f.backlog+scale(span, rate/f.capacity-1), -f.bucket)
+	excess := max(f.backlog-f.depth, 0)
+	f.backlog -= excess
+	return excess.Seconds() * f.capacity
+}
+
+func (f *fluid) decide(busy, soon bool) {
+	through := mesh.SlotAt(f.now - fluidRTT)
+	for ; len(f.flight) > 0 && f.flight[0].Number < through; f.flight = f.flight[1:] {
+		f.Take(f.now, f.flight[:1])
+		if f.idleLane {
+			f.Take(f.now, []mesh.Slot{{Number: f.flight[0].Number, Sent: 60, Timed: true}})
+		}
+	}
+	f.Learn(Trunk{Clock: f.now, Through: through, RTT: fluidRTT, Busy: busy, Soon: soon})
+	f.pace = f.Pace(1)
+}
+
+// rest lets a gap pass, and says near its end that a step is soon.
+func (f *fluid) rest() (padded float64) {
+	f.run(3*time.Second, false)
+	padded = f.padded
+	f.decide(false, true)
+	f.run(time.Second, false)
+	return padded + f.padded
+}
+
+func (f *fluid) wantCapacity(t *gotest.T, within float64) {
+	t.Helper()
+	if ratio := f.Link.capacity / f.capacity; math.Abs(ratio-1) > within {
+		t.Errorf("it believes %.2f of the capacity", ratio)
+	}
+}
+
+func TestANewLinkIsMeasuredBeforeItHasWork(t *gotest.T) {
+	for _, capacity := range []float64{1e6, 30e6, 1e9} {
+		newFluid(capacity, 50*ms, 0).wantCapacity(t, 0.15)
+	}
+}
+
+func TestAFullLinkIsKeptFullAndLosesLittle(t *gotest.T) {
+	for name, f := range map[string]*fluid{"queue": newFluid(30e6, 50*ms, 0), "shallow": newFluid(30e6, 2*ms, 0), "policer": newFluid(30e6, 0, 250*ms)} {
+		f.run(3*time.Second, true)
+		if share := f.run(10*time.Second, true); share < 0.9 || f.lost > 0.05*f.work || f.loss.chance > usualChance {
+			t.Errorf("%s: it had %.2f of the link and lost %.3f, and takes %.3f for chance", name, share, f.lost/f.work, f.loss.chance)
+		}
+	}
+}
+
+func TestAnIdleLanesPingsHideNoQueue(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 0)
+	f.idleLane = true
+	f.run(2*time.Second, true)
+	f.run(time.Second/2, true)
+	if f.lost > 0 || f.empty() {
+		t.Errorf("it lost %.0f bytes, and sees a queue of %v", f.lost, f.queue)
+	}
+}
+
+func TestALinkIsMeasuredAgainBeforeAStep(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 0)
+	f.run(2*time.Second, true)
+	f.capacity /= 2
+	f.rest()
+	f.wantCapacity(t, 0.15)
+}
+
+func TestPaddingIsOnlyWhatWorkHasEarned(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 0)
+	f.run(2*time.Second, true)
+	earned, padded := paddingShare*f.work, 0.0
+	for range 20 {
+		padded += f.rest()
+	}
+	overdraft := probeGain * f.capacity * (probeLeadIn + probeLength).Seconds() // the last probe needs only a balance
+	if padded == 0 || padded > earned+1.5*overdraft {
+		t.Errorf("it sent %.0f bytes of padding, and had earned %.0f", padded, earned)
+	}
+}
+
+func TestProbesStopOnceABucketHasLetThemThrough(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 150*ms)
+	f.run(3*time.Second, true)
+	f.rest()
+	f.wantCapacity(t, 0.2)
+}
+
+func TestAQueueAtRestIsOtherTenants(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 0)
+	f.others = 40 * ms
+	f.run(time.Second, false)
+	if f.mode != shared || f.pace.Rate < 0.45*f.capacity || f.pace.Rate > 0.65*f.capacity {
+		t.Errorf("it is in mode %d, and would send at %.2f of the link", f.mode, f.pace.Rate/f.capacity)
+	}
+}
+
+func TestANewLeadStartsFromTheTable(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 0)
+	f.run(2*time.Second, true)
+	f.Link = NewLink(f.Describe(1), &f.budget)
+	if share := f.run(time.Second, true); share < 0.9 || f.lost > 0 {
+		t.Errorf("it had %.2f of the link, and lost %.0f bytes", share, f.lost)
+	}
+}

@@ -71,6 +71,9 @@ That scale says nothing of the work inside a site, which missed the limit [at 1/
 
 ## Memory
 
+No GPU could be had, so **neither the pinned memory nor the GPU's was measured**; `make bench-gpu` does that. On a CPU, `test_memory` holds the segments that a GPU would pin to 3 G,
+and four loader workers took 0.20 s and 0.06 GB after a call of 1 GB. Nothing was pinned there, and pinning was half the cause.
+
 - The backend kept the last results for a `fetch` that it never makes, and now does not. The undo's copy is no longer pinned, and is mapped as shared, which `fork()` leaves alone.
 - Segments grow by an eighth, in whole multiples of the call that asked, where they doubled.
 - DDP's first pass has one bucket for the whole gradient, and the work inside a site took several copies of it. Tensors now travel in parts of 32 MiB.

@@ -45,4 +45,7 @@ Two sites, 200 Mbit/s, 100 ms, 0.1% loss, 50 MB uncompressed, so a floor of 2.0 
 - **Nothing is tried beside tenants.** TCP would win by taking more than the operator's share.
 - Two mistakes each kept a link on UDP. I first left the gaps between frames out of the rate, which made 2 Mbit/s look like 10. And I began TCP's turn when it was ordered, though at 180 ms its connections took half the turn to open.
 
+On `larkspur.json` no link took a turn. On `policed.json` at 1/50, where no way is better, the first 14 steps took 2.75 s against 2.53 s without turns, and one link wrongly kept many ports.
+That would cost time where routes differ by port.
+
 A limit on UDP that queues, and does not drop, looks like an ordinary slow link, and is not found.

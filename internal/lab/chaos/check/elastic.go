@@ -21,12 +21,13 @@ type elasticJob struct {
 	absences  map[string][]absence         // by site
 	reasons   map[*step][]string           // that hosts were given for each abort
 	setbacks  []setback
+	replays   map[string][]record.Event // by site: how its hosts ended those since they last fetched the state
 }
 
 func newElasticJob(j *judge, spec record.Job) *elasticJob {
 	return &elasticJob{job: newJob(j, spec), members: map[*step][]string{}, histories: []uint64{0},
 		open: map[record.Host]record.Event{}, excluded: map[*step][]record.Host{}, asked: map[*step][]record.Host{},
-		proven: map[string]time.Time{}, absences: map[string][]absence{}, reasons: map[*step][]string{}}
+		proven: map[string]time.Time{}, absences: map[string][]absence{}, reasons: map[*step][]string{}, replays: map[string][]record.Event{}}
 }
 
 func (j *elasticJob) observe(e record.Event) {
@@ -54,6 +55,7 @@ func (j *elasticJob) observe(e record.Event) {
 
 func (j *elasticJob) caughtUp(e record.Event) {
 	j.CaughtUp++
+	delete(j.replays, e.Host.Site)
 	if int(e.Commits) >= len(j.histories) {
 		j.violate(CatchingUp, "%s fetched the state after %d commits, of %d", e.Host, e.Commits, len(j.commits))
 		return
@@ -71,6 +73,9 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 			j.violate(InputsIntact, "input %d of %s was changed at %s", i, j.name(s), e.Host)
 		}
 	}
+	if e.Replayed {
+		j.replayed(s, e)
+	}
 	switch {
 	case e.Outcome == record.Excluded:
 		j.Exclusions++
@@ -84,6 +89,23 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	default:
 		j.committed(s, e)
 	}
+}
+
+// replayed demands that a site's hosts agree on a step that they replay, unless its first host was killed meanwhile.
+func (j *elasticJob) replayed(s *step, e record.Event) {
+	site := e.Host.Site
+	kills := func(f *record.Fault) bool {
+		return f.Do == "kill" && names(f, j.hostsOf([]string{site})[0].String())
+	}
+	for _, other := range j.replays[site] {
+		if other.Step != e.Step || other.Outcome == e.Outcome {
+			continue
+		}
+		if !slices.ContainsFunc(j.spellsBetween(j.open[e.Host].At, e.At), func(w world) bool { return slices.ContainsFunc(w.faults, kills) }) {
+			j.violate(CatchingUp, "the replay of %s %s at %s and %s at %s", j.name(s), other.Outcome, other.Host, e.Outcome, e.Host)
+		}
+	}
+	j.replays[site] = append(j.replays[site], e)
 }
 
 func (j *elasticJob) aborted(s *step, e record.Event) {

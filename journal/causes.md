@@ -44,3 +44,18 @@ neighbour heard. No protocol could do better, so the rule now has the promise's 
 The new rules were wrong six times themselves, each time in calling a rightful outcome causeless. They took a fresh fetch as proof for a seat that dead processes still held;
 kept that proof across two foundings; judged a loss by members that only the dead had heard of; missed a change that a broadcast's root heard of late; allowed 5 s where lanes take 8;
 and overlooked a replaced host that had woken, been seated in its spare's place, and died (seed 16543).
+
+## An independent check of these changes
+
+It found eight of them looser than they needed to be. With all that follows, 9,000 seeds passed.
+
+| Change | Now |
+| --- | --- |
+| any exclusion was excused by a change of members, or by another site's restart; and none was refused for there having been no fault at all | as before, but for a site that aborts its own replay |
+| the last members could be given up for silence, if two changes were heard of at once | never |
+| chaos excused every replayed step | a site's hosts must agree on it, unless its first host was killed |
+| every fault of a relay or link counted for 8 s | 5 s; and 8 s only when a relay has lost power, which [the promises](../docs/promises.md) now say |
+| the test of short pauses changed its sizes | it has both |
+| a step counted as begun before a change that one host heard of late | only for *regrouped* |
+| a replaced host's faults counted after any fetch | only once it holds the state as one of the site's team |
+| `false-silence` strikes at step 1 of every 16, not 15 | **left so.** At 15, chaos's one episode saw three changes of members and objected to none: it takes any recent fault near a site as a cause. So chaos sees a false exclusion only in a calm spell |

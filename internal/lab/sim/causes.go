@@ -15,9 +15,10 @@ import (
 
 const (
 	inspectEvery = 10 * time.Millisecond
-	// aftermath is how long traffic may still be held up once a relay or link is well again. A relay
-	// gives up a partner that has vanished after six seconds, and looks for it again every two.
-	aftermath = 8 * time.Second
+	// aftermath is how long traffic may still be held up once a relay or link is well again: lanes are dialled and probed anew.
+	aftermath = 5 * time.Second
+	// It lasts longer by unnoticed if a relay has lost power. Its partner gives it up after six seconds, and looks for it again every two.
+	unnoticed = 3 * time.Second
 	never     = time.Duration(math.MinInt64 / 2)
 )
 
@@ -76,7 +77,10 @@ func (j *elasticJob) inspect(period time.Duration) {
 				m.process.relay.draining || j.troubles.jumped(m.process) > 0
 		}
 		if slices.ContainsFunc(w.relayAt[site], failing) || slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
-			s.relays = w.now
+			s.relays = max(s.relays, w.now)
+		}
+		if slices.ContainsFunc(w.relayAt[site], func(m *machine) bool { return m.dark }) {
+			s.relays = w.now + unnoticed
 		}
 		for to, l := range w.links[site][:len(j.posts)] {
 			if l.cut || l.only[0] != nil || l.linkSpec != l.usual {
@@ -139,7 +143,7 @@ func (j *elasticJob) lostState(p *past, site mesh.Site) bool {
 // the site has a seat, or may get one by a decree that is under way: that would be its dead processes'.
 func (j *elasticJob) witnessFetch(t *elasticTrainer) {
 	p := t.past
-	t.intruding = !j.onDuty(t)
+	t.intruding = !j.onDuty(t) && !t.elastic.Behind() // a state is handed over only to the hosts of a whole team
 	if !t.elastic.Behind() && !p.members().Has(t.site) && (p.proven[t.site] == 0 || p.decided > j.troubles.sites[t.site].lost) {
 		p.prove(t.site, t.behindAt)
 	}
@@ -183,7 +187,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 	if was := p.memberships[len(p.memberships)-1]; is.number > was.number {
 		j.inspect(0)
 		for _, site := range (was.sites &^ is.sites).Sites() {
-			last := is.sites == 0 && is.number == was.number+1 // those are never given up for mere silence
+			last := is.sites == 0 // those are never given up for mere silence
 			if !j.lostState(p, site) && (last || !j.silenced(site, was.sites, p.decided)) {
 				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
 			}
@@ -240,15 +244,16 @@ func (p *past) membersSince(since time.Duration) (always, ever mesh.SiteSet, cha
 func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
 	j.inspect(0)
 	s := p.step(step)
-	always, ever, changed := p.membersSince(s.begun)
 	switch f.Cause {
 	case commit.Requested:
 		return s.asked.Has(f.Site)
 	case commit.Late, commit.Silent:
 		return s.expired || strings.Contains(f.Detail, "too far behind")
 	case commit.Regrouped:
+		always, _, changed := p.membersSince(s.changesFrom)
 		return (changed && s.observed) || (s.roots.Has(f.Site) && !always.Has(f.Site))
 	case commit.TooFew:
+		always, ever, _ := p.membersSince(s.begun)
 		able := slices.DeleteFunc(always.Sites(), func(site mesh.Site) bool { return j.lostState(p, site) || j.silenced(site, ever, s.begun) })
 		return len(able) < j.cfg.MinSites
 	}
@@ -265,9 +270,7 @@ func (j *elasticJob) exclusionHasCause(a *elasticAttempt) bool {
 	case j.lostState(p, site):
 		return true
 	case !a.step.Replayed():
-		return !always.Has(site) || changed
+		return !always.Has(site)
 	}
-	// Another site that has had to start again makes the members keep a newer state.
-	restarted := slices.ContainsFunc(j.troubles.sites, func(s siteTroubles) bool { return s.lost >= p.proven[site] })
-	return changed || restarted || j.silenced(site, ever, p.proven[site])
+	return changed || j.silenced(site, ever, p.proven[site])
 }

@@ -27,12 +27,13 @@ type elasticJob struct {
 	replayTime time.Duration // for a script: how long a host computes for a step that has already committed
 	observes   float64       // the share of steps in which a host uses a result before the commit
 
-	posts    [][]*machine // by site and place: who is to run it now
-	trainers map[*machine]*elasticTrainer
-	pasts    map[uint64]*past // by founding
-	troubles troubles
-	tally    Result
-	ended    bool // it has been whole again since the faults
+	posts         [][]*machine // by site and place: who is to run it now
+	trainers      map[*machine]*elasticTrainer
+	pasts         map[uint64]*past // by founding
+	troubles      troubles
+	tally         Result
+	ended         bool         // it has been whole again since the faults
+	abortedReplay mesh.SiteSet // whose callers have, and so put their own site behind
 }
 
 // past is what has happened in one founding of the job.
@@ -53,6 +54,7 @@ type past struct {
 // stepStory is what callers have done in a step that could make it abort.
 type stepStory struct {
 	begun             time.Duration
+	changesFrom       time.Duration // earlier, if a host began it before it had heard of a change of members
 	asked, roots      mesh.SiteSet
 	expired, observed bool
 }
@@ -266,6 +268,9 @@ func (j *elasticJob) witnessExclusion(a *elasticAttempt) {
 	// A site may replay a step that it took part in before it fell behind. Failing at that says nothing of its old input.
 	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) && !a.step.Replayed() {
 		j.world.violate("%v was told that it was excluded from step %d, which committed with its input", t.process, c.step)
+	}
+	if j.world.faults == 0 && !j.ended && !j.abortedReplay.Has(t.site) {
+		j.world.violate("%v was excluded, though nothing has failed", t.process)
 	}
 	if j.onDuty(t) && !j.exclusionHasCause(a) {
 		j.world.violate("%v was excluded from step %d with no cause", t.process, a.step.Number())

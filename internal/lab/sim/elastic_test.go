@@ -276,15 +276,20 @@ func TestTalkLeavesASlowLinkRoomForResults(t *testing.T) {
 // Members once dropped the state whenever they did not hear the site for a moment, so its fetch began again.
 func TestShortPausesOnlyDelayAFetch(t *testing.T) {
 	t.Parallel()
+	fetchThroughPauses(t, 12<<20, 4*time.Second)
+	fetchThroughPauses(t, 24<<20, 5*time.Second)
+}
+
+func fetchThroughPauses(t *testing.T, stateSize int, awake time.Duration) {
 	s := begin(t, cluster(3, 1, 2))
-	j := s.trainElastic(2, 24<<20, 50*time.Millisecond)
+	j := s.trainElastic(2, stateSize, 50*time.Millisecond)
 	restart := s.killSite(2)
 	s.commitsAmong(j, mesh.SetOf(0, 1))
 	restart()
 	member, host := j.trainers[s.hostAt[0][0]].elastic, s.hostAt[2][1]
 	for began := s.now; member.Members() != s.everySite(); {
 		s.expect(s.now-began < time.Minute, "it is not a member yet")
-		s.wait(5 * time.Second)
+		s.wait(awake)
 		s.pause(host)
 		s.wait(time.Second)
 		s.resume(host)

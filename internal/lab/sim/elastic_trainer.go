@@ -172,12 +172,12 @@ func (t *elasticTrainer) begin() {
 	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team(),
 		firstHost: t.job.posts[t.site][0].process}
 	if t.past.step(s.Number()) == nil {
-		t.past.steps[s.Number()] = &stepStory{begun: w.now}
+		t.past.steps[s.Number()] = &stepStory{begun: w.now, changesFrom: w.now}
 	}
 	story := t.past.step(s.Number())
 	for _, m := range t.past.memberships {
 		if m.number > t.elastic.Changes() { // to this host, the change is yet to come
-			story.begun = min(story.begun, m.seen)
+			story.changesFrom = min(story.changesFrom, m.seen)
 		}
 	}
 	key := [3]uint64{s.Number(), uint64(t.site), uint64(t.place)}
@@ -194,7 +194,7 @@ func (t *elasticTrainer) begin() {
 		a.after(w.between(0, 500*time.Millisecond), func() {
 			story.asked = story.asked.With(t.site)
 			if s.Replayed() && !s.Sealed() { // its state will lack a step that has committed
-				j.troubles.sites[t.site].lost = w.now
+				j.troubles.sites[t.site].lost, j.abortedReplay = w.now, j.abortedReplay.With(t.site)
 			}
 			s.Abort(t.now(), "the loss is not a number")
 		})

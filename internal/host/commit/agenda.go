@@ -22,6 +22,11 @@ type applicants struct {
 func (d *delegate) applicants() (all applicants) {
 	e, members := d.host, d.host.record.sites()
 	for _, c := range e.post.remotes {
+		// A site asks for nothing while one of its hosts starts again. Were the state dropped for that, the site
+		// could fetch it before it had heard so, and then find no results to replay.
+		if e.post.now.Sub(c.wantedAt) < keepTime && !members.Has(c.host.Site) {
+			all.wants = max(all.wants, 1)
+		}
 		// The last notice will do for what a site wants, though this host has since become another incarnation.
 		n := c.last
 		if n == nil || e.post.now.Sub(c.lastAt) >= keepTime || n.record.job != e.record.job || members.Has(c.host.Site) {

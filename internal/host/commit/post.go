@@ -44,6 +44,8 @@ type contact struct {
 	last   *notice // whoever it was written for
 	lastAt time.Time
 	heard  time.Time // or when it became a contact
+	// wantedAt is when it, or a process before it, last asked for a state; zero once it has a seat or is leaving.
+	wantedAt time.Time
 }
 
 func newPost(cfg ElasticConfig, now time.Time) *post {
@@ -127,7 +129,7 @@ func (p *post) interval(pending bool) time.Duration {
 func (p *post) forget(h mesh.Host) {
 	for _, c := range p.contacts() {
 		if c.host == h {
-			*c = contact{host: h, heard: c.heard}
+			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt}
 		}
 	}
 }
@@ -148,6 +150,11 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 		return c, false
 	}
 	c.latest, c.last, c.lastAt = nil, n, p.now
+	if n.standing.seat != 0 || n.leaving {
+		c.wantedAt = time.Time{}
+	} else if n.standing.wants != 0 {
+		c.wantedAt = p.now
+	}
 	if n.echo != p.incarnation {
 		return c, false
 	}

@@ -44,3 +44,8 @@ work on a slice fell from 3.0 to 2.8 GB/s in f32, and from 1.4 to 1.1 in bf16, o
 | Our own lossless coder | On real gradients it is 1.5 to 2.4 times as fast as [`huff0`](compression.md). Without its assembly a root does 0.35 GB/s, not 2.8. |
 | Spreading flows over equal paths | It lowers the churn of routes in [the model of herding](planner.md). Single runs of `herd` and `herd-swing` on a crowded machine did not settle it either way. |
 | Writing and reading each message separately | A sketch of one function for both ways saved a sixth of the lines of the commit's messages, and only by making them denser. |
+
+## The count
+
+Go and assembly outside the tests, the lab and the tools came to 40,220 lines in c445439, and to 41,019 before this work. What is listed here took out about 950, while firewalls,
+the one rate for a link and new fixes came in. At 52e2695 it is 40,324. **The aim, 2,000 below c445439, is missed.** What is left either shows a gain or keeps a promise.

@@ -60,3 +60,13 @@ It found eight of them looser than they needed to be. With all that follows, 9,0
 | a step counted as begun before a change that one host heard of late | only for *regrouped* |
 | a replaced host's faults counted after any fetch | only once it holds the state as one of the site's team |
 | `false-silence` strikes at step 1 of every 16, not 15 | **left so.** At 15, chaos's one episode saw three changes of members and objected to none: it takes any recent fault near a site as a cause. So chaos sees a false exclusion only in a calm spell |
+
+## Where the long campaigns stand
+
+| Commit | Elastic seeds | `make chaos` | `exodus.json` at 1/50: worst step that loses a site; steps until a member |
+| --- | --- | --- | --- |
+| 968f282 | 1 of 100,000 failed: 46037 | passed, 928 faults | |
+| 2717d94 | 15 of 100,000: 52747, and 14 in which a link's rate fell to between 4 and 40 kB/s | passed, 928 faults | 6.87 s; 2 |
+| cc69cd8 | 6 of 40,000: 3864, 8038, 10002 and 12139 with such a rate; 11153, where one relay kept an old plan; and 18115, where a site took a minute to come back | | |
+
+Those links carry at least 1 MB/s. It began with one rate for each link, and each run ends with the job still waiting, never with a wrong result. We have not found the causes of the last two.

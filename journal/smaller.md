@@ -48,4 +48,4 @@ work on a slice fell from 3.0 to 2.8 GB/s in f32, and from 1.4 to 1.1 in bf16, o
 ## The count
 
 Go and assembly outside the tests, the lab and the tools came to 40,220 lines in c445439, and to 41,019 before this work. What is listed here took out about 950, while firewalls,
-the one rate for a link and new fixes came in. At 52e2695 it is 40,324. **The aim, 2,000 below c445439, is missed.** What is left either shows a gain or keeps a promise.
+the one rate for a link and new fixes came in. At 94bd589 it is 40,324. **The aim, 2,000 below c445439, is missed.** What is left either shows a gain or keeps a promise.

@@ -1,6 +1,7 @@
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import torch
@@ -48,6 +49,36 @@ def test_steps_behind_one_in_doubt_are_not_taken(lab, team):
     assert each(braid.torch.Sync.settle, syncs) == [1, 1, 1]
     each(take_steps, syncs)
     assert all((first == 3).all() and (second == 6).all() for first, second in tensors.values())
+    each(braid.torch.Sync.close, syncs)
+
+
+def test_calls_that_were_to_share_a_step_are_retried_after_a_doubt_that_had_committed(team, monkeypatch):
+    monkeypatch.setattr(braid.torch._pipeline, "_LINGER", 60)  # so that all five are counted
+    syncs = [braid.torch.Sync(job) for job in team.join()]
+    commit, doubted = braid.Step.commit, []
+
+    def commit_unheard(step):
+        commit(step)
+        if step._job is syncs[2].job and not doubted:
+            doubted.append(step)
+            raise braid.InDoubtError("cut off")
+
+    monkeypatch.setattr(braid.Step, "commit", commit_unheard)
+    monkeypatch.setattr(syncs[2].job, "resolve", lambda timeout: True)
+
+    def five_calls(sync):
+        tensors, done = [torch.full((4,), float(k)) for k in range(5)], 0
+        while done < len(tensors):
+            # The doubter retries one call at a time, so it has none queued.
+            calls = tensors[done : done + 1] if doubted and sync is syncs[2] else tensors[done:]
+            with suppress(braid.StepError):
+                for work in [sync.all_reduce(tensor) for tensor in calls]:
+                    work.wait()
+            done = sync.settle()
+        return [tensor[0].item() for tensor in tensors]
+
+    assert each(five_calls, syncs) == [[0, 3, 6, 9, 12]] * 3
+    assert doubted
     each(braid.torch.Sync.close, syncs)
 
 

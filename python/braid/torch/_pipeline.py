@@ -333,6 +333,7 @@ class Pipeline:
 
     def _resolve(self, attempt: Attempt, timeout: float | None) -> None:
         doubt = attempt.error
+        attempt.queued = None  # the calls that it counted have been skipped meanwhile, and may not be made again together
         try:
             committed = self._job.resolve(timeout)
             if committed and attempt.failing and self._job.elastic:

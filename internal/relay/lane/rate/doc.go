@@ -7,9 +7,9 @@
 // or overflows, packets arrive at exactly the link's capacity:
 //
 //	capacity = bytes served / (time spent sending them + growth of the queue)
-//	rate     = capacity x (1 + (target - queue + tokens) / (1.5 x time to hear of it) + haste)
+//	rate     = capacity x (1 + (target - queue) / (1.5 x time to hear of it) + haste)
 //
-// So tokens are a negative queue, and haste is added only while the link is not full.
+// Haste is added only while the link is not full. What it then passes beyond its capacity is first put down to tokens.
 //
 // A long queue at rest makes a link shared at once, from any mode.
 // When capacity falls, either the link has shrunk or another tenant has come. Pulses tell which

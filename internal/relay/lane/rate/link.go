@@ -77,9 +77,10 @@ type Trunk struct {
 	Clock   time.Duration // the site's
 	Through int64         // the first slot that some lane has yet to finish
 	RTT     time.Duration
-	Busy    bool // some site has work
-	Soon    bool // a step is about to begin
-	Turn    int  // the slots by which to put off a probe, so that it measures this link and not the site's uplink
+	Sized   float64 // the rate that all its lanes together are meant for; 0 if that is not known
+	Busy    bool    // some site has work
+	Soon    bool    // a step is about to begin
+	Turn    int     // the slots by which to put off a probe, so that it measures this link and not the site's uplink
 }
 
 // Link is the rate control of one direction between two sites. Make it with NewLink.
@@ -201,7 +202,7 @@ func (l *Link) gain() float64 {
 	}
 	queue := max(l.queue-l.withheld(), 0)
 	// Acting over one and a half times the feedback's delay keeps the loop well damped.
-	gain := 1 + float64(target+l.jitter/3-queue+l.tokens)/float64(l.feedbackTime()*3/2)
+	gain := 1 + float64(target+l.jitter/3-queue)/float64(l.feedbackTime()*3/2)
 	switch {
 	case l.loss.overflowing:
 		gain = min(gain, overflowGain)

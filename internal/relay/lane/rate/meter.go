@@ -181,9 +181,6 @@ func (m *Meter) Loss() float64 {
 	return min(m.loss, m.pace.Loss)
 }
 
-// Overflows reports whether other tenants make the link lose so much that every frame needs parity.
-func (m *Meter) Overflows() bool { return m.pace.Shared }
-
 // State describes the lane. Its slots are good until the meter next takes a packet, and are not given again.
 func (m *Meter) State() lane.State {
 	least := m.recent.min()

@@ -2,6 +2,7 @@ package rate
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -76,7 +77,7 @@ func (l *Link) considerProbe() {
 	if l.awaitsProbe() || !(p.series || l.probeDue()) {
 		return
 	}
-	next := mesh.Probe{Slot: l.history.now + 3, LeadIn: mesh.SlotTime, Length: mesh.SlotTime, Rate: firstGain * l.capacity}
+	next := mesh.Probe{Slot: l.history.now + 3, LeadIn: mesh.SlotTime, Length: mesh.SlotTime, Rate: min(firstGain*l.capacity, l.mostFirst())}
 	if l.mode != starting {
 		next.Slot += int64(l.trunk.Turn)
 		next.Length = min(probeLength+3*l.jitter, mesh.SlotTime)
@@ -89,6 +90,10 @@ func (l *Link) considerProbe() {
 	next.Rate = l.limited(next.Rate)
 	p.Probe = next
 }
+
+// mostFirst bounds a new link's probes. Where each machine has a bucket, every lane
+// that they bring in lets more through, and they would go on to many times the capacity.
+func (l *Link) mostFirst() float64 { return cmp.Or(l.trunk.Sized, math.Inf(1)) * 3 / 2 }
 
 // best returns what the link may come back to. One that has always been slow may be new to being fast.
 func (l *Link) best() float64 { return l.limited(max(l.peak, firstRate)) }
@@ -137,7 +142,7 @@ func (l *Link) learnProbe(s *slot) {
 		p.failures++
 	}
 	if l.mode == starting {
-		p.series = grew || p.failures < mostFailures
+		p.series = (grew || p.failures < mostFailures) && p.Rate < l.mostFirst()
 	} else {
 		p.series = grew && !filled && l.capacity < l.best()
 	}

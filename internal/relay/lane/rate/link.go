@@ -278,6 +278,9 @@ func (l *Link) learn(s sample) {
 
 // lookAtRest takes a queue that a trickle has met. A long one is not Braid's, so a step can claim its share from the start.
 func (l *Link) lookAtRest() {
+	if !l.trunk.Busy { // so no work needs a longer rest from probes
+		l.probe.next = min(l.probe.next, l.trunk.Clock+probeEvery)
+	}
 	l.sightings = max(l.sightings-1, 0)
 	if l.queue > targetQueue+noQueue+l.jitter && l.trunk.Clock > max(l.fullAt+probeEvery/2, l.probe.next) && !l.Probing() {
 		l.sightings += 3
@@ -359,19 +362,21 @@ func (l *Link) learnLimits(gaveWay bool) {
 		ahead += seconds(l.loss.passed(h.at(n).Sent, h.at(n).Lost)/l.capacity) - mesh.SlotTime
 		most = max(most, ahead-l.reported)
 	}
-	if most < 3*mostBucket { // more is a link that has shrunk
-		l.setBucket(most)
+	if most > 3*mostBucket {
+		return // the link has shrunk
+	}
+	l.setBucket(most)
+	if l.bucket > 0 {
+		// A probe that a bucket lets through shows nothing, and any more that probes have found was tokens.
+		l.peak, l.whole, l.probe.fooled = l.capacity, l.capacity, l.trunk.Clock+peakMemory
 	}
 }
 
 // setBucket takes the time by which the link has run ahead. A little is only the error of measuring it.
 func (l *Link) setBucket(ahead time.Duration) {
 	l.bucket, l.ahead = min(ahead, l.ahead, mostBucket), ahead // a link that shrinks looks the same, but seldom twice
-	if l.bucket < noQueue+2*l.jitter || (l.bucket < longQueue && !l.shallow()) {
+	if l.bucket < noQueue+2*l.jitter+seconds(2*leastSample/l.capacity) || (l.bucket < longQueue && !l.shallow()) {
 		l.bucket = 0
-	} else {
-		// A probe that a bucket lets through shows nothing, and any more that probes have found was tokens.
-		l.peak, l.whole, l.probe.fooled = l.capacity, l.capacity, l.trunk.Clock+peakMemory
 	}
 }
 

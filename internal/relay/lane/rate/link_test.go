@@ -48,6 +48,8 @@ func (f *fluid) run(span time.Duration, busy bool) float64 {
 		number, probe := mesh.SlotAt(f.now), f.pace.Probe
 		rate, sending := ping/mesh.SlotTime.Seconds(), mesh.SlotTime
 		switch {
+		case busy && (number == probe.Slot || number == probe.Slot-1) && probe.Rate > f.pace.Rate:
+			rate = probe.Rate
 		case busy && f.pace.Pulsing:
 			rate = f.pace.Rate * (1 + pulseDepth*pulseOf(number))
 		case busy:
@@ -59,7 +61,7 @@ func (f *fluid) run(span time.Duration, busy bool) float64 {
 			rate, sending = probe.Rate, probe.Length
 		}
 		s := mesh.Slot{Number: number, Sent: rate * sending.Seconds(), Lost: f.pour(rate, sending), Timed: true, Queue: max(f.backlog, f.others)}
-		if number == probe.Slot {
+		if number == probe.Slot && !busy {
 			s.Early = mesh.SlotTime - sending
 			f.pour(0, s.Early)
 		}
@@ -161,6 +163,15 @@ func TestProbesStopOnceABucketHasLetThemThrough(t *gotest.T) {
 	f.run(3*time.Second, true)
 	f.rest()
 	f.wantCapacity(t, 0.2)
+}
+
+func TestALinkThatIsBelievedVerySlowIsProbedWhateverItsBudgetOrBucket(t *gotest.T) {
+	f := newFluid(30e6, 50*ms, 0)
+	f.Link.capacity, f.peak, f.probe.fooled, f.budget.bytes = leastRate, leastRate, f.now+time.Hour, -1e9
+	f.run(slowProbeEvery+2*probeEvery, true)
+	if f.Link.capacity < leastPulsing {
+		t.Errorf("it still believes in %.0f bytes a second", f.Link.capacity)
+	}
 }
 
 func TestAQueueAtRestIsOtherTenants(t *gotest.T) {

@@ -127,6 +127,9 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 	trip, delay := max(now-sent, 1), arrived-sent
 	m.trips.add(now, basePeriod, trip)
 	m.recent.add(now, tripPeriod, trip)
+	if delay-m.delays.min() > trip { // no queue is longer than the round trip, so the far clock has jumped
+		m.delays = window{}
+	}
 	m.delays.add(now, basePeriod, delay)
 	// One acknowledgement that waited out a pause must not count for much.
 	m.roundTrip = cmp.Or(m.roundTrip, trip)
@@ -180,6 +183,9 @@ func (m *Meter) Loss() float64 {
 	}
 	return min(m.loss, m.pace.Loss)
 }
+
+// Overflows reports whether other tenants make the link lose so much that every frame needs parity.
+func (m *Meter) Overflows() bool { return m.pace.Shared }
 
 // State describes the lane. Its slots are good until the meter next takes a packet, and are not given again.
 func (m *Meter) State() lane.State {

@@ -25,8 +25,9 @@ const (
 	// The plan starves a link whose capacity has slumped below slumpShare of its peak, so only a probe will see it recover.
 	slumpShare = 0.5
 	// Such probes are probeEvery apart, and restRatio times as long as the link took to carry the last.
-	probeEvery = time.Second
-	restRatio  = 8
+	probeEvery     = time.Second
+	restRatio      = 8
+	slowProbeEvery = 5 * time.Second
 
 	// Work earns paddingShare of its bytes. The budget holds what work has earned in the last budgetMemory or so.
 	paddingShare = 0.028
@@ -101,12 +102,15 @@ func (l *Link) best() float64 { return l.limited(max(l.peak, firstRate)) }
 // probeDue reports whether work would gain from the link's being measured again.
 func (l *Link) probeDue() bool {
 	now := l.trunk.Clock
+	// A link that is believed too slow for pulses or haste would stay so, and hold up even control frames. So if it
+	// has anything to send it is probed, whatever the budget or bucket: at once if it has been faster, and else seldom.
+	wanted := l.trunk.Busy || now-l.restedAt > probeEvery
+	wasFaster := leastPulsing < slumpShare*l.peak && l.aim() > mesh.SpareShare
+	if wanted && l.capacity < l.limited(leastPulsing) && now >= l.probe.next && (wasFaster || now >= l.probe.next+slowProbeEvery) {
+		return true
+	}
 	if now < max(l.probe.next, l.probe.fooled) {
 		return false
-	}
-	// Pulses measure a link beside tenants, unless it is too slow for them. Then it is always full, and has chunks to probe with.
-	if l.capacity <= leastPulsing && l.trunk.Busy && leastPulsing < slumpShare*l.peak && l.aim() > mesh.SpareShare {
-		return true
 	}
 	if l.pulsing() && l.capacity > 4*leastPulsing {
 		return false

@@ -253,8 +253,11 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	s.frames.Push(f)
 	s.held += cap(frame.B)
 	shards := f.data
-	if f.urgent {
+	switch {
+	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), urgentMargin)
+	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
+		shards = shardsFor(f.data, s.rate.Loss(), 0)
 	}
 	f.pad()
 	queue := &s.fresh

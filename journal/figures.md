@@ -1,9 +1,42 @@
 # The figures
 
-A run counts ([FORMAT.md](../scenarios/FORMAT.md)) at scale 1/10 with 4 relays and 4 hosts a site and the file's own steps
-and gaps, and a limit must hold in each of three runs. Every departure from that is stated. [cpu.md](cpu.md) has the
-figures at full rate, the small step, memory, plan time and 40 relays; [planner.md](planner.md) has the distance from the optimum.
+A run counts as [FORMAT.md](../scenarios/FORMAT.md) says, and a limit must hold in each of three runs. Every departure from that is stated.
+The first two rounds counted only the narrow shape. [cpu.md](cpu.md) has the figures at full rate, the small step, memory, plan time and
+40 relays; [planner.md](planner.md) has the distance from the optimum.
 
+## The third round
+
+Six steps with 6 s gaps, each verified. Bytes are over the least that an uncompressed all-reduce needs.
+
+Timed alternately on an idle 32-core machine:
+
+| | c445439 | 6837acb | limit |
+| --- | --- | --- | --- |
+| `larkspur.json`, wide: s | 10.60 (the machine was starved), 3.43, 3.59 | 2.51, 2.48, 2.51 | 2.6 |
+| bytes | 2.75, 1.31, 1.32 | 0.98, 0.98, 0.98 | 1.0 |
+| relays' CPU, s | 824, 342, 355 | 189, 185, 202 | 0.7 x |
+| `policed.json`, wide: s | 8.11, 10.59, 10.38 | **3.10**, 2.69, 2.72 | 3.0 |
+| bytes | 4.05, 4.39, 4.10 | 1.03, 1.03, 1.02 | 1.15 |
+| `crowded.json`, narrow at 1/20: s | 3.79, 3.71, 3.66 | 3.53, 3.62, 3.57 | +5% |
+| what the tenant that had least kept | 0.49, 0.50, 0.43 | 0.45, 0.47, 0.47 | 0.3 |
+
+On 144 virtual machines, whose processors differ by up to a factor of two. The two runs of each are from one cluster, and were taken in turn:
+
+| | c445439 | e9992b0 | limit |
+| --- | --- | --- | --- |
+| mean sync, s | 3.51, 3.90 (five steps) | **2.77**, 2.59 | 2.6 |
+| first step, and the mean of the rest | | 3.96, 3.36; 2.53, 2.44 | |
+| bytes | | **1.08, 1.08** | 1.05 |
+| relays' CPU, s | 587, 576 | 412, 402 | |
+
+Just before that commit, `lane_mbps` 62 took 2.75 s and 250 took 2.76 s. So with one rate for each link, fewer lanes are no longer faster.
+
+The corpus's seeds 1,000 to 1,299, which were never tuned on, on 6837acb. The median and the worst tenth: time over floor 1.38 and 1.82;
+bytes, of raw values, 1.23 and 1.53; tenants keep 0.51 and **0.25**.
+
+Of 30,000 ordinary simulator seeds none failed, and of 30,000 elastic ones, **one**: in 11153 a relay never gets another plan. No sum was wrong.
+
+Not measured on this code: narrow `larkspur.json`, the rows of `one-link.json` and `one-host.json`, the other scenarios, several clusters, 40 relays, the soak, and Gloo.
 ## The second round
 
 **None of these counts in full:** each has fewer steps, shorter gaps or a smaller scale than the format asks. Every step that ran was verified.

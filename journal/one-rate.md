@@ -19,8 +19,11 @@ On the corpus's seeds 0 to 139, which we tuned on. Time is over the floor, and t
 | | time: median, worst tenth, mean | bytes | tenants keep |
 | --- | --- | --- | --- |
 | each lane its own control | 1.55, 2.47, 1.69 | 1.94, 4.74, 2.47 | 0.49, 0.14 |
-SUBROW
 | one rate | 1.39, 1.80, 1.45 | 1.25, 1.51, 1.30 | 0.55, 0.23 |
+
+The other runner was subtraction alone (492fbbe): no probe after a slump, and only a lane's first four. On 43 of the 140 networks its
+hosts never became ready, and we did not find out why. On the other 97 its means were 1.52 for time and 1.43 for bytes, where the old code
+had 1.54 and 1.82, and one rate 1.43 and 1.27. So subtraction removes most of the waste, and little of the time.
 
 ## How it works
 
@@ -28,7 +31,7 @@ Lanes count their packets in slots of 25 ms, by the time of sending on the lead'
 of the whole link is then a sum, and no lane's estimate is ever added to another's. The answer goes out in the bulletin. The lead costs
 about two slots of delay, which is small beside a round trip. A new lead starts from the table, and meanwhile lanes keep their last pace.
 
-A bucket is a negative queue. What a link passes beyond its capacity before it first fills is its bucket, and the rate may spend it.
+A bucket is a negative queue. What a link passes beyond its capacity before it first fills is its bucket, and is not taken for capacity.
 
 ## What we got wrong
 
@@ -43,7 +46,8 @@ A bucket is a negative queue. What a link passes beyond its capacity before it f
 - **"A probe of 50 ms shows the capacity."** Those links let every machine send at the whole link's rate for its first 50 ms or so, which we
   found with a plain UDP sender. With 16 lanes a link of 62 MB/s measured 440, and before the next step 706. We had a rule that a bucket stops
   probes, but it looked for the bucket while the capacity was still falling, and a later look undid it. It now waits until the lanes have given way, and then holds for a minute.
-  The first step still starts from a wrong figure on such links.
+  The first step still starts from a wrong figure on such links, and takes 3.4 to 4.0 s where the others take 2.5. Bounding the first probes by the
+  trunk's size cut padding there from 0.09 of the bytes to 0.025, but repairs and parity rose by as much.
 - **"Only a fed link teaches anything."** A link believed seven times too fast is never fed, and overflowed for 0.6 s with nothing learnt.
   Beside tenants it was worse: the plan gave a link only what it had had, which was too little to count as a pulse, so its claim never grew.
 - **"A queue that grows while a trickle is sent shows a collapse."** The growth was counted from the last ping, 0.4 s before, and the sending
@@ -54,6 +58,9 @@ A bucket is a negative queue. What a link passes beyond its capacity before it f
 - **"Haste should wait until the tokens are spent."** It made policed links slower: 1.59 times the floor, against 1.45.
 - **"Any policed link deserves a try at TCP"** ([firewalls.md](firewalls.md)). That took `policed.json` from 2.6 s to 5.1, and the simulator,
   which cannot change a lane's way, saw nothing. Trials now need five seconds of unbroken work.
+- **"A link that is believed too slow will be found out."** In 14 of 100,000 simulated elastic jobs a link stayed at 4 to 40 kB/s for a healed
+  minute. Every way to a probe was barred by something: no work in the table, since only control frames were waiting; an empty budget; or a
+  bucket, which was one packet's noise. Such a link is now probed whenever it has anything to send. A far clock's jump also passed for a queue of 43 s.
 - A longer memory of the least delay (10 or 30 s, for 3) gained nothing beside tenants, and failed the test of a route that grows.
   Nor did longer start-up probes, which were meant to push tenants aside.
 
@@ -63,10 +70,33 @@ paired with stand-ins, and all changed partners two seconds later, in mid-step. 
 
 ## Subtraction
 
-ABLATION
+Each rule turned off in turn, on seeds 0 to 69: the mean time over the floor, and the mean bytes. With all on they were 1.475 and 1.293.
+Runs that should be alike differ by about 0.01.
+
+| Off | Time | Bytes | |
+| --- | --- | --- | --- |
+| treating a shallow link gently | 1.549 | 1.319 | kept |
+| a probe before a step | 1.494 | 1.290 | kept: 0.4 s on `larkspur.json` |
+| parity for urgent frames | 1.493 | 1.274 | kept |
+| unplanned detours | 1.489 | 1.275 | kept |
+| seeing tenants at rest | 1.487 | 1.289 | kept: with two smaller changes it took the first step of `crowded.json` from 5.4 s to 4.5 |
+| counting what has been withheld | 1.481 | 1.291 | could go |
+| allowing for jitter | 1.477 | 1.291 | could go, if the tests of rough links allow |
+| bundling small urgent frames | 1.476 | 1.293 | could go; not measured with int4 |
+| probing a link that the plan starves | 1.475 | 1.292 | kept: nothing else sees a collapsed link return |
+| a second copy of assignments | 1.471 | 1.289 | could go |
+| spending a bucket's tokens on purpose | 1.470 | 1.294 | **removed** |
+| parity beside tenants | 1.470 | 1.286 | removed and restored: without it a test found the whole link overrated by half |
+| rescue from a jammed path | 1.467 | 1.292 | kept: it is for collapses, and the corpus has none |
+| learning from bursts that overflow | 1.460 | 1.297 | kept for links with a bucket at each machine, which the corpus lacks |
+
+One of the two budgets for tables went too, and the slow narrowing of trunks. The table is not finished: most rules of `collective`, and
+the lanes' pings and windows, were not tried, and those that could go are still there.
 
 ## What is left
 
-- The rate control has 77 constants, where the aim was 60. It had 125.
-- Tenants on a policer can keep under 30%: a fifth, in the worst tenth of those networks.
+- The rate control has about 80 constants, where the aim was 60. It had 125.
+- Tenants can keep under 30%: about a quarter in the worst tenth of the corpus, and a fifth on its policers.
+- The simulator has no link with a queue and a bucket for each machine, nor TCP lanes beside UDP ones. Both hid a fault that real runs showed at once.
+- Beside tenants that overflow the queue, a link with only control frames to send can still sink to 20 kB/s for some seconds. That seemed to be why elastic seed 9900 once left a site out.
 - The lead is trusted by its site's lanes. One that is wrong, and not ill enough to be replaced, slows all of the site's links.

@@ -308,6 +308,22 @@ def a_forward_pass_needs_no_backward_pass():
     init()
 
 
+def buffers_are_broadcast_again_after_a_failure():
+    init()
+    network = Scales()
+    network.register_buffer("count", torch.tensor(0))
+    model = DistributedDataParallel(network, find_unused_parameters=True)
+    with model.no_sync():
+        model(mine())
+        dist.barrier()
+        with pytest.raises(braid.AbortedError):
+            dist.all_reduce(torch.ones(1 + RANK))
+        network.count += RANK
+        model(mine())
+        assert network.count == 0
+    dist.barrier()
+
+
 def memory():
     """The bounds of benchmarks/memory.py, as far as a CPU shows them: a GPU pins the segments, and a fork copies what is private."""
 

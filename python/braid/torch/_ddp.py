@@ -15,6 +15,7 @@ from .sync import Sync
 
 _HOOKS_THAT_LET_RANKS_DIFFER = {"post_localSGD_hook", "noop_hook"}
 _watches: weakref.WeakKeyDictionary[DistributedDataParallel, Watch] = weakref.WeakKeyDictionary()
+_failures: weakref.WeakKeyDictionary[DistributedDataParallel, int] = weakref.WeakKeyDictionary()  # as of its last forward pass
 
 
 def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
@@ -50,6 +51,10 @@ def _before_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     if watch.attempt is not None and watch.attempt.error is not None:
         watch.attempt = None
         _refuse_old_gradients([parameter for _, parameter in parameters() if parameter.requires_grad])
+    if _failures.setdefault(ddp, sync.failures) != sync.failures:
+        # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
+        ddp.require_forward_param_sync = True
+        _failures[ddp] = sync.failures
     hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
     if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
         watch.compares = False

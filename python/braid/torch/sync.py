@@ -109,6 +109,11 @@ class Sync:
         """Whether a call made now would join a step, and not be one by itself."""
         return (self._open is not None and not self._of_forward) or self._in_forward or in_backward()
 
+    @property
+    def failures(self) -> int:
+        """How many failed steps the caller has been told of."""
+        return self._round
+
     def enter_forward(self, entering: bool) -> None:
         """Calls made in between leave their step open for the backward pass, which saves a commit for each.
 

@@ -194,3 +194,14 @@ with a fault, 2.90 and 3.33 at worst. The soak judged every row flat, though a h
 | controller | 19.8, 20.4, 20.5, 20.6 | 32, 32, 32, 32 | 12, 12, 12, 12 |
 | host | 206.9, 223.8, 229.1, 234.7 | 24, 24, 24, 24 | 13, 13, 13, 13 |
 | relay | 55.1, 58.7, 65.4, 61.9 | 105, 105, 105, 105 | 38, 38, 38, 38 |
+
+## The third round, so far
+
+Two independent checks recorded Go, PyTorch and forwarded TCP under 186 faults, over some 4,500 steps, and found no wrong answer and no split outcome.
+Each found a way for a retry never to end, and both were in that round's newest code, which lets calls share a step:
+
+- After a step in doubt had turned out to commit, a rank still expected the calls that it had counted for the next, and its sender's thread died.
+- Under `no_sync()`, ranks that heard of an abort at different points disagreed on whether to broadcast DDP's buffers.
+
+The second fix has had no check after it. The first check also saw a site starve for a minute at the end of a chain of five, on a machine with no CPU to spare.
+The second could not repeat that, so its cause is not known.

@@ -1,7 +1,8 @@
 # One rate for each link
 
 **Decision.** A link has one rate, decided by its site's lead from all its lanes' reports. Lanes count and pace, and hold no
-opinion of the link. Padding comes from one budget, 2.8% of the site's recent work. [figures.md](figures.md) has the timed runs.
+opinion of the link. Padding comes from one budget, 2.8% of the site's recent work; only a new link's first probes,
+and those of a link believed slower than 1 Mbit/s, go beyond it. [figures.md](figures.md) has the timed runs.
 
 ## The problem
 

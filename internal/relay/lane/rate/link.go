@@ -131,7 +131,7 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 	return l
 }
 
-// become is the one place where the mode changes.
+// become changes the mode. Only a trial of more ports goes back to starting, which needs nothing done: see Compare.
 func (l *Link) become(next mode) {
 	switch {
 	case next == own:

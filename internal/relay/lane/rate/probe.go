@@ -34,8 +34,8 @@ const (
 	budgetMemory = time.Minute
 )
 
-// Budget is the bytes that all of a site's links may yet spend on probes. Only a new link's
-// first probes are free: there has been no work, and the first step should not start blind.
+// Budget is the bytes that all of a site's links may yet spend on probes. A new link's first probes
+// are free: there has been no work, and the first step should not start blind. One that is believed very slow may overdraw it.
 type Budget struct {
 	bytes float64
 	at    time.Duration

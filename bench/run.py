@@ -37,8 +37,8 @@ def parse_arguments():
     add("groups", nargs="*", metavar="GROUP", help=f"what to measure (default: all): {', '.join(GROUPS)}; "
         "or variants by name, such as one-link-bbr4-q50 or 'one-link-*-q200'")
     add("--runs", type=int, default=3, help="runs of each variant; generated scenarios and peers run once (default: 3)")
-    add("--steps", type=int, help="steps in a run (default: the scenario's)")
-    add("--compute", type=float, help="seconds between steps (default: the scenario's)")
+    add("--steps", type=int, help="steps in a run (default: 6, or the scenario's if it has faults)")
+    add("--compute", type=float, help="seconds between steps (default: 6, or the scenario's if it has faults)")
     add("--scale", type=float, help="default: 10, or 20 with tenants and on one link")
     add("--relays", type=int, default=4, help="in each site (default: 4)")
     add("--hosts", type=int, default=4, help="in each site (default: 4)")
@@ -47,6 +47,7 @@ def parse_arguments():
     add("--light-jobs", type=int, default=1, help="the same for the one-link variants, which need about 3 cores each")
     add("--reuse-peers", action="store_true", help="run a peer only if --out has no report of it")
     add("--braid", type=lambda path: Path(path).resolve(), default=ROOT / "bin/braid", help="the binary to measure")
+    add("--earlier", type=lambda path: Path(path).resolve(), help="an earlier binary to time alternately, where a limit is set by one")
     add("--out", type=Path, default=chart.RESULTS, help="where reports go; elsewhere, the chart is left alone")
     add("--saved", action="store_true", help="run nothing, and judge the saved reports")
     args = parser.parse_args()
@@ -77,15 +78,19 @@ def as_flags(options):
     return [f"--{key}={value}" for key, value in options.items() if value is not None]
 
 
+def rhythm(args, variant):
+    """Returns the steps and the gap between them. None is the scenario's own."""
+    if variant.full_rate:
+        return {}
+    scenario = variant.scenario or {}
+    own = variant.own_steps or scenario.get("faults") or scenario.get("job", {}).get("backward_s")
+    return {"steps": args.steps or (None if own else 6), "compute": args.compute or (None if own else 6)}
+
+
 def run_and_tell(label, command):
     """Prints the command's last line, or all that it said if it failed."""
     done = subprocess.run(command, cwd=ROOT, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
     print(f"{label}: {done.stdout if done.returncode else done.stdout.splitlines()[-1]}", flush=True)
-
-
-def has_codecs(braid):
-    """A binary without any always sends raw."""
-    return "--codec" in subprocess.check_output([braid, "lab", "--help"], text=True)
 
 
 def run_peer(args, name, variant):
@@ -94,7 +99,7 @@ def run_peer(args, name, variant):
         scenario, report = Path(scratch, "scenario.json"), Path(scratch, "report.json")
         write_scenario(args, variant, scenario)
         options = {"scenario": scenario, "report": report, "peers": variant.peer, "scale": args.scale or variant.scale,
-                   "steps": args.steps, "compute": args.compute}
+                   **rhythm(args, variant)}
         run_and_tell(name, ["go", "run", "./bench/peers", *as_flags(options)])
         if not report.exists():
             return None
@@ -110,8 +115,8 @@ def run_lab(args, name, variant, run):
         options = {
             "scenario": scenario, "report": report, "seed": run + 1, "scale": 1 if variant.full_rate else args.scale or variant.scale,
             "relays": args.relays, "hosts": args.hosts,
-            "steps": None if variant.full_rate else args.steps, "compute": None if variant.full_rate else args.compute,
-            "values": "floats", "codec": "raw" if variant.raw and has_codecs(args.braid) else None,
+            "values": "floats", "codec": "raw" if variant.raw else None, "page": "",
+            "binary": args.earlier if variant.earlier else None, **rhythm(args, variant),
         }
         run_and_tell(f"{name}, run {run + 1}", [*variant.wrapper, args.braid, "lab", *as_flags(options), *variant.flags])
         if not report.exists():
@@ -149,6 +154,7 @@ def measure(args, variants, jobs):
 
 def measure_all(args, chosen, variants):
     needed = {name: variants[name] for target in chosen for name in target.variants}
+    needed = {name: v for name, v in needed.items() if args.earlier or not v.earlier}
     if args.reuse_peers:
         needed = {name: v for name, v in needed.items() if not (v.peer and any(chart.load_runs(args.out, name)))}
     measure(args, {name: v for name, v in needed.items() if v.light}, max(args.jobs, args.light_jobs))

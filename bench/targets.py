@@ -7,18 +7,24 @@ more variants from the same round of runs.
 import copy
 import json
 import math
-from dataclasses import dataclass, field
+import os
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from statistics import mean, median
 from typing import Callable, Optional
 
 SCENARIOS = Path(__file__).resolve().parent.parent / "scenarios"
+# The scenario format's default shape. A variant without it is narrow.
+WIDE = ["--scale", "20", "--relays", "16", "--hosts", "2", "--lane-mbps", "25"]
+# Where a change must lose no more than 5% against an earlier binary.
+KEPT = ("crowded", "rough", "gusty", "overlap", "storm", "sick", "herd", "head-of-line")
 RING = ["--schedule", "ring"]
 DIRECT = ["--paths", "direct"]
 ONE_RELAY = ["--relays", "1", "--hosts", "4", "--unshaped", "--paths", "direct"]
 ONE_LANE = ["--relays", "1", "--hosts", "4"]
 # Loopback's own MTU would let lanes use jumbo packets.
 LOOPBACK_1500 = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "sh"]
+EIGHT_CORES = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))]
 # Runs the lab from a build that can switch the check of the sum off, in place of the usual binary.
 UNCHECKED = ["sh", "-c", 'shift && BRAID_PLANT=unchecked exec go run -tags planted ./cmd/braid "$@"', "sh"]
 # The main job's variants by codec: their flags, and the most that the mean may be.
@@ -62,6 +68,8 @@ class Variant:
     scale: float = 10
     raw: bool = False  # without compression
     light: bool = False  # needs so few cores that several can run side by side
+    own_steps: bool = False  # runs the scenario's steps and gaps, as one with faults does, and not six of each
+    earlier: bool = False  # runs the binary of --earlier, and only if there is one
     peer: Optional[str] = None  # in place of the lab: have bench/peers run this, once
 
 
@@ -189,6 +197,28 @@ def real_network_variants(seeds):
     return found
 
 
+def rate_variants():
+    """Wide trunks, buckets, short queues and machines that are short of CPU."""
+    alone = embedded("one-link") | {"tenants": []}
+    policer = {"queue_ms": 0, "bucket_ms": 250}
+    one_link = {
+        "policer": Variant(with_links(alone, **policer)),
+        "short-queue": Variant(with_links(alone, queue_ms=2)),
+        "policer-bbr": Variant(with_links(embedded("one-link"), **policer)),
+        "spare-bbr": Variant(embedded("one-link"), ["--share", "0"]),
+        "spare-policer-bbr": Variant(with_links(embedded("one-link"), **policer), ["--share", "0"]),
+    }
+    found = {name: replace(variant, raw=True, scale=TENANT_SCALE, light=True) for name, variant in one_link.items()}
+    for name in ("spare-bbr", "spare-policer-bbr"):
+        found[f"{name}-nobody"] = replace(found[name], peer="nobody")
+    found |= {f"{name}-wide": Variant(embedded(name), WIDE) for name in ("larkspur", "policed", *KEPT)}
+    found["larkspur-published"] = Variant(embedded("larkspur"), own_steps=True)
+    found["short-of-cpu"] = Variant(embedded("one-host"), ["--hosts", "1", "--dtype", "f32"], full_rate=True, wrapper=EIGHT_CORES)
+    for name in ("larkspur", "crowded", "policed"):
+        found[f"{name}-gloo"] = Variant(embedded(name), peer=GLOO, scale=TENANT_SCALE)
+    return found
+
+
 def codec_variants():
     larkspur, random = embedded("larkspur"), ["--values", "random"]
     found = {"larkspur-random": Variant(larkspur, random), "larkspur-random-raw": Variant(larkspur, random, raw=True)}
@@ -231,7 +261,8 @@ def variants(seeds):
     for seed in seeds:
         found[f"generated-{seed}"] = Variant(seed=seed)
         found[f"generated-{seed}-ring"] = Variant(seed=seed, flags=RING)
-    return found | codec_variants() | real_network_variants(seeds)
+    found |= codec_variants() | real_network_variants(seeds) | rate_variants()
+    return found | {f"{name}-earlier": replace(variant, earlier=True) for name, variant in found.items()}
 
 
 def near_floor(group, variant, times, plus, figure="mean_s"):
@@ -479,6 +510,41 @@ def real_network_targets(seeds):
     return found + [near_floor("mixed", f"mixed-{MIXED_SEEDS_FROM + seed}", 1.7, 0.7) for seed in seeds]
 
 
+def tenants_keep(variant):
+    return Target("tenants", f"{variant}: least share of a tenant in steps", f"{TENANT_SHARE}", [variant],
+                  lambda r: (min(tenant["share_in_steps"] for tenant in r["tenants"]), TENANT_SHARE), at_least=True)
+
+
+def tenant_is_spared(variant):
+    def judge(report, nobody):
+        return report["tenants"][0]["share_in_steps"], 0.8 * nobody["tenants"][0]["share_between"]
+
+    return Target("tenants", f"{variant}: tenant's share in steps", "0.8 x alone", [variant, f"{variant}-nobody"], judge, at_least=True)
+
+
+def relay_cpu(report):
+    return sum(step["cpu_s"]["relay"] for step in report["steps"])
+
+
+def rate_targets():
+    limits = {"larkspur-wide": (2.6, 1.0), "larkspur-published": (2.5, 0.95), "policed-wide": (3.0, 1.15), "policer": (2.6, 1.3)}
+    found = []
+    for name, (seconds, bytes_ratio) in limits.items():
+        found += [at_most("main", name, "mean_s", seconds), at_most("main", name, "bytes_ratio", bytes_ratio)]
+    found += [
+        at_most("main", "short-queue", "mean_s", 3.2),
+        at_most("main", "short-of-cpu", "bytes_ratio", 1.05),
+        against("main", "short-of-cpu", "short-of-cpu-earlier", 0.8),
+        Target("main", "larkspur-wide: relays' CPU-s", "0.7 x earlier", ["larkspur-wide", "larkspur-wide-earlier"],
+               lambda r, earlier: (relay_cpu(r), 0.7 * relay_cpu(earlier))),
+        *map(tenants_keep, ("crowded-wide", "policer-bbr")),
+        *map(tenant_is_spared, ("spare-bbr", "spare-policer-bbr")),
+    ]
+    for name in (*(f"{name}-wide" for name in KEPT), "one-link-bbr1-q50", "one-link-cubic1-q50"):
+        found.append(against("kept", name, f"{name}-earlier", 1.05))
+    return found + [against("gloo", f"{name}-wide", f"{name}-gloo", 1) for name in ("larkspur", "crowded", "policed")]
+
+
 def cpu_per_gb(variant, role):
     """Has no limit of its own: it is what a gain in time has cost. A GB is one of any site's gradient."""
     def judge(r):
@@ -550,4 +616,4 @@ def targets(seeds):
     for seed in seeds:
         variant = f"generated-{seed}"
         found += [near_floor("generated", variant, 1.7, 0.7), against("generated", variant, f"{variant}-ring", 1.05)]
-    return found + codec_targets() + real_network_targets(seeds)
+    return rate_targets() + found + codec_targets() + real_network_targets(seeds)

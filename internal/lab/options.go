@@ -20,11 +20,12 @@ import (
 // Setup describes a lab's cluster. Zero values take defaults, which for the
 // scale and the counts depend on the machine.
 type Setup struct {
-	Scenario      string  // a file, or the name of an embedded one
-	Scale         float64 // 10 runs at 1/10 of full size
-	Relays, Hosts int     // in each site
-	Paths, Lanes  string  // as in the cluster file
-	LaneMbps      float64 // as in the cluster file; not scaled
+	Scenario      string   // a file, or the name of an embedded one
+	Scale         float64  // 10 runs at 1/10 of full size
+	Relays, Hosts int      // in each site
+	Paths, Lanes  string   // as in the cluster file
+	LaneMbps      float64  // as in the cluster file; not scaled
+	Share         *float64 // of every link, as in the cluster file
 	Network       wan.Options
 	Name          string
 	Binary        string
@@ -125,7 +126,14 @@ func (s *Setup) load() (*scenario.Scenario, error) {
 func (s *Setup) clusterOptions(sc *scenario.Scenario) cluster.Options {
 	return cluster.Options{
 		Scenario: sc, Network: s.Network, Name: s.Name, Binary: s.Binary, LogDir: s.LogDir,
-		Configure: func(file *config.Cluster) { file.Paths, file.Lanes, file.LaneMbps = s.Paths, s.Lanes, s.LaneMbps },
+		Configure: func(file *config.Cluster) {
+			file.Paths, file.Lanes, file.LaneMbps = s.Paths, s.Lanes, s.LaneMbps
+			if s.Share != nil {
+				for _, link := range sc.Links {
+					file.Caps = append(file.Caps, config.Cap{From: link.From, To: link.To, Share: s.Share})
+				}
+			}
+		},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -96,6 +97,11 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 	flags.StringVar(&setup.Paths, "paths", config.PathsMulti, "multi, or direct for no detours")
 	flags.StringVar(&setup.Lanes, "lanes", config.LanesUDP, "udp or tcp")
 	flags.Float64Var(&setup.LaneMbps, "lane-mbps", config.DefaultLaneMbps, "what one lane carries before a trunk widens; not scaled")
+	flags.Func("share", "the `part` of each link to take beside other tenants; 0 for only what is spare (default: about half)", func(text string) error {
+		share, err := strconv.ParseFloat(text, 64)
+		setup.Share = &share
+		return err
+	})
 	flags.Uint64Var(&setup.Network.Seed, "seed", 1, "seed of the data, the late sites and the links' losses")
 	flags.BoolVar(&setup.Network.BlockUDP, "block-udp", false, "drop all UDP between sites")
 	flags.IntVar(&setup.Network.MTU, "mtu", 1500, "the largest IP packet between sites, in `bytes`")

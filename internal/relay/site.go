@@ -96,11 +96,19 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 		err = r.takeBulletin(now, id, f.Body())
 	case f.Kind() == wire.KindBulletin:
 		r.mediate(now, id, wire.KindGossip, wire.TableOfBulletin(f.Body()))
+		r.sharePlan(now, r.siblings.Relay(id))
 	case f.Kind() == wire.KindPlan:
 		r.mediate(now, id, wire.KindPlan, f.Body())
 		err = r.takePlan(now, f.Body(), reportingSiblings)
 	}
 	r.absorbed(now, f, err)
+}
+
+// sharePlan gives the plan to a rival of the lead, on whose own lanes none may come.
+func (r *Relay) sharePlan(now time.Time, rival *access.Relay) {
+	if f := r.planFrame(now, []mesh.Site{r.cfg.Site}); f != nil {
+		r.pass(now, rival, f)
+	}
 }
 
 // mediate passes on to the lead what a rival, who cannot hear it, has had from other sites.
@@ -247,9 +255,16 @@ func (r *Relay) takePlan(now time.Time, body []byte, to audience) error {
 }
 
 func (r *Relay) sendPlan(now time.Time, c *Client) {
-	if p := r.site.plan; p.Plan != nil {
-		send(c, wire.With(wire.Header{Kind: wire.KindPlan}, wire.AppendPlan(nil, p.Plan, now.Sub(p.Published))))
+	send(c, r.planFrame(now, nil))
+}
+
+// planFrame returns nil if there is no plan.
+func (r *Relay) planFrame(now time.Time, route []mesh.Site) *wire.Frame {
+	p := r.site.plan
+	if p.Plan == nil {
+		return nil
 	}
+	return wire.With(wire.Header{Kind: wire.KindPlan, Route: route}, wire.AppendPlan(nil, p.Plan, now.Sub(p.Published)))
 }
 
 // Noticed records what the link from a site has just done to packets.

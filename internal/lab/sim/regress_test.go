@@ -166,3 +166,18 @@ func TestSmallWritesToSilentRelaysShareBuffers(t *testing.T) {
 	}
 	s.delivered(f)
 }
+
+// A relay that cannot hear the lead leads itself, and plans may all come to the site on other relays' lanes.
+func TestRivalOfTheLeadGetsPlans(t *testing.T) {
+	for rival := 1; rival < 3; rival++ {
+		cfg := cluster(2, 3, 1)
+		cfg.relays[0] = 1
+		s := begin(t, cfg)
+		s.until("there is a plan", func() bool { return s.planPending() == nil })
+		s.estrange(s.relayAt[1][rival], s.relayAt[1][0])
+		s.estrange(s.relayAt[1][0], s.hostAt[1][0])
+		s.estrange(s.relayAt[1][3-rival], s.hostAt[1][0])
+		s.wait(2 * mesh.PlanLife)
+		s.end()
+	}
+}

@@ -33,7 +33,7 @@ type elasticJob struct {
 	troubles      troubles
 	tally         Result
 	ended         bool         // it has been whole again since the faults
-	abortedReplay mesh.SiteSet // whose callers have, and so put their own site behind
+	abortedReplay mesh.SiteSet // whose callers have, and so put their own site behind, until it next takes part in a commit
 }
 
 // past is what has happened in one founding of the job.
@@ -241,6 +241,7 @@ func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTraine
 		}
 		p.prove(site, proven)
 	}
+	j.abortedReplay &^= c.members
 }
 
 func (p *past) find(step uint64) (c committedStep, committed bool) {

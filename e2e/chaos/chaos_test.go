@@ -83,26 +83,28 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	binary := build(t, "planted")
 	for _, test := range []struct {
-		bug            plant.Bug
-		seed, episodes int
-		breaks         []check.Promise // any one of them
+		bug                  plant.Bug
+		seed, calm, episodes int
+		breaks               []check.Promise // any one of them
 	}{
-		{plant.DoubleAdd, 3, 1, []check.Promise{check.ExactResults}},
-		{plant.LostChunk, 3, 1, []check.Promise{check.ExactStreams}},
-		{plant.StaleChunk, 3, 3, []check.Promise{check.ExactResults}},
-		{plant.NoQuorum, 3, 10, []check.Promise{check.OneOutcome}},
-		{plant.TwoMemberships, 3, 10, []check.Promise{check.OneMembership, check.OneOutcome}},
-		{plant.ExcludedInput, 3, 10, []check.Promise{check.ExactResults}},
-		{plant.EarlyVote, 3, 10, []check.Promise{check.CatchingUp}},
-		{plant.LostJob, 3, 3, []check.Promise{check.OneOutcome}},
-		{plant.FalseSilence, 3, 1, []check.Promise{check.OnlyDelay}},
+		{plant.DoubleAdd, 3, 0, 1, []check.Promise{check.ExactResults}},
+		{plant.LostChunk, 3, 0, 1, []check.Promise{check.ExactStreams}},
+		{plant.StaleChunk, 3, 0, 3, []check.Promise{check.ExactResults}},
+		{plant.NoQuorum, 3, 0, 10, []check.Promise{check.OneOutcome}},
+		{plant.TwoMemberships, 3, 0, 10, []check.Promise{check.OneMembership, check.OneOutcome}},
+		// A site leaves after five commits, with its input in every sum. No fault may keep the others from voting first.
+		{plant.ExcludedInput, 3, 8, 10, []check.Promise{check.ExactResults}},
+		{plant.EarlyVote, 3, 0, 10, []check.Promise{check.CatchingUp}},
+		{plant.LostJob, 3, 0, 3, []check.Promise{check.OneOutcome}},
+		// It strikes at step 15, and a fault near the site would pass for its cause.
+		{plant.FalseSilence, 3, 18, 1, []check.Promise{check.OnlyDelay}},
 		// Members notice this one themselves, so it shows as steps that abort for no fault.
-		{plant.WrongTree, 3, 1, []check.Promise{check.OnlyDelay}},
-		{plant.UncheckedBitFlip, 3, 1, []check.Promise{check.ExactResults, check.ExactStreams}},
+		{plant.WrongTree, 3, 0, 1, []check.Promise{check.OnlyDelay}},
+		{plant.UncheckedBitFlip, 3, 0, 1, []check.Promise{check.ExactResults, check.ExactStreams}},
 	} {
 		t.Run(string(test.bug), func(t *testing.T) {
 			// Some of these bugs also hang a job. That alone does not count, so do not wait long for it.
-			found := run(t, binary, test.bug, test.seed, test.episodes, "--hang", "15s").Violations
+			found := run(t, binary, test.bug, test.seed, test.episodes, "--hang", "15s", "--calm", fmt.Sprint(test.calm)).Violations
 			if !slices.ContainsFunc(found, func(v check.Violation) bool { return slices.Contains(test.breaks, v.Promise) }) {
 				t.Errorf("no violation of %q was found", test.breaks)
 			}

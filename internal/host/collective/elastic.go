@@ -152,7 +152,7 @@ func (e *Elastic) reseat(now time.Time) {
 		e.takeSeats(now)
 		return
 	}
-	if s.keepsExcludedInput() {
+	if s.mayKeepExcludedInput() && s.voted && !s.detached {
 		e.takeSeats(now)
 		s.view, s.members, s.voted = e.seen.view, j.set, false
 		s.advance(now)

@@ -47,8 +47,7 @@ func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
 func (s *Step) suspend() (again []Op) {
 	used := func(o *Op) bool { return o.complete && o.observed }
 	// With this bug, those who kept their results would never join in, and the hang would hide it.
-	alone := plant.On(plant.ExcludedInput)
-	if !s.detached && !alone && !slices.ContainsFunc(s.ops, used) {
+	if !s.detached && !s.mayKeepExcludedInput() && !slices.ContainsFunc(s.ops, used) {
 		again = make([]Op, len(s.ops))
 		for i, o := range s.ops {
 			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, done: o.done, observed: o.observed}
@@ -117,9 +116,10 @@ func (o *Op) rankRoot(now time.Time) bool {
 	return true
 }
 
-// keepsExcludedInput is the planted bug that does not run a finished step again.
-func (s *Step) keepsExcludedInput() bool {
-	return plant.On(plant.ExcludedInput) && s.voted && !s.detached
+// mayKeepExcludedInput is the planted bug that does not run a finished step again when sites have left.
+// It spares a step that a site has joined: that site would wait for ever, and no wrong result would show.
+func (s *Step) mayKeepExcludedInput() bool {
+	return plant.On(plant.ExcludedInput) && s.job.elastic.Members()&^s.members == 0
 }
 
 // skipCatchingUp is the planted bug that lets a new member vote before it has applied the last commits.

@@ -176,7 +176,7 @@ func (d *delegate) noteSilence(a *assembly) {
 			d.site.unheard = d.site.unheard.With(c.host.Site)
 		}
 	}
-	if plant.On(plant.FalseSilence) && a.record.steps.next%16 == 1 {
+	if plant.On(plant.FalseSilence) && a.record.steps.next%16 == 15 {
 		d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 	}
 }

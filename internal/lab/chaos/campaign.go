@@ -76,11 +76,15 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 	}
 	dir := filepath.Join(parent, "record")
 	flags := fmt.Sprintf("--seed %d --episodes %d", seed, c.Episodes)
+	if c.Calm > 0 {
+		flags += fmt.Sprint(" --calm ", c.Calm)
+	}
 	if c.Lanes != "" {
 		flags += " --lanes " + c.Lanes
 	}
 	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir,
-		"--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--lanes", c.Lanes, "--hang", c.Hang.String())
+		"--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--calm", fmt.Sprint(c.Calm),
+		"--lanes", c.Lanes, "--hang", c.Hang.String())
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint

@@ -47,6 +47,8 @@ var errStop = errors.New("the run cannot go on")
 type Options struct {
 	Seed     uint64
 	Episodes int
+	// Calm is how many more demands are met before the first fault. Each takes at least one step of every job.
+	Calm int
 	// Lanes is udp or tcp. Default: tcp for every fourth seed.
 	Lanes string
 	// Hang is how long progress that is owed may take.
@@ -120,7 +122,9 @@ func perform(ctx context.Context, o Options) (err error) {
 		return fmt.Errorf("%w: %s", ErrUnshaped, why)
 	}
 	r.cluster.Network().StartClock(time.Now())
-	err = r.demand()
+	for i := 0; i <= o.Calm && err == nil; i++ {
+		err = r.demand()
+	}
 	for _, e := range drawEpisodes(setup, o.Episodes) {
 		if err == nil {
 			err = r.play(e)

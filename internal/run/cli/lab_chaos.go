@@ -57,6 +57,7 @@ func addChaosRunFlags(cmd *cobra.Command, options *chaos.Options) {
 	flags := cmd.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the cluster, the work and the faults")
 	flags.IntVar(&options.Episodes, "episodes", 12, "bouts of overlapping faults in a run")
+	flags.IntVar(&options.Calm, "calm", 0, "steps of every job, at least, before the first fault")
 	flags.StringVar(&options.Lanes, "lanes", "", "udp or tcp (default: tcp for every fourth seed)")
 	flags.DurationVar(&options.Hang, "hang", chaos.DefaultHang, "how long progress that is owed may take")
 	completeFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)

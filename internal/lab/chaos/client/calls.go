@@ -88,3 +88,9 @@ func start(ctx context.Context, step *braid.Step, group *braid.Group, call recor
 	}
 	return step.Barrier(ctx, group)
 }
+
+func waitForAll(ctx context.Context, ops []*braid.Op) {
+	for _, op := range ops {
+		_ = op.Wait(ctx) // Commit gives the same error
+	}
+}

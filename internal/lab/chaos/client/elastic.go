@@ -107,14 +107,16 @@ func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
 	leave = t.whole && len(sites) > 2 && commits%leaveOneIn == leaveOneIn/6 && sites[turn%uint64(len(sites))] == t.self.Site
 	switch {
 	case leave && turn%2 == 0: // with its input in every sum, and no vote
+		if turn%4 == 0 { // even on a slow machine, where the site's other hosts may lag far behind this one
+			waitForAll(ctx, ops)
+			time.Sleep(t.spec.Patience)
+		}
 		time.Sleep(lingerTime)
 		return true, nil
 	case a.entered.Abort:
 		step.Abort("drawn from the seed")
 	case random.IntN(8) == 0: // once a result has been seen, a change of members must abort the step
-		for _, op := range ops {
-			_ = op.Wait(ctx) // Commit gives the same error
-		}
+		waitForAll(ctx, ops)
 	}
 	err = step.Commit(ctx)
 	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step, Commits: commits, Error: text(err),

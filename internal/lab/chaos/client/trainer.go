@@ -189,9 +189,7 @@ func (t *trainer) step(ctx context.Context) error {
 		time.Sleep(time.Duration(random.IntN(50)) * time.Millisecond) // with chunks in flight
 		step.Abort("drawn from the seed")
 	} else if random.IntN(2) == 0 {
-		for _, op := range ops {
-			_ = op.Wait(limited) // Commit gives the same error
-		}
+		waitForAll(limited, ops)
 	}
 	err = step.Commit(limited)
 	end := record.Event{Kind: record.Finished, Job: t.spec.Name, Step: a.entered.Step}

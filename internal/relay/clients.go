@@ -145,8 +145,8 @@ func (r *Relay) permits(c *Client, f *wire.Frame) bool {
 	case Host:
 		return f.Kind() == wire.KindPacket && f.Hop() == 0 && f.Source().ID == c.id
 	case Watcher:
-		_, answer, err := wire.DecodeEcho(f.Body())
-		return f.Kind() == wire.KindEcho && f.Hop() == 0 && err == nil && !answer
+		echo, err := wire.Decode[wire.Echo](f.Body())
+		return f.Kind() == wire.KindEcho && f.Hop() == 0 && err == nil && !echo.Answer
 	case Controller:
 		return f.Kind() == wire.KindPlan && f.Hop() == 0
 	}
@@ -191,10 +191,10 @@ func (r *Relay) tell(now time.Time, c *Client) {
 	if c.gone {
 		return
 	}
-	if h := &r.health; c.edition != h.edition && send(c, wire.Accused(c.port.Protocol(), h.accused)) {
+	if h := &r.health; c.edition != h.edition && send(c, wire.Telling(wire.KindAccused, c.port.Protocol(), h.accused)) {
 		c.edition = h.edition
 	}
-	if c.role == Sibling && c.roll != r.roll && send(c, wire.Hosts(c.port.Protocol(), r.attachedHosts())) {
+	if c.role == Sibling && c.roll != r.roll && send(c, wire.Telling(wire.KindHosts, c.port.Protocol(), r.attachedHosts())) {
 		c.roll = r.roll
 	}
 	for to, o := range r.outlets {

@@ -9,11 +9,11 @@ import (
 // echo answers an operator's ping, or hands the answer to those who watch. Each
 // is attached to every relay of its site, and knows its own by the number.
 func (r *Relay) echo(now time.Time, f *wire.Frame) {
-	_, answer, err := wire.DecodeEcho(f.Body())
+	echo, err := wire.Decode[wire.Echo](f.Body())
 	switch {
 	case err != nil:
-	case !answer:
-		r.forward(now, f.AnswerEcho())
+	case !echo.Answer:
+		r.forward(now, echo.Answered(f))
 	default:
 		for _, c := range r.clients {
 			if c.role == Watcher {

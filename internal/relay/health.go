@@ -91,7 +91,7 @@ const maxUnanswered = 16
 
 // takeCheckup takes a sibling's question, or a host's answer.
 func (r *Relay) takeCheckup(now time.Time, c *Client, f *wire.Frame) error {
-	check, err := wire.DecodeCheckup(f.Body())
+	check, err := wire.Decode[wire.Checkup](f.Body())
 	switch {
 	case err != nil:
 	case c.role == Host:
@@ -105,7 +105,7 @@ func (r *Relay) takeCheckup(now time.Time, c *Client, f *wire.Frame) error {
 }
 
 func (r *Relay) takeAnswer(now time.Time, from uint8, body []byte) error {
-	answer, err := wire.DecodeCheckup(body)
+	answer, err := wire.Decode[wire.Checkup](body)
 	if err == nil && r.health.examiner.RelayAnswered(now, from, answer) {
 		r.tickBy(now.Add(busyTick))
 	}

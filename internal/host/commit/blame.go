@@ -23,6 +23,9 @@ const (
 // suspicion orders the stages from the most to blame.
 var suspicion = [...]int{absent: 3, unopened: 2, working: 1, finished: 0}
 
+// Valid implements wire.Limited.
+func (s stage) Valid() bool { return s <= finished }
+
 func (s stage) fault(h mesh.Host) Fault {
 	switch s {
 	case absent:

@@ -29,7 +29,7 @@ type Outcome struct {
 type Fault struct {
 	Site   mesh.Site
 	Cause  Cause
-	Detail string // cut to MaxDetail bytes
+	Detail string `wire:"exact"` // cut to MaxDetail bytes
 }
 
 // MaxDetail bounds a fault's Detail, and so the size of a message.
@@ -76,6 +76,9 @@ func (f Fault) String() string {
 	}
 	return f.Cause.String() + ": " + f.Detail
 }
+
+// Valid implements wire.Limited.
+func (f Fault) Valid() bool { return f == Fault{} || (f.Cause.valid() && len(f.Detail) <= MaxDetail) }
 
 func (f Fault) exists() bool { return f.Cause != 0 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Every change is sent at once. These only repair loss and show signs of life,
@@ -114,7 +115,7 @@ func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 
 func (m *Member) answer(to mesh.Host, msg *message) {
 	r := report{failure: m.failure, memory: m.memory}
-	m.scratch = r.append(m.scratch[:0])
+	m.scratch = wire.Append(m.scratch[:0], wire.Newest, r)
 	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch)
 }
 
@@ -256,7 +257,7 @@ func (p *peer) behind(r *report) bool {
 
 // revise encodes r into last, and reports whether that changed it.
 func (m *Member) revise(last *[]byte, r *report) bool {
-	m.scratch = r.append(m.scratch[:0])
+	m.scratch = wire.Append(m.scratch[:0], wire.Newest, *r)
 	if bytes.Equal(m.scratch, *last) {
 		return false
 	}
@@ -280,8 +281,8 @@ func (m *Member) claimTurn(p *peer, changed, pending bool, repeat time.Duration)
 
 func (m *Member) send(to mesh.Host, e envelope, report []byte) {
 	m.sequence++
-	e.settings, e.incarnation = m.settings, m.cfg.Incarnation
+	e.kind, e.settings, e.incarnation = kindMessage, m.settings, m.cfg.Incarnation
 	e.generation, e.sequence = m.cfg.Generation, m.sequence
-	m.wire = append(e.append(m.wire[:0], m.cfg.protocolWith(to)), report...)
+	m.wire = append(wire.Append(m.wire[:0], m.cfg.protocolWith(to), e), report...)
 	m.cfg.Send(to, m.wire)
 }

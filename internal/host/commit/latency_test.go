@@ -79,7 +79,9 @@ func TestMessagesOfTheLargestJob(t *testing.T) {
 	w := joined(t, 64, 64, 64, 64, 64, 64, 64, 64, 64, 64, 64, 64)
 	before, wide := w.sent, 0
 	w.route = func(from, to *node) []time.Duration {
-		wide += int(bit(from.site != to.site))
+		if from.site != to.site {
+			wide++
+		}
 		return steady(from, to)
 	}
 	w.each(w.open)

@@ -108,8 +108,9 @@ func (l ledger) lastFault(site mesh.Site) Fault {
 	return l.runs[len(l.runs)-1].fault
 }
 
-func (l ledger) valid() bool {
-	if l.next > maxCounter || l.since > l.next || l.commits > l.since || l.closedAt > l.next {
+// Valid implements wire.Limited.
+func (l ledger) Valid() bool {
+	if l.next > maxCounter || len(l.runs) > maxRuns || l.since > l.next || l.commits > l.since || l.closedAt > l.next {
 		return false
 	}
 	if len(l.runs) == 0 {

@@ -11,7 +11,9 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-func encode(m *message) []byte { return m.report.append(m.envelope.append(nil, wire.Newest)) }
+func encode(m *message) []byte {
+	return wire.Append(wire.Append(nil, wire.Newest, m.envelope), wire.Newest, m.report)
+}
 
 // largest returns a message with every field set, and as long as it can be.
 func largest() *message {
@@ -23,7 +25,7 @@ func largest() *message {
 	}
 	v := view{4, big, slices.Repeat([]entry{{5, 6}}, mesh.MaxSites)}
 	return &message{
-		envelope{1, 2, 3, 1<<64 - 1, big, true, true, f},
+		envelope{kindMessage, 1, 2, 3, 1<<64 - 1, big, true, true, f},
 		report{
 			lost, memory{true, v, l},
 			true, 7, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
@@ -46,7 +48,7 @@ func TestMessageRoundTrip(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(encode(largest()))
-	f.Add(encode(&message{envelope: envelope{incarnation: 1}}))
+	f.Add(encode(&message{envelope: envelope{kind: kindMessage, incarnation: 1}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m, err := decode(b)
 		if err != nil {

@@ -26,6 +26,9 @@ const fast ballot = 1
 func (b ballot) attempt() int64    { return int64(b / mesh.MaxSites) }
 func (b ballot) leader() mesh.Site { return mesh.Site(b % mesh.MaxSites) }
 
+// Valid implements wire.Limited.
+func (b ballot) Valid() bool { return b <= maxCounter }
+
 // after returns the given leader's first ballot of a later attempt.
 func (b ballot) after(leader mesh.Site) ballot {
 	return (b/mesh.MaxSites+1)*mesh.MaxSites + ballot(leader)

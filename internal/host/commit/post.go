@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // post carries an elastic host's notices, and keeps the latest from each contact.
@@ -189,7 +190,7 @@ func (p *post) sender(from mesh.Host, n *notice) *contact {
 
 // tell sends news to each contact for whom it has changed, or is due again.
 func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address) {
-	p.scratch = n.append(p.scratch[:0])
+	p.scratch = wire.Append(p.scratch[:0], wire.Newest, *n)
 	changed := !bytes.Equal(p.scratch, last.news)
 	if changed {
 		last.news, last.changed, p.scratch = p.scratch, p.now, last.news
@@ -210,7 +211,7 @@ func (p *post) askAround(seats []Seat, n news) {
 	if p.now.Sub(p.asked) < p.interval(false) {
 		return
 	}
-	p.asked, p.scratch = p.now, n.append(p.scratch[:0])
+	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, n)
 	for _, s := range seats {
 		if s.Site() != p.cfg.Self.Site {
 			p.send(s.Hosts[0], address{}, p.scratch)
@@ -224,7 +225,7 @@ func (p *post) seek(hosts []int, n news) {
 	if p.now.Sub(p.asked) < p.interval(false) {
 		return
 	}
-	p.asked, p.scratch = p.now, n.append(p.scratch[:0])
+	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, n)
 	p.sought++
 	for _, c := range p.remotes {
 		if site := c.host.Site; p.speaker(site) == nil && p.outwaited(c, time.Time{}) && int(site) < len(hosts) {
@@ -236,14 +237,14 @@ func (p *post) seek(hosts []int, n news) {
 
 // answer replies to one who is not a contact.
 func (p *post) answer(to mesh.Host, n news) {
-	p.scratch = n.append(p.scratch[:0])
+	p.scratch = wire.Append(p.scratch[:0], wire.Newest, n)
 	p.send(to, address{answer: true}, p.scratch)
 }
 
 func (p *post) send(to mesh.Host, a address, news []byte) {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
-	a.place, a.replaces, a.leaving = max(a.place, p.place), p.replaces, p.leaving
-	p.wire = append(a.append(p.wire[:0], p.cfg.protocolWith(to)), news...)
+	a.kind, a.place, a.replaces, a.leaving = kindNotice, max(a.place, p.place), p.replaces, p.leaving
+	p.wire = append(wire.Append(p.wire[:0], p.cfg.protocolWith(to), a), news...)
 	p.cfg.Send(to, p.wire)
 }

@@ -88,7 +88,7 @@ func TestLedgerOfADeadMajorityIsIgnored(t *testing.T) {
 	}
 	ahead := a.memory // as if it had run on even past the numbers that are skipped
 	ahead.ledger.next += era
-	stale := encode(&message{envelope{settings: a.Member.settings, incarnation: 1, answer: true}, report{memory: ahead}})
+	stale := encode(&message{envelope{kind: kindMessage, settings: a.Member.settings, incarnation: 1, answer: true}, report{memory: ahead}})
 	w.start(a)
 	w.start(w.at(1, 0))
 	w.route = steady

@@ -10,7 +10,7 @@ import (
 // Seat is one site's place among the members of an elastic job. It belongs to the
 // processes that were admitted to it: a site that comes back gets a new one.
 type Seat struct {
-	Hosts  []mesh.Host // by place, the delegate first; never modified
+	Hosts  hostList // by place, the delegate first; never modified
 	Weight int
 
 	delegate uint64 // its incarnation

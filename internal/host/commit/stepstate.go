@@ -75,7 +75,9 @@ func divergence(sites []mesh.Site, stateOf func(place int) *stepState) Fault {
 		}
 		alike := 0
 		for other := range sites {
-			alike += int(bit(stateOf(other).digest == stateOf(i).digest))
+			if stateOf(other).digest == stateOf(i).digest {
+				alike++
+			}
 		}
 		if alike <= fewest {
 			odd, fewest = Fault{site, Diverged, "its results differ from another site's"}, alike

@@ -30,7 +30,7 @@ func (t *Trees) Append(b []byte) []byte {
 
 // ReadTrees returns nil, and marks r as bad, unless both trees span every rank.
 func ReadTrees(r *wire.Reader, ranks int) *Trees {
-	root, reduce, spread := r.Site(ranks), r.Sites(ranks), r.Sites(ranks)
+	root, reduce, spread := mesh.Site(r.U8()), r.Sites(), r.Sites()
 	r.Require(len(reduce) == ranks && len(spread) == ranks &&
 		mesh.Spans(reduce, root, mesh.Below(ranks)) && mesh.Spans(spread, root, mesh.Below(ranks)))
 	if r.Err() != nil {

@@ -150,7 +150,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 
 // bounced hears that a relay gave up on a flight.
 func (t *Transport) bounced(now time.Time, body []byte) {
-	number, err := wire.DecodeBounce(body)
+	number, err := wire.Decode[uint64](body)
 	f := t.flights[number]
 	if err != nil || f == nil || f.landed {
 		return

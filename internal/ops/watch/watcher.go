@@ -51,9 +51,9 @@ func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
 	if c.Receive(now, relay, f) != nil || f.Kind() != wire.KindEcho {
 		return
 	}
-	if number, _, err := wire.DecodeEcho(f.Body()); err == nil && c.echoes[number] != nil {
-		c.echoes[number] <- now
-		delete(c.echoes, number)
+	if echo, err := wire.Decode[wire.Echo](f.Body()); err == nil && c.echoes[echo.Number] != nil {
+		c.echoes[echo.Number] <- now
+		delete(c.echoes, echo.Number)
 	}
 }
 
@@ -129,7 +129,7 @@ func (w *Watcher) Echo(ctx context.Context, route []mesh.Site) (time.Duration, e
 	number, answered := rand.Uint64(), make(chan time.Time, 1)
 	var sent time.Time
 	w.driver.Do(func(now time.Time) {
-		if relay, _ := w.core.First(route, wire.Control, nil); relay != nil && relay.Send(now, wire.Echo(route, number)) {
+		if relay, _ := w.core.First(route, wire.Control, nil); relay != nil && relay.Send(now, wire.Echo{Number: number}.Frame(route)) {
 			sent, w.core.echoes[number] = now, answered
 		}
 	})

@@ -205,23 +205,21 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 	}
 	r.heard, r.asked = now, time.Time{}
 	s.setAlive(r, true)
-	if f.Kind() == wire.KindAccused {
-		accused, err := wire.DecodeAccused(f.Body())
+	switch f.Kind() {
+	case wire.KindAccused:
+		accused, err := wire.Decode[[]uint8](f.Body())
 		s.SetAccused(r, accused[:min(len(accused), mesh.MaxRelays)])
 		return err
-	}
-	if f.Kind() == wire.KindHosts {
-		hosts, err := wire.DecodeHosts(f.Body())
-		r.hosts = append(r.hosts[:0], hosts...)
+	case wire.KindHosts:
+		hosts, err := wire.Decode[mesh.HostSet](f.Body())
+		r.hosts = hosts
 		return err
+	case wire.KindStatus:
+		if err := s.scratch.Decode(f.Body()); err != nil {
+			return err
+		}
+		s.SetStatus(r, s.scratch)
 	}
-	if f.Kind() != wire.KindStatus {
-		return nil
-	}
-	if err := s.scratch.Decode(f.Body()); err != nil {
-		return err
-	}
-	s.SetStatus(r, s.scratch)
 	return nil
 }
 

@@ -73,7 +73,7 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		}
 		c.Plan.Offer(now, plan, age)
 	case wire.KindCheckup:
-		question, err := wire.DecodeCheckup(f.Body())
+		question, err := wire.Decode[wire.Checkup](f.Body())
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,9 @@ const (
 	Roles
 )
 
+// Valid implements wire.Limited.
+func (r Role) Valid() bool { return r < Roles }
+
 // RelaySubject names a relay.
 func RelaySubject(site Site, id uint8) Subject { return Subject{RelayRole, site, uint16(id)} }
 

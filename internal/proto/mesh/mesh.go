@@ -20,6 +20,9 @@ const (
 // Site is a site's ID in the cluster file. It never changes, and there may be gaps.
 type Site uint8
 
+// Valid implements wire.Limited.
+func (s Site) Valid() bool { return s < MaxSites }
+
 // Host names an endpoint.
 type Host struct {
 	Site Site
@@ -63,6 +66,9 @@ func (set SiteSet) Sites() []Site {
 
 // HostSet is a set of one site's hosts, a bit each. The zero value is empty.
 type HostSet []byte
+
+// Valid implements wire.Limited.
+func (set HostSet) Valid() bool { return len(set) <= MaxHosts/8 }
 
 // Add adds a host.
 func (set *HostSet) Add(id uint16) {

@@ -52,7 +52,7 @@ const MaxSlots = 64
 type Feedback struct {
 	Slots   []Slot
 	Through int64   // the first slot of which more may come
-	Payload float64 // the share of a full packet that is frames; 0 for a lane that the kernel paces
+	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces
 }
 
 // Pace is how the lead tells each lane of a link to send. Rates are bytes a second, as the link counts them.
@@ -60,7 +60,7 @@ type Pace struct {
 	Rate     float64
 	Capacity float64 // the lane's part of what the link delivers
 	Batch    float64 // bytes to send at once
-	Loss     float64 // to provide parity for
+	Loss     float64 `wire:"share"` // to provide parity for
 	Jitter   time.Duration
 	Shared   bool  // other tenants fill the link, and make it overflow
 	Pulsing  bool  // send more in some slots and less in others

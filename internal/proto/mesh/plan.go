@@ -1,6 +1,9 @@
 package mesh
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Plan is the controller's advice. It is replaced whole and never modified.
 type Plan struct {
@@ -10,13 +13,18 @@ type Plan struct {
 	Packings   []Packing // one for each set of sites that a job spans
 
 	// Sealed is the encoding that the plan arrived in; nil at its author.
-	Sealed []byte
+	Sealed []byte `wire:"-"`
 }
 
 // Route splits one site pair's streams and routed collective edges over paths.
 type Route struct {
 	From, To Site
 	Paths    []Path
+}
+
+// Valid reports whether every path is free of loops. It implements wire.Limited.
+func (r *Route) Valid() bool {
+	return !slices.ContainsFunc(r.Paths, func(p Path) bool { return SetOf(p.Via...).With(r.From).With(r.To).Len() != len(p.Via)+2 })
 }
 
 // Path is one way to a route's destination.
@@ -32,6 +40,13 @@ type Packing struct {
 	Trees   []Tree        // the mix for slices not yet assigned
 	Rate    float64       // gradient bytes a second that the links allow
 	Latency time.Duration // weighted mean delay of a slice, leaf to leaf, with no queues
+}
+
+// Valid reports whether the ring, if there is one, and every tree span the sites. It implements wire.Limited.
+func (k *Packing) Valid() bool {
+	ring := len(k.Ring) == 0 || (len(k.Ring) == k.Sites.Len() && SetOf(k.Ring...) == k.Sites)
+	partial := func(t Tree) bool { return !Spans(t.Reduce, t.Root, k.Sites) || !Spans(t.Spread, t.Root, k.Sites) }
+	return k.Sites != 0 && ring && !slices.ContainsFunc(k.Trees, partial)
 }
 
 // Tree is the way of one slice: summed up to a root, then spread back down.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -11,16 +12,21 @@ type Table []Row
 
 // Row is one site's report on itself.
 type Row struct {
-	Age    time.Duration // since the site wrote it; NeverHeard if it has not
+	Age    time.Duration `wire:"-"` // since the site wrote it; NeverHeard if it has not
 	Links  []Link        // its outgoing trunks, by far site
 	Relays []uint8       // the relays that are alive, ascending
 	Sick   []uint8       // those that other sites should send nothing to, while they have a choice
 	Hosts  HostSet       // the hosts that are reporting; only for operators
-	Sent   Sent          // by those relays since they started; likewise
-	Work   Work          // what its endpoints have yet to send
+	Sent   Sent          `wire:"amount"`  // by those relays since they started; likewise
+	Work   Work          `wire:"message"` // what its endpoints have yet to send
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
-	Sealed []byte
+	Sealed []byte `wire:"-"`
+}
+
+// Valid implements wire.Limited.
+func (r *Row) Valid() bool {
+	return len(r.Links) <= MaxSites && max(len(r.Relays), len(r.Sick)) <= MaxRelays
 }
 
 // NeverHeard is the age of a row that no one has written.
@@ -35,7 +41,7 @@ type Link struct {
 	// Lag is what jitter, and other tenants' queue and overflow, add to a chunk's way over a busy link.
 	Lag  time.Duration
 	Wait time.Duration // how long a chunk now waits at the relay
-	Loss float64       // share of packets lost at random
+	Loss float64       `wire:"share"` // share of packets lost at random
 	// Capacity is the chunk bytes a second that the link carried when last
 	// full or probed. It does not fall merely because the link is underfed.
 	Capacity float64
@@ -91,19 +97,28 @@ type Work struct {
 	Builds    []Build // and what each of them runs
 }
 
+// MaxJobs bounds the distinct sets of sites that one report describes.
+const MaxJobs = 16
+
+// Valid implements wire.Limited.
+func (w *Work) Valid() bool {
+	return len(w.To) <= MaxSites && len(w.Lags) <= MaxLags && len(w.Diagnoses) <= MaxDiagnoses && len(w.Builds) <= MaxBuilds &&
+		len(w.Jobs) <= MaxJobs && !slices.ContainsFunc(w.Jobs, func(j JobWork) bool { return j.Sites == 0 })
+}
+
 // Backlog is the work bound for one site.
 type Backlog struct {
-	Stream uint64 // plain streams
-	Routed uint64 // collective edges that follow the plan's routes: rings, reproducible sums
-	Tree   uint64 // edges of planned trees, which go direct; includes sums not yet ready
+	Stream uint64 `wire:"amount"` // plain streams
+	Routed uint64 `wire:"amount"` // collective edges that follow the plan's routes: rings, reproducible sums
+	Tree   uint64 `wire:"amount"` // edges of planned trees, which go direct; includes sums not yet ready
 }
 
 // JobWork describes the jobs that span one set of sites. It is reported by the
 // jobs' first site, which assigns slices to trees, for as long as they are open.
 type JobWork struct {
 	Sites       SiteSet
-	Unassigned  uint64 // gradient bytes that have no tree yet
-	Outstanding uint64 // gradient bytes that have no result yet
+	Unassigned  uint64 `wire:"amount"` // gradient bytes that have no tree yet
+	Outstanding uint64 `wire:"amount"` // gradient bytes that have no result yet
 }
 
 // Defects is a set of things, besides loss, that a link does to packets.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"time"
@@ -80,28 +81,6 @@ func (r *Reader) Amount() float64 {
 	return v
 }
 
-// Site reads a site of a cluster that has the given number of them.
-func (r *Reader) Site(sites int) mesh.Site {
-	s := r.U8()
-	r.Require(int(s) < sites)
-	if r.bad {
-		return 0
-	}
-	return mesh.Site(s)
-}
-
-// width reads the length of a list that is indexed by site.
-func (r *Reader) width() int {
-	width := int(r.U8())
-	r.Require(width <= mesh.MaxSites)
-	return min(width, mesh.MaxSites)
-}
-
-// Sites reads what AppendSites wrote.
-func (r *Reader) Sites(sites int) []mesh.Site {
-	return list(r, int(r.U8()), func() mesh.Site { return r.Site(sites) })
-}
-
 // Len returns the number of bytes left; 0 after a bad field.
 func (r *Reader) Len() int {
 	if r.bad {
@@ -128,18 +107,6 @@ func (r *Reader) Err() error {
 		return ErrMalformed
 	}
 	return nil
-}
-
-// list reads n items, and stops at a bad one so that n cannot cost memory.
-func list[T any](r *Reader, n int, item func() T) []T {
-	if n == 0 {
-		return nil
-	}
-	items := make([]T, 0, min(n, mesh.MaxSites))
-	for ; n > 0 && !r.bad; n-- {
-		items = append(items, item())
-	}
-	return items
 }
 
 // maxAmount keeps sums of amounts far from overflowing a uint64.
@@ -192,4 +159,31 @@ func AppendSites(b []byte, sites []mesh.Site) []byte {
 		b = append(b, byte(s))
 	}
 	return b
+}
+
+// AppendText appends a length and at most 255 bytes.
+func AppendText(b []byte, text string) []byte {
+	text = text[:min(len(text), math.MaxUint8)]
+	return append(append(b, byte(len(text))), text...)
+}
+
+// Text reads what AppendText wrote. It keeps to printable ASCII, since the text ends up on terminals and in metrics.
+func (r *Reader) Text() string {
+	text := bytes.Clone(r.Bytes(int(r.U8())))
+	for i, c := range text {
+		if c < ' ' || c > '~' {
+			text[i] = '?'
+		}
+	}
+	return string(text)
+}
+
+// Sites reads what AppendSites wrote. They may be out of range.
+func (r *Reader) Sites() []mesh.Site {
+	b := r.Bytes(int(r.U8()))
+	sites := make([]mesh.Site, len(b))
+	for i, s := range b {
+		sites[i] = mesh.Site(s)
+	}
+	return sites
 }

@@ -1,37 +1,17 @@
 package wire
 
-import (
-	"slices"
+import "github.com/braid-net/braid/internal/proto/mesh"
 
-	"github.com/braid-net/braid/internal/proto/mesh"
-)
-
-// Echo returns a frame that the route's last site answers, along the same sites.
-func Echo(route []mesh.Site, number uint64) *Frame {
-	return echo(route, number, false)
+// Echo is an operator's ping. The route's last site answers it, along the same sites.
+type Echo struct {
+	Answer bool
+	Number uint64
 }
 
-func echo(route []mesh.Site, number uint64, answer bool) *Frame {
-	b, draft := Newest.Begin(nil)
-	return With(Header{Kind: KindEcho, Route: route}, draft.End(AppendU64s(AppendBool(b, answer), number)))
+// Frame encodes the echo.
+func (e Echo) Frame(route []mesh.Site) *Frame {
+	return With(Header{Kind: KindEcho, Route: route}, Append(nil, Newest, e))
 }
 
-// DecodeEcho decodes an echo or its answer.
-func DecodeEcho(body []byte) (number uint64, answer bool, err error) {
-	r := NewReader(body)
-	outside := r.Enter()
-	answer, number = r.Bool(), r.U64()
-	r.Leave(outside)
-	return number, answer, r.Err()
-}
-
-// AnswerEcho returns the answer to an echo that decodes.
-func (f *Frame) AnswerEcho() *Frame {
-	back := make([]mesh.Site, f.Sites())
-	for i := range back {
-		back[i] = f.Site(i)
-	}
-	slices.Reverse(back)
-	number, _, _ := DecodeEcho(f.Body())
-	return echo(back, number, true)
-}
+// Answered returns the answer to the echo that has arrived in f.
+func (e Echo) Answered(f *Frame) *Frame { return Echo{true, e.Number}.Frame(f.wayBack()) }

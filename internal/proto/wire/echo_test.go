@@ -7,19 +7,19 @@ import (
 )
 
 func FuzzEcho(f *testing.F) {
-	f.Add(Echo([]mesh.Site{0, 2, 1}, 7).B)
+	f.Add(Echo{Number: 7}.Frame([]mesh.Site{0, 2, 1}).B)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		echo := &Frame{B: b}
 		if echo.Validate() != nil || echo.Kind() != KindEcho {
 			return
 		}
-		number, _, err := DecodeEcho(echo.Body())
+		asked, err := Decode[Echo](echo.Body())
 		if err != nil {
 			return
 		}
-		back := echo.AnswerEcho()
-		got, answer, err := DecodeEcho(back.Body())
-		if err != nil || !answer || got != number || back.Validate() != nil || back.Dest().Site != echo.Site(0) {
+		back := asked.Answered(echo)
+		got, err := Decode[Echo](back.Body())
+		if err != nil || got != (Echo{true, asked.Number}) || back.Validate() != nil || back.Dest().Site != echo.Site(0) {
 			t.Errorf("%x was answered with %x", b, back.B)
 		}
 	})

@@ -6,7 +6,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -241,22 +240,19 @@ func (f *Frame) Bounce() *Frame {
 	if f.Kind() != KindPacket || f.Class() == Control || len(f.Body()) < packetHeader {
 		return nil
 	}
-	var buf [mesh.MaxSites]mesh.Site
-	back := buf[:f.Hop()+1]
-	for i := range back {
-		back[i] = f.Site(i)
-	}
-	slices.Reverse(back)
-	notice, draft := Newest.Begin(nil)
-	notice = draft.End(append(notice, f.Body()[offNumber:offNumber+8]...))
-	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: back}, notice)
+	number := binary.BigEndian.Uint64(f.Body()[offNumber:])
+	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: f.wayBack()}, Append(nil, Newest, number))
 }
 
-// DecodeBounce returns the number of the packet that was given up.
-func DecodeBounce(body []byte) (number uint64, err error) {
-	r := NewReader(body)
-	outside := r.Enter()
-	number = r.U64()
-	r.Leave(outside)
-	return number, r.Err()
+// wayBack returns the route from the site that holds the frame to its first.
+func (f *Frame) wayBack() (back []mesh.Site) {
+	for hop := f.Hop(); hop >= 0; hop-- {
+		back = append(back, f.Site(hop))
+	}
+	return back
+}
+
+// Telling returns a frame that takes one message over the LAN.
+func Telling[T any](kind Kind, p Protocol, v T) *Frame {
+	return With(Header{Kind: kind}, Append(nil, p, v))
 }

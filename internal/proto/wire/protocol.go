@@ -3,6 +3,9 @@ package wire
 import (
 	"encoding/binary"
 	"io"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/release"
 )
 
 // Protocol is a version of all that nodes send each other.
@@ -26,7 +29,7 @@ func Agree(oldest, newest Protocol) (p Protocol, ok bool) {
 //	size of the rest (2) | the protocol that it is written in (1) | fields
 //
 // A reader skips the fields that follow the last one that it knows. So to add one, raise Newest, and
-// after the message's last field write it "if p >= 2" and read it "if r.Protocol() >= 2". For
+// put it after the message's last field, with the tag since:"2" (layout.go). For
 // each item of a list, add a second list there. docs/wire.md has the whole rule.
 //
 // A message for one reader is written in the protocol in force with it. One that
@@ -79,17 +82,22 @@ func (r *Reader) Leave(o Outside) {
 // Protocol returns the one that the present message is written in. It may be above Newest.
 func (r *Reader) Protocol() Protocol { return r.protocol }
 
-// ReadMessage takes one message, of no more than limit bytes, from a stream.
-func ReadMessage(from io.Reader, limit int) (Reader, error) {
+// Receive takes one message, of no more than limit bytes, from a stream.
+func Receive[T any](from io.Reader, limit int) (v T, err error) {
 	b := make([]byte, sizeBytes)
 	if _, err := io.ReadFull(from, b); err != nil {
-		return Reader{}, err
+		return v, err
 	}
 	size := int(binary.BigEndian.Uint16(b))
 	if size > limit {
-		return Reader{}, ErrMalformed
+		return v, ErrMalformed
 	}
 	b = append(b, make([]byte, size)...)
-	_, err := io.ReadFull(from, b[sizeBytes:])
-	return NewReader(b), err
+	if _, err := io.ReadFull(from, b[sizeBytes:]); err != nil {
+		return v, err
+	}
+	return Decode[T](b)
 }
+
+// OwnBuild describes this program, and no node.
+func OwnBuild() mesh.Build { return mesh.Build{Release: release.Name(), Protocol: uint8(Newest)} }

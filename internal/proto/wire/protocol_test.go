@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -60,9 +61,9 @@ func TestFrozenFrames(t *testing.T) {
 		decode func(*Frame) error
 	}{
 		"packet": {samplePacket(), func(f *Frame) error { return errorOf(Open(f)) }},
-		"bounce": {samplePacket().Bounce(), func(f *Frame) error { return errorOf(DecodeBounce(f.Body())) }},
+		"bounce": {samplePacket().Bounce(), func(f *Frame) error { return errorOf(Decode[uint64](f.Body())) }},
 		"gossip": {With(Header{Kind: KindGossip, Route: route}, AppendTable(nil, table)), func(f *Frame) error { return errorOf(DecodeTable(f.Body(), 1)) }},
-		"echo":   {Echo(route, 6).AnswerEcho(), func(f *Frame) error { _, _, err := DecodeEcho(f.Body()); return err }},
+		"echo":   {Echo{true, 6}.Frame(route), func(f *Frame) error { return errorOf(Decode[Echo](f.Body())) }},
 		"plan":   {With(Header{Kind: KindPlan}, AppendPlan(nil, samplePlan(), time.Second)), func(f *Frame) error { return errorOf(decodePlanAlone(f.Body(), 1)) }},
 		"status": {status.Frame(Newest), func(f *Frame) error { return new(Status).Decode(f.Body()) }},
 		"work":   {With(Header{Kind: KindWork}, encodeWork(row.Work)), func(f *Frame) error { return errorOf(DecodeWork(f.Body(), 1)) }},
@@ -70,8 +71,8 @@ func TestFrozenFrames(t *testing.T) {
 		"bulletin": {With(Header{Kind: KindBulletin}, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1e6, Capacity: 9e5, Batch: 9000, Pulsing: true}, {Probe: mesh.Probe{Slot: 7, Length: time.Millisecond, Rate: 3e6}}}, Clock: time.Hour, Table: table})),
 			func(f *Frame) error { return errorOf(DecodeBulletin(f.Body(), 1)) }},
 		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),
-			func(f *Frame) error { return errorOf(DecodeCheckup(f.Body())) }},
-		"accused": {Accused(Newest, []uint8{4, 7}), func(f *Frame) error { return errorOf(DecodeAccused(f.Body())) }},
+			func(f *Frame) error { return errorOf(Decode[Checkup](f.Body())) }},
+		"accused": {Telling(KindAccused, Newest, []uint8{4, 7}), func(f *Frame) error { return errorOf(Decode[[]uint8](f.Body())) }},
 	} {
 		frozen.Check(t, name, Oldest, Newest, c.frame.B, func(b []byte) error {
 			f := &Frame{B: b}
@@ -80,5 +81,37 @@ func TestFrozenFrames(t *testing.T) {
 			}
 			return c.decode(f)
 		})
+	}
+}
+
+func TestAFieldTravelsOnlyInTheProtocolsThatHaveIt(t *testing.T) {
+	type older struct{ a uint16 }
+	type newer struct {
+		a uint16
+		b []string `since:"2"`
+	}
+	sent := newer{300, []string{"new"}}
+	for p, want := range map[Protocol]newer{1: {a: 300}, 2: sent} {
+		b := Append(nil, p, sent)
+		if got, err := Decode[newer](b); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("protocol %d gave %+v, %v", p, got, err)
+		}
+		if got, err := Decode[older](b); err != nil || got.a != sent.a {
+			t.Errorf("protocol %d gave an older reader %+v, %v", p, got, err)
+		}
+	}
+}
+
+func TestValuesOutOfRangeAreMalformed(t *testing.T) {
+	for name, err := range map[string]error{
+		"a number too wide":      errorOf(Decode[uint16](Append(nil, Newest, 1<<16))),
+		"a negative int":         errorOf(Decode[int](Append(nil, Newest, -1))),
+		"a false length":         errorOf(Decode[[]mesh.Link](Append(nil, Newest, 1<<40))),
+		"a site, deep in a list": errorOf(Decode[[]mesh.Path](Append(nil, Newest, []mesh.Path{{Via: []mesh.Site{mesh.MaxSites}}}))),
+		"too many lags":          errorOf(Decode[mesh.Work](Append(nil, Newest, mesh.Work{Lags: make([]mesh.Lag, mesh.MaxLags+1)}))),
+	} {
+		if err == nil {
+			t.Errorf("%s decodes", name)
+		}
 	}
 }

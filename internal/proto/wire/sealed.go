@@ -17,16 +17,15 @@ const sealBytes = 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// appendSealed appends a block of what appendFields appends.
-func appendSealed[T any](b []byte, p Protocol, value T, appendFields func([]byte, T) []byte) []byte {
+// appendSealed appends v as a block.
+func appendSealed[T any](b []byte, p Protocol, v T) []byte {
 	start := len(b)
-	b, draft := p.Begin(b)
-	b = draft.End(appendFields(b, value))
+	b = Append(b, p, v)
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
 }
 
 // readSealed reads a block's fields, and returns them with the whole block, which aliases the input.
-func readSealed[T any](r *Reader, readFields func(*Reader) T) (value T, block []byte) {
+func readSealed[T any](r *Reader) (value T, block []byte) {
 	block = firstBlock(r.rest)
 	if r.bad {
 		return value, nil
@@ -35,9 +34,7 @@ func readSealed[T any](r *Reader, readFields func(*Reader) T) (value T, block []
 		r.bad, r.damaged = true, true
 		return value, nil
 	}
-	outside := r.Enter()
-	value = readFields(r)
-	r.Leave(outside)
+	value = Read[T](r)
 	r.take(sealBytes)
 	return value, block
 }

@@ -50,7 +50,7 @@ func (s Status) Frame(p Protocol) *Frame {
 func (s *Status) Decode(body []byte) error {
 	r := NewReader(body)
 	outside := r.Enter()
-	width := r.width()
+	width := int(r.Number(mesh.MaxSites))
 	*s = mesh.Pad(*s, width)
 	clear((*s)[width:])
 	for i := range width {

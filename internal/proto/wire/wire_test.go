@@ -97,7 +97,7 @@ func encodeWork(w mesh.Work) []byte { return AppendWork(nil, Newest, w) }
 func sampleTable() mesh.Table { return mesh.Table{sampleRow(), mesh.NewRow(testSites), sampleRow()} }
 
 func FuzzWork(f *testing.F)  { fuzzCodec(f, sampleRow().Work, encodeWork, DecodeWork) }
-func FuzzRow(f *testing.F)   { fuzzCodec(f, sampleRow(), appending(AppendRow), DecodeRow) }
+func FuzzRow(f *testing.F)   { fuzzCodec(f, sampleRow(), appending(AppendRow), decodeRow) }
 func FuzzTable(f *testing.F) { fuzzCodec(f, sampleTable(), appending(AppendTable), DecodeTable) }
 
 func FuzzBulletin(f *testing.F) {
@@ -111,7 +111,7 @@ func FuzzPlan(f *testing.F) {
 func FuzzCheckup(f *testing.F) {
 	sample := Checkup{Round: 7, Last: true, Answer: true, Vitals: Vitals{Stall: time.Millisecond, Loss: 0.5, Rate: 1 << 20}}
 	fuzzCodec(f, sample, func(c Checkup) []byte { return c.Frame(0).Body() },
-		func(body []byte, _ int) (Checkup, error) { return DecodeCheckup(body) })
+		func(body []byte, _ int) (Checkup, error) { return Decode[Checkup](body) })
 }
 
 func FuzzStatus(f *testing.F) {
@@ -225,7 +225,7 @@ func TestTheLargestBulletinFitsAFrame(t *testing.T) {
 	row := mesh.NewRow(mesh.MaxSites)
 	row.Relays = make([]uint8, mesh.MaxRelays)
 	row.Hosts.Add(mesh.MaxHosts - 1)
-	for set := range mesh.SiteSet(2 * maxJobs) {
+	for set := range mesh.SiteSet(2 * mesh.MaxJobs) {
 		row.Work.AddJob(mesh.JobWork{Sites: set + 1})
 	}
 	row.Work.Diagnoses = slices.Repeat([]mesh.Diagnosis{{Detail: strings.Repeat("x", 300)}}, mesh.MaxDiagnoses)
@@ -268,7 +268,7 @@ func TestReleasingTwiceIsLoud(t *testing.T) {
 func TestNoFlippedBitGivesAWrongBulletinPlanOrReport(t *testing.T) {
 	wantNoFlipDecodes(t, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1}, {Shared: true}, {Probe: mesh.Probe{Slot: 3}}}, Table: sampleTable()}), DecodeBulletin)
 	wantNoFlipDecodes(t, AppendPlan(nil, samplePlan(), time.Second), decodePlanAlone)
-	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), DecodeRow)
+	wantNoFlipDecodes(t, AppendRow(nil, sampleRow()), decodeRow)
 	wantNoFlipDecodes(t, AppendWork(nil, Newest, sampleRow().Work), DecodeWork)
 }
 
@@ -295,4 +295,10 @@ func sampleFeedback() []mesh.Feedback {
 
 func FuzzReport(f *testing.F) {
 	fuzzCodec(f, Report{sampleTable()[0], append(sampleFeedback(), mesh.Feedback{})}, appending(AppendReport), DecodeReport)
+}
+
+func decodeRow(body []byte, sites int) (mesh.Row, error) {
+	r := NewReader(body)
+	row := readRow(&r).Padded(sites)
+	return row, r.Err()
 }

@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"errors"
 	"io"
 
@@ -24,16 +23,16 @@ func ask(stream io.ReadWriter, destination string) error {
 	return err
 }
 
+type message struct {
+	text string `wire:"exact"`
+}
+
 func writeText(w io.Writer, text string) error {
-	b, draft := wire.Newest.Begin(nil)
-	_, err := w.Write(draft.End(wire.AppendText(b, text)))
+	_, err := w.Write(wire.Append(nil, wire.Newest, message{text}))
 	return err
 }
 
 func readText(from io.Reader) (string, error) {
-	r, err := wire.ReadMessage(from, maxMessage)
-	outside := r.Enter()
-	text := string(r.Bytes(int(r.U8())))
-	r.Leave(outside)
-	return text, cmp.Or(err, r.Err())
+	m, err := wire.Receive[message](from, maxMessage)
+	return m.text, err
 }

@@ -32,18 +32,10 @@ type greeting struct {
 // maxGreeting leaves room for what later protocols add.
 const maxGreeting = 1 << 10
 
-func (g greeting) encode(p wire.Protocol) []byte {
-	b, draft := p.Begin(nil)
-	return draft.End(wire.AppendBool(binary.BigEndian.AppendUint32(b, g.laneID), g.alone))
-}
+// Valid implements wire.Limited.
+func (g greeting) Valid() bool { return g.laneID <= udp.MaxLaneID }
 
-func readGreeting(from io.Reader) (greeting, error) {
-	r, err := wire.ReadMessage(from, maxGreeting)
-	outside := r.Enter()
-	g := greeting{r.U32() & udp.MaxLaneID, r.Bool()}
-	r.Leave(outside)
-	return g, cmp.Or(err, r.Err())
-}
+func readGreeting(from io.Reader) (greeting, error) { return wire.Receive[greeting](from, maxGreeting) }
 
 // call is a partner.Call on a real connection.
 type call struct {
@@ -121,7 +113,7 @@ func (r *Relay) answerCall(conn *secure.Conn, laneID uint32) error {
 		var alone bool
 		r.driver.Do(func(now time.Time) { alone = r.core.Alone(now) })
 		if greeter.Update(alone) {
-			if _, err := conn.Write(greeting{laneID, alone}.encode(conn.Protocol)); err != nil {
+			if _, err := conn.Write(wire.Append(nil, conn.Protocol, greeting{laneID, alone})); err != nil {
 				conn.Close()
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane/udp"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
@@ -113,7 +114,7 @@ func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error
 func (c *call) askForKnocks(l *udp.Lane) {
 	id, remove := c.relay.packets.AwaitKnocks(l, addrOf(c.conn.Socket().LocalAddr()).Addr(), c.conn.Protocol, keys(c.conn, knockLabel))
 	context.AfterFunc(c.ctx, remove)
-	_, _ = c.conn.Write(greeting{laneID: id}.encode(c.conn.Protocol)) // if this fails, the call ends
+	_, _ = c.conn.Write(wire.Append(nil, c.conn.Protocol, greeting{laneID: id})) // if this fails, the call ends
 }
 
 // knockIfAsked is the other end of that. It returns when the caller has gone.

@@ -1,7 +1,6 @@
 package secure
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -55,31 +54,16 @@ func helloOf(c *config.Cluster) hello { return hello{revision: c.Revision, sites
 // append pads the hello to a whole segment of the connection. So a handshake
 // proves that large packets cross both ways, before anything depends on them.
 func (h hello) append(b []byte, segment int) []byte {
-	b, draft := wire.Newest.Begin(b)
-	b = binary.BigEndian.AppendUint32(b, h.revision)
-	for _, name := range h.sites {
-		b = wire.AppendText(b, name)
-	}
-	b, padding := wire.Newest.Begin(draft.End(wire.AppendText(b, h.refusal)))
-	return padding.End(mesh.Pad(b, min(segment, maxHello)))
+	b = wire.Append(b, wire.Newest, h)
+	return wire.Append(b, wire.Newest, make([]byte, max(min(segment, maxHello)-len(b), 0)))
 }
 
-func readHello(from io.Reader) (h hello, err error) {
-	r, err := wire.ReadMessage(from, maxHello)
-	if err != nil {
-		return h, err
+func readHello(from io.Reader) (hello, error) {
+	h, err := wire.Receive[hello](from, maxHello)
+	if err == nil {
+		_, err = wire.Receive[[]byte](from, maxHello) // the padding
 	}
-	if _, err := wire.ReadMessage(from, maxHello); err != nil {
-		return h, err
-	}
-	outside := r.Enter()
-	h.revision = r.U32()
-	for id := range h.sites {
-		h.sites[id] = r.Text()
-	}
-	h.refusal = r.Text()
-	r.Leave(outside)
-	return h, r.Err()
+	return h, err
 }
 
 // contradiction returns a FileError if the two ends number their sites differently.

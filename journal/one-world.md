@@ -51,18 +51,21 @@ For the second I first gave the gradients the separate job, as on Gloo. But `beg
 
 | seconds | before | after | Gloo |
 | --- | --- | --- | --- |
-| a scalar | 0.27 | 0.21 | 0.25 |
+| a scalar | 0.27 | 0.16 | 0.25 |
 | a barrier | 0.26 | 0.10 | 0.20 |
-| ten asynchronous scalars | 2.66 | 0.42 | 1.27 |
-| an iteration with BatchNorm, a logged loss and a barrier | 1.12 | 0.57 | 0.97 |
+| ten asynchronous scalars | 2.66 | 0.34 | 1.27 |
+| an iteration with BatchNorm, a logged loss and a barrier | 1.12 | 0.48 | 0.97 |
 
 - A commit is a barrier, so a lone barrier sends nothing else.
 - DDP's two broadcasts of buffers leave their step open for the gradients. Not in the pass that reorders the buckets: DDP acts on that broadcast at once, and an abort could leave ranks with different layouts.
 - Ranks cannot know which calls are outstanding at the others. Putting in all that one has queued, and falling back after a mismatch, would save one more step, but makes aborts a normal event.
   So each lone reduction carries the least number of calls that any rank has queued, and so many share the next step. Ten calls take two steps.
 - An operation of up to 1 KiB takes a star round the leader, which every member knows without being told. That saves one delay: the iteration took 0.62 s without it.
+- In such an all-reduce every member is the root of its own star, so no result travels. That saves a delay for the gradients and one for the loss: the iteration took 0.568 s without it, which is eleven delays.
+  No link carries more than the leader's did. All add in the same order, and the commit compares their results. An average with unequal weights keeps the one star, since a weighted term is rounded only
+  where it travels; without that exception the simulator's seeds fail at once. Gathering the terms and adding them in Python would have left the sum unchecked.
 
-**The iteration just misses its target of 0.56 s,** at 0.568. Completing a call before its commit would save more, and would break the promise that a complete call has committed.
+Completing a call before its commit would save more, and would break the promise that a complete call has committed.
 
 ## Beside Go
 

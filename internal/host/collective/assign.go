@@ -135,6 +135,13 @@ func (o *Op) assign(now time.Time, upTo int) {
 // That is never slower than waiting for its word, and then using a star round the centre.
 func (o *Op) tiny() bool { return o.step.job.cfg.Schedule == Auto && o.spec.Size <= tinyBytes }
 
+// addedEverywhere reports whether each member is the root of its own star, which saves the result's way back. All add the
+// same terms in the same order, and the commit compares what they get. A weighted term is rounded only if it travels.
+func (o *Op) addedEverywhere() bool {
+	j := o.step.job
+	return o.tiny() && o.spec.Kind == AllReduce && (!o.spec.Average || j.weights.total == len(j.sites))
+}
+
 // treesFor decides what kind of trees an operation's next slices get.
 func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, how modes) {
 	s, j := o.step, o.step.job
@@ -156,6 +163,8 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), s.ringOrder()) }
 	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
 	switch {
+	case o.addedEverywhere():
+		return func(int) *schedule.Trees { return schedule.Star(j.rank, n) }, how
 	case o.tiny():
 		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, 0), n) }, how
 	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0, n == 1:

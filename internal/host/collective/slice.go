@@ -94,6 +94,11 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	if !o.spec.reduces() && t.Root == j.rank {
 		o.originate(now, i)
 	}
+	if o.addedEverywhere() {
+		task := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendToAll)
+		task.sum.Own = o.src[sl.offset:][:sl.size]
+		task.queue()
+	}
 	o.advance(now, i)
 }
 
@@ -216,7 +221,7 @@ func (o *Op) children(now time.Time, i int, children []int) (_ []int, ranks mesh
 
 // spread passes on a result that is now in dst, if others are to have it.
 func (o *Op) spread(now time.Time, i int, out *parcel) {
-	if o.spec.spreads() {
+	if o.spec.spreads() && !o.addedEverywhere() {
 		o.passOn(now, i, out)
 	}
 	o.recordResult(i, out.Hash)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -213,5 +214,18 @@ func (t *Task) sendOn(now time.Time) {
 		parent := int(sl.trees.Reduce[j.rank])
 		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
 		o.step.sendChunk(now, parent, up, &t.out, sl.sending(sl.modes.reduce, 0))
+	}
+}
+
+// sendToAll sends this member's term up the star of every other. A lone term has no check that can fail.
+func (t *Task) sendToAll(now time.Time) {
+	o, i := t.op, t.sum.Number
+	j, sl, up := o.step.job, &o.slices[i], o.chunk(kindPartial, i)
+	for rank, site := range j.sites {
+		if rank != j.rank {
+			up.ranks, up.trees = mesh.SetOf(mesh.Site(j.rank)), schedule.Star(rank, len(j.sites)).Hash
+			*o.step.backlog(site, sl.modes.spread) -= uint64(sl.expected)
+			o.step.sendChunk(now, rank, up, &t.out, sl.sending(sl.modes.spread, 0))
+		}
 	}
 }

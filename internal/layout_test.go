@@ -12,7 +12,7 @@ import (
 const prefix = "github.com/braid-net/braid/internal/"
 
 // mayImport lists, for each group of packages, the other groups that it may use.
-// The roles (host, relay, control and ops) never import each other.
+// The roles (host, relay, control and ops) never import each other, and only cmd/braid imports the lab.
 var mayImport = map[string][]string{
 	"proto":   nil,
 	"sys":     {"proto"},
@@ -43,9 +43,6 @@ func checkImports(t *testing.T, dir string) {
 	allowed, known := mayImport[group]
 	if !known {
 		t.Errorf("%s is in no group", dir)
-	}
-	if dir == "run/cli" {
-		allowed = append(slices.Clone(allowed), "lab")
 	}
 	everyFile := build.Default
 	everyFile.UseAllFiles = true

@@ -4,7 +4,8 @@ package main
 import (
 	"os"
 
+	"github.com/braid-net/braid/internal/lab/command"
 	"github.com/braid-net/braid/internal/run/cli"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() { os.Exit(cli.Main(command.New())) }

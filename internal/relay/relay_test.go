@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/tabletop"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
@@ -197,7 +198,7 @@ func FuzzFrames(f *testing.F) {
 		for i, raw := range [][]byte{first, second} {
 			frame := wire.Alloc(min(len(raw), wire.MaxFrame))
 			copy(frame.B, raw)
-			wire.Reseal(frame)
+			tabletop.Reseal(frame)
 			switch way := [...]uint8{way1, way2}[i] % 6; way {
 			case byLane:
 				r.FromLane(r.now, 0, frame)

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 func TestFrozenMessages(t *testing.T) {

@@ -3,8 +3,8 @@ package commit
 import (
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 func TestFrozenMessages(t *testing.T) {

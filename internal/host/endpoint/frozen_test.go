@@ -8,8 +8,8 @@ import (
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 // firstOfEach returns a tamperer that keeps the first payload under each name, but for those with none.

@@ -8,6 +8,7 @@ import (
 	"github.com/braid-net/braid/internal/host/stream"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/tabletop"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -154,7 +155,7 @@ func FuzzFromRelay(f *testing.F) {
 			for _, raw := range [][]byte{first, second} {
 				frame := wire.Alloc(min(len(raw), wire.MaxFrame))
 				copy(frame.B, raw)
-				wire.Reseal(frame)
+				tabletop.Reseal(frame)
 				o.sites[0].FromRelay(o.now, 0, frame)
 			}
 			o.sites[0].Tick(o.now)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 // Package endpoint and the simulator run transfers over a transport.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 func TestAReaderSkipsWhatANewerProtocolAdds(t *testing.T) {

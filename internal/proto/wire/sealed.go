@@ -56,23 +56,3 @@ func Intact(block []byte) bool {
 	end := len(block) - sealBytes
 	return end >= sizeBytes && crc32.Checksum(block[:end], castagnoli) == binary.BigEndian.Uint32(block[end:])
 }
-
-// Reseal makes the blocks of a frame pass their checks, as a malicious sender
-// could. Without it a fuzzer would never get past them to the fields.
-func Reseal(f *Frame) {
-	if f.Validate() != nil {
-		return
-	}
-	switch f.Kind() {
-	case KindGossip, KindPlan, KindWork, KindReport, KindBulletin:
-		reseal(f.Body())
-	}
-}
-
-func reseal(body []byte) {
-	for block := firstBlock(body); block != nil; block = firstBlock(body) {
-		end := len(block) - sealBytes
-		binary.BigEndian.PutUint32(block[end:], crc32.Checksum(block[:end], castagnoli))
-		body = body[len(block):]
-	}
-}

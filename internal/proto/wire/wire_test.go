@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"reflect"
 	"slices"
 	"strings"
@@ -301,4 +303,12 @@ func decodeRow(body []byte, sites int) (mesh.Row, error) {
 	r := NewReader(body)
 	row := readRow(&r).Padded(sites)
 	return row, r.Err()
+}
+
+func reseal(body []byte) {
+	for block := firstBlock(body); block != nil; block = firstBlock(body) {
+		end := len(block) - sealBytes
+		binary.BigEndian.PutUint32(block[end:], crc32.Checksum(block[:end], castagnoli))
+		body = body[len(block):]
+	}
 }

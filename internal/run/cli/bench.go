@@ -80,10 +80,10 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.IntVarP(&opts.Iterations, "iters", "n", 5, "timed iterations of each size")
 	flags.IntVarP(&opts.Warmups, "warmup_iters", "w", 1, "untimed iterations before them")
 	flags.StringVarP(&opts.DType, "dtype", "d", "f32", "f32, bf16 or f16")
-	flags.StringVar(&opts.Values, "values", "floats", valuesUsage)
+	flags.StringVar(&opts.Values, "values", "floats", ValuesUsage)
 	flags.IntVar(&opts.Rings, "rings", 0, "shards of the gradient, dealt to a site's hosts in turn (default: one for each host)")
 	flags.Float64Var(&opts.Skew, "skew", 0, "shard i, from 1, has a size in proportion to i^-skew")
-	flags.StringVar(&opts.Codec, "codec", "lossless", codecUsage)
+	flags.StringVar(&opts.Codec, "codec", "lossless", CodecUsage)
 	flags.StringVar(&opts.Schedule, "schedule", "auto", "auto, ring or trees")
 	flags.StringArrayVar(&streams, "streams", nil, "also send `FROM:TO:COUNT:BYTES[:SKEW]` in every iteration; may be repeated")
 	flags.DurationVar(&opts.Gap, "gap", 0, "least idle time between iterations, in which data is checked and made")
@@ -96,11 +96,15 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.StringVar(&stateBytes, "state", "1M", "with --min-sites, the `size` of a site's state, which one that comes back must fetch")
 	flags.StringVar(&opts.Name, "name", "bench", "the job's name, to tell this run from an earlier one")
 	flags.BoolVar(&asJSON, "json", false, "write one JSON object a line: each iteration's times, and each size's row")
-	completeFlag(cmd, "dtype", "f32", "bf16", "f16")
-	completeFlag(cmd, "values", "floats", "integers", "mixed", "random")
-	completeFlag(cmd, "codec", codec.Names...)
-	completeFlag(cmd, "schedule", "auto", "ring", "trees")
+	CompleteFlag(cmd, "dtype", "f32", "bf16", "f16")
+	CompleteFlag(cmd, "values", "floats", "integers", "mixed", "random")
+	CompleteFlag(cmd, "codec", codec.Names...)
+	CompleteFlag(cmd, "schedule", "auto", "ring", "trees")
 	return cmd
 }
 
-var codecUsage = "how values travel: " + strings.Join(codec.Names, ", ")
+// What --codec and --values say of themselves, here and in the lab.
+var (
+	CodecUsage  = "how values travel: " + strings.Join(codec.Names, ", ")
+	ValuesUsage = "floats like real gradients, integers that sum exactly, mixed, or random bits"
+)

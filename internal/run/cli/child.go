@@ -37,11 +37,11 @@ func serveWhileRunning(ctx context.Context, serve func(context.Context) error, s
 	go func() { served <- serve(running) }()
 	_ = program.Wait() // its state says all
 	ended()
-	return cmp.Or(<-served, statusOf(program.ProcessState))
+	return cmp.Or(<-served, StatusOf(program.ProcessState))
 }
 
-// statusOf returns what a shell would report, or nil for success.
-func statusOf(state *os.ProcessState) error {
+// StatusOf returns what a shell would report, or nil for success.
+func StatusOf(state *os.ProcessState) error {
 	status := state.Sys().(syscall.WaitStatus)
 	switch {
 	case status.Signaled():

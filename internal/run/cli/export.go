@@ -50,7 +50,7 @@ Keep relays' keys away from the account that trains.`,
 	}
 	cmd.Flags().StringVar(&dir, "dir", defaultStore, "the directory that braid init wrote")
 	cmd.Flags().StringVar(&format, "format", "tar", "tar, or kubernetes for a Secret for each node")
-	completeFlag(cmd, "format", "tar", "kubernetes")
+	CompleteFlag(cmd, "format", "tar", "kubernetes")
 	return cmd
 }
 

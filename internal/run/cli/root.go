@@ -33,18 +33,17 @@ func subcommands() []*cobra.Command {
 		newPingCommand(),
 		newPageCommand(),
 		newDoctorCommand(),
-		newLabCommand(),
 		newVersionCommand(),
 	}
 }
 
-// Main runs the command line and returns the process's exit status.
-func Main() int {
+// Main runs the command line, with some more subcommands, and returns the process's exit status.
+func Main(more ...*cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// The first signal asks for a clean stop; a second one kills.
 	context.AfterFunc(ctx, stop)
-	err := newRootCommand().ExecuteContext(ctx)
+	err := newRootCommand(more...).ExecuteContext(ctx)
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		return int(status)
 	}
@@ -55,7 +54,7 @@ func Main() int {
 	return 0
 }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(more ...*cobra.Command) *cobra.Command {
 	var level, format string
 	root := &cobra.Command{
 		Use:           "braid",
@@ -72,17 +71,17 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().StringVar(&level, "log-level", "info", "least level to log: debug, info, warn or error")
 	root.PersistentFlags().StringVar(&format, "log-format", "text", "form of the log: text or json")
-	completeFlag(root, "log-level", "debug", "info", "warn", "error")
-	completeFlag(root, "log-format", "text", "json")
+	CompleteFlag(root, "log-level", "debug", "info", "warn", "error")
+	CompleteFlag(root, "log-format", "text", "json")
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
-	root.AddCommand(subcommands()...)
+	root.AddCommand(append(subcommands(), more...)...)
 	return root
 }
 
-// completeFlag offers a flag's values to the shell.
-func completeFlag(cmd *cobra.Command, flag string, values ...string) {
+// CompleteFlag offers a flag's values to the shell.
+func CompleteFlag(cmd *cobra.Command, flag string, values ...string) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }
 

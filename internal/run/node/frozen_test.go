@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 func TestFrozenGreeting(t *testing.T) {

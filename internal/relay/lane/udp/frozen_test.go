@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/braid-net/braid/internal/lab/frozen"
 	"github.com/braid-net/braid/internal/proto/wire"
-	"github.com/braid-net/braid/internal/proto/wire/frozen"
 )
 
 // A lane's packets are sealed under its protocol, so an older one's are read only by a lane that speaks it.

@@ -1,4 +1,5 @@
-package cli
+// Package command is braid lab, with one file for each group of its subcommands.
+package command
 
 import (
 	"errors"
@@ -12,12 +13,12 @@ import (
 	"github.com/braid-net/braid/internal/lab"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
+	"github.com/braid-net/braid/internal/run/cli"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
-const valuesUsage = "floats like real gradients, integers that sum exactly, mixed, or random bits"
-
-func newLabCommand() *cobra.Command {
+// New returns the command.
+func New() *cobra.Command {
 	var (
 		options    lab.Options
 		computeS   float64
@@ -55,27 +56,27 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.Float64Var(&computeS, "compute", 0, "`seconds` of silence between steps (default: the scenario's)")
 	flags.StringVar(&options.Schedule, "schedule", "auto", "how to all-reduce: auto, ring or trees")
 	flags.StringSliceVar(&options.Without, "without", nil, "`sites` that the job leaves out; they keep their relays and hosts")
-	flags.StringVar(&options.Codec, "codec", "lossless", codecUsage)
+	flags.StringVar(&options.Codec, "codec", "lossless", cli.CodecUsage)
 	flags.StringVar(&options.DType, "dtype", "", "f32, bf16 or f16 (default: the scenario's)")
-	flags.StringVar((*string)(&options.Values), "values", "", valuesUsage+" (default: floats, or mixed if the scenario has faults)")
+	flags.StringVar((*string)(&options.Values), "values", "", cli.ValuesUsage+" (default: floats, or mixed if the scenario has faults)")
 	flags.BoolVar(&options.Reproducible, "reproducible", false, "ask for the same bits whatever the network does")
 	flags.Float64Var(&options.StartAtS, "start-at", 0, "`seconds` into the capacity traces at which step 0 starts")
 	flags.DurationVar(&options.Timeout, "timeout", lab.DefaultTimeout, "limit on starting up, and on one step with its retries")
 	flags.StringVar(&reportFile, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.TraceFile, "trace", "", "write every link's true state, each 50 ms, to this CSV `file`")
-	completeFlag(cmd, "schedule", "auto", "ring", "trees")
-	completeFlag(cmd, "dtype", "f32", "bf16", "f16")
-	completeFlag(cmd, "values", "floats", "integers", "mixed", "random")
-	completeFlag(cmd, "codec", codec.Names...)
+	cli.CompleteFlag(cmd, "schedule", "auto", "ring", "trees")
+	cli.CompleteFlag(cmd, "dtype", "f32", "bf16", "f16")
+	cli.CompleteFlag(cmd, "values", "floats", "integers", "mixed", "random")
+	cli.CompleteFlag(cmd, "codec", codec.Names...)
 	cmd.AddCommand(
-		newLabUpCommand(),
-		newLabExecCommand(),
-		newLabFaultCommand(),
-		newLabUndoCommand(),
-		newLabNodesCommand(),
-		newLabGenerateCommand(),
-		newLabChaosCommand(),
-		newLabWorkerCommand(),
+		newUpCommand(),
+		newExecCommand(),
+		newFaultCommand(),
+		newUndoCommand(),
+		newNodesCommand(),
+		newGenerateCommand(),
+		newChaosCommand(),
+		newWorkerCommand(),
 	)
 	return cmd
 }
@@ -112,11 +113,11 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 	flags.StringVar(&setup.Binary, "binary", "", "the braid `file` that nodes run (default: this one)")
 	flags.StringVar(&setup.LogDir, "keep", "", "keep every node's log in this `directory`")
 	flags.StringVar(&setup.Page, "page", "127.0.0.1:0", "serve the live page on this `address`; port 0 is any, and \"\" serves none")
-	completeFlag(cmd, "paths", config.PathsMulti, config.PathsDirect)
-	completeFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
+	cli.CompleteFlag(cmd, "paths", config.PathsMulti, config.PathsDirect)
+	cli.CompleteFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
 }
 
-func newLabUpCommand() *cobra.Command {
+func newUpCommand() *cobra.Command {
 	var options lab.IdleOptions
 	cmd := &cobra.Command{
 		Use:   "up",

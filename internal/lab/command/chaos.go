@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"encoding/json"
@@ -11,10 +11,11 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos"
 	"github.com/braid-net/braid/internal/lab/chaos/check"
 	"github.com/braid-net/braid/internal/lab/chaos/client"
+	"github.com/braid-net/braid/internal/run/cli"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
-func newLabChaosCommand() *cobra.Command {
+func newChaosCommand() *cobra.Command {
 	var (
 		campaign   chaos.Campaign
 		reportFile string
@@ -60,7 +61,7 @@ func addChaosRunFlags(cmd *cobra.Command, options *chaos.Options) {
 	flags.IntVar(&options.Calm, "calm", 0, "steps of every job, at least, before the first fault")
 	flags.StringVar(&options.Lanes, "lanes", "", "udp or tcp (default: tcp for every fourth seed)")
 	flags.DurationVar(&options.Hang, "hang", chaos.DefaultHang, "how long progress that is owed may take")
-	completeFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
+	cli.CompleteFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
 }
 
 func newChaosJudgeCommand() *cobra.Command {

@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"log/slog"
@@ -9,7 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/procs"
 )
 
-func newLabWorkerCommand() *cobra.Command {
+func newWorkerCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    "worker NODEFILE SOCKET",
 		Short:  "Be one of a lab's training hosts",

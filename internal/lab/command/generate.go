@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"github.com/spf13/cobra"
@@ -6,7 +6,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/scenario"
 )
 
-func newLabGenerateCommand() *cobra.Command {
+func newGenerateCommand() *cobra.Command {
 	var seed uint64
 	var calm bool
 	cmd := &cobra.Command{

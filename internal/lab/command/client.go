@@ -1,4 +1,4 @@
-package cli
+package command
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/lab/wan"
+	"github.com/braid-net/braid/internal/run/cli"
 )
 
 // onRunningLab makes cmd act on a lab that another process runs.
@@ -31,7 +32,7 @@ func onRunningLab(cmd *cobra.Command, run func(lab *cluster.Client, args []strin
 	return cmd
 }
 
-func newLabExecCommand() *cobra.Command {
+func newExecCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "exec SITE -- COMMAND [ARG...]",
 		Short: "Run a program inside a site of a running lab",
@@ -73,10 +74,10 @@ func runOnNode(ctx context.Context, node cluster.NodeInfo, argv []string) error 
 	}
 	defer context.AfterFunc(ctx, func() { _ = program.Process.Signal(syscall.SIGTERM) })()
 	_ = program.Wait() // its state says all
-	return statusOf(program.ProcessState)
+	return cli.StatusOf(program.ProcessState)
 }
 
-func newLabFaultCommand() *cobra.Command {
+func newFaultCommand() *cobra.Command {
 	var fault scenario.Fault
 	cmd := &cobra.Command{
 		Use:   "fault DO TARGET...",
@@ -114,7 +115,7 @@ braid lab exec. A killed node restarts with an empty disk when the fault ends.`,
 	})
 }
 
-func newLabUndoCommand() *cobra.Command {
+func newUndoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "undo NUMBER|" + cluster.AllFaults,
 		Short: "End a fault that braid lab fault injected",
@@ -123,7 +124,7 @@ func newLabUndoCommand() *cobra.Command {
 	return onRunningLab(cmd, func(lab *cluster.Client, args []string) error { return lab.Undo(cmd.Context(), args[0]) })
 }
 
-func newLabNodesCommand() *cobra.Command {
+func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "nodes [NODE]",
 		Short: "List the nodes of a running lab, or print one node's IP address",

@@ -44,6 +44,9 @@ Two sites, 200 Mbit/s, 100 ms, 0.1% loss, 50 MB uncompressed, so a floor of 2.0 
 - **The lead decides,** so all of a link's lanes change together, and one figure is compared.
 - **Nothing is tried beside tenants.** TCP would win by taking more than the operator's share.
 - Two mistakes each kept a link on UDP. I first left the gaps between frames out of the rate, which made 2 Mbit/s look like 10. And I began TCP's turn when it was ordered, though at 180 ms its connections took half the turn to open.
+- **A turn that the work does not fill shows nothing.** While the link back is still policed, an all-reduce feeds this one no faster than before, so many ports seemed no better, and that verdict stood for an hour.
+  Under a limit of 2 Mbit/s for each flow, 15 of 26 runs stayed at about 4.5 s a step, where the others reached 0.7. A turn's time now counts only while the link is full, or is faster than it was.
+  Counting it only while the link is full lost: TCP's turn then never ended, in 8 runs of 8.
 
 On `larkspur.json` no link took a turn. On `policed.json` at 1/50, where no way is better, the first 14 steps took 2.75 s against 2.53 s without turns, and one link wrongly kept many ports.
 That would cost time where routes differ by port.

@@ -54,6 +54,8 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 		w.paused = now
 	case w.policed == 0 && w.chosen == 0 && l.depth < 0 && now-w.paused > longWork:
 		w.policed = l.capacity
+	case w.present != mesh.FewPorts && now-l.fullAt > turnTime/4 && w.recent < worthIt[mesh.ManyPorts]*w.peaks[mesh.FewPorts]:
+		// Neither full nor faster shows nothing: results go back only as fast as sums come, through a policer of their own.
 	case w.policed > 0 && w.recent > min(l.capacity, w.policed)/4: // less is a pause in the work
 		w.worked += elapsed
 		w.peaks[w.present] = max(w.peaks[w.present], w.recent)

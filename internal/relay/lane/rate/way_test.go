@@ -38,6 +38,7 @@ func TestEachWayGetsOneTurnAnHour(t *gotest.T) {
 					l.mode = shared
 				}
 				if l.trunk.Clock%(25*time.Second) < c.step {
+					l.fullAt = l.trunk.Clock
 					l.Compare(l.capacity, way == tcp)
 				} else {
 					l.Compare(0, way == tcp)
@@ -49,5 +50,23 @@ func TestEachWayGetsOneTurnAnHour(t *gotest.T) {
 			l.trunk.Clock += wayLife
 			l.Compare(0, false)
 		}
+	}
+}
+
+// An all-reduce feeds a link no faster than the link back delivers, and that may have its own turn later.
+func TestATurnWaitsForWorkThatCanShowSomething(t *gotest.T) {
+	l := NewLink(mesh.Link{}, new(Budget))
+	for ; l.trunk.Clock < time.Minute; l.trunk.Clock += decideTime {
+		delivered := 2e6
+		l.capacity, l.mode, l.depth = 10e6, own, 1
+		if l.ways.present == mesh.FewPorts {
+			l.capacity, l.depth, l.fullAt = delivered, -1, l.trunk.Clock
+		} else if l.trunk.Clock > 30*time.Second {
+			delivered = l.capacity
+		}
+		l.Compare(delivered, false)
+	}
+	if l.ways.best != mesh.ManyPorts {
+		t.Errorf("it chose way %v", l.ways.best)
 	}
 }

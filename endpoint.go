@@ -136,34 +136,35 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.workers = workers.Start(e.driver, e.core.Collectives)
 	e.driver.Do(func(time.Time) { e.core.Dispatch = e.workers.Dispatch })
 	e.closed, e.stop = context.WithCancel(context.Background())
-	book := contact.NewBook(node, o.log)
-	stopRaising := drive.Every(contact.Period, func() {
-		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Access.Findings, e.core.Access.Table.Revision()) })
+	e.running.Go(func() {
+		e.connect(o.log)
+		e.workers.Stop()
+		stopAdmin()
 	})
-	choice := new(lan.Choice)
-	e.driver.Do(func(now time.Time) { e.core.Access.Choose(now, uint16(node.ID), choice.Set) })
-	relays := lan.Dial(e.closed, node, book, lan.Handler{
+	return e, nil
+}
+
+// connect keeps the endpoint attached to its relays until it is closed.
+func (e *Endpoint) connect(log *slog.Logger) {
+	book, choice := contact.NewBook(e.node, log), new(lan.Choice)
+	defer drive.Every(contact.Period, func() {
+		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Access.Findings, e.core.Access.Table.Revision()) })
+	})()
+	e.driver.Do(func(now time.Time) { e.core.Access.Choose(now, uint16(e.node.ID), choice.Set) })
+	lan.Run(e.closed, e.node, book, log, lan.Handler{
 		Choice:  choice,
 		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
 		Receive: e.receive,
-	})
-	e.running.Go(func() {
-		node.Watch(e.closed, o.log, func(c *config.Cluster) {
+		Follow: func(c *config.Cluster) {
 			e.driver.Do(func(time.Time) {
-				e.core.Access.SetRelays(c.RelayIDs(site))
+				e.core.Access.SetRelays(c.RelayIDs(e.node.SiteID()))
 				e.core.SetHosts(c.HostCounts())
 				e.names.Learn(c.Numbering())
 				e.core.Collectives.Learn(e.names)
 				e.core.Access.Revision, e.cluster = c.Revision, c
 			})
-			relays.Follow(c)
-		})
-		relays.Wait()
-		e.workers.Stop()
-		stopRaising()
-		stopAdmin()
+		},
 	})
-	return e, nil
 }
 
 // receive takes a frame from a relay. It returns late if the workers have fallen behind.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/admin"
 )
@@ -54,13 +55,9 @@ type Observer struct {
 
 // Run observes what look returns, as often as tables change, until ctx ends.
 func (o *Observer) Run(ctx context.Context, look func() Sight) {
-	for tick := time.Tick(access.BusyPeriod); ; {
+	for ctx.Err() == nil {
 		o.Observe(look())
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+		drive.Sleep(ctx, access.BusyPeriod)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -23,13 +22,11 @@ import (
 // Watcher is a read-only client of a site's relays. It can use any node's
 // credentials while that node runs. Goroutines may share it.
 type Watcher struct {
-	site    mesh.Site
-	book    *contact.Book
-	cluster *config.Cluster // guarded by driver
-	driver  *drive.Driver
-	core    *watcherCore // guarded by driver
-	stop    func()
-	running sync.WaitGroup
+	node   *config.Node
+	book   *contact.Book
+	driver *drive.Driver
+	core   *watcherCore // guarded by driver
+	stop   func()
 }
 
 type watcherCore struct {
@@ -59,27 +56,19 @@ func (c *watcherCore) receive(now time.Time, relay uint8, f *wire.Frame) {
 
 // Attach starts connecting to the relays of the node's site, through dialer if it is not nil.
 func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher {
-	w := &Watcher{site: node.SiteID(), cluster: node.Cluster, book: contact.NewBook(node, log)}
-	w.core = &watcherCore{Client: access.NewClient(w.site, node.Cluster.Width(), node.Cluster.RelayIDs(w.site), 0),
+	site := node.SiteID()
+	w := &Watcher{node: node, book: contact.NewBook(node, log)}
+	w.core = &watcherCore{Client: access.NewClient(site, node.Cluster.Width(), node.Cluster.RelayIDs(site), 0),
 		echoes: map[uint64]chan<- time.Time{}}
 	w.driver = drive.New(w.core, nil)
-	ctx, stop := context.WithCancel(context.Background())
-	w.stop = stop
-	relays := lan.Dial(ctx, node, w.book, lan.Handler{
-		Watch:   true,
-		Dialer:  dialer,
-		Attach:  func(id uint8, port access.Port) { w.driver.Do(func(time.Time) { w.core.Attach(id, port) }) },
-		Receive: func(id uint8, f *wire.Frame) { w.driver.Do(func(now time.Time) { w.core.receive(now, id, f) }) },
-	})
-	w.running.Go(func() {
-		node.Watch(ctx, log, func(c *config.Cluster) {
-			w.driver.Do(func(time.Time) {
-				w.cluster = c
-				w.core.SetRelays(c.RelayIDs(w.site))
-			})
-			relays.Follow(c)
+	w.stop = drive.Go(context.Background(), func(ctx context.Context) {
+		lan.Run(ctx, node, w.book, log, lan.Handler{
+			Watch:   true,
+			Dialer:  dialer,
+			Attach:  func(id uint8, port access.Port) { w.driver.Do(func(time.Time) { w.core.Attach(id, port) }) },
+			Receive: func(id uint8, f *wire.Frame) { w.driver.Do(func(now time.Time) { w.core.receive(now, id, f) }) },
+			Follow:  func(c *config.Cluster) { w.driver.Do(func(time.Time) { w.core.SetRelays(c.RelayIDs(site)) }) },
 		})
-		relays.Wait()
 	})
 	return w
 }
@@ -87,13 +76,12 @@ func Attach(node *config.Node, dialer secure.Dialer, log *slog.Logger) *Watcher 
 // Close ends the connections.
 func (w *Watcher) Close() {
 	w.stop()
-	w.running.Wait()
 	w.driver.Stop()
 }
 
 // Look returns what the watcher knows now.
 func (w *Watcher) Look() (s Sight) {
-	w.driver.Do(func(now time.Time) { s = SightOf(now, w.cluster, w.site, w.core.Client) })
+	w.driver.Do(func(now time.Time) { s = SightOf(now, w.node.Latest(), w.node.SiteID(), w.core.Client) })
 	s.Local = w.book.Diagnoses(s.Now)
 	return s
 }

@@ -1,6 +1,9 @@
 package drive
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // A relay has hundreds of periodic chores, and at rest it costs far more to wake
 // for each than to do them all. So they are done on the beat: at a multiple of
@@ -15,23 +18,24 @@ func NextBeat(t time.Time, period time.Duration) time.Time {
 }
 
 // Beat is like time.After, but fires on the beat. Setting the clock never shortens a period.
-func Beat(period time.Duration) <-chan time.Time {
-	return time.After(period - time.Since(firstBeat)%period)
-}
+func Beat(period time.Duration) <-chan time.Time { return time.After(untilBeat(period)) }
+
+func untilBeat(period time.Duration) time.Duration { return period - time.Since(firstBeat)%period }
 
 // Every calls f on the beat, on a goroutine of its own, until stop is called, which waits for it.
 func Every(period time.Duration, f func()) (stop func()) {
-	quit, done := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(done)
-		for {
-			select {
-			case <-quit:
-				return
-			case <-Beat(period):
-				f()
-			}
+	return Go(context.Background(), func(ctx context.Context) {
+		for Sleep(ctx, untilBeat(period)) == nil {
+			f()
 		}
-	}()
-	return func() { close(quit); <-done }
+	})
+}
+
+// Sleep waits for a while, or until ctx ends, and returns the context's error.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }

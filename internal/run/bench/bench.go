@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
@@ -315,17 +316,9 @@ func (r *runner) commit(ctx context.Context, operations func(context.Context, *b
 		}
 		r.replaying = step.Replayed()
 		r.shareState()
-		if _, aborted := errors.AsType[*braid.AbortedError](err); !aborted || sleepUntil(ctx, time.Now().Add(retryPause)) != nil {
+		if _, aborted := errors.AsType[*braid.AbortedError](err); !aborted || drive.Sleep(ctx, retryPause) != nil {
 			return attempts, step.Members(), err
 		}
 		r.log.Warn("retrying", "err", err)
 	}
-}
-
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
@@ -52,7 +53,7 @@ func (r *runner) restUntil(ctx context.Context, t time.Time) error {
 	if r.replaying {
 		return nil
 	}
-	return sleepUntil(ctx, t)
+	return drive.Sleep(ctx, time.Until(t))
 }
 
 func (r *runner) ranksOf(sites []string) (ranks []int) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
 )
 
@@ -88,10 +89,7 @@ func listen(endpoint *braid.Endpoint, sets []StreamSet, hosts map[string][]int, 
 		return nil, err
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.running.Go(func() {
-		<-s.ctx.Done()
-		ln.Close()
-	})
+	context.AfterFunc(s.ctx, func() { ln.Close() })
 	s.running.Go(func() {
 		for {
 			conn, err := ln.Accept()
@@ -160,7 +158,7 @@ func (s *streams) deliver(ctx context.Context, f flow, id streamID) {
 			}
 		}
 		s.log.Warn("stream failed", "to", f.to, "err", err)
-		sleepUntil(ctx, time.Now().Add(redialPause))
+		drive.Sleep(ctx, redialPause)
 	}
 }
 

@@ -28,9 +28,9 @@ func (r *Relay) health() (h admin.Health) {
 		if c.Controller != nil && !core.Plan().Live(now) {
 			h.Warnings = append(h.Warnings, admin.NoController)
 		}
-		for to, site := range c.AllSites() {
-			if to != r.site && !core.Outlet(to).State().Up {
-				h.Warnings = append(h.Warnings, fmt.Sprintf("no lane to %s", site.Name))
+		for _, site := range r.farSites() {
+			if !core.Outlet(site.to).State().Up {
+				h.Warnings = append(h.Warnings, fmt.Sprintf("no lane to %s", site.name))
 			}
 		}
 	})
@@ -59,15 +59,12 @@ func (r *Relay) metrics(m *admin.Metrics) {
 		for why, n := range stats.Dropped {
 			m.Counter("relay_dropped", "Frames not forwarded.", float64(n), "reason", relay.Drop(why).String())
 		}
-		for to, site := range r.cluster.Load().AllSites() {
-			if to == r.site {
-				continue
-			}
-			lane := core.Outlet(to).State()
-			m.Counter("lane_sent_bytes", "Bytes handed to the lane.", float64(stats.Sent[to]), "to", site.Name)
-			m.Flag("lane_up", "Whether the relay's lane to a site works.", lane.Up, "to", site.Name)
-			m.Gauge("lane_rtt_seconds", "The lane's round trip with no queue.", lane.RTT.Seconds(), "to", site.Name)
-			m.Gauge("lane_loss_ratio", "The share of the lane's packets lost at random.", lane.Loss, "to", site.Name)
+		for _, site := range r.farSites() {
+			lane := core.Outlet(site.to).State()
+			m.Counter("lane_sent_bytes", "Bytes handed to the lane.", float64(stats.Sent[site.to]), "to", site.name)
+			m.Flag("lane_up", "Whether the relay's lane to a site works.", lane.Up, "to", site.name)
+			m.Gauge("lane_rtt_seconds", "The lane's round trip with no queue.", lane.RTT.Seconds(), "to", site.name)
+			m.Gauge("lane_loss_ratio", "The share of the lane's packets lost at random.", lane.Loss, "to", site.name)
 		}
 	})
 }

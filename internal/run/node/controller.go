@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/control/controller"
@@ -52,25 +51,21 @@ func (c *Controller) Run(ctx context.Context) {
 	defer drive.Every(contact.Period, func() {
 		c.driver.Do(func(now time.Time) { book.Raise(now, &c.core.Access.Findings, c.core.Access.Table.Revision()) })
 	})()
-	relays := lan.Dial(ctx, c.node, book, lan.Handler{
+	defer drive.Go(ctx, func(ctx context.Context) { c.observer.Run(ctx, c.look) })()
+	c.log.Info("controller is running", "site", c.node.Site)
+	lan.Run(ctx, c.node, book, c.log, lan.Handler{
 		Attach: func(id uint8, port access.Port) {
 			c.driver.Do(func(time.Time) { c.core.Access.Attach(id, port) })
 		},
 		Receive: func(id uint8, f *wire.Frame) {
 			c.driver.Do(func(now time.Time) { c.core.FromRelay(now, id, f) })
 		},
+		Follow: func(cluster *config.Cluster) {
+			c.driver.Do(func(time.Time) {
+				c.core.Access.SetRelays(cluster.RelayIDs(c.node.SiteID()))
+				c.core.SetHosts(cluster.HostCounts())
+				c.core.Access.Revision = cluster.Revision
+			})
+		},
 	})
-	var observing sync.WaitGroup
-	defer observing.Wait()
-	observing.Go(func() { c.observer.Run(ctx, c.look) })
-	c.log.Info("controller is running", "site", c.node.Site)
-	c.node.Watch(ctx, c.log, func(cluster *config.Cluster) {
-		c.driver.Do(func(time.Time) {
-			c.core.Access.SetRelays(cluster.RelayIDs(c.node.SiteID()))
-			c.core.SetHosts(cluster.HostCounts())
-			c.core.Access.Revision = cluster.Revision
-		})
-		relays.Follow(cluster)
-	})
-	relays.Wait()
 }

@@ -17,9 +17,8 @@ import (
 // pairing runs a partner.Search for one far site, on a goroutine of its own.
 // It is also the lane's source: the relay's outlet, behind the relay's lock.
 type pairing struct {
+	farSite
 	relay  *Relay
-	to     mesh.Site
-	name   string // of that site
 	outlet *relay.Outlet
 	up     atomic.Bool
 	news   chan news
@@ -31,43 +30,24 @@ type news struct {
 	ended, alone bool
 }
 
-func newPairing(r *Relay, to mesh.Site, name string) *pairing {
-	p := &pairing{relay: r, to: to, name: name, news: make(chan news)}
-	r.driver.Do(func(time.Time) { p.outlet = r.core.Outlet(to) })
-	return p
+// farSite is another site of the cluster.
+type farSite struct {
+	to   mesh.Site
+	name string
 }
 
-// pairings keeps a pairing running for each other site of the cluster file.
-type pairings struct {
-	relay *Relay
-	sites mesh.Numbering
-	stop  [mesh.MaxSites]func() // ends one, and waits for it
-}
-
-// follow changes to the sites of a new cluster file. Calls must not overlap.
-func (ps *pairings) follow(ctx context.Context, c *config.Cluster) {
-	for to, name := range c.Numbering() {
-		if name == ps.sites[to] || mesh.Site(to) == ps.relay.site {
-			continue
+func (r *Relay) farSites() (all []farSite) {
+	for to, site := range r.cluster.Load().AllSites() {
+		if to != r.site {
+			all = append(all, farSite{to, site.Name})
 		}
-		if ps.sites[to] != "" {
-			ps.stop[to]()
-		}
-		ps.sites[to] = name
-		if name == "" {
-			continue
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		done := make(chan struct{})
-		ps.stop[to] = func() { cancel(); <-done }
-		ps.relay.wg.Go(func() {
-			defer close(done)
-			newPairing(ps.relay, mesh.Site(to), name).run(ctx)
-		})
 	}
+	return all
 }
 
-func (p *pairing) run(ctx context.Context) {
+func (r *Relay) pair(ctx context.Context, far farSite) {
+	p := &pairing{farSite: far, relay: r, news: make(chan news)}
+	r.driver.Do(func(time.Time) { p.outlet = r.core.Outlet(far.to) })
 	search := partner.NewSearch(p, time.Now().Add(partner.StartDelay))
 	defer search.Close()
 	for {

@@ -87,32 +87,11 @@ func (r *Relay) Refused() uint64 { return r.refused.Load() + r.packets.Rejected(
 // Run serves until stop ends, then drains and returns.
 func (r *Relay) Run(stop context.Context) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
-	siblings := lan.Dial(ctx, r.node, r.book, lan.Handler{
-		Attach: func(id uint8, port access.Port) {
-			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
-		},
-		Receive: func(id uint8, f *wire.Frame) {
-			r.core.FromSibling(r.driver.Lock(), id, f)
-			r.driver.Unlock()
-		},
-	})
-	stopRaising := drive.Every(contact.Period, func() {
+	defer r.driver.Stop()
+	defer drive.Every(contact.Period, func() {
 		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
-	})
-	partners := &pairings{relay: r}
-	partners.follow(ctx, r.node.Cluster)
-	r.wg.Go(func() {
-		r.node.Watch(ctx, r.log, func(c *config.Cluster) {
-			r.driver.Do(func(time.Time) {
-				r.core.Widen(c.Width())
-				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site))
-				r.core.Revision = c.Revision
-			})
-			r.cluster.Store(c) // only now is there room for those that it lets in
-			siblings.Follow(c)
-			partners.follow(ctx, c)
-		})
-	})
+	})()
+	r.wg.Go(func() { r.connect(ctx) })
 	stopOffering := r.makeOffers(ctx)
 	r.wg.Go(func() { r.accept(ctx) })
 	r.wg.Go(func() { r.packets.Run(ctx) })
@@ -128,9 +107,31 @@ func (r *Relay) Run(stop context.Context) {
 	r.listener.Close()
 	r.wg.Wait()
 	r.offers.close()
-	siblings.Wait()
-	stopRaising()
-	r.driver.Stop()
+}
+
+// connect keeps the relay attached to its siblings, and paired with each other site of the cluster file, until ctx ends.
+func (r *Relay) connect(ctx context.Context) {
+	var pairings drive.Crew[farSite]
+	defer pairings.Stop()
+	pairings.Keep(ctx, r.farSites(), r.pair)
+	lan.Run(ctx, r.node, r.book, r.log, lan.Handler{
+		Attach: func(id uint8, port access.Port) {
+			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
+		},
+		Receive: func(id uint8, f *wire.Frame) {
+			r.core.FromSibling(r.driver.Lock(), id, f)
+			r.driver.Unlock()
+		},
+		Follow: func(c *config.Cluster) {
+			r.driver.Do(func(time.Time) {
+				r.core.Widen(c.Width())
+				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site))
+				r.core.Revision = c.Revision
+			})
+			r.cluster.Store(c) // only now is there room for those that it lets in
+			pairings.Keep(ctx, r.farSites(), r.pair)
+		},
+	})
 }
 
 func (r *Relay) accept(ctx context.Context) {

@@ -4,6 +4,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -58,12 +59,8 @@ func logProblems(log *slog.Logger, source Source) (stop func()) {
 // what the listener was asked to bind: if it holds a name, requests may use that name.
 func ServeOn(listener net.Listener, addr string, h http.Handler) (stop func()) {
 	server := &http.Server{Handler: refuseStrangeNames(h, addr), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		_ = server.Serve(listener) // until Close
-	}()
-	return func() { server.Close(); <-done }
+	wait := drive.Go(context.Background(), func(context.Context) { _ = server.Serve(listener) }) // until Close
+	return func() { server.Close(); wait() }
 }
 
 func handler(node *config.Node, source Source) http.Handler {

@@ -8,6 +8,8 @@ import (
 	"runtime/trace"
 	"strconv"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
 )
 
 // serveProfile answers go tool pprof. Importing net/http/pprof instead would
@@ -17,12 +19,7 @@ func serveProfile(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		seconds = 10
 	}
-	wait := func() {
-		select {
-		case <-time.After(time.Duration(seconds) * time.Second):
-		case <-r.Context().Done():
-		}
-	}
+	wait := func() { drive.Sleep(r.Context(), time.Duration(seconds)*time.Second) }
 	record := func(start func(io.Writer) error, stop func()) {
 		if err := start(w); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"reflect"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
 )
 
 const (
@@ -28,15 +30,9 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger, changed func(*Cluste
 		node: n, log: log, changed: changed,
 		digests: make(map[string][sha256.Size]byte), failures: make(map[string]string),
 	}
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for {
+	for ctx.Err() == nil {
 		w.poll(time.Now())
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+		drive.Sleep(ctx, pollInterval)
 	}
 }
 

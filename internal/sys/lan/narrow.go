@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -16,7 +17,7 @@ const recheckTime = 2 * time.Second
 // recheck is for a connection that came up only with small segments. It reports
 // the black hole for as long as full ones fail, and returns once they work. They
 // may at once, if the first handshake hung only because the relay was asleep.
-func (d *Dialer) recheck(ctx context.Context, call secure.Call) {
+func (d *dialer) recheck(ctx context.Context, call secure.Call) {
 	call.Purpose = secure.Watch
 	for ctx.Err() == nil {
 		trying, cancel := context.WithTimeout(ctx, recheckTime)
@@ -31,9 +32,6 @@ func (d *Dialer) recheck(ctx context.Context, call secure.Call) {
 				Subject: mesh.Subject{Role: mesh.LANRole, Site: d.node.SiteID()},
 				Detail:  fmt.Sprintf("silently drops full-sized packets between %v and %v, so they use small ones", d.node.Identity, call.To)})
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(recheckTime):
-		}
+		drive.Sleep(ctx, recheckTime)
 	}
 }

@@ -2,6 +2,7 @@
 package lan
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -98,15 +99,11 @@ func (p *Port) take(batch []*wire.Frame) []*wire.Frame {
 // Run writes what is sent and passes what arrives to receive, which keeps it,
 // until the connection fails or is closed.
 func (p *Port) Run(receive func(*wire.Frame)) error {
-	var writer sync.WaitGroup
-	stop := make(chan struct{})
-	writer.Go(func() { p.write(stop) })
+	defer drive.Go(context.Background(), p.write)()
+	defer p.conn.Close()
 	for {
 		f, err := p.conn.ReadFrame()
 		if err != nil {
-			close(stop)
-			p.conn.Close()
-			writer.Wait()
 			return err
 		}
 		if len(f.B) > 0 && f.Kind() == wire.KindCheckup {
@@ -116,7 +113,7 @@ func (p *Port) Run(receive func(*wire.Frame)) error {
 	}
 }
 
-func (p *Port) write(stop <-chan struct{}) {
+func (p *Port) write(ctx context.Context) {
 	var batch []*wire.Frame
 	for open := true; open; {
 		batch = p.take(batch[:0])
@@ -128,7 +125,7 @@ func (p *Port) write(stop <-chan struct{}) {
 		}
 		select {
 		case <-p.wake:
-		case <-stop:
+		case <-ctx.Done():
 			open = false
 		}
 	}

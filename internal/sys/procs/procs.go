@@ -11,7 +11,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 
@@ -45,10 +44,8 @@ func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound) }
 
 func followInRounds(ctx context.Context, round time.Duration) {
 	naps := &napper{round: round, wake: drive.NewSignal()}
-	var napping sync.WaitGroup
-	napping.Go(func() { naps.run(ctx) })
+	defer drive.Go(ctx, naps.run)()
 	follow(ctx, naps)
-	napping.Wait()
 }
 
 func follow(ctx context.Context, naps *napper) {

@@ -115,10 +115,7 @@ func (c *Conn) agree(least, most uint8) error {
 // Guard closes the connection when ctx ends or the peer's certificate is
 // revoked. The caller must call the result when it is done; that closes it too.
 func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	closed := make(chan struct{})
-	go func() {
-		defer close(closed)
+	return drive.Go(ctx, func(ctx context.Context) {
 		defer c.Close()
 		for creds.Check(c.state) == nil {
 			select {
@@ -127,8 +124,7 @@ func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) 
 			case <-drive.Beat(5 * time.Second):
 			}
 		}
-	}()
-	return func() { cancel(); <-closed }
+	})
 }
 
 // Key derives a secret that only the two ends know (RFC 8446, section 7.5).

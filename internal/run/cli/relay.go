@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -12,41 +13,21 @@ import (
 )
 
 func newRelayCommand() *cobra.Command {
-	return newNodeCommand("relay", "Run one of a site's gateways; SIGTERM drains it",
-		func(cmd *cobra.Command, n *config.Node) error {
-			relay, err := node.NewRelay(n, slog.Default())
-			if err != nil {
-				return err
-			}
-			stop, err := admin.Serve(n, slog.Default(), relay.Admin())
-			if err != nil {
-				return err
-			}
-			defer stop()
-			relay.Run(cmd.Context())
-			return nil
-		})
+	return newNodeCommand("relay", "Run one of a site's gateways; SIGTERM drains it", node.NewRelay)
 }
 
 func newControllerCommand() *cobra.Command {
-	return newNodeCommand("controller", "Plan paths and trees from the relays' measurements",
-		func(cmd *cobra.Command, n *config.Node) error {
-			controller, err := node.NewController(n, slog.Default())
-			if err != nil {
-				return err
-			}
-			stop, err := admin.Serve(n, slog.Default(), controller.Admin())
-			if err != nil {
-				return err
-			}
-			defer stop()
-			controller.Run(cmd.Context())
-			return nil
-		})
+	return newNodeCommand("controller", "Plan paths and trees from the relays' measurements", node.NewController)
+}
+
+// role is a relay or the controller.
+type role interface {
+	Admin() admin.Source
+	Run(context.Context)
 }
 
 // newNodeCommand returns a command that runs as the node that --config describes.
-func newNodeCommand(use, short string, run func(*cobra.Command, *config.Node) error) *cobra.Command {
+func newNodeCommand[R role](use, short string, start func(*config.Node, *slog.Logger) (R, error)) *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:   use + " --config NODEFILE",
@@ -58,7 +39,17 @@ func newNodeCommand(use, short string, run func(*cobra.Command, *config.Node) er
 				return err
 			}
 			go procs.TuneRelay(cmd.Context())
-			return run(cmd, n)
+			r, err := start(n, slog.Default())
+			if err != nil {
+				return err
+			}
+			stop, err := admin.Serve(n, slog.Default(), r.Admin())
+			if err != nil {
+				return err
+			}
+			defer stop()
+			r.Run(cmd.Context())
+			return nil
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the node's file, as braid init wrote it")

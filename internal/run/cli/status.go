@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,9 +32,7 @@ func newInquiry(cmd *cobra.Command, run func(q *inquiry, args []string) error) *
 	q := &inquiry{Command: cmd}
 	cmd.Flags().StringVar(&q.nodeFile, "config", "", "the node `file` of an operator, or of any node of this site, running or not (default: $BRAID_CONFIG)")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		if q.nodeFile == "" {
-			q.nodeFile = os.Getenv("BRAID_CONFIG")
-		}
+		q.nodeFile = cmp.Or(q.nodeFile, os.Getenv("BRAID_CONFIG"))
 		if q.nodeFile == "" {
 			return errors.New("give a node file with --config or $BRAID_CONFIG")
 		}

@@ -74,8 +74,10 @@ type Cap struct {
 }
 
 // LoadCluster reads and checks a cluster file.
-func LoadCluster(path string) (*Cluster, error) {
-	data, err := os.ReadFile(path)
+func LoadCluster(path string) (*Cluster, error) { return loadCluster(path, os.ReadFile) }
+
+func loadCluster(path string, readFile func(string) ([]byte, error)) (*Cluster, error) {
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}

@@ -123,7 +123,7 @@ func FuzzCluster(f *testing.F) {
 		if err != nil {
 			return
 		}
-		back, err := parseCluster("copy", must(encodeYAML("copy", c)))
+		back, err := parseCluster("copy", encodeYAML("copy", c))
 		check(t, err)
 		if len(c.Caps) == 0 {
 			c.Caps = nil

@@ -67,9 +67,5 @@ func writeSiteIDs(path string, given mesh.Numbering) error {
 			byID[id] = name
 		}
 	}
-	data, err := encodeYAML("Written by braid init: every site that the cluster has had.", byID)
-	if err != nil {
-		return err
-	}
-	return replaceFile(path, data)
+	return replaceFile(path, encodeYAML("Written by braid init: every site that the cluster has had.", byID))
 }

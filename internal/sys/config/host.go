@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,31 +35,26 @@ type Tunnel struct {
 }
 
 // Validate checks the addresses, and that the sites and hosts are the cluster's.
-func (f Forward) Validate(c *Cluster) error {
+func (f Forward) Validate(c *Cluster) (err error) {
+	file := checker{first: &err}
 	for i, d := range f.Allow {
-		if err := checkDestination(d.To); err != nil {
-			return fmt.Errorf("allow[%d].to: %w", i, err)
-		}
+		k := file.within("allow", i)
+		k.field("to", checkDestination(d.To))
 		for _, site := range d.From {
-			if _, ok := c.SiteID(site); !ok {
-				return fmt.Errorf("allow[%d].from: the cluster has no site %q", i, site)
-			}
+			k.require(slices.Contains(c.SiteNames(), site), "from", "the cluster has no site %q", site)
 		}
 	}
 	for i, t := range f.Tunnels {
-		if _, _, err := net.SplitHostPort(t.Listen); err != nil {
-			return fmt.Errorf("tunnels[%d].listen: %q is not an address such as 127.0.0.1:8080", i, t.Listen)
-		}
+		k := file.within("tunnels", i)
+		_, _, notAddress := net.SplitHostPort(t.Listen)
+		k.require(notAddress == nil, "listen", "%q is not an address such as 127.0.0.1:8080", t.Listen)
 		site, number, _ := strings.Cut(t.Via, "/")
-		host, err := strconv.Atoi(number)
-		if err != nil || !c.Has(pki.Identity{Role: pki.Host, Site: site, ID: host}) {
-			return fmt.Errorf("tunnels[%d].via: %q is not one of the cluster's hosts, written as SITE/N", i, t.Via)
-		}
-		if err := checkDestination(t.To); err != nil {
-			return fmt.Errorf("tunnels[%d].to: %w", i, err)
-		}
+		host, notNumber := strconv.Atoi(number)
+		listed := notNumber == nil && c.Has(pki.Identity{Role: pki.Host, Site: site, ID: host})
+		k.require(listed, "via", "%q is not one of the cluster's hosts, written as SITE/N", t.Via)
+		k.field("to", checkDestination(t.To))
 	}
-	return nil
+	return err
 }
 
 func checkDestination(addr string) error {

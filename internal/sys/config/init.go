@@ -18,11 +18,7 @@ import (
 func Init(c *Cluster, dir string) error {
 	const heading = "Written by braid init. Edit the original and run that again."
 	folder := filepath.Join(dir, authorityFolder)
-	clusterYAML, err := encodeYAML(heading, withRelayIDs(c))
-	if err != nil {
-		return fmt.Errorf("encode cluster file: %w", err)
-	}
-	c, err = parseCluster("cluster "+c.Name, clusterYAML)
+	c, err := parseCluster("cluster "+c.Name, encodeYAML(heading, withRelayIDs(c)))
 	if err != nil {
 		return err
 	}
@@ -33,17 +29,13 @@ func Init(c *Cluster, dir string) error {
 	if err != nil {
 		return err
 	}
-	clusterYAML, err = encodeYAML(heading, c)
-	if err != nil {
-		return fmt.Errorf("encode cluster file: %w", err)
-	}
 	if err := createAuthority(c.Name, dir); err != nil {
 		return fmt.Errorf("create authority: %w", err)
 	}
 	if err := writeSiteIDs(filepath.Join(folder, siteIDsName), siteIDs); err != nil {
 		return err
 	}
-	if err := replaceFile(filepath.Join(folder, clusterName), clusterYAML); err != nil {
+	if err := replaceFile(filepath.Join(folder, clusterName), encodeYAML(heading, c)); err != nil {
 		return err
 	}
 	s, err := OpenStore(dir)

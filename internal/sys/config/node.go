@@ -84,10 +84,7 @@ type Folder struct{ Cluster, Authority, Certificate, Key, Revocations []byte }
 
 // NewNode is LoadNode for a node that has no files.
 func NewNode(id pki.Identity, f Folder) (*Node, error) {
-	settings, err := encodeYAML("", nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
-	if err != nil {
-		return nil, err
-	}
+	settings := encodeYAML("", nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
 	files := map[string][]byte{nodeName: settings, clusterName: f.Cluster, authorityName: f.Authority,
 		certificateName: f.Certificate, keyName: f.Key, revocationsName: f.Revocations}
 	return loadNode(nodeName, func(path string) ([]byte, error) { return files[path], nil })
@@ -120,32 +117,23 @@ func loadNode(path string, readFile func(string) ([]byte, error)) (*Node, error)
 	return n, nil
 }
 
-func parseNode(data []byte) (nodeSettings, error) {
-	var s nodeSettings
+func parseNode(data []byte) (s nodeSettings, err error) {
 	if err := decodeYAML(data, &s); err != nil {
 		return s, err
 	}
-	if err := s.identity().Validate(); err != nil {
-		return s, err
-	}
-	if s.Listen != "" && s.Role != pki.Relay {
-		return s, fmt.Errorf("listen: a %s takes no connections; remove the field", s.Role)
-	}
-	if err := checkBind(s.Listen); err != nil {
-		return s, fmt.Errorf("listen: %w", err)
-	}
-	if err := checkBind(s.Admin); err != nil {
-		return s, fmt.Errorf("admin: %w", err)
-	}
-	return s, nil
+	err = s.identity().Validate()
+	k := checker{first: &err}
+	k.require(s.Listen == "" || s.Role == pki.Relay, "listen", "a %s takes no connections; remove the field", s.Role)
+	k.field("listen", checkBind(s.Listen))
+	k.field("admin", checkBind(s.Admin))
+	return s, err
 }
 
 // inheritAddresses takes from the cluster file what the node file left out.
 func (n *Node) inheritAddresses() {
 	switch n.Role {
 	case pki.Relay:
-		site, _ := n.Cluster.SiteID(n.Site)
-		relay, _ := n.Cluster.Site(site).Relay(n.ID)
+		relay, _ := n.Cluster.Site(n.SiteID()).Relay(n.ID)
 		n.Listen, n.Admin = cmp.Or(n.Listen, relay.Listen), cmp.Or(n.Admin, relay.Admin)
 	case pki.Controller:
 		n.Admin = cmp.Or(n.Admin, n.Cluster.Controller.Admin)

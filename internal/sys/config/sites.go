@@ -46,11 +46,7 @@ func (c *Cluster) SiteID(name string) (mesh.Site, bool) {
 
 // SiteName names a site, even one that only other nodes' files have.
 func (c *Cluster) SiteName(id mesh.Site) string {
-	name := c.Site(id).Name
-	if name == "" {
-		return fmt.Sprintf("site %d", id)
-	}
-	return name
+	return cmp.Or(c.Site(id).Name, fmt.Sprintf("site %d", id))
 }
 
 // SiteNames lists the sites' names.
@@ -98,11 +94,7 @@ func (c *Cluster) validateSiteIDs() error {
 
 // loadPublished reads a node's copy of the cluster file, and puts its sites in the order of their IDs.
 func loadPublished(path string, readFile func(string) ([]byte, error)) (*Cluster, error) {
-	data, err := readFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read cluster file: %w", err)
-	}
-	c, err := parseCluster(path, data)
+	c, err := loadCluster(path, readFile)
 	if err != nil {
 		return nil, err
 	}

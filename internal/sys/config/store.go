@@ -221,11 +221,8 @@ func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
 	if !missing(s.nodePath(id, nodeName)) {
 		return nil
 	}
-	data, err := encodeYAML("Yours to edit: braid init never rewrites this file. See docs/configuration.md.",
+	data := encodeYAML("Yours to edit: braid init never rewrites this file. See docs/configuration.md.",
 		nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
-	if err != nil {
-		return err
-	}
 	return createFile(s.nodePath(id, nodeName), data, publicMode)
 }
 

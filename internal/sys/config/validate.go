@@ -1,7 +1,7 @@
 package config
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"math"
 	"net"
@@ -13,120 +13,91 @@ import (
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
-// validate returns the first mistake, beginning with the path of its field.
-func (c *Cluster) validate() error {
-	if err := pki.CheckName(c.Name); err != nil {
-		return fmt.Errorf("name: %w", err)
+// checker keeps the first mistake in a file, beginning with the path of its field.
+type checker struct {
+	path  string // of what is being checked, such as "sites[2]."
+	first *error
+}
+
+func (k checker) within(list string, i int) checker {
+	return checker{fmt.Sprintf("%s%s[%d].", k.path, list, i), k.first}
+}
+
+func (k checker) field(name string, err error) {
+	if err != nil && *k.first == nil {
+		*k.first = fmt.Errorf("%s: %w", strings.TrimSuffix(k.path+name, "."), err)
 	}
-	if n := len(c.Sites); n < 1 || n > mesh.MaxSites {
-		return fmt.Errorf("sites: there are %d; list 1 to %d", n, mesh.MaxSites)
+}
+
+func (k checker) require(ok bool, name, format string, args ...any) {
+	if !ok {
+		k.field(name, fmt.Errorf(format, args...))
 	}
+}
+
+func (c *Cluster) validate() (err error) {
+	k := checker{first: &err}
+	k.field("name", pki.CheckName(c.Name))
+	k.require(len(c.Sites) >= 1 && len(c.Sites) <= mesh.MaxSites, "sites", "there are %d; list 1 to %d", len(c.Sites), mesh.MaxSites)
 	advertised := make(map[string]string)
 	for i, site := range c.Sites {
-		if err := site.validate(advertised); err != nil {
-			return fmt.Errorf("sites[%d].%w", i, err)
-		}
-		if first := slices.Index(c.SiteNames(), site.Name); first != i {
-			return fmt.Errorf("sites[%d].name: %q is also the name of sites[%d]; rename one", i, site.Name, first)
-		}
+		site.validate(k.within("sites", i), advertised)
+		first := slices.Index(c.SiteNames(), site.Name)
+		k.within("sites", i).require(first == i, "name", "%q is also the name of sites[%d]; rename one", site.Name, first)
 	}
-	if err := c.validateSiteIDs(); err != nil {
-		return err
-	}
+	err = cmp.Or(err, c.validateSiteIDs())
 	if c.Controller != nil {
-		if err := c.checkSite(c.Controller.Site); err != nil {
-			return fmt.Errorf("controller.site: %w", err)
-		}
-		if err := checkBind(c.Controller.Admin); err != nil {
-			return fmt.Errorf("controller.admin: %w", err)
-		}
+		k.field("controller.site", c.checkSite(c.Controller.Site))
+		k.field("controller.admin", checkBind(c.Controller.Admin))
 	}
-	if c.Lanes != LanesUDP && c.Lanes != LanesTCP {
-		return fmt.Errorf("lanes: %q is unknown; use udp or tcp", c.Lanes)
+	k.require(c.Lanes == LanesUDP || c.Lanes == LanesTCP, "lanes", "%q is unknown; use udp or tcp", c.Lanes)
+	k.require(c.Paths == PathsMulti || c.Paths == PathsDirect, "paths", "%q is unknown; use multi or direct", c.Paths)
+	k.field("lane_mbps", checkMbps(c.LaneMbps))
+	for i := range c.Caps {
+		c.validateCap(k.within("caps", i), i)
 	}
-	if c.Paths != PathsMulti && c.Paths != PathsDirect {
-		return fmt.Errorf("paths: %q is unknown; use multi or direct", c.Paths)
-	}
-	if err := checkMbps(c.LaneMbps); err != nil {
-		return fmt.Errorf("lane_mbps: %w", err)
-	}
-	return c.validateCaps()
+	return err
 }
 
 // validate adds the site's relays to advertised, which maps an address to its relay.
-func (s Site) validate(advertised map[string]string) error {
-	if err := pki.CheckName(s.Name); err != nil {
-		return fmt.Errorf("name: %w", err)
-	}
-	if s.Hosts < 0 || s.Hosts > mesh.MaxHosts {
-		return fmt.Errorf("hosts: %d is out of range; use 0 to %d", s.Hosts, mesh.MaxHosts)
-	}
-	if len(s.Relays) == 0 {
-		return errors.New("relays: there are none; add at least one, such as {addr: relay.example.com:7400}")
-	}
+func (s Site) validate(k checker, advertised map[string]string) {
+	k.field("name", pki.CheckName(s.Name))
+	k.require(s.Hosts >= 0 && s.Hosts <= mesh.MaxHosts, "hosts", "%d is out of range; use 0 to %d", s.Hosts, mesh.MaxHosts)
+	k.require(len(s.Relays) > 0, "relays", "there are none; add at least one, such as {addr: relay.example.com:7400}")
 	ids := make(map[int]bool)
 	for i, relay := range s.Relays {
-		if err := relay.validate(); err != nil {
-			return fmt.Errorf("relays[%d].%w", i, err)
-		}
-		if ids[relay.ID] {
-			return fmt.Errorf("relays[%d].id: %d is taken; give each relay of %s its own id", i, relay.ID, s.Name)
-		}
-		if owner, taken := advertised[relay.Addr]; taken && !relay.DialsOut() {
-			return fmt.Errorf("relays[%d].addr: %s belongs to %s; give each relay its own address or port", i, relay.Addr, owner)
-		}
+		k, owner := k.within("relays", i), advertised[relay.Addr]
+		relay.validate(k)
+		k.require(!ids[relay.ID], "id", "%d is taken; give each relay of %s its own id", relay.ID, s.Name)
+		k.require(owner == "" || relay.DialsOut(), "addr", "%s belongs to %s; give each relay its own address or port", relay.Addr, owner)
 		ids[relay.ID] = true
 		advertised[relay.Addr] = pki.Identity{Role: pki.Relay, Site: s.Name, ID: relay.ID}.String()
 	}
-	return nil
 }
 
-func (r Relay) validate() error {
-	if r.ID < 0 || r.ID >= mesh.MaxRelays {
-		return fmt.Errorf("id: %d is out of range; use 0 to %d", r.ID, mesh.MaxRelays-1)
+func (r Relay) validate(k checker) {
+	k.require(r.ID >= 0 && r.ID < mesh.MaxRelays, "id", "%d is out of range; use 0 to %d", r.ID, mesh.MaxRelays-1)
+	if onlyLAN := r.DialsOut() && r.LAN != ""; !onlyLAN {
+		k.field("addr", checkDial(r.Addr))
 	}
-	onlyLAN := r.DialsOut() && r.LAN != ""
-	if err := checkDial(r.Addr); err != nil && !onlyLAN {
-		return fmt.Errorf("addr: %w", err)
-	}
-	if err := checkDial(r.LAN); err != nil {
-		return fmt.Errorf("lan: %w", err)
-	}
-	if err := checkBind(r.Listen); err != nil {
-		return fmt.Errorf("listen: %w", err)
-	}
-	if err := checkBind(r.Admin); err != nil {
-		return fmt.Errorf("admin: %w", err)
-	}
-	return nil
+	k.field("lan", checkDial(r.LAN))
+	k.field("listen", checkBind(r.Listen))
+	k.field("admin", checkBind(r.Admin))
 }
 
-func (c *Cluster) validateCaps() error {
-	capped := make(map[[2]string]bool)
-	for i, limit := range c.Caps {
-		if err := c.checkSite(limit.From); err != nil {
-			return fmt.Errorf("caps[%d].from: %w", i, err)
-		}
-		if err := c.checkSite(limit.To); err != nil {
-			return fmt.Errorf("caps[%d].to: %w", i, err)
-		}
-		if limit.From == limit.To {
-			return fmt.Errorf("caps[%d].to: %q is the same as from; name two different sites", i, limit.To)
-		}
-		onlyShare := limit.Share != nil && limit.Mbps == 0
-		if err := checkMbps(limit.Mbps); err != nil && !onlyShare {
-			return fmt.Errorf("caps[%d].mbps: %w", i, err)
-		}
-		if share := limit.Share; share != nil && !(*share >= 0 && *share <= mesh.MaxShare) {
-			return fmt.Errorf("caps[%d].share: %v is out of range; use 0 (only what is spare) to %v", i, *share, mesh.MaxShare)
-		}
-		link := [2]string{limit.From, limit.To}
-		if capped[link] {
-			return fmt.Errorf("caps[%d]: %s to %s is capped twice; keep one", i, limit.From, limit.To)
-		}
-		capped[link] = true
+func (c *Cluster) validateCap(k checker, i int) {
+	limit := c.Caps[i]
+	k.field("from", c.checkSite(limit.From))
+	k.field("to", c.checkSite(limit.To))
+	k.require(limit.From != limit.To, "to", "%q is the same as from; name two different sites", limit.To)
+	if onlyShare := limit.Share != nil && limit.Mbps == 0; !onlyShare {
+		k.field("mbps", checkMbps(limit.Mbps))
 	}
-	return nil
+	if share := limit.Share; share != nil {
+		k.require(*share >= 0 && *share <= mesh.MaxShare, "share", "%v is out of range; use 0 (only what is spare) to %v", *share, mesh.MaxShare)
+	}
+	sameLink := func(other Cap) bool { return other.From == limit.From && other.To == limit.To }
+	k.require(!slices.ContainsFunc(c.Caps[:i], sameLink), "", "%s to %s is capped twice; keep one", limit.From, limit.To)
 }
 
 func (c *Cluster) checkSite(name string) error {

@@ -1,8 +1,8 @@
 package config
 
 import (
+	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -28,7 +28,7 @@ const (
 func (n *Node) Watch(ctx context.Context, log *slog.Logger, changed func(*Cluster)) {
 	w := &watcher{
 		node: n, log: log, changed: changed,
-		digests: make(map[string][sha256.Size]byte), failures: make(map[string]string),
+		contents: make(map[string][]byte), failures: make(map[string]string),
 	}
 	for ctx.Err() == nil {
 		w.poll(time.Now())
@@ -41,8 +41,8 @@ type watcher struct {
 	log     *slog.Logger
 	changed func(*Cluster)
 
-	digests     map[string][sha256.Size]byte // of each file as last seen
-	failures    map[string]string            // the last error logged for each file that is still bad
+	contents    map[string][]byte // of each file as last seen
+	failures    map[string]string // the last error logged for each file that is still bad
 	nextWarning time.Time
 }
 
@@ -57,10 +57,15 @@ func (w *watcher) poll(now time.Time) {
 // follow calls load if any of the files has changed, or was bad last time: a
 // certificate that is not yet valid becomes good without changing.
 func (w *watcher) follow(load func() error, names ...string) {
+	var all []byte
+	for _, name := range names {
+		data, _ := w.node.readFile(w.node.path(name)) // unreadable counts as a change, and load reports it
+		all = append(all, data...)
+	}
 	name := names[0]
-	last, seen := w.digests[name]
-	w.digests[name] = w.digest(names)
-	if seen && last == w.digests[name] && w.failures[name] == "" {
+	last, seen := w.contents[name]
+	w.contents[name] = all
+	if seen && bytes.Equal(last, all) && w.failures[name] == "" {
 		return
 	}
 	if err := load(); err != nil {
@@ -75,15 +80,6 @@ func (w *watcher) follow(load func() error, names ...string) {
 		w.log.Info("reloaded", "file", w.node.path(name))
 		w.nextWarning = time.Time{}
 	}
-}
-
-func (w *watcher) digest(names []string) [sha256.Size]byte {
-	var all []byte
-	for _, name := range names {
-		data, _ := w.node.readFile(w.node.path(name)) // unreadable counts as a change, and load reports it
-		all = append(all, data...)
-	}
-	return sha256.Sum256(all)
 }
 
 func (w *watcher) loadCluster() error {

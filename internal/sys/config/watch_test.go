@@ -109,7 +109,7 @@ func TestWatchFollowsTheClusterFile(t *testing.T) {
 		for i := range reordered.Sites {
 			reordered.Sites[i].ID = &i
 		}
-		check(t, replaceFile(w.node.path(clusterName), must(encodeYAML("", withRelayIDs(reordered)))))
+		check(t, replaceFile(w.node.path(clusterName), encodeYAML("", withRelayIDs(reordered))))
 		poll(3)
 		w.wantLogged(t, "site id 0 is", 1)
 

@@ -93,10 +93,13 @@ func fieldsOf(t reflect.Type, name string) []string {
 	return keys
 }
 
-func encodeYAML(comment string, v any) ([]byte, error) {
+// encodeYAML is for this package's plain types, which cannot fail to encode.
+func encodeYAML(comment string, v any) []byte {
 	out := bytes.NewBufferString("# " + comment + "\n")
 	encoder := yaml.NewEncoder(out)
 	encoder.SetIndent(2)
-	err := errors.Join(encoder.Encode(v), encoder.Close())
-	return out.Bytes(), err
+	if err := errors.Join(encoder.Encode(v), encoder.Close()); err != nil {
+		panic("config: " + err.Error())
+	}
+	return out.Bytes()
 }

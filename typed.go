@@ -2,6 +2,7 @@ package braid
 
 import (
 	"context"
+	"reflect"
 	"unsafe"
 )
 
@@ -33,27 +34,16 @@ func Bytes[T Element](values []T) []byte {
 }
 
 // DTypeOf returns the element type of a []T.
-func DTypeOf[T Element]() DType {
-	var element T
-	switch any(element).(type) {
-	case float32:
-		return F32
-	case float64:
-		return F64
-	case BFloat16:
-		return BF16
-	case Float16:
-		return F16
-	case uint8:
-		return U8
-	case int8:
-		return I8
-	case int16:
-		return I16
-	case int32:
-		return I32
-	case int64:
-		return I64
-	}
-	panic("braid: an Element has no DType")
+func DTypeOf[T Element]() DType { return dtypes[reflect.TypeFor[T]()] }
+
+var dtypes = map[reflect.Type]DType{
+	reflect.TypeFor[float32]():  F32,
+	reflect.TypeFor[float64]():  F64,
+	reflect.TypeFor[BFloat16](): BF16,
+	reflect.TypeFor[Float16]():  F16,
+	reflect.TypeFor[uint8]():    U8,
+	reflect.TypeFor[int8]():     I8,
+	reflect.TypeFor[int16]():    I16,
+	reflect.TypeFor[int32]():    I32,
+	reflect.TypeFor[int64]():    I64,
 }

@@ -24,10 +24,6 @@ type leadState struct {
 	soon   bool
 }
 
-func newLeadState(sites int) leadState {
-	return leadState{links: make([]*rate.Link, sites), paces: make([]mesh.Pace, sites)}
-}
-
 // toLead takes gossip or a plan that has reached the site. A sibling that cannot hear the
 // lead passes it here, so it may need passing again; but only to a lower ID, so that ends.
 func (r *Relay) toLead(now time.Time, f *wire.Frame) {

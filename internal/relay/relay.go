@@ -91,25 +91,11 @@ type Relay struct {
 
 // New returns a relay with no connections.
 func New(cfg Config, now time.Time) *Relay {
-	r := &Relay{
-		cfg:      cfg,
-		hosts:    make(map[uint16]*Client),
-		siblings: access.New(cfg.Site, cfg.Sites, cfg.Relays),
-		status:   make(wire.Status, cfg.Sites),
-		stats:    Stats{Sent: make([]uint64, cfg.Sites)},
-		deadline: now,
-		site:     newSiteState(cfg.Sites, now),
-		lead:     newLeadState(cfg.Sites),
-	}
+	r := &Relay{cfg: cfg, hosts: make(map[uint16]*Client), siblings: access.New(cfg.Site, cfg.Sites, cfg.Relays), deadline: now}
+	r.site.started, r.site.heard = now, now
 	r.siblings.SetSelf(cfg.ID)
-	for to := range mesh.Site(cfg.Sites) {
-		r.outlets = append(r.outlets, r.newOutlet(to))
-	}
+	r.Widen(cfg.Sites)
 	return r
-}
-
-func (r *Relay) newOutlet(to mesh.Site) *Outlet {
-	return &Outlet{relay: r, to: to, wake: func() {}, width: 1}
 }
 
 // Reconfigure changes the site's relays and the links' policies.

@@ -13,8 +13,7 @@ const (
 	// counting, and later it gets no more tables.
 	workLife = 5 * access.BusyPeriod
 	homeLife = 3 * access.IdlePeriod
-	// hostLife is how long a host may be silent before operators are told.
-	hostLife = 2 * access.IdlePeriod
+
 	// defectLife joins the defects of one burst of traffic into one report.
 	defectLife = 4 * time.Second
 	// startGrace lets a new relay find its siblings and its lanes their
@@ -42,10 +41,6 @@ type siteState struct {
 	urgent   bool      // report now
 	clock    siteClock
 	scratch  []byte
-}
-
-func newSiteState(sites int, now time.Time) siteState {
-	return siteState{started: now, heard: now, rows: mesh.NewTable(sites), written: make([]time.Time, sites)}
 }
 
 // Table returns the links as the relay knows them, good until the next call on the relay.
@@ -303,7 +298,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 		if c.lag.Wait > 0 || c.lag.Choked {
 			row.Work.Lags = mesh.MergeLags(row.Work.Lags, c.lag)
 		}
-		if c.role == Host && now.Sub(c.workAt) < hostLife {
+		if c.role == Host && now.Sub(c.workAt) < access.HostLife {
 			row.Hosts.Add(c.id)
 		}
 	}

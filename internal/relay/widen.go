@@ -14,7 +14,7 @@ func (r *Relay) Widen(sites int) {
 	}
 	r.cfg.Sites = sites
 	for to := len(r.outlets); to < sites; to++ {
-		r.outlets = append(r.outlets, r.newOutlet(mesh.Site(to)))
+		r.outlets = append(r.outlets, &Outlet{relay: r, to: mesh.Site(to), wake: func() {}, width: 1})
 	}
 	r.siblings.Widen(sites)
 	r.status, r.stats.Sent = mesh.Pad(r.status, sites), mesh.Pad(r.stats.Sent, sites)

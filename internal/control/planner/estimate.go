@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// unreachableAge is the age at which a row's site counts as cut off.
-	unreachableAge = 3 * time.Second
 
 	// A reading within noiseBand of the estimate is averaged in over
 	// smoothing. One outside it is a swing: a cut is taken whole, and a rise
@@ -36,7 +34,7 @@ func freshRows(table mesh.Table, sites int) mesh.Table {
 	for s := range rows {
 		row := &rows[s]
 		row.Links, row.Work.To = make([]mesh.Link, sites), make([]mesh.Backlog, sites)
-		if s >= len(table) || table[s].Age > unreachableAge {
+		if s >= len(table) || table[s].Age > mesh.RowLife {
 			continue
 		}
 		copy(row.Links, table[s].Links)

@@ -37,7 +37,7 @@ type Planner struct {
 	config    Config
 	version   uint64
 	estimator *estimator
-	packers   []*packer // by ascending site set
+	packers   map[mesh.SiteSet]*packer
 	demand    *demandTracker
 	router    router
 }
@@ -71,10 +71,12 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	plan := &mesh.Plan{Controller: p.config.Controller, Version: p.version}
 
 	jobs := p.jobs(rows)
-	p.keepPackers(jobs)
+	warm := p.packers
+	p.packers = map[mesh.SiteSet]*packer{}
 	budget := planBudget(p.config.Sites)
-	for i, job := range jobs {
-		plan.Packings = append(plan.Packings, p.packers[i].plan(net, job, work, budget*3/4/simplex.Budget(len(jobs))))
+	for _, job := range jobs {
+		p.packers[job.Sites] = cmp.Or(warm[job.Sites], &packer{sites: job.Sites})
+		plan.Packings = append(plan.Packings, p.packers[job.Sites].plan(net, job, work, budget*3/4/simplex.Budget(len(jobs))))
 	}
 
 	demands := p.demand.update(now, work, p.rings(plan))
@@ -93,39 +95,19 @@ func planBudget(sites int) simplex.Budget {
 
 // jobs lists the site sets that need a packing, in ascending order.
 func (p *Planner) jobs(rows mesh.Table) []mesh.JobWork {
-	var jobs []mesh.JobWork
+	var all mesh.Work
 	if p.config.JobSites != 0 {
-		jobs = append(jobs, mesh.JobWork{Sites: p.config.JobSites})
+		all.AddJob(mesh.JobWork{Sites: p.config.JobSites})
 	}
 	for _, row := range rows {
 		for _, job := range row.Work.Jobs {
-			if job.Sites == 0 || job.Sites&^mesh.Below(p.config.Sites) != 0 {
-				continue
-			}
-			i := slices.IndexFunc(jobs, func(j mesh.JobWork) bool { return j.Sites == job.Sites })
-			if i >= 0 {
-				jobs[i].Unassigned += job.Unassigned
-				jobs[i].Outstanding += job.Outstanding
-			} else if len(jobs) < maxPackings {
-				jobs = append(jobs, job)
+			fits := len(all.Jobs) < maxPackings || slices.ContainsFunc(all.Jobs, func(j mesh.JobWork) bool { return j.Sites == job.Sites })
+			if fits && job.Sites != 0 && job.Sites&^mesh.Below(p.config.Sites) == 0 {
+				all.AddJob(job)
 			}
 		}
 	}
-	slices.SortFunc(jobs, func(a, b mesh.JobWork) int { return cmp.Compare(a.Sites, b.Sites) })
-	return jobs
-}
-
-// keepPackers lines up one packer with each job, keeping those that are warm.
-func (p *Planner) keepPackers(jobs []mesh.JobWork) {
-	packers := make([]*packer, len(jobs))
-	for i, job := range jobs {
-		if old := slices.IndexFunc(p.packers, func(k *packer) bool { return k.sites == job.Sites }); old >= 0 {
-			packers[i] = p.packers[old]
-		} else {
-			packers[i] = &packer{sites: job.Sites}
-		}
-	}
-	p.packers = packers
+	return all.Jobs
 }
 
 // rings lists the plan's rings, that of the configured job sites first.

@@ -4,6 +4,9 @@ import "encoding/binary"
 
 // These are the kernels in plain Go. Those in assembly must give the same bits.
 
+// The kernels in use. They take a sieve by value, which keeps it off the heap.
+var split, merge, sift, unsift = splitPortable, mergePortable, siftPortable, unsiftPortable
+
 const lowOfHalves = 0x00010001
 
 // splitPortable deals the bytes of src's rotated words to the planes, from at on.
@@ -29,7 +32,7 @@ func mergePortable(dst []byte, planes *[4]plane, at int) {
 
 // siftPortable fills codes from as many groups of p as they have room for, and closes up
 // at p's start the bytes that fall through. It returns how many did.
-func siftPortable(codes []byte, p *plane, s *sieve) (missed int) {
+func siftPortable(codes []byte, p *plane, s sieve) (missed int) {
 	var codeOf [256]uint8
 	for code := 1; code < 1<<s.width; code++ {
 		codeOf[s.symbols[code]] = uint8(code) // of a symbol that is listed twice, the greater
@@ -52,7 +55,7 @@ func siftPortable(codes []byte, p *plane, s *sieve) (missed int) {
 }
 
 // unsiftPortable undoes siftPortable, and returns how many bytes it took from missed.
-func unsiftPortable(p *plane, codes []byte, missed *plane, s *sieve) (taken int) {
+func unsiftPortable(p *plane, codes []byte, missed *plane, s sieve) (taken int) {
 	for at := 0; len(codes) > 0; at, codes = at+groupLen, codes[4*s.width:] {
 		for part := range groupLen / 8 {
 			var eight uint64

@@ -4,8 +4,6 @@ package lossless
 
 import "golang.org/x/sys/cpu"
 
-var useAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
-
 // For each mask of eight bytes, closeUp is the shuffle that brings those marked to
 // the front, and openOut the one that puts them back, with zeros between.
 var closeUp, openOut = func() (closeUp, openOut [256][8]byte) {
@@ -23,34 +21,15 @@ var closeUp, openOut = func() (closeUp, openOut [256][8]byte) {
 	return closeUp, openOut
 }()
 
-func split(planes *[4]plane, at int, src []byte) {
-	if useAVX2 {
-		splitAVX2(&planes[0][at], src)
-	} else {
-		splitPortable(planes, at, src)
+func init() {
+	if cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT {
+		split = func(planes *[4]plane, at int, src []byte) { splitAVX2(&planes[0][at], src) }
+		merge = func(dst []byte, planes *[4]plane, at int) { mergeAVX2(dst, &planes[0][at]) }
+		sift = func(codes []byte, p *plane, s sieve) int { return siftAVX2(codes, p, &s, &closeUp) }
+		unsift = func(p *plane, codes []byte, missed *plane, s sieve) int {
+			return unsiftAVX2(p, codes, missed, &s, &openOut)
+		}
 	}
-}
-
-func merge(dst []byte, planes *[4]plane, at int) {
-	if useAVX2 {
-		mergeAVX2(dst, &planes[0][at])
-	} else {
-		mergePortable(dst, planes, at)
-	}
-}
-
-func sift(codes []byte, p *plane, s *sieve) int {
-	if useAVX2 {
-		return siftAVX2(codes, p, s, &closeUp)
-	}
-	return siftPortable(codes, p, s)
-}
-
-func unsift(p *plane, codes []byte, missed *plane, s *sieve) int {
-	if useAVX2 {
-		return unsiftAVX2(p, codes, missed, s, &openOut)
-	}
-	return unsiftPortable(p, codes, missed, s)
 }
 
 //go:noescape

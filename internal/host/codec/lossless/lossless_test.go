@@ -148,11 +148,11 @@ func TestKernelsMatchTheirPortableTwins(t *testing.T) {
 		}
 		whole := slow[1]
 		codes, slowCodes := make([]byte, codesSize(n, s.width)), make([]byte, codesSize(n, s.width))
-		missed := sift(codes, &fast[1], &s)
-		if siftPortable(slowCodes, &slow[1], &s) != missed || !bytes.Equal(codes, slowCodes) || !bytes.Equal(fast[1][:missed], slow[1][:missed]) {
+		missed := sift(codes, &fast[1], s)
+		if siftPortable(slowCodes, &slow[1], s) != missed || !bytes.Equal(codes, slowCodes) || !bytes.Equal(fast[1][:missed], slow[1][:missed]) {
 			t.Fatalf("sieve %v sifts differently", s)
 		}
-		if unsift(&fast[0], codes, &fast[1], &s) != missed || unsiftPortable(&slow[0], codes, &slow[1], &s) != missed ||
+		if unsift(&fast[0], codes, &fast[1], s) != missed || unsiftPortable(&slow[0], codes, &slow[1], s) != missed ||
 			!bytes.Equal(fast[0][:n], whole[:n]) || !bytes.Equal(slow[0][:n], whole[:n]) {
 			t.Fatalf("sieve %v does not unsift", s)
 		}

@@ -58,7 +58,7 @@ func appendPlane(out []byte, p *plane, n int) []byte {
 		if len(planned) == 0 {
 			break
 		}
-		s := &planned[0]
+		s := planned[0]
 		planned = planned[1:]
 		const mostFraming = 1<<maxWidth + 3
 		if len(out)-start+mostFraming+codesSize(n, s.width)+n > whole+maxExcess {
@@ -125,7 +125,7 @@ func readPlane(r *wire.Reader, p, spare *plane, n, sieves int) {
 			return
 		}
 		readPlane(r, spare, p, missed, sieves-1)
-		r.Require(unsift(p, codes, spare, &s) == missed)
+		r.Require(unsift(p, codes, spare, s) == missed)
 	default:
 		r.Require(false)
 	}

@@ -191,7 +191,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add(uint8(Host), frame(wire.KindWork, wire.AppendWork(nil, wire.Newest, row.Work)), uint8(Sibling), frame(wire.KindReport, wire.AppendReport(nil, wire.Report{Row: row})))
 	f.Add(uint8(Controller), frame(wire.KindPlan, plan, here), uint8(byLane), frame(wire.KindGossip, wire.AppendTable(nil, table), 0, here))
 	f.Add(uint8(Watcher), wire.Echo{Number: 1}.Frame([]mesh.Site{here, 2}).B, uint8(byLane), wire.Echo{Number: 1}.Frame([]mesh.Site{0, here}).B)
-	f.Add(uint8(fromSibling), wire.Status{{Up: true}, {}, {Up: true, Rate: 1e9}}.Frame(wire.Newest).B, uint8(byLane), packet(0, here, 2))
+	f.Add(uint8(fromSibling), (&wire.Status{{Up: true}, {}, {Up: true, Rate: 1e9}}).Frame(wire.Newest).B, uint8(byLane), packet(0, here, 2))
 	f.Add(uint8(fromSibling), frame(wire.KindBulletin, wire.AppendBulletin(nil, wire.Bulletin{Paces: []mesh.Pace{{Rate: 1}, {Rate: 1e9, Probe: mesh.Probe{Slot: 1}}, {}}, Table: table})), uint8(fromSibling), frame(wire.KindPlan, plan))
 	f.Fuzz(func(t *testing.T, way1 uint8, first []byte, way2 uint8, second []byte) {
 		r := newRig(t)

@@ -27,11 +27,10 @@ type held struct {
 // outgoing is a message of a step, until it is acknowledged.
 type outgoing struct {
 	transport.Message
-	step       *Step
-	held       *held // may be nil
-	head       [headSize + codec.MaxHead]byte
-	size       int // of its chunk
-	prev, next *outgoing
+	step *Step
+	held *held // may be nil
+	head [headSize + codec.MaxHead]byte
+	size int // of its chunk
 }
 
 // send sends m to a rank of its group.
@@ -41,11 +40,8 @@ func (s *Step) send(now time.Time, rank int, m message, how transport.Message) {
 
 // sendWith is send for a body that comes in two parts: prefix, which is copied, and m's.
 func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how transport.Message) *outgoing {
-	out := &outgoing{Message: how, step: s, next: s.unacked}
-	if s.unacked != nil {
-		s.unacked.prev = out
-	}
-	s.unacked, m.job, m.overloaded = out, s.job.id, s.job.saysOverloaded(now)
+	out := &outgoing{Message: how, step: s}
+	s.unacked[out], m.job, m.overloaded = true, s.job.id, s.job.saysOverloaded(now)
 	out.To, out.Type, out.Owner = s.job.Member(m.group, rank), transport.TypeCollective, out
 	out.Lasting = true // its view says which process it is for
 	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
@@ -90,19 +86,12 @@ func (out *outgoing) Sending(time.Time) {
 func (out *outgoing) Acked(time.Time) { out.release() }
 
 func (out *outgoing) release() {
-	if out.prev != nil {
-		out.prev.next = out.next
-	} else {
-		out.step.unacked = out.next
-	}
-	if out.next != nil {
-		out.next.prev = out.prev
-	}
+	delete(out.step.unacked, out)
 	if h := out.held; h != nil {
 		h.borrowers--
 		if h.borrowers == 0 {
 			h.frame.Release()
 		}
 	}
-	out.held, out.prev, out.next = nil, nil, nil
+	out.held = nil
 }

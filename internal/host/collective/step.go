@@ -34,7 +34,7 @@ type Step struct {
 	outcome       commit.Outcome
 	request       commit.Fault // the abort that the caller asked for
 
-	unacked    *outgoing // a list
+	unacked    map[*outgoing]bool
 	unsent     mesh.Work
 	missing    int // bytes of results
 	unreviewed []finished
@@ -52,7 +52,7 @@ type Step struct {
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
 	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32][]*Op),
-		lease: new(lease), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
+		unacked: map[*outgoing]bool{}, lease: new(lease), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
 }
 
 // Number returns the step's place in the job, counting those that aborted.
@@ -76,7 +76,7 @@ func (s *Step) Sealed() bool { return s.sealed }
 // Detached reports whether the step has stopped work and given its buffers back.
 func (s *Step) Detached() bool { return s.detached }
 
-func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || s.unacked != nil) }
+func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || len(s.unacked) > 0) }
 
 func (s *Step) op(name opName) *Op {
 	if ops := s.groups[name.group]; int(name.index) < len(ops) {
@@ -220,9 +220,9 @@ func (s *Step) Detach() {
 	s.detached, s.waiting, s.unreviewed = true, nil, nil
 	s.lease.end()
 	s.job.engine.tasks.dropEnded()
-	for s.unacked != nil {
-		s.job.engine.transport.Cancel(&s.unacked.Message)
-		s.unacked.release()
+	for out := range s.unacked { // in any order
+		s.job.engine.transport.Cancel(&out.Message)
+		out.release()
 	}
 	for _, o := range s.ops {
 		o.detach()

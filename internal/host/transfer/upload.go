@@ -58,7 +58,7 @@ func (s *Service) answer(now time.Time, to mesh.Host, ask message) transport.Ver
 func (s *Service) upload(now time.Time, to mesh.Host, m message, buffer *wire.Frame) {
 	u := &upload{Message: s.prepare(to, m), service: s, name: uploadName{m.name, m.kind, m.first}, made: now, buffer: buffer}
 	if s.uploads[to][u.name] != nil {
-		u.release() // the first is late because the way is crowded, and a second would make that worse
+		u.buffer.Release() // the first is late because the way is crowded, and a second would make that worse
 		return
 	}
 	if s.uploads[to] == nil {
@@ -68,19 +68,13 @@ func (s *Service) upload(now time.Time, to mesh.Host, m message, buffer *wire.Fr
 	s.transport.Send(now, &u.Message)
 }
 
-func (u *upload) release() {
-	if u.buffer != nil {
-		u.buffer.Release()
-	}
-}
-
 // Sending implements transport.Owner.
 func (*upload) Sending(time.Time) {}
 
 // Acked implements transport.Owner.
 func (u *upload) Acked(time.Time) {
 	delete(u.service.uploads[u.To], u.name)
-	u.release()
+	u.buffer.Release()
 }
 
 func (s *Service) dropUploads(drop func(*upload) bool) {
@@ -89,7 +83,7 @@ func (s *Service) dropUploads(drop func(*upload) bool) {
 			if drop(u) {
 				s.transport.Cancel(&u.Message)
 				delete(uploads, name)
-				u.release()
+				u.buffer.Release()
 			}
 		}
 	}

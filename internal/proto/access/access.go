@@ -110,12 +110,11 @@ type Set struct {
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
 	reported []uint8
 	checked  time.Time
-	scratch  wire.Status
 }
 
 // New returns the set of the given relays, none of them connected.
 func New(site mesh.Site, sites int, relays []uint8) *Set {
-	s := &Set{site: site, widths: make([]int, sites), scratch: make(wire.Status, sites)}
+	s := &Set{site: site, widths: make([]int, sites)}
 	s.SetRelays(relays)
 	return s
 }
@@ -143,7 +142,7 @@ func (s *Set) Widen(sites int) {
 	if sites <= len(s.widths) {
 		return
 	}
-	s.widths, s.scratch = mesh.Pad(s.widths, sites), mesh.Pad(s.scratch, sites)
+	s.widths = mesh.Pad(s.widths, sites)
 	for _, r := range s.relays {
 		r.status, r.sent = mesh.Pad(r.status, sites), mesh.Pad(r.sent, sites)
 	}
@@ -215,10 +214,11 @@ func (s *Set) Heard(now time.Time, id uint8, f *wire.Frame) error {
 		r.hosts = hosts
 		return err
 	case wire.KindStatus:
-		if err := s.scratch.Decode(f.Body()); err != nil {
+		status, err := wire.Decode[wire.Status](f.Body())
+		if err != nil {
 			return err
 		}
-		s.SetStatus(r, s.scratch)
+		s.SetStatus(r, mesh.Pad(status, len(s.widths)))
 	}
 	return nil
 }

@@ -3,32 +3,32 @@ package diagnosis
 import "github.com/braid-net/braid/internal/proto/mesh"
 
 // The codes. docs/runbook.md has a row for each, and a test keeps it so.
-const (
+var (
 	// These are read off the table, by package watch.
-	Blind            mesh.Code = "blind"
-	SiteUnreachable  mesh.Code = "site_unreachable"
-	RelayDown        mesh.Code = "relay_down"
-	LinkDown         mesh.Code = "link_down"
-	LinkDefect       mesh.Code = "link_defect"
-	ControllerAbsent mesh.Code = "controller_absent"
-	HostSilent       mesh.Code = "host_silent"
+	Blind            = define("blind", Error, "run braid doctor here, and start this site's relays")
+	SiteUnreachable  = define("site_unreachable", Error, "run braid doctor on one of that site's relays")
+	RelayDown        = define("relay_down", Error, "read its log and restart it")
+	LinkDown         = define("link_down", Error, "traffic goes round it; run braid doctor on a relay at each end")
+	LinkDefect       = define("link_defect", Warning, "the lanes repair this; tell the link's provider")
+	ControllerAbsent = define("controller_absent", Error, "start braid controller again; it needs only its folder")
+	HostSilent       = define("host_silent", Error, "restart the host's agent or trainer")
 
 	// These are raised by nodes.
-	FileDiffers mesh.Code = "cluster_file_differs"
-	FileOld     mesh.Code = "cluster_file_old"
-	FileIgnored mesh.Code = "cluster_file_ignored"
-	BlackHole   mesh.Code = "mtu_black_hole"
-	UDPBlocked  mesh.Code = "udp_blocked"
-	UDPLimited  mesh.Code = "udp_limited"
-	JobStalled  mesh.Code = "job_stalled"
-	SiteLeftOut mesh.Code = "site_left_out"
-	RelaySick   mesh.Code = "relay_sick"
-	HostTaken   mesh.Code = "host_taken"
-	HostSlow    mesh.Code = "host_slow"
+	FileDiffers = define("cluster_file_differs", Error, "give it the cluster.yaml that braid init last wrote, and restart it if its site ids were wrong")
+	FileOld     = define("cluster_file_old", Warning, "copy the cluster.yaml that braid init last wrote into its folder")
+	FileIgnored = define("cluster_file_ignored", Warning, "copy the cluster.yaml that braid init last wrote into its folder, or stop the node if it has been removed")
+	BlackHole   = define("mtu_black_hole", Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries")
+	UDPBlocked  = define("udp_blocked", Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp")
+	UDPLimited  = define("udp_limited", Warning, "lift the firewalls' limit on UDP, which is tried again each hour, or set lanes: tcp")
+	JobStalled  = define("job_stalled", Error, "see to the host that it names, and to anything else that braid status lists")
+	SiteLeftOut = define("site_left_out", Warning, "the others go on; to bring it back, start its ranks again with the same job name")
+	RelaySick   = define("relay_sick", Warning, "traffic avoids it until it recovers; check that machine, or stop the relay")
+	HostTaken   = define("host_taken", Error, "stop one of them, or give it a host number that is free")
+	HostSlow    = define("host_slow", Warning, "every step waits for it; check its network card, cable and other traffic")
 
-	CertificateExpiring mesh.Code = "certificate_expiring"
-	CertificateExpired  mesh.Code = "certificate_expired"
-	ClockBehind         mesh.Code = "clock_behind"
+	CertificateExpiring = define("certificate_expiring", Warning, renewAll)
+	CertificateExpired  = define("certificate_expired", Error, "no broken connection can be made again; "+renewAll)
+	ClockBehind         = define("clock_behind", Error, "set that machine's clock, and that of the one where braid cert ran")
 )
 
 type advice struct {
@@ -38,27 +38,9 @@ type advice struct {
 
 const renewAll = "run braid cert renew --all, and copy each cert.pem to its machine; no restart is needed"
 
-var catalogue = map[mesh.Code]advice{
-	Blind:            {Error, "run braid doctor here, and start this site's relays"},
-	SiteUnreachable:  {Error, "run braid doctor on one of that site's relays"},
-	RelayDown:        {Error, "read its log and restart it"},
-	LinkDown:         {Error, "traffic goes round it; run braid doctor on a relay at each end"},
-	LinkDefect:       {Warning, "the lanes repair this; tell the link's provider"},
-	ControllerAbsent: {Error, "start braid controller again; it needs only its folder"},
-	HostSilent:       {Error, "restart the host's agent or trainer"},
-	FileDiffers:      {Error, "give it the cluster.yaml that braid init last wrote, and restart it if its site ids were wrong"},
-	FileOld:          {Warning, "copy the cluster.yaml that braid init last wrote into its folder"},
-	FileIgnored:      {Warning, "copy the cluster.yaml that braid init last wrote into its folder, or stop the node if it has been removed"},
-	BlackHole:        {Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries"},
-	UDPBlocked:       {Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp"},
-	UDPLimited:       {Warning, "lift the firewalls' limit on UDP, which is tried again each hour, or set lanes: tcp"},
-	JobStalled:       {Error, "see to the host that it names, and to anything else that braid status lists"},
-	SiteLeftOut:      {Warning, "the others go on; to bring it back, start its ranks again with the same job name"},
-	RelaySick:        {Warning, "traffic avoids it until it recovers; check that machine, or stop the relay"},
-	HostTaken:        {Error, "stop one of them, or give it a host number that is free"},
-	HostSlow:         {Warning, "every step waits for it; check its network card, cable and other traffic"},
+var catalogue = map[mesh.Code]advice{}
 
-	CertificateExpiring: {Warning, renewAll},
-	CertificateExpired:  {Error, "no broken connection can be made again; " + renewAll},
-	ClockBehind:         {Error, "set that machine's clock, and that of the one where braid cert ran"},
+func define(code mesh.Code, severity Severity, fix string) mesh.Code {
+	catalogue[code] = advice{severity, fix}
+	return code
 }

@@ -65,7 +65,7 @@ func TestFrozenFrames(t *testing.T) {
 		"gossip": {With(Header{Kind: KindGossip, Route: route}, AppendTable(nil, table)), func(f *Frame) error { return errorOf(DecodeTable(f.Body(), 1)) }},
 		"echo":   {Echo{true, 6}.Frame(route), func(f *Frame) error { return errorOf(Decode[Echo](f.Body())) }},
 		"plan":   {With(Header{Kind: KindPlan}, AppendPlan(nil, samplePlan(), time.Second)), func(f *Frame) error { return errorOf(decodePlanAlone(f.Body(), 1)) }},
-		"status": {status.Frame(Newest), func(f *Frame) error { return new(Status).Decode(f.Body()) }},
+		"status": {status.Frame(Newest), func(f *Frame) error { return errorOf(Decode[Status](f.Body())) }},
 		"work":   {With(Header{Kind: KindWork}, encodeWork(row.Work)), func(f *Frame) error { return errorOf(DecodeWork(f.Body(), 1)) }},
 		"report": {With(Header{Kind: KindReport}, AppendReport(nil, Report{row, sampleFeedback()})), func(f *Frame) error { return errorOf(DecodeReport(f.Body(), 1)) }},
 		"bulletin": {With(Header{Kind: KindBulletin}, AppendBulletin(nil, Bulletin{Paces: []mesh.Pace{{Rate: 1e6, Capacity: 9e5, Batch: 9000, Pulsing: true}, {Probe: mesh.Probe{Slot: 7, Length: time.Millisecond, Rate: 3e6}}}, Clock: time.Hour, Table: table})),

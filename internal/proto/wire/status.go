@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"encoding/binary"
 	"time"
+	"unsafe"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -27,37 +27,12 @@ type LaneStatus struct {
 	Released [Classes]uint32
 }
 
-const laneStatusSize = 15 + 4*(Classes-1)
+// Valid implements Limited.
+func (s *Status) Valid() bool { return len(*s) <= mesh.MaxSites }
 
-// Frame encodes the status.
-func (s Status) Frame(p Protocol) *Frame {
-	f := New(Header{Kind: KindStatus}, MessageOverhead+1+len(s)*laneStatusSize)
-	b, draft := p.Begin(f.B)
-	f.B = append(b, byte(len(s)))
-	for _, l := range s {
-		f.B = binary.BigEndian.AppendUint16(AppendBool(AppendBool(f.B, l.Up), l.Ailing), l.Senders)
-		f.B = AppendDuration(AppendAmount(f.B, l.Rate), l.Wait)
-		f.B = AppendAmount(AppendDuration(AppendBool(f.B, l.Carrying), l.RTT), l.Loss)
-		for _, n := range l.Released[Collective:] {
-			f.B = binary.BigEndian.AppendUint32(f.B, n)
-		}
-	}
-	f.B = draft.End(f.B)
+// Frame encodes the status, and allocates nothing.
+func (s *Status) Frame(p Protocol) *Frame {
+	f := New(Header{Kind: KindStatus}, smallBuffer-fixedHeader)
+	f.B = messageOf[Status]().append(f.B, p, unsafe.Pointer(s))
 	return f
-}
-
-// Decode fills s, which it lengthens if need be. After an error s holds nonsense.
-func (s *Status) Decode(body []byte) error {
-	r := NewReader(body)
-	outside := r.Enter()
-	width := int(r.Number(mesh.MaxSites))
-	*s = mesh.Pad(*s, width)
-	clear((*s)[width:])
-	for i := range width {
-		(*s)[i] = LaneStatus{Up: r.Bool(), Ailing: r.Bool(), Senders: r.U16(), Rate: r.Amount(), Wait: r.Duration(),
-			Carrying: r.Bool(), RTT: r.Duration(), Loss: r.Amount(),
-			Released: [Classes]uint32{Collective: r.U32(), Bulk: r.U32()}}
-	}
-	r.Leave(outside)
-	return r.Err()
 }

@@ -120,9 +120,7 @@ func FuzzStatus(f *testing.F) {
 	sample := Status{{}, {Up: true, Senders: 3, Rate: 1 << 20, Wait: time.Millisecond, Released: [Classes]uint32{Collective: 4, Bulk: 5}}, {}}
 	fuzzCodec(f, sample, func(s Status) []byte { return s.Frame(Newest).Body() },
 		func(body []byte, sites int) (Status, error) {
-			s := make(Status, sites)
-			err := s.Decode(body)
-			return s, err
+			return Decode[Status](body)
 		})
 }
 

@@ -81,10 +81,8 @@ func Serve(ctx context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, 
 	a := &agent{endpoint: endpoint, log: log, ctx: ctx, jobs: map[string]*job{}}
 	defer a.running.Wait()
 	defer cancel()
-	a.running.Go(func() {
-		<-ctx.Done()
-		ln.Close()
-	})
+	defer ln.Close()
+	context.AfterFunc(ctx, func() { ln.Close() })
 	for {
 		conn, err := ln.AcceptUnix()
 		if err != nil {

@@ -26,39 +26,16 @@ func (r *rank) listen() (reply, error) {
 	return reply{Address: listener.Addr().String()}, nil
 }
 
+// openStream answers an accept or a dial once it has a stream, and then joins that to the request's socket.
 func (r *rank) openStream(req arrival) error {
-	if req.Type == "dial" {
-		return r.dial(req)
-	}
-	return r.accept(req)
-}
-
-// accept answers once a stream has come, and then copies it to the request's socket.
-func (r *rank) accept(req arrival) error {
-	listener := r.listener
-	if listener == nil {
-		return errors.New("accept needs a port: listen first")
-	}
-	return r.connect(req, func() (net.Conn, error) { return listener.Accept() }, func(socket, stream net.Conn) {
-		io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
-	})
-}
-
-// dial answers once it has a stream, and then copies the request's socket to it.
-// That goes on after the rank has left, which it may do as soon as it has written.
-func (r *rank) dial(req arrival) error {
 	open := func() (net.Conn, error) { return r.agent.endpoint.Dial(r.ctx, req.Address) }
-	return r.connect(req, open, func(socket, stream net.Conn) {
-		_, err := io.Copy(stream, socket)
-		if err != nil {
-			stream.(*braid.Conn).Abort()
-		}
-	})
-}
-
-func (r *rank) connect(req arrival, open func() (net.Conn, error), carry func(socket, stream net.Conn)) error {
-	if req.file == nil {
+	switch {
+	case req.Type == "accept" && r.listener == nil:
+		return errors.New("accept needs a port: listen first")
+	case req.file == nil:
 		return fmt.Errorf("%s: it must carry a socket", req.Type)
+	case req.Type == "accept":
+		open = r.listener.Accept
 	}
 	socket, err := net.FileConn(req.file)
 	if err != nil {
@@ -71,21 +48,26 @@ func (r *rank) connect(req arrival, open func() (net.Conn, error), carry func(so
 			socket.Close()
 			return
 		}
-		r.agent.carry(socket, stream, carry)
+		r.agent.running.Go(func() { r.agent.carry(socket, stream.(*braid.Conn), req.Type == "accept") })
 	})
 	return nil
 }
 
-// carry runs a copy between the two until it ends or the agent stops, and closes them.
-func (a *agent) carry(socket, stream net.Conn, copyAll func(socket, stream net.Conn)) {
+// carry copies until the end or until the agent stops, and closes both. That goes
+// on after the rank has left, which one that dialled may do as soon as it has written.
+func (a *agent) carry(socket net.Conn, stream *braid.Conn, accepted bool) {
 	closeBoth := func() {
 		socket.Close()
 		stream.Close()
 	}
-	a.running.Go(func() {
-		stop := context.AfterFunc(a.ctx, closeBoth)
-		copyAll(socket, stream)
-		stop()
-		closeBoth()
-	})
+	defer closeBoth()
+	defer context.AfterFunc(a.ctx, closeBoth)()
+	if accepted {
+		io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
+		return
+	}
+	_, err := io.Copy(stream, socket)
+	if err != nil {
+		stream.Abort()
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/sys/pki"
@@ -18,7 +17,7 @@ import (
 func Init(c *Cluster, dir string) error {
 	const heading = "Written by braid init. Edit the original and run that again."
 	folder := filepath.Join(dir, authorityFolder)
-	c, err := parseCluster("cluster "+c.Name, encodeYAML(heading, withRelayIDs(c)))
+	c, err := parseCluster("cluster "+c.Name, encodeYAML(heading, c))
 	if err != nil {
 		return err
 	}
@@ -58,22 +57,6 @@ func checkControllerStays(c *Cluster, dir string) error {
 		return fmt.Errorf("%s is for %s; to move the controller, revoke it, move that folder away and run braid init again", path, old.identity())
 	}
 	return nil
-}
-
-// withRelayIDs numbers the relays of a site built in code without any IDs.
-func withRelayIDs(c *Cluster) *Cluster {
-	numbered := *c
-	numbered.Sites = slices.Clone(c.Sites)
-	for i, site := range c.Sites {
-		if slices.ContainsFunc(site.Relays, func(r Relay) bool { return r.ID != 0 }) {
-			continue
-		}
-		numbered.Sites[i].Relays = slices.Clone(site.Relays)
-		for position := range site.Relays {
-			numbered.Sites[i].Relays[position].ID = position
-		}
-	}
-	return &numbered
 }
 
 // createAuthority does nothing if there is one. The certificate is written

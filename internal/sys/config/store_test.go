@@ -100,11 +100,11 @@ func TestInitFinishesAnInterruptedRun(t *testing.T) {
 }
 
 func TestInitTakesAClusterBuiltInCode(t *testing.T) {
-	c := &Cluster{Name: "code", Sites: []Site{{Name: "east", Relays: []Relay{{Addr: "a:1"}, {Addr: "b:1"}}}}}
+	c := &Cluster{Name: "code", Sites: []Site{{Name: "east", Relays: []Relay{{Addr: "a:1"}, {ID: 1, Addr: "b:1"}}}}}
 	dir := t.TempDir()
 	check(t, Init(c, dir))
 	must(LoadNode(NodeFile(dir, pki.Identity{Role: pki.Relay, Site: "east", ID: 1})))
-	if c.Sites[0].Relays[1] != (Relay{Addr: "b:1"}) {
+	if c.Sites[0].Relays[1] != (Relay{ID: 1, Addr: "b:1"}) {
 		t.Error("Init modified its argument")
 	}
 }

@@ -132,3 +132,19 @@ func TestWatchWarnsBeforeExpiry(t *testing.T) {
 		w.wantLogged(t, "expires soon", 1)
 	})
 }
+
+// withRelayIDs numbers the relays of a site built in code without any IDs.
+func withRelayIDs(c *Cluster) *Cluster {
+	numbered := *c
+	numbered.Sites = slices.Clone(c.Sites)
+	for i, site := range c.Sites {
+		if slices.ContainsFunc(site.Relays, func(r Relay) bool { return r.ID != 0 }) {
+			continue
+		}
+		numbered.Sites[i].Relays = slices.Clone(site.Relays)
+		for position := range site.Relays {
+			numbered.Sites[i].Relays[position].ID = position
+		}
+	}
+	return &numbered
+}

@@ -15,23 +15,17 @@ import (
 type hello struct {
 	revision uint32
 	sites    mesh.Numbering
-	refusal  string // the server's, if it will not go on
+	refusal  string // the server's, if it will not go on: the text of its error
 }
 
 // maxHello holds a jumbo frame, and fits one TLS record.
 const maxHello = 9000
 
-// unlisted is the refusal of a node that is not in the server's cluster file.
-const unlisted = "unlisted"
-
 // ErrUnlisted is for an admit function to return if the peer is not in the cluster file.
-var ErrUnlisted = errors.New(unlisted)
-
-// taken is the refusal of a Claim.
-const taken = "taken"
+var ErrUnlisted = errors.New("unlisted")
 
 // ErrTaken is for an admit function to return if the host that makes a Claim is running already.
-var ErrTaken = errors.New(taken)
+var ErrTaken = errors.New("taken")
 
 // FileError means that two nodes' cluster files disagree in a way that matters.
 type FileError struct {
@@ -100,9 +94,9 @@ func (c *Conn) greet(node *config.Node) error {
 	switch theirs.refusal {
 	case "":
 		return nil
-	case taken:
+	case ErrTaken.Error():
 		return ErrTaken
-	case unlisted:
+	case ErrUnlisted.Error():
 		return &FileError{Peer: c.Peer, Ours: ours.revision, Theirs: theirs.revision, InTheirs: fmt.Sprint(node.Identity, " is not listed")}
 	}
 	return fmt.Errorf("it refused: %s", theirs.refusal)

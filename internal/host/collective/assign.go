@@ -122,8 +122,7 @@ func (o *Op) assign(now time.Time, upTo int) {
 			chosen, m.body = append(chosen, t), t.Append(m.body)
 		}
 		for rank := 1; rank < len(j.sites); rank++ {
-			// It is small, and until it comes the member sends nothing on any link.
-			s.send(now, rank, m, transport.Message{Class: wire.Control, Twice: true})
+			s.send(now, rank, m, transport.Message{Class: wire.Control})
 		}
 		for i, t := range chosen {
 			o.setTrees(now, first+i, t, how)

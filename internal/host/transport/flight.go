@@ -37,9 +37,6 @@ type delay struct {
 
 func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *access.Relay) {
 	h := wire.Header{Class: m.Class, Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
-	if m.Twice && !m.sent && t.cfg.Multipath {
-		t.postCopy(now, m, p)
-	}
 	again := m.sent
 	m.sent = true
 	if again {
@@ -76,20 +73,6 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *access.R
 		relay.Send(now, wire.Seal(h, packet, m.Body))
 	}
 	t.TickBy(now.Add(busyTick))
-}
-
-// postCopy sends a message by the quickest detour as well, with no promise. Parity does not
-// outlast an outage, and a link that has collapsed may hold a message for seconds.
-func (t *Transport) postCopy(now time.Time, m *Message, taken *path) {
-	var best *path
-	for _, p := range t.routes[m.To.Site].detours {
-		if p != taken && (best == nil || p.delay < best.delay) {
-			best = p
-		}
-	}
-	if best != nil {
-		t.postBy(now, best, nil, m.peer, m.Type, m.Head, m.Body)
-	}
 }
 
 // forget ends a flight's use of its message's body, and ignores its acknowledgement from now on.

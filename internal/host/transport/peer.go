@@ -169,10 +169,6 @@ func (t *Transport) postInTurn(now time.Time, p *peer, unanswered int, typ Type,
 		avoid, _ = t.Access.First(way.sites, wire.Control, nil)
 		way = r.other(turn / 2)
 	}
-	t.postBy(now, way, avoid, p, typ, head, body)
-}
-
-func (t *Transport) postBy(now time.Time, way *path, avoid *access.Relay, p *peer, typ Type, head, body []byte) {
 	if relay, _ := t.Access.First(way.sites, wire.Control, avoid); relay != nil {
 		relay.Send(now, wire.Seal(
 			wire.Header{Source: t.cfg.Self.ID, Dest: p.host.ID, Route: way.sites},

@@ -64,7 +64,6 @@ type Message struct {
 	Class    wire.Class
 	Mode     Mode
 	Urgent   bool
-	Twice    bool   // a copy of its first transmission takes another path
 	Priority int64  // among messages of one class and mode to one site, lowest first
 	Head     []byte // the payload is Head then Body, borrowed until acknowledged or cancelled
 	Body     []byte

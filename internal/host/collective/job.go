@@ -71,7 +71,6 @@ type Job struct {
 	stall   stallWatch
 
 	scheduler *schedule.Scheduler
-	diverted  diversions
 	turn      int // the root of the next slice of a ring
 	seen      progress
 	stale     map[[3]uint32]message // only for plant.StaleChunk

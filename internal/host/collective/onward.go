@@ -2,7 +2,6 @@ package collective
 
 import (
 	"math"
-	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -22,40 +21,12 @@ const (
 	longWait               = 0.15
 	// unknownWait stands in for the backlog of an edge that has no link of its own, or none measured.
 	unknownWait = 1.0
-	// divertedMemory is about how long the table takes to show what has been diverted.
-	divertedMemory = 0.2
 )
-
-// alike is how many sites are taken to divert just as this one does. They all
-// read the same table, and would otherwise all fall on its emptiest link.
-const alike = 3
-
-// diversions is the work that results have lately added to edges which were not planned for them.
-type diversions struct {
-	seconds []float64 // by edge
-	at      time.Time
-}
-
-func (d *diversions) fade(now time.Time, ranks int) {
-	const every = 5 * time.Millisecond
-	if len(d.seconds) != ranks*ranks {
-		d.seconds = make([]float64, ranks*ranks)
-	}
-	if now.Sub(d.at) < every {
-		return
-	}
-	left := math.Exp(-now.Sub(d.at).Seconds() / divertedMemory)
-	for edge := range d.seconds {
-		d.seconds[edge] *= left
-	}
-	d.at = now
-}
 
 // divide returns, for each next hop of a result that this member holds, the members that get it that way.
 // It grows the tree that reaches each of them soonest, as Dijkstra's algorithm does.
-func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
+func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 	j, n := o.step.job, len(o.step.job.sites)
-	j.diverted.fade(now, n)
 	others := sl.onward &^ mesh.SetOf(mesh.Site(j.rank))
 	toll, slow := j.toll(sl, others), o.slowMember()
 	var arrival [mesh.MaxSites]float64
@@ -72,7 +43,7 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			}
 			at, planned := j.crossing(arrival[newest], newest, rank), sl.trees.SpreadsTo(newest, rank)
 			if !planned {
-				at += toll + j.diverted.seconds[newest*n+rank]
+				at += toll
 			}
 			if at < arrival[rank] && (planned || newest != slow) {
 				arrival[rank], parent[rank] = at, newest
@@ -87,7 +58,6 @@ func (o *Op) divide(now time.Time, sl *slice) (onward [mesh.MaxSites]mesh.SiteSe
 			hop[newest] = hop[parent[newest]]
 		}
 		onward[hop[newest]] = onward[hop[newest]].With(mesh.Site(newest))
-		j.noteEdge(sl, parent[newest], newest)
 	}
 	return onward
 }
@@ -113,12 +83,4 @@ func (j *Job) crossing(ready float64, from, to int) float64 {
 		return ready + unknownWait
 	}
 	return max(ready, float64(table[a].Work.To[b].Total())/l.Capacity) + (l.RTT/2 + l.Lag + l.Wait).Seconds()
-}
-
-// noteEdge counts a result that is to cross an edge, if it was not planned to.
-func (j *Job) noteEdge(sl *slice, from, to int) {
-	if !sl.trees.SpreadsTo(from, to) {
-		l := j.engine.transport.Access.Table[j.sites[from]].Links[j.sites[to]]
-		j.diverted.seconds[from*len(j.sites)+to] += alike * float64(sl.expected*len(j.cfg.Hosts[j.rank])) / l.CapacityOrAssumed()
-	}
 }

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -17,8 +16,7 @@ type pairing struct {
 	weight float64
 }
 
-// pairUp joins the reduce and spread trees of each root, the tallest of one
-// with the shortest of the other so that no slice is slow twice. The weights
+// pairUp joins the reduce and spread trees of each root. The weights
 // of the result sum to one, and there is always at least one tree.
 func pairUp(g *jobGraph, mix []weighted) []pairing {
 	var pairs []pairing
@@ -29,12 +27,6 @@ func pairUp(g *jobGraph, mix []weighted) []pairing {
 				side[w.phase] = append(side[w.phase], w)
 			}
 		}
-		for _, trees := range side {
-			slices.SortStableFunc(trees, func(a, b weighted) int {
-				return cmp.Compare(g.height(&a.half, hopDelay), g.height(&b.half, hopDelay))
-			})
-		}
-		slices.Reverse(side[spreading])
 		for len(side[reducing]) > 0 && len(side[spreading]) > 0 {
 			up, down := side[reducing][0], side[spreading][0]
 			weight := min(up.weight, down.weight)

@@ -79,8 +79,11 @@ func (p *Patient) Complaint() string { return p.complaint }
 // Silent reports whether the relay has stopped speaking altogether.
 func (p *Patient) Silent(now time.Time) bool { return now.Sub(p.heard) > silentAfter }
 
+// doubtful takes late timers for a sign too. Under a quota of CPU a relay runs at the start of each
+// 100 ms, and questions that are 100 ms or a second apart can all come just then, and be answered at once.
 func (p *Patient) doubtful(now time.Time) bool {
-	return !p.Silent(now) && (p.accused || max(p.late, p.slow/2) > doubtfulShare || p.vitals.Loss > accusedLoss)
+	signs := max(p.late, p.slow/2) > doubtfulShare || p.vitals.Loss > accusedLoss || p.vitals.Stall >= starvedStall
+	return !p.Silent(now) && (p.accused || signs)
 }
 
 // allowed returns how long the relay may take over a round that someone has answered.

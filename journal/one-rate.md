@@ -85,14 +85,28 @@ Runs that should be alike differ by about 0.01.
 | allowing for jitter | 1.477 | 1.291 | could go, if the tests of rough links allow |
 | bundling small urgent frames | 1.476 | 1.293 | could go; not measured with int4 |
 | probing a link that the plan starves | 1.475 | 1.292 | kept: nothing else sees a collapsed link return |
-| a second copy of assignments | 1.471 | 1.289 | could go |
+| a second copy of assignments | 1.471 | 1.289 | **removed** |
 | spending a bucket's tokens on purpose | 1.470 | 1.294 | **removed** |
 | parity beside tenants | 1.470 | 1.286 | removed and restored: without it a test found the whole link overrated by half |
 | rescue from a jammed path | 1.467 | 1.292 | kept: it is for collapses, and the corpus has none |
 | learning from bursts that overflow | 1.460 | 1.297 | kept for links with a bucket at each machine, which the corpus lacks |
 
-One of the two budgets for tables went too, and the slow narrowing of trunks. The table is not finished: most rules of `collective`, and
-the lanes' pings and windows, were not tried, and those that could go are still there.
+Rules of the hosts and the planner were tried later, on seeds 0 to 99, where all on gave 1.462 and 1.309. The last columns are seconds for a simulated
+wide step, over eight steps from two places in the traces: with all on, 2.49 and 2.56 on `larkspur.json` and 4.52 and 4.34 on `gusty.json`. Runs of `gusty` that should be alike differ by 0.2 s.
+
+| Off | Time | Bytes | `larkspur` | `gusty` | |
+| --- | --- | --- | --- | --- | --- |
+| unplanned detours | 1.483 | 1.292 | | | kept |
+| moving subtrees to make a tree shallower | 1.455 | 1.308 | 2.52, 2.60 | 4.55, 4.55 | kept: with 0.15 of the bytes a step went from 1.20 and 1.20 s to 1.37 and 1.26 |
+| results that leave their tree | 1.458 | 1.307 | 2.53, 2.62 | 4.47, 4.53 | kept: `larkspur` was slower from five places of six, by about 2% |
+| their lower toll behind a long queue, and the memory of where they went | 1.457 | 1.308 | | | the memory **removed**; without the toll too, `gusty` took 4.66 and 4.63 s, against 4.54 and 4.56 |
+| an account for each edge when dealing slices to trees | 1.454 | 1.308 | 2.48, 2.63 | 4.46, 4.58 | **removed**: now by weight, in steps of the golden ratio |
+| a second copy of assignments, a leader's window by its part of the site's work, and pairing tall trees with short | 1.464 | 1.293 | 2.47, 2.58 | 4.69, 4.57 | **removed**; the window made no difference to `skewed.json` or `one-host.json` |
+| keeping the last mix when the budget runs out, and when the links have hardly moved | 1.452 | 1.307 | | | kept: they are for more sites than the corpus has, and for CPU |
+| all that was removed | 1.466 | 1.293 | | | `larkspur` from four other places took 2.595 s, against 2.590 |
+
+One of the two budgets for tables went too, and the slow narrowing of trunks. The table is not finished: the
+lanes' pings and windows were not tried, and those that could go are still there.
 
 ## What is left
 

@@ -128,6 +128,7 @@ func TestARelayWithAnotherNumberingIsRefusedAndNamed(t *testing.T) {
 }
 
 func TestConnectionsComeUpAcrossABlackHoleBetweenSites(t *testing.T) {
+	t.Parallel()
 	for _, lanes := range []string{config.LanesUDP, config.LanesTCP} {
 		t.Run(lanes, func(t *testing.T) {
 			t.Parallel()

@@ -77,6 +77,7 @@ func (l *loaded) swallowPorts(site string) {
 }
 
 func TestSitesThatOnlyDialOut(t *testing.T) {
+	t.Parallel()
 	for _, lanes := range []string{config.LanesUDP, config.LanesTCP} {
 		t.Run(lanes, func(t *testing.T) {
 			t.Parallel()

@@ -9,11 +9,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -27,11 +29,18 @@ import (
 
 var binary string
 
+// coresPerLab leaves room for a slow machine. A lab keeps more than one core busy, so
+// with go test's own default of one test for each core, steps can take a minute.
+const coresPerLab = 3
+
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "braid-e2e")
 	if err == nil {
 		defer os.RemoveAll(dir)
 		binary, err = cluster.Build(context.Background(), dir)
+	}
+	if err == nil {
+		err = flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0)/coresPerLab, 2))) // the command line is parsed later, and wins
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -85,6 +85,7 @@ func TestRevokedRelayIsShutOutUntilReissued(t *testing.T) {
 }
 
 func TestCapLimitsALink(t *testing.T) {
+	t.Parallel()
 	for _, lanes := range []string{config.LanesUDP, config.LanesTCP} {
 		t.Run(lanes, func(t *testing.T) {
 			t.Parallel()

@@ -102,7 +102,8 @@ class Sync:
 
     def has_committed(self, attempt: Attempt) -> bool:
         """Wait for the outcome of a step that has been ended, without raising it."""
-        self._wait_for_end(attempt)
+        if not attempt.ended:  # the guard asks in every pass
+            self._wait_for_end(attempt)
         return attempt.error is None
 
     def is_open(self) -> bool:

@@ -38,6 +38,8 @@ A job is still lost in about one seed in ten. Those runs kill or close every rem
 | --- | --- | --- |
 | no exclusion unless some fault has happened (seeds 64093 and 66174) | a caller's own abort of a replayed step puts its site behind, as documented | that abort is a cause, for that site alone |
 | nobody is excluded from a step that counted its input | a site may replay a step that it once took part in, and fail at that | only for steps that are not replayed. A site's hosts must agree on those that are |
+| the last members are never given up for silence (seed 39642) | a silent site was left out, and the one that remained closed the job at the same moment. The judge saw both changes as one | a member that hears of two changes at once is the last |
+| a replay fails only by a change of members, or silence (seed 24533) | the only member lost a host, and then no change can be decided | also once every member has lost a host's state |
 
 The rule for replayed steps was also stricter than its promise, which holds only while the site's first host lives. In seed 2057 that host committed, and lost power before its
 neighbour heard. No protocol could do better, so the rule now has the promise's limit.

@@ -31,8 +31,9 @@ PLANTS = {
 
 def run(out, options):
     (out / "record").mkdir()
-    tags = "planted" if options.plant else ""
-    subprocess.run(["go", "build", f"-tags={tags}", "-o", out, "../../cmd/braid", "./goclient"], cwd=HERE, check=True)
+    overlay = ["go", "run", "../../internal/lab/plant/overlay", out / "planted"]
+    flags = [subprocess.check_output(overlay, cwd=HERE, text=True).strip()] if options.plant else []
+    subprocess.run(["go", "build", *flags, "-o", out, "../../cmd/braid", "./goclient"], cwd=HERE, check=True)
     draw, record, reader = random.Random(options.seed), work.Record(out / "record"), work.Reader(out / "record")
     with contextlib.closing(Cluster(out, draw, options.lanes, options.plant)) as cluster:
         cluster.start_all()

@@ -19,12 +19,12 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos"
 	"github.com/braid-net/braid/internal/lab/chaos/check"
 	"github.com/braid-net/braid/internal/lab/cluster"
-	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/lab/plant"
 )
 
-func build(t *testing.T, tags ...string) string {
+func build(t *testing.T, flags ...string) string {
 	t.Helper()
-	binary, err := cluster.Build(t.Context(), t.TempDir(), tags...)
+	binary, err := cluster.Build(t.Context(), t.TempDir(), flags...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +81,11 @@ func TestReleaseKeepsItsPromises(t *testing.T) {
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
-	binary := build(t, "planted")
+	overlay, err := plant.Overlay(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	binary := build(t, overlay)
 	for _, test := range []struct {
 		bug                  plant.Bug
 		seed, calm, episodes int

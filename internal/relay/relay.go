@@ -18,7 +18,6 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -125,9 +124,6 @@ func (r *Relay) FromLane(now time.Time, from mesh.Site, f *wire.Frame) {
 	if f.Sites() == 0 || f.Arrived() || f.Site(f.Hop()) != from || f.Site(f.Hop()+1) != r.cfg.Site {
 		r.drop(now, f, Forbidden)
 		return
-	}
-	if (plant.On(plant.RelayBitFlip) || plant.On(plant.UncheckedBitFlip)) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
-		f.B[len(f.B)-1] ^= 0x10
 	}
 	f.Advance()
 	r.forward(now, f)

@@ -68,9 +68,6 @@ func hashUnder(head []byte, number int, values []byte) xxh3.Uint128 {
 	if len(head) == resultHead {
 		return Hash(number, values)
 	}
-	if unchecked() {
-		return xxh3.Uint128{}
-	}
 	return xxh3.Hash128Seed(values, xxh3.HashSeed(head[offShift:], uint64(number)))
 }
 
@@ -111,7 +108,7 @@ func (w *Worker) Unpack(dst, body []byte, s Slice) (Chunk, error) {
 		c.Payload, c.Borrowed = dst, true
 	}
 	c.Hash = Hash(s.Number, dst)
-	if c.Hash.Bytes() != [16]byte(body[offHash:]) && !unchecked() {
+	if c.Hash.Bytes() != [16]byte(body[offHash:]) {
 		return Chunk{}, ErrChunk
 	}
 	return c, nil
@@ -129,7 +126,6 @@ func (w *Worker) encodeExactly(c *Chunk, room, values []byte, s Slice) {
 	}
 	if code := w.coder(form).encode(room, values, s.Type); code != nil {
 		c.head[0], c.Payload, c.Borrowed = byte(form), code, false
-		plantInCode(c.Payload, s)
 	}
 }
 
@@ -152,6 +148,5 @@ func (w *Worker) decode(dst, payload []byte, form Codec, s Slice) (values []byte
 	case form.Valid() && (!form.Lossy() || form == s.Codec): // so a job that did not ask for rounding never gets it
 		ok = w.coder(form).decode(dst, payload, s.Type) == nil
 	}
-	plantInDecoded(dst, s)
 	return dst, ok
 }

@@ -101,7 +101,6 @@ func (w *Worker) addPartial(all *terms, i int, s *Sum) bool {
 	if hashUnder(body[:partialHead], s.Number, values).Bytes() != [16]byte(body[offHash:]) {
 		return false
 	}
-	plantInTerm(values, s.Slice)
 	all.add(tensor.Term{Data: values, Shift: body[offShift]}, tensor.ReadCheck(body[offCheck:]))
 	return true
 }
@@ -152,7 +151,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 
 // addExactly returns the sum before any codec has rounded it.
 func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift uint8, rounding tensor.Rounding) {
-	list := plantInTerms(all.list[:all.count], s.Slice)
+	list := all.list[:all.count]
 	exact = w.exact[:len(s.Own)]
 	switch {
 	case len(exact) == 0: // a barrier, which has no type
@@ -169,7 +168,6 @@ func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift ui
 		}
 		shift, rounding = tensor.Partial(exact, list, s.Type)
 	}
-	plantInSum(exact, s.Slice)
 	return exact, shift, rounding
 }
 
@@ -188,13 +186,12 @@ func (w *Worker) round(c *Chunk, exact []byte, s *Sum, to task) (values []byte, 
 		return exact, nil
 	}
 	c.head[0], c.Payload = byte(s.Codec), code
-	plantInCode(c.Payload, s.Slice)
 	values = w.rounded[:len(exact)]
 	if to.root() {
 		values = to.dst
 	}
 	err = r.decode(values, code, s.Type)
-	if err != nil || (!unchecked() && !r.within(values, exact, s.Type)) {
+	if err != nil || !r.within(values, exact, s.Type) {
 		return nil, ErrRounding
 	}
 	return values, nil
@@ -202,14 +199,14 @@ func (w *Worker) round(c *Chunk, exact []byte, s *Sum, to task) (values []byte, 
 
 // checkOf and explains are for sums of gradients. Other reductions have only their hashes.
 func checkOf(values []byte, t tensor.DType) tensor.Check {
-	if len(values) == 0 || !t.Gradient() || unchecked() {
+	if len(values) == 0 || !t.Gradient() {
 		return tensor.Check{}
 	}
 	return tensor.CheckOf(values, t)
 }
 
 func explains(all *terms, sum *tensor.Check, rounding *tensor.Rounding, s *Sum, scale int) bool {
-	if len(s.Own) == 0 || !s.Type.Gradient() || unchecked() {
+	if len(s.Own) == 0 || !s.Type.Gradient() {
 		return true
 	}
 	return all.expected.Explains(sum, rounding, s.Type, len(s.Own)/s.Type.Size(), all.count, scale)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/proto/plant"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -180,9 +179,6 @@ func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
 		t := schedule.ReadTrees(&r, len(j.sites))
 		if t == nil || i >= len(o.slices) || (o.slices[i].owner != anyRoot && o.slices[i].owner != t.Root) {
 			return transport.Invalid
-		}
-		if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
-			t = schedule.Star(t.Root, len(j.sites))
 		}
 		if o.slices[i].trees == nil {
 			o.setTrees(now, i, t, how)

@@ -107,7 +107,6 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 	if is.member && (!was.member || is.exclusions != was.exclusions) {
 		j.next = e.ledger.FirstStep()
 		e.stopCatchingUp()
-		e.skipCatchingUp()
 		if !e.current || e.applied != e.ledger.Commits() { // it gave up just as it was seated
 			e.fallBehind(now)
 		}
@@ -150,12 +149,6 @@ func (e *Elastic) reseat(now time.Time) {
 	s := j.step
 	if s == nil || s.replay != nil {
 		e.takeSeats(now)
-		return
-	}
-	if s.mayKeepExcludedInput() && s.voted && !s.detached {
-		e.takeSeats(now)
-		s.view, s.members, s.voted = e.seen.view, j.set, false
-		s.advance(now)
 		return
 	}
 	again := s.suspend()

@@ -73,7 +73,6 @@ type Job struct {
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
 	seen      progress
-	stale     map[[3]uint32]message // only for plant.StaleChunk
 
 	shrinkage        shrinkage
 	rawUntil         time.Time // see overload.go

@@ -7,7 +7,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // When an elastic job's members change, the open step starts again among the new
@@ -46,8 +45,7 @@ func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
 // seen a result, from which it may have made another input or changed its state.
 func (s *Step) suspend() (again []Op) {
 	used := func(o *Op) bool { return o.complete && o.observed }
-	// With this bug, those who kept their results would never join in, and the hang would hide it.
-	if !s.detached && !s.mayKeepExcludedInput() && !slices.ContainsFunc(s.ops, used) {
+	if !s.detached && !slices.ContainsFunc(s.ops, used) {
 		again = make([]Op, len(s.ops))
 		for i, o := range s.ops {
 			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, done: o.done, observed: o.observed}
@@ -114,20 +112,4 @@ func (o *Op) rankRoot(now time.Time) bool {
 	}
 	o.spec.Root = uint8(slices.Index(j.sites, root))
 	return true
-}
-
-// mayKeepExcludedInput is the planted bug that does not run a finished step again when sites have left.
-// It spares a step that a site has joined: that site would wait for ever, and no wrong result would show.
-func (s *Step) mayKeepExcludedInput() bool {
-	return plant.On(plant.ExcludedInput) && s.job.elastic.Members()&^s.members == 0
-}
-
-// skipCatchingUp is the planted bug that lets a new member vote before it has applied the last commits.
-func (e *Elastic) skipCatchingUp() {
-	if plant.On(plant.EarlyVote) && e.current {
-		if s := e.job.step; s != nil {
-			s.end(committed)
-		}
-		e.applied = e.ledger.Commits()
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // A result may lie in dst for seconds before its host votes, so each slice is hashed
@@ -31,9 +30,6 @@ type finished struct {
 
 // review has some results hashed again, or all that are left once the step has them all.
 func (s *Step) review() {
-	if plant.On(plant.Unchecked) {
-		s.unreviewed = nil
-	}
 	for s.reviewIsDue() {
 		count := min(len(s.unreviewed), reviewBatch)
 		t := s.unreviewed[0].op.newTask((*Task).hashAgain, (*Task).reviewed)

@@ -1,14 +1,12 @@
 package collective
 
 import (
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -70,7 +68,6 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 		if sl.partials == nil {
 			sl.partials = make([]arrival, len(o.step.job.sites))
 		}
-		o.plantStale(&m)
 		sl.partials[m.from] = m.arrival()
 	}
 	o.advance(now, int(m.slice))
@@ -254,20 +251,4 @@ func (sl *slice) sending(mode transport.Mode, yield time.Duration) transport.Mes
 		return transport.Message{Class: wire.Control}
 	}
 	return transport.Message{Class: wire.Collective, Mode: mode, Priority: sl.priority + int64(yield)}
-}
-
-// plantStale is the planted bug that takes an earlier attempt's chunk for this one's.
-func (o *Op) plantStale(m *message) {
-	if j := o.step.job; plant.On(plant.StaleChunk) && m.slice == 0 {
-		key := [3]uint32{m.group, m.index, uint32(m.from)}
-		if j.stale == nil {
-			j.stale = make(map[[3]uint32]message)
-		}
-		m.body = slices.Clone(m.body)
-		old := j.stale[key]
-		j.stale[key] = *m
-		if old.spec == m.spec {
-			m.body = old.body
-		}
-	}
 }

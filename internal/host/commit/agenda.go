@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // keepTime is how long the members keep a state for a site that has fallen silent while it
@@ -36,7 +35,7 @@ func (d *delegate) applicants() (all applicants) {
 		if !e.post.hears(c) || n.offer.id == 0 || !n.standing.ready || all.awaited.Has(c.host.Site) {
 			continue
 		}
-		level := n.standing.holds == e.Commits()+1 || plant.On(plant.EarlyVote)
+		level := n.standing.holds == e.Commits()+1
 		if level {
 			all.level = append(all.level, n.offer)
 		}
@@ -55,10 +54,6 @@ func (d *delegate) agree(a *assembly) (next record, chosen bool) {
 	}
 	decree.acceptors[a.self] = &d.acceptor
 	next, chosen = decree.agree(a.now, d.motion(a))
-	// The planted bug needs no majority to leave sites out, so both sides of a partition go on.
-	if plant.On(plant.TwoMemberships) && !chosen && a.opened() && d.site.unheard != 0 {
-		return a.record.undecided().reseated(d.site.unheard, nil), true
-	}
 	return next, chosen
 }
 

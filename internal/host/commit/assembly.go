@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // assembly is what one delegate knows, at one moment, of the members in the present round.
@@ -78,7 +77,7 @@ func (a *assembly) allVoted() bool {
 
 // unanimous reports whether the step may commit: every member has voted, with one digest.
 func (a *assembly) unanimous() bool {
-	enough := len(a.members) >= a.minSites || plant.On(plant.TwoMemberships)
+	enough := len(a.members) >= a.minSites
 	return enough && a.allVoted() && !a.divergence().exists()
 }
 

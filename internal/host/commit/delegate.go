@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // delegate is the part of an elastic host that speaks for its site.
@@ -164,9 +163,6 @@ func (d *delegate) noteSilence(a *assembly) {
 		d.inTouchAt = a.now
 	}
 	since := d.inTouchSince
-	if plant.On(plant.TwoMemberships) {
-		since = time.Time{}
-	}
 	if slices.ContainsFunc(d.hosts(), func(c *contact) bool { return p.outwaited(c, since) }) {
 		d.site.standing.health = max(d.site.standing.health, missingHost)
 	}
@@ -175,9 +171,6 @@ func (d *delegate) noteSilence(a *assembly) {
 		if c != nil && p.outwaited(c, since) {
 			d.site.unheard = d.site.unheard.With(c.host.Site)
 		}
-	}
-	if plant.On(plant.FalseSilence) && a.record.steps.next%16 == 15 {
-		d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 	}
 }
 

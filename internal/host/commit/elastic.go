@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
@@ -390,7 +389,7 @@ func (e *Elastic) adopt(next record) {
 			e.sit(seat)
 		}
 	}
-	if !e.post.leaving && (len(next.seats) == 0 || (plant.On(plant.LostJob) && len(next.exits) > 0)) {
+	if !e.post.leaving && len(next.seats) == 0 {
 		e.failure = lost
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/plant"
 )
 
 // These orderings are too rare for the random runs to reach reliably. Each test
@@ -134,7 +136,11 @@ func TestPlantedCommitWithoutQuorumIsCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the package again")
 	}
-	cmd := exec.CommandContext(t.Context(), "go", "test", "-tags", "planted", "-count", "1", "-run", "TestPartitionAtEveryMessage", ".")
+	overlay, err := plant.Overlay(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.CommandContext(t.Context(), "go", "test", overlay, "-count", "1", "-run", "TestPartitionAtEveryMessage", ".")
 	cmd.Env = append(os.Environ(), "BRAID_PLANT=no-quorum")
 	out, err := cmd.CombinedOutput()
 	if err == nil || (!strings.Contains(string(out), "is split") && !strings.Contains(string(out), "committed with")) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // part is a site's stepState, and what its delegate adds to that.
@@ -134,8 +133,5 @@ func (m *Member) agree() (value Fault, decided bool) {
 		return f, f.exists()
 	}})
 	m.wakeAt(r.turnAt)
-	if plant.On(plant.NoQuorum) && r.sites[m.site].voted && (unanimous || complained || d.audible != d.all) {
-		return Fault{}, true
-	}
 	return value, decided
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/fifo"
-	"github.com/braid-net/braid/internal/proto/plant"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -100,10 +99,6 @@ func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f
 	}
 	for p, ok := (piece{f, data}), true; ok; {
 		in.next += uint64(len(p.data))
-		if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
-			in.read += uint64(len(p.data))
-			p.data = nil
-		}
 		s.makeReady(p)
 		p, ok = in.early[in.next]
 		if ok {

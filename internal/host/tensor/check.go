@@ -3,8 +3,6 @@ package tensor
 import (
 	"encoding/binary"
 	"math"
-
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // Lanes is how many sums a Check keeps. Element i goes to lane i mod Lanes.
@@ -85,7 +83,7 @@ type Rounding struct {
 // note accounts for a block. It rounds the sums afresh, by other code than the adder's,
 // so that a fault in the adder's own rounding does not explain itself.
 func (r *Rounding) note(b *block, t DType) {
-	if t == F32 || plant.On(plant.Unchecked) {
+	if t == F32 {
 		return
 	}
 	var narrow [2 * blockLen]byte

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/lab/plant"
 )
 
 // TestPlantedBugsAreCaught builds these tests with bugs in the system, and
@@ -18,8 +18,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds the system again")
 	}
+	overlay, err := plant.Overlay(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
 	binary := filepath.Join(t.TempDir(), "planted.test")
-	if out, err := exec.Command("go", "test", "-c", "-tags", "planted", "-o", binary).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	for bug, verdict := range map[plant.Bug]string{

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/plant"
 )
 
 // ErrCheck is returned for a packet or a sealed block that was altered, and for a packet that was misdelivered.
@@ -71,7 +70,7 @@ func Open(f *Frame) (Packet, error) {
 	if len(body) < packetHeader {
 		return Packet{}, ErrMalformed
 	}
-	if !f.sound && !f.intact() && !plant.On(plant.UncheckedBitFlip) {
+	if !f.sound && !f.intact() {
 		return Packet{}, ErrCheck
 	}
 	r := NewReader(body[checkSize:])

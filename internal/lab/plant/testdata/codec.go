@@ -2,10 +2,10 @@ package codec
 
 import (
 	"github.com/braid-net/braid/internal/host/tensor"
-	"github.com/braid-net/braid/internal/proto/plant"
+	"github.com/braid-net/braid/internal/lab/plant"
 )
 
-// The planted bugs of this package. A release build has none of them.
+// The planted bugs of this package.
 
 // unchecked reports whether the check of the sum is off: to measure its cost, or so
 // that a planted bug gets as far as the independent checker that it is meant to test.

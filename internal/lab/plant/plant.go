@@ -1,10 +1,11 @@
 // Package plant switches on deliberate bugs, to prove that the checks which
 // guard Braid's promises can fail.
 //
-// In a release build On is the constant false and the compiler removes the
-// code behind it. In a build with the tag "planted", the environment variable
-// BRAID_PLANT names the one bug that is on.
+// The product's source has none of them. Overlay puts them all into a build (hooks.go),
+// and in that build the environment variable BRAID_PLANT names the one that is on.
 package plant
+
+import "os"
 
 // Bug names a deliberate bug.
 type Bug string
@@ -38,3 +39,8 @@ const (
 	// Unchecked only switches that check off, to measure what it costs.
 	Unchecked Bug = "unchecked"
 )
+
+var chosen = Bug(os.Getenv("BRAID_PLANT"))
+
+// On reports whether BRAID_PLANT names the bug.
+func On(b Bug) bool { return b == chosen }

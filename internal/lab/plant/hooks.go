@@ -1,0 +1,78 @@
+package plant
+
+// A hook puts code before or after a piece of text that occurs once in a file under internal/.
+type hook struct{ file, at, before, after string }
+
+// added has, for each package that needs one, the file in testdata with what its hooks call.
+var added = map[string]string{"host/codec": "codec.go", "host/collective": "collective.go"}
+
+var hooks = []hook{
+	{file: "host/codec/chunk.go", at: "return xxh3.Hash128Seed(values,", before: `if unchecked() {
+			return xxh3.Uint128{}
+		}
+		`},
+	{file: "host/codec/chunk.go", at: "c.Hash.Bytes() != [16]byte(body[offHash:])", after: " && !unchecked()"},
+	{file: "host/codec/chunk.go", at: "= byte(form), code, false", after: "\nplantInCode(c.Payload, s)"},
+	{file: "host/codec/chunk.go", at: "return dst, ok", before: "plantInDecoded(dst, s)\n"},
+	{file: "host/codec/sum.go", at: "all.add(tensor.Term{Data: values,", before: "plantInTerm(values, s.Slice)\n"},
+	{file: "host/codec/sum.go", at: "all.list[:all.count]", before: "plantInTerms(", after: ", s.Slice)"},
+	{file: "host/codec/sum.go", at: "return exact, shift, rounding", before: "plantInSum(exact, s.Slice)\n"},
+	{file: "host/codec/sum.go", at: "= byte(s.Codec), code", after: "\nplantInCode(c.Payload, s.Slice)"},
+	{file: "host/codec/sum.go", at: "!r.within(", before: "!unchecked() && "},
+	{file: "host/codec/sum.go", at: "len(values) == 0 || !t.Gradient()", after: " || unchecked()"},
+	{file: "host/codec/sum.go", at: "len(s.Own) == 0 || !s.Type.Gradient()", after: " || unchecked()"},
+	{file: "host/tensor/check.go", at: "var narrow ", before: `if plant.On(plant.Unchecked) {
+			return
+		}
+		`},
+	{file: "host/collective/review.go", at: "for s.reviewIsDue()", before: `if plant.On(plant.Unchecked) {
+			s.unreviewed = nil
+		}
+		`},
+	{file: "host/collective/assign.go", at: "if o.slices[i].trees == nil", before: `if plant.On(plant.WrongTree) && j.rank == 1 && o.slices[i].owner == anyRoot {
+			t = schedule.Star(t.Root, len(j.sites))
+		}
+		`},
+	{file: "host/collective/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]message"},
+	{file: "host/collective/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
+	{file: "host/collective/elastic.go", at: "if !e.current || e.applied != e.ledger.Commits()", before: "e.skipCatchingUp()\n"},
+	{file: "host/collective/elastic.go", at: "again := s.suspend()", before: `if s.mayKeepExcludedInput() && s.voted && !s.detached {
+			e.takeSeats(now)
+			s.view, s.members, s.voted = e.seen.view, j.set, false
+			s.advance(now)
+			return
+		}
+		`},
+	// Those who kept their results would never join in, and the hang would hide the bug.
+	{file: "host/collective/rerun.go", at: "!slices.ContainsFunc(s.ops, used)", before: "!s.mayKeepExcludedInput() && "},
+	{file: "host/commit/agenda.go", at: "n.standing.holds == e.Commits()+1", after: " || plant.On(plant.EarlyVote)"},
+	// It needs no majority to leave sites out, so both sides of a partition go on.
+	{file: "host/commit/agenda.go", at: "next, chosen = decree.agree(a.now, d.motion(a))", after: `
+		if plant.On(plant.TwoMemberships) && !chosen && a.opened() && d.site.unheard != 0 {
+			return a.record.undecided().reseated(d.site.unheard, nil), true
+		}`},
+	{file: "host/commit/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
+	{file: "host/commit/delegate.go", at: "since := d.inTouchSince", after: `
+		if plant.On(plant.TwoMemberships) {
+			since = time.Time{}
+		}`},
+	{file: "host/commit/delegate.go", at: "d.site.unheard.With(c.host.Site)\n\t\t}\n\t}", after: `
+		if plant.On(plant.FalseSilence) && a.record.steps.next%16 == 15 {
+			d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
+		}`},
+	{file: "host/commit/elastic.go", at: "len(next.seats) == 0", before: "(", after: " || plant.On(plant.LostJob) && len(next.exits) > 0)"},
+	{file: "host/commit/round.go", at: "m.wakeAt(r.turnAt)", after: `
+		if plant.On(plant.NoQuorum) && r.sites[m.site].voted && (unanimous || complained || d.audible != d.all) {
+			return Fault{}, true
+		}`},
+	{file: "host/stream/receive.go", at: "s.makeReady(p)", before: `if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
+			in.read += uint64(len(p.data))
+			p.data = nil
+		}
+		`},
+	{file: "proto/wire/packet.go", at: "!f.sound && !f.intact()", after: " && !plant.On(plant.UncheckedBitFlip)"},
+	{file: "relay/relay.go", at: "f.Advance()", before: `if (plant.On(plant.RelayBitFlip) || plant.On(plant.UncheckedBitFlip)) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
+			f.B[len(f.B)-1] ^= 0x10
+		}
+		`},
+}

@@ -1,0 +1,39 @@
+package collective
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/lab/plant"
+)
+
+// mayKeepExcludedInput is the planted bug that does not run a finished step again when sites have left.
+// It spares a step that a site has joined: that site would wait for ever, and no wrong result would show.
+func (s *Step) mayKeepExcludedInput() bool {
+	return plant.On(plant.ExcludedInput) && s.job.elastic.Members()&^s.members == 0
+}
+
+// skipCatchingUp is the planted bug that lets a new member vote before it has applied the last commits.
+func (e *Elastic) skipCatchingUp() {
+	if plant.On(plant.EarlyVote) && e.current {
+		if s := e.job.step; s != nil {
+			s.end(committed)
+		}
+		e.applied = e.ledger.Commits()
+	}
+}
+
+// plantStale is the planted bug that takes an earlier attempt's chunk for this one's.
+func (o *Op) plantStale(m *message) {
+	if j := o.step.job; plant.On(plant.StaleChunk) && m.slice == 0 {
+		key := [3]uint32{m.group, m.index, uint32(m.from)}
+		if j.stale == nil {
+			j.stale = make(map[[3]uint32]message)
+		}
+		m.body = slices.Clone(m.body)
+		old := j.stale[key]
+		j.stale[key] = *m
+		if old.spec == m.spec {
+			m.body = old.body
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -58,19 +57,12 @@ func AwaitRelay(ctx context.Context, node *config.Node, patience time.Duration) 
 func claim(ctx context.Context, node *config.Node) []error {
 	ctx, cancel := context.WithTimeout(ctx, claimTime)
 	defer cancel()
-	relays := node.Cluster.Site(node.SiteID()).Relays
-	answers := make([]error, len(relays))
-	var calls sync.WaitGroup
-	for i, r := range relays {
-		calls.Go(func() {
-			to := pki.Identity{Role: pki.Relay, Site: node.Site, ID: r.ID}
-			conn, err := secure.Call{From: node, To: to, Addr: r.LAN, Purpose: secure.Claim}.Dial(ctx)
-			if err == nil {
-				conn.Close()
-			}
-			answers[i] = err
-		})
-	}
-	calls.Wait()
-	return answers
+	return atOnce(node.Cluster.Site(node.SiteID()).Relays, func(r config.Relay) error {
+		to := pki.Identity{Role: pki.Relay, Site: node.Site, ID: r.ID}
+		conn, err := secure.Call{From: node, To: to, Addr: r.LAN, Purpose: secure.Claim}.Dial(ctx)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
 }

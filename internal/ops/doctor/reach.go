@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,20 +26,20 @@ func reach(ctx context.Context, node *config.Node) []Finding {
 			sites = append(sites, site)
 		}
 	}
-	failures := make([][]error, len(sites))
-	var dials sync.WaitGroup
-	for i, site := range sites {
-		failures[i] = make([]error, len(site.Relays))
-		for j, relay := range site.Relays {
-			dials.Go(func() { failures[i][j] = greet(ctx, node, site.Name, relay) })
-		}
+	return atOnce(sites, func(site config.Site) Finding {
+		return judge(site.Name, atOnce(site.Relays, func(r config.Relay) error { return greet(ctx, node, site.Name, r) }))
+	})
+}
+
+// atOnce returns what f makes of each item, in order.
+func atOnce[T, R any](items []T, f func(T) R) []R {
+	results := make([]R, len(items))
+	var calls sync.WaitGroup
+	for i, item := range items {
+		calls.Go(func() { results[i] = f(item) })
 	}
-	dials.Wait()
-	var findings []Finding
-	for i, site := range sites {
-		findings = append(findings, judge(site.Name, failures[i]))
-	}
-	return findings
+	calls.Wait()
+	return results
 }
 
 func greet(ctx context.Context, node *config.Node, site string, relay config.Relay) error {
@@ -65,15 +66,8 @@ func canBind(addr string) bool {
 }
 
 func judge(site string, failures []error) Finding {
-	var first error
-	answered := 0
-	for _, err := range failures {
-		if err == nil {
-			answered++
-		} else if first == nil {
-			first = err
-		}
-	}
+	first := cmp.Or(failures...)
+	answered := len(slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return err != nil }))
 	f := Finding{Check: "reach " + site, Verdict: OK, Detail: fmt.Sprintf("%d of %d relays answer", answered, len(failures))}
 	if first != nil {
 		f.Verdict, f.Detail, f.Fix = Warn, f.Detail+"; "+first.Error(), remedy(first)

@@ -18,8 +18,8 @@ type Output interface {
 
 // Header says who is measuring what.
 type Header struct {
-	Site     string   `json:"site"`
-	Host     int      `json:"host"`
+	Site     string   `json:"-"`
+	Host     int      `json:"-"`
 	Sites    []string `json:"sites"`
 	Rings    int      `json:"rings"`
 	DType    string   `json:"dtype"`
@@ -121,54 +121,36 @@ func (t *table) End(wrong int64) {
 
 // JSON returns an Output that writes one object a line, so that a run that is
 // cut short still leaves its results.
-func JSON(w io.Writer) Output { return &lines{encoder: json.NewEncoder(w)} }
+func JSON(w io.Writer) Output { return &lines{w: w} }
 
 type lines struct {
-	encoder *json.Encoder
-	site    string
-	host    int
+	w      io.Writer
+	header Header
 }
 
-// A label opens each line, so that many hosts' files can be concatenated.
-type label struct {
-	Type string `json:"type"`
-	Site string `json:"site"`
-	Host int    `json:"host"`
+// write opens each line with a label, so that many hosts' files can be concatenated.
+func (l *lines) write(kind string, v any) {
+	object, _ := json.Marshal(v) // plain data cannot fail
+	fmt.Fprintf(l.w, `{"type":%q,"site":%q,"host":%d,%s`+"\n", kind, l.header.Site, l.header.Host, object[1:])
 }
-
-func (l *lines) label(kind string) label { return label{kind, l.site, l.host} }
 
 func (l *lines) Begin(h Header) {
-	l.site, l.host = h.Site, h.Host
-	l.encoder.Encode(struct {
-		Type string `json:"type"`
-		Header
-	}{"begin", h})
+	l.header = h
+	l.write("begin", h)
 }
 
 func (l *lines) Iteration(it Iteration) {
-	l.encoder.Encode(struct {
-		label
+	l.write("iteration", struct {
 		Iteration
 		StartUnix      float64 `json:"start_unix"`
 		EndUnix        float64 `json:"end_unix"`
 		StreamsEndUnix float64 `json:"streams_end_unix,omitempty"`
-	}{l.label("iteration"), it, unixSeconds(it.Start), unixSeconds(it.End), unixSeconds(it.StreamsEnd)})
+	}{it, unixSeconds(it.Start), unixSeconds(it.End), unixSeconds(it.StreamsEnd)})
 }
 
-func (l *lines) Row(r Row) {
-	l.encoder.Encode(struct {
-		label
-		Row
-	}{l.label("size"), r})
-}
+func (l *lines) Row(r Row) { l.write("size", r) }
 
-func (l *lines) End(wrong int64) {
-	l.encoder.Encode(struct {
-		label
-		Wrong int64 `json:"wrong"`
-	}{l.label("end"), wrong})
-}
+func (l *lines) End(wrong int64) { l.write("end", map[string]int64{"wrong": wrong}) }
 
 func unixSeconds(t time.Time) float64 {
 	if t.IsZero() {

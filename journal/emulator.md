@@ -52,6 +52,8 @@ connections follow the new route, and shrink their segments to 1,500 bytes.
 A cluster's share is what the links carried for it until the first cluster finished. The obvious measure, its sync time
 against an equal share's, cannot see unfairness at its worst: of two clusters that take turns, neither ends later than if they had shared.
 
+The program that measured the next two sections, `bench/emulator`, has since been removed; dc550db has it.
+
 ## Being on time
 
 `go run ./bench/emulator mesh`: `steady.json` at scale 1/10, 90% full of paced UDP bursts, 1.9 GB/s,

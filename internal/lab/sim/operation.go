@@ -2,12 +2,12 @@ package sim
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/chaos/sample"
 )
 
 // operation is one collective operation of one attempt at a step. Its inputs
@@ -140,36 +140,6 @@ func (o *operation) buffers(rank int) (dst, src []byte) {
 	return dst, src
 }
 
-const (
-	halfBias = (127 - 15) << 23
-	halfDrop = 13 // bits of a float32 that F16 lacks
-	signBit  = 1 << 31
-)
+func store(b []byte, t tensor.DType, v float32) { sample.Put(b, t.String(), v) }
 
-// store rounds to nearest even. Its values are never too large for F16.
-func store(b []byte, t tensor.DType, v float32) {
-	round := func(bits uint32, drop int) uint16 { return uint16((bits + 1<<(drop-1) - 1 + bits>>drop&1) >> drop) }
-	bits := math.Float32bits(v)
-	switch sign := uint16(bits >> 31 << 15); {
-	case t == tensor.F32:
-		binary.LittleEndian.PutUint32(b, bits)
-	case t == tensor.BF16:
-		binary.LittleEndian.PutUint16(b, round(bits, 16))
-	case bits&^signBit < halfBias+1<<23:
-		binary.LittleEndian.PutUint16(b, sign|uint16(math.RoundToEven(math.Abs(float64(v))*(1<<24))))
-	default:
-		binary.LittleEndian.PutUint16(b, sign|round(bits&^signBit-halfBias, halfDrop))
-	}
-}
-
-// load reads an input, which is never subnormal.
-func load(b []byte, t tensor.DType) float32 {
-	if t == tensor.F32 {
-		return math.Float32frombits(binary.LittleEndian.Uint32(b))
-	}
-	bits := uint32(binary.LittleEndian.Uint16(b))
-	if t == tensor.BF16 || bits&0x7fff == 0 {
-		return math.Float32frombits(bits << 16)
-	}
-	return math.Float32frombits(bits>>15<<31 | (bits&0x7fff<<halfDrop + halfBias))
-}
+func load(b []byte, t tensor.DType) float32 { return sample.Get(b, t.String()) }

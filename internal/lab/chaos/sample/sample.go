@@ -1,5 +1,6 @@
 // Package sample makes a chaos run's data from keys, so that the record need
 // not hold it. It has its own number formats, and shares nothing with Braid's.
+// The simulator's oracle uses them too.
 package sample
 
 import (

@@ -18,7 +18,7 @@ seconds for a step, over eight steps from each of two places in the traces. Runs
 | inferring shared uplinks | 1.468 | 1.525 | 2.42, 2.55 | 4.17, 4.28 | 0.89, 0.96 | **removed** |
 | results that leave their tree | 1.464 | 1.531 | 2.42, 2.57 | 4.22, 4.32 | 0.88, 0.95 | kept, for `gusty` |
 | moving subtrees to make a tree shallower | 1.452 | 1.516 | 2.44, 2.53 | 4.25, 4.38 | 0.94, 0.99 | kept |
-| sending a slice's trees by two paths | 1.478 | 1.538 | 2.43, 2.54 | | 0.89, 0.96 | kept |
+| sending a slice's trees by two paths | 1.478 | 1.538 | 2.43, 2.54 | | 0.89, 0.96 | kept then, and [removed later](one-rate.md#subtraction) |
 | all that was removed (4bb5e88) | 1.448 | 1.529 | 2.47, 2.51 | 4.10, 4.23 | 0.90, 0.94 | |
 
 **Inferring uplinks was worse than useless.** It had only ever been tested on tables made for it. On eight generated networks that do have shared uplinks it believed
@@ -43,9 +43,37 @@ work on a slice fell from 3.0 to 2.8 GB/s in f32, and from 1.4 to 1.1 in bf16, o
 | Two commit protocols over one Paxos, about 1,600 lines each | A fixed job survives the restart of most first hosts if one survivor has not voted, and lets one of two sites abort alone. An elastic job does neither. One protocol would need both, and all its proofs again. |
 | Our own lossless coder | On real gradients it is 1.5 to 2.4 times as fast as [`huff0`](compression.md). Without its assembly a root does 0.35 GB/s, not 2.8. |
 | Spreading flows over equal paths | It lowers the churn of routes in [the model of herding](planner.md). Single runs of `herd` and `herd-swing` on a crowded machine did not settle it either way. |
-| Writing and reading each message separately | A sketch of one function for both ways saved a sixth of the lines of the commit's messages, and only by making them denser. |
+
+## A second reading
+
+We read all of the product but the lanes again, this time for two mechanisms that do one job.
+
+**A message's layout is its type** (`wire/layout.go`). Each message had an encoder and a decoder, and a field was added in three places. An earlier sketch
+of one function for both ways had only made them denser. Now reflection makes a layout once for each type, and a type with limits has a `Valid` method.
+We hoped for 470 lines and got 257, since the limits still have to be written. The price is one file that uses `unsafe`; plain reflection on every field was not built,
+because every host reads a table 25 times a second. Wide integers became numbers of seven bits to a byte, so protocol 1's frozen bytes changed, before its release.
+
+**Planted bugs left the product.** Twenty-nine hooks stood in the adder, the commit and the relay, where every reader had to step over them. The lab now puts the same
+code in the same places with `go build -overlay`. The price is that a hook names a piece of text; a quick test says so when that has changed.
+
+**Five more rules went**, and [the table](one-rate.md#subtraction) has them. Taking one out shifted a simulated run by some milliseconds, and a test of sick relays failed. That was a real fault.
+A relay under a quota of CPU runs at the start of each 100 ms, and its checkups came every 100 ms, so it answered each at once and went unnoticed for 8 s. Late timers now bring closer checkups.
+
+**Smaller things:** one call keeps any node attached and follows its cluster file, where four copies did; one checker for the fields of files; one line for each diagnosis.
+
+Not done, and why:
+
+| | |
+| --- | --- |
+| One Dijkstra for the table and the planner | sketched, and about 20 lines shorter than the two |
+| Lists of 32 sites everywhere, so that nothing has to widen | every table would be 32 by 32, whatever the cluster |
+| One gossip layer under both commit protocols | about 50 lines by our guess, for a new risk in the commit |
+| One load generator | `braid bench` paces itself, the lab's worker is told when to go, and the clients of the chaos runs and the audit must only record. The lab and `braid bench` share one oracle, and the simulator now has the chaos runs' number formats |
 
 ## The count
 
 Go and assembly outside the tests, the lab and the tools came to 40,220 lines in c445439, and to 41,019 before this work. What is listed here took out about 950, while firewalls,
-the one rate for a link and new fixes came in. At 94bd589 it is 40,324. **The aim, 2,000 below c445439, is missed.** What is left either shows a gain or keeps a promise.
+the one rate for a link and new fixes came in. At 94bd589 it was 40,324, and at f3b8407 40,342.
+
+The second reading took out about 1,450. Half of that only moved: 509 lines of the lab's commands and of helpers for tests, and 202 of planted bugs, all of which c445439's figure counts too.
+The other half is gone: 257 by layouts, 123 by rules, and about 360 by the smaller things.

@@ -11,7 +11,7 @@ import (
 )
 
 // A message's layout is its Go type, so nothing has to be written twice, once for each way.
-// Only what goes with every chunk is laid out by hand, because that must not allocate.
+// Only frames, packets and shards are laid out by hand: they go with every chunk, and must not allocate.
 //
 //	bool, uint8       a byte
 //	other integers    a number: seven bits to a byte, lowest first

@@ -140,7 +140,11 @@ func wantBounded(t *testing.T, tr *tree, result []byte) {
 		}
 		reach[i/32] = max(reach[i/32], positive, negative)
 	}
-	each := map[Codec]float64{Int8: 1.0 / 254, Int4: 1.0 / 14}[tr.Codec] + 0x1p-20 + 2*tr.Type.Unit()
+	e, written := map[string]float64{"int8": 1.0 / 254, "int4": 1.0 / 14}[tr.Codec.String()]
+	if tr.Codec.Lossy() && !written {
+		t.Fatalf("no bound is written here for %v: see CONTRIBUTING.md", tr.Codec)
+	}
+	each := e + 0x1p-20 + 2*tr.Type.Unit()
 	for i, sum := range sums {
 		got := value(result, tr.Type, i)
 		allowed := (math.Pow(1+each, n)-1)*reach[i/32] + 4*n*n*math.Pow(1+each, n)*max(tr.Type.Least(), 0x1p-133)

@@ -119,7 +119,7 @@ func (o *operation) right(rank int, got []byte) bool {
 // allowed is a lossy codec's bound in docs/promises.md, for partial sums of at most 256.
 func (o *operation) allowed() float64 {
 	unit := map[tensor.DType]float64{tensor.F32: 0x1p-24, tensor.BF16: 0x1p-8, tensor.F16: 0x1p-11}[o.spec.Type]
-	each := map[codec.Codec]float64{codec.Int8: 1.0 / 254, codec.Int4: 1.0 / 14}[o.codec] + 0x1p-20 + 2*unit
+	each := map[string]float64{"int8": 1.0 / 254, "int4": 1.0 / 14}[o.codec.String()] + 0x1p-20 + 2*unit
 	n := float64(o.ranks)
 	share := math.Pow(1+each, n) - 1
 	if o.feedback {

@@ -97,7 +97,7 @@ func (j *job) learn(t *truth, inputs [][]byte, rank int, output string) error {
 	for i := range inputs {
 		inputs[i] = part(inputs[i], rank)
 	}
-	if err := withinRounding(t.call, inputs, result, j.spec.Steps(t.call)); err != nil {
+	if err := withinRounding(t.call, inputs, result, j.spec.Rounding(t.call)); err != nil {
 		return err
 	}
 	for r := range t.digests {
@@ -134,8 +134,8 @@ func exactResult(call record.Call, inputs [][]byte) []byte {
 
 // withinRounding allows what any order of adding could give: one rounding for
 // each term after the first, in float32 and again in the type, and one to divide.
-// If a codec rounds blocks to so many steps, it allows that codec's bound instead.
-func withinRounding(call record.Call, inputs [][]byte, result []byte, steps float64) error {
+// If a codec rounds each element by up to e, it allows that codec's bound instead.
+func withinRounding(call record.Call, inputs [][]byte, result []byte, e float64) error {
 	if len(result) != len(inputs[0]) {
 		return fmt.Errorf("it has %d bytes, not %d", len(result), len(inputs[0]))
 	}
@@ -145,8 +145,8 @@ func withinRounding(call record.Call, inputs [][]byte, result []byte, steps floa
 		unit += 0x1p-24
 	}
 	bound, size := terms*unit/(1-terms*unit), sample.Size(call.Type)
-	if steps > 0 {
-		bound = math.Pow(1+0.5/steps+0x1p-20+math.Ldexp(2, -sample.Precision(call.Type)), terms) - 1
+	if e > 0 {
+		bound = math.Pow(1+e+0x1p-20+math.Ldexp(2, -sample.Precision(call.Type)), terms) - 1
 	}
 	const blockLen = 32
 	for first := 0; first < len(result); first += blockLen * size {
@@ -159,7 +159,7 @@ func withinRounding(call record.Call, inputs [][]byte, result []byte, steps floa
 		}
 		for i := range count {
 			at, allowed := first+i*size, bound*magnitudes[i]
-			if steps > 0 {
+			if e > 0 {
 				allowed = bound * reach
 			}
 			if got := float64(sample.Get(result[at:], call.Type)); !(math.Abs(got-sums[i]) <= allowed) {

@@ -52,7 +52,7 @@ func callsOf(seed uint64, job *record.Job, iteration uint64) (calls []record.Cal
 				bytes = 0
 			}
 			call.Count = bytes / sample.Size(call.Type)
-			call.Rounds = call.Rounds || job.Steps(call) > 0
+			call.Rounds = call.Rounds || job.Rounding(call) > 0
 			calls = append(calls, call)
 		}
 	}

@@ -58,15 +58,15 @@ func (s *Setup) Peers(from Host) (peers []Host) {
 	return peers
 }
 
-// Steps returns how many steps the job's codec rounds a call's blocks to, or 0 if it does not round them.
-func (j *Job) Steps(call Call) float64 {
+// Rounding returns how far the job's codec may move an element of a call, as a share of the largest in its block; 0 if it does not round them.
+func (j *Job) Rounding(call Call) float64 {
 	const leastRounded = 4 << 10
 	adds := call.Kind == AllReduce || call.Kind == ReduceScatter
 	size := map[string]int{"f32": 4, "bf16": 2, "f16": 2}[call.Type]
 	if !adds || call.Count*size < leastRounded || len(j.Sites()) == 1 {
 		return 0
 	}
-	return map[string]float64{"int8": 127, "int4": 7}[j.Codec]
+	return map[string]float64{"int8": 1.0 / 254, "int4": 1.0 / 14}[j.Codec]
 }
 
 // Sites lists the job's sites in order of rank.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/braid-net/braid/internal/host/codec"
 )
 
 func mustFormat(t testing.TB, name string) Format {
@@ -190,6 +192,15 @@ func BenchmarkCheckOfSixRanks(b *testing.B) {
 	for b.Loop() {
 		if err := s.Check(result, 0, 0, 1); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// A codec with no bound would be held to an exact one's, and every step of the lab would look corrupt.
+func TestEveryLossyCodecHasABound(t *testing.T) {
+	for _, c := range codec.All {
+		if _, written := bounds[c.String()]; written != c.Lossy() {
+			t.Errorf("%v is lossy: %v; rounding.go has a bound for it: %v; see CONTRIBUTING.md", c, c.Lossy(), written)
 		}
 	}
 }

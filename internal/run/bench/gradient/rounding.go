@@ -8,17 +8,17 @@ import (
 // roundingBlock elements share a scale in a lossy codec.
 const roundingBlock = 32
 
-// stepsOf has, for each lossy codec, how many steps make a block's largest magnitude.
-var stepsOf = map[string]float64{"int8": 127, "int4": 7}
+// bounds has, for each lossy codec, how far it may move an element, as a share of the largest magnitude in its block.
+var bounds = map[string]float64{"int8": 1.0 / 254, "int4": 1.0 / 14}
 
 // Through returns the step as it is summed with a codec. For a lossy one, results
 // are then held to the bound in docs/promises.md.
 func (s *Step) Through(codec string) *Step {
-	steps, lossy := stepsOf[codec]
+	e, lossy := bounds[codec]
 	if !lossy {
 		return s
 	}
-	each := 0.5/steps + 0x1p-20 + math.Ldexp(2, -s.format.precision)
+	each := e + 0x1p-20 + math.Ldexp(2, -s.format.precision)
 	rounded := *s
 	rounded.exact, rounded.rounding = false, math.Pow(1+each, float64(s.ranks))-1
 	return &rounded

@@ -7,7 +7,7 @@ import (
 )
 
 // Codec says how a job's values travel between sites. With any of them all sites
-// end with the same bits, and every sum is checked on its way.
+// end with the same bits, and every sum is checked on its way. [ParseCodec] knows every codec, even one that has no constant here.
 type Codec uint8
 
 const (

@@ -67,7 +67,7 @@ type JobConfig struct {
 	Reproducible bool
 	// Codec says how values travel. The default, [Lossless], changes no bit.
 	Codec Codec
-	// ErrorFeedback, with [Int8] or [Int4], adds what rounding took from each sum to
+	// ErrorFeedback, with a codec that rounds, adds what rounding took from each sum to
 	// the same operation in the next step that commits, so that errors do not add up
 	// over steps. An operation is known by its group, its place in the step, its kind,
 	// type and size: so each must be for the same tensor every time. It takes twice the

@@ -13,19 +13,10 @@
 //     lossless encoder, every decoder, and the chunk's time in two hosts' memory.
 //   - A partial sum also carries a [tensor.Check]. Each adder holds its sum to those of
 //     its terms (sum.go). That covers the adder, and its terms while they are added.
-//   - A host that rounds to 8 or 4 bits decodes what it wrote, and holds every
+//   - A host that rounds decodes what it wrote, and holds every
 //     element to the codec's bound.
 //
-// docs/promises.md says what they cannot see.
-//
-// # How to add a codec
-//
-//  1. Write a [coder] in a file of its own, as in compressor.go; or a [rounder], as in quantizer.go.
-//  2. Add a row to the end of the table below.
-//
-// The commands, Python, ParseCodec and the tests here then know it by its name. The tests hold an exact codec to
-// the same bits, and fail a lossy one until its bound is written down for them. State that bound in docs/promises.md,
-// and again in the checkers that import none of this: bench/gradient, lab/chaos/record and lab/sim.
+// docs/promises.md says what they cannot see, and CONTRIBUTING.md how to add a codec.
 package codec
 
 import (

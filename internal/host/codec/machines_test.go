@@ -14,7 +14,7 @@ import (
 // Sites may have different processors. `make portable` holds the kernels in Go, and arm64, to the bits that amd64 gave.
 func TestEveryMachineGivesTheSameBits(t *testing.T) {
 	all, w := sha256.New(), new(Worker)
-	for _, c := range []Codec{Lossless, Raw, Int8, Int4} {
+	for _, c := range All {
 		r := rand.New(rand.NewPCG(1, 2))
 		for range 200 {
 			tr := randomTree(r)
@@ -24,7 +24,7 @@ func TestEveryMachineGivesTheSameBits(t *testing.T) {
 		}
 	}
 	if got, want := fmt.Sprintf("%x", all.Sum(nil)[:8]), "7e4f1d6642712c31"; got != want {
-		t.Errorf("the results hash to %s, not %s", got, want)
+		t.Errorf("the results hash to %s, not %s; if you have added a codec, put the new hash here", got, want)
 	}
 }
 

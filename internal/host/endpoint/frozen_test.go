@@ -28,7 +28,7 @@ func TestFrozenPayloads(t *testing.T) {
 		return map[uint8]string{1: "hello", 2: "ack", uint8(transport.TypeStream): "stream"}[p.Type]
 	}))
 	// A partial sum's linear check depends on the order in which the processor adds, so it cannot be frozen.
-	for _, c := range []codec.Codec{codec.Lossless, codec.Raw, codec.Int8, codec.Int4} {
+	for _, c := range codec.All {
 		s := newSumming(t, collective.JobConfig{Codec: c}, collective.AllReduce, 6<<10)
 		s.tamper = firstOfEach(payloads, func(p *wire.Packet) string {
 			if p.Type != uint8(transport.TypeCollective) || p.Payload[wire.MessageOverhead] != result {
@@ -42,7 +42,7 @@ func TestFrozenPayloads(t *testing.T) {
 		name := fmt.Sprint("result-", c)
 		payloads[name] = payloads[name][collectiveHead:]
 	}
-	if len(payloads) != 7 {
+	if len(payloads) != 3+len(codec.All) {
 		t.Fatalf("%d kinds of payload were seen", len(payloads))
 	}
 	for name, payload := range payloads {

@@ -75,5 +75,6 @@ Not done, and why:
 Go and assembly outside the tests, the lab and the tools came to 40,220 lines in c445439, and to 41,019 before this work. What is listed here took out about 950, while firewalls,
 the one rate for a link and new fixes came in. At 94bd589 it was 40,324, and at f3b8407 40,342.
 
-The second reading took out about 1,450. Half of that only moved: 509 lines of the lab's commands and of helpers for tests, and 202 of planted bugs, all of which c445439's figure counts too.
-The other half is gone: 257 by layouts, 123 by rules, and about 360 by the smaller things.
+The second reading brought it to 38,908 at 7b0b2da. Half of that only moved: 509 lines of the lab's commands and of helpers for tests, and 202 of planted bugs, all of which c445439's figure counts too.
+The other half is gone: 257 by layouts, 123 by rules, and about 360 by the smaller things. **At that commit the aim, 38,220, is missed by 688 lines.**
+What is left shows a gain or keeps a promise. The nearest to going are results that leave their tree (about 120 lines, for 2% of the main job) and the spreading of flows (about 80).

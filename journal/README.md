@@ -72,6 +72,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [floor.md](floor.md): the least time that the links allow a step
 - [checking-results.md](checking-results.md): checking every element without sending the inputs
 - [causes.md](causes.md): judges demand a cause for every abort, exclusion and loss
+- [luck.md](luck.md): tests on real processes that passed by luck, and why they no longer need it
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 
 **Bugs, and the checks that found them**

@@ -61,7 +61,8 @@ It found eight of them looser than they needed to be. With all that follows, 9,0
 | the test of short pauses changed its sizes | it has both |
 | a step counted as begun before a change that one host heard of late | only for *regrouped* |
 | a replaced host's faults counted after any fetch | only once it holds the state as one of the site's team |
-| `false-silence` strikes at step 1 of every 16, not 15 | **left so.** At 15, chaos's one episode saw three changes of members and objected to none: it takes any recent fault near a site as a cause. So chaos sees a false exclusion only in a calm spell |
+| `false-silence` strikes at step 1 of every 16, not 15 | at 15, [before the first fault](luck.md). Chaos takes any recent fault near a site as a cause, so it sees a false exclusion only in a calm spell |
+| a site that had once aborted a replay was excused for ever | until it next takes part in a commit |
 
 ## Where the long campaigns stand
 

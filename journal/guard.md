@@ -31,6 +31,16 @@ Only the chosen ways were built, so the others have reasons and no numbers.
 Fixed jobs compare parameters only. An optimizer's state may rightly differ, as under ZeRO, and a false alarm would stop a good run; a real difference reaches the weights in one step.
 A site that returns is compared in its second step as a member, because nobody knows before a step commits that it will be in it. So one step may hold its gradient before all stop.
 
+On a CPU, with two sites on loopback and plain DDP, this is all the time that the worse rank spent in the guard. One run each, of 100 to 750 iterations.
+
+| parameters | an iteration | comparisons | the guard's part |
+| --- | --- | --- | --- |
+| 1,632 | 16 ms | 12 in 752 | 0.26% |
+| 1.6 million | 88 ms | 17 in 375 | 0.37% |
+| 25 million | 727 ms | 2 in 106 | 0.48% |
+
+The first took 2.7% on an overloaded machine, while each pass woke the pipeline's threads to ask about a step that had ended. It no longer does.
+
 ## The retry
 
 Making a retry of the last pass right would take a copy of every gradient before each pass. Raising is free. DDP's gradients are never zero after a failure, so a hook looks at them once, just before the next is added.

@@ -1,0 +1,34 @@
+# Tests that passed by luck
+
+CI once failed because chaos missed the planted `excluded-input`. We then ran the tests on real processes with too few cores, and timed their waits.
+That found three kinds of luck. One was a bug in the product, and no test's limit was moved.
+
+## A planted bug that hid itself
+
+The run reported only that the elastic job had stopped. On three cores it did so in 2 runs of 7, and the other five stopped too, just after their wrong sum.
+The planted bug kept a finished step's results at *any* change of members. When a site *joined*, the others kept theirs, and the newcomer waited for ever. A run
+ends at its first hang, so it often had only one chance at a wrong sum: a site that leaves after five commits, 150 ms into a step. That fell just after a partition had healed.
+
+- The bug now strikes only when sites leave, so the run goes on and has many chances.
+- `--calm` puts the first chance before the first fault, and there the site waits for its own results and for a second more.
+- `--calm` also lets `false-silence` strike at step 15 again.
+
+Each of the thirteen planted runs was then made five times or more, on two cores, and ended as it should.
+
+## A test that failed half the time, and was right to
+
+`TestLanesUseManyPortsWhereEachFlowIsLimited` failed once, and the same lab stayed slow in 15 runs of 26. There were two causes.
+[A way's turn](firewalls.md#policers) counted time in which the link was not the limit. And about one policed link in three was taken to be shared with tenants,
+which suspends the turns: the bucket smooths the pulses, so a link of 250 kB/s seemed to be one of 700, and was pressed until it lost 30%.
+
+## One lab for each core
+
+A small lab keeps 1.1 cores busy, and `go test` runs one test for each core. So the machine was full, whatever its size.
+
+| labs at once, on 12 cores | |
+| --- | --- |
+| 8 | all passed, and the longest wait took 27 s of its 60 |
+| 12 | all passed but the test above |
+| 24, as on a machine half as fast | 7 failed, and one step took 118 s |
+
+`e2e/lab` now runs one lab for every three cores. `GOMAXPROCS=2` in the nodes saved nothing.

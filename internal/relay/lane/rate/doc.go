@@ -11,11 +11,11 @@
 //
 // Haste is added only while the link is not full. What it then passes beyond its capacity is first put down to tokens.
 //
-// A long queue at rest makes a link shared at once, from any mode.
+// A long queue at rest makes a link shared at once, from any mode, and a turn at many ports (way.go) starts it anew.
 // When capacity falls, either the link has shrunk or another tenant has come. Pulses tell which
 // (share.go). Beside tenants the rate is at least the operator's share of the whole link.
 //
-//	            first full              fell by a quarter, and still full
+//	     the probes end, or full        fell by a quarter, and still full
 //	starting ----------------> own -----------------------------------------> testing
 //	                           ^ ^      the pulses find nobody else             | |
 //	                           | +----------------------------------------------+ |

@@ -21,27 +21,24 @@ const (
 	// decideTime is about how long a slot takes to end, be reported, and be answered.
 	decideTime = 2 * mesh.SlotTime
 
-	// The capacity is averaged over capacityMemory, and for longer by jitterSmoothing times the jitter.
-	capacityMemory  = 30 * time.Millisecond
-	jitterSmoothing = 5
-	jitterMemory    = 500 * time.Millisecond
-	mostJitter      = 40 * time.Millisecond
-	peakMemory      = time.Minute
+	// The capacity is averaged over capacityMemory, and figures that are noisier over slowMemory.
+	// What changes seldom is remembered for longMemory.
+	capacityMemory = 30 * time.Millisecond
+	slowMemory     = 500 * time.Millisecond
+	longMemory     = time.Minute
 	// A link is fed if the lanes sent fedShare of what they were allowed.
 	fedShare = 0.7
 	// It is at rest if they sent less than restShare.
 	restShare = 0.1
 
-	// The rate is the capacity times a gain within these bounds.
-	leastGain = 0.25
-	mostGain  = 1.5
+	// The rate is the capacity times a gain, from 1/mostGain to mostGain.
+	mostGain = 2.0
 	// overflowGain empties a queue that is too short to show as delay.
 	overflowGain = 0.92
 	// Haste starts at one of these, and doubles each time that a fed link is heard not to be full.
 	// A shallow link gives no warning before it overflows.
-	deepHaste       = 0.1
-	shallowHaste    = 0.02
-	shallowDoubling = 400 * time.Millisecond
+	deepHaste    = 0.1
+	shallowHaste = 0.02
 
 	// mostBucket is the most that a bucket is believed to hold, as time at the link's capacity.
 	mostBucket = 300 * time.Millisecond
@@ -57,15 +54,13 @@ const (
 	// All lanes may send at the same moment, which must come to no more than togetherLanes such batches.
 	togetherLanes = 5
 
-	firstRate = mesh.AssumedCapacity
 	leastRate = 4e3
-	leastPart = 1e3 // of one lane
 )
 
 type mode uint8
 
 const (
-	starting mode = iota // the link has never been seen full
+	starting mode = iota // probes are measuring it for the first time
 	own                  // nobody else is known to press on it
 	testing              // its capacity has fallen, and pulses are finding out why
 	shared               // other tenants fill it
@@ -99,14 +94,13 @@ type Link struct {
 	calm     time.Duration // for which it has been fed, and not full
 
 	reported, growth time.Duration // the queue that the lanes last saw, and how it had changed
-	untimed          time.Duration // since they saw it
 	queue, jitter    time.Duration // smoothed
 
-	ahead          time.Duration // see setBucket
 	bucket, tokens time.Duration // as time at the capacity
-	depth          int           // 1 after a long queue, less 1 for each overflow without one; shallow if negative
-	fullSamples    int           // since the link last rested for long enough to fill any bucket
-	unused         time.Duration
+	bucketUntil    time.Duration // it is taken to have one, though later looks may miss it
+	unused         time.Duration // the tokens of the largest bucket that it might have, which a rest fills
+	settled        bool          // the lanes have given way since then, so the capacity is no longer tokens
+	dropping       time.Duration // for which it has overflowed since it last had a long queue
 
 	sightings int // see lookAtRest
 
@@ -118,10 +112,10 @@ type Link struct {
 
 // NewLink returns the control of a link. known is what the table says of it, if anything.
 func NewLink(known mesh.Link, budget *Budget) *Link {
-	l := &Link{capacity: firstRate, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget, series: true}}
+	l := &Link{capacity: mesh.AssumedCapacity, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
 	if known.Capacity > 0 {
 		l.setCapacity(known.Capacity)
-		l.whole, l.peak, l.probe.series = max(known.Whole, l.capacity), l.capacity, false
+		l.peak = l.capacity
 		l.become(own)
 	}
 	if known.Shared() {
@@ -131,9 +125,11 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 	return l
 }
 
-// become changes the mode. Only a trial of more ports goes back to starting, which needs nothing done: see Compare.
+// become changes the mode.
 func (l *Link) become(next mode) {
 	switch {
+	case next == starting:
+		l.dropping, l.probe.failures = 0, 0
 	case next == own:
 		l.whole = l.capacity
 	case !l.pulsing():
@@ -143,7 +139,12 @@ func (l *Link) become(next mode) {
 }
 
 func (l *Link) pulsing() bool { return l.mode == testing || l.mode == shared }
-func (l *Link) shallow() bool { return l.depth < 0 && l.mode != shared }
+func (l *Link) shallow() bool { return l.queueless() && l.mode != shared }
+
+// queueless reports whether the link drops packets where another would queue them. An outage looks the same, but is over sooner.
+func (l *Link) queueless() bool { return l.dropping > overflowSamples*mesh.SlotTime }
+
+func (l *Link) hasBucket() bool { return l.trunk.Clock < l.bucketUntil }
 
 func (l *Link) setCapacity(capacity float64) { l.capacity = l.limited(max(capacity, leastRate)) }
 
@@ -156,8 +157,11 @@ func (l *Link) limited(rate float64) float64 {
 
 // feedbackTime returns how long a change of rate takes to show in the samples.
 func (l *Link) feedbackTime() time.Duration {
-	return l.trunk.RTT + decideTime + 3*l.jitter + seconds(leastSample/l.capacity)
+	return l.trunk.RTT + decideTime + l.blur()
 }
+
+// blur returns the time within which jitter, or a slow link's few packets, hide a change.
+func (l *Link) blur() time.Duration { return 3*l.jitter + seconds(leastSample/l.capacity) }
 
 // Learn takes in all that the lanes have reported.
 func (l *Link) Learn(t Trunk) {
@@ -198,7 +202,7 @@ func (l *Link) gain() float64 {
 	case l.mode == shared && l.share.vacant < 2:
 		target, haste = 0, 0
 	case l.shallow():
-		target, haste = 0, shallowHaste*(math.Exp2(float64(l.calm)/float64(shallowDoubling))-1.5)
+		target, haste = 0, shallowHaste*(math.Exp2(float64(l.calm)/float64(slowMemory))-1.5)
 	}
 	queue := max(l.queue-l.withheld(), 0)
 	// Acting over one and a half times the feedback's delay keeps the loop well damped.
@@ -208,13 +212,13 @@ func (l *Link) gain() float64 {
 		gain = min(gain, overflowGain)
 	case now-l.restedAt > basePeriod && now%basePeriod < drainTime:
 		gain /= 2
-	case !l.empty(), l.loss.lead > 1:
+	case !l.empty():
 	case l.mode == starting:
-		return 2
+		return mostGain
 	default:
 		gain += haste
 	}
-	return min(max(gain, leastGain), mostGain)
+	return min(max(gain, 1/mostGain), mostGain)
 }
 
 // empty reports whether the last samples met no queue to speak of.
@@ -227,60 +231,115 @@ func (l *Link) learn(s sample) {
 	if s.sent > 0 && s.lost == s.sent {
 		return // an outage says nothing of the link that returns
 	}
-	now, wasEmpty, wasOverflowing := l.trunk.Clock, l.empty(), l.loss.overflowing
-	l.untimed += s.span
-	since := l.untimed
-	growth := l.learnQueue(s)
-	span := s.span + growth
-	fed := s.sent >= fedShare*s.ordered
-	overflowed := l.loss.observe(s, l.reported > longQueue+2*l.jitter, l.pulsing() || (l.shallow() && (l.loss.chance > usualChance || (fed && !s.gaveWay))))
-	if overflowed && !wasOverflowing && !l.longQueue() {
-		l.depth--
-	}
-	served := s.sent // packets that chance loses have taken their turn
-	if overflowed || l.pulsing() {
-		served = l.loss.passed(s.sent, s.lost)
-	}
-	// A trickle's arrivals are no measure of the link, unless even it takes twice as long to arrive as to send.
-	slowed := growth > since+2*l.jitter
+	wasEmpty := l.empty()
+	span := s.span + l.learnQueue(s)
+	overflowed := l.learnLoss(s)
 	// Where nobody else is known, bursts that overflow show the limit even if there are gaps between them.
 	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
-	full := (overflowed || (!wasEmpty && !l.empty())) && (fed || slowed || bursting)
-	// On a slow link one sample is a few packets, and says little alone.
-	memory := capacityMemory + jitterSmoothing*l.jitter + seconds(2*leastSample/l.capacity)
-	if l.pulsing() {
-		memory += recentMemory / 2
-	}
-	if full {
-		l.averaged = scale(cmp.Or(l.averaged, memory+s.span), 1-weight(s.span, memory))
-		l.setCapacity((l.capacity*l.averaged.Seconds() + served) / (l.averaged + max(span, 0)).Seconds())
-		l.averaged += max(span, 0)
-		// Tenants' overflow goes on however little is sent. But a link is no slower than its packets' delay shows.
-		l.setCapacity(max(l.capacity, min(packetSize/(l.reported+1).Seconds(), leastPulsing, l.peak*slumpShare)))
-		l.learnLimits(s.gaveWay)
-		l.fullAt, l.calm, l.tokens = now, 0, 0
+	// Otherwise a trickle's arrivals are no measure of the link.
+	if bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty()))) {
+		l.learnFull(s, span, overflowed)
 	} else {
-		l.spendTokens(min(l.loss.passed(s.sent, s.lost), s.ordered), max(span, s.span), memory)
-		l.calm, l.averaged = max(l.calm-s.span, 0), 0
-		if fed && l.empty() {
-			l.calm += 2 * s.span
-		}
+		l.learnSpare(s, span)
 	}
-	if !fed {
-		l.restedAt = now
+	if !s.fed() {
+		l.restedAt = l.trunk.Clock
 	}
-	l.peak *= 1 - weight(s.span, peakMemory)
-	l.reconsider(full, s.gaveWay)
+	l.peak *= 1 - weight(s.span, longMemory)
 	if s.timed && s.sent < restShare*s.ordered {
 		l.lookAtRest()
 	}
 }
 
+// learnLoss takes a sample's loss, and reports whether the link overflowed.
+func (l *Link) learnLoss(s sample) (overflowed bool) {
+	pressing := l.pulsing() || (l.shallow() && (l.loss.chance > usualChance || (s.fed() && !s.gaveWay)))
+	overflowed = l.loss.observe(s, l.longQueue(), pressing)
+	if overflowed && !l.longQueue() {
+		l.dropping += s.span
+	}
+	return overflowed
+}
+
+// memory returns the time over which the capacity is averaged.
+func (l *Link) memory() time.Duration { return capacityMemory + 2*l.blur() }
+
+// learnFull takes a sample that found the link full, and that took span to arrive.
+func (l *Link) learnFull(s sample, span time.Duration, overflowed bool) {
+	served := s.sent // packets that chance loses have taken their turn
+	if overflowed || l.pulsing() {
+		served = l.loss.passed(s.sent, s.lost)
+	}
+	// With no queue to show that others want more, only giving way by much leaves it to them.
+	if overflowed && l.queueless() && l.spare() {
+		served *= l.aim()
+	}
+	before := scale(cmp.Or(l.averaged, l.memory()+s.span), 1-weight(s.span, l.memory()))
+	l.averaged = before + max(span, 0)
+	// Tenants' overflow goes on however little is sent. But a link is no slower than its packets' delay shows.
+	least := min(packetSize/(l.reported+1).Seconds(), leastPulsing, l.peak*slumpShare)
+	l.setCapacity(max((l.capacity*before.Seconds()+served)/l.averaged.Seconds(), least))
+	l.fullAt, l.calm, l.tokens, l.unused = l.trunk.Clock, 0, 0, 0
+
+	// Until the lanes have given way, the capacity may still be falling from what a bucket made it seem.
+	if s.gaveWay && !l.settled && !l.pulsing() {
+		l.learnBucket(l.history.now-pastSlots+1, l.history.next, l.reported)
+	}
+	l.settled = l.settled || s.gaveWay
+	if l.settled {
+		l.peak = max(l.peak, l.capacity)
+	}
+
+	switch {
+	case l.mode == starting:
+		l.become(own)
+	case l.mode != own:
+	case l.capacity > l.whole*fallenShare:
+		l.whole = max(l.whole, l.capacity)
+	case s.gaveWay:
+		l.whole = min(l.whole, l.capacity*heldShare/max(l.aim(), mesh.DefaultShare))
+		l.become(testing)
+	}
+}
+
+// learnSpare takes a sample that did not find the link full. What its bucket does not explain, its capacity must.
+func (l *Link) learnSpare(s sample, span time.Duration) {
+	span = max(span, s.span)
+	spent := seconds(min(l.loss.passed(s.sent, s.lost), s.ordered)/l.capacity) - span
+	l.tokens = min(l.tokens-spent, l.bucket)
+	if l.tokens < 0 {
+		l.setCapacity(l.capacity * (1 - float64(l.tokens)/float64(span+l.memory()/2)))
+		l.tokens = 0
+	}
+	l.unused = min(max(l.unused-spent, 0), mostBucket)
+	l.settled = l.settled && l.unused < mostBucket
+
+	l.calm, l.averaged = max(l.calm-s.span, 0), 0
+	if s.fed() && l.empty() {
+		l.calm += 2 * s.span
+	}
+}
+
+// learnBucket finds the most by which the link has run ahead of its capacity, and of its queue, in the slots from first to last.
+func (l *Link) learnBucket(first, last int64, queue time.Duration) {
+	var ahead, most time.Duration
+	for n := last; n >= first; n-- {
+		s := l.history.at(n)
+		ahead += seconds(l.loss.passed(s.Sent, s.Lost)/l.capacity) - mesh.SlotTime
+		most = max(most, ahead-queue)
+	}
+	switch {
+	case most > 3*mostBucket: // the link has shrunk
+	case most < noQueue+2*l.blur(), most < longQueue && !l.shallow(): // only the error of measuring it
+		l.bucket = 0
+	default:
+		// A probe that a bucket lets through shows nothing, and any more that probes have found was tokens.
+		l.bucket, l.peak, l.whole, l.bucketUntil = min(most, mostBucket), l.capacity, l.capacity, l.trunk.Clock+longMemory
+	}
+}
+
 // lookAtRest takes a queue that a trickle has met. A long one is not Braid's, so a step can claim its share from the start.
 func (l *Link) lookAtRest() {
-	if !l.trunk.Busy { // so no work needs a longer rest from probes
-		l.probe.next = min(l.probe.next, l.trunk.Clock+probeEvery)
-	}
 	l.sightings = max(l.sightings-1, 0)
 	if l.queue > targetQueue+noQueue+l.jitter && l.trunk.Clock > max(l.fullAt+probeEvery/2, l.probe.next) && !l.Probing() {
 		l.sightings += 3
@@ -292,117 +351,48 @@ func (l *Link) lookAtRest() {
 	}
 }
 
-// reconsider changes the mode after a sample. gaveWay says that it was sent more slowly than the link serves.
-func (l *Link) reconsider(full, gaveWay bool) {
-	switch {
-	case l.mode == starting && full:
-		l.become(own)
-	case l.mode != own || !full:
-	case l.capacity > l.whole*fallenShare:
-		l.whole = max(l.whole, l.capacity)
-	case gaveWay:
-		l.whole = min(l.whole, l.capacity*heldShare/max(l.aim(), mesh.DefaultShare))
-		l.become(testing)
-	}
-}
-
 // learnQueue takes a sample's delay, and returns by how much the queue has grown.
 func (l *Link) learnQueue(s sample) (growth time.Duration) {
 	switch {
 	case s.timed:
-		growth, l.untimed = s.queue-l.reported, 0
+		growth = s.queue - l.reported
 	case s.sent == 0:
 		growth = -min(s.span, l.reported)
 	}
-	if s.timed && s.sent >= fedShare*s.ordered && !l.pulsing() {
+	if s.timed && s.fed() && !l.pulsing() {
 		// A queue grows or shrinks steadily, and jitter does not. A machine that stalls once is no jitter either.
-		jump := min(2*min(growth.Abs(), (growth-l.growth).Abs()), 3*(l.jitter+noQueue), mostJitter)
-		l.jitter = max(l.jitter+scale(jump-noQueue/2-l.jitter, weight(mesh.SlotTime, jitterMemory)), 0)
+		jump := min(2*min(growth.Abs(), (growth-l.growth).Abs()), 3*(l.jitter+noQueue), stallTime)
+		l.jitter = max(l.jitter+scale(jump-noQueue/2-l.jitter, weight(mesh.SlotTime, slowMemory)), 0)
 	}
 	l.reported, l.growth = l.reported+growth, growth
 	l.queue += scale(l.reported-l.jitter-seconds(ownQueue/l.capacity)-l.queue, weight(s.span, 3*l.jitter))
 	if l.longQueue() {
-		l.depth = 1
+		l.dropping = 0
 	}
 	return growth
 }
 
-// spendTokens takes the bytes that a link passed while it was not full. What its bucket does not explain, its capacity must.
-func (l *Link) spendTokens(passed float64, span, memory time.Duration) {
-	spent := seconds(passed/l.capacity) - span
-	l.tokens = min(l.tokens-spent, l.bucket)
-	if l.tokens < 0 {
-		l.setCapacity(l.capacity * (1 - float64(l.tokens)/float64(span+memory/2+l.jitter)))
-		l.tokens = 0
-	}
-	l.unused = max(l.unused-spent, 0)
-	if l.unused > mostBucket {
-		l.fullSamples, l.unused = 0, mostBucket
-	}
-}
-
-// learnLimits takes a sample that found the link full, and learns its peak and its bucket.
-// Until the lanes have given way, the capacity may still be falling from what a bucket made it seem.
-func (l *Link) learnLimits(gaveWay bool) {
-	const settled = 3 // samples
-	l.unused = 0
-	if !gaveWay && l.fullSamples == 0 {
-		return
-	}
-	l.fullSamples++
-	if l.fullSamples >= settled {
-		l.peak = max(l.peak, l.capacity)
-	}
-	if l.fullSamples != 1 || l.pulsing() {
-		return
-	}
-	// The bucket is the most by which the link has lately run ahead of its capacity, and of its queue.
-	var ahead, most time.Duration
-	for h, n := &l.history, l.history.next; n > h.now-pastSlots; n-- {
-		ahead += seconds(l.loss.passed(h.at(n).Sent, h.at(n).Lost)/l.capacity) - mesh.SlotTime
-		most = max(most, ahead-l.reported)
-	}
-	if most > 3*mostBucket {
-		return // the link has shrunk
-	}
-	l.setBucket(most)
-	if l.bucket > 0 {
-		// A probe that a bucket lets through shows nothing, and any more that probes have found was tokens.
-		l.peak, l.whole, l.probe.fooled = l.capacity, l.capacity, l.trunk.Clock+peakMemory
-	}
-}
-
-// setBucket takes the time by which the link has run ahead. A little is only the error of measuring it.
-func (l *Link) setBucket(ahead time.Duration) {
-	l.bucket, l.ahead = min(ahead, l.ahead, mostBucket), ahead // a link that shrinks looks the same, but seldom twice
-	if l.bucket < noQueue+2*l.jitter+seconds(2*leastSample/l.capacity) || (l.bucket < longQueue && !l.shallow()) {
-		l.bucket = 0
-	}
-}
-
 // Carried takes the rate that lanes which the kernel paces have delivered, and whether they had more to send.
 func (l *Link) Carried(t Trunk, rate float64, full bool) {
-	const firstGuess, memory = 10e6, 750 * time.Millisecond // TCP offers no cheap probe
-	elapsed := min(max(t.Clock-l.trunk.Clock, 0), memory)
+	const firstGuess = 10e6 // TCP offers no cheap probe
+	elapsed := min(max(t.Clock-l.trunk.Clock, 0), slowMemory)
 	l.trunk = t
 	if l.mode == starting {
 		l.capacity = firstGuess
 	}
 	if full {
-		l.capacity += (rate - l.capacity) * weight(elapsed, memory)
+		l.capacity += (rate - l.capacity) * weight(elapsed, slowMemory)
 		l.fullAt = t.Clock
 	}
 	l.setCapacity(max(l.capacity, rate))
-	l.peak, l.probe.series = l.capacity, false
+	l.peak, l.probe.again = l.capacity, false
 	l.become(own)
 }
 
 // Describe returns the link as the table has it, given the share of its bytes that are frames.
 func (l *Link) Describe(payload float64) mesh.Link {
 	yield := payload * (1 - l.loss.chance)
-	// A claim is won only by sending, so the plan must offer the link somewhat more than it has had.
-	expected := l.capacity + max(l.claim()-l.capacity, 0)/4
-	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter, Loss: l.loss.chance, Capacity: l.limited(expected) * yield}
+	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter, Loss: l.loss.chance, Capacity: l.capacity * yield}
 	if link.Full {
 		link.Wait = max(l.queue, 0)
 	}

@@ -23,17 +23,26 @@ type fluid struct {
 	capacity      float64
 	depth, bucket time.Duration
 	others        time.Duration // a queue that is there whatever is sent
-	idleLane      bool          // which has a queue of its own, and pings
+	grace         time.Duration // for so long after a rest any rate passes, as where each machine has a bucket
+	sized         float64
+	share         float64
+	tenant        float64 // what another sends, whatever it loses
+	idleLane      bool    // which has a queue of its own, and pings
 
 	now                time.Duration
 	pace               mesh.Pace
+	sending            time.Duration // since the last rest
 	backlog            time.Duration // negative for tokens
 	flight             []mesh.Slot
 	work, padded, lost float64
 }
 
 func newFluid(capacity float64, depth, bucket time.Duration) *fluid {
-	f := &fluid{capacity: capacity, depth: depth, bucket: bucket, now: time.Hour}
+	return (&fluid{capacity: capacity, depth: depth, bucket: bucket}).start()
+}
+
+func (f *fluid) start() *fluid {
+	f.now = time.Hour
 	f.Link = NewLink(mesh.Link{}, &f.budget)
 	f.run(3*time.Second, false)
 	return f
@@ -54,8 +63,8 @@ func (f *fluid) run(span time.Duration, busy bool) float64 {
 			rate = f.pace.Rate * (1 + pulseDepth*pulseOf(number))
 		case busy:
 			rate = f.pace.Rate
-		case number == probe.Slot-1:
-			rate, sending = probe.Rate, probe.LeadIn
+		case f.probe.covers(number) && number < probe.Slot:
+			rate, sending = probe.Rate, min(probe.LeadIn, mesh.SlotTime)
 			f.pour(0, mesh.SlotTime-sending)
 		case number == probe.Slot:
 			rate, sending = probe.Rate, probe.Length
@@ -78,10 +87,17 @@ func (f *fluid) run(span time.Duration, busy bool) float64 {
 
 // pour returns the bytes that overflow.
 func (f *fluid) pour(rate float64, span time.Duration) float64 {
-	f.backlog = max(f.backlog+scale(span, rate/f.capacity-1), -f.bucket)
+	f.sending += span
+	if span > 0 && rate < f.capacity/10 {
+		f.sending = 0
+	}
+	if f.sending <= f.grace {
+		rate = min(rate, f.capacity)
+	}
+	f.backlog = max(f.backlog+scale(span, (rate+f.tenant)/f.capacity-1), -f.bucket)
 	excess := max(f.backlog-f.depth, 0)
 	f.backlog -= excess
-	return excess.Seconds() * f.capacity
+	return excess.Seconds() * f.capacity * rate / max(rate+f.tenant, 1)
 }
 
 func (f *fluid) decide(busy, soon bool) {
@@ -92,7 +108,7 @@ func (f *fluid) decide(busy, soon bool) {
 			f.Take(f.now, []mesh.Slot{{Number: f.flight[0].Number, Sent: 60, Timed: true}})
 		}
 	}
-	f.Learn(Trunk{Clock: f.now, Through: through, RTT: fluidRTT, Busy: busy, Soon: soon})
+	f.Learn(Trunk{Policy: mesh.Policy{Share: f.share}, Sized: f.sized, Clock: f.now, Through: through, RTT: fluidRTT, Busy: busy, Soon: soon})
 	f.pace = f.Pace(1)
 }
 
@@ -115,6 +131,41 @@ func (f *fluid) wantCapacity(t *gotest.T, within float64) {
 func TestANewLinkIsMeasuredBeforeItHasWork(t *gotest.T) {
 	for _, capacity := range []float64{1e6, 30e6, 1e9} {
 		newFluid(capacity, 50*ms, 0).wantCapacity(t, 0.15)
+	}
+}
+
+func TestALongProbeOutlastsTheBucketsOfAllMachines(t *gotest.T) {
+	f := (&fluid{capacity: 30e6, depth: 50 * ms, grace: 2 * mesh.SlotTime, sized: 120e6}).start()
+	f.wantCapacity(t, 0.15)
+	if !f.hasBucket() {
+		t.Error("it has not seen that short probes are let through")
+	}
+}
+
+func TestProbesEndThoughTheyNeverFillTheLink(t *gotest.T) {
+	f := (&fluid{capacity: 1e9, depth: 50 * ms, sized: 100e6}).start()
+	if f.mode != own || f.Link.capacity < 0.9*f.sized {
+		t.Errorf("it is in mode %d, and believes %.0f", f.mode, f.Link.capacity)
+	}
+}
+
+func TestItsOwnOverflowOfAPolicerIsNoTenant(t *gotest.T) {
+	f := newFluid(30e6, 0, 250*ms)
+	f.run(3*time.Second, true)
+	f.whole = 3 * f.capacity
+	f.become(shared)
+	f.run(4*time.Second, true)
+	if f.run(2*time.Second, true); f.lost > 0.05*f.work {
+		t.Errorf("it is in mode %d, and loses %.2f", f.mode, f.lost/f.work)
+	}
+}
+
+func TestOnlyWhatIsSpareIsTakenOfAPolicer(t *gotest.T) {
+	f := (&fluid{capacity: 30e6, bucket: 250 * ms, share: mesh.SpareShare}).start()
+	f.tenant = 0.9 * f.capacity
+	f.run(2*time.Second, true)
+	if share := f.run(10*time.Second, true); share > 0.2 {
+		t.Errorf("it had %.2f of the link", share)
 	}
 }
 
@@ -152,7 +203,7 @@ func TestPaddingIsOnlyWhatWorkHasEarned(t *gotest.T) {
 	for range 20 {
 		padded += f.rest()
 	}
-	overdraft := probeGain * f.capacity * (probeLeadIn + probeLength).Seconds() // the last probe needs only a balance
+	overdraft := mostGain * f.capacity * (probeLeadIn + probeLength).Seconds() // the last probe needs only a balance
 	if padded == 0 || padded > earned+1.5*overdraft {
 		t.Errorf("it sent %.0f bytes of padding, and had earned %.0f", padded, earned)
 	}
@@ -167,8 +218,8 @@ func TestProbesStopOnceABucketHasLetThemThrough(t *gotest.T) {
 
 func TestALinkThatIsBelievedVerySlowIsProbedWhateverItsBudgetOrBucket(t *gotest.T) {
 	f := newFluid(30e6, 50*ms, 0)
-	f.Link.capacity, f.peak, f.probe.fooled, f.budget.bytes = leastRate, leastRate, f.now+time.Hour, -1e9
-	f.run(slowProbeEvery+2*probeEvery, true)
+	f.Link.capacity, f.peak, f.bucketUntil, f.budget.bytes = leastRate, leastRate, f.now+time.Hour, -1e9
+	f.run(7*probeEvery, true)
 	if f.Link.capacity < leastPulsing {
 		t.Errorf("it still believes in %.0f bytes a second", f.Link.capacity)
 	}

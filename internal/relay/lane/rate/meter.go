@@ -15,8 +15,6 @@ const (
 	tripPeriod = time.Second
 	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
 	stallTime = 50 * time.Millisecond
-	// A lane's own loss is averaged over lossPackets.
-	lossPackets = 3000
 )
 
 // Meter is one lane's end of the rate control. Make it with NewMeter.
@@ -59,7 +57,7 @@ func (w *window) max() time.Duration { return max(w.most[0], w.most[1]) }
 
 // NewMeter returns the meter of a lane that has been told nothing.
 func NewMeter() Meter {
-	return Meter{pace: mesh.Pace{Rate: firstRate, Capacity: firstRate, Loss: firstLoss}, loss: firstLoss, packets: firstWeight / packetSize}
+	return Meter{pace: mesh.Pace{Rate: mesh.AssumedCapacity, Capacity: mesh.AssumedCapacity, Loss: firstLoss}, loss: firstLoss, packets: firstWeight / packetSize}
 }
 
 // Follow takes the relay's latest word.
@@ -85,7 +83,7 @@ func (m *Meter) Rate(now time.Duration) float64 {
 	if m.limit > 0 {
 		rate = min(rate, m.limit)
 	}
-	return max(rate, leastPart)
+	return max(rate, leastRate)
 }
 
 // Probing reports whether the lane is to send now even if it has no chunks.
@@ -106,7 +104,7 @@ func (m *Meter) Batch() int { return int(m.pace.Batch) }
 func (m *Meter) Way() mesh.Way { return m.pace.Way }
 
 // Capacity returns the lane's part of the link's.
-func (m *Meter) Capacity() float64 { return max(m.pace.Capacity, leastPart) }
+func (m *Meter) Capacity() float64 { return max(m.pace.Capacity, leastRate) }
 
 // TimeFor returns how long the lane's part of the link takes to carry bytes.
 func (m *Meter) TimeFor(bytes int) time.Duration {
@@ -160,7 +158,7 @@ func (m *Meter) Count(sent time.Duration, bytes int, arrived bool) {
 	m.slots = mesh.AddSlot(m.slots, slot)
 	// Outages and overflow lose runs of packets, which parity cannot mend. A run counts as one.
 	if !m.lostLast && !m.pace.Pulsing && m.queue < longQueue && !m.Probing(sent) {
-		m.packets = min(m.packets+1, lossPackets)
+		m.packets = min(m.packets+1, mostWeight/packetSize)
 		m.loss += (slot.Lost/slot.Sent - m.loss) / m.packets
 	}
 	m.lostLast = !arrived
@@ -175,14 +173,8 @@ func (m *Meter) RoundTrip() time.Duration { return max(m.roundTrip, m.RTT()+m.qu
 // Queue returns how long the last packet waited on the link.
 func (m *Meter) Queue() time.Duration { return m.queue }
 
-// Loss returns the share of packets to provide parity for. The lane's own figure
-// counts its overflow, and the link's counts outages; parity mends neither.
-func (m *Meter) Loss() float64 {
-	if m.pace.Shared {
-		return m.pace.Loss
-	}
-	return min(m.loss, m.pace.Loss)
-}
+// Loss returns the share of packets to provide parity for.
+func (m *Meter) Loss() float64 { return m.pace.Loss }
 
 // Overflows reports whether other tenants make the link lose so much that every frame needs parity.
 func (m *Meter) Overflows() bool { return m.pace.Shared }

@@ -19,9 +19,8 @@ const (
 	fallenShare = 0.75
 	heldShare   = 0.85
 
-	// Answers are averaged over shareMemory, and for longer by shareSmoothing times the jitter.
-	shareMemory    = 1500 * time.Millisecond
-	shareSmoothing = 100
+	// Answers are averaged over shareMemory.
+	shareMemory = 1500 * time.Millisecond
 	// What was believed of the whole link counts as priorPulses answers.
 	priorPulses = 3
 	// wholeGrowth is the most that the whole link is believed to grow in a round trip.
@@ -71,6 +70,8 @@ func (h *share) begin(whole, loss float64) {
 }
 
 func (l *Link) aim() float64 { return cmp.Or(l.trunk.Share, mesh.DefaultShare) }
+
+func (l *Link) spare() bool { return l.aim() <= mesh.SpareShare }
 
 // claim returns the least rate to send at.
 func (l *Link) claim() float64 {
@@ -122,7 +123,7 @@ func (l *Link) learnPulse(s *slot) {
 func (l *Link) learnChance(low *slot) {
 	const alike = 0.9
 	h := &l.share
-	if l.empty() && h.pulses >= priorPulses && 1-h.high > alike*(1-h.low) && l.aim() > mesh.SpareShare {
+	if l.empty() && h.pulses >= priorPulses && 1-h.high > alike*(1-h.low) && !l.spare() {
 		l.loss.weight = min(l.loss.weight, priorPulses*low.Sent)
 		l.loss.learn(low.Sent, h.low*low.Sent)
 	}
@@ -132,12 +133,15 @@ func (l *Link) learnWhole(high, low *slot) {
 	h := &l.share
 	overHigh, overLow := l.overload(high), l.overload(low)
 	age := time.Duration(h.pulses) * pulseTime
-	keep := 1 - weight(pulseTime, min(shareMemory, age/2+priorPulses*pulseTime)+shareSmoothing*l.jitter)
+	keep := 1 - weight(pulseTime, min(shareMemory, age/2+priorPulses*pulseTime))
 	h.steps = keep*h.steps + (high.Sent-low.Sent)/mesh.SlotTime.Seconds()
 	h.answers = keep*h.answers + overHigh - overLow
 	h.pulses++
 	h.delivered += (l.capacity - h.delivered) * max(1-keep, 1/float64(h.pulses+1))
 	most := l.whole * (1 + wholeGrowth*weight(pulseTime, l.trunk.RTT))
+	if l.spare() { // its pulses are too small to trust, and a claim that grew with them would not be spare
+		most = l.whole
+	}
 	l.whole = max(h.steps/max(h.answers, h.steps/most), leastRate)
 }
 
@@ -152,6 +156,9 @@ func (l *Link) conclude() {
 	case h.vacant >= patience:
 		l.become(own)
 	case h.quiet > quietTime, enough && h.delivered > ownShare*l.whole:
+		l.become(own)
+	// A policer's bucket smooths the pulses, so Braid's own overflow passes for a tenant, however long they go on.
+	case l.queueless() && l.hasBucket() && h.pulses >= 3*enoughPulses && h.delivered < ownShare*l.claim():
 		l.become(own)
 	case enough && h.quiet == 0:
 		l.become(shared)

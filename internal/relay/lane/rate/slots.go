@@ -99,7 +99,9 @@ func (l *Link) judge(through int64) {
 			if !l.probeIsIn() {
 				return
 			}
-			l.learnProbe(s)
+			if s.Number == l.probe.Slot {
+				l.learnProbe(s)
+			}
 			continue
 		}
 		if s.pulsing && l.pulsing() {
@@ -120,6 +122,8 @@ type sample struct {
 	timed, gaveWay      bool
 	queue               time.Duration // at its end
 }
+
+func (s *sample) fed() bool { return s.sent >= fedShare*s.ordered }
 
 func (s *sample) add(next *slot) {
 	s.span += mesh.SlotTime

@@ -38,23 +38,23 @@ type ways struct {
 // Compare takes the rate at which the lanes are delivering frames, and whether they do so over TCP. Call it after Learn or Carried.
 func (l *Link) Compare(delivered float64, overTCP bool) {
 	w, now := &l.ways, l.trunk.Clock
-	elapsed := min(max(now-w.at, 0), 2*decideTime)
+	elapsed := min(max(now-w.at, 0), turnTime)
 	w.at = now
-	w.recent += (delivered - w.recent) * weight(elapsed, turnTime/2) // a slow link delivers a frame only now and then
+	w.recent += (delivered - w.recent) * weight(elapsed, slowMemory) // a slow link delivers a frame only now and then
 	switch {
 	case w.chosen != 0 && now-w.chosen > wayLife:
 		*w = ways{paused: now}
+	case w.policed == 0 && w.recent < l.capacity/4:
+		w.paused = now
 	case l.pulsing(): // beside tenants, the operator's share is the limit
 	case w.policed > 0 && w.present == mesh.OverTCP && !overTCP:
 		w.connecting = true
 	case w.connecting: // hosts offer a link no more than its capacity
 		w.connecting = false
 		l.setCapacity(2 * worthIt[mesh.OverTCP] * w.policed)
-	case w.policed == 0 && w.recent < l.capacity/4:
-		w.paused = now
-	case w.policed == 0 && w.chosen == 0 && l.depth < 0 && now-w.paused > longWork:
+	case w.policed == 0 && w.chosen == 0 && l.queueless() && now-w.paused > longWork:
 		w.policed = l.capacity
-	case w.present != mesh.FewPorts && now-l.fullAt > turnTime/4 && w.recent < worthIt[mesh.ManyPorts]*w.peaks[mesh.FewPorts]:
+	case w.present != mesh.FewPorts && now-l.fullAt > turnTime/4 && w.recent < worthIt[w.present]*w.peaks[mesh.FewPorts]:
 		// Neither full nor faster shows nothing: results go back only as fast as sums come, through a policer of their own.
 	case w.policed > 0 && w.recent > min(l.capacity, w.policed)/4: // less is a pause in the work
 		w.worked += elapsed
@@ -68,11 +68,12 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 	}
 	w.worked, w.recent = 0, 0
 	switch {
-	case w.present == mesh.FewPorts && l.depth >= 0: // it has shown a queue after all
+	case w.present == mesh.FewPorts && !l.queueless(): // it has shown a queue after all
 		*w = ways{paused: now}
 	case w.present == mesh.FewPorts:
-		w.present, l.depth, l.mode = mesh.ManyPorts, 0, starting
-	case w.present == mesh.ManyPorts && l.depth < 0:
+		w.present = mesh.ManyPorts
+		l.become(starting)
+	case w.present == mesh.ManyPorts && l.queueless():
 		w.present = mesh.OverTCP
 	default:
 		w.present, w.policed, w.chosen = w.best, 0, now

@@ -30,9 +30,9 @@ func TestEachWayGetsOneTurnAnHour(t *gotest.T) {
 			for end := l.trunk.Clock + wayLife/2; l.trunk.Clock < end; l.trunk.Clock += decideTime {
 				way := l.ways.present
 				got = slices.Compact(append(got, way))
-				l.capacity, l.mode, l.depth = c.carries[way]*1e6, own, 1
+				l.capacity, l.mode, l.dropping = c.carries[way]*1e6, own, 0
 				if c.carries[way] < 10 {
-					l.depth = -1
+					l.dropping = time.Second
 				}
 				if c.tenants {
 					l.mode = shared
@@ -58,9 +58,9 @@ func TestATurnWaitsForWorkThatCanShowSomething(t *gotest.T) {
 	l := NewLink(mesh.Link{}, new(Budget))
 	for ; l.trunk.Clock < time.Minute; l.trunk.Clock += decideTime {
 		delivered := 2e6
-		l.capacity, l.mode, l.depth = 10e6, own, 1
+		l.capacity, l.mode, l.dropping = 10e6, own, 0
 		if l.ways.present == mesh.FewPorts {
-			l.capacity, l.depth, l.fullAt = delivered, -1, l.trunk.Clock
+			l.capacity, l.dropping, l.fullAt = delivered, time.Second, l.trunk.Clock
 		} else if l.trunk.Clock > 30*time.Second {
 			delivered = l.capacity
 		}
@@ -68,5 +68,23 @@ func TestATurnWaitsForWorkThatCanShowSomething(t *gotest.T) {
 	}
 	if l.ways.best != mesh.ManyPorts {
 		t.Errorf("it chose way %v", l.ways.best)
+	}
+}
+
+// At rest the lead decides only twice a second, which must not make a gap seem short.
+func TestAGapBetweenShortStepsIsAPause(t *gotest.T) {
+	l := NewLink(mesh.Link{}, new(Budget))
+	l.capacity, l.mode, l.dropping = 4e6, own, time.Second
+	for l.trunk.Clock < time.Minute {
+		if l.trunk.Clock%(10*time.Second) < 3500*ms {
+			l.trunk.Clock += decideTime
+			l.Compare(l.capacity, false)
+		} else {
+			l.trunk.Clock += time.Second / 2
+			l.Compare(0, false)
+		}
+		if l.ways.policed > 0 {
+			t.Fatalf("the turns began at %v", l.trunk.Clock)
+		}
 	}
 }

@@ -23,6 +23,7 @@ type fluid struct {
 	capacity      float64
 	depth, bucket time.Duration
 	others        time.Duration // a queue that is there whatever is sent
+	smoothed      bool          // loss falls on high and low slots alike
 	grace         time.Duration // for so long after a rest any rate passes, as where each machine has a bucket
 	sized         float64
 	share         float64
@@ -73,6 +74,9 @@ func (f *fluid) run(span time.Duration, busy bool) float64 {
 		if number == probe.Slot && !busy {
 			s.Early = mesh.SlotTime - sending
 			f.pour(0, s.Early)
+		}
+		if f.smoothed && f.pace.Pulsing {
+			s.Lost = s.Sent * max(1-f.capacity/f.pace.Rate, 0)
 		}
 		f.flight = append(f.flight, s)
 		if busy {
@@ -154,18 +158,20 @@ func TestItsOwnOverflowOfAPolicerIsNoTenant(t *gotest.T) {
 	f.run(3*time.Second, true)
 	f.whole = 3 * f.capacity
 	f.become(shared)
+	f.smoothed = true
 	f.run(4*time.Second, true)
 	if f.run(2*time.Second, true); f.lost > 0.05*f.work {
 		t.Errorf("it is in mode %d, and loses %.2f", f.mode, f.lost/f.work)
 	}
 }
 
-func TestOnlyWhatIsSpareIsTakenOfAPolicer(t *gotest.T) {
+// BBR keeps to the rate that it last had, so giving way only as far as the policer forces would leave it no more.
+func TestWithShareZeroAPolicersOverflowLeavesItToOthers(t *gotest.T) {
 	f := (&fluid{capacity: 30e6, bucket: 250 * ms, share: mesh.SpareShare}).start()
-	f.tenant = 0.9 * f.capacity
 	f.run(2*time.Second, true)
-	if share := f.run(10*time.Second, true); share > 0.2 {
-		t.Errorf("it had %.2f of the link", share)
+	f.tenant = f.capacity / 2
+	if f.run(2*time.Second, true); f.work > 0.45*f.capacity*2 {
+		t.Errorf("it sent at %.2f of the link", f.work/f.capacity/2)
 	}
 }
 
@@ -219,7 +225,7 @@ func TestProbesStopOnceABucketHasLetThemThrough(t *gotest.T) {
 func TestALinkThatIsBelievedVerySlowIsProbedWhateverItsBudgetOrBucket(t *gotest.T) {
 	f := newFluid(30e6, 50*ms, 0)
 	f.Link.capacity, f.peak, f.bucketUntil, f.budget.bytes = leastRate, leastRate, f.now+time.Hour, -1e9
-	f.run(7*probeEvery, true)
+	f.run(slowProbeEvery+2*probeEvery, true)
 	if f.Link.capacity < leastPulsing {
 		t.Errorf("it still believes in %.0f bytes a second", f.Link.capacity)
 	}

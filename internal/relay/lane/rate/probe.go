@@ -26,8 +26,9 @@ const (
 	// The plan starves a link whose capacity has slumped below slumpShare of its peak, so only a probe will see it recover.
 	slumpShare = 0.5
 	// Such probes are probeEvery apart, and restRatio times as long as the link took to carry the last.
-	probeEvery = time.Second
-	restRatio  = 8
+	probeEvery     = time.Second
+	restRatio      = 8
+	slowProbeEvery = 5 * time.Second
 
 	// Work earns paddingShare of its bytes. The budget holds what work has earned in the last longMemory or so.
 	paddingShare = 0.028
@@ -118,9 +119,10 @@ func (l *Link) probeDue() bool {
 		return false
 	}
 	// A link that is believed too slow for pulses or haste would stay so, and hold up even control frames.
-	// So if it has anything to send it is probed, whatever the budget or bucket.
+	// So if it has anything to send it is probed, whatever the budget or bucket: at once if it has been faster, and else seldom.
 	if l.capacity < l.limited(leastPulsing) && (l.trunk.Busy || now-l.restedAt > probeEvery) {
-		return true
+		wasFaster := leastPulsing < slumpShare*l.peak && !l.spare()
+		return wasFaster || now >= l.probe.next+slowProbeEvery
 	}
 	starved := l.trunk.Busy && l.capacity < slumpShare*l.best()
 	unknown := !l.pulsing() && now-l.fullAt > probeEvery

@@ -119,11 +119,12 @@ func (l *Link) learnPulse(s *slot) {
 	l.conclude()
 }
 
-// learnChance takes a pulse. Loss that is the same at a high rate as at a low one, with no queue, is chance, however heavy it is.
+// learnChance takes a pulse. Loss that is the same at a high rate as at a low one, with no queue, is chance, however
+// heavy it is. Unless the link has a bucket, which evens the two out.
 func (l *Link) learnChance(low *slot) {
 	const alike = 0.9
 	h := &l.share
-	if l.empty() && h.pulses >= priorPulses && 1-h.high > alike*(1-h.low) && !l.spare() {
+	if l.empty() && h.pulses >= priorPulses && 1-h.high > alike*(1-h.low) && !l.spare() && !l.hasBucket() {
 		l.loss.weight = min(l.loss.weight, priorPulses*low.Sent)
 		l.loss.learn(low.Sent, h.low*low.Sent)
 	}

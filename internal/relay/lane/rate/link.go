@@ -97,6 +97,7 @@ type Link struct {
 	queue, jitter    time.Duration // smoothed
 
 	bucket, tokens time.Duration // as time at the capacity
+	ahead          time.Duration // what the last look found of it
 	bucketUntil    time.Duration // it is taken to have one, though later looks may miss it
 	unused         time.Duration // the tokens of the largest bucket that it might have, which a rest fills
 	settled        bool          // the lanes have given way since then, so the capacity is no longer tokens
@@ -112,7 +113,7 @@ type Link struct {
 
 // NewLink returns the control of a link. known is what the table says of it, if anything.
 func NewLink(known mesh.Link, budget *Budget) *Link {
-	l := &Link{capacity: mesh.AssumedCapacity, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
+	l := &Link{capacity: mesh.AssumedCapacity, ahead: mostBucket, loss: loss{chance: firstLoss, weight: firstWeight}, probe: probe{budget: budget}}
 	if known.Capacity > 0 {
 		l.setCapacity(known.Capacity)
 		l.peak = l.capacity
@@ -328,8 +329,13 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 		ahead += seconds(l.loss.passed(s.Sent, s.Lost)/l.capacity) - mesh.SlotTime
 		most = max(most, ahead-queue)
 	}
+	if most > 3*mostBucket {
+		return // the link has shrunk
+	}
+	if l.mode != starting { // less of that looks the same, but seldom twice
+		most, l.ahead = min(most, l.ahead), most
+	}
 	switch {
-	case most > 3*mostBucket: // the link has shrunk
 	case most < noQueue+2*l.blur(), most < longQueue && !l.shallow(): // only the error of measuring it
 		l.bucket = 0
 	default:

@@ -98,7 +98,7 @@ type Link struct {
 
 	bucket, tokens time.Duration // as time at the capacity
 	ahead          time.Duration // what the last look found of it
-	bucketUntil    time.Duration // it is taken to have one, though later looks may miss it
+	bucketUntil    time.Duration // it is taken to have one of a slot or more, though later looks may miss it
 	unused         time.Duration // the tokens of the largest bucket that it might have, which a rest fills
 	settled        bool          // the lanes have given way since then, so the capacity is no longer tokens
 	dropping       time.Duration // for which it has overflowed since it last had a long queue
@@ -335,12 +335,13 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 	if l.mode != starting { // less of that looks the same, but seldom twice
 		most, l.ahead = min(most, l.ahead), most
 	}
+	l.bucket = min(most, mostBucket)
 	switch {
 	case most < noQueue+2*l.blur(), most < longQueue && !l.shallow(): // only the error of measuring it
 		l.bucket = 0
-	default:
-		// A probe that a bucket lets through shows nothing, and any more that probes have found was tokens.
-		l.bucket, l.peak, l.whole, l.bucketUntil = min(most, mostBucket), l.capacity, l.capacity, l.trunk.Clock+longMemory
+	case most >= mesh.SlotTime:
+		// A probe or a pulse that a bucket lets through shows nothing, and any more that probes have found was tokens.
+		l.peak, l.whole, l.bucketUntil = l.capacity, l.capacity, l.trunk.Clock+longMemory
 	}
 }
 

@@ -160,7 +160,8 @@ func TestItsOwnOverflowOfAPolicerIsNoTenant(t *gotest.T) {
 	f.become(shared)
 	f.smoothed = true
 	f.run(4*time.Second, true)
-	if f.run(2*time.Second, true); f.lost > 0.05*f.work {
+	f.run(2*time.Second, true)
+	if f.lost > 0.05*f.work {
 		t.Errorf("it is in mode %d, and loses %.2f", f.mode, f.lost/f.work)
 	}
 }
@@ -170,7 +171,8 @@ func TestWithShareZeroAPolicersOverflowLeavesItToOthers(t *gotest.T) {
 	f := (&fluid{capacity: 30e6, bucket: 250 * ms, share: mesh.SpareShare}).start()
 	f.run(2*time.Second, true)
 	f.tenant = f.capacity / 2
-	if f.run(2*time.Second, true); f.work > 0.45*f.capacity*2 {
+	f.run(2*time.Second, true)
+	if f.work > 0.45*f.capacity*2 {
 		t.Errorf("it sent at %.2f of the link", f.work/f.capacity/2)
 	}
 }

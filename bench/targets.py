@@ -26,7 +26,7 @@ ONE_LANE = ["--relays", "1", "--hosts", "4"]
 LOOPBACK_1500 = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "sh"]
 EIGHT_CORES = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))]
 # Runs the lab from a build that can switch the check of the sum off, in place of the usual binary.
-UNCHECKED = ["sh", "-c", 'shift && BRAID_PLANT=unchecked exec go run -tags planted ./cmd/braid "$@"', "sh"]
+UNCHECKED = ["sh", "-c", 'shift && BRAID_PLANT=unchecked exec go run "$(go run ./internal/lab/plant/overlay bin/planted)" ./cmd/braid "$@"', "sh"]
 # The main job's variants by codec: their flags, and the most that the mean may be.
 CODECS = {
     "larkspur": ([], 2.5),
@@ -542,7 +542,8 @@ def rate_targets():
     ]
     for name in (*(f"{name}-wide" for name in KEPT), "one-link-bbr1-q50", "one-link-cubic1-q50"):
         found.append(against("kept", name, f"{name}-earlier", 1.05))
-    return found + [against("gloo", f"{name}-wide", f"{name}-gloo", 1) for name in ("larkspur", "crowded", "policed")]
+    return found + [Target("gloo", f"{name}-gloo: mean_s", "Braid's, wide", [f"{name}-gloo", f"{name}-wide"],
+                           lambda gloo, r: (gloo["mean_s"], r["mean_s"]), at_least=True) for name in ("larkspur", "crowded", "policed")]
 
 
 def cpu_per_gb(variant, role):

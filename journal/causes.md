@@ -28,6 +28,8 @@ Two planted bugs, `lost-job` and `false-silence`, show that the judges can fail.
 - **A late site never found the job** if a spare replaced the only founder before the two had met (seed 46037). The simulator used to restart such a site, as an operator would.
   A site with no seat now asks a silent site's other hosts in turn, and believes only one that says it replaces the host that was sought: another job of the same name may run on the rest.
 - **Members dropped the state under a site that was fetching it again** (seed 52747), because for a moment, while a host restarted, it had asked for none. They now keep it for 30 s after the last request.
+- **A restarted first host called the job lost before it had heard its own site** (seed 55954). Only its neighbour knew of the change of members that made the restart harmless. A loss now waits for such hosts, for up to 30 s.
+- **A relay that could not hear its site's lead got no plan** unless one came on its own lanes (seed 11153). A sibling that hears both now passes it on.
 - A relay that loses power is not met again by its partner for 6 to 8 s, though it is back at once. That is how lanes are meant to work, and is left as it is.
 
 A job is still lost in about one seed in ten. Those runs kill or close every remaining member, or most first hosts, in clusters of two to four sites.

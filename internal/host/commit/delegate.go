@@ -101,6 +101,9 @@ func (d *delegate) sumUpOutsider() {
 	all := []standing{e.standing}
 	for _, c := range d.hosts() {
 		n := c.latest
+		if n == nil && e.post.now.Sub(c.heard) < keepTime {
+			d.site.stage = absent // it may know of a round that this delegate has forgotten: see hopeless
+		}
 		if n == nil || n.leaving || n.failure != healthy || n.standing.seat != 0 || n.record.job != e.record.job ||
 			e.post.now.Sub(c.heard) >= keepTime {
 			all, present = append(all, standing{}), false
@@ -277,7 +280,11 @@ func (d *delegate) hopeless(a *assembly) bool {
 	if a.quorum(a.all &^ a.gone &^ foundedAnew) {
 		return false
 	}
-	return !slices.ContainsFunc(e.post.remotes, func(c *contact) bool { return e.post.speaker(c.host.Site) == nil })
+	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }
+	return !unasked(&d.site) && !slices.ContainsFunc(e.post.remotes, func(c *contact) bool {
+		speaker := e.post.speaker(c.host.Site)
+		return speaker == nil || unasked(&speaker.latest.news)
+	})
 }
 
 // gossip tells the other delegates and the site's hosts, and reports whether a round is under way.

@@ -431,3 +431,29 @@ func TestALateSiteFindsTheSpareOfTheOnlyFounder(t *testing.T) {
 		s.end()
 	}
 }
+
+// By the old members the job is lost, and only a silent host knows that they have changed (seed 55954).
+func TestALossWaitsForTheHostsOfARestartedSite(t *testing.T) {
+	s := begin(t, cluster(3, 1, 2))
+	j := s.trainElastic(2, 1000, 10*time.Millisecond)
+	s.partition(mesh.SetOf(0), true)
+	for _, m := range j.posts[1] {
+		m.process.run(func() { j.trainers[m].leave(closeTime) })
+	}
+	witness := j.posts[2][1]
+	s.until("site 1 has left", func() bool { return !j.trainers[witness].elastic.Members().Has(1) })
+	s.pause(witness)
+	restarted := append([]*machine{j.posts[2][0]}, j.posts[1]...)
+	for _, m := range restarted {
+		s.kill(m)
+	}
+	s.wait(5 * time.Second)
+	for _, m := range restarted {
+		s.start(m)
+	}
+	s.partition(mesh.SetOf(0), false)
+	s.wait(10 * time.Second)
+	s.resume(witness)
+	s.end()
+	s.expect(len(j.pasts) == 1, "the job was lost")
+}

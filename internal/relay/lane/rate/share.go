@@ -58,6 +58,7 @@ type share struct {
 	pulses         int
 	delivered      float64 // the rate that arrived during them
 	vacant         int     // pulses in a row whose low half met no queue and no loss
+	unqueued       int     // pulses in a row that met no queue, whatever their loss
 	quiet          time.Duration
 	lag            time.Duration // what the others' queue and the repair of overflow add to a frame's way
 	low, high      float64       // the loss in the two halves, lately
@@ -103,6 +104,10 @@ func (l *Link) learnPulse(s *slot) {
 	h.quiet += pulseTime
 	if l.queue > targetQueue+noQueue+l.jitter/3 || l.loss.overflowing {
 		h.quiet = 0
+	}
+	h.unqueued++
+	if l.queue > targetQueue {
+		h.unqueued = 0
 	}
 	h.vacant++
 	if h.low > l.loss.chance+usualChance || low.Queue > noQueue/2 {
@@ -159,7 +164,8 @@ func (l *Link) conclude() {
 	case h.quiet > quietTime, enough && h.delivered > ownShare*l.whole:
 		l.become(own)
 	// A policer's bucket smooths the pulses, so Braid's own overflow passes for a tenant, however long they go on.
-	case l.queueless() && l.hasBucket() && h.pulses >= 3*enoughPulses && h.delivered < ownShare*l.claim():
+	// On a slow link that bucket is too few packets to measure, so the sign is that nothing ever waits.
+	case l.queueless() && min(h.pulses, h.unqueued) >= 3*enoughPulses && h.delivered < ownShare*l.claim():
 		l.become(own)
 	case enough && h.quiet == 0:
 		l.become(shared)

@@ -21,6 +21,13 @@ Each of the thirteen planted runs was then made five times or more, on two cores
 [A way's turn](firewalls.md#policers) counted time in which the link was not the limit. And about one policed link in three was taken to be shared with tenants,
 which suspends the turns: the bucket smooths the pulses, so a link of 250 kB/s seemed to be one of 700, and was pressed until it lost 30%.
 
+| under `--udp-mbps 2`, 14 to 16 labs at once | the slowest had chosen TCP both ways after |
+| --- | --- |
+| a link stops being shared if it has a bucket and does not deliver its claim | over 50 s, in five labs or more: so small a bucket is not measured |
+| if it drops, with no word of a bucket | 37 s, but two tests beside real tenants failed |
+| if nothing has queued in 30 pulses | 44 s |
+| that, with loss not counted as delivered, and the moment between two steps not taken for a pause | 29 s |
+
 ## One lab for each core
 
 A small lab keeps 1.1 cores busy, and `go test` runs one test for each core. So the machine was full, whatever its size.

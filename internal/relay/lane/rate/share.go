@@ -165,7 +165,7 @@ func (l *Link) conclude() {
 		l.become(own)
 	// A policer's bucket smooths the pulses, so Braid's own overflow passes for a tenant, however long they go on.
 	// On a slow link that bucket is too few packets to measure, so the sign is that nothing ever waits.
-	case l.queueless() && min(h.pulses, h.unqueued) >= 3*enoughPulses && h.delivered < ownShare*l.claim():
+	case l.queueless() && min(h.pulses, h.unqueued) >= 3*enoughPulses && h.delivered*(1-l.loss.chance) < ownShare*l.claim():
 		l.become(own)
 	case enough && h.quiet == 0:
 		l.become(shared)

@@ -44,7 +44,7 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 	switch {
 	case w.chosen != 0 && now-w.chosen > wayLife:
 		*w = ways{paused: now}
-	case w.policed == 0 && w.recent < l.capacity/4:
+	case w.policed == 0 && w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
 		w.paused = now
 	case l.pulsing(): // beside tenants, the operator's share is the limit
 	case w.policed > 0 && w.present == mesh.OverTCP && !overTCP:

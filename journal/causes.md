@@ -73,5 +73,6 @@ It found eight of them looser than they needed to be. With all that follows, 9,0
 | 968f282 | 1 of 100,000 failed: 46037 | passed, 928 faults | |
 | 2717d94 | 15 of 100,000: 52747, and 14 in which a link's rate fell to between 4 and 40 kB/s | passed, 928 faults | 6.87 s; 2 |
 | cc69cd8 | 6 of 40,000: 3864, 8038, 10002 and 12139 with such a rate; 11153, where one relay kept an old plan; and 18115, where a site took a minute to come back | | |
+| c38c907 to 7b0b2da | 5 of 100,000: 55954, and four where the judge was wrong (24533, 39642, 43983, 60159). Each passes with its fix | passed, 928 faults | 7.34 s; 2 |
 
-Those links carry at least 1 MB/s. It began with one rate for each link, and each run ends with the job still waiting, never with a wrong result. We have not found the causes of the last two.
+The links whose rate fell carry at least 1 MB/s, and no run ended with a wrong result. We never found the cause of 18115, and no later seed has done the same.

@@ -72,6 +72,10 @@ Completing a call before its commit would save more, and would break the promise
 `versus_go.py --scale 150 --rank-cores 2 --steps 8 --start-at 70 --iterations 0 --backends braid` at 9a40725, on seven cores: Go waits 3.05 s, DDP 3.04 (1.00 x) and HSDP 3.09 (1.01 x).
 That scale says nothing of the work inside a site, which missed the limit [at 1/10](hsdp.md). At 1/50, with three cores for the lab, Go's own steps took 4 to 12 s, so no ratio was taken.
 
+At 7b0b2da and `--scale 40 --rank-cores 4`, on twelve cores, Go waits 3.34 s, DDP 3.10 (0.93 x) and HSDP 3.04 (0.91 x). Go's own steps ran from 2.4 to 4.7 s over floors of about 2, so that is a rough figure.
+It is about the most that those cores carry: the lab took 28 CPU-seconds for each step. **1/10 was not run again, and its last figures, 1.35 x and 1.19 x, miss the limit.** Nearly half of a rank's time there is Gloo's TCP.
+The only copies left that are ours to drop are the undo's and the gather's, and both are parts of the 0.34 s that our two threads take.
+
 ## Memory
 
 No GPU could be had, so **neither the pinned memory nor the GPU's was measured**; `make bench-gpu` does that. On a CPU, `test_memory` holds the segments that a GPU would pin to 3 G,

@@ -3,6 +3,7 @@ package commit
 import (
 	"math"
 	"reflect"
+	"slices"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -54,6 +55,7 @@ func decodeNotice(b []byte) (*notice, error) {
 	n := &notice{wire.Read[address](&r), wire.Read[news](&r)}
 	inRange := max(n.sequence, n.standing.wants, n.standing.holds, n.replayed.holds) <= maxCounter &&
 		n.place < mesh.MaxHosts && len(n.replaces) <= mesh.MaxHosts && n.standing.health <= resigned
+	inRange = inRange && !slices.ContainsFunc(n.replaces, func(id uint16) bool { return id >= mesh.MaxHosts })
 	if r.Err() != nil || n.kind != kindNotice || n.incarnation == 0 || !inRange || !n.possible() {
 		return nil, errMalformed
 	}
@@ -81,6 +83,9 @@ func (r *record) Valid() bool {
 	}
 	return r.round != 0 && max(r.round, r.view, r.kept) <= maxCounter && len(r.exits) <= mesh.MaxSites
 }
+
+// Valid implements wire.Limited.
+func (e exit) Valid() bool { return e.commits <= maxCounter }
 
 // Valid implements wire.Limited.
 func (s *Seat) Valid() bool {

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,23 @@ func FuzzNoticesNeverPanic(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A seat of a few bytes is read as up to 4,096 hosts.
+func TestANoticeWithThousandsOfSeatsIsRefusedUnread(t *testing.T) {
+	seat := Seat{Weight: 1, id: 1}
+	for id := range uint16(mesh.MaxHosts) {
+		seat.Hosts = append(seat.Hosts, mesh.Host{ID: id})
+	}
+	n := sampleNotice()
+	n.record.seats = slices.Repeat([]Seat{seat}, 5000)
+	b := n.encode()
+	allocations := testing.AllocsPerRun(1, func() {
+		if _, err := decodeNotice(b); err == nil {
+			t.Error("it was accepted")
+		}
+	})
+	if allocations > 1000 {
+		t.Errorf("refusing it took %.0f allocations", allocations)
+	}
 }

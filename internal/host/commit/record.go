@@ -37,7 +37,7 @@ type record struct {
 	round uint64
 	view  uint64 // counts the changes of members
 	steps ledger
-	seats []Seat // by ascending site; none once the job has ended
+	seats []Seat `most:"32"` // by ascending site; none once the job has ended
 	exits []exit
 	// kept, unless zero, is one more than a number of commits. Members keep the state as
 	// it was after so many, and every result since, for the sites that are catching up.

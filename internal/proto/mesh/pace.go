@@ -50,7 +50,7 @@ const MaxSlots = 64
 
 // Feedback is what one lane has learnt since its relay's last report.
 type Feedback struct {
-	Slots   []Slot
+	Slots   []Slot  `most:"255"`
 	Through int64   // the first slot of which more may come
 	Payload float64 `wire:"share"` // the share of a full packet that is frames; 0 for a lane that the kernel paces
 }

@@ -10,7 +10,7 @@ type Plan struct {
 	Controller uint64 // the author's start time; of two live authors the later wins
 	Version    uint64
 	Routes     []Route   // only for pairs with work now or lately
-	Packings   []Packing // one for each set of sites that a job spans
+	Packings   []Packing `most:"255"` // one for each set of sites that a job spans
 
 	// Sealed is the encoding that the plan arrived in; nil at its author.
 	Sealed []byte `wire:"-"`
@@ -19,7 +19,7 @@ type Plan struct {
 // Route splits one site pair's streams and routed collective edges over paths.
 type Route struct {
 	From, To Site
-	Paths    []Path
+	Paths    []Path `most:"255"`
 }
 
 // Valid reports whether every path is free of loops. It implements wire.Limited.

@@ -29,6 +29,7 @@ import (
 //	wire:"share"      a float64 is read as 1 at most
 //	wire:"exact"      a duration keeps its nanoseconds, or a string its bytes
 //	wire:"message"    it is a message of its own, so that both it and what holds it can grow
+//	most:"32"         a slice has no more items; it is refused before any is read
 //	since:"2"         only protocol 2 and later have it
 
 // Limited is a type of which only some values may be read. A message that holds another is malformed.
@@ -173,10 +174,24 @@ func fields(t reflect.Type) layout {
 	for f := range t.Fields() {
 		since, _ := strconv.Atoi(f.Tag.Get("since"))
 		if tag := f.Tag.Get("wire"); tag != "-" {
-			parts = append(parts, part{layoutOf(f.Type, tag), f.Offset, Protocol(since)})
+			parts = append(parts, part{bounded(layoutOf(f.Type, tag), f.Tag.Get("most")), f.Offset, Protocol(since)})
 		}
 	}
 	return joined(parts)
+}
+
+func bounded(list layout, tag string) layout {
+	most, err := strconv.ParseUint(tag, 10, 64)
+	if err != nil {
+		return list
+	}
+	return layout{list.append, func(r *Reader, at unsafe.Pointer) {
+		ahead := *r
+		r.Require(ahead.Number(math.MaxUint64) <= most)
+		if !r.bad {
+			list.read(r, at)
+		}
+	}}
 }
 
 func array(t reflect.Type, item layout) layout {
@@ -204,7 +219,8 @@ func joined(parts []part) layout {
 	}}
 }
 
-// slice reads no length that the message is too short for, so a false one cannot cost memory.
+// slice reads no length that the message is too short for, so a false one costs little memory.
+// A slice of items that grow as they are read also needs the tag "most".
 func slice(t reflect.Type, item layout) layout {
 	size, shortest := int(t.Elem().Size()), len(item.append(nil, Oldest, reflect.New(t.Elem()).UnsafePointer()))
 	return layout{func(b []byte, p Protocol, at unsafe.Pointer) []byte {
@@ -215,7 +231,7 @@ func slice(t reflect.Type, item layout) layout {
 		}
 		return b
 	}, func(r *Reader, at unsafe.Pointer) {
-		list, length := reflect.NewAt(t, at).Elem(), int(r.Number(uint64(r.Len()/shortest)))
+		list, length := reflect.NewAt(t, at).Elem(), int(r.Number(uint64(r.Len()/max(shortest, 1))))
 		list.Grow(length)
 		list.SetLen(length)
 		for i := range length {

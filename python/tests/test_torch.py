@@ -79,6 +79,7 @@ def test_calls_that_were_to_share_a_step_are_retried_after_a_doubt_that_had_comm
 
     assert each(five_calls, syncs) == [[0, 3, 6, 9, 12]] * 3
     assert doubted
+    assert len({sync.failures for sync in syncs}) == 1  # or the doubter alone would broadcast DDP's buffers
     each(braid.torch.Sync.close, syncs)
 
 

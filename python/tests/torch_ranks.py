@@ -313,15 +313,17 @@ def buffers_are_broadcast_again_after_a_failure():
     network = Scales()
     network.register_buffer("count", torch.tensor(0))
     model = DistributedDataParallel(network, find_unused_parameters=True)
-    with model.no_sync():
-        model(mine())
+    for next_pass in (torch.enable_grad, torch.no_grad):  # the second as a validation does
+        with model.no_sync():
+            model(mine())
+            dist.barrier()
+            with pytest.raises(braid.AbortedError):
+                dist.all_reduce(torch.ones(1 + RANK))
+            network.count += RANK
+            with next_pass():
+                model(mine())
+            assert network.count == 0
         dist.barrier()
-        with pytest.raises(braid.AbortedError):
-            dist.all_reduce(torch.ones(1 + RANK))
-        network.count += RANK
-        model(mine())
-        assert network.count == 0
-    dist.barrier()
 
 
 def memory():

@@ -42,7 +42,13 @@ def _reduced_parameters(module: torch.nn.Module, ignored: set[str]) -> list[tupl
 @_compat.untraced_hook
 def _before_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     sync = _sync_of(ddp)
-    if sync is None or not torch.is_grad_enabled():
+    if sync is None:
+        return
+    if _failures.setdefault(ddp, sync.failures) != sync.failures:
+        # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
+        ddp.require_forward_param_sync = True
+        _failures[ddp] = sync.failures
+    if not torch.is_grad_enabled():
         return
     parameters = functools.partial(_reduced_parameters, ddp.module, ddp.parameters_to_ignore)
     if ddp not in _watches:
@@ -51,10 +57,6 @@ def _before_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     if watch.attempt is not None and watch.attempt.error is not None:
         watch.attempt = None
         _refuse_old_gradients([parameter for _, parameter in parameters() if parameter.requires_grad])
-    if _failures.setdefault(ddp, sync.failures) != sync.failures:
-        # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
-        ddp.require_forward_param_sync = True
-        _failures[ddp] = sync.failures
     hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
     if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
         watch.compares = False

@@ -55,7 +55,7 @@ class Sync:
         self.follows_backward = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self._pipeline = Pipeline(job, site)
-        self._round = 0
+        self._round = self._failures = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
         self._open: Attempt | None = None  # it takes more collectives
@@ -112,8 +112,8 @@ class Sync:
 
     @property
     def failures(self) -> int:
-        """How many failed steps the caller has been told of."""
-        return self._round
+        """How many failed steps the caller has been told of. One in doubt counts only if it did not commit."""
+        return self._failures
 
     def enter_forward(self, entering: bool) -> None:
         """Calls made in between leave their step open for the backward pass, which saves a commit for each.
@@ -282,6 +282,8 @@ class Sync:
         first = next(attempt for attempt in self._unreported if attempt.error is not None)
         if isinstance(first.error, InDoubtError):
             self._doubted = first
+        else:
+            self._failures += 1
         self._unreported.clear()
         self._round += 1
 
@@ -295,6 +297,7 @@ class Sync:
         if isinstance(doubted.error, InDoubtError):
             return
         self._doubted = None
+        self._failures += doubted.error is not None
         if self._last.skipped:
             self._last.error = AbortedError("the step was not taken, as an earlier one was in doubt")
 

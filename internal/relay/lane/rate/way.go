@@ -14,7 +14,7 @@ const (
 	turnTime  = time.Second
 	turnTrips = 12
 	// Turns begin only after longWork with no pause. A turn at a worse way can triple a step as short as itself.
-	longWork = 5 * time.Second
+	longWork = 7 * time.Second
 	// The choice is kept for wayLife, since policers are seldom changed and the turns cost some seconds.
 	wayLife = time.Hour
 )

@@ -25,6 +25,8 @@ const (
 	// mostAtOnce bounds what a leader assigns before it lets the news leave, and the
 	// workers begin. A window can be twenty thousand slices.
 	mostAtOnce = 8 << 20
+	// tableLag is how long the table may take to show that a step has begun.
+	tableLag = 200 * time.Millisecond
 )
 
 // modes says how a slice's chunks find their paths, up and down.
@@ -42,6 +44,20 @@ func (s *Step) lead(now time.Time, o *Op) {
 	s.outstanding += o.spec.Size
 }
 
+// partOfSite returns this host's part of its site's work, in a step that it leads.
+func (s *Step) partOfSite(now time.Time) float64 {
+	j := s.job
+	if now.Sub(s.begun) > tableLag {
+		own := j.travelling(s.outstanding)
+		for _, w := range j.engine.transport.Access.Table[j.sites[0]].Work.Jobs {
+			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
+				return float64(own) / float64(w.Outstanding)
+			}
+		}
+	}
+	return 1 / float64(len(j.cfg.Hosts[0]))
+}
+
 // assign gives trees to as many slices as keep the links busy.
 func (s *Step) assign(now time.Time) {
 	if len(s.waiting) == 0 {
@@ -51,7 +67,7 @@ func (s *Step) assign(now time.Time) {
 	room := s.unassigned + 1
 	if j.cfg.Schedule != Ring && len(j.sites) > 1 {
 		rate, latency := j.scheduler.Pace(now)
-		onLinks := rate * (2*latency + lookahead).Seconds() / float64(len(j.cfg.Hosts[0]))
+		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
 		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
 			room = free

@@ -99,7 +99,6 @@ fuzz: ## Run every fuzz target for FUZZTIME
 	scripts/fuzz.sh $(FUZZTIME)
 
 bench: build venv ## Measure against the targets, run the peers, and draw the chart (hours; see BENCH)
-	$(if $(BENCH),,$(MAKE) peers)
 	$(PYTHON) bench/run.py $(BENCH)
 
 bench-torch: build venv ## Time the main job under DDP and HSDP against Go and Gloo (a quarter of an hour)

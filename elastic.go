@@ -64,8 +64,8 @@ func (j *Job) elasticSpec(spec collective.Spec) (collective.Spec, error) {
 }
 
 // Members lists the sites whose inputs are in the step's results. Once the step has
-// committed it is the same at every site. It lacks this site if the step is one
-// that the others committed while this one was catching up.
+// committed it is the same at every site. In a replay it is those of the time,
+// so it lacks this site unless the state that it fetched is from before it left.
 func (s *Step) Members() []string {
 	e := s.job.endpoint
 	e.driver.Lock()

@@ -7,9 +7,8 @@ from statistics import mean
 from xml.sax.saxutils import escape
 
 RESULTS = Path(__file__).resolve().parent / "results"
-BRAID_BARS = (("larkspur-direct", "Braid, ring on direct paths"), ("larkspur-ring", "Braid, ring over relays"), ("larkspur", "Braid"))
-PEER_WORDS = {"gloo": "Gloo", "mpi": "Open MPI", "alltoall": "all-to-all"}
-COLOURS = {"peer": "#8c959f", "variant": "#8ab8f0", "braid": "#0969da", "floor": "#2da44e"}
+SCENARIOS = {"larkspur": "Lossy links that swing", "policed": "Behind policers", "crowded": "Beside TCP tenants"}
+COLOURS = {"peer": "#8c959f", "braid": "#0969da", "floor": "#2da44e"}
 WIDTH, LABELS, BARS, ROW, TOP = 820, 270, 370, 30, 66
 
 
@@ -18,30 +17,20 @@ def load_runs(folder, variant):
     return json.loads(file.read_text())["runs"] if file.exists() else []
 
 
-def steps_text(steps, runs=1):
-    return f"{runs} x {steps} steps" if runs > 1 else f"{steps} step{'s' * (steps != 1)}"
-
-
 def is_sound(run):
     return run and "error" not in run and "unshaped" not in run
 
 
-def peer_bars(scale):
-    file = RESULTS / "peers.json"
-    saved = json.loads(file.read_text()) if file.exists() else {"peers": []}
-    other_scale = f", scale 1/{saved['scale']:g}" if saved.get("scale", scale) != scale else ""
-    for peer in saved["peers"]:
-        library, _, form = peer["name"].partition("-")
-        label = f"{PEER_WORDS.get(library, library)}, {PEER_WORDS.get(form, form)}, {peer['connections']} at once"
-        yield label, peer["mean_sync_s"], "peer", steps_text(len(peer["steps"])) + other_scale
-
-
-def braid_bars(scale):
-    for variant, label in BRAID_BARS:
-        runs = load_runs(RESULTS, variant)
-        if runs and all(is_sound(run) and run["scale"] == scale for run in runs):
-            kind = "braid" if variant == "larkspur" else "variant"
-            yield label, mean(run["mean_s"] for run in runs), kind, steps_text(len(runs[0]["steps"]), len(runs))
+def bars_of(scenario, label):
+    """Returns Gloo's bar, Braid's and the floor's, or none if a run is missing."""
+    gloo, braid = (load_runs(RESULTS, f"{scenario}-{kind}") for kind in ("gloo", "wide"))
+    if not (gloo and braid and all(map(is_sound, gloo + braid))):
+        return []
+    return [
+        (f"{label}: Gloo", gloo[0]["mean_s"], "peer", f"{gloo[0]['name'].removeprefix('gloo-')}, {gloo[0]['connections']} at once"),
+        ("Braid", mean(run["mean_s"] for run in braid), "braid", f"{len(braid)} x {len(braid[0]['steps'])} steps"),
+        ("the floor, uncompressed", mean(run["mean_floor_s"] for run in braid), "floor", "computed"),
+    ]
 
 
 def draw(title, subtitle, bars):
@@ -68,16 +57,13 @@ def draw(title, subtitle, bars):
 
 
 def main():
-    runs = load_runs(RESULTS, "larkspur")
-    if not runs or not all(map(is_sound, runs)):
-        print("no chart: it needs a verified run of larkspur on emulated links")
+    groups = [bars_of(*scenario) for scenario in SCENARIOS.items()]
+    if not all(groups):
+        print("no chart: it needs the runs of bench/run.py gloo")
         return
-    run = runs[0]
-    bars = sorted([*peer_bars(run["scale"]), *braid_bars(run["scale"])], key=lambda bar: -bar[1])
-    bars.append(("Floor: the least the links allow", mean(r["mean_floor_s"] for r in runs), "floor", "computed"))
-    subtitle = (f"larkspur.json on emulated links at scale 1/{run['scale']:g}: {run['sites']} sites,"
-                f" {run['gradient_bytes'] / 1e6:.0f} MB a step. Braid: {run['relays']} relays and {run['hosts']} hosts a site,"
-                f" {run['compute_s']:g} s between steps.")
+    bars, run = sum(groups, []), load_runs(RESULTS, "larkspur-wide")[0]
+    subtitle = (f"Emulated links at scale 1/{run['scale']:g}: {run['sites']} sites, {run['gradient_bytes'] / 1e6:.0f} MB a step,"
+                f" {run['compute_s']:g} s between steps. Braid has {run['relays']} relays and {run['hosts']} hosts a site.")
     file = RESULTS / "larkspur.svg"
     file.write_text(draw("Mean time to all-reduce one step (shorter is better)", subtitle, bars))
     print(f"drew {file}")

@@ -94,7 +94,7 @@ def run_and_tell(label, command):
 
 
 def run_peer(args, name, variant):
-    """Returns a peer's report, with its times named as the lab's are, or None if it failed."""
+    """Returns the fastest peer's report, with its times named as the lab's are, or None if it failed."""
     with tempfile.TemporaryDirectory() as scratch:
         scenario, report = Path(scratch, "scenario.json"), Path(scratch, "report.json")
         write_scenario(args, variant, scenario)
@@ -103,7 +103,7 @@ def run_peer(args, name, variant):
         run_and_tell(name, ["go", "run", "./bench/peers", *as_flags(options)])
         if not report.exists():
             return None
-        result = json.loads(report.read_text())["peers"][0]
+        result = min(json.loads(report.read_text())["peers"], key=lambda peer: peer["mean_sync_s"])
     return result | {"mean_s": result["mean_sync_s"], "lateness": {"behind": result["emulator_behind"]}}
 
 

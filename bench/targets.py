@@ -42,6 +42,8 @@ QUEUES_MS = (20, 50, 200)
 # What tenants must keep of their link during steps. A peer that leaves them less is no yardstick.
 TENANT_SHARE = 0.3
 GLOO = "gloo-ring:8"
+# The forms that tuning found best among six sites. Both run, and the faster counts.
+GLOO_ON_MESH = "gloo-alltoall:8,gloo-ring:12"
 # Uncompressed, larkspur.json's mean of three runs while lanes still gave way to every other tenant.
 LARKSPUR_RAW_S = 2.80
 # Mixed scenarios take seeds this far from the calm ones, so that they are other networks.
@@ -215,7 +217,7 @@ def rate_variants():
     found["larkspur-published"] = Variant(embedded("larkspur"), own_steps=True)
     found["short-of-cpu"] = Variant(embedded("one-host"), ["--hosts", "1", "--dtype", "f32"], full_rate=True, wrapper=EIGHT_CORES)
     for name in ("larkspur", "crowded", "policed"):
-        found[f"{name}-gloo"] = Variant(embedded(name), peer=GLOO, scale=TENANT_SCALE)
+        found[f"{name}-gloo"] = Variant(embedded(name), peer=GLOO_ON_MESH, scale=TENANT_SCALE)
     return found
 
 

@@ -51,4 +51,14 @@ Two sites, 200 Mbit/s, 100 ms, 0.1% loss, 50 MB uncompressed, so a floor of 2.0 
 On `larkspur.json` no link took a turn. On `policed.json` at 1/50, where no way is better, the first 14 steps took 2.75 s against 2.53 s without turns, and one link wrongly kept many ports.
 That would cost time where routes differ by port.
 
+## On virtual machines
+
+Three sites, round trips of 122 to 180 ms, 0.5 to 2% loss, and Linux's own firewall. One run each, every step verified.
+
+- **Dialling out,** with 16 relays a site: six steps took 2.61 s with one site walled in, and 2.61 s without.
+- **UDP limited to a tenth** of links of 250 Mbit/s, with one lane a link: 18.5, 9.4, 6.4, 6.2, 5.7 and 6.0 s. On TCP lanes from the start a step takes 4.4 s.
+  Three of the six links said why. Two never had the work for a turn, since the plan went round them. So the gain is most, and not all, of what TCP gives.
+- The first try stayed at 17 s. TCP's turn was timed while the other links, still on UDP, held the work back, so it never won by three times. Now no turn counts until its way is full or has won.
+- At rest the lead decides only twice a second, and we capped the time between decisions at 100 ms. So a gap of 6 s did not count as a pause, and short steps on a policer set the turns off after all.
+
 A limit on UDP that queues, and does not drop, looks like an ordinary slow link, and is not found.

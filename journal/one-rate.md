@@ -47,8 +47,8 @@ A bucket is a negative queue. What a link passes beyond its capacity before it f
 - **"A probe of 50 ms shows the capacity."** Those links let every machine send at the whole link's rate for its first 50 ms or so, which we
   found with a plain UDP sender. With 16 lanes a link of 62 MB/s measured 440, and before the next step 706. We had a rule that a bucket stops
   probes, but it looked for the bucket while the capacity was still falling, and a later look undid it. It now waits until the lanes have given way, and then holds for a minute.
-  The first step still starts from a wrong figure on such links, and takes 3.4 to 4.0 s where the others take 2.5. Bounding the first probes by the
-  trunk's size cut padding there from 0.09 of the bytes to 0.025, but repairs and parity rose by as much.
+  The first step still started from a wrong figure, and took 3.4 to 4.0 s where the others took 2.5. Bounding the first probes by the
+  trunk's size cut padding there from 0.09 of the bytes to 0.025, but repairs and parity rose by as much. See "The first step", below.
 - **"Only a fed link teaches anything."** A link believed seven times too fast is never fed, and overflowed for 0.6 s with nothing learnt.
   Beside tenants it was worse: the plan gave a link only what it had had, which was too little to count as a pulse, so its claim never grew.
 - **"A queue that grows while a trickle is sent shows a collapse."** The growth was counted from the last ping, 0.4 s before, and the sending
@@ -68,6 +68,34 @@ A bucket is a negative queue. What a link passes beyond its capacity before it f
 Links of 10 kB/s, whose queue holds two packets, needed three things that are about packets and not time: a sample's worth of them in the feedback's delay and in
 the capacity's memory, and a slower probe when the first never arrives. A faster first step also uncovered that relays which start together
 paired with stand-ins, and all changed partners two seconds later, in mid-step. They now change between steps.
+
+## The first step
+
+A run of one step on 60 virtual machines showed where the bytes went: that step sent 1.8 times what it needed, 0.4 of it repairs.
+Eight plain UDP senders then showed why. A link of 62 MB/s passed 72 MB/s for 380 ms, 120 for 130 ms, and 480 for 50 ms, so the allowance is
+mostly a time, and no faster probe outlasts it. **The last probe is now longer, and not faster:** once the series reaches the rate that the trunk is sized
+for, its lead-in is 125 ms. Making every probe that long would have cost about 0.05 of six steps' bytes on every link, by our arithmetic.
+
+| three sites, 60 machines | first step, s | six steps, s | bytes |
+| --- | --- | --- | --- |
+| before | 3.35, 3.45, 3.33 | 2.72 | 1.145 |
+| a long last probe | 2.99, 2.95, 2.81 | 2.67 | 1.041 |
+| and the trunk's size from the cluster file | 2.58 | 2.61 | 1.030 |
+
+- The size had been that of the lanes that were up, which at the first probe is often one. So some links stopped at 25 Mbit/s and were then starved by
+  the plan. That was the first step of wide `herd.json` (14.9 s, against 11.2 on c445439), and of a site that only dials out (4.8 s, now 2.7).
+- A link that no probe filled stayed in `starting`, at twice its capacity, for good. Bursts through the buckets took one of 62 MB/s to 334. That mode now ends with its probes.
+- **Haste that waits until the tokens are spent** lost again. On 144 machines it saved 0.02 of the bytes and no time, and it cost the corpus 1.5%.
+
+## Policers and tenants
+
+- **"Tenants keep only a fifth of a policer because of us."** We ran the same 30 networks with Braid silent. The tenants that had least were
+  mostly CUBIC flows, or one BBR flow on a short path, which got 0.07 to 0.5 of those links even alone. The corpus's figure is of the link, so it cannot reach 0.3 for them.
+- **A bucket evens out the pulses,** so Braid's own overflow looked like a tenant, or like chance, and a third of the packets were lost for good.
+  Where a bucket has been seen, neither conclusion now stands. Without that condition the rule also fired beside tenants whose queue never empties, and cost `crowded` networks 4%.
+- **`share: 0` left one BBR flow 0.38 of a policer,** where it has 0.91 alone. BBR keeps to the rate that it last had, so giving way by 8% frees nothing.
+  On overflow with no queue, taking the capacity to 0.75 of what passed left it 0.50, to 0.25 left 0.65, and to the share itself 0.79.
+  The price is that with `share: 0` a link with a very short queue is used badly even when nobody else is there.
 
 ## Subtraction
 
@@ -101,17 +129,48 @@ wide step, over eight steps from two places in the traces: with all on, 2.49 and
 | results that leave their tree | 1.458 | 1.307 | 2.53, 2.62 | 4.47, 4.53 | kept: `larkspur` was slower from five places of six, by about 2% |
 | their lower toll behind a long queue, and the memory of where they went | 1.457 | 1.308 | | | the memory **removed**; without the toll too, `gusty` took 4.66 and 4.63 s, against 4.54 and 4.56 |
 | an account for each edge when dealing slices to trees | 1.454 | 1.308 | 2.48, 2.63 | 4.46, 4.58 | **removed**: now by weight, in steps of the golden ratio |
-| a second copy of assignments, a leader's window by its part of the site's work, and pairing tall trees with short | 1.464 | 1.293 | 2.47, 2.58 | 4.69, 4.57 | **removed**; the window made no difference to `skewed.json` or `one-host.json` |
+| a second copy of assignments, a leader's window by its part of the site's work, and pairing tall trees with short | 1.464 | 1.293 | 2.47, 2.58 | 4.69, 4.57 | **removed**, but the window was **restored**: seeds 22 and 80 took 30% and 17% longer without it |
 | keeping the last mix when the budget runs out, and when the links have hardly moved | 1.452 | 1.307 | | | kept: they are for more sites than the corpus has, and for CPU |
 | all that was removed | 1.466 | 1.293 | | | `larkspur` from four other places took 2.595 s, against 2.590 |
 
-One of the two budgets for tables went too, and the slow narrowing of trunks. The table is not finished: the
-lanes' pings and windows were not tried, and those that could go are still there.
+Then the rate control's own rules, on seeds 0 to 69, where all on gave 1.464 and 1.300. A rule that a test of package `udp` needs is a promise, and stays.
+
+| Off | Time | Bytes | |
+| --- | --- | --- | --- |
+| leaving `shared` once Braid has most of the link | 1.477, and later 1.510 for 1.490 | 1.302 | kept |
+| a margin before loss is called overflow | 1.476 | 1.302 | kept: removed, and restored when two tests failed |
+| another probe at once, if the last found much more | 1.475 | 1.301 | kept: a collapsed link's return |
+| a longer memory under jitter: of the capacity; of the pulses | 1.475; 1.458 | 1.302; 1.297 | one measure of blur for all; **removed** |
+| allowing for jitter at all | 1.473 | 1.304 | kept: 3% on `rough` networks |
+| a probe's rate by the link's peak | 1.473 | 1.313 | kept |
+| a bucket counts only when seen twice | 1.472 | 1.299 | removed and **restored**: a link that shrank passed for one, and two steps of `larkspur.json` lost 0.4 s each |
+| counting what has been withheld | 1.471 | 1.306 | kept: a test of the start after idling fails |
+| no haste after two lossy samples | 1.470 | 1.304 | **removed** |
+| parity by a lane's own loss | 1.467 | 1.300 | **removed** |
+| three samples before a peak counts | 1.467 | 1.302 | **removed** |
+| smaller batches when there are many lanes | 1.466 | 1.304 | kept: forty lanes overflow without it |
+| leaving `shared` after two quiet seconds | 1.466 | 1.301 | kept, for other clusters, which the corpus lacks |
+| a second threshold for a long queue | 1.465 | 1.299 | **removed** |
+| offering the plan part of a claim not yet won | 1.464 | 1.305 | **removed** |
+| probing a very slow link only seldom | 1.464 | 1.300 | removed and **restored**: probes swamped a link of 10 kB/s |
+| cutting a claim until half of it arrives | 1.462 | 1.474 | kept |
+| a longer memory while pulsing | 1.462 | 1.296 | **removed** |
+| probing a slow link while pulsing | 1.461 | 1.298 | **removed** |
+| draining the queue every three seconds | 1.458 | 1.298 | kept: the least delay drifts without it |
+| separate bounds on the gain | 1.456, 1.463 | 1.304 | **removed**: from a half to twice |
+| learning from a trickle that is slowed | 1.451 | 1.301 | **removed** |
+
+**Each removal is within the noise, and their sum is not.** On seeds 0 to 139 all of them together cost 3.2%, and 1.9% with the leader's window restored.
+It is 4 to 5% on weak machines and on policers with tenants, who now keep more. `larkspur.json` and `gusty.json` did not move.
+Three removals that the corpus's mean allowed were wrong. A scenario, a test, and comparing seed by seed showed it.
+
+One of the two budgets for tables went too, and the slow narrowing of trunks. The lanes' pings and windows were not tried, and bundling is still there.
 
 ## What is left
 
-- The rate control has about 80 constants, where the aim was 60. It had 125.
-- Tenants can keep under 30%: about a quarter in the worst tenth of the corpus, and a fifth on its policers.
+- The rate control has 67 constants, where the aim was 60. It had 125. More could be made equal to one another, but that would hide them and remove no rule.
+- Four clusters on one link had 0.23, 0.32, 0.22 and 0.17 of it, where the least should be 0.2. Two had 0.45 and 0.48. Both are single runs, from before the last changes.
+- Where tenants overflow the queue, the whole link is overrated by about 1.4 in the simulator, since a full queue favours small batches. One test of it passes narrowly.
 - The simulator has no link with a queue and a bucket for each machine, nor TCP lanes beside UDP ones. Both hid a fault that real runs showed at once.
 - Beside tenants that overflow the queue, a link with only control frames to send can still sink to 20 kB/s for some seconds. That seemed to be why elastic seed 9900 once left a site out.
 - The lead is trusted by its site's lanes. One that is wrong, and not ill enough to be replaced, slows all of the site's links.

@@ -258,7 +258,8 @@ class Job:
         """Fetch what this rank's peers gave share_state(), while they go on. Every rank of the site must.
 
         Load it, and carry on from ``commits``. The next steps may be ones that the others have committed
-        already: they give the others' results, and ``members`` lacks this site. Then it is a member again.
+        already: they give the job's results, and take no input from this site. Then it is a member again.
+        The state may be older than the one this site had, so some of them may be steps that it committed before.
         """
         self._require_no_step("catch_up")
         reply = None

@@ -251,7 +251,7 @@ class Attempt:
     """One try at an iteration. As a context manager it takes in the failure of the step inside it.
 
     Attributes:
-        iteration: The number of the iteration, from 0. It may jump ahead when the site has caught up.
+        iteration: The number of the iteration, from 0. It may jump ahead, or back, when the site has fetched the state.
         committed: Whether the gradients are the job's, and must be applied.
         members: The sites whose gradients they are. It lacks this one while it replays what it missed.
     """

@@ -40,8 +40,8 @@ A job is still lost in about one seed in ten. Those runs kill or close every rem
 | --- | --- | --- |
 | no exclusion unless some fault has happened (seeds 64093 and 66174) | a caller's own abort of a replayed step puts its site behind, as documented | that abort is a cause, for that site alone |
 | nobody is excluded from a step that counted its input | a site may replay a step that it once took part in, and fail at that | only for steps that are not replayed. A site's hosts must agree on those that are |
-| the last members are never given up for silence (seed 39642) | a silent site was left out, and the one that remained closed the job at the same moment. The judge saw both changes as one | a member that hears of two changes at once is the last |
-| a replay fails only by a change of members, or silence (seed 24533) | the only member lost a host, and then no change can be decided | also once every member has lost a host's state |
+| the last members are never given up for silence (seed 39642) | a silent site was left out, and the one that remained closed the job at the same moment. The judge saw both changes as one | a member that hears of two changes at once is the last, if `MinSites` is 1 |
+| a replay fails only by a change of members, or silence (seed 24533) | the only member lost a host, and then no change can be decided | **left so.** Excusing it once every member has lost a host's state was too wide, so about three seeds in 100,000 will fail in this way |
 
 The rule for replayed steps was also stricter than its promise, which holds only while the site's first host lives. In seed 2057 that host committed, and lost power before its
 neighbour heard. No protocol could do better, so the rule now has the promise's limit.
@@ -73,6 +73,7 @@ It found eight of them looser than they needed to be. With all that follows, 9,0
 | 968f282 | 1 of 100,000 failed: 46037 | passed, 928 faults | |
 | 2717d94 | 15 of 100,000: 52747, and 14 in which a link's rate fell to between 4 and 40 kB/s | passed, 928 faults | 6.87 s; 2 |
 | cc69cd8 | 6 of 40,000: 3864, 8038, 10002 and 12139 with such a rate; 11153, where one relay kept an old plan; and 18115, where a site took a minute to come back | | |
-| c38c907 to 7b0b2da | 5 of 100,000: 55954, and four where the judge was wrong (24533, 39642, 43983, 60159). Each passes with its fix | passed, 928 faults | 7.34 s; 2 |
+| c38c907 to 7b0b2da | 5 of 100,000: 55954, and four where the judge was wrong (24533, 39642, 43983, 60159). The first and 39642 are mended | passed, 928 faults | 7.34 s; 2 |
+| f938a6a | 0 of 20,000 | 29 runs of 30 passed. In seed 2 a starved host committed nothing for 60 s, while the whole machine was overloaded; two later runs of it on quiet cores passed | |
 
 The links whose rate fell carry at least 1 MB/s, and no run ended with a wrong result. We never found the cause of 18115, and no later seed has done the same.

@@ -187,7 +187,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 	if was := p.memberships[len(p.memberships)-1]; is.number > was.number {
 		j.inspect(0)
 		// A member that one change leaves alone can make the next at the same moment, and is then the first to hear of both.
-		outlasted := is.number == was.number+2 && was.sites.Has(t.site)
+		outlasted := is.number == was.number+2 && was.sites.Has(t.site) && j.cfg.MinSites <= 1
 		for _, site := range (was.sites &^ is.sites).Sites() {
 			last := is.sites == 0 && (!outlasted || site == t.site) // those are never given up for mere silence
 			if !j.lostState(p, site) && (last || !j.silenced(site, was.sites, p.decided)) {
@@ -274,6 +274,5 @@ func (j *elasticJob) exclusionHasCause(a *elasticAttempt) bool {
 	case !a.step.Replayed():
 		return !always.Has(site)
 	}
-	served := slices.ContainsFunc(ever.Sites(), func(member mesh.Site) bool { return !j.lostState(p, member) })
-	return changed || !served || j.silenced(site, ever, p.proven[site])
+	return changed || j.silenced(site, ever, p.proven[site])
 }

@@ -58,7 +58,7 @@ A bucket is a negative queue. What a link passes beyond its capacity before it f
   gave narrow `crowded.json` 3.8, 3.3 and 3.0 s, and left tenants 0.68, 0.62 and 0.55. Beside Linux's BBR the first and last gave 3.98 and 3.67 s, for 8% more CPU. We use 0.35 ms.
 - **"Haste should wait until the tokens are spent."** It made policed links slower: 1.59 times the floor, against 1.45.
 - **"Any policed link deserves a try at TCP"** ([firewalls.md](firewalls.md)). That took `policed.json` from 2.6 s to 5.1, and the simulator,
-  which cannot change a lane's way, saw nothing. Trials now need five seconds of unbroken work.
+  which cannot change a lane's way, saw nothing. Trials now need seven seconds of unbroken work.
 - **"A link that is believed too slow will be found out."** In 14 of 100,000 simulated elastic jobs a link stayed at 4 to 40 kB/s for a healed
   minute. Every way to a probe was barred by something: no work in the table, since only control frames were waiting; an empty budget; or a
   bucket, which was one packet's noise. Such a link is now probed whenever it has anything to send. A far clock's jump also passed for a queue of 43 s.

@@ -43,8 +43,9 @@ func (j *elasticJob) observe(e record.Event) {
 		if e.Abort {
 			j.asked[s] = append(j.asked[s], e.Host)
 		}
-		// A host that replays a step in which it once took part gives it no new input.
-		if _, again := s.entered[e.Host]; !again {
+		// A host that replays a step in which it once took part gives it no new input. But one that was
+		// excluded may be admitted again while the step is still open, and only its new input may then count.
+		if _, again := s.entered[e.Host]; !again || (s.outcome == "" && slices.Contains(j.excluded[s], e.Host)) {
 			s.entered[e.Host] = e
 		}
 		j.open[e.Host] = e
@@ -87,6 +88,9 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	case e.Outcome == record.Aborted:
 		j.aborted(s, e)
 	default:
+		if !e.Replayed && s.entered[e.Host].At.Equal(j.open[e.Host].At) {
+			j.excluded[s] = slices.DeleteFunc(j.excluded[s], func(h record.Host) bool { return h == e.Host })
+		}
 		j.committed(s, e)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
+	"github.com/braid-net/braid/internal/lab/chaos/sample"
 )
 
 func TestHostsOfASiteMustAgreeOnAReplay(t *testing.T) {
@@ -38,6 +39,45 @@ func TestHostsOfASiteMustAgreeOnAReplay(t *testing.T) {
 			}
 			replay(second, test.outcome)
 			if slices.ContainsFunc(j.Violations, func(v Violation) bool { return strings.Contains(v.Detail, "the replay of") }) != test.broken {
+				t.Errorf("the judge found %v", j.Violations)
+			}
+		})
+	}
+}
+
+// With too few members a step stays open, so a site can be excluded from it and then admitted to it (seed 1682).
+func TestAnExcludedInputCountsOnlyIfItIsGivenAgain(t *testing.T) {
+	call := record.Call{Kind: record.AllReduce, Type: sample.F32, Count: 8}
+	input := func(key uint64) []byte {
+		b := make([]byte, 4*call.Count)
+		sample.Fill(b, key, call.Type, false)
+		return b
+	}
+	for _, test := range []struct {
+		name     string
+		summed   uint64 // the key of c's input that is in the result
+		replayed bool   // c's second try
+		broken   Promise
+	}{
+		{name: "the new input counts", summed: 3},
+		{name: "the excluded input counts", summed: 2, broken: ExactResults},
+		{name: "it only replays", summed: 3, replayed: true, broken: OneMembership},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			j := newElasticJob(&judge{broken: map[Promise]int{}}, record.Job{Name: "elastic", Hosts: []record.Host{a, c}})
+			event := func(kind record.Kind, host record.Host, key uint64) record.Event {
+				sum := record.Digest(exactResult(call, [][]byte{input(1), input(test.summed)}))
+				return record.Event{Kind: kind, At: start.Add(time.Duration(key) * time.Second), Host: host, Outcome: record.Committed,
+					Members: []string{"a", "c"}, Ops: []record.Op{{Call: call, Key: key, Input: record.Digest(input(key)), Output: sum}}}
+			}
+			excluded, again := event(record.Finished, c, 2), event(record.Finished, c, 3)
+			excluded.Outcome, again.Replayed = record.Excluded, test.replayed
+			for _, e := range []record.Event{event(record.Entered, a, 1), event(record.Entered, c, 2), excluded,
+				event(record.Entered, c, 3), event(record.Finished, a, 1), again} {
+				j.observe(e)
+			}
+			j.judgeExclusions()
+			if len(j.broken) != min(len(test.broken), 1) || (test.broken != "" && j.broken[test.broken] == 0) {
 				t.Errorf("the judge found %v", j.Violations)
 			}
 		})

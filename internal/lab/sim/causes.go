@@ -274,5 +274,7 @@ func (j *elasticJob) exclusionHasCause(a *elasticAttempt) bool {
 	case !a.step.Replayed():
 		return !always.Has(site)
 	}
-	return changed || j.silenced(site, ever, p.proven[site])
+	// With no member that has the state, nobody can serve a replay or decide a change, and the job is rightly lost: see judgeLoss.
+	doomed := !slices.ContainsFunc(p.members().Sites(), func(member mesh.Site) bool { return !j.lostState(p, member) })
+	return changed || doomed || j.silenced(site, ever, p.proven[site])
 }

@@ -12,20 +12,21 @@ import (
 // elasticJob follows the job whose members change.
 type elasticJob struct {
 	*job
-	members   map[*step][]string // of each step that committed
-	histories []uint64           // the state's hash after so many commits
-	excluded  map[*step][]record.Host
-	open      map[record.Host]record.Event // the step that each entered last
-	asked     map[*step][]record.Host      // who aborted each on purpose
-	proven    map[string]time.Time         // see setback
-	absences  map[string][]absence         // by site
-	reasons   map[*step][]string           // that hosts were given for each abort
-	setbacks  []setback
-	replays   map[string][]record.Event // by site: how its hosts ended those since they last fetched the state
+	members    map[*step][]string // of each step that committed
+	histories  []uint64           // the state's hash after so many commits
+	excluded   map[*step][]record.Host
+	open       map[record.Host]record.Event // the step that each entered last
+	asked      map[*step][]record.Host      // who aborted each on purpose
+	proven     map[string]time.Time         // see setback
+	absences   map[string][]absence         // by site
+	reasons    map[*step][]string           // that hosts were given for each abort
+	readmitted map[record.Host]bool         // to the step that it has open
+	setbacks   []setback
+	replays    map[string][]record.Event // by site: how its hosts ended those since they last fetched the state
 }
 
 func newElasticJob(j *judge, spec record.Job) *elasticJob {
-	return &elasticJob{job: newJob(j, spec), members: map[*step][]string{}, histories: []uint64{0},
+	return &elasticJob{job: newJob(j, spec), members: map[*step][]string{}, histories: []uint64{0}, readmitted: map[record.Host]bool{},
 		open: map[record.Host]record.Event{}, excluded: map[*step][]record.Host{}, asked: map[*step][]record.Host{},
 		proven: map[string]time.Time{}, absences: map[string][]absence{}, reasons: map[*step][]string{}, replays: map[string][]record.Event{}}
 }
@@ -45,7 +46,8 @@ func (j *elasticJob) observe(e record.Event) {
 		}
 		// A host that replays a step in which it once took part gives it no new input. But one that was
 		// excluded may be admitted again while the step is still open, and only its new input may then count.
-		if _, again := s.entered[e.Host]; !again || (s.outcome == "" && slices.Contains(j.excluded[s], e.Host)) {
+		j.readmitted[e.Host] = s.outcome == "" && slices.Contains(j.excluded[s], e.Host)
+		if _, again := s.entered[e.Host]; !again || j.readmitted[e.Host] {
 			s.entered[e.Host] = e
 		}
 		j.open[e.Host] = e
@@ -88,7 +90,7 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	case e.Outcome == record.Aborted:
 		j.aborted(s, e)
 	default:
-		if !e.Replayed && s.entered[e.Host].At.Equal(j.open[e.Host].At) {
+		if !e.Replayed && j.readmitted[e.Host] {
 			j.excluded[s] = slices.DeleteFunc(j.excluded[s], func(h record.Host) bool { return h == e.Host })
 		}
 		j.committed(s, e)

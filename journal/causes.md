@@ -41,7 +41,7 @@ A job is still lost in about one seed in ten. Those runs kill or close every rem
 | no exclusion unless some fault has happened (seeds 64093 and 66174) | a caller's own abort of a replayed step puts its site behind, as documented | that abort is a cause, for that site alone |
 | nobody is excluded from a step that counted its input | a site may replay a step that it once took part in, and fail at that | only for steps that are not replayed. A site's hosts must agree on those that are |
 | the last members are never given up for silence (seed 39642) | a silent site was left out, and the one that remained closed the job at the same moment. The judge saw both changes as one | a member that hears of two changes at once is the last, if `MinSites` is 1 |
-| a replay fails only by a change of members, or silence (seed 24533) | the only member lost a host, and then no change can be decided | **left so.** Excusing it once every member has lost a host's state was too wide, so about three seeds in 100,000 will fail in this way |
+| a replay fails only by a change of members, or silence (seed 24533) | the only member lost a host, and then no change can be decided | also once no present member has the state: see "The last campaign" |
 
 The rule for replayed steps was also stricter than its promise, which holds only while the site's first host lives. In seed 2057 that host committed, and lost power before its
 neighbour heard. No protocol could do better, so the rule now has the promise's limit.
@@ -77,3 +77,18 @@ It found eight of them looser than they needed to be. With all that follows, 9,0
 | f938a6a | 0 of 20,000 | 29 runs of 30 passed. In seed 2 a starved host committed nothing for 60 s, while the whole machine was overloaded; two later runs of it on quiet cores passed | |
 
 The links whose rate fell carry at least 1 MB/s, and no run ended with a wrong result. We never found the cause of 18115, and no later seed has done the same.
+
+## The last campaign
+
+On b8377ba. Nothing gave a wrong sum. Two judges were wrong and were changed, and three things are **not mended**.
+
+- **Chaos seed 1682 reported a wrong sum, and it was right.** With too few members a step stayed open, and a site was excluded from it, admitted again, and gave it a new input.
+  The judge added up the old one. We worked out both sums, and all sites held that of the input whose call committed. The judge now takes the new input in just that case, and a test shows that the old one is still caught.
+- **A replay fails once no member has the state** (seed 380498 and five more). In each the job was then rightly lost, so the judge now allows it, by the condition that allows the loss.
+- **A host that a spare has replaced comes back,** which the promises forbid and the simulator does all the same. In seeds 458159, 639162 and 685440 a job that had been founded anew was
+  called lost after such a host woke. In 66953 a job was founded anew while the spare was still in the old one. In 16826 and 601355 the spare was in turn replaced, and heard late of its exclusion, which looks like the judge's error.
+  So 2 of the elastic seeds 1 to 100,000 fail, and the README's warning stays. A replaced host should be refused, and not trusted to stay out.
+- **An idle link that is believed very slow starves plans** (ordinary seeds 204647, 226988, 448533, 482642 and 655820). In the two that we read, the controller's own link was believed to carry 12 to 17 kB/s,
+  and with no work nothing probed it again. Its share for plans then seems to go to the same sites every time. Work would probe the link, and jobs do not need a plan.
+- **Streams crawl through a starved relay** (chaos seed 1643). On a chain, a site's only live relay ran 5% of the time. Steps committed, but across one of its links only a dozen streams ended in 60 s, against 200 across the other.
+  `make chaos`'s own 30 seeds passed, with 928 faults.

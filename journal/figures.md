@@ -6,37 +6,90 @@ The first two rounds counted only the narrow shape. [cpu.md](cpu.md) has the fig
 
 ## The third round
 
-Six steps with 6 s gaps, each verified. Bytes are over the least that an uncompressed all-reduce needs.
+Six steps with 6 s gaps, each verified. Bytes are over the least that an uncompressed all-reduce needs. `bench/run.py main kept tenants gloo --earlier BINARY` measures the lab's rows.
+They are **not all from one commit**: after a91fd0a came one rule for slow policers, a leader's window, and two seconds more before another way is tried.
 
-Timed alternately on an idle 32-core machine:
+Wide, timed alternately on an idle 32-core machine:
 
-| | c445439 | 6837acb | limit |
+| | c445439 | a91fd0a | limit |
 | --- | --- | --- | --- |
-| `larkspur.json`, wide: s | 10.60 (the machine was starved), 3.43, 3.59 | 2.51, 2.48, 2.51 | 2.6 |
-| bytes | 2.75, 1.31, 1.32 | 0.98, 0.98, 0.98 | 1.0 |
-| relays' CPU, s | 824, 342, 355 | 189, 185, 202 | 0.7 x |
-| `policed.json`, wide: s | 8.11, 10.59, 10.38 | **3.10**, 2.69, 2.72 | 3.0 |
-| bytes | 4.05, 4.39, 4.10 | 1.03, 1.03, 1.02 | 1.15 |
-| `crowded.json`, narrow at 1/20: s | 3.79, 3.71, 3.66 | 3.53, 3.62, 3.57 | +5% |
-| what the tenant that had least kept | 0.49, 0.50, 0.43 | 0.45, 0.47, 0.47 | 0.3 |
+| `larkspur.json`: s | 3.38, 3.56, 3.32 | 2.60, 2.52, 2.52 | 2.6 |
+| bytes | 1.39, 1.29, 1.31 | 0.98, 0.98, 0.98 | 1.0 |
+| relays' CPU in steps, s | 279, 298, 278 | 139, 137, 136 | 0.7 x |
+| `policed.json`: s | 8.11, 10.59, 10.38, on another day | 2.65, 2.65, 2.70 | 3.0 |
+| bytes | 4.05, 4.39, 4.10 | 1.01, 1.01, 1.01 | 1.15 |
+| `crowded.json`: s | 6.10, 5.35, 5.57; the emulator was late | 5.52 (late too), 4.33, 4.62 | +5% |
+| what the tenant that had least kept | | 0.51, 0.57, 0.58 | 0.3 |
+| `herd.json`: s | 11.51, 11.40, 11.43 | 11.30, 11.36, 11.29 | +5% |
+| `head-of-line.json`: s | 6.29, 6.66, 6.82 | **6.85**, 6.91, 6.76 | +5% |
 
-On 144 virtual machines, whose processors differ by up to a factor of two. The two runs of each are from one cluster, and were taken in turn:
+One run each, in the same way, of 25328bc, which is before the rate control's last changes:
 
-| | c445439 | e9992b0 | limit |
+| s | c445439 | 25328bc |
+| --- | --- | --- |
+| `rough.json`; `gusty.json` | 4.51; 5.61 | 3.29; 4.54 |
+| `storm.json`; `sick.json`, with 6 s gaps | 4.81; 4.19 | 3.54; 2.81 |
+| `one-host.json` in f32 on 8 cores; its bytes | 13.21; 2.53 | 8.56; 0.93 |
+
+On b8377ba, three runs on the idle machine. The runs on one link went side by side.
+
+| | b8377ba | limit |
+| --- | --- | --- |
+| `larkspur.json`, narrow, its own 12 steps and 22 s gaps: s; bytes | **2.72, 2.80, 2.71; 0.98** | 2.5; 0.95 |
+| one link, a policer with a bucket of 250 ms: s; bytes | 2.21, 2.21, 2.31; 1.17 | 2.6; 1.3 |
+| one link, a queue of 2 ms: s | 2.90, 2.90, 3.04 | 3.2 |
+| beside BBR: s; the tenant's share | 3.69, 3.78, 3.67; 0.33, 0.32, 0.31 | 4.23, 4.22, 4.12 (c445439's + 5%); 0.3 |
+| beside CUBIC | 3.57, 3.74, 3.53; 0.36, 0.39, 0.35 | 4.47, 5.00, 4.17; 0.3 |
+| BBR's share of a policer | 0.37, 0.31, 0.34 | 0.3 |
+| with `share: 0`, BBR's share of a queue; of a policer | 0.85, 0.86, 0.86; **0.66, 0.55, 0.67** | about 0.75 |
+| the least share of four clusters | **just under 0.20**, 0.23, 0.21 | 0.2 |
+
+**The first row is a regression:** c445439 took 2.50 s there, on another machine. It is the only row with real gaps, and we have not found the cause.
+The simulator cuts every gap to 6 s, so the probe before a step has never been tuned with longer ones.
+
+Gloo, on PyTorch's current release at 1/20, one run each in the form that did best, beside one wide run of b8377ba. These are the README's chart.
+
+| s | Gloo | Braid |
+| --- | --- | --- |
+| `larkspur.json` | 16.1 (all-to-all, 8 at once) | 2.51 |
+| `policed.json` | 15.1 (the same) | 2.66 |
+| `crowded.json` | 25.6 (ring, 12 at once); 21.1 in a run whose emulator was late | 4.23 |
+
+The numbers of connections were tuned on `larkspur.json` alone ([peers.md](peers.md)). Not timed again: `overlap.json`, the baseline, and e57b9ff in the lab.
+
+On virtual machines, whose processors differ by up to a factor of two. The runs were taken in turn on one cluster:
+
+| 144 machines | c445439 | a972de8 | limit |
 | --- | --- | --- | --- |
-| mean sync, s | 3.51, 3.90 (five steps) | **2.77**, 2.59 | 2.6 |
-| first step, and the mean of the rest | | 3.96, 3.36; 2.53, 2.44 | |
-| bytes | | **1.08, 1.08** | 1.05 |
-| relays' CPU, s | 587, 576 | 412, 402 | |
+| mean sync, s | 3.72; on other days 3.51 and 3.90 | 2.51, 2.47, 2.57 | 2.6 |
+| worst step, s | 4.44 | 2.65, 2.59, 3.13 | |
+| bytes | | 1.045, 1.036, 1.038 | 1.05 |
+| relays' CPU, s | 502 | 381, 370, 370 | |
 
-Just before that commit, `lane_mbps` 62 took 2.75 s and 250 took 2.76 s. So with one rate for each link, fewer lanes are no longer faster.
+Then with 40 relays and 16 hosts a site, at 1/4 of the full rate. Between neighbours, all at once, `iperf3 --bidir` gave a median of 1,083 Mbit/s each way, 629 in the worst twentieth and 289 at worst.
+A host needs about 550 at that rate. `lane_mbps` was 125. Each is one run.
 
-The corpus's seeds 1,000 to 1,299, which were never tuned on, on 6837acb. The median and the worst tenth: time over floor 1.38 and 1.82;
-bytes, of raw values, 1.23 and 1.53; tenants keep 0.51 and **0.25**.
+| 336 machines | e57b9ff | a972de8 |
+| --- | --- | --- |
+| mean sync, s; bytes | 3.63 | 2.79; 1.06 |
+| with a tenth of the relays killed in the fourth step: the mean; that step | 3.53; 3.41 | 2.78; 2.66 |
+| with `lane_mbps` 500 | | 3.21; 1.11 |
 
-Of 30,000 ordinary simulator seeds none failed, and of 30,000 elastic ones, **one**: in 11153 a relay never gets another plan. No sum was wrong.
+So 500 is too much at that rate. It stays the default, since at the full rate it gives the same trunks as 125 does here.
 
-Not measured on this code: narrow `larkspur.json`, the rows of `one-link.json` and `one-host.json`, the other scenarios, several clusters, 40 relays, the soak, and Gloo.
+### Campaigns
+
+On b8377ba, on virtual machines. The product's Go code has not changed since. [causes.md](causes.md) has each failure.
+
+| | result |
+| --- | --- |
+| 512,000 ordinary simulator seeds | **5 failed**: a site had no plan for a minute. No wrong byte |
+| 512,000 elastic seeds | **10 failed**: 6 were the judge's error, and 4 have a replaced host that comes back. No wrong sum |
+| chaos, 72 runs: 2,139 faults, 59,555 commits | **2 failed**: one was the judge's error, and in one streams crawled through a starved relay |
+| soak: 300 steps at 1/50, a relay fault in one of ten | all verified; mean 2.59 s, p99 3.48, worst 4.29; memory flat; no false alarm. It has no tenants, sick relays or lost site |
+| `exodus.json` at 1/50 | 16 of 16 verified; the worst step took 7.43 s |
+| a slow host at 1/25 | the step that finds it took **6.94 and 6.52 s**, and later ones at most 4.67, where 5.5 is wanted |
+
 ## The second round
 
 **None of these counts in full:** each has fewer steps, shorter gaps or a smaller scale than the format asks. Every step that ran was verified.

@@ -205,3 +205,13 @@ Each found a way for a retry never to end, and both were in that round's newest 
 
 The second fix has had no check after it. The first check also saw a site starve for a minute at the end of a chain of five, on a machine with no CPU to spare.
 The second could not repeat that, so its cause is not known.
+
+## Two more checks in the third round
+
+| commit | faults | found |
+| --- | --- | --- |
+| a91fd0a | 192 | No wrong answer or split outcome, in 5,270 commits and 234 iterations. After an abort under `no_sync()`, a validation pass aborted for ever; and a doubt that had committed caused an abort. Both are mended. A returning site can replay its own steps, which the documents now say |
+| 05f8a3c | 81 | None either, in 912 commits and 244 iterations. A site that repeats a validation pass, after a doubt that had committed, aborts for ever. The reference now says not to; the product is unchanged |
+
+So no check has yet been free of an endless retry. A reader of the judges also found that a notice of 64 kB could make a host allocate 289 MB, since lists
+were checked only after being read. That is mended. Chaos still raises a false alarm on two rare histories, both of a host that is killed and admitted again to a step that is still open.

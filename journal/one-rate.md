@@ -169,7 +169,8 @@ One of the two budgets for tables went too, and the slow narrowing of trunks. Th
 ## What is left
 
 - The rate control has 67 constants, where the aim was 60. It had 125. More could be made equal to one another, but that would hide them and remove no rule.
-- Four clusters on one link had 0.23, 0.32, 0.22 and 0.17 of it, where the least should be 0.2. Two had 0.45 and 0.48. Both are single runs, from before the last changes.
+- **Narrow `larkspur.json`, with its own gaps of 22 s, takes 2.7 to 2.8 s, where c445439 took 2.5.** We measured it last, and have not found why.
+- With `share: 0`, BBR keeps only 0.55 to 0.67 of a policer over six steps. The 0.79 above was a run of two.
 - Where tenants overflow the queue, the whole link is overrated by about 1.4 in the simulator, since a full queue favours small batches. One test of it passes narrowly.
 - The simulator has no link with a queue and a bucket for each machine, nor TCP lanes beside UDP ones. Both hid a fault that real runs showed at once.
 - Beside tenants that overflow the queue, a link with only control frames to send can still sink to 20 kB/s for some seconds. That seemed to be why elastic seed 9900 once left a site out.

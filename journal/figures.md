@@ -77,6 +77,8 @@ A host needs about 550 at that rate. `lane_mbps` was 125. Each is one run.
 
 So 500 is too much at that rate. It stays the default, since at the full rate it gives the same trunks as 125 does here.
 
+DDP and HSDP, with the ranks on half of an idle machine's cores, waited 0.99 and 0.99 times what the Go library did: narrow `larkspur.json` at 1/20, 8 steps, one run. The limit is 1.15.
+
 ### Campaigns
 
 On b8377ba, on virtual machines. The product's Go code has not changed since. [causes.md](causes.md) has each failure.

@@ -100,7 +100,7 @@ type Link struct {
 	ahead          time.Duration // what the last look found of it
 	bucketUntil    time.Duration // it is taken to have one of a slot or more, though later looks may miss it
 	unused         time.Duration // the tokens of the largest bucket that it might have, which a rest fills
-	settled        bool          // the lanes have given way since then, so the capacity is no longer tokens
+	settled        bool          // the lanes have given way since the last such rest, so the capacity is no longer tokens
 	dropping       time.Duration // for which it has overflowed since it last had a long queue
 
 	sightings int // see lookAtRest
@@ -332,7 +332,7 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 	if most > 3*mostBucket {
 		return // the link has shrunk
 	}
-	if l.mode != starting { // less of that looks the same, but seldom twice
+	if l.mode != starting { // a link that has shrunk by less looks like a bucket, but seldom twice
 		most, l.ahead = min(most, l.ahead), most
 	}
 	l.bucket = min(most, mostBucket)

@@ -16,7 +16,7 @@ const (
 	// But once that is all that the trunk is sized for, the lead-in is longLeadIn. Where each machine has a
 	// bucket, every lane that short probes bring in lets more through, and they would never fill the link.
 	longLeadIn = 5 * mesh.SlotTime
-	// Of one that is, they are as short as the lanes' timers allow.
+	// Of a link that is known, the two parts are as short as the lanes' timers allow.
 	probeLeadIn = 3 * time.Millisecond
 	probeLength = 10 * time.Millisecond
 	leastProbe  = 16 * packetSize
@@ -26,6 +26,7 @@ const (
 	// The plan starves a link whose capacity has slumped below slumpShare of its peak, so only a probe will see it recover.
 	slumpShare = 0.5
 	// Such probes are probeEvery apart, and restRatio times as long as the link took to carry the last.
+	// A link that has always been very slow waits slowProbeEvery more, or probes would swamp it.
 	probeEvery     = time.Second
 	restRatio      = 8
 	slowProbeEvery = 5 * time.Second

@@ -20,6 +20,7 @@ import (
 	"github.com/braid-net/braid/internal/lab/chaos/check"
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/plant"
+	"github.com/braid-net/braid/internal/lab/testbed"
 )
 
 func build(t *testing.T, flags ...string) string {
@@ -49,7 +50,7 @@ func run(t *testing.T, binary string, bug plant.Bug, seed, episodes int, flags .
 	cmd.Env = append(os.Environ(), "BRAID_PLANT="+string(bug))
 	output, exit := cmd.CombinedOutput()
 	if bytes.Contains(output, []byte(chaos.ErrUnshaped.Error())) {
-		t.Skipf("%s", output)
+		testbed.Lacks(t, string(output))
 	}
 	t.Logf("%s", output)
 	data, err := os.ReadFile(report)

@@ -20,6 +20,7 @@ import (
 	"github.com/braid-net/braid/internal/lab"
 	"github.com/braid-net/braid/internal/lab/cluster"
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/testbed"
 	"github.com/braid-net/braid/internal/ops/watch"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -44,7 +45,7 @@ func startLoadedOn(t *testing.T, sc *scenario.Scenario, flags ...string) *loaded
 		[]string{"--steps", "100000", "--values", "mixed", "--page", "127.0.0.1:0", "--report", l.report}, flags)...)
 	l.first = l.describe(t)
 	if l.first.Unshaped != "" {
-		t.Skip("nodes have no machines of their own: ", l.first.Unshaped)
+		testbed.Lacks(t, "nodes have no machines of their own: ", l.first.Unshaped)
 	}
 	l.awaitSteps(1)
 	return l

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/testbed"
 	"github.com/braid-net/braid/internal/ops/watch"
 )
 
@@ -26,7 +27,7 @@ func need(t *testing.T, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed; make test-deps installs it", program)
+			testbed.Lacks(t, program, " is not installed; make test-deps installs it")
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/braid-net/braid/internal/lab/testbed"
 )
 
 // alive counts a zombie as dead: some containers have no process that reaps them.
@@ -75,7 +77,7 @@ func TestExecRunsInsideASite(t *testing.T) {
 	}
 
 	if why := lab.describe(t).Unshaped; why != "" {
-		t.Skip("links cannot be cut: ", why)
+		testbed.Lacks(t, "links cannot be cut: ", why)
 	}
 	ping := []string{"a", "--", "ping", "-c", "1", "-W", "3", lab.do(t, "nodes", "host/b/0")}
 	cut := lab.do(t, "fault", "cut", "link/a/b")

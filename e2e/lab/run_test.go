@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/testbed"
 	"github.com/braid-net/braid/internal/lab/workload"
 )
 
@@ -76,7 +77,7 @@ func TestTenantsHaveShares(t *testing.T) {
 	sc.Tenants = []scenario.Tenant{{From: "a", To: "b", TCP: scenario.Cubic, Flows: 2}}
 	report := verify(t, flagsFor(t, sc)...)
 	if report.Unshaped != "" {
-		t.Skip("there are no tenants: ", report.Unshaped)
+		testbed.Lacks(t, "there are no tenants: ", report.Unshaped)
 	}
 	if len(report.Tenants) != 1 || report.Tenants[0].InSteps == nil || *report.Tenants[0].InSteps <= 0 {
 		t.Errorf("the report has %+v", report.Tenants)
@@ -96,7 +97,7 @@ func TestReportAndTrace(t *testing.T) {
 		}
 	}
 	if report.Unshaped != "" {
-		t.Skip("the links count nothing: ", report.Unshaped)
+		testbed.Lacks(t, "the links count nothing: ", report.Unshaped)
 	}
 	least := uint64(sc.Job.Steps) * uint64(2*2*sc.Job.Bytes+sc.Streams[0].Bytes)
 	if report.WANBytes < least || report.PeakRelayRSSBytes == 0 {

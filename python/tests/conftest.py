@@ -73,6 +73,13 @@ def bare_lab(triangle):
         yield running
 
 
+def lacks(why):
+    """End a test that needs a tool or network namespaces. CI must not pass by leaving tests out."""
+    if os.environ.get("CI") == "true":
+        pytest.fail(f"CI may not skip this test: {why}")
+    pytest.skip(why)
+
+
 def together(function, items):
     """Call the function on every item at once. An exception is returned, not raised."""
     with ThreadPoolExecutor(len(items)) as pool:

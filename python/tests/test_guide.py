@@ -7,8 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-import pytest
-from conftest import PATIENT, PYTHON, SITES, each
+from conftest import PATIENT, PYTHON, SITES, each, lacks
 from slurm import TORCH_IN_LAB
 
 from braid.lab import Lab
@@ -77,7 +76,7 @@ def test_the_readme_trains_one_model_and_so_does_its_elastic_form(triangle):
     scripts = [script, patched(script, block("docs/elastic.md", "diff"))]
     with tempfile.TemporaryDirectory() as scratch, Lab("--network-only", *triangle) as lab:
         if lab.env("east")["BRAID_LAB_ADDR"].startswith("127."):
-            pytest.skip("the lab's nodes have no machines of their own")
+            lacks("the lab's nodes have no machines of their own")
         for name, text in {"ssh": SSH, "scp": SCP}.items():
             Path(scratch, name).write_text(f"#!/bin/sh\n{text}\n")
             Path(scratch, name).chmod(0o755)

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from conftest import eventually
+from conftest import eventually, lacks
 from slurm import TORCH_IN_LAB, Slurm
 
 from braid.lab import Lab
@@ -16,11 +16,11 @@ from braid.lab import Lab
 @pytest.fixture(scope="module")
 def sites(triangle):
     if not shutil.which("sbatch"):
-        pytest.skip("Slurm is not installed; make test-deps installs it")
+        lacks("Slurm is not installed; make test-deps installs it")
     # pytest's own folders have paths too long for sockets.
     with tempfile.TemporaryDirectory() as folder, Lab(*triangle) as lab:
         if lab.env("east")["BRAID_LAB_ADDR"].startswith("127."):
-            pytest.skip("the lab's nodes have no machines of their own")
+            lacks("the lab's nodes have no machines of their own")
         clusters = [Slurm(lab, site, Path(folder, site)) for site in ("east", "west")]
         try:
             yield clusters

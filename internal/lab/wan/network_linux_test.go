@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/testbed"
 )
 
 func TestMain(m *testing.M) {
@@ -38,7 +39,7 @@ func startNetwork(t testing.TB, sc *scenario.Scenario) *Network {
 	check(t, err)
 	t.Cleanup(func() { n.Close() })
 	if reason := n.Unshaped(); reason != "" {
-		t.Skip(reason)
+		testbed.Lacks(t, reason)
 	}
 	return n
 }

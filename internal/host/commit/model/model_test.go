@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/braid-net/braid/internal/lab/testbed"
 )
 
 // verify searches the model's whole state space, and returns the verifier's report.
@@ -14,7 +16,7 @@ func verify(t *testing.T, model, defines string) string {
 	t.Helper()
 	for _, tool := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("%s is not installed", tool)
+			testbed.Lacks(t, tool, " is not installed")
 		}
 	}
 	source, err := os.ReadFile(model)

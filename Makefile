@@ -23,7 +23,7 @@ LOOPS ?= 2000
 # How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
 PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
 
-.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak python programs loops lint portable check fuzz bench bench-torch bench-small bench-gpu loss-curves peers chart venv venv-oldest pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak racks python programs loops lint portable check fuzz bench bench-torch bench-small bench-gpu loss-curves peers chart venv venv-oldest pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -69,6 +69,9 @@ audit: test-deps ## Check every promise from Go, PyTorch and forwarded TCP, on a
 
 soak: build test-deps ## Run 300 steps with relay faults, and look for leaks (twenty minutes)
 	$(PYTHON) e2e/soak/soak.py
+
+racks: build test-deps ## Train on six sites of 40 relays while a rack, relays and a host fail (three minutes on 16 cores)
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) e2e/racks/racks.py
 
 python: build test-deps venv-oldest ## Test the Python package
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile

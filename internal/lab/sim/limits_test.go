@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
+)
+
+func TestARingOfOneWayLinksIsAPath(t *testing.T) {
+	known.Issue(t, "ring-of-one-way-links", "it never came about that .* is delivered")
+	s := begin(t, cluster(3, 1, 1))
+	for site := range s.sites() {
+		s.cutOneWay(site, (site+1)%s.sites(), true)
+	}
+	s.wait(10 * time.Second)
+	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 1000))
+}
+
+// Every part of the state is still held, by the hosts of its group at other sites.
+func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite(t *testing.T) {
+	known.Issue(t, "every-site-loses-a-host", "the job was lost")
+	s := begin(t, cluster(2, 1, 3))
+	j := s.trainElastic(1, 1000, 10*time.Millisecond)
+	first := j.pasts
+	for _, m := range []*machine{s.hostAt[0][1], s.hostAt[1][2]} {
+		s.kill(m)
+		s.start(m)
+	}
+	s.wait(10 * time.Second)
+	for _, p := range first {
+		s.expect(!p.lost, "the job was lost")
+	}
+	s.commitsAmong(j, s.everySite())
+}

@@ -305,7 +305,7 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 // from 0, in the last step that committed. It is for a host that has restarted.
 //
 // Peers serve it from the dst that they gave that operation, if it still holds
-// exactly what was committed. To keep it so while the next step runs, switch
+// exactly what was committed and has not been freed. To keep it so while the next step runs, switch
 // between two dst buffers at each commit. A reduce-scatter's result has no other
 // copy. Where there is none, the error is [ErrNoResult]. After any error, dst
 // may hold part of the result.

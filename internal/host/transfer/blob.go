@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"runtime/debug"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -65,11 +67,18 @@ func (b *Blob) Size() int { return len(b.data) }
 func (b *Blob) read(i int) *wire.Frame {
 	p := b.pieces[i]
 	buffer := wire.Alloc(p.Size)
-	copy(buffer.B, b.data[p.Offset:])
 	// The copy is hashed, not the original, which its owner may be overwriting now.
-	if codec.Hash(i, buffer.B) != p.Hash {
+	if !copyIfMapped(buffer.B, b.data[p.Offset:]) || codec.Hash(i, buffer.B) != p.Hash {
 		buffer.Release()
 		return nil
 	}
 	return buffer
+}
+
+// copyIfMapped reports false if src's owner has given its pages back, as one may with a dst from mmap or C once its step has ended.
+func copyIfMapped(dst, src []byte) (copied bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { copied = recover() == nil }() // nothing else makes a copy panic
+	copy(dst, src)
+	return true
 }

@@ -56,3 +56,18 @@ func TestBuffersMayBeUnmappedAsSoonAsAStepEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestAFetchFromAHostThatHasFreedItsResultFindsNone(t *testing.T) {
+	const size = 1 << 20
+	members := joinAll(t, shared.endpoints, jobConfig(t, 2, 0))
+	results := [][]byte{must(unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)), make([]byte, size)}
+	wantCommitted(t, step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
+		s.AllReduce(t.Context(), g, results[rank], make([]byte, size), braid.F32, braid.Sum)
+	}))
+	defer unix.Munmap(results[0])
+	_ = unix.Mprotect(results[0], unix.PROT_NONE)
+	err := members[1].Fetch(t.Context(), members[1].group, 0, make([]byte, size))
+	if !errors.Is(err, braid.ErrNoResult) {
+		t.Errorf("got %v, want ErrNoResult", err)
+	}
+}

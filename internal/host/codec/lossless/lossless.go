@@ -31,9 +31,9 @@ const (
 	// A plane has a group to spare, because the kernels read and write whole groups.
 	planeRoom = sectionLen + groupLen
 
-	// Overhead is how much longer than its input a buffer for Encode must be: a
-	// section of f16s has six planes, and each may be longer than it was.
-	Overhead = 2*sectionLen + 6*maxExcess + 64
+	// Overhead is how much longer than its input a buffer for Encode must be. The last section may begin when the code
+	// is as long as the input already. If it is of f16s it has six planes, and each may be longer than it was.
+	Overhead = sectionSize + 2*sectionLen + 6*maxExcess + 64
 )
 
 // The kinds of section.

@@ -200,3 +200,20 @@ func BenchmarkCode(b *testing.B) {
 		measure("decode", func(i int) { _ = c.Decode(buffer[:len(chunks[i])], codes[i]) })
 	}
 }
+
+// The planner samples two values in every 18. Here those have one range and the rest another, so several sections in a row grow.
+func TestSectionsThatAllGrowStayWithinTheBuffer(t *testing.T) {
+	for seed := range uint64(100) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		exponents, highs, lows := 7+r.IntN(9), 1+r.IntN(7), 7+r.IntN(9)
+		var src []byte
+		for i := range chunkSize / 2 {
+			exponent, high, low := exponents+r.IntN(31-exponents), highs+r.IntN(8-highs), lows+r.IntN(12)
+			if i%(sectionSize/2)%18 < 2 {
+				exponent, high, low = r.IntN(exponents), r.IntN(highs), r.IntN(lows)
+			}
+			src = binary.LittleEndian.AppendUint16(src, uint16(low&1<<15|exponent<<10|high<<7|low>>1))
+		}
+		roundTrip(t, src, true)
+	}
+}

@@ -39,7 +39,7 @@ func (tr *tree) sum(w *Worker) (result []byte, err error) {
 	for site, own := range slices.Backward(tr.inputs) {
 		s := Sum{Slice: tr.Slice, Own: own, Partials: partials[site], OwnAt: site % (len(partials[site]) + 1)}
 		if tr.weights != nil {
-			s.Weight = tr.weights[site]
+			s.Weight, s.MeanWeight = tr.weights[site], tr.meanWeight()
 			divisor += int(s.Weight)
 		}
 		if tr.residuals != nil {
@@ -60,6 +60,14 @@ func (tr *tree) sum(w *Worker) (result []byte, err error) {
 		}
 	}
 	return result, nil
+}
+
+func (tr *tree) meanWeight() uint16 {
+	total := len(tr.weights) - 1
+	for _, weight := range tr.weights {
+		total += int(weight)
+	}
+	return uint16(total / len(tr.weights))
 }
 
 func spread(w *Worker, c Chunk, result []byte, s Slice) error {

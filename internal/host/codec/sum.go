@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"math/bits"
+
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -14,11 +16,18 @@ type Sum struct {
 	// Partials are the chunks of its children. They are added in this order, and Own before the one at OwnAt.
 	Partials [][]byte
 	OwnAt    int
+	// Weights says how many times each of Partials counts, if its sender has left that to this host; 0 is once.
+	Weights [mesh.MaxSites]uint16
 
 	// For error feedback, Residual is one more term: what this host's rounding
 	// lost last time. NextResidual gets what it loses now. Either may be nil.
 	Residual, NextResidual []byte
+	// MeanWeight is that of all the sites in an average; 0 is 1. Residuals are kept in units of it, so that
+	// weights do not take them out of the type's range.
+	MeanWeight uint16
 }
+
+func (s *Sum) unit() uint16 { return max(s.MeanWeight, 1) }
 
 // Here is the culprit of an error that is not in one of a Sum's Partials.
 const Here = -1
@@ -76,7 +85,7 @@ func (w *Worker) reduce(s *Sum, to task) (c Chunk, culprit int, err error) {
 	}
 	if s.Residual != nil {
 		fed := all
-		fed.add(tensor.Term{Data: s.Residual}, checkOf(s.Residual, s.Type))
+		fed.add(tensor.Term{Data: s.Residual, Weight: s.unit()}, checkOf(s.Residual, s.Type))
 		c, inRange, err := w.add(&fed, s, to)
 		// Only the inputs may take a sum out of range, or the average of finite
 		// inputs could be infinite. So at the edge of the range the residual is dropped.
@@ -101,7 +110,7 @@ func (w *Worker) addPartial(all *terms, i int, s *Sum) bool {
 	if hashUnder(body[:partialHead], s.Number, values).Bytes() != [16]byte(body[offHash:]) {
 		return false
 	}
-	all.add(tensor.Term{Data: values, Shift: body[offShift]}, tensor.ReadCheck(body[offCheck:]))
+	all.add(tensor.Term{Data: values, Shift: body[offShift], Weight: s.Weights[i]}, tensor.ReadCheck(body[offCheck:]))
 	return true
 }
 
@@ -119,7 +128,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	}
 	rounded := c.Payload != nil
 	if rounded && s.NextResidual != nil {
-		w.feedback.Residual(s.NextResidual, values, exact, s.Type, float32(scale))
+		w.feedback.Residual(s.NextResidual, values, exact, s.Type, float32(scale)/float32(s.unit()))
 	}
 	alone := all.alone(to)
 	check := all.expected
@@ -146,7 +155,8 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	if !alone && !explains(all, &check, &rounding, s, scale) {
 		return Chunk{}, false, ErrSum
 	}
-	return c, shift == 0 && !rounding.Clamped && check.Finite(), nil
+	forWeights := uint8(bits.Len16(s.unit() - 1)) // the shift that values well within the range may need
+	return c, shift <= forWeights && !rounding.Clamped && check.Finite(), nil
 }
 
 // addExactly returns the sum before any codec has rounded it.

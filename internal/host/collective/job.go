@@ -155,6 +155,9 @@ func (j *Job) settings() uint64 {
 	if cfg.MinSites == 0 {
 		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
 	}
+	if cfg.Reproducible {
+		alike += "weighed at the root" // a build whose leaves apply their own weights must not join in
+	}
 	return xxh3.HashString(alike)
 }
 

@@ -165,7 +165,7 @@ func (o *Op) sum(now time.Time, i int) {
 		return
 	}
 	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
-	t.ranks, t.sum.Own, t.sum.Weight = ranks, o.src[sl.offset:][:sl.size], o.ownWeight()
+	t.ranks, t.sum.Own = ranks, o.src[sl.offset:][:sl.size]
 	t.sum.Residual, t.sum.NextResidual = o.residual.of(sl)
 	for _, child := range children {
 		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)
@@ -174,6 +174,7 @@ func (o *Op) sum(now time.Time, i int) {
 		}
 	}
 	sl.partials = nil
+	o.weigh(t, atRoot)
 	if atRoot {
 		o.makeTotal(t, i)
 	}

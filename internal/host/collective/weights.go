@@ -36,11 +36,18 @@ func greatestCommonDivisor(a, b int) int {
 	return a
 }
 
-// ownWeight returns how many times this member's input counts.
-func (o *Op) ownWeight() uint16 {
-	if !o.spec.Average {
-		return 1
-	}
+// weigh says how many times the terms of a task count. A weighted input is rounded if it travels, and the root's is
+// not, so the bits would depend on where the root is. In a reproducible job, whose trees are stars, the root applies every weight.
+func (o *Op) weigh(t *Task, atRoot bool) {
 	j := o.step.job
-	return uint16(j.weights.byRank[j.rank])
+	if !o.spec.Average || (j.cfg.Reproducible && len(t.inputs) == 0 && !atRoot) {
+		return
+	}
+	t.sum.Weight = uint16(j.weights.byRank[j.rank])
+	t.sum.MeanWeight = uint16((j.weights.total + len(j.sites) - 1) / len(j.sites))
+	for i, in := range t.inputs {
+		if j.cfg.Reproducible && in.ranks.Len() == 1 {
+			t.sum.Weights[i] = uint16(j.weights.byRank[in.from])
+		}
+	}
 }

@@ -74,6 +74,10 @@ func (r *Relay) AttachSibling(now time.Time, id uint8, port access.Port) {
 
 // FromSibling takes a frame that came back on a connection to a sibling.
 func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
+	if r.siblings.Relay(id) == nil { // it has left the cluster file, and its connection is about to close
+		f.Release()
+		return
+	}
 	r.site.heard = now
 	r.health.examiner.Heard(now, id)
 	err := f.Validate()

@@ -35,6 +35,9 @@ func (s *Set) Trunk(to mesh.Site, carries func(*Relay) bool) iter.Seq2[int, *Rel
 // attached to them. If that is none, it returns the first that stands by.
 func (s *Set) active(to mesh.Site, avoid *Relay) iter.Seq[*Relay] {
 	return func(yield func(*Relay) bool) {
+		if int(to) >= len(s.widths) { // a plan may name a site that is new to this node
+			return
+		}
 		usable := func(r *Relay) bool { return r != avoid && r.carries(to) }
 		found := false
 		for n, r := range s.Trunk(to, func(r *Relay) bool { return usable(r) || (r.presumed && !r.alive) }) {

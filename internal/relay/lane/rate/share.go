@@ -114,7 +114,7 @@ func (l *Link) learnPulse(s *slot) {
 		h.vacant = 0
 	}
 	l.learnChance(low)
-	if timed && high.Sent > low.Sent && h.vacant == 0 {
+	if timed && high.Sent > low.Sent && low.Sent > 0 && h.vacant == 0 {
 		l.learnWhole(high, low)
 	}
 	// At a tenth of loss, nearly every frame needs a second round.

@@ -153,7 +153,7 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 	var fetched collective.States
 	err = j.await(ctx, func(now time.Time) bool {
 		elastic.CatchUp(now, groups)
-		fetched = elastic.TakeStates()
+		fetched, j.doubt = elastic.TakeStates(), nil
 		return fetched != nil
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -52,10 +53,20 @@ func (e *AbortedError) Error() string {
 
 // InDoubtError says that this host has not learnt how a step ended, because it
 // cannot reach a majority of the sites. It must apply nothing until
-// [Step.Resolve] gives the true outcome.
+// Resolve gives the true outcome, and until then [Job.Begin] returns this error again.
 type InDoubtError struct {
 	Step uint64
 	Site string // one that the step is waiting for
+
+	step *Step
+}
+
+// Resolve is [Step.Resolve], for a caller that has no [Step], as after [Group.AllReduce].
+func (e *InDoubtError) Resolve(ctx context.Context) error {
+	if e.step == nil {
+		return e
+	}
+	return e.step.Resolve(ctx)
 }
 
 func (e *InDoubtError) Error() string {

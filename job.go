@@ -101,7 +101,8 @@ type Job struct {
 
 	// Guarded by the endpoint's lock.
 	core    *collective.Job
-	groups  []uint32 // that have been opened, ascending
+	groups  []uint32      // that have been opened, ascending
+	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
 	changed broadcast
 	closed  bool
 }
@@ -282,18 +283,26 @@ func (j *Job) LastCommit() (step uint64, ok bool) {
 // operation. Every host also sees every outcome, so the step may be one that has
 // already aborted: a restart always aborts one. A retry is simply the next step.
 //
+// After an [*InDoubtError] it returns that error again, until Resolve has given the outcome: a caller
+// that did not know of a commit would add its old input to the others' new ones.
+//
 // In an elastic job it returns [ErrExcluded] if this host must first call [Job.CatchUp].
 func (j *Job) Begin(ctx context.Context) (*Step, error) {
 	s := &Step{job: j}
+	var refusal error
 	err := j.await(ctx, func(now time.Time) bool {
-		s.core = j.core.Begin(now)
+		if j.doubt != nil && !j.doubt.step.told && !j.behindLocked() {
+			refusal = fmt.Errorf("call Resolve first: %w", j.doubt)
+			return j.core.Ledger().Err() == nil
+		}
+		refusal, s.core = ErrExcluded, j.core.Begin(now)
 		if s.core != nil {
 			s.number = s.core.Number()
 		}
 		return s.core != nil || j.behindLocked()
 	})
 	if err == nil && s.core == nil {
-		err = ErrExcluded
+		err = refusal
 	}
 	if err != nil {
 		return nil, fmt.Errorf("begin a step of job %q: %w", j.name, err)
@@ -391,6 +400,7 @@ func (j *Job) Group(n int) (*Group, error) {
 }
 
 // AllReduce is a step of one operation: [Job.Begin], [Step.AllReduce] and [Step.Commit].
+// If it ends in doubt, call [InDoubtError.Resolve].
 func (g *Group) AllReduce(ctx context.Context, dst, src []byte, t DType, r Reduction) error {
 	s, err := g.job.Begin(ctx)
 	if err != nil {

@@ -91,6 +91,7 @@ type Step struct {
 	// doubtAt is when its one decisionTime ends, however many calls wait. The same lock guards it.
 	doubtAt time.Time
 	loans   loans // guarded likewise
+	told    bool  // some call has returned its outcome; likewise
 }
 
 // Number returns the step's place in its job, counting those that aborted.
@@ -211,7 +212,7 @@ func (s *Step) Commit(ctx context.Context) error {
 }
 
 func (s *Step) conclude(ctx context.Context) error {
-	err := s.Resolve(ctx)
+	err := s.awaitOutcome(ctx)
 	if _, doubt := errors.AsType[*InDoubtError](err); doubt {
 		driver := s.job.endpoint.driver
 		now := driver.Lock()
@@ -232,6 +233,17 @@ func (s *Step) conclude(ctx context.Context) error {
 // Resolve waits for the outcome of a step that is in doubt, and gives it as
 // [Step.Commit] does. If it has committed, every dst holds its result.
 func (s *Step) Resolve(ctx context.Context) error {
+	err := s.awaitOutcome(ctx)
+	doubt, _ := errors.AsType[*InDoubtError](err)
+	s.job.endpoint.driver.Do(func(time.Time) {
+		if doubt != nil && !s.told {
+			s.job.doubt = doubt
+		}
+	})
+	return err
+}
+
+func (s *Step) awaitOutcome(ctx context.Context) error {
 	j := s.job
 	err := j.await(ctx, func(time.Time) bool {
 		_, decided := s.core.Outcome()
@@ -240,7 +252,9 @@ func (s *Step) Resolve(ctx context.Context) error {
 	now := j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
 	names := j.endpoint.names
-	switch outcome, decided := s.core.Outcome(); {
+	outcome, decided := s.core.Outcome()
+	s.told = decided
+	switch {
 	case decided && outcome.Committed:
 		return nil
 	case s.core.Excluded():
@@ -248,7 +262,7 @@ func (s *Step) Resolve(ctx context.Context) error {
 	case decided:
 		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Cause: Cause(outcome.Fault.Cause), Reason: outcome.Fault.String()}
 	case ctx.Err() != nil && !j.closed && j.core.Ledger().Err() == nil:
-		return &InDoubtError{Step: s.Number(), Site: names[j.core.Ledger().Suspect(now).Site]}
+		return &InDoubtError{Step: s.Number(), Site: names[j.core.Ledger().Suspect(now).Site], step: s}
 	}
 	return fmt.Errorf("step %d of job %q: %w", s.Number(), j.name, err)
 }

@@ -2,10 +2,14 @@ package collective
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/transfer"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // A host keeps results for a site that is catching up until they are resultsPerState
@@ -55,22 +59,47 @@ func (e *Elastic) followKept() {
 	}
 }
 
-// keepResults copies those of a step that has just committed.
+// copyResults has the workers copy a step's results, if a site will need them. That is done before the
+// vote, since by the time of the commit the caller may have been told of a doubt, and have its buffers back.
+func (s *Step) copyResults() {
+	e := s.job.elastic
+	if e == nil || e.archive == nil || e.archive.blobs == nil || s.copies != nil {
+		return
+	}
+	s.copies = map[uint32]*transfer.Copy{}
+	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
+		ops := s.groups[group]
+		c := transfer.NewCopy(resultSegments(s, ops))
+		s.copies[group] = c
+		for first := 0; first < c.Pieces(); first += reviewBatch {
+			s.reviewing++
+			ops[0].newTask(func(*Task, *codec.Worker) {
+				for i := first; i < min(first+reviewBatch, c.Pieces()); i++ {
+					c.Fill(i)
+				}
+			}, (*Task).reviewed).queue()
+		}
+	}
+}
+
+// keepResults keeps the copies of a step that has just committed.
 func (e *Elastic) keepResults(s *Step) {
 	a := e.archive
 	if commits, wanted := e.ledger.Kept(); !wanted || a == nil || a.commits != commits || a.blobs == nil {
 		return
 	}
-	head := appendStepHead(nil, s)
-	keep := func(group uint32, ops []*Op) {
+	if s.copies == nil { // it voted before it knew that they were wanted
+		a.blobs = nil
+		return
+	}
+	keep := func(group uint32, blob *transfer.Blob) {
 		const overhead = 256 // of a blob, so that the bound holds for steps of nothing too
-		blob := transfer.NewBlob(encodeResults(head, ops))
 		a.blobs[e.blobName(blobResults, group)] = blob
 		a.bytes.results += blob.Size() + overhead
 	}
-	keep(anyGroup, nil)
-	for group, ops := range s.groups {
-		keep(group, ops)
+	keep(anyGroup, transfer.NewBlob(stepHead(s)))
+	for group, c := range s.copies {
+		keep(group, c.Blob())
 	}
 	if a.bytes.results > max(leastResults, resultsPerState*a.bytes.state) {
 		a.blobs = nil
@@ -94,22 +123,16 @@ func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
 // A group's results in a step are the step's number and members, and then for each
 // operation a hash of what was asked, and the size and bytes of what came of it.
 
-func appendStepHead(b []byte, s *Step) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, s.number), uint32(s.members))
+func stepHead(s *Step) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.number), uint32(s.members))
 }
 
-func encodeResults(head []byte, ops []*Op) []byte {
-	const perOp = 16
-	size := len(head)
+func resultSegments(s *Step, ops []*Op) [][]byte {
+	segments := [][]byte{stepHead(s)}
 	for _, o := range ops {
-		size += perOp + len(o.dst)
+		segments = append(segments, wire.AppendU64s(nil, o.asked.hash(), uint64(len(o.dst))), o.dst)
 	}
-	b := append(make([]byte, 0, size), head...)
-	for _, o := range ops {
-		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, o.asked.hash()), uint64(len(o.dst)))
-		b = append(b, o.dst...)
-	}
-	return b
+	return segments
 }
 
 func (s Spec) hash() uint64 { return xxh3.Hash(s.append(nil)) }

@@ -99,6 +99,8 @@ func (c *catchUp) advance(now time.Time) {
 	case e.seen.member:
 	case !c.loaded:
 		c.fetchState(now)
+	case c.awaitsWhatIsGone():
+		c.giveUp(now)
 	default:
 		for c.asked < e.ledger.Commits() && len(c.results) < c.ahead {
 			c.asked++
@@ -107,11 +109,27 @@ func (c *catchUp) advance(now time.Time) {
 	}
 }
 
+// awaitsWhatIsGone reports whether the next step's results have yet to come, and the members no longer keep them.
+func (c *catchUp) awaitsWhatIsGone() bool {
+	e := c.elastic
+	if len(c.results) == 0 || e.job.step != nil || e.states != nil {
+		return false
+	}
+	done, _ := c.results[0].result()
+	kept, ok := e.ledger.Kept()
+	return !done && (!ok || kept > e.applied)
+}
+
 func (c *catchUp) fetchState(now time.Time) {
 	e := c.elastic
 	e.ledger.Learn(now, e.leastState)
+	kept, ok := e.ledger.Kept()
+	if c.state != nil && !c.offered && (!ok || kept != c.commits) {
+		// The members have dropped it. Were one of them dead, the download would never hear so from all.
+		c.cancel()
+		c.state = nil
+	}
 	if c.state == nil {
-		kept, ok := e.ledger.Kept()
 		unserved := func(group uint32) bool { return len(c.peers(group)) == 0 } // it would fail at once, over and over
 		if !ok || kept < e.leastState || slices.ContainsFunc(c.groups, unserved) {
 			return

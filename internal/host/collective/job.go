@@ -85,6 +85,7 @@ type protocol interface {
 	Ledger
 	View() (id uint64, ok bool)
 	Next() uint64
+	FirstStep() uint64
 	Skip(step uint64) uint64
 	Outcome(step uint64) (o commit.Outcome, decided bool)
 
@@ -326,7 +327,7 @@ func (j *Job) settle(now time.Time) {
 	}
 	j.seen = latest
 	if ok && !j.joined {
-		j.joined, j.next = true, latest.next
+		j.joined, j.next = true, j.ledger.FirstStep()
 	}
 	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
 	j.Notify()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -38,7 +39,8 @@ type Step struct {
 	unsent     mesh.Work
 	missing    int // bytes of results
 	unreviewed []finished
-	reviewing  int // tasks
+	copies     map[uint32]*transfer.Copy // of each group's results, for a site that is catching up
+	reviewing  int                       // tasks, of both
 	lease      *lease
 	spoilt     bool // a check has failed here, so this host must not vote
 
@@ -199,6 +201,9 @@ func (s *Step) advance(now time.Time) {
 	}
 	s.assign(now)
 	s.review()
+	if s.sealed && s.pending == 0 && !s.voted {
+		s.copyResults()
+	}
 	if s.sealed && s.pending == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
 		s.voted = true
 		s.job.ledger.Vote(now, s.number, s.digest)
@@ -241,5 +246,6 @@ func (s *Step) end(outcome commit.Outcome) {
 			j.last = s
 		}
 	}
+	s.copies = nil
 	j.Notify()
 }

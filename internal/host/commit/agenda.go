@@ -100,12 +100,13 @@ func (d *delegate) motion(a *assembly) motion[record] {
 	return m
 }
 
-// losses returns the members to leave out, if so many others are admitted. A silent one
-// is given up only while a step waits for it, and only if the job can then go on.
+// losses returns the members to leave out, if so many others are admitted. A silent one is given up at once
+// only if a step waits for it, and the job can then go on. But it never keeps its seat for longer than
+// keepTime: that is a share of the majority, and the job would not survive the next restart.
 func (d *delegate) losses(a *assembly, admitted int) mesh.SiteSet {
 	lost := a.resigned() | a.silent()
 	if d.openedAt.IsZero() || (a.all&^lost).Len()+admitted < a.minSites {
-		return a.resigned()
+		return a.resigned() | (a.silent() & d.longSilent)
 	}
 	return lost
 }

@@ -20,6 +20,7 @@ type delegate struct {
 	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
 	// So others' silence counts only since it has been in touch with a quorum without a break.
 	inTouchSince, inTouchAt time.Time
+	longSilent              mesh.SiteSet // the members that have been so for keepTime
 
 	// While the site is catching up.
 	teams    uint64 // that have ended because a host gave up
@@ -169,6 +170,10 @@ func (d *delegate) noteSilence(a *assembly) {
 	if slices.ContainsFunc(d.hosts(), func(c *contact) bool { return p.outwaited(c, since) }) {
 		d.site.standing.health = max(d.site.standing.health, missingHost)
 	}
+	d.longSilent = a.where(func(m attendee) bool {
+		c := p.remote(m.seat.Hosts[0])
+		return c != nil && a.now.Sub(later(c.heard, since)) >= keepTime
+	})
 	for _, m := range a.members {
 		c := p.remote(m.seat.Hosts[0])
 		if c != nil && p.outwaited(c, since) {

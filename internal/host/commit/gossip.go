@@ -60,7 +60,8 @@ type outbox struct {
 	sequence      uint64
 	wide, local   []byte // the reports last sent to other sites and within this one
 	scratch, wire []byte
-	pleaded       time.Time // when a plain host last turned to the other sites
+	pleaded       time.Time // when it last turned to hosts that are not neighbours
+	pleas         int
 }
 
 func (m *Member) addPeer(h mesh.Host, index int) *peer {
@@ -103,13 +104,22 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	return nil
 }
 
-// Recall is Receive for a member that has been discarded. It only tells a host of its last view
-// the outcomes that it has missed, so that one which was cut off is not left in doubt for ever.
+// Recall is Receive for a member that has been discarded. It tells a host of its last view the outcomes
+// that it has missed, and helps to end a step that has been given up, so that nobody is left in doubt for ever.
 func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	msg, err := decode(b)
-	if err == nil && m.hasJoined && msg.inView() && msg.view.id == m.view.id && msg.ledger.next < m.ledger.next && !msg.answer {
-		m.now = now
+	if err != nil || !m.hasJoined || !msg.inView() || msg.view.id != m.view.id || msg.answer {
+		return
+	}
+	m.now = now
+	switch {
+	case msg.ledger.next < m.ledger.next:
 		m.answer(from, msg)
+	case m.delegate && m.byHost[from] != nil && (msg.complaint.exists() || msg.acceptor.led()):
+		// Until then it is silent, as is a host that is about to join again.
+		if m.Receive(now, from, b) == nil {
+			m.Abort(now, msg.ledger.next, hostFault(m.cfg.Self, Silent, "has closed the job"))
+		}
 	}
 }
 
@@ -208,6 +218,9 @@ func (m *Member) gossipWide() {
 			m.send(p.host, e, m.wide)
 		}
 	}
+	if m.inView() && m.round.own.opened && m.audible().Len() < len(m.remotes) {
+		m.plead(m.wide)
+	}
 }
 
 // gossipLocal tells the hosts only of views and outcomes, so that one host's vote
@@ -237,16 +250,34 @@ func (m *Member) gossipUp() {
 	if m.claimTurn(m.head, m.revise(&m.local, &r), pending, localRepeat) {
 		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local)
 	}
-	// Without its delegate, a host can still learn outcomes from the others.
-	if m.inView() && m.quiet(m.head) && m.reachedOrWakeAt(m.pleaded.Add(m.cfg.heartbeat())) {
-		m.pleaded = m.now
-		for i, hosts := range m.cfg.Hosts {
-			if i != m.site {
-				m.send(hosts[0], envelope{}, m.local)
-			}
+	if m.inView() && m.quiet(m.head) {
+		m.plead(m.local)
+	}
+}
+
+// plead asks other sites for outcomes, now and then, where the usual way to them is silent. Besides
+// their delegates it asks each other host in turn: that may be the only one whose endpoint still runs.
+func (m *Member) plead(report []byte) {
+	if !m.reachedOrWakeAt(m.pleaded.Add(m.cfg.heartbeat())) {
+		return
+	}
+	m.pleaded = m.now
+	m.pleas++
+	for i, hosts := range m.cfg.Hosts {
+		if i == m.site || (m.delegate && !m.quiet(m.remotes[i])) {
+			continue
+		}
+		if !m.delegate {
+			m.send(hosts[0], envelope{}, report)
+		}
+		if len(hosts) > 1 && m.round.own.opened {
+			m.send(inTurn(hosts[1:], m.pleas), envelope{}, report)
 		}
 	}
 }
+
+// inTurn stays with each host for a few turns, since the first message to one only opens a session.
+func inTurn(hosts []mesh.Host, turn int) mesh.Host { return hosts[turn/3%len(hosts)] }
 
 // behind reports whether the peer has yet to show that it knows r's view, ledger and offer.
 func (p *peer) behind(r *report) bool {

@@ -61,6 +61,7 @@ type Member struct {
 	delegate bool
 
 	memory
+	first   uint64 // the first step of its first view
 	history history
 	failure failure
 	leaving bool
@@ -146,6 +147,9 @@ func (m *Member) View() (id uint64, ok bool) {
 // of the job's past only once View has been ok.
 func (m *Member) Next() uint64 { return m.ledger.next }
 
+// FirstStep returns the step with which this member came in. Others may have aborted it before it heard so.
+func (m *Member) FirstStep() uint64 { return m.first }
+
 // Skip returns the first step from the given one on that a caller should begin.
 // It passes over the numbers that were given up for want of a quorum, but not
 // those before them, so that a host that lags sees the aborts that the others saw.
@@ -206,6 +210,9 @@ func (m *Member) Leave(now time.Time) {
 // so that discarding it leaves nobody in doubt. While one of them is dead that
 // never comes, so the caller must limit its wait.
 func (m *Member) Settled() bool {
+	if _, ok := m.View(); ok && m.leaving && m.round.own.opened {
+		return false // the others may need it to decide that step
+	}
 	for _, p := range m.neighbours {
 		switch s := p.state; {
 		case m.failure != healthy:

@@ -138,7 +138,7 @@ func (m *Member) enter(v view, l ledger) {
 	if m.hasJoined {
 		m.adopt(l)
 	} else {
-		m.ledger = l
+		m.ledger, m.first = l, v.first
 		m.history.extend(v.first, l)
 	}
 	m.hasJoined, m.view, m.offers, m.roster = true, v, offers{}, nil

@@ -26,6 +26,7 @@ type Piece struct {
 // Blob is bytes, and what they must be.
 type Blob struct {
 	data   []byte
+	parts  [][]byte // by piece, in place of data
 	pieces []Piece
 	digest digest
 }
@@ -61,14 +62,22 @@ func BlobOf(data []byte, pieces []Piece) *Blob {
 }
 
 // Size returns how many bytes the blob has.
-func (b *Blob) Size() int { return len(b.data) }
+func (b *Blob) Size() int { return b.digest.size }
+
+// from returns bytes that begin with a piece.
+func (b *Blob) from(i int) []byte {
+	if b.parts != nil {
+		return b.parts[i]
+	}
+	return b.data[b.pieces[i].Offset:]
+}
 
 // read returns a copy of a piece, or nil if the bytes are no longer those that were hashed.
 func (b *Blob) read(i int) *wire.Frame {
 	p := b.pieces[i]
 	buffer := wire.Alloc(p.Size)
 	// The copy is hashed, not the original, which its owner may be overwriting now.
-	if !copyIfMapped(buffer.B, b.data[p.Offset:]) || codec.Hash(i, buffer.B) != p.Hash {
+	if !copyIfMapped(buffer.B, b.from(i)) || codec.Hash(i, buffer.B) != p.Hash {
 		buffer.Release()
 		return nil
 	}

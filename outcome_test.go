@@ -1,0 +1,259 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+func isDoubt(err error) bool {
+	_, doubt := errors.AsType[*InDoubtError](err)
+	return doubt
+}
+
+// voteThenLoseTouch has the last job vote in a step, and be cut off while the others commit it.
+func voteThenLoseTouch(s *stage, jobs []*Job, cut func(from, to mesh.Host) bool, vote func()) {
+	go vote()
+	time.Sleep(time.Second)
+	s.drop(cut)
+	together(len(jobs)-1, func(i int) {
+		step, _ := jobs[i].Begin(s.Context())
+		if err := step.Commit(s.Context()); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+func apart(h mesh.Host) func(from, to mesh.Host) bool {
+	return func(from, to mesh.Host) bool { return from == h || to == h }
+}
+
+func TestNoStepBeginsUntilADoubtIsResolved(t *testing.T) {
+	onStage(t, 1, 2, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(0, 1))
+		first := make(chan error)
+		voteThenLoseTouch(s, jobs, apart(hostOf(0, 1)), func() { first <- groups[1].AllReduce(s.within(2*time.Second), nil, nil, I64, Sum) })
+		if err := <-first; !isDoubt(err) {
+			s.Fatalf("the call that was cut off returned %v", err)
+		}
+		s.drop(nil)
+		time.Sleep(5 * time.Second)
+		_, err := jobs[1].Begin(s.Context())
+		var doubt interface{ Resolve(context.Context) error }
+		if !errors.As(err, &doubt) {
+			s.Fatalf("its caller does not know of the commit, and Begin returned %v", err)
+		}
+		if err := doubt.Resolve(s.Context()); err != nil {
+			s.Fatal(err)
+		}
+		if _, err := jobs[1].Begin(s.Context()); err != nil {
+			s.Error(err)
+		}
+	})
+}
+
+func TestAHostThatIsCutOffAsTheJobFormsSeesEveryAbort(t *testing.T) {
+	for cutAt := 1005 * time.Millisecond; cutAt < 2*time.Second && !t.Failed(); cutAt += 20 * time.Millisecond {
+		onStage(t, 3, 1, func(s *stage) {
+			s.far = mesh.SetOf(2)
+			actors := []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0)}
+			time.AfterFunc(cutAt, func() { s.split(2) })
+			time.AfterFunc(10*time.Second, func() { s.split() })
+			var seen [3][]uint64
+			together(3, func(site int) {
+				time.Sleep(time.Duration(site%2) * time.Second)
+				job, _ := actors[site].Join(s.Context(), JobConfig{Patience: 3 * time.Second})
+				for job.Commits() == 0 {
+					step, _ := job.Begin(s.Context())
+					_ = step.Commit(s.Context())
+					seen[site] = append(seen[site], step.Number())
+				}
+			})
+			if !slices.Equal(seen[0], seen[2]) {
+				s.Errorf("with c cut off from %v on, a saw steps %v, and c saw %v", cutAt, seen[0], seen[2])
+			}
+		})
+	}
+}
+
+func TestClosingLeavesNobodyInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		sites         int
+		begins, exits bool
+	}{
+		"one of two, in a step":     {2, true, true},
+		"two of three, in a step":   {3, true, true},
+		"one of two, between steps": {2, false, false},
+		"two of three, between":     {3, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, c.sites, 1, func(s *stage) {
+				var actors []*actor
+				for site := range mesh.Site(c.sites) {
+					actors = append(actors, s.boot(site, 0))
+				}
+				jobs, _ := s.joinAll(JobConfig{}, actors...)
+				stayer, _ := jobs[0].Begin(s.Context())
+				stayer.Seal()
+				together(c.sites-1, func(i int) {
+					if c.begins {
+						_, _ = jobs[i+1].Begin(s.Context())
+					}
+					time.Sleep(time.Second)
+					jobs[i+1].Close()
+					if c.exits {
+						actors[i+1].kill()
+					}
+				})
+				if err := stayer.Commit(s.within(time.Minute)); err == nil || isDoubt(err) {
+					s.Errorf("the site that stayed got %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnyHostOfAClosedJobTellsItsOutcome(t *testing.T) {
+	for _, minSites := range []int{0} {
+		onStage(t, 3, 2, func(s *stage) {
+			actors := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(2, 0)}
+			jobs, _ := s.joinAll(JobConfig{MinSites: minSites, Hosts: map[string][]int{"a": {0, 1}, "b": {0}, "c": {0}}}, actors...)
+			step, _ := jobs[3].Begin(s.Context())
+			voteThenLoseTouch(s, jobs, apart(hostOf(2, 0)), step.Seal)
+			together(3, func(i int) { jobs[i].Close() })
+			actors[0].kill()
+			actors[2].kill()
+			time.Sleep(time.Second)
+			s.drop(nil)
+			if err := step.Resolve(s.within(time.Minute)); err != nil {
+				s.Errorf("with MinSites %d: %v", minSites, err)
+			}
+		})
+	}
+}
+
+// catchingUp returns a job of site a's two hosts, and b's host once it has their state.
+func catchingUp(s *stage) (jobs []*Job, groups []*Group, late *Job) {
+	cfg := JobConfig{MinSites: 1, Patience: time.Minute, Hosts: map[string][]int{"a": {0, 1}}}
+	jobs, groups = s.joinAll(cfg, s.boot(0, 0), s.boot(0, 1))
+	cfg.Hosts = map[string][]int{"a": {0, 1}, "b": {0}}
+	late, _ = s.boot(1, 0).Join(s.Context(), cfg)
+	_, _ = late.Group(1)
+	_, _ = late.CatchUp(s.within(time.Second))
+	together(2, func(i int) {
+		_ = groups[i].AllReduce(s.Context(), nil, nil, I64, Sum)
+		groups[i].ShareState([]byte("state"))
+	})
+	if _, err := late.CatchUp(s.within(time.Minute)); err != nil {
+		s.Fatal(err)
+	}
+	return jobs, groups, late
+}
+
+func TestAReplayGivesWhatCommittedThoughTheBufferWasReused(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		jobs, groups, late := catchingUp(s)
+		ctx, dst := s.Context(), []int64{0}
+		step, _ := jobs[1].Begin(ctx)
+		AllReduce(ctx, step, groups[1], dst, []int64{42}, Sum)
+		voteThenLoseTouch(s, jobs, apart(hostOf(0, 1)), step.Seal)
+		if err := step.Commit(s.within(time.Second)); !isDoubt(err) {
+			s.Fatal(err)
+		}
+		dst[0] = -1
+		s.drop(nil)
+		replay, err := late.Begin(s.within(time.Minute))
+		if err != nil {
+			s.Fatal(err)
+		}
+		g, _ := late.Group(1)
+		AllReduce(ctx, replay, g, dst, []int64{0}, Sum)
+		if err := replay.Commit(ctx); err != nil || dst[0] != 42 {
+			s.Errorf("42 committed, and the replay gave %d: %v", dst[0], err)
+		}
+	})
+}
+
+// The endpoint is locked while it takes in a commit, and silent for as long as that takes.
+func TestResultsAreNotCopiedAtTheCommit(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		const size = 64 << 20
+		jobs, groups, _ := catchingUp(s)
+		step, _ := jobs[1].Begin(s.Context())
+		step.Broadcast(s.Context(), groups[1], make([]byte, size), make([]byte, size), 0)
+		var before, after runtime.MemStats
+		step.Seal()
+		runtime.ReadMemStats(&before)
+		voteThenLoseTouch(s, jobs, nil, func() {})
+		err := step.Commit(s.Context())
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; err != nil || took >= size {
+			s.Errorf("the commit allocated %d bytes: %v", took, err)
+		}
+	})
+}
+
+func TestADeadMemberDoesNotKeepItsShareOfTheMajority(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		cfg := elasticAt("abc", 3)
+		sites := s.trainAll(cfg)
+		sites[2].kill()
+		time.Sleep(time.Minute)
+		sites[1].kill()
+		sites[1] = s.train(1, 0, cfg)
+		time.Sleep(time.Minute)
+		sites[2] = s.train(2, 0, cfg)
+		s.goOn(sites...)
+	})
+}
+
+func TestANewSiteTakesTheSeatOfOneThatLeftTheCluster(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
+		sites := s.trainAll(elasticAt("abc", 3))
+		sites[2].kill()
+		time.Sleep(5 * time.Second)
+		s.hosts[2] = 0
+		for _, p := range sites[:2] {
+			p.driver.Do(func(time.Time) { p.core.SetHosts(slices.Clone(s.hosts)) })
+		}
+		s.goOn(sites[0], sites[1], s.train(3, 0, elasticAt("abd", 3)))
+	})
+}
+
+func TestAFetchOfAStateThatIsNoLongerKeptIsGivenUp(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
+		const stateSize = 32 << 20
+		cfg := elasticAt("abcd", 3)
+		var sites []*pupil
+		for site := range mesh.Site(4) {
+			sites = append(sites, s.boot(site, 0).train(cfg, stateSize))
+		}
+		s.goOn(sites...)
+		sites[3].kill()
+		packets := 0
+		s.drop(func(from, to mesh.Host) bool {
+			if to.Site == 3 {
+				packets++
+			}
+			return packets > 300 && (from.Site == 3) != (to.Site == 3)
+		})
+		back := s.boot(3, 0).train(cfg, stateSize)
+		time.Sleep(20 * time.Second)
+		if len(back.past()) > 0 {
+			s.Fatal("the fetch was not interrupted")
+		}
+		time.Sleep(20 * time.Second)
+		sites[2].kill() // so lately that it still has its seat
+		s.drop(nil)
+		began := time.Now()
+		s.goOn(sites[0], sites[1], back)
+		if took := time.Since(began); took > 25*time.Second {
+			s.Errorf("the job stood still for %v", took)
+		}
+	})
+}

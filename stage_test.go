@@ -1,0 +1,343 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/endpoint"
+	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/sys/config"
+)
+
+// stage runs the public calls on synctest's clock. Its sites are a, b and so on, and it stands for their relays.
+type stage struct {
+	*testing.T
+	hosts []int
+	far   mesh.SiteSet // these are on another continent
+
+	mu     sync.Mutex
+	actors []*actor // every process so far; a host's traffic goes to the last that is plugged in
+	cut    func(from, to mesh.Host) bool
+}
+
+// actor is one process of a host.
+type actor struct {
+	*Endpoint
+	stage     *stage
+	status    wire.Status
+	answering bool // its relay is about to
+	unplugged bool // guarded by the stage's lock
+}
+
+func onStage(t *testing.T, sites, hostsPerSite int, play func(*stage)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		s := &stage{T: t, hosts: slices.Repeat([]int{hostsPerSite}, sites)}
+		defer func() {
+			for _, a := range s.actors {
+				a.kill()
+			}
+			time.Sleep(time.Minute)
+		}()
+		play(s)
+	})
+}
+
+// boot starts a process. Any other of that host goes on running.
+func (s *stage) boot(site mesh.Site, id int) *actor {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := &Endpoint{jobs: map[*Job]bool{}, cluster: new(config.Cluster)}
+	a := &actor{Endpoint: e, stage: s}
+	for i, count := range s.hosts {
+		e.names[i] = string(rune('a' + i))
+		e.cluster.Sites = append(e.cluster.Sites, config.Site{Name: e.names[i], Hosts: count})
+		a.status = append(a.status, wire.LaneStatus{Up: true, Rate: 1e9})
+	}
+	e.closed, e.stop = context.WithCancel(context.Background())
+	e.core = endpoint.New(transport.Config{Self: hostOf(site, id), Hosts: slices.Clone(s.hosts), Relays: []uint8{0},
+		Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
+	e.core.Access.Attach(0, a)
+	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))
+	e.driver = drive.New(e.core, e.core.Flush)
+	s.actors = append(s.actors, a)
+	return a
+}
+
+func (a *actor) kill() {
+	a.stage.mu.Lock()
+	running := a.closed.Err() == nil
+	a.unplugged = true
+	a.stage.mu.Unlock()
+	if running {
+		a.stop()
+		a.driver.Stop()
+	}
+}
+
+// unplug takes the process off its site's network, until the function that it returns is called.
+func (a *actor) unplug() (plug func()) {
+	s := a.stage
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.unplugged = true
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		a.unplugged = false
+		s.actors = append(slices.DeleteFunc(s.actors, func(other *actor) bool { return other == a }), a)
+	}
+}
+
+// split cuts these sites off from the rest. With none, it mends all.
+func (s *stage) split(sites ...mesh.Site) {
+	side := mesh.SetOf(sites...)
+	s.drop(func(from, to mesh.Host) bool { return side.Has(from.Site) != side.Has(to.Site) })
+}
+
+func (s *stage) drop(cut func(from, to mesh.Host) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cut = cut
+}
+
+func (*actor) Protocol() wire.Protocol { return wire.Newest }
+
+func (a *actor) Send(f *wire.Frame) bool {
+	s, from := a.stage, a.core.Self()
+	if f.Kind() == wire.KindPacket && f.Sites() > 1 && f.Class() != wire.Control {
+		a.status[f.Site(1)].Released[f.Class()] += uint32(f.Size())
+	}
+	s.mu.Lock()
+	unplugged := a.unplugged
+	s.mu.Unlock()
+	if !unplugged && !a.answering {
+		a.answering = true
+		time.AfterFunc(time.Millisecond, func() {
+			a.driver.Do(func(now time.Time) {
+				a.answering = false
+				a.core.FromRelay(now, 0, a.status.Frame(wire.Newest))
+			})
+		})
+	}
+	if unplugged || f.Kind() != wire.KindPacket {
+		return true
+	}
+	to, delay := f.Dest(), time.Millisecond
+	for ; !f.Arrived(); f.Advance() {
+		delay = 15 * time.Millisecond
+		if s.far.Has(from.Site) != s.far.Has(to.Site) {
+			delay = 90 * time.Millisecond
+		}
+	}
+	time.AfterFunc(delay, func() {
+		if other := s.reach(from, to); other != nil {
+			other.driver.Do(func(now time.Time) { other.core.FromRelay(now, 0, f) })
+		}
+	})
+	return true
+}
+
+func (s *stage) reach(from, to mesh.Host) *actor {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range slices.Backward(s.actors) {
+		if a.core.Self() == to && !a.unplugged && a.closed.Err() == nil && (s.cut == nil || !s.cut(from, to)) {
+			return a
+		}
+	}
+	return nil
+}
+
+// until fails unless something comes true within a few minutes.
+func (s *stage) until(what string, done func() bool, of ...*pupil) {
+	s.Helper()
+	for end := time.Now().Add(3 * time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			s.Fatalf("it never came true that %s: %v", what, of)
+		}
+	}
+}
+
+// goOn fails unless the pupils commit more steps, and have one past.
+func (s *stage) goOn(pupils ...*pupil) {
+	s.Helper()
+	target := 0
+	for _, p := range pupils {
+		target = max(target, len(p.past())+3)
+	}
+	s.until("they go on", func() bool {
+		return !slices.ContainsFunc(pupils, func(p *pupil) bool { return len(p.past()) < target })
+	}, pupils...)
+	for _, p := range pupils {
+		if !slices.Equal(p.past()[:target], pupils[0].past()[:target]) {
+			s.Fatalf("there are two pasts: %v and %v", pupils[0].past(), p.past())
+		}
+	}
+}
+
+// ends fails unless the pupil's loop ends with that error.
+func (s *stage) ends(p *pupil, want error) {
+	s.Helper()
+	s.until("it is told", func() bool { return p.err() != nil }, p)
+	if !errors.Is(p.err(), want) {
+		s.Fatalf("it was told %q, not %q", p.err(), want)
+	}
+}
+
+// elasticAt returns an elastic job of the first hosts of the sites whose names are these letters.
+func elasticAt(sites string, minSites int) JobConfig {
+	cfg := JobConfig{Name: "run", MinSites: minSites, Hosts: map[string][]int{}}
+	for _, site := range sites {
+		cfg.Hosts[string(site)] = []int{0}
+	}
+	return cfg
+}
+
+func withSpare(cfg JobConfig, site string, dead, spare int) JobConfig {
+	cfg.Spares = map[string]map[int]int{site: {dead: spare}}
+	return cfg
+}
+
+// pupil runs a training loop. Its state is the list of the sums that it has applied, and each process has an input of its own.
+type pupil struct {
+	*actor
+	mu          sync.Mutex
+	job         *Job
+	sums        string
+	last, ended error
+}
+
+// train starts a process, which takes a step every second.
+func (s *stage) train(site mesh.Site, id int, cfg JobConfig) *pupil {
+	return s.boot(site, id).train(cfg, 0)
+}
+
+// trainAll starts the first host of each site in the job.
+func (s *stage) trainAll(cfg JobConfig) (pupils []*pupil) {
+	for site := range mesh.Site(len(cfg.Hosts)) {
+		pupils = append(pupils, s.train(site, 0, cfg))
+	}
+	s.goOn(pupils...)
+	return pupils
+}
+
+// train pads the states that it shares to a size.
+func (a *actor) train(cfg JobConfig, padding int) *pupil {
+	p, input := &pupil{actor: a}, int64(1)<<slices.Index(a.stage.actors, a)
+	go func() {
+		job, err := a.Join(context.Background(), cfg)
+		p.note(func() { p.job = job })
+		for err == nil {
+			err = p.step(input, padding)
+			p.note(func() { p.last = err })
+			if _, aborted := errors.AsType[*AbortedError](err); aborted || errors.Is(err, ErrExcluded) {
+				err = nil
+			}
+		}
+		p.note(func() { p.ended = err })
+	}()
+	return p
+}
+
+func (p *pupil) step(input int64, padding int) error {
+	ctx, job := context.Background(), p.job
+	g, err := job.Group(0)
+	number := 0
+	for ; err != nil; g, err = job.Group(number) {
+		number++
+	}
+	if job.Behind() {
+		states, err := job.CatchUp(ctx)
+		if err == nil {
+			p.note(func() { p.sums = string(states[number][padding:]) })
+		}
+		return err
+	}
+	s, err := job.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	sum := []int64{0}
+	AllReduce(ctx, s, g, sum, []int64{input}, Sum)
+	err = s.Commit(ctx)
+	if err == nil {
+		p.note(func() { p.sums += fmt.Sprint(sum[0], " ") })
+	}
+	if g.StateWanted() {
+		g.ShareState(append(make([]byte, padding), p.sums...))
+	}
+	if !s.Replayed() {
+		time.Sleep(time.Second)
+	}
+	return err
+}
+
+func (p *pupil) note(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change()
+}
+
+func (p *pupil) past() (sums []string) {
+	p.note(func() { sums = strings.Fields(p.sums) })
+	return sums
+}
+
+func (p *pupil) err() (err error) {
+	p.note(func() { err = p.ended })
+	return err
+}
+
+func (p *pupil) joined() (job *Job) {
+	p.note(func() { job = p.job })
+	return job
+}
+
+func (p *pupil) String() (text string) {
+	p.note(func() {
+		text = fmt.Sprintf("\n%v has %d commits; last call: %v; ended by: %v", p.core.Self(), len(strings.Fields(p.sums)), p.last, p.ended)
+	})
+	return text
+}
+
+// joinAll has these processes join a job, and returns it with the group of each one's host.
+func (s *stage) joinAll(cfg JobConfig, actors ...*actor) (jobs []*Job, groups []*Group) {
+	jobs, groups = make([]*Job, len(actors)), make([]*Group, len(actors))
+	together(len(actors), func(i int) {
+		var err error
+		jobs[i], err = actors[i].Join(s.Context(), cfg)
+		if err != nil {
+			s.Error(err)
+			return
+		}
+		groups[i], _ = jobs[i].Group(int(actors[i].core.Self().ID))
+	})
+	return jobs, groups
+}
+
+func together(n int, do func(int)) {
+	var all sync.WaitGroup
+	for i := range n {
+		all.Go(func() { do(i) })
+	}
+	all.Wait()
+}
+
+// within returns a context that ends after a time.
+func (s *stage) within(d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(s.Context(), d)
+	s.Cleanup(cancel)
+	return ctx
+}

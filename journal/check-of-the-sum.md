@@ -33,3 +33,7 @@ So the adder now sums what its rounding lost, from a second conversion by other 
 Nothing that we can time: 2.38 s with it and 2.40 s without on the main job, and 1.06 s either way with int4, in [one run each](compression.md#measured).
 With int4 the hosts used 4.1 CPU-seconds a GB against 3.4; with lossless the difference was within the noise.
 The planted bug `unchecked` switches it off, but leaves its bytes and the results' first hash.
+
+## Later
+
+Every reduction is now also [made twice](bugs/adder-errors-that-cancel.md).

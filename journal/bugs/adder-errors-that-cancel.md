@@ -1,10 +1,13 @@
-# The check of the sum misses some errors of a faulty processor
+# A faulty processor's wrong sum could commit
 
-**Showed** by reading the promises. If a host's own adder swaps two elements 16 apart, or errs by under 0.4% of an element, or errs in a slice that holds an infinity, the wrong sum commits.
-No fault of a link or a relay can do this.
+**Showed** by reading the promises, and then by planting: an adder that swaps two elements 16 apart committed a wrong sum at every site.
+So could a tiny error, any error beside an infinity, any error in f64, integers, products, minima and maxima, and a residual that was damaged between steps.
 
-**Cause.** The check is sixteen linear sums, and must allow for rounding ([the check](../check-of-the-sum.md)).
+**Cause.** The check of the sum was sixteen linear sums, which must allow for rounding and mean nothing for those types. Residuals had no check.
 
-**Open.** Nothing was tried yet. Adding each slice twice and comparing the bits would see all of these, unless the fault repeats itself, at about twice the adder's CPU.
+**Fix.** Every reduction is made twice and the bits are compared, and its terms are hashed again afterwards. The linear check stays, for an error that repeats.
+A residual is hashed, and dropped if it has changed. [What no check on one host can see](../limits.md) remains.
 
-**Test.** `TestAnAdderThatSwapsTwoElementsIsSeen` in `internal/host/tensor`.
+**Cost.** CPU at the hosts that add. A full slice at a root takes 27 µs for 23 in f32, and 75 for 57 in bf16 (`BenchmarkSlice`, lossless, one run each). Leaves and receivers pay nothing.
+
+**Test.** The planted `adder-swaps` and `term-nudge`, in the simulator's `TestPlantedBugsAreCaught`; `TestEverySumRepeatsAndNoDamagedOneDoes`; `TestAResidualThatIsDamagedBetweenStepsIsDropped`.

@@ -82,7 +82,8 @@ type Worker struct {
 	coders   [len(table)]coder
 	feedback quantize.Coder          // for residuals, whatever the codec
 	exact    [wire.ChunkSize]byte    // a sum, before it is encoded
-	rounded  [wire.ChunkSize]byte    // and after
+	again    [wire.ChunkSize]byte    // the same, added a second time
+	rounded  [wire.ChunkSize]byte    // the sum, once a codec has rounded it
 	decoded  []*[wire.ChunkSize]byte // its terms
 }
 

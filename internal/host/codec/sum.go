@@ -61,8 +61,11 @@ func (t task) root() bool { return t.headSize == resultHead }
 type terms struct {
 	list     [mesh.MaxSites + 2]tensor.Term
 	count    int
+	decoded  [mesh.MaxSites][]byte // the values of each of a Sum's Partials
 	expected tensor.Check
 }
+
+func (t *terms) added() []tensor.Term { return t.list[:t.count] }
 
 func (t *terms) add(term tensor.Term, check tensor.Check) {
 	t.list[t.count] = term
@@ -107,11 +110,18 @@ func (w *Worker) addPartial(all *terms, i int, s *Sum) bool {
 	if err != nil || body[offShift] > maxShift {
 		return false
 	}
-	if hashUnder(body[:partialHead], s.Number, values).Bytes() != [16]byte(body[offHash:]) {
+	if !s.hashHolds(i, values) {
 		return false
 	}
+	all.decoded[i] = values
 	all.add(tensor.Term{Data: values, Shift: body[offShift], Weight: s.Weights[i]}, tensor.ReadCheck(body[offCheck:]))
 	return true
+}
+
+// hashHolds reports whether values are what the sender of one of Partials hashed.
+func (s *Sum) hashHolds(i int, values []byte) bool {
+	body := s.Partials[i]
+	return hashUnder(body[:partialHead], s.Number, values).Bytes() == [16]byte(body[offHash:])
 }
 
 // add adds, encodes and checks. The sum is held to its terms last of all, so that
@@ -152,7 +162,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	if to.root() || (rounded && !alone) {
 		check = checkOf(exact, s.Type)
 	}
-	if !alone && !explains(all, &check, &rounding, s, scale) {
+	if !alone && !(explains(all, &check, &rounding, s, scale) && w.repeats(all, s, exact, scale)) {
 		return Chunk{}, false, ErrSum
 	}
 	forWeights := uint8(bits.Len16(s.unit() - 1)) // the shift that values well within the range may need
@@ -161,7 +171,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 
 // addExactly returns the sum before any codec has rounded it.
 func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift uint8, rounding tensor.Rounding) {
-	list := all.list[:all.count]
+	list := all.added()
 	exact = w.exact[:len(s.Own)]
 	switch {
 	case len(exact) == 0: // a barrier, which has no type
@@ -207,7 +217,20 @@ func (w *Worker) round(c *Chunk, exact []byte, s *Sum, to task) (values []byte, 
 	return values, nil
 }
 
-// checkOf and explains are for sums of gradients. Other reductions have only their hashes.
+// repeats reports whether adding again gives the same bits, from terms that are still what their senders hashed.
+// It sees any error that does not itself repeat, in every type. One that does is left to the linear check.
+func (w *Worker) repeats(all *terms, s *Sum, exact []byte, divisor int) bool {
+	if len(exact) == 0 {
+		return true
+	}
+	sound := tensor.Repeats(exact, w.again[:len(exact)], all.added(), s.Type, divisor)
+	for i := range s.Partials {
+		sound = sound && s.hashHolds(i, all.decoded[i])
+	}
+	return sound
+}
+
+// checkOf and explains are for sums of gradients, whose rounding is known.
 func checkOf(values []byte, t tensor.DType) tensor.Check {
 	if len(values) == 0 || !t.Gradient() {
 		return tensor.Check{}

@@ -166,7 +166,7 @@ func (o *Op) sum(now time.Time, i int) {
 	}
 	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
 	t.ranks, t.sum.Own = ranks, o.src[sl.offset:][:sl.size]
-	t.sum.Residual, t.sum.NextResidual = o.residual.of(sl)
+	t.residual, t.nextResidual = o.residual.of(i)
 	for _, child := range children {
 		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)
 		if child < j.rank {

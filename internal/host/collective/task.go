@@ -35,6 +35,8 @@ type Task struct {
 	ranks   mesh.SiteSet // whose inputs a sum holds
 	review  []finished
 
+	residual, nextResidual *carried // nil without error feedback
+
 	out     parcel
 	err     error
 	culprit int // an index into inputs, or codec.Here
@@ -184,16 +186,20 @@ func (t *Task) unpack(w *codec.Worker) {
 }
 
 func (t *Task) addPartial(w *codec.Worker) {
+	t.feedBack()
 	t.out.Chunk, t.culprit, t.err = w.Partial(t.room(), &t.sum)
+	t.sealResidual()
 }
 
-func (t *Task) addTotal(w *codec.Worker) {
-	t.out.Chunk, t.culprit, t.err = w.Total(t.dst, t.room(), &t.sum, t.divisor)
-}
+func (t *Task) addTotal(w *codec.Worker) { t.total(w, t.room()) }
 
 // addToKeep is addTotal for a result that does not travel.
-func (t *Task) addToKeep(w *codec.Worker) {
-	t.out.Chunk, t.culprit, t.err = w.Total(t.dst, nil, &t.sum, t.divisor)
+func (t *Task) addToKeep(w *codec.Worker) { t.total(w, nil) }
+
+func (t *Task) total(w *codec.Worker, room []byte) {
+	t.feedBack()
+	t.out.Chunk, t.culprit, t.err = w.Total(t.dst, room, &t.sum, t.divisor)
+	t.sealResidual()
 }
 
 // sendOn sends a slice's chunk up or down its tree, unless a check has failed.

@@ -78,12 +78,13 @@ type Rounding struct {
 
 	before, after laneSums
 	wide          bool // some sum was not finite in float32, so the account is not complete
+	unkept        bool // nobody will read it
 }
 
 // note accounts for a block. It rounds the sums afresh, by other code than the adder's,
 // so that a fault in the adder's own rounding does not explain itself.
 func (r *Rounding) note(b *block, t DType) {
-	if t == F32 {
+	if t == F32 || r.unkept {
 		return
 	}
 	var narrow [2 * blockLen]byte

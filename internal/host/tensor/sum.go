@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"unsafe"
@@ -56,6 +57,7 @@ func Partial(dst []byte, terms []Term, t DType) (shift uint8, r Rounding) {
 		shift = max(shift, term.Shift)
 	}
 	for {
+		r = Rounding{}
 		overflowed := r.sum(dst, terms, t, 1<<shift, false)
 		if !overflowed {
 			return shift, r
@@ -64,9 +66,16 @@ func Partial(dst []byte, terms []Term, t DType) (shift uint8, r Rounding) {
 	}
 }
 
+// Repeats adds the terms again, into spare, and reports whether that gives the very bits that Sum gave with this divisor.
+// For what Partial gave, the divisor is 2 to the power of its shift.
+func Repeats(sum, spare []byte, terms []Term, t DType, divisor int) bool {
+	unkept := Rounding{unkept: true}
+	unkept.sum(spare, terms, t, max(divisor, 1), divisor > 1)
+	return bytes.Equal(sum, spare)
+}
+
 // sum reports whether some finite result was out of range. That is infinite, unless clamp is set.
 func (r *Rounding) sum(dst []byte, terms []Term, t DType, divisor int, clamp bool) (overflowed bool) {
-	*r = Rounding{}
 	if !t.Valid() || len(dst)%t.Size() != 0 {
 		panic("tensor: destination is not a whole number of elements")
 	}

@@ -15,12 +15,13 @@ var hooks = []hook{
 	{file: "host/codec/chunk.go", at: "= byte(form), code, false", after: "\nplantInCode(c.Payload, s)"},
 	{file: "host/codec/chunk.go", at: "return dst, ok", before: "plantInDecoded(dst, s)\n"},
 	{file: "host/codec/sum.go", at: "all.add(tensor.Term{Data: values,", before: "plantInTerm(values, s.Slice)\n"},
-	{file: "host/codec/sum.go", at: "all.list[:all.count]", before: "plantInTerms(", after: ", s.Slice)"},
+	{file: "host/codec/sum.go", at: "exact = w.exact[:len(s.Own)]", before: "list = plantInTerms(list, s.Slice)\n"},
 	{file: "host/codec/sum.go", at: "return exact, shift, rounding", before: "plantInSum(exact, s.Slice)\n"},
 	{file: "host/codec/sum.go", at: "= byte(s.Codec), code", after: "\nplantInCode(c.Payload, s.Slice)"},
 	{file: "host/codec/sum.go", at: "!r.within(", before: "!unchecked() && "},
 	{file: "host/codec/sum.go", at: "len(values) == 0 || !t.Gradient()", after: " || unchecked()"},
 	{file: "host/codec/sum.go", at: "len(s.Own) == 0 || !s.Type.Gradient()", after: " || unchecked()"},
+	{file: "host/codec/sum.go", at: "if len(exact) == 0", after: " || unchecked()"},
 	{file: "host/tensor/check.go", at: "var narrow ", before: `if plant.On(plant.Unchecked) {
 			return
 		}

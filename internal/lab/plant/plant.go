@@ -32,6 +32,8 @@ const (
 	// The check of the sum must abort the step for each of these.
 	AdderRepeats   Bug = "adder-repeats"    // DoubleAdd, with that check on
 	AdderBitFlip   Bug = "adder-bit-flip"   // an adder gets one exponent wrong
+	AdderSwaps     Bug = "adder-swaps"      // an adder swaps two elements, which no linear sum of their lane can see
+	TermNudge      Bug = "term-nudge"       // TermBitFlip, by less than rounding could explain
 	TermBitFlip    Bug = "term-bit-flip"    // a partial sum changes in memory, after its hash was verified
 	EncoderBitFlip Bug = "encoder-bit-flip" // an encoder writes one wrong bit
 	DecoderBitFlip Bug = "decoder-bit-flip" // a decoder gets the least bit of one value wrong

@@ -41,6 +41,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.FalseSilence:     "left out with no cause",
 		plant.AdderRepeats:     "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.AdderBitFlip:     "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.AdderSwaps:       "for no reason.*check of the sum failed at host .*not that of its terms",
+		plant.TermNudge:        "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.TermBitFlip:      "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.EncoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
 		plant.DecoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",

@@ -34,11 +34,20 @@ func plantInTerm(values []byte, s Slice) {
 	if plant.On(plant.TermBitFlip) {
 		raise(values, s)
 	}
+	if plant.On(plant.TermNudge) && spoilt(s) && s.Type == tensor.F32 && len(values) > 4*tensor.Lanes*16 {
+		values[0] ^= 1
+	}
 }
 
 func plantInSum(values []byte, s Slice) {
 	if plant.On(plant.AdderBitFlip) {
 		raise(values, s)
+	}
+	if plant.On(plant.AdderSwaps) && spoilt(s) && s.Type.Valid() && len(values) > tensor.Lanes*s.Type.Size() {
+		for i := range s.Type.Size() {
+			other := i + tensor.Lanes*s.Type.Size()
+			values[i], values[other] = values[other], values[i]
+		}
 	}
 }
 

@@ -181,7 +181,10 @@ class Judge(members.Rules):
 
     def lost_by_all_or_none(self):
         for job in {e["job"] for e in self.of["raised"]}:
-            if 0 < len(told := losers(self.events, job)) < len(work.SITES):
+            told = losers(self.events, job)
+            # A backend's rank that is killed cannot be told, and takes its site's Gloo group with it.
+            killed = {f["at"] for f in self.faults if kind_of(job) == "backend" and job in f.get("hurts", ())}
+            if told and len(told | killed) < len(work.SITES):
                 yield f"only {sorted(told)} were told that it is lost", {"job": job}
 
     def inputs_intact(self):
@@ -219,7 +222,10 @@ class Judge(members.Rules):
             gloo = kind_of(e["job"]) == "backend" and e["kind"] == "RuntimeError" and any(e["job"] in f["hurts"] for f in kills)
             retired = any(r["job"] == e["job"] and r["t"] <= e["t"] for r in self.of["retired"])
             lost = e["kind"] == "JobLostError" and any(f.get("may_lose") and e["job"] in f["hurts"] for f in self.kills(work.SITES, e["t"] - work.HANG, e["t"]))
-            if not (own_agent and e["kind"] == "AgentError" or gloo or retired or lost):
+            # Nobody can take the place of a backend's rank, so its death loses the job.
+            blamed = self.kills([e.get("blames")], e["t"] - work.HANG, e["t"])
+            bereft = kind_of(e["job"]) == "backend" and e["kind"] == "JobLostError" and any(e["job"] in f["hurts"] for f in blamed)
+            if not (own_agent and e["kind"] == "AgentError" or gloo or retired or lost or bereft):
                 yield "an exception that nothing explains", e
         for e in self.of["doubt"]:
             began = max(b["t"] for b in self.of["begin"] if b["process"] == e["process"] and b["t"] <= e["t"])
@@ -231,6 +237,8 @@ class Judge(members.Rules):
             for job in f.get("hurts", ()):
                 after = [e for e in self.of["end"] + self.of["raised"] + self.of["doubt"] if e["job"] == job and 0 < e["t"] - f["t"] < work.HANG]
                 told = {e["process"] for e in after if e.get("outcome") != "committed"}
+                if kind_of(job) == "backend":  # an abort would only invite a retry
+                    told = {e["process"] for e in after if e["event"] == "raised"}
                 living = {(e["site"], e["seat"]): e for e in self.of["joined"] if e["job"] == job and e["t"] < f["t"]}
                 for e in living.values():
                     orphan = (f["victim"], f["at"], f["host"]) == ("agent", e["site"], e["host"])

@@ -5,6 +5,7 @@ DistributedDataParallel on the "braid" backend; like any PyTorch world it is lau
 """
 
 import datetime
+import logging
 import os
 import pathlib
 import random
@@ -42,7 +43,7 @@ class SyncRank:
             record("fetched", iteration=last - 1, results=summaries(results))
         job.timeout = work.PATIENCE
         self.sync = braid.torch.Sync(job)
-        self.commit, self.abort, self.resolve = self.sync.commit, self.sync.abort, self.sync.resolve
+        self.commit, self.abort = self.sync.commit, self.sync.abort
 
     def start(self, tensors):
         self.sync.begin()
@@ -66,7 +67,7 @@ class BackendRank:
         timeout = datetime.timedelta(seconds=work.PATIENCE)
         dist.init_process_group("braid", f"file://{meeting}/store", timeout, self.world, rank)
         self.model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(work.DDP_ELEMENTS, 1, bias=False))
-        self.commit, self.abort, self.resolve = braid.torch.commit, braid.torch.abort, braid.torch.resolve
+        self.commit, self.abort = braid.torch.commit, braid.torch.abort
         record("joined", commits=0)
 
     def start(self, tensors):
@@ -81,7 +82,11 @@ class BackendRank:
         return [self.model.module.weight.grad[0] * self.world, *tensors[1:]]
 
 
-def attempt(rank, tensors, spoil, record):
+def aborted(error):
+    return {"outcome": "aborted", "step": error.step, "blames": error.site, "why": str(error)}
+
+
+def attempt(rank, tensors, spoil):
     """Take one step, and return how it ended."""
     try:
         rank.start(tensors)
@@ -91,14 +96,19 @@ def attempt(rank, tensors, spoil, record):
         rank.commit()
         return {"outcome": "committed"}
     except braid.AbortedError as error:
-        return {"outcome": "aborted", "step": error.step, "blames": error.site, "why": str(error)}
-    except braid.InDoubtError as error:
-        record("doubt", why=str(error))
-    while True:
-        try:
-            return {"outcome": "committed" if rank.resolve() else "aborted", "resolved": True}
-        except braid.InDoubtError:
-            pass
+        return aborted(error)
+
+
+class Doubts(logging.Handler):
+    """A call waits out a doubt, and only warns of it. One that is raised ends the rank, and nothing explains that."""
+
+    def __init__(self, record):
+        super().__init__()
+        self.record = record
+
+    def emit(self, warning):
+        if any(isinstance(argument, braid.InDoubtError) for argument in warning.args):
+            self.record("doubt", why=warning.getMessage())
 
 
 def take_steps(rank, kind, record):
@@ -109,7 +119,12 @@ def take_steps(rank, kind, record):
         stride = random.choice((1, 2))  # half are not contiguous
         tensors = [tensor.repeat_interleave(stride)[::stride] for tensor in inputs]
         record("begin", iteration=iteration, nonce=nonce, spoil=spoil)
-        end = attempt(rank, tensors, spoil, record)
+        try:
+            end = attempt(rank, tensors, spoil)
+        except braid.JobLostError as lost:
+            if isinstance(lost.__cause__, braid.AbortedError):  # the last abort is judged like any other
+                record("end", iteration=iteration, intact=all(map(torch.equal, tensors, inputs)), **aborted(lost.__cause__))
+            raise
         if end["outcome"] == "committed":
             record("end", iteration=iteration, results=summaries(rank.results(tensors)), **end)
             iteration += 1
@@ -122,6 +137,7 @@ def main(directory, job, number):
     seat = f"{host}.{number}" if kind == "sync" else str(host)
     record = work.Record(directory, job=job, site=site, host=host, seat=seat)
     record("start")
+    logging.getLogger("braid").addHandler(Doubts(record))
     try:
         if kind == "sync":
             rank = SyncRank(record, int(number))
@@ -129,7 +145,7 @@ def main(directory, job, number):
             rank = BackendRank(record, pathlib.Path(directory, job), int(number))
         take_steps(rank, kind, record)
     except Exception as error:
-        record("raised", kind=type(error).__name__, why=str(error))
+        record("raised", kind=type(error).__name__, blames=getattr(error.__cause__, "site", ""), why=str(error))
         raise
 
 

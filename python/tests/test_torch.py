@@ -1,11 +1,10 @@
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 import torch
-from conftest import PATIENT, PYTHON, each, eventually, run_ranks, seats, together
+from conftest import PATIENT, PYTHON, each, eventually, run_ranks, seats
 
 import braid
 import braid.torch
@@ -27,7 +26,7 @@ def test_memory(lab, tmp_path):
     run_ranks(lab, ["torch_ranks.py", "memory", tmp_path / "store"], {"east": [0]})
 
 
-def test_steps_behind_one_in_doubt_are_not_taken(lab, team):
+def test_a_doubt_is_waited_out_and_steps_behind_it_are_not_taken(lab, team, caplog):
     syncs = [braid.torch.Sync(job) for job in team.join(patience=3)]
     tensors = {sync: [torch.ones(5), torch.full((5,), 2.0)] for sync in syncs}
 
@@ -38,21 +37,22 @@ def test_steps_behind_one_in_doubt_are_not_taken(lab, team):
     each(lambda sync: sync.barrier().wait(), syncs)
     isolated = lab.fault("isolate", "site/north")
     syncs[2].job.timeout = 2
-    *majority, doubt = together(take_steps, syncs)
-    assert all(isinstance(error, braid.AbortedError) for error in majority), majority
-    assert isinstance(doubt, braid.InDoubtError), doubt
-    with pytest.raises(braid.InDoubtError):
-        syncs[2].barrier()
+    with ThreadPoolExecutor() as pool:
+        *majority, doubter = [pool.submit(take_steps, sync) for sync in syncs]
+        assert all(isinstance(outcome.exception(), braid.AbortedError) for outcome in majority)
+        eventually(lambda: "in doubt" in caplog.text)
+        assert not doubter.done()
+        syncs[2].job.timeout = PATIENT
+        lab.undo(isolated)
+        assert isinstance(doubter.exception(), braid.AbortedError)
 
-    syncs[2].job.timeout = PATIENT
-    lab.undo(isolated)
     assert each(braid.torch.Sync.settle, syncs) == [1, 1, 1]
     each(take_steps, syncs)
     assert all((first == 3).all() and (second == 6).all() for first, second in tensors.values())
     each(braid.torch.Sync.close, syncs)
 
 
-def test_calls_that_were_to_share_a_step_are_retried_after_a_doubt_that_had_committed(team, monkeypatch):
+def test_calls_that_were_to_share_a_step_do_so_after_a_doubt_that_had_committed(team, monkeypatch):
     monkeypatch.setattr(braid.torch._pipeline, "_LINGER", 60)  # so that all five are counted
     syncs = [braid.torch.Sync(job) for job in team.join()]
     commit, doubted = braid.Step.commit, []
@@ -67,19 +67,14 @@ def test_calls_that_were_to_share_a_step_are_retried_after_a_doubt_that_had_comm
     monkeypatch.setattr(syncs[2].job, "resolve", lambda timeout: True)
 
     def five_calls(sync):
-        tensors, done = [torch.full((4,), float(k)) for k in range(5)], 0
-        while done < len(tensors):
-            # The doubter retries one call at a time, so it has none queued.
-            calls = tensors[done : done + 1] if doubted and sync is syncs[2] else tensors[done:]
-            with suppress(braid.StepError):
-                for work in [sync.all_reduce(tensor) for tensor in calls]:
-                    work.wait()
-            done = sync.settle()
-        return [tensor[0].item() for tensor in tensors]
+        tensors = [torch.full((4,), float(k)) for k in range(4)]
+        for work in [*(sync.all_reduce(tensor) for tensor in tensors), sync.barrier()]:
+            work.wait()
+        return [tensor[0].item() for tensor in tensors], sync.settle(), sync.job.commits
 
-    assert each(five_calls, syncs) == [[0, 3, 6, 9, 12]] * 3
+    assert each(five_calls, syncs) == [([0, 3, 6, 9], 5, 2)] * 3
     assert doubted
-    assert len({sync.failures for sync in syncs}) == 1  # or the doubter alone would broadcast DDP's buffers
+    assert {sync.failures for sync in syncs} == {0}  # or the doubter alone would broadcast DDP's buffers
     each(braid.torch.Sync.close, syncs)
 
 

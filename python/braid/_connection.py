@@ -22,6 +22,12 @@ DEFAULT_SOCKET = "/run/braid/agent.sock"
 _MAX_PACKET = 64 << 10
 _HELLO_TIMEOUT = 30.0
 _GOODBYE_TIMEOUT = 1.0  # a live agent hangs up at once
+_LONGEST_WAIT = 30 * 24 * 3600.0  # seconds: the most that the agent accepts
+
+
+def milliseconds(seconds: float) -> int:
+    """A time limit as a request carries it. One that is meant for "never" becomes the longest."""
+    return int(min(seconds, _LONGEST_WAIT) * 1000)
 
 
 class Request:

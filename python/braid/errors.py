@@ -22,12 +22,16 @@ class NoResultError(BraidError):
 
 
 class StepError(BraidError):
-    """A step did not end as committed. ``step`` counts attempts; ``site`` is the one to blame."""
+    """A step did not end as committed. ``step`` counts attempts; ``site`` is the one to blame.
 
-    def __init__(self, message: str, step: int = 0, site: str = "") -> None:
+    ``cause`` is the kind of reason for an abort, as docs/agent-protocol.md lists them.
+    """
+
+    def __init__(self, message: str, step: int = 0, site: str = "", cause: str = "") -> None:
         super().__init__(message)
         self.step = step
         self.site = site
+        self.cause = cause
 
 
 class AbortedError(StepError):
@@ -60,6 +64,6 @@ def from_reply(failure: Mapping[str, Any]) -> BraidError:
     kind, message = failure["kind"], failure["message"]
     if kind in ("aborted", "in_doubt"):
         step_error = AbortedError if kind == "aborted" else InDoubtError
-        return step_error(message, failure["step"], failure.get("site", ""))
+        return step_error(message, failure["step"], failure.get("site", ""), failure.get("cause", ""))
     others = {"job_lost": JobLostError, "no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

@@ -13,7 +13,7 @@ import numpy as np
 
 from ._arena import Arena, Segments
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
-from ._connection import Connection
+from ._connection import Connection, milliseconds
 from ._threads import uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError
@@ -21,8 +21,6 @@ from .step import GRACE, Step, pieces
 
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
-
-_ENDLESS_PATIENCE = 30 * 24 * 3600.0  # seconds: the most that the agent accepts
 
 
 def locate(agent: str | None = None) -> tuple[str, int]:
@@ -47,6 +45,7 @@ def join(
     min_sites: int = 0,
     spares: Mapping[str, Mapping[int, int]] | None = None,
     keep_results: bool = True,
+    rejoin: bool = True,
     patience: float | None = None,
     timeout: float = 600.0,
     agent: str | None = None,
@@ -77,6 +76,8 @@ def join(
             remain, and takes them back. See Job.catch_up().
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
+        rejoin: If False, nobody will take the place of a rank that has gone. So one that leaves aborts the next
+            step, as one that dies does, and the abort's ``cause`` is "left".
         patience: Seconds after which a silent host aborts an open step. By default only ``timeout`` does, so
             a shorter outage is only a delay. In an elastic job its site is left out instead (default 1.5).
         timeout: Seconds for which any one call waits.
@@ -90,7 +91,7 @@ def join(
         common = math.gcd(*map(len, ranks.values()))
         weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
     if patience is None and not min_sites:
-        patience = _ENDLESS_PATIENCE
+        patience = math.inf
     connection = Connection(agent)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
@@ -103,7 +104,8 @@ def join(
         "reproducible": reproducible,
         "codec": codec or os.environ.get("BRAID_CODEC") or "lossless",
         "error_feedback": os.environ.get("BRAID_ERROR_FEEDBACK") == "1" if error_feedback is None else error_feedback,
-        "patience_ms": int((patience or 0) * 1000),
+        "patience_ms": milliseconds(patience or 0),
+        "no_rejoin": not rejoin,
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
     }
@@ -119,6 +121,7 @@ def join(
         raise
     job = Job(connection, reply["sites"], reply["commits"], timeout, keep_results)
     job.elastic, job.members, job.behind = min_sites > 0, reply["members"], reply.get("behind", False)
+    job.rejoin = rejoin
     if ranks is not None:
         job.ranks, job.site_rank = ranks, here[local_rank]
     return job
@@ -140,12 +143,14 @@ class Job:
         ranks: What join() was given, if anything.
         site_rank: This rank's place in its site's list of ``ranks``.
         elastic: Whether it was joined with ``min_sites``.
+        rejoin: What join() was given.
         members: The sites whose inputs were in the last step, if that committed, or else those that remain.
         behind: Whether this rank must call catch_up() before it can take a step.
         state_wanted: Whether a site is waiting for share_state(). Look after every step, even one that aborts.
     """
 
     elastic = behind = state_wanted = False
+    rejoin = True
     ranks: Mapping[str, Sequence[int]] | None = None
     site_rank: int | None = None
 
@@ -232,7 +237,7 @@ class Job:
             dst = self._fetched.take(bytes_of(out).size)
             try:
                 for start, stop in pieces(out.nbytes, out.itemsize):
-                    part, timeout_ms = dst.part(start, stop).wire(), int(self.timeout * 1000)
+                    part, timeout_ms = dst.part(start, stop).wire(), milliseconds(self.timeout)
                     self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
                     index += 1
                 np.copyto(out, shaped_like(dst.bytes, out))

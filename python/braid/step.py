@@ -13,7 +13,7 @@ import numpy as np
 
 from ._arena import EMPTY, Span
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, reduction_of, shaped_like
-from ._connection import Request
+from ._connection import Request, milliseconds
 from ._threads import P, T, uninterrupted
 from .errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, from_reply
 
@@ -199,6 +199,11 @@ class Step:
             self._watched = True
             self._connection.send("watch")
 
+    @property
+    def sealed(self) -> bool:
+        """Whether it takes no more operations, since its commit or its abort has been asked for."""
+        return self._verdict is not None
+
     def seal(self) -> None:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
         self._ask(self._job.timeout)
@@ -292,7 +297,7 @@ class Step:
         if self._verdict is None:
             self._voted = self._voted or not fields
             self._patience = timeout + GRACE
-            self._verdict = self._connection.send("commit", timeout_ms=int(timeout * 1000), **fields)
+            self._verdict = self._connection.send("commit", timeout_ms=milliseconds(timeout), **fields)
 
     def _give_up(self, timed_out: bool) -> None:
         """Raise the outcome of a step in which an operation failed or timed out."""

@@ -49,9 +49,6 @@ def committed_gradients(model, images, labels, spoil):
         except braid.AbortedError as error:
             print(f"rank {dist.get_rank()}: trying again, because of {error.site}", file=sys.stderr)
             continue
-        except braid.InDoubtError:
-            if not braid.torch.resolve():  # waits for the network to heal
-                continue
         return total.item() / dist.get_world_size(), attempt
     raise SystemExit("the step keeps aborting")
 

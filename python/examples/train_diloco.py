@@ -51,8 +51,6 @@ class Fragment:
             return self.commit.wait()
         except braid.AbortedError:
             return False
-        except braid.InDoubtError:
-            return braid.torch.resolve()
 
 
 def main():

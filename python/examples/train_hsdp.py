@@ -55,9 +55,6 @@ def committed_loss(model, rows, stopwatch, rehearse_abort):
             return loss.item()
         except braid.AbortedError:  # Braid: at every rank, and nothing has been applied
             stopwatch.write_off()
-        except braid.InDoubtError:  # Braid: this site is cut off, and waits to hear the outcome
-            if braid.torch.resolve():
-                return loss.item()
 
 
 def main():

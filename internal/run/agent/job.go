@@ -78,7 +78,7 @@ func (j *job) run(endpoint *braid.Endpoint) {
 		held := s.decide(outcome, next)
 		if outcome == nil {
 			held, committed = committed, held
-		} else {
+		} else if !isDeparture(outcome) { // every run ends with one
 			j.log.Warn("step failed", "err", outcome)
 		}
 		held.release()

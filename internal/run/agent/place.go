@@ -1,11 +1,28 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/braid-net/braid"
 )
+
+// departureTag begins the reason for an abort that a rank caused by going for good. The library has one cause for
+// all that an agent asks for, and hosts of an earlier release would refuse a new one. No rank can forge the tag,
+// since the reason that a rank gives follows its name.
+const departureTag = "gone for good: "
+
+// mostAnnouncements ends the tries of an agent whose aborts keep being given a graver cause, such as a restart.
+const mostAnnouncements = 4
+
+func isDeparture(outcome error) bool {
+	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
+	return ok && strings.HasPrefix(aborted.Reason, braid.Requested.String()+": "+departureTag)
+}
 
 // A place is one local rank's part in a job. It outlasts the process that sits in it.
 type place struct {
@@ -69,7 +86,7 @@ func (j *job) advance(rank int) {
 
 // vacate clears a rank away. One that died aborts a step, even between steps,
 // so that every site hears of it at once; one that said goodbye aborts only a
-// step that is waiting for it. The last rank to go closes the job.
+// step that is waiting for it, unless it has gone for good. The last rank to go closes the job.
 func (j *job) vacate(rank int, died bool) {
 	cleared := make(chan struct{})
 	defer close(cleared)
@@ -90,8 +107,11 @@ func (j *job) vacate(rank int, died bool) {
 			j.abandonCatchUp()
 			j.lib.Withdraw()
 		}
-		if s := j.stepOf(rank); died || isClosed(s.wanted) {
-			s.abort(fmt.Sprintf("%s %s", j.rankName(rank), how))
+		reason := fmt.Sprintf("%s %s", j.rankName(rank), how)
+		if j.spec.NoRejoin {
+			j.announceDeparture(rank, reason)
+		} else if s := j.stepOf(rank); died || isClosed(s.wanted) {
+			s.abort(reason)
 			j.settle(rank)
 		}
 	}
@@ -101,6 +121,22 @@ func (j *job) vacate(rank int, died bool) {
 	j.places[rank].taken, j.places[rank].clearing = false, nil
 	if !slices.ContainsFunc(j.places, func(s place) bool { return s.taken }) {
 		j.cancel()
+	}
+}
+
+// announceDeparture aborts steps until the outcome of one says that a rank has gone for good.
+// The first may abort for another reason, which would invite the other sites to try again.
+func (j *job) announceDeparture(rank int, reason string) {
+	for tries := 0; tries < mostAnnouncements; {
+		s := j.stepOf(rank)
+		if !isClosed(s.decided) {
+			tries++
+		}
+		s.abort(departureTag + reason)
+		j.settle(rank)
+		if isDeparture(s.outcome) || s.next == s {
+			return
+		}
 	}
 }
 

@@ -65,6 +65,7 @@ type jobSpec struct {
 	PatienceMS    int64                  `json:"patience_ms"`
 	MinSites      int                    `json:"min_sites"`
 	Spares        map[string]map[int]int `json:"spares"`
+	NoRejoin      bool                   `json:"no_rejoin"` // nobody will take the place of a rank that has gone
 }
 
 // A span is a range of bytes in one of the rank's segments.
@@ -99,6 +100,7 @@ type failure struct {
 	Message string `json:"message"`
 	Step    uint64 `json:"step"`
 	Site    string `json:"site,omitempty"`
+	Cause   string `json:"cause,omitempty"` // of an abort
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
@@ -112,6 +114,10 @@ func describe(err error) *failure {
 	f := &failure{Kind: "invalid", Message: err.Error()}
 	if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
 		f.Kind, f.Step, f.Site = "aborted", aborted.Step, aborted.Site
+		f.Cause = aborted.Cause.String()
+		if isDeparture(err) {
+			f.Cause = "left"
+		}
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
 	} else if errors.Is(err, braid.ErrJobLost) {

@@ -130,4 +130,4 @@ class Layout:
         on_this_host = [r for r in self.neighbours if self.cards[r].host == self.cards[self.rank].host]
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
         name, local_rank = self.name + purpose, on_this_host.index(self.rank)
-        return join(name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False)
+        return join(name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)

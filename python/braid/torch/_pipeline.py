@@ -18,21 +18,23 @@ from __future__ import annotations
 
 import functools
 import itertools
+import time
 import zlib
 from collections import deque
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
-from typing import Any, Callable, Sequence
+from typing import Any, Callable, Iterator, Sequence
 
 import torch
 
 from .._arrays import reduction
 from .._threads import Changes, Worker
 from .._undo import Undo
-from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError
+from ..errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, JobLostError
 from ..job import Job
 from ..step import Handle, Step
 from ._collectives import Collective, Transfer
+from ._outcomes import Outcomes
 from ._site import Site
 from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
 
@@ -56,11 +58,13 @@ class Attempt:
 
     round: int
     step: Step | None = None
+    began: float = 0.0  # when its step did
     alone: list[Operation] = field(default_factory=list)  # if it is one call, that call's, until they are sent
     sharing: list[Attempt] = field(default_factory=list)  # later lone calls that are taken in its step
     queued: Launched | None = None  # yields how many lone calls may share the next step
     skipped: bool = False
     failing: bool = False  # it cannot commit; the caller should end it
+    discordant: bool = False  # the site's own ranks made different calls
     ended: bool = False  # the outcome is known, or is in doubt
     error: Exception | None = None
     sending: bool = True  # the site's senders are still in line
@@ -112,6 +116,19 @@ def _feeds(earlier: Collective, later: Collective) -> bool:
     return any(max(a.start, b.start) < min(a.stop, b.stop) for a in written for b in read)
 
 
+@contextmanager
+def _unless_failed(step: Step) -> Iterator[None]:
+    """Pass over what only says that the step has failed, since its commit will say why.
+
+    Any other error, such as too little memory, is this rank's own, and must keep it from voting.
+    """
+    try:
+        yield
+    except BraidError as error:
+        if isinstance(error, AgentError) or not step.sealed:
+            raise
+
+
 class Pipeline:
     """Takes attempts one after another. Its methods return at once, and ``changes`` tells of progress.
 
@@ -129,7 +146,8 @@ class Pipeline:
         self._site = site
         self._undo = Undo(shaped_like)
         self._previous: Attempt | None = None  # the sender's
-        self._broken: Exception | None = None  # what left the site's ranks out of line
+        self._broken: Exception | None = None  # why no more steps can be taken, as when the site's ranks are out of line
+        self._outcomes = Outcomes(job)
         self._sender = Worker("braid-sender")
         self._receiver = Worker("braid-receiver")
         self._sender_streams, self._receiver_streams = Streams(), Streams()
@@ -156,7 +174,7 @@ class Pipeline:
         self._sender.submit(self._guard, attempt, self._watch, attempt)
 
     def resolve(self, attempt: Attempt, timeout: float | None) -> None:
-        """Ask again for the outcome of an attempt that ended in doubt."""
+        """Ask again for the outcome of an elastic job's attempt that ended in doubt."""
         attempt.ended = False
         self._receiver.submit(self._resolve, attempt, timeout)
 
@@ -172,7 +190,7 @@ class Pipeline:
         except Exception as error:
             attempt.error = attempt.error or error
             attempt.failing = True
-            if self._site.sending.size > 1 and not isinstance(error, BraidError):
+            if self._site.sending.size > 1 and (isinstance(error, AgentError) or not isinstance(error, BraidError)):
                 # The neighbours may be amid an exchange, and would take this rank's next message for its data.
                 self._broken = error
             self._request_abort(attempt, repr(error))
@@ -209,7 +227,7 @@ class Pipeline:
         queued = itertools.takewhile(lambda later: later.alone and _is_small(later), list(self._unopened)[:_MOST_SHARING])
         least = torch.tensor([min(self._site.sending.exchange(len(list(queued))))], device="cpu")
         transfer = Transfer("all_reduce", least, 1, reduction("int64", "min"))
-        with suppress(BraidError):  # commit() will raise it again
+        with _unless_failed(attempt.step):
             attempt.queued, *_ = [self._launch(attempt.step, group, transfer) for group in self._site.groups]
 
     def _open(self, attempt: Attempt) -> None:
@@ -223,7 +241,7 @@ class Pipeline:
                 return
         if self._broken is not None:
             raise self._broken
-        attempt.step = self._job.step(borrow=True)
+        attempt.step, attempt.began = self._job.step(borrow=True), time.monotonic()
 
     def _send(self, operation: Operation) -> None:
         attempt, collective = operation.attempt, operation.collective
@@ -238,8 +256,7 @@ class Pipeline:
         try:
             with self._sender_streams.after(operation.ready):
                 transfers = zip(self._site.groups, collective.prepare(self._site.sending), strict=True)
-                # This fails only if the step has, and commit() will say why.
-                with suppress(BraidError):
+                with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
                     outputs = [self._claim(collective, output.data) for output in collective.outputs]
         finally:
@@ -290,7 +307,7 @@ class Pipeline:
         if _FAILED in intents:
             attempt.failing = True
         elif len(intents) > 1:
-            attempt.failing = True
+            attempt.failing = attempt.discordant = True
             self._request_abort(attempt, "the ranks of this site made different calls")
         else:
             attempt.sending = True
@@ -306,7 +323,7 @@ class Pipeline:
         with self._receiver_streams.after(operation.ready):
             arrived = None
             if outputs is not None:
-                with suppress(BraidError):  # commit() will raise it again
+                with _unless_failed(attempt.step):
                     arrived = [transfer.wait() for transfer in launched]
             attempt.receiving = False
             if _FAILED in site.exchange(_FAILED if arrived is None else 0):
@@ -322,21 +339,22 @@ class Pipeline:
         # step aborts, and the blame goes to the cause rather than to the first who heard of it.
         if attempt.step is not None:
             try:
-                attempt.step.commit()
+                self._outcomes.commit(attempt.step, attempt.began, attempt.discordant)
                 if attempt.failing and self._job.elastic:
                     raise ExcludedError("a step committed though this site did not finish it, so it must catch up")
                 if attempt.failing:
                     raise BraidError("a step committed though this rank did not finish it")
+            except JobLostError as lost:
+                attempt.error, self._broken = attempt.error or lost, lost
             except Exception as error:
                 attempt.error = attempt.error or error
         self._finish(attempt)
 
     def _resolve(self, attempt: Attempt, timeout: float | None) -> None:
         doubt = attempt.error
-        attempt.queued = None  # the calls that it counted have been skipped meanwhile, and may not be made again together
         try:
             committed = self._job.resolve(timeout)
-            if committed and attempt.failing and self._job.elastic:
+            if committed and attempt.failing:
                 raise ExcludedError("a step committed though this site did not finish it, so it must catch up")
             attempt.error = None if committed else AbortedError("the step in doubt has aborted", doubt.step, doubt.site)
         except Exception as error:

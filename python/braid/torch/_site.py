@@ -20,6 +20,7 @@ from ..errors import BraidError
 from ..job import Job
 from . import _compat
 from ._fold import fold
+from ._outcomes import reprieve
 from ._staging import raw
 
 Tensor = torch.Tensor
@@ -33,10 +34,10 @@ def _uses_nccl() -> bool:
 def _outlasting(timeout: float) -> timedelta:
     """How long a rank waits for its neighbour, given the job's timeout.
 
-    The neighbour may be waiting on Braid: for an operation, then for the outcome, then a short
-    grace. If the site's group gave up first, it would break a healthy site and hide the outcome.
+    The neighbour may be waiting on Braid: for an operation, then for the outcome, then in
+    doubt. If the site's group gave up first, it would break a healthy site and hide the outcome.
     """
-    return timedelta(seconds=2 * timeout + 10)
+    return timedelta(seconds=2 * timeout + reprieve(timeout) + 10)
 
 
 def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:

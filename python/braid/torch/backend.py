@@ -322,11 +322,6 @@ def abort(reason: str, group: Any = None) -> None:
     _sync(group).abort(reason)
 
 
-def resolve(timeout: float | None = None, group: Any = None) -> bool:
-    """After InDoubtError, wait for the true outcome: True for committed, False for aborted."""
-    return _sync(group).resolve(timeout)
-
-
 def settle(group: Any = None) -> int:
     """After any exception, end all that is under way. Returns how many steps have committed. See Sync.settle."""
     return _sync(group).settle()

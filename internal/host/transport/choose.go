@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -20,12 +21,40 @@ const (
 )
 
 // choose returns the way for a queue's first message; a nil relay means wait.
-func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *access.Relay) {
+func (t *Transport) choose(now time.Time, r *route, q *queue) way {
+	m := q.messages[0]
+	if r.shortest == nil {
+		return way{}
+	}
+	p, relay := t.choosePath(now, r, q)
+	if relay != nil || m.peer.ways.lost == 0 {
+		w := way{path: p, relay: relay}
+		if relay != nil && m.failures >= desperateAfter && len(p.sites) > 2 { // scouts may pass where chunks do not
+			w.turn = uint8(m.failures % wire.Turns)
+		}
+		return w
+	}
+	closed := func(p *path) bool {
+		relay, _ := t.open(m.peer, p, m.Class, nil)
+		return relay == nil
+	}
+	if !m.hurried() && m.Mode == Planned && len(r.planned) > 0 && !slices.ContainsFunc(r.planned, closed) {
+		return way{}
+	}
+	if w, room := t.surest(m.peer, r, m.Class); m.hurried() || (w.path.askWindow(now) && room) {
+		return w
+	}
+	return way{}
+}
+
+// hurried reports whether a message goes without waiting for credit or a window.
+func (m *Message) hurried() bool { return m.failures >= distrustAfter || m.Class == wire.Control }
+
+// choosePath chooses among the ways that are not lost, as the plan and the table advise.
+func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *access.Relay) {
 	m := q.messages[0]
 	switch {
-	case r.shortest == nil:
-		return nil, nil
-	case m.failures >= distrustAfter || m.Class == wire.Control:
+	case m.hurried():
 		p := r.shortest
 		if m.failures >= distrustAfter {
 			p = r.other(m.failures - distrustAfter)
@@ -47,11 +76,15 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) (*path, *access.Re
 }
 
 // first returns the relay that should take m along p, and whether it has room. A message
-// avoids the relay that failed it, but turns to a sick one only when it has failed many times.
+// avoids the relays that have failed it, but turns to a sick one only when it has failed many times.
 func (t *Transport) first(p *path, m *Message) (*access.Relay, bool) {
-	relay, room := t.Access.First(p.sites, m.Class, m.avoidRelay)
-	if m.avoidRelay != nil && m.failures < desperateAfter && relay != nil && p.shuns(relay) {
-		return t.Access.First(p.sites, m.Class, nil)
+	relay, room := t.open(m.peer, p, m.Class, m.failedBy)
+	if relay == nil && len(m.failedBy) > 1 {
+		m.failedBy = m.failedBy[len(m.failedBy)-1:]
+		return t.first(p, m)
+	}
+	if len(m.failedBy) > 0 && (relay == nil || (m.failures < desperateAfter && p.shuns(relay))) {
+		return t.open(m.peer, p, m.Class, nil)
 	}
 	return relay, room
 }

@@ -20,14 +20,16 @@ const (
 // acknowledgement says which arrived and how long it took.
 type flight struct {
 	message *Message
-	path    *path
-	relay   *access.Relay
+	way
 	sent    time.Time
 	jammed  bool // its path already was, when it was sent
 	shunned bool // and so its first lane
+	lost    bool // and its way
 	landed  bool // acknowledged, or given up on
 	loan    wire.Loan
 }
+
+func (f *flight) timeout() time.Duration { return f.path.timeout(f.message.Class, f.message.size) }
 
 // delay is a message that was turned away, and waits before it tries again.
 type delay struct {
@@ -35,8 +37,9 @@ type delay struct {
 	until   time.Time
 }
 
-func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *access.Relay) {
-	h := wire.Header{Class: m.Class, Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
+func (t *Transport) transmit(now time.Time, m *Message, w way) {
+	p, relay := w.path, w.relay
+	h := wire.Header{Class: m.Class, Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: m.To.ID, Route: p.sites}
 	again := m.sent
 	m.sent = true
 	if again {
@@ -49,7 +52,7 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *access.R
 		}
 	}
 	if m.Urgent {
-		h.Flags = wire.Urgent
+		h.Flags |= wire.Urgent
 	}
 	if again {
 		h.Flags |= wire.Again
@@ -59,7 +62,7 @@ func (t *Transport) transmit(now time.Time, m *Message, p *path, relay *access.R
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
 	t.counter++
-	f := &flight{message: m, path: p, relay: relay, sent: now, jammed: p.jammed(), shunned: p.shuns(relay)}
+	f := &flight{message: m, way: w, sent: now, jammed: p.jammed(), shunned: p.shuns(relay), lost: m.peer.ways.isLost(w)}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
 	p.flights.Push(f)
 	if m.Class != wire.Control {
@@ -139,6 +142,7 @@ func (t *Transport) bounced(now time.Time, body []byte) {
 		return
 	}
 	f.path.congested(now)
+	t.failed(now, f)
 	if m := f.message; m.avoidPath == nil {
 		t.retry(now, f)
 	} else { // not for the first time, so most likely from a dead host: slow down
@@ -163,7 +167,7 @@ func (t *Transport) retryLater(now time.Time, f *flight) {
 }
 
 // rescue resends at once what went by a relay or a link that has since
-// failed or fallen ill, or by a path that has since jammed while another is clear.
+// failed, fallen ill or been lost, or by a path that has since jammed while another is clear.
 func (t *Transport) rescue(now time.Time) {
 	for _, r := range t.routes {
 		if !slices.ContainsFunc(r.paths, func(p *path) bool { return p.flights.Len() > 0 }) {
@@ -176,7 +180,11 @@ func (t *Transport) rescue(now time.Time) {
 			for i := range p.flights.Len() {
 				f := *p.flights.At(i)
 				overtaken := alternative && p.jammed() && !f.jammed && f.message.Mode != Direct
-				if !f.landed && (!working || !f.relay.Alive() || overtaken || (f.path.shuns(f.relay) && !f.shunned)) {
+				if f.landed {
+					continue
+				}
+				left := (f.path.shuns(f.relay) && !f.shunned) || (f.message.peer.ways.isLost(f.way) && !f.lost)
+				if !working || !f.relay.Alive() || overtaken || left {
 					t.retry(now, f)
 				}
 			}
@@ -194,13 +202,13 @@ func (t *Transport) tickFlights(now time.Time) {
 		for _, p := range r.paths {
 			for range p.flights.Len() {
 				f := *p.flights.At(0)
-				if !f.landed && (now.Sub(f.sent) < p.timeout(f.message) || now.Before(t.graceUntil)) {
+				if !f.landed && (now.Sub(f.sent) < f.timeout() || now.Before(t.graceUntil)) {
 					break
 				}
 				p.flights.Pop()
 				switch {
 				case f.landed:
-				case now.Sub(f.sent) < p.timeout(f.message)+t.slowEnds(f):
+				case now.Sub(f.sent) < f.timeout()+t.slowEnds(f):
 					p.flights.Push(f)
 				default:
 					t.timedOut(now, f)
@@ -222,8 +230,11 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
 	m.failures++
+	t.failed(now, f)
 	if m.failures >= distrustAfter {
-		m.avoidRelay = f.relay
+		if !slices.Contains(m.failedBy, f.relay) {
+			m.failedBy = append(m.failedBy, f.relay)
+		}
 		m.peer.stalled = m.peer.heard.Before(f.sent) && now.Sub(m.peer.heard) > stallTime
 	}
 	t.retry(now, f)

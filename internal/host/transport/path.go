@@ -139,13 +139,13 @@ func (p *path) congested(now time.Time) {
 
 // timeout returns how long a message may go unacknowledged. Lanes repair loss
 // by themselves, which takes a second round trip, so there is time for that.
-func (p *path) timeout(m *Message) time.Duration {
+func (p *path) timeout(class wire.Class, size int) time.Duration {
 	const allowance = 200 * time.Millisecond
 	// The time to send matters only on a very slow link. A control message waits for no
 	// chunk, and there a lost one would otherwise hold up its stream for a minute.
 	ahead := wire.ChunkSize
-	if m.Class == wire.Control {
-		ahead = max(m.size, controlAhead)
+	if class == wire.Control {
+		ahead = max(size, controlAhead)
 	}
 	sending := seconds(4 * float64(ahead) / p.capacity)
 	queues := min(p.delay-p.rtt/2, 300*time.Millisecond)

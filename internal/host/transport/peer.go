@@ -5,14 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 const (
 	helloEvery = 200 * time.Millisecond
-	// usualHellos may go unanswered before other ways are tried.
+	// usualHellos may go unanswered before their way is doubted.
 	usualHellos = 2
 	// keepAlive is how long a watched peer may be quiet before it is asked
 	// whether it is still the same process.
@@ -47,6 +46,7 @@ type peer struct {
 	attended    bool
 	parked      queue // until it is confirmed and not stalled
 	acks        []byte
+	ways        scouting
 }
 
 func (p *peer) ready() bool { return p.confirmed && !p.stalled }
@@ -98,11 +98,6 @@ func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
 	b = draft.End(append(b, byte(wire.Oldest), byte(wire.Newest)))
 	t.post(now, p, typeHello, b, nil)
-	// An answer also takes the way of the last greeting. If every second way is dead, the peer
-	// hears only the greetings that take the others, and the next way is then always a dead one.
-	if echo != 0 && p.unanswered > usualHellos {
-		t.postInTurn(now, p, p.unanswered-1, typeHello, b, nil)
-	}
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
@@ -151,28 +146,17 @@ func (t *Transport) heard(now time.Time, p *peer) {
 	}
 }
 
-// post sends a control packet that is not acknowledged. If the peer is not
-// answering it tries other ways in turn, in case the usual one fails silently.
+// post sends a control packet that is not acknowledged.
 func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
-	t.postInTurn(now, p, p.unanswered, typ, head, body)
-}
-
-// postInTurn takes the way that follows so many unanswered hellos.
-func (t *Transport) postInTurn(now time.Time, p *peer, unanswered int, typ Type, head, body []byte) {
-	r := t.route(now, p.host.Site)
-	way := r.shortest
-	if way == nil {
+	w := t.wayToPost(now, p)
+	if w.relay == nil {
 		return
 	}
-	var avoid *access.Relay
-	if turn := unanswered - usualHellos; turn > 0 && turn%2 == 1 {
-		avoid, _ = t.Access.First(way.sites, wire.Control, nil)
-		way = r.other(turn / 2)
-	}
-	if relay, _ := t.Access.First(way.sites, wire.Control, avoid); relay != nil {
-		relay.Send(now, wire.Seal(
-			wire.Header{Source: t.cfg.Self.ID, Dest: p.host.ID, Route: way.sites},
-			wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body))
+	w.relay.Send(now, wire.Seal(
+		wire.Header{Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: p.host.ID, Route: w.path.sites},
+		wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body))
+	if typ != typeHello || p.unanswered >= usualHellos { // a hello has an answer of its own
+		t.posted(now, p, w)
 	}
 }
 

@@ -67,8 +67,8 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 		t.enqueue(now, m)
 		return true
 	}
-	p, relay := t.choose(now, t.route(now, r.to), q)
-	if relay == nil {
+	w := t.choose(now, t.route(now, r.to), q)
+	if w.relay == nil {
 		return false
 	}
 	m.leaveQueue()
@@ -81,7 +81,7 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 		}
 	}
 	q.passed = 0
-	t.transmit(now, m, p, relay)
+	t.transmit(now, m, w)
 	return true
 }
 

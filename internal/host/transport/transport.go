@@ -7,7 +7,7 @@
 // A message waits in its destination site's queue (route.go, queue.go) until a path has
 // room (choose.go, path.go), and is then in flight until acknowledged
 // (flight.go). Before that, the two endpoints have learnt each other's
-// incarnation (peer.go).
+// incarnation (peer.go). Ways that do not deliver are found, and left, by scout.go.
 //
 // Transport is a state machine, and not safe for concurrent use.
 package transport
@@ -29,7 +29,7 @@ const (
 // Type says which layer a packet is for.
 type Type uint8
 
-// The first three are the transport's own.
+// Those that are not exported are the transport's own.
 const (
 	typeHello Type = iota + 1
 	typeAck
@@ -38,6 +38,7 @@ const (
 	TypeCollective
 	TypeCommit
 	TypeTransfer
+	typeScout
 	types
 )
 
@@ -72,20 +73,20 @@ type Message struct {
 	// restarted. That news may be old: the sender can have meant the new process.
 	Lasting bool
 
-	done       bool
-	sent       bool
-	failures   int
-	refusals   int
-	size       int
-	order      uint64
-	numbers    []uint64 // of its flights
-	first      [1]uint64
-	avoidPath  *path
-	avoidRelay *access.Relay
-	queue      *queue // that it waits in, if any
-	place      int    // in that
-	peer       *peer
-	epoch      uint32 // the peer's, when the message was sent
+	done      bool
+	sent      bool
+	failures  int
+	refusals  int
+	size      int
+	order     uint64
+	numbers   []uint64 // of its flights
+	first     [1]uint64
+	avoidPath *path
+	failedBy  []*access.Relay // since it last tried them all
+	queue     *queue          // that it waits in, if any
+	place     int             // in that
+	peer      *peer
+	epoch     uint32 // the peer's, when the message was sent
 }
 
 // Owner hears what becomes of a message. It may call Send and Cancel.
@@ -153,6 +154,7 @@ type Transport struct {
 	peers       map[mesh.Host]*peer
 	attended    []*peer // those that need hellos or keep-alives
 	acking      []*peer // those that are owed acknowledgements
+	scouted     []*peer // those whose ways are being checked
 	routes      []*route
 	flights     map[uint64]*flight
 	delayed     []delay
@@ -302,6 +304,9 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	if typ == typeHello {
 		return t.hello(now, p, pkt)
 	}
+	if typ == typeScout {
+		return t.takeScout(now, p, pkt)
+	}
 	if pkt.From != p.incarnation || pkt.To != t.incarnation {
 		t.greet(now, p) // one of us has restarted, or the packet is old
 		return Used
@@ -361,6 +366,7 @@ func (t *Transport) Tick(now time.Time) {
 	t.Access.Tick(now)
 	t.tickPeers(now)
 	t.tickFlights(now)
+	t.tickScouts(now)
 	if len(t.flights) > 0 || len(t.delayed) > 0 {
 		t.TickBy(now.Add(busyTick))
 	}

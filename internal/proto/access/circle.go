@@ -57,6 +57,13 @@ func (c *Client) Choose(now time.Time, host uint16, want func(relay uint8, wante
 	c.reviewCircle(now)
 }
 
+// Doubt attaches the host to every relay for a while, since those of its circle reach some peer by no way.
+func (c *Client) Doubt(now time.Time) {
+	for _, r := range c.relays {
+		c.need(now, r)
+	}
+}
+
 // SetBlock takes the result of Block.
 func (c *Client) SetBlock(block int) { c.circle.block = block }
 

@@ -150,10 +150,24 @@ func (c *Client) PathTo(to mesh.Site) []mesh.Site {
 
 // First returns the relay that should take a frame along a route, and whether
 // there is credit for a chunk; nil if there is no way.
-func (c *Client) First(route []mesh.Site, class wire.Class, avoid *Relay) (*Relay, bool) {
+func (c *Client) First(route []mesh.Site, class wire.Class, avoid func(*Relay) bool) (*Relay, bool) {
 	if len(route) > 1 {
 		return c.Pick(route[1], class, avoid)
 	}
-	r := c.Nth(c.place)
+	r := c.next(c.place, func(r *Relay) bool { return r.alive && (avoid == nil || !avoid(r)) })
 	return r, r != nil
+}
+
+// Firsts returns every relay that could take a frame along a route, those that would be chosen sooner first.
+func (c *Client) Firsts(route []mesh.Site) (relays []*Relay) {
+	first := c.place
+	if len(route) > 1 {
+		first = mesh.FirstLane(c.site, route[1], len(c.widths), len(c.relays))
+	}
+	for i := range c.relays {
+		if r := c.relays[(first+i)%len(c.relays)]; r.alive && (len(route) == 1 || r.carries(route[1])) {
+			relays = append(relays, r)
+		}
+	}
+	return relays
 }

@@ -33,12 +33,12 @@ func (s *Set) Trunk(to mesh.Site, carries func(*Relay) bool) iter.Seq2[int, *Rel
 
 // active returns the relays that carry the trunk's traffic now, as far as this node is
 // attached to them. If that is none, it returns the first that stands by.
-func (s *Set) active(to mesh.Site, avoid *Relay) iter.Seq[*Relay] {
+func (s *Set) active(to mesh.Site, avoid func(*Relay) bool) iter.Seq[*Relay] {
 	return func(yield func(*Relay) bool) {
 		if int(to) >= len(s.widths) { // a plan may name a site that is new to this node
 			return
 		}
-		usable := func(r *Relay) bool { return r != avoid && r.carries(to) }
+		usable := func(r *Relay) bool { return r.carries(to) && (avoid == nil || !avoid(r)) }
 		found := false
 		for n, r := range s.Trunk(to, func(r *Relay) bool { return usable(r) || (r.presumed && !r.alive) }) {
 			if usable(r) && !yield(r) {
@@ -78,9 +78,9 @@ func (s *Set) Rate(to mesh.Site) float64 {
 }
 
 // Pick returns the relay of a trunk that will send a frame soonest, and whether
-// this node has credit for a chunk there; nil if the trunk is down. It shuns
-// avoid, which may be nil, if it can.
-func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, room bool) {
+// this node has credit for a chunk there; nil if the trunk is down. Lanes that
+// stand by take the places of the relays to avoid, which may be nil.
+func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (best *Relay, room bool) {
 	var soonest float64
 	var allQueued, allWindows int
 	for r := range s.active(to, avoid) {
@@ -91,9 +91,6 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid *Relay) (best *Relay, r
 		if best == nil || (fits && !room) || (fits == room && wait < soonest) {
 			best, room, soonest = r, fits, wait
 		}
-	}
-	if best == nil && avoid != nil {
-		return s.Pick(to, class, nil)
 	}
 	// Any lane takes one chunk, so many hosts on many lanes would queue far more than QueueTime.
 	return best, room && allQueued < max(allWindows, 2*wire.ChunkSize)

@@ -67,7 +67,18 @@ const (
 	Passed
 	// Again marks a frame that has been sent before. It is only for counting.
 	Again
+	// Strayed marks one that a relay with no way onward has given to any sibling, in case that knows one.
+	Strayed
+	// Elsewhere asks each relay on the way to find its lane another partner: its source can reach its destination by none.
+	Elsewhere
+	turnShift = iota
 )
+
+// Turns is how many values Frame.Turn has.
+const Turns = 1 << (8 - turnShift)
+
+// Turn returns the flags that give a frame that value of Frame.Turn.
+func Turn(turn uint8) Flags { return Flags(turn << turnShift) }
 
 // The header that starts every frame:
 //
@@ -195,6 +206,9 @@ func (f *Frame) Has(flag Flags) bool { return Flags(f.B[offFlags])&flag != 0 }
 // Set sets the flag.
 func (f *Frame) Set(flag Flags) { f.B[offFlags] |= byte(flag) }
 
+// Turn returns 0 if third sites are to choose the frame's lanes as they see fit. Any other value picks one of each trunk's.
+func (f *Frame) Turn() int { return int(f.B[offFlags] >> turnShift) }
+
 // Sites returns the length of the route; 0 for a LAN frame.
 func (f *Frame) Sites() int { return int(f.B[offRouteLen]) }
 
@@ -210,7 +224,7 @@ func (f *Frame) Arrived() bool { return f.Hop() == f.Sites()-1 }
 // Advance records that the frame has crossed a trunk.
 func (f *Frame) Advance() {
 	f.B[offHop]++
-	f.B[offFlags] &^= byte(Passed)
+	f.B[offFlags] &^= byte(Passed | Strayed)
 }
 
 // Source returns the host that sent a routed frame.

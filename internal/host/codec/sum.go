@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"math/bits"
+
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -14,11 +16,18 @@ type Sum struct {
 	// Partials are the chunks of its children. They are added in this order, and Own before the one at OwnAt.
 	Partials [][]byte
 	OwnAt    int
+	// Weights says how many times each of Partials counts, if its sender has left that to this host; 0 is once.
+	Weights [mesh.MaxSites]uint16
 
 	// For error feedback, Residual is one more term: what this host's rounding
 	// lost last time. NextResidual gets what it loses now. Either may be nil.
 	Residual, NextResidual []byte
+	// MeanWeight is that of all the sites in an average; 0 is 1. Residuals are kept in units of it, so that
+	// weights do not take them out of the type's range.
+	MeanWeight uint16
 }
+
+func (s *Sum) unit() uint16 { return max(s.MeanWeight, 1) }
 
 // Here is the culprit of an error that is not in one of a Sum's Partials.
 const Here = -1
@@ -52,8 +61,11 @@ func (t task) root() bool { return t.headSize == resultHead }
 type terms struct {
 	list     [mesh.MaxSites + 2]tensor.Term
 	count    int
+	decoded  [mesh.MaxSites][]byte // the values of each of a Sum's Partials
 	expected tensor.Check
 }
+
+func (t *terms) added() []tensor.Term { return t.list[:t.count] }
 
 func (t *terms) add(term tensor.Term, check tensor.Check) {
 	t.list[t.count] = term
@@ -76,7 +88,7 @@ func (w *Worker) reduce(s *Sum, to task) (c Chunk, culprit int, err error) {
 	}
 	if s.Residual != nil {
 		fed := all
-		fed.add(tensor.Term{Data: s.Residual}, checkOf(s.Residual, s.Type))
+		fed.add(tensor.Term{Data: s.Residual, Weight: s.unit()}, checkOf(s.Residual, s.Type))
 		c, inRange, err := w.add(&fed, s, to)
 		// Only the inputs may take a sum out of range, or the average of finite
 		// inputs could be infinite. So at the edge of the range the residual is dropped.
@@ -98,11 +110,18 @@ func (w *Worker) addPartial(all *terms, i int, s *Sum) bool {
 	if err != nil || body[offShift] > maxShift {
 		return false
 	}
-	if hashUnder(body[:partialHead], s.Number, values).Bytes() != [16]byte(body[offHash:]) {
+	if !s.hashHolds(i, values) {
 		return false
 	}
-	all.add(tensor.Term{Data: values, Shift: body[offShift]}, tensor.ReadCheck(body[offCheck:]))
+	all.decoded[i] = values
+	all.add(tensor.Term{Data: values, Shift: body[offShift], Weight: s.Weights[i]}, tensor.ReadCheck(body[offCheck:]))
 	return true
+}
+
+// hashHolds reports whether values are what the sender of one of Partials hashed.
+func (s *Sum) hashHolds(i int, values []byte) bool {
+	body := s.Partials[i]
+	return hashUnder(body[:partialHead], s.Number, values).Bytes() == [16]byte(body[offHash:])
 }
 
 // add adds, encodes and checks. The sum is held to its terms last of all, so that
@@ -119,7 +138,7 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	}
 	rounded := c.Payload != nil
 	if rounded && s.NextResidual != nil {
-		w.feedback.Residual(s.NextResidual, values, exact, s.Type, float32(scale))
+		w.feedback.Residual(s.NextResidual, values, exact, s.Type, float32(scale)/float32(s.unit()))
 	}
 	alone := all.alone(to)
 	check := all.expected
@@ -143,15 +162,16 @@ func (w *Worker) add(all *terms, s *Sum, to task) (c Chunk, inRange bool, err er
 	if to.root() || (rounded && !alone) {
 		check = checkOf(exact, s.Type)
 	}
-	if !alone && !explains(all, &check, &rounding, s, scale) {
+	if !alone && !(explains(all, &check, &rounding, s, scale) && w.repeats(all, s, exact, scale)) {
 		return Chunk{}, false, ErrSum
 	}
-	return c, shift == 0 && !rounding.Clamped && check.Finite(), nil
+	forWeights := uint8(bits.Len16(s.unit() - 1)) // the shift that values well within the range may need
+	return c, shift <= forWeights && !rounding.Clamped && check.Finite(), nil
 }
 
 // addExactly returns the sum before any codec has rounded it.
 func (w *Worker) addExactly(all *terms, s *Sum, to task) (exact []byte, shift uint8, rounding tensor.Rounding) {
-	list := all.list[:all.count]
+	list := all.added()
 	exact = w.exact[:len(s.Own)]
 	switch {
 	case len(exact) == 0: // a barrier, which has no type
@@ -197,7 +217,20 @@ func (w *Worker) round(c *Chunk, exact []byte, s *Sum, to task) (values []byte, 
 	return values, nil
 }
 
-// checkOf and explains are for sums of gradients. Other reductions have only their hashes.
+// repeats reports whether adding again gives the same bits, from terms that are still what their senders hashed.
+// It sees any error that does not itself repeat, in every type. One that does is left to the linear check.
+func (w *Worker) repeats(all *terms, s *Sum, exact []byte, divisor int) bool {
+	if len(exact) == 0 {
+		return true
+	}
+	sound := tensor.Repeats(exact, w.again[:len(exact)], all.added(), s.Type, divisor)
+	for i := range s.Partials {
+		sound = sound && s.hashHolds(i, all.decoded[i])
+	}
+	return sound
+}
+
+// checkOf and explains are for sums of gradients, whose rounding is known.
 func checkOf(values []byte, t tensor.DType) tensor.Check {
 	if len(values) == 0 || !t.Gradient() {
 		return tensor.Check{}

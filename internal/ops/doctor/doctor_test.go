@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,5 +43,18 @@ func TestEachFindingSaysItsFix(t *testing.T) {
 	}
 	if got := Examine(t.Context(), filepath.Join(dir, "none.yaml")); len(got) != 1 || got[0].Verdict != Fail {
 		t.Errorf("a missing file gave %+v", got)
+	}
+}
+
+func TestACheckThatIsInterruptedDoesNotCallAHostVacant(t *testing.T) {
+	dir := t.TempDir()
+	must(t, config.Init(&config.Cluster{Name: "test", Sites: []config.Site{{Name: "a", Hosts: 1, Relays: []config.Relay{{Addr: "127.0.0.1:1"}}}}}, dir))
+	node, err := config.LoadNode(config.NodeFile(dir, pki.Identity{Role: pki.Host, Site: "a"}))
+	must(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	err = CheckVacant(ctx, node)
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }

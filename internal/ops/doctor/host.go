@@ -29,8 +29,8 @@ func CheckVacant(ctx context.Context, node *config.Node) error {
 	for deadline := time.Now().Add(handoverTime); ; time.Sleep(claimPause) {
 		answers := claim(ctx, node)
 		i := slices.IndexFunc(answers, func(err error) bool { return errors.Is(err, secure.ErrTaken) })
-		if i < 0 {
-			return nil
+		if i < 0 || ctx.Err() != nil { // a call that was cut short says nothing
+			return ctx.Err()
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%v is taken: another process is running as that host. Stop it, or give this one a host number that is free "+

@@ -59,7 +59,7 @@ func (d Diagnosis) Same(other Diagnosis) bool {
 	return d.Code == other.Code && d.Subject == other.Subject
 }
 
-// MaxDiagnoses bounds a list. When more than this is wrong at one site, the first will do.
+// MaxDiagnoses bounds a list. When more than this is wrong at one site, some of each kind will do.
 const MaxDiagnoses = 16
 
 // MergeDiagnoses adds to list those of more that it lacks, and joins the Sites of the rest.
@@ -67,11 +67,31 @@ func MergeDiagnoses(list, more []Diagnosis) []Diagnosis {
 	for _, d := range more {
 		if i := slices.IndexFunc(list, d.Same); i >= 0 {
 			list[i].Sites |= d.Sites
-		} else if len(list) < MaxDiagnoses {
+		} else {
 			list = append(list, d)
+		}
+		if len(list) > MaxDiagnoses {
+			list = DropCommonest(list)
 		}
 	}
 	return list
+}
+
+// DropCommonest returns a copy of the list without the last of its commonest code. So many nodes with one warning hide no error.
+func DropCommonest(list []Diagnosis) []Diagnosis {
+	i := lastOfCommonest(list, func(d Diagnosis) Code { return d.Code })
+	return slices.Concat(list[:i], list[i+1:])
+}
+
+func lastOfCommonest[T any](list []T, codeOf func(T) Code) (last int) {
+	counts, most := map[Code]int{}, 0
+	for i, item := range list {
+		counts[codeOf(item)]++
+		if count := counts[codeOf(item)]; count >= most {
+			last, most = i, count
+		}
+	}
+	return last
 }
 
 // FindingLife is how long a diagnosis stands unless it is raised again. So no
@@ -93,11 +113,14 @@ func (f *Findings) Raise(now time.Time, d Diagnosis) { f.RaiseUntil(now, now.Add
 func (f *Findings) RaiseUntil(now, until time.Time, d Diagnosis) {
 	f.held = slices.DeleteFunc(f.held, func(old finding) bool { return !now.Before(old.until) })
 	i := slices.IndexFunc(f.held, func(old finding) bool { return d.Same(old.Diagnosis) && d.Sites == old.Sites })
-	switch {
-	case i >= 0:
+	if i >= 0 {
 		f.held[i] = finding{d, until}
-	case len(f.held) < MaxDiagnoses+MaxSites:
-		f.held = append(f.held, finding{d, until})
+		return
+	}
+	f.held = append(f.held, finding{d, until})
+	if len(f.held) > MaxDiagnoses+MaxSites {
+		i = lastOfCommonest(f.held, func(held finding) Code { return held.Code })
+		f.held = slices.Delete(f.held, i, i+1)
 	}
 }
 

@@ -83,7 +83,7 @@ func appendFitting[T any](b []byte, p Protocol, v *T, w *mesh.Work) []byte {
 		case len(w.Builds) > 0:
 			w.Builds = w.Builds[:len(w.Builds)-1]
 		default:
-			w.Diagnoses = w.Diagnoses[:len(w.Diagnoses)-1]
+			w.Diagnoses = mesh.DropCommonest(w.Diagnoses)
 		}
 	}
 }

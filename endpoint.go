@@ -90,7 +90,7 @@ func Open(nodeFile string, opts ...Option) (*Endpoint, error) {
 }
 
 // Config is a host's folder as a value, for a program that gets its secrets some other way than as files.
-// An endpoint that is opened from one never sees a renewal, a revocation or a new cluster file: open it again for those.
+// An endpoint that is opened from one never sees a renewal or a new cluster file: open it again for those. It learns of revocations from its relays.
 type Config struct {
 	Site string
 	Host int

@@ -134,7 +134,7 @@ func (c *certCommand) revoke(out io.Writer, store *config.Store, nodes []pki.Ide
 	if err := store.Revoke(nodes...); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Revoked %v. Copy revoked.pem to EVERY node's machine: each enforces only its own copy.\n", nodes)
+	fmt.Fprintf(out, "Revoked %v. Copy revoked.pem to EVERY node's machine. Running nodes also pass it to each other, but keep only their own on disk.\n", nodes)
 	return nil
 }
 

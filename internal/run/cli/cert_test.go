@@ -60,3 +60,27 @@ func TestCertificateLifecycle(t *testing.T) {
 		}
 	}
 }
+
+func TestAListedNodeThatIsRevokedIsNamed(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	dir := t.TempDir()
+	run := func(line string) string {
+		var warnings bytes.Buffer
+		root := newRootCommand()
+		root.SetArgs(append(strings.Fields(line), dir))
+		root.SetOut(io.Discard)
+		root.SetErr(&warnings)
+		if err := root.ExecuteContext(t.Context()); err != nil {
+			t.Fatalf("braid %s: %v", line, err)
+		}
+		return warnings.String()
+	}
+	const publish = "init ../../../examples/cluster.yaml --out"
+	run(publish)
+	run("cert revoke host-tokyo-1 --dir")
+	for line, named := range map[string]bool{publish: true, "export tokyo host --dir": true, "export tokyo relay --dir": false} {
+		if said := run(line); strings.Contains(said, "braid cert issue host-tokyo-1") != named {
+			t.Errorf("braid %s says %q", line, said)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -67,7 +68,16 @@ func foldersToExport(dir, site string, roleNames []string) ([]config.NodeFolder,
 	if err != nil {
 		return nil, err
 	}
+	for _, id := range store.Keyless() {
+		if id.Site == site && slices.Contains(roles, id.Role) {
+			warnKeyless(id)
+		}
+	}
 	return store.Export(site, roles)
+}
+
+func warnKeyless(id pki.Identity) {
+	slog.Warn("a node of the cluster file is revoked, and is sent no folder", "fix", fmt.Sprintf("run braid cert issue %v, or take it out of the file", id))
 }
 
 func isTerminal(w io.Writer) bool {

@@ -30,6 +30,13 @@ refreshes every copy of that file. It never overwrites a key.`,
 			if err := config.Init(cluster, dir); err != nil {
 				return err
 			}
+			store, err := config.OpenStore(dir)
+			if err != nil {
+				return err
+			}
+			for _, id := range store.Keyless() {
+				warnKeyless(id)
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), `Cluster %s is in %s (sites: %d, nodes: %d).
 Send each site its folders with braid export, and on each machine run one of
   braid relay|agent|controller --config FOLDER/node.yaml

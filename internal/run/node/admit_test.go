@@ -89,7 +89,7 @@ func runGateway(t *testing.T, node *config.Node, errorLog io.Writer) string {
 func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 	load := issue(t)
 	addr := runGateway(t, load("relay-a-0"), io.Discard)
-	const local, lanes = 1<<secure.Attach | 1<<secure.Watch, 1<<secure.Pair | 1<<secure.Carry | 1<<secure.Offer
+	const local, lanes = 1<<secure.Attach | 1<<secure.Watch | 1<<secure.Compare, 1<<secure.Pair | 1<<secure.Carry | 1<<secure.Offer | 1<<secure.Compare
 	for _, c := range []struct {
 		node    *config.Node
 		allowed int
@@ -104,7 +104,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 		{load("host-a-1"), 0},      // not in the relay's cluster file
 		{issue(t)("relay-b-0"), 0}, // another authority's
 	} {
-		for purpose := range secure.Offer + 2 {
+		for purpose := range secure.Compare + 2 {
 			conn, err := dial(t, c.node, addr, gateway, purpose)
 			if err == nil {
 				conn.Close()

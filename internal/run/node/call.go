@@ -57,7 +57,7 @@ func (c *call) run() {
 	if err != nil {
 		return
 	}
-	defer c.conn.Guard(c.ctx, c.relay.node.Credentials)()
+	defer c.conn.CloseWith(c.ctx)()
 	for ; err == nil; heard, err = readGreeting(c.conn) {
 		c.tell(news{call: c, alone: heard.alone})
 	}

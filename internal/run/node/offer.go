@@ -51,6 +51,14 @@ func (o *offers) close() {
 	}
 }
 
+func (o *offers) discardFrom(site string) {
+	for peer, held := range o.byPeer.Range {
+		if peer.(pki.Identity).Site == site {
+			discard(held.(chan *secure.Conn))
+		}
+	}
+}
+
 func (o *offers) take(ctx context.Context, peer pki.Identity, purpose secure.Purpose) (*secure.Conn, error) {
 	select {
 	case conn := <-o.of(peer):

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
@@ -48,6 +49,7 @@ func (r *Relay) farSites() (all []farSite) {
 func (r *Relay) pair(ctx context.Context, far farSite) {
 	p := &pairing{farSite: far, relay: r, news: make(chan news)}
 	r.driver.Do(func(time.Time) { p.outlet = r.core.Outlet(far.to) })
+	defer drive.Go(ctx, func(ctx context.Context) { r.spreadRevocations(ctx, far) })()
 	search := partner.NewSearch(p, time.Now().Add(partner.StartDelay))
 	defer search.Close()
 	for {

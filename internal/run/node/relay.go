@@ -43,6 +43,7 @@ type Relay struct {
 	refused  atomic.Uint64
 	draining context.Context // ends when the relay begins to drain
 	drain    func()
+	informed chan struct{} // closed once it has asked its peers for revocations; nil until it runs
 	wg       sync.WaitGroup
 }
 
@@ -91,6 +92,8 @@ func (r *Relay) Run(stop context.Context) {
 	defer drive.Every(contact.Period, func() {
 		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
 	})()
+	r.informed = make(chan struct{})
+	r.wg.Go(func() { r.catchUp(ctx) })
 	r.wg.Go(func() { r.connect(ctx) })
 	stopOffering := r.makeOffers(ctx)
 	r.wg.Go(func() { r.accept(ctx) })
@@ -154,6 +157,10 @@ func (r *Relay) accept(ctx context.Context) {
 				r.turnedAway(err)
 				return
 			}
+			if conn.Purpose == secure.Compare {
+				conn.Close()
+				return
+			}
 			r.book.Note(time.Now(), conn.Peer, nil)
 			r.host(ctx, conn)
 		})
@@ -166,14 +173,14 @@ func (r *Relay) host(ctx context.Context, conn *secure.Conn) {
 		r.offers.keep(conn)
 		return
 	}
-	defer conn.Guard(ctx, r.node.Credentials)()
+	defer conn.CloseWith(ctx)()
 	defer r.expelIfRemoved(conn)()
 	r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
 }
 
 // expelIfRemoved closes a connection once its peer has left the cluster file.
 func (r *Relay) expelIfRemoved(conn *secure.Conn) (stop func()) {
-	const period = 5 * time.Second // as for a revocation
+	const period = 5 * time.Second
 	return drive.Every(period, func() {
 		if !r.cluster.Load().Has(conn.Peer) {
 			conn.Close()
@@ -200,6 +207,10 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 	switch {
 	case !r.cluster.Load().Has(peer):
 		return secure.ErrUnlisted
+	case purpose == secure.Compare && (local || peer.Role == pki.Relay):
+		return nil
+	case !r.awaitInformed():
+		return errors.New("it has just started, and is asking its peers for revocations")
 	case (purpose == secure.Attach || purpose == secure.Watch) && local:
 		return nil
 	case purpose == secure.Claim && local && peer.Role == pki.Host:

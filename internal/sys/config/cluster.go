@@ -35,7 +35,7 @@ type Cluster struct {
 	Paths      string      `yaml:"paths,omitempty"`
 	LaneMbps   float64     `yaml:"lane_mbps,omitempty"` // what one lane carries before a trunk widens
 	Caps       []Cap       `yaml:"caps,omitempty"`
-	Revision   uint32      `yaml:"revision,omitempty"` // Init counts the changes that it has published
+	Revision   uint32      `yaml:"revision,omitempty"` // Init counts the changes that it has published; it stays last, to show that a copy is whole
 }
 
 // Site is one data centre. Its hosts are numbered from 0.

@@ -14,20 +14,16 @@ import (
 // siteIDsName is the file in the authority's folder that remembers removed sites too.
 const siteIDsName = "site-ids.yaml"
 
-// nextEdition fills in c's site IDs and revision from what was published in folder
-// before, and returns every ID that has ever been given.
-func nextEdition(c *Cluster, folder string) (mesh.Numbering, error) {
+// nextEdition fills in c's site IDs and revision from what was published last, which
+// may be nil, and returns every ID that has ever been given.
+func nextEdition(c, last *Cluster, folder string) (mesh.Numbering, error) {
 	given, err := readSiteIDs(filepath.Join(folder, siteIDsName))
 	if err != nil {
 		return given, err
 	}
-	last, err := loadPublished(filepath.Join(folder, clusterName), os.ReadFile)
-	if errors.Is(err, fs.ErrNotExist) {
+	if last == nil {
 		c.Revision = 1
 		return given, c.numberSites(&given)
-	}
-	if err != nil {
-		return given, err
 	}
 	for id, site := range last.AllSites() {
 		given[id] = site.Name

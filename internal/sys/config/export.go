@@ -56,3 +56,11 @@ func (s *Store) readFolder(id pki.Identity) (NodeFolder, error) {
 	}
 	return folder, nil
 }
+
+// Keyless lists the nodes of the cluster file that are revoked, and so get no folder until Issue gives them a new key.
+func (s *Store) Keyless() []pki.Identity {
+	return slices.DeleteFunc(s.cluster.Nodes(), func(id pki.Identity) bool {
+		status, _ := s.Status(id) // whoever needs the node's folder reports this
+		return !status.Revoked
+	})
+}

@@ -24,7 +24,14 @@ func Init(c *Cluster, dir string) error {
 	if err := checkControllerStays(c, dir); err != nil {
 		return err
 	}
-	siteIDs, err := nextEdition(c, folder)
+	last, err := lastPublished(dir)
+	if err != nil {
+		return err
+	}
+	if last != nil && last.Name != c.Name {
+		return fmt.Errorf("%s holds the cluster %q, and this file is for %q; give each cluster a directory of its own, with --out", dir, last.Name, c.Name)
+	}
+	siteIDs, err := nextEdition(c, last, folder)
 	if err != nil {
 		return err
 	}
@@ -49,6 +56,18 @@ func Init(c *Cluster, dir string) error {
 	return s.publish()
 }
 
+// lastPublished returns the newest cluster file in dir, or nil if there is none.
+func lastPublished(dir string) (*Cluster, error) {
+	if missing(filepath.Join(dir, authorityFolder, clusterName)) {
+		return nil, nil
+	}
+	s, err := OpenStore(dir)
+	if err != nil {
+		return nil, err
+	}
+	return s.cluster, nil
+}
+
 // checkControllerStays guards the one folder whose name does not hold its site.
 func checkControllerStays(c *Cluster, dir string) error {
 	path := NodeFile(dir, pki.Identity{Role: pki.Controller})
@@ -66,13 +85,13 @@ func createAuthority(cluster, dir string) error {
 	if !missing(filepath.Join(folder, authorityName)) {
 		return nil
 	}
-	entries, _ := os.ReadDir(dir) // dir may not exist yet; MkdirAll reports anything worse
+	entries, _ := os.ReadDir(dir) // dir may not exist yet; makeFolder reports anything worse
 	for _, entry := range entries {
 		if !missing(filepath.Join(dir, entry.Name(), nodeName)) {
 			return fmt.Errorf("%s has nodes but no %s; restore that folder, or start again in an empty directory", dir, folder)
 		}
 	}
-	if err := os.MkdirAll(filepath.Join(folder, issuedFolder), folderMode); err != nil {
+	if err := makeFolder(filepath.Join(folder, issuedFolder)); err != nil {
 		return err
 	}
 	key, err := readOrCreateKey(filepath.Join(folder, authorityKeyName))

@@ -98,6 +98,9 @@ func loadPublished(path string, readFile func(string) ([]byte, error)) (*Cluster
 	if err != nil {
 		return nil, err
 	}
+	if c.Revision == 0 {
+		return nil, fmt.Errorf("%s: revision: it is missing, so the file is cut short or is not one that braid init wrote; copy that again", path)
+	}
 	unnumbered := func(s Site) bool { return s.ID == nil }
 	switch {
 	case !slices.ContainsFunc(c.Sites, unnumbered):
@@ -151,4 +154,8 @@ func (c *Cluster) numberSites(given *mesh.Numbering) error {
 	}
 	c.sortSites()
 	return nil
+}
+
+func parsePublished(path string, data []byte) (*Cluster, error) {
+	return loadPublished(path, func(string) ([]byte, error) { return data, nil })
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,7 @@ type Store struct {
 	revoked     *pki.Revocations
 	cluster     *Cluster
 	clusterYAML []byte
+	found       map[pki.Identity]*x509.Certificate // in the nodes' folders
 }
 
 // CertificateStatus describes a node's newest certificate.
@@ -64,11 +66,11 @@ func OpenStore(dir string) (*Store, error) {
 		return nil, fmt.Errorf("%s: %w; restore it from any node's folder", s.authorityPath(revocationsName), err)
 	}
 	s.clusterYAML = files[clusterName]
-	s.cluster, err = parseCluster(s.authorityPath(clusterName), s.clusterYAML)
+	s.cluster, err = parsePublished(s.authorityPath(clusterName), s.clusterYAML)
 	if err != nil {
 		return nil, err
 	}
-	return s, nil
+	return s, s.learnFromFolders()
 }
 
 // Cluster returns the cluster that Init was last given.
@@ -154,9 +156,6 @@ func (s *Store) Revoke(ids ...pki.Identity) error {
 	if err != nil {
 		return err
 	}
-	if err := replaceFile(s.authorityPath(revocationsName), revoked.PEM()); err != nil {
-		return err
-	}
 	s.revoked = revoked
 	return s.publish()
 }
@@ -177,9 +176,9 @@ func (s *Store) Nodes() ([]pki.Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	var ids []pki.Identity
+	ids := slices.Collect(maps.Keys(s.found))
 	for _, entry := range entries {
-		if id, err := pki.ParseIdentity(strings.TrimSuffix(entry.Name(), ".pem")); err == nil {
+		if id, err := pki.ParseIdentity(strings.TrimSuffix(entry.Name(), ".pem")); err == nil && s.found[id] == nil {
 			ids = append(ids, id)
 		}
 	}
@@ -190,22 +189,26 @@ func (s *Store) Nodes() ([]pki.Identity, error) {
 }
 
 func (s *Store) issued(id pki.Identity) ([]*x509.Certificate, error) {
+	var certs []*x509.Certificate
 	data, err := os.ReadFile(s.issuedPath(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", id, errNeverIssued)
-	} else if err != nil {
-		return nil, err
+	if err == nil {
+		certs, err = pki.ParseCertificates(data)
 	}
-	certs, err := pki.ParseCertificates(data)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w; restore it from a backup", s.issuedPath(id), err)
+	}
+	if found := s.found[id]; found != nil && !slices.ContainsFunc(certs, found.Equal) {
+		certs = append(certs, found)
+	}
+	if len(certs) == 0 {
+		return nil, fmt.Errorf("%s: %w", id, errNeverIssued)
 	}
 	return certs, nil
 }
 
 // writeNode writes the node file last: a folder that has one is complete.
 func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
-	if err := os.MkdirAll(s.nodePath(id, ""), folderMode); err != nil {
+	if err := makeFolder(s.nodePath(id, "")); err != nil {
 		return err
 	}
 	key, err := readOrCreateKey(s.nodePath(id, keyName))
@@ -221,7 +224,7 @@ func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
 	if !missing(s.nodePath(id, nodeName)) {
 		return nil
 	}
-	data := encodeYAML("Yours to edit: braid init never rewrites this file. See docs/configuration.md.",
+	data := encodeYAML("Yours to edit, in the directory that braid init wrote: braid export sends that copy over any other. See docs/configuration.md.",
 		nodeSettings{Role: id.Role, Site: id.Site, ID: id.ID})
 	return createFile(s.nodePath(id, nodeName), data, publicMode)
 }
@@ -239,6 +242,7 @@ func (s *Store) certify(id pki.Identity, key []byte, lifetime time.Duration) err
 	if err := replaceFile(s.issuedPath(id), append(earlier, cert...)); err != nil {
 		return err
 	}
+	delete(s.found, id) // it is no longer the newest
 	return replaceFile(s.nodePath(id, certificateName), cert)
 }
 
@@ -246,6 +250,9 @@ func (s *Store) certify(id pki.Identity, key []byte, lifetime time.Duration) err
 // node no longer in the cluster, which may still be running.
 func (s *Store) publish() error {
 	ids, err := s.Nodes()
+	if err == nil {
+		err = errors.Join(replaceFile(s.authorityPath(revocationsName), s.revoked.PEM()), replaceFile(s.authorityPath(clusterName), s.clusterYAML))
+	}
 	if err != nil {
 		return err
 	}

@@ -185,3 +185,41 @@ func TestLoadNodeErrors(t *testing.T) {
 		wantError(t, err, s.nodePath(eastHost, ""), test.want)
 	}
 }
+
+func TestAClusterFileThatIsCutShortIsRefused(t *testing.T) {
+	s := testStore(t)
+	path := s.nodePath(eastHost, clusterName)
+	whole := must(os.ReadFile(path))
+	for size := range len(strings.TrimSpace(string(whole))) {
+		check(t, os.WriteFile(path, whole[:size], publicMode))
+		_, err := LoadNode(NodeFile(s.dir, eastHost))
+		if err == nil {
+			t.Fatalf("a node starts with the first %d bytes of %d", size, len(whole))
+		}
+	}
+}
+
+func TestInitRefusesAnotherClustersFile(t *testing.T) {
+	s, other := testStore(t), testCluster()
+	before := snapshot(t, s.dir)
+	other.Name = "other"
+	wantError(t, Init(other, s.dir), "--out")
+	if !maps.Equal(before, snapshot(t, s.dir)) {
+		t.Error("the files changed")
+	}
+}
+
+// Whatever a reader can see under a file's name is what a kill at that moment would leave.
+func TestANewFileIsNeverSeenHalfWritten(t *testing.T) {
+	path, data := filepath.Join(t.TempDir(), keyName), make([]byte, 16<<20)
+	written := make(chan error, 1)
+	go func() { written <- createFile(path, data, secretMode) }()
+	for len(written) == 0 && missing(path) {
+	}
+	size := must(os.Stat(path)).Size()
+	check(t, <-written)
+	if size != int64(len(data)) {
+		t.Errorf("it was there with %d bytes of %d", size, len(data))
+	}
+	wantError(t, createFile(path, nil, secretMode), "exists")
+}

@@ -44,6 +44,7 @@ type watcher struct {
 	contents    map[string][]byte // of each file as last seen
 	failures    map[string]string // the last error logged for each file that is still bad
 	nextWarning time.Time
+	lacking     string // the revocations that were in force when the file was last said to lack some
 }
 
 func (w *watcher) poll(now time.Time) {
@@ -51,7 +52,16 @@ func (w *watcher) poll(now time.Time) {
 	w.follow(w.node.loadCertificate, certificateName, keyName)
 	w.follow(w.loadCluster, clusterName)
 	w.node.unusable.Store(new(w.failures[clusterName]))
+	w.warnOfOldList()
 	w.warn(now)
+}
+
+func (w *watcher) warnOfOldList() {
+	creds := w.node.Credentials
+	if digest := creds.RevocationsDigest(); creds.OwnListLacks() && digest != w.lacking {
+		w.lacking, w.nextWarning = digest, time.Time{}
+		w.log.Warn("this node's file lacks revocations that it has learnt of and enforces; copy the newest to its folder", "file", w.node.path(revocationsName))
+	}
 }
 
 // follow calls load if any of the files has changed, or was bad last time: a

@@ -106,6 +106,7 @@ func TestWatchFollowsTheClusterFile(t *testing.T) {
 		slices.Reverse(reordered.Sites)
 		check(t, Init(reordered, w.dir))
 		poll(3)
+		reordered.Revision = 3
 		for i := range reordered.Sites {
 			reordered.Sites[i].ID = &i
 		}
@@ -147,4 +148,18 @@ func withRelayIDs(c *Cluster) *Cluster {
 		}
 	}
 	return &numbered
+}
+
+func TestWatchIgnoresAClusterFileThatIsCutShort(t *testing.T) {
+	watchTest(t, func(t *testing.T, w *watched) {
+		path := w.node.path(clusterName)
+		whole := must(os.ReadFile(path))
+		for size := range len(whole) {
+			check(t, os.WriteFile(path, whole[:size], publicMode))
+			poll(1)
+			if len(w.changes) > 0 {
+				t.Fatalf("the first %d bytes of %d were put in force", size, len(whole))
+			}
+		}
+	})
 }

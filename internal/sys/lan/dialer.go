@@ -10,6 +10,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
@@ -22,6 +23,9 @@ const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
 )
+
+// compareEvery is how often a node asks one of its site's relays for revocations. A connection may last for months, so its handshake is not enough.
+const compareEvery = 5 * time.Second
 
 // Handler is the node that Run serves. Its functions are called from many goroutines.
 type Handler struct {
@@ -47,11 +51,29 @@ func Run(ctx context.Context, node *config.Node, book *contact.Book, log *slog.L
 	d := &dialer{node, h, book}
 	var connections drive.Crew[config.Relay]
 	defer connections.Stop()
+	if !h.Watch {
+		defer drive.Go(ctx, d.compareRevocations)()
+	}
 	connections.Keep(ctx, node.Cluster.Site(node.SiteID()).Relays, d.keepWhileWanted)
 	node.Watch(ctx, log, func(c *config.Cluster) {
 		h.Follow(c)
 		connections.Keep(ctx, c.Site(node.SiteID()).Relays, d.keepWhileWanted)
 	})
+}
+
+// compareRevocations takes the site's relays in turn, and passes at once over those that do not answer.
+func (d *dialer) compareRevocations(ctx context.Context) {
+	for turn := rand.N(mesh.MaxRelays); drive.Sleep(ctx, compareEvery) == nil; {
+		relays := d.node.Latest().Site(d.node.SiteID()).Relays
+		for range relays {
+			turn++
+			r := relays[turn%len(relays)]
+			call := secure.Call{From: d.node, To: pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}, Addr: r.LAN, Dialer: d.handler.Dialer}
+			if call.To != d.node.Identity && call.CompareRevocations(ctx) {
+				break
+			}
+		}
+	}
 }
 
 func (d *dialer) keepWhileWanted(ctx context.Context, r config.Relay) {
@@ -86,7 +108,7 @@ func (d *dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
 func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer conn.Guard(ctx, d.node.Credentials)()
+	defer conn.CloseWith(ctx)()
 	if conn.Narrowed > 0 {
 		defer drive.Go(ctx, func(ctx context.Context) {
 			d.recheck(ctx, call)

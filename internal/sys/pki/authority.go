@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
@@ -89,6 +90,7 @@ func (a *Authority) Issue(id Identity, keyPEM []byte, now time.Time, lifetime ti
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
+	template.SerialNumber = serialFor(key)
 	template.URIs = append(template.URIs, id.uri())
 	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
 	if err != nil {
@@ -97,11 +99,27 @@ func (a *Authority) Issue(id Identity, keyPEM []byte, now time.Time, lifetime ti
 	return encode(certificateBlock, der), nil
 }
 
-// Revocations is a signed list of certificates that no node may accept. It is
-// never modified, and each version holds all that the last one held.
+// A serial number is a hash of the certificate's key, and then randomBytes. So revoking one
+// certificate ends all of that key, even those that an authority has forgotten by being restored from a backup.
+const hashBytes, randomBytes = 11, 8
+
+func serialFor(key ed25519.PrivateKey) *big.Int {
+	serial := sha256.Sum256(key.Public().(ed25519.PublicKey))
+	rand.Read(serial[hashBytes:])
+	return new(big.Int).SetBytes(serial[:hashBytes+randomBytes])
+}
+
+func keyOf(serial *big.Int) string { return new(big.Int).Rsh(serial, 8*randomBytes).String() }
+
+// Signed reports whether the authority issued cert.
+func (a *Authority) Signed(cert *x509.Certificate) bool {
+	return cert.CheckSignatureFrom(a.cert) == nil
+}
+
+// Revocations is a signed list of certificates whose keys no node may accept. It is never modified.
 type Revocations struct {
-	list    *x509.RevocationList
-	serials map[string]bool
+	list *x509.RevocationList
+	keys map[string]bool
 }
 
 // ParseRevocations reads a list and checks that the authority signed it.
@@ -126,7 +144,7 @@ func parseRevocations(data []byte, authority *x509.Certificate) (*Revocations, e
 	}
 	r := &Revocations{list, make(map[string]bool)}
 	for _, entry := range list.RevokedCertificateEntries {
-		r.serials[entry.SerialNumber.String()] = true
+		r.keys[keyOf(entry.SerialNumber)] = true
 	}
 	return r, nil
 }
@@ -146,6 +164,25 @@ func (a *Authority) Revoke(last *Revocations, certs []*x509.Certificate, now tim
 				x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now})
 		}
 	}
+	return a.sign(next)
+}
+
+// Merge returns a list that holds all that both do: one of them, if that will do.
+func (a *Authority) Merge(one, other *Revocations, now time.Time) (*Revocations, error) {
+	if one.list.Number.Cmp(other.list.Number) < 0 {
+		one, other = other, one
+	}
+	if one.covers(other) {
+		return one, nil
+	}
+	lacking := slices.DeleteFunc(slices.Clone(other.list.RevokedCertificateEntries), func(entry x509.RevocationListEntry) bool {
+		return one.keys[keyOf(entry.SerialNumber)]
+	})
+	return a.sign(&x509.RevocationList{Number: new(big.Int).Add(one.list.Number, big.NewInt(1)), ThisUpdate: now, NextUpdate: a.cert.NotAfter,
+		RevokedCertificateEntries: slices.Concat(one.list.RevokedCertificateEntries, lacking)})
+}
+
+func (a *Authority) sign(next *x509.RevocationList) (*Revocations, error) {
 	der, err := x509.CreateRevocationList(rand.Reader, next, a.cert, a.key)
 	if err != nil {
 		return nil, fmt.Errorf("sign revocations: %w", err)
@@ -154,7 +191,16 @@ func (a *Authority) Revoke(last *Revocations, certs []*x509.Certificate, now tim
 }
 
 // Has reports whether cert is revoked.
-func (r *Revocations) Has(cert *x509.Certificate) bool { return r.serials[cert.SerialNumber.String()] }
+func (r *Revocations) Has(cert *x509.Certificate) bool { return r.keys[keyOf(cert.SerialNumber)] }
+
+func (r *Revocations) covers(other *Revocations) bool {
+	for key := range other.keys {
+		if !r.keys[key] {
+			return false
+		}
+	}
+	return true
+}
 
 // PEM returns the list as nodes keep it.
 func (r *Revocations) PEM() []byte { return encode(revocationsBlock, r.list.Raw) }

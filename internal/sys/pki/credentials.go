@@ -21,7 +21,7 @@ type Credentials struct {
 	roots     *x509.CertPool
 
 	own     atomic.Pointer[tls.Certificate]
-	revoked atomic.Pointer[Revocations]
+	revoked revoked
 }
 
 // NewCredentials returns the credentials of id under an authority. The caller
@@ -65,20 +65,6 @@ func (c *Credentials) SetCertificate(certPEM, keyPEM []byte) error {
 	return nil
 }
 
-// SetRevocations replaces the list of revoked certificates. It refuses an
-// older version, so that a stale copy cannot let a revoked node back in.
-func (c *Credentials) SetRevocations(data []byte) error {
-	next, err := parseRevocations(data, c.authority)
-	if err != nil {
-		return err
-	}
-	if last := c.revoked.Load(); last != nil && next.list.Number.Cmp(last.list.Number) < 0 {
-		return fmt.Errorf("version %v is older than version %v, which is in force", next.list.Number, last.list.Number)
-	}
-	c.revoked.Store(next)
-	return nil
-}
-
 // Identity returns the node that the credentials name.
 func (c *Credentials) Identity() Identity { return c.identity }
 
@@ -94,7 +80,7 @@ func (c *Credentials) Expiry() time.Time {
 // Revoked reports whether the node's own certificate is revoked.
 func (c *Credentials) Revoked() bool {
 	own := c.own.Load()
-	return own != nil && c.revoked.Load().Has(own.Leaf)
+	return own != nil && errors.Is(c.revoked.check(own.Leaf), ErrRevoked)
 }
 
 // Server returns a configuration that admits any node of the cluster.
@@ -137,7 +123,7 @@ func (c *Credentials) Check(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) == 0 {
 		return errNoCertificate
 	}
-	return c.checkRevocation(state.PeerCertificates[0])
+	return c.revoked.check(state.PeerCertificates[0])
 }
 
 func (c *Credentials) certificate() (*tls.Certificate, error) {
@@ -168,19 +154,8 @@ func (c *Credentials) verify(cert *x509.Certificate) (Identity, error) {
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
 		return Identity{}, err
 	}
-	if err := c.checkRevocation(cert); err != nil {
+	if err := c.revoked.check(cert); err != nil {
 		return Identity{}, err
 	}
 	return IdentityOf(cert)
-}
-
-func (c *Credentials) checkRevocation(cert *x509.Certificate) error {
-	revoked := c.revoked.Load()
-	if revoked == nil {
-		return errors.New("no list of revocations is loaded")
-	}
-	if revoked.Has(cert) {
-		return fmt.Errorf("%s: %w", cert.Subject.CommonName, ErrRevoked)
-	}
-	return nil
 }

@@ -46,7 +46,7 @@ func FuzzCredentialFiles(f *testing.F) {
 			if relay.SetCertificate(file, key) == nil && !bytes.Equal(relay.own.Load().Leaf.RawTBSCertificate, leaf.RawTBSCertificate) {
 				t.Error("accepted a certificate that the authority never signed")
 			}
-			if relay.SetRevocations(file) == nil && !bytes.Equal(relay.revoked.Load().list.RawTBSRevocationList, c.revoked.list.RawTBSRevocationList) {
+			if relay.SetRevocations(file) == nil && !bytes.Equal(relay.revoked.own.list.RawTBSRevocationList, c.revoked.list.RawTBSRevocationList) {
 				t.Error("accepted revocations that the authority never signed")
 			}
 		}

@@ -37,7 +37,7 @@ const (
 // Between sites the first is already safe. That costs under 1% in headers, and
 // a hole that opens later goes unnoticed. Inside a site, jumbo frames save too much CPU to give up.
 func (p Purpose) segments() []int {
-	if p == Pair || p == Carry || p == Offer {
+	if p == Pair || p == Carry || p == Offer || p == Compare {
 		return []int{safeSegment, leastSegment}
 	}
 	return []int{fullSegment, safeSegment, leastSegment}
@@ -106,7 +106,7 @@ func (c Call) attempt(ctx context.Context, segment int, hung func()) (*Conn, err
 	defer hanging.Stop()
 	conn := &Conn{Peer: c.To, Purpose: c.Purpose, socket: newSocket(raw), out: records{fromClient: true}}
 	conn.tls = tls.Client(conn.socket, tune(c.From.Credentials.Client(c.To)))
-	if err := conn.handshake(ctx, func() error { return conn.greet(c.From) }); err != nil {
+	if err := conn.handshake(ctx, c.From.Credentials, func() error { return conn.greet(c.From) }); err != nil {
 		return nil, fmt.Errorf("connect to %v at %s: %w", c.To, c.Addr, err)
 	}
 	return conn, nil

@@ -16,6 +16,7 @@ type hello struct {
 	revision uint32
 	sites    mesh.Numbering
 	refusal  string // the server's, if it will not go on: the text of its error
+	revoked  string // a digest of the keys that it refuses
 }
 
 // maxHello holds a jumbo frame, and fits one TLS record.
@@ -43,7 +44,10 @@ func (e *FileError) Error() string {
 	return fmt.Sprintf("in the cluster file of %v (revision %d) %s, unlike in this node's (revision %d)", e.Peer, e.Theirs, e.InTheirs, e.Ours)
 }
 
-func helloOf(c *config.Cluster) hello { return hello{revision: c.Revision, sites: c.Numbering()} }
+func helloOf(node *config.Node) hello {
+	c := node.Latest()
+	return hello{revision: c.Revision, sites: c.Numbering(), revoked: node.Credentials.RevocationsDigest()}
+}
 
 // append pads the hello to a whole segment of the connection. So a handshake
 // proves that large packets cross both ways, before anything depends on them.
@@ -73,7 +77,7 @@ func (h hello) contradiction(peer pki.Identity, theirs hello) error {
 
 // greet is the client's half of the exchange.
 func (c *Conn) greet(node *config.Node) error {
-	ours := helloOf(node.Latest())
+	ours := helloOf(node)
 	if _, err := c.tls.Write(ours.append([]byte{byte(wire.Oldest), byte(wire.Newest), byte(c.Purpose)}, segmentOf(c.Socket()))); err != nil {
 		return err
 	}
@@ -93,7 +97,13 @@ func (c *Conn) greet(node *config.Node) error {
 	}
 	switch theirs.refusal {
 	case "":
-		return nil
+		if ours.revoked == theirs.revoked {
+			return nil
+		}
+		if err := c.learnRevocations(node.Credentials); err != nil {
+			return err
+		}
+		return c.tellRevocations(node.Credentials)
 	case ErrTaken.Error():
 		return ErrTaken
 	case ErrUnlisted.Error():
@@ -122,10 +132,14 @@ func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error
 	if err != nil {
 		return err
 	}
-	ours := helloOf(node.Latest())
+	ours := helloOf(node)
 	refusal := ours.contradiction(c.Peer, theirs)
 	if refusal == nil {
 		refusal = admit(c.Peer, c.Purpose)
+	}
+	if refusal == nil { // admit may have waited for news of revocations
+		refusal = node.Credentials.Check(c.tls.ConnectionState())
+		ours.revoked = node.Credentials.RevocationsDigest()
 	}
 	if refusal != nil {
 		ours.refusal = refusal.Error()
@@ -137,5 +151,11 @@ func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error
 	if refusal != nil {
 		return refusal
 	}
-	return err
+	if err != nil || ours.revoked == theirs.revoked {
+		return err
+	}
+	if err := c.tellRevocations(node.Credentials); err != nil {
+		return err
+	}
+	return c.learnRevocations(node.Credentials)
 }

@@ -4,8 +4,10 @@
 // After the TLS handshake the client sends the lowest and highest versions that
 // it speaks, and its purpose, a byte each. The server answers with its own
 // lowest and highest. They then speak the highest that they share. Each also
-// says how its cluster file numbers the sites (hello.go). Frames are then
-// sealed in records of our own (frames.go).
+// says how its cluster file numbers the sites (hello.go), and they hand each
+// other any revocations (revoked.go). Frames are then sealed in records of our own (frames.go).
+//
+// A connection is closed as soon as its peer's certificate is revoked.
 package secure
 
 import (
@@ -15,7 +17,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
@@ -41,6 +42,8 @@ const (
 	Claim
 	// Offer lets a far relay call one that only dials out. It becomes a Pair or a Carry when that relay says so.
 	Offer
+	// Compare is only a handshake, in which the two ends tell each other of revocations.
+	Compare
 )
 
 // VersionError means that two nodes share no version of the protocol.
@@ -66,6 +69,7 @@ type Conn struct {
 	tls     *tls.Conn
 	state   tls.ConnectionState
 	socket  *socket
+	release func() // from its guard against revocation
 	one     [1]byte
 	in, out records
 }
@@ -76,7 +80,7 @@ func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki
 	defer cancel()
 	c := &Conn{socket: newSocket(raw), in: records{fromClient: true}}
 	c.tls = tls.Server(c.socket, tune(node.Credentials.Server()))
-	if err := c.handshake(ctx, func() error { return c.answer(node, admit) }); err != nil {
+	if err := c.handshake(ctx, node.Credentials, func() error { return c.answer(node, admit) }); err != nil {
 		return nil, fmt.Errorf("connection from %v: %w", raw.RemoteAddr(), err)
 	}
 	return c, nil
@@ -89,18 +93,21 @@ func tune(cfg *tls.Config) *tls.Config {
 	return cfg
 }
 
-func (c *Conn) handshake(ctx context.Context, exchange func() error) error {
-	stop := context.AfterFunc(ctx, func() { c.Close() })
+func (c *Conn) handshake(ctx context.Context, creds *pki.Credentials, exchange func() error) error {
+	end := func() { c.socket.Close() }
+	stop := context.AfterFunc(ctx, end)
 	err := exchange()
 	if !stop() {
 		err = ctx.Err()
 	}
-	if err != nil {
-		c.Close()
-		return err
+	if err == nil {
+		c.state = c.tls.ConnectionState()
+		c.release, err = creds.Guard(c.state, end)
 	}
-	c.state = c.tls.ConnectionState()
-	return nil
+	if err != nil {
+		end()
+	}
+	return err
 }
 
 func (c *Conn) agree(least, most uint8) error {
@@ -112,19 +119,13 @@ func (c *Conn) agree(least, most uint8) error {
 	return nil
 }
 
-// Guard closes the connection when ctx ends or the peer's certificate is
-// revoked. The caller must call the result when it is done; that closes it too.
-func (c *Conn) Guard(ctx context.Context, creds *pki.Credentials) (done func()) {
-	return drive.Go(ctx, func(ctx context.Context) {
-		defer c.Close()
-		for creds.Check(c.state) == nil {
-			select {
-			case <-ctx.Done():
-				return
-			case <-drive.Beat(5 * time.Second):
-			}
-		}
-	})
+// CloseWith closes the connection when ctx ends. The caller must call the result when it is done; that closes it too.
+func (c *Conn) CloseWith(ctx context.Context) (done func()) {
+	stop := context.AfterFunc(ctx, func() { c.Close() })
+	return func() {
+		stop()
+		c.Close()
+	}
 }
 
 // Key derives a secret that only the two ends know (RFC 8446, section 7.5).
@@ -137,4 +138,9 @@ func (c *Conn) Socket() net.Conn { return c.socket.Conn }
 
 // Close closes the connection without waiting for the peer. Frames carry their
 // own lengths, so a clean end means nothing that an abrupt one does not.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	if c.release != nil {
+		c.release()
+	}
+	return c.socket.Close()
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+// Every handshake carries revocations both ways. A relay makes some for that alone: when it
+// starts, since its folder may be old, and with each far site when it has news. Package lan does so within a site.
+
+// stragglerTime is how long a starting relay waits for more peers once one has answered, and how
+// long it keeps a caller waiting. With more, that caller would suspect a black hole.
+const stragglerTime = 800 * time.Millisecond
+
+// catchUp asks every sibling and every far site, and closes r.informed once all have answered or failed.
+// If some peer has answered, it does not wait long for the rest, and if a sibling has, not for far sites.
+func (r *Relay) catchUp(ctx context.Context) {
+	inform := sync.OnceFunc(func() { close(r.informed) })
+	defer inform()
+	ctx, cancel := context.WithTimeout(ctx, secure.HandshakeTime)
+	defer cancel()
+	answered := sync.OnceFunc(func() { time.AfterFunc(stragglerTime, inform) })
+	var siblings, farSites sync.WaitGroup
+	var heardSibling atomic.Bool
+	for _, sibling := range r.cluster.Load().Site(r.site).Relays {
+		siblings.Go(func() {
+			if sibling.ID != r.node.ID && r.compare(ctx, r.node.Site, sibling.ID, sibling.LAN) {
+				heardSibling.Store(true)
+				answered()
+			}
+		})
+	}
+	for _, far := range r.farSites() {
+		farSites.Go(func() {
+			if r.compareWithSite(ctx, far) {
+				answered()
+			}
+		})
+	}
+	siblings.Wait()
+	if heardSibling.Load() {
+		inform()
+	}
+	farSites.Wait()
+}
+
+func (r *Relay) awaitInformed() bool {
+	if r.informed == nil {
+		return true
+	}
+	select {
+	case <-r.informed:
+		return true
+	case <-time.After(stragglerTime):
+		return false
+	}
+}
+
+func (r *Relay) compare(ctx context.Context, site string, id int, addr string) bool {
+	return secure.Call{From: r.node, To: pki.Identity{Role: pki.Relay, Site: site, ID: id}, Addr: addr}.CompareRevocations(ctx)
+}
+
+// compareWithSite tries a far site's relays until one answers.
+func (r *Relay) compareWithSite(ctx context.Context, far farSite) bool {
+	relays := r.cluster.Load().Site(far.to).Relays
+	for i := range relays {
+		next := relays[(r.node.ID+i)%len(relays)]
+		if !next.DialsOut() && r.compare(ctx, far.name, next.ID, next.Addr) {
+			return true
+		}
+	}
+	return false
+}
+
+// spreadRevocations tells a far site of each new one, until ctx ends.
+func (r *Relay) spreadRevocations(ctx context.Context, far farSite) {
+	told := r.node.Credentials.RevocationsDigest() // a lane's own handshake tells that much
+	seen := told
+	defer drive.Every(time.Second, func() {
+		digest := r.node.Credentials.RevocationsDigest()
+		if digest != seen { // a relay that cannot be dialled makes a new offer, and hears of it then
+			seen = digest
+			r.offers.discardFrom(far.name)
+		}
+		if digest != told && r.compareWithSite(ctx, far) {
+			told = digest
+		}
+	})()
+	<-ctx.Done()
+}

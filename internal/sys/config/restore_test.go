@@ -1,0 +1,82 @@
+package config
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+var otherHost = pki.Identity{Role: pki.Host, Site: "east", ID: 1}
+
+// backUp copies a folder, and returns a function that puts the copy back and opens the store again.
+func backUp(t *testing.T, s *Store, folder string) (restore func() *Store) {
+	backup := filepath.Join(t.TempDir(), "backup")
+	check(t, os.CopyFS(backup, os.DirFS(folder)))
+	return func() *Store {
+		check(t, errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup))))
+		return must(OpenStore(s.dir))
+	}
+}
+
+func TestARestoredAuthorityTakesNoRevocationBack(t *testing.T) {
+	s := testStore(t)
+	restore, leaked := backUp(t, s, s.authorityPath()), presented(s, eastHost)
+	check(t, errors.Join(s.Revoke(eastHost), s.Issue(eastHost, pki.DefaultLifetime)))
+	s = restore()
+	check(t, s.Revoke(otherHost))
+	admit := must(LoadNode(NodeFile(s.dir, eastRelay))).Credentials.Server().VerifyConnection
+	wantError(t, admit(leaked), "revoked")
+	wantError(t, admit(presented(s, otherHost)), "revoked")
+	check(t, admit(presented(s, eastHost)))
+	if must(s.Status(eastHost)).Revoked {
+		t.Error("the node's new key is taken for its revoked one")
+	}
+}
+
+func TestARestoredAuthorityRevokesWhatWasIssuedSinceItsBackup(t *testing.T) {
+	s, grown, added := testStore(t), testCluster(), pki.Identity{Role: pki.Host, Site: "east", ID: 2}
+	restore := backUp(t, s, s.authorityPath())
+	check(t, s.Renew(eastHost, pki.DefaultLifetime))
+	superseded := presented(s, eastHost)
+	grown.Sites[0].Hosts++
+	check(t, errors.Join(s.Renew(eastHost, pki.DefaultLifetime), Init(grown, s.dir)))
+	s = restore()
+	check(t, s.Revoke(eastHost, added))
+	relay := must(LoadNode(NodeFile(s.dir, eastRelay)))
+	wantError(t, relay.Credentials.Check(superseded), "revoked")
+	wantError(t, relay.Credentials.Check(presented(s, eastHost)), "revoked")
+	wantError(t, relay.Credentials.Check(presented(s, added)), "revoked")
+	if !relay.Cluster.Has(added) {
+		t.Error("the backup's cluster file has taken the place of a newer one")
+	}
+}
+
+func TestARestoredAuthorityGoesOnCountingRevisions(t *testing.T) {
+	s, changed := testStore(t), testCluster()
+	restore := backUp(t, s, s.authorityPath())
+	for range 2 {
+		changed.Sites[0].Hosts++
+		check(t, Init(changed, s.dir))
+	}
+	restore()
+	check(t, Init(testCluster(), s.dir))
+	if got := must(LoadNode(NodeFile(s.dir, eastRelay))).Cluster.Revision; got != 4 {
+		t.Errorf("the fourth cluster file has revision %d", got)
+	}
+}
+
+func TestARunningNodeHoldsToEveryListThatItHasSeen(t *testing.T) {
+	watchTest(t, func(t *testing.T, w *watched) {
+		restore, first := backUp(t, w.Store, w.dir), presented(w.Store, eastHost)
+		check(t, w.Revoke(eastHost))
+		poll(1)
+		check(t, restore().Revoke(otherHost)) // a list of the same number
+		poll(1)
+		wantError(t, w.node.Credentials.Check(first), "revoked")
+		wantError(t, w.node.Credentials.Check(presented(w.Store, otherHost)), "revoked")
+		w.wantLogged(t, "lacks revocations", 1)
+	})
+}

@@ -1,0 +1,147 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// revoked is all that a node has ever seen revoked, in its own file or from its peers. It only grows, so no
+// list, whatever its number, takes a revocation back. Only the authority can sign, so the node keeps the lists themselves to pass on.
+type revoked struct {
+	mu     sync.Mutex     // a leaf
+	own    *Revocations   // the node's file
+	lists  []*Revocations // usually one: none covers another
+	keys   map[string]bool
+	digest string
+	guards map[*guard]bool
+}
+
+// guard ends a connection when its peer is revoked.
+type guard struct {
+	peer *x509.Certificate
+	end  func()
+}
+
+// add takes in a list, and reports whether it revoked anything new.
+func (r *revoked) add(next *Revocations) bool {
+	r.mu.Lock()
+	known := len(r.keys)
+	if r.keys == nil {
+		r.keys = map[string]bool{}
+	}
+	maps.Copy(r.keys, next.keys)
+	grew := len(r.keys) > known
+	var doomed []*guard
+	if grew {
+		r.lists = append(slices.DeleteFunc(r.lists, next.covers), next)
+		hash := sha256.Sum256([]byte(strings.Join(slices.Sorted(maps.Keys(r.keys)), " ")))
+		r.digest = fmt.Sprintf("%x", hash[:16])
+		doomed = slices.DeleteFunc(slices.Collect(maps.Keys(r.guards)), func(g *guard) bool { return !next.Has(g.peer) })
+	}
+	r.mu.Unlock()
+	for _, g := range doomed {
+		g.end()
+	}
+	return grew
+}
+
+func (r *revoked) check(cert *x509.Certificate) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.own == nil:
+		return errors.New("no list of revocations is loaded")
+	case r.keys[keyOf(cert.SerialNumber)]:
+		return fmt.Errorf("%s: %w", cert.Subject.CommonName, ErrRevoked)
+	}
+	return nil
+}
+
+// SetRevocations takes in the node's own list. What was revoked before stays so. It is an error if the list is only an older one.
+func (c *Credentials) SetRevocations(data []byte) error {
+	next, err := parseRevocations(data, c.authority)
+	if err != nil {
+		return err
+	}
+	r := &c.revoked
+	grew := r.add(next)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !grew && r.own != nil && !next.covers(r.own) {
+		return fmt.Errorf("version %v is older than version %v, which is in force", next.list.Number, r.own.list.Number)
+	}
+	r.own = next
+	return nil
+}
+
+// OwnListLacks reports whether more is revoked than the node's own list says.
+func (c *Credentials) OwnListLacks() bool {
+	r := &c.revoked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.own != nil && len(r.own.keys) < len(r.keys)
+}
+
+// RevocationsDigest is the same at two nodes if they refuse the same keys.
+func (c *Credentials) RevocationsDigest() string {
+	c.revoked.mu.Lock()
+	defer c.revoked.mu.Unlock()
+	return c.revoked.digest
+}
+
+// AllRevocations returns, for a peer's LearnRevocations, signed lists that hold every key that the node refuses.
+func (c *Credentials) AllRevocations() (all []byte) {
+	c.revoked.mu.Lock()
+	defer c.revoked.mu.Unlock()
+	for _, list := range c.revoked.lists {
+		all = append(all, list.PEM()...)
+	}
+	return all
+}
+
+// LearnRevocations takes in a peer's lists, up to any that the authority has not signed.
+func (c *Credentials) LearnRevocations(all []byte) error {
+	for len(bytes.TrimSpace(all)) > 0 {
+		list, err := parseRevocations(all, c.authority)
+		if err != nil {
+			return fmt.Errorf("its list of revocations: %w", err)
+		}
+		c.revoked.add(list)
+		_, all = pem.Decode(all)
+	}
+	return nil
+}
+
+// Guard is Check for as long as a connection lasts. Unless it fails at once, it
+// calls end, which must not block, as soon as the peer is revoked, until release is called.
+func (c *Credentials) Guard(state tls.ConnectionState, end func()) (release func(), err error) {
+	if len(state.PeerCertificates) == 0 {
+		return nil, errNoCertificate
+	}
+	r, g := &c.revoked, &guard{state.PeerCertificates[0], end}
+	r.mu.Lock()
+	if r.guards == nil {
+		r.guards = map[*guard]bool{}
+	}
+	r.guards[g] = true
+	r.mu.Unlock()
+	release = func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.guards, g)
+	}
+	if err := r.check(g.peer); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}

@@ -1,0 +1,12 @@
+# braid init could leave half a file, or take over another cluster
+
+**Showed.** By hand: killing `braid init` left an empty `node.yaml`, which the next run took for complete; nothing was synced; and a file with another
+`name` rewrote every `cluster.yaml` of an existing directory.
+
+**Cause.** New files were written in place, and the name was never compared.
+
+**Fix.** Every file is written aside, synced, renamed, and its folder synced. `init` refuses another cluster's name.
+
+**Cost.** Two syncs for each file that changes. A cluster cannot be renamed in place.
+
+**Test.** `TestANewFileIsNeverSeenHalfWritten` and `TestInitRefusesAnotherClustersFile` in `internal/sys/config`. No test cuts the power.

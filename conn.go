@@ -206,8 +206,8 @@ func (e *Endpoint) Listen(port uint16) (*Listener, error) {
 	l.addr.Port = port
 	e.driver.Lock()
 	defer e.driver.Unlock()
-	err := net.ErrClosed
-	if e.closed.Err() == nil {
+	err := e.ended()
+	if err == nil {
 		l.listener, err = e.core.Streams.Listen(port)
 	}
 	if err != nil {

@@ -23,6 +23,7 @@ import (
 	"cmp"
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -135,9 +136,14 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	}
 	e.workers = workers.Start(e.driver, e.core.Collectives)
 	e.driver.Do(func(time.Time) { e.core.Dispatch = e.workers.Dispatch })
-	e.closed, e.stop = context.WithCancel(context.Background())
+	closed, end := context.WithCancelCause(context.Background())
+	e.closed, e.stop = closed, func() { end(nil) }
+	e.driver.Do(func(time.Time) { e.core.OnReplaced(func(time.Time) { end(ErrReplaced) }) }) // the relays then turn back to the other
 	e.running.Go(func() {
 		e.connect(o.log)
+		if err := e.ended(); errors.Is(err, ErrReplaced) {
+			o.log.Error("the endpoint has stopped", "error", err)
+		}
 		e.workers.Stop()
 		stopAdmin()
 	})
@@ -207,6 +213,15 @@ func (e *Endpoint) Ready(ctx context.Context) error {
 	return nil
 }
 
+// ended returns why the endpoint has stopped, if it has.
+func (e *Endpoint) ended() error {
+	cause := context.Cause(e.closed)
+	if cause == nil || errors.Is(cause, ErrReplaced) {
+		return cause
+	}
+	return net.ErrClosed
+}
+
 // poll waits for a condition that nothing announces.
 func (e *Endpoint) poll(ctx context.Context, done func() bool) error {
 	for tick := time.Tick(10 * time.Millisecond); ; {
@@ -220,7 +235,7 @@ func (e *Endpoint) poll(ctx context.Context, done func() bool) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-e.closed.Done():
-			return net.ErrClosed
+			return e.ended()
 		}
 	}
 }
@@ -229,8 +244,8 @@ func (e *Endpoint) poll(ctx context.Context, done func() bool) error {
 // first, and again after each broadcast.
 func (e *Endpoint) await(ctx context.Context, changed *broadcast, try func(now time.Time) bool) error {
 	for {
-		if e.closed.Err() != nil {
-			return net.ErrClosed
+		if err := e.ended(); err != nil {
+			return err
 		}
 		if try(e.driver.Lock()) {
 			e.driver.Unlock()

@@ -12,8 +12,12 @@ import (
 // Errors of jobs. Test for them with [errors.Is].
 var (
 	// ErrJobLost means that so many hosts restarted that nobody can tell how the
-	// last step ended. The job must start again from a checkpoint.
+	// last step ended. The job must start again from a checkpoint. It is also the end
+	// of an elastic job that was founded beside an older one of the same name.
 	ErrJobLost = commit.ErrLost
+	// ErrReplaced means that another process has taken this one's place, most likely while it was unreachable:
+	// as the same host, or as its spare in an elastic job. It must apply nothing more, and stop. The job goes on.
+	ErrReplaced = commit.ErrReplaced
 	// ErrExcluded means that this site is not a member of an elastic job: it is new, or the
 	// others went on without it. It must apply nothing of the step, and call [Job.CatchUp].
 	ErrExcluded = errors.New("this site is not a member of the job, and must catch up")
@@ -55,8 +59,9 @@ func (e *AbortedError) Error() string {
 // cannot reach a majority of the sites. It must apply nothing until
 // Resolve gives the true outcome, and until then [Job.Begin] returns this error again.
 type InDoubtError struct {
-	Step uint64
-	Site string // one that the step is waiting for
+	Step   uint64
+	Site   string // one that the step is waiting for
+	Reason string // why, for people; may be empty
 
 	step *Step
 }
@@ -70,5 +75,9 @@ func (e *InDoubtError) Resolve(ctx context.Context) error {
 }
 
 func (e *InDoubtError) Error() string {
-	return fmt.Sprintf("step %d is in doubt: waiting for %s", e.Step, e.Site)
+	text := fmt.Sprintf("step %d is in doubt: waiting for %s", e.Step, e.Site)
+	if e.Reason != "" {
+		text += ": " + e.Reason
+	}
+	return text
 }

@@ -86,8 +86,8 @@ type JobConfig struct {
 	// comes back with other ranks then fails to join, where it would get a seat and stop every step.
 	Groups int
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
-	// Hosts that are running need not be given it. A host that has been replaced
-	// must have stopped, and must not join the job while its spare is in it.
+	// Hosts that are running need not be given it. A host that has been replaced gets
+	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job.
 	Spares map[string]map[int]int
 }
 
@@ -124,8 +124,8 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		if errors.Is(err, commit.ErrCodec) {
 			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
 		}
-		if errors.Is(err, commit.ErrSettings) && !errors.Is(err, commit.ErrCodec) && cfg.Groups != 0 {
-			err = fmt.Errorf("%w; this site has %d ranks, and all must have equally many", err, cfg.Groups)
+		if errors.Is(err, commit.ErrSettings) && !errors.Is(err, commit.ErrCodec) && !errors.Is(err, commit.ErrKind) && cfg.Groups != 0 {
+			err = fmt.Errorf("%w; compare their options, and their ranks: this site has %d ranks, and all must have equally many", err, cfg.Groups)
 		}
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)

@@ -119,7 +119,7 @@ func TestClosingLeavesNobodyInDoubt(t *testing.T) {
 }
 
 func TestAnyHostOfAClosedJobTellsItsOutcome(t *testing.T) {
-	for _, minSites := range []int{0} {
+	for _, minSites := range []int{0, 1} {
 		onStage(t, 3, 2, func(s *stage) {
 			actors := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(2, 0)}
 			jobs, _ := s.joinAll(JobConfig{MinSites: minSites, Hosts: map[string][]int{"a": {0, 1}, "b": {0}, "c": {0}}}, actors...)

@@ -70,6 +70,7 @@ func (s *stage) boot(site mesh.Site, id int) *actor {
 		Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
 	e.core.Access.Attach(0, a)
 	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))
+	e.core.OnReplaced(func(time.Time) { time.AfterFunc(0, func() { a.unplug() }) })
 	e.driver = drive.New(e.core, e.core.Flush)
 	s.actors = append(s.actors, a)
 	return a

@@ -200,7 +200,7 @@ func (s *Step) Seal() { s.job.endpoint.driver.Do(s.core.Seal) }
 
 // Commit seals the step, and waits for its outcome.
 // Nil means committed. Otherwise the error is an [*AbortedError], an
-// [*InDoubtError], or [ErrJobLost] or [net.ErrClosed] for a job that has ended.
+// [*InDoubtError], or [ErrJobLost], [ErrReplaced] or [net.ErrClosed] for a job that has ended.
 // In an elastic job it may be [ErrExcluded].
 //
 // When ctx ends, Commit asks for an abort and waits up to three seconds more
@@ -262,7 +262,8 @@ func (s *Step) awaitOutcome(ctx context.Context) error {
 	case decided:
 		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Cause: Cause(outcome.Fault.Cause), Reason: outcome.Fault.String()}
 	case ctx.Err() != nil && !j.closed && j.core.Ledger().Err() == nil:
-		return &InDoubtError{Step: s.Number(), Site: names[j.core.Ledger().Suspect(now).Site], step: s}
+		suspect := j.core.Ledger().Suspect(now)
+		return &InDoubtError{Step: s.Number(), Site: names[suspect.Site], Reason: suspect.Detail, step: s}
 	}
 	return fmt.Errorf("step %d of job %q: %w", s.Number(), j.name, err)
 }

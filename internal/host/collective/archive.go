@@ -32,7 +32,12 @@ type archive struct {
 const anyGroup = 1<<32 - 1
 
 func (e *Elastic) blobName(kind uint8, group uint32) transfer.Name {
-	return transfer.Name{Job: e.job.id, Kind: kind, Number: e.applied, Group: group}
+	return e.nameAfter(e.applied, kind, group)
+}
+
+// nameAfter names the founding too: another of the same name counts the same commits.
+func (e *Elastic) nameAfter(commits uint64, kind uint8, group uint32) transfer.Name {
+	return transfer.Name{Job: e.job.id, Kind: kind, Number: commits, Group: group, Index: uint32(e.Founding())}
 }
 
 // StateWanted reports whether a site is waiting for a group's state as it is now.
@@ -117,7 +122,7 @@ func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
 	}
 	// The asker may have heard of a commit, or of the wish for a state, before this host or its caller.
 	coming = e.applied < name.Number || (name.Kind == blobState && e.applied == name.Number)
-	return blob, coming && e.seen.member && e.current
+	return blob, coming && e.seen.member && e.current && name.Index == uint32(e.Founding())
 }
 
 // A group's results in a step are the step's number and members, and then for each

@@ -68,7 +68,7 @@ func (e *Elastic) TakeStates() States {
 func (c *catchUp) get(now time.Time, kind uint8, commits uint64) (b batch) {
 	j := c.elastic.job
 	for _, group := range c.groups {
-		name := transfer.Name{Job: j.id, Kind: kind, Number: commits, Group: group}
+		name := c.elastic.nameAfter(commits, kind, group)
 		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) }, Ended: j.Notify}))
 	}
 	return b

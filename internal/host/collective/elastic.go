@@ -36,7 +36,7 @@ type membership struct {
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 	ledger := commit.NewElastic(commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
-		Replaces: j.cfg.Replaces, Weight: j.listedWeight(), ClusterHosts: j.engine.transport.Hosts}, now)
+		Replaces: j.cfg.Replaces, Weight: j.listedWeight(), Cluster: j.engine.transport}, now)
 	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
 }
 

@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -76,7 +77,16 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
 	e.transfers = transfer.New(t, e.find)
+	t.OnReplaced(e.dismiss)
 	return e
+}
+
+// dismiss stops every job, because another process has taken this one's place.
+func (e *Engine) dismiss(now time.Time) {
+	for _, j := range e.jobs {
+		j.ledger.Dismiss()
+		j.settle(now)
+	}
 }
 
 // Learn takes the names of sites that have been added.
@@ -134,6 +144,8 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 		if i := slices.IndexFunc(c.closed, func(j *Job) bool { return j.id == id }); i >= 0 {
 			c.closed[i].now = now
 			c.closed[i].ledger.Recall(now, from, r.Rest())
+		} else if answer := commit.Disown(r.Rest(), c.transport.Protocol(from)); answer != nil {
+			c.transport.Post(now, from, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 		}
 		return transport.Used
 	}

@@ -94,6 +94,7 @@ type protocol interface {
 	Abort(now time.Time, step uint64, f commit.Fault)
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
+	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
@@ -116,6 +117,9 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		cfg.SliceSize = DefaultSliceSize
 	}
 	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[opName][]message)}
+	if e.transport.Replaced() {
+		return nil, commit.ErrReplaced
+	}
 	if e.job(j.id) != nil {
 		return nil, ErrJoined
 	}

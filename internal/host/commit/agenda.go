@@ -126,7 +126,7 @@ func (d *delegate) stall(a *assembly, admitted int) Fault {
 	if lost != 0 {
 		f.Site = lost.Sites()[0]
 	} else if exits := a.record.exits; len(exits) > 0 {
-		f.Site = exits[len(exits)-1].site
+		f.Site = exits[len(exits)-1].site()
 	}
 	return f
 }

@@ -35,14 +35,11 @@ func (d *delegate) assembly() *assembly {
 		case seat.delegate == e.post.incarnation:
 			m.news, m.suspect = &d.site, d.localSuspect()
 			a.audible = a.audible.With(seat.Site())
-		case seat.Hosts[0] == e.cfg.Self, e.post.declaredDead(seat.Hosts[0]):
+		case c != nil && c.parted == seat.id:
 			a.gone = a.gone.With(seat.Site())
-		case c == nil || c.latest == nil:
-		case c.incarnation != seat.delegate:
-			// This may be an incarnation from before the seated one, unless it knows of the seat.
-			if r := &c.latest.record; r.job == e.record.job && r.round >= seat.round {
-				a.gone = a.gone.With(seat.Site())
-			}
+		case e.post.outlived(seat):
+			a.gone, a.unsure = a.gone.With(seat.Site()), e.post.presence.vouched != e.post.presence.absences
+		case c == nil || c.latest == nil || c.incarnation != seat.delegate:
 		case c.latest.failure == healthy:
 			if e.post.hears(c) {
 				a.audible = a.audible.With(seat.Site())

@@ -22,7 +22,12 @@ type delegate struct {
 	inTouchSince, inTouchAt time.Time
 	longSilent              mesh.SiteSet // the members that have been so for keepTime
 
+	roll                      roll
+	sightedFirst, sightedLast time.Time   // see believes
+	unaccounted               []mesh.Host // for whom it waits before it decides by half: see reassure
+
 	// While the site is catching up.
+	offered  bool   // it has asked for a seat
 	teams    uint64 // that have ended because a host gave up
 	replayed progress
 	chase    chase
@@ -32,6 +37,9 @@ func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
+	}
+	for _, h := range d.host.record.delegates { // they may found the job again
+		d.host.post.meet(h)
 	}
 }
 
@@ -43,7 +51,11 @@ func (d *delegate) work() (next record, chosen bool) {
 		return d.found()
 	}
 	a := d.assembly()
+	e.post.claim.established = false
 	if e.standing.seat != 0 {
+		d.reassure(a)
+		a.unsure = a.unsure && e.post.presence.vouched != e.post.presence.absences
+		e.post.claim.established = a.quorum(a.audible)
 		if d.openedAt.IsZero() && a.opened() {
 			d.openedAt = e.post.now
 		}
@@ -100,6 +112,9 @@ func (d *delegate) sumUpOutsider() {
 	e, sum := d.host, &d.site.standing
 	team, present := d.presentSeatID(), !e.post.leaving
 	all := []standing{e.standing}
+	if d.hesitates() {
+		d.site.stage = absent
+	}
 	for _, c := range d.hosts() {
 		n := c.latest
 		if n == nil && e.post.now.Sub(c.heard) < keepTime {
@@ -128,7 +143,7 @@ func (d *delegate) sumUpOutsider() {
 	}
 	sum.ready = d.replayed.team == team && !slices.ContainsFunc(all, func(s standing) bool { return !s.ready })
 	if sum.ready {
-		sum.progress = d.replayed
+		sum.progress, d.offered = d.replayed, true
 		d.chase.note(e.post.now, sum.holds-1, max(sum.holds-1, e.Commits()))
 		d.site.outrun = d.chase.needsPause(e.post.now)
 	} else {
@@ -215,6 +230,9 @@ func (d *delegate) localSuspect() Fault {
 func (d *delegate) suspect() Fault {
 	e := d.host
 	if e.standing.seat != 0 {
+		if len(d.unaccounted) > 0 {
+			return unsureOf(d.unaccounted[0])
+		}
 		a := d.assembly()
 		if awaited := d.applicants().awaited; awaited != 0 && a.allVoted() {
 			return Fault{awaited.Sites()[0], Late, "the members have paused while it catches up"}
@@ -229,66 +247,20 @@ func (d *delegate) suspect() Fault {
 	return Fault{e.cfg.Self.Site, Late, "the site is not a member yet"}
 }
 
-// found returns the first record, once every site has proposed the same one.
-//
-// A site proposes only while none of its hosts knows of any job, and a proposal names
-// every incarnation. So when all have made one, no host of an earlier job is left.
-// Were some sites enough, those that restart behind a partition would found a second.
-func (d *delegate) found() (first record, chosen bool) {
-	e := d.host
-	var seats []Seat
-	var proposals []uint64
-	job := e.post.settings
-	d.site.listed = d.founders()
-	for _, site := range d.site.listed.Sites() {
-		offer := d.site.offer
-		if site != e.cfg.Self.Site {
-			c := e.post.speaker(site)
-			if c == nil || c.latest.record.exists() {
-				return record{}, false
-			}
-			offer, proposals = c.latest.offer, append(proposals, c.latest.founding)
-		}
-		if offer.id == 0 {
-			return record{}, false
-		}
-		seats, job = append(seats, offer), mix(job, offer.id)
-	}
-	d.site.founding = max(job, 1)
-	if slices.ContainsFunc(proposals, func(id uint64) bool { return id != d.site.founding }) {
-		return record{}, false
-	}
-	return record{job: d.site.founding, round: 1}.reseated(0, seats), true
-}
-
-// founders returns the sites that this one lists, and any more that those do. One
-// that restarts may have been given a longer list, and the two would never agree.
-func (d *delegate) founders() mesh.SiteSet {
-	var listed, theirs mesh.SiteSet
-	for _, hosts := range d.host.cfg.Hosts {
-		listed = listed.With(hosts[0].Site)
-		if c := d.host.post.speaker(hosts[0].Site); c != nil {
-			theirs |= c.latest.listed
-		}
-	}
-	return listed | theirs
-}
-
 // hopeless reports whether so many members have restarted that no quorum is left, and no site knows of a later round.
 // The rest cannot go on alone: the majority may have left them out, and admitted others.
+// A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
-	e := d.host
-	foundedAnew := a.where(func(m attendee) bool {
-		c := e.post.speaker(m.seat.Site())
-		return c != nil && c.latest.record.exists() && c.latest.record.job != e.record.job
-	})
-	if a.quorum(a.all &^ a.gone &^ foundedAnew) {
+	p := d.host.post
+	if 2*a.gone.Len() <= a.all.Len() {
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }
-	return !unasked(&d.site) && !slices.ContainsFunc(e.post.remotes, func(c *contact) bool {
-		speaker := e.post.speaker(c.host.Site)
-		return speaker == nil || unasked(&speaker.latest.news)
+	return !unasked(&d.site) && !slices.ContainsFunc(p.remotes, func(c *contact) bool {
+		if speaker := p.speaker(c.host.Site); speaker != nil {
+			return unasked(&speaker.latest.news)
+		}
+		return p.presence.lasted(c.heard) < keepTime
 	})
 }
 
@@ -298,8 +270,10 @@ func (d *delegate) gossip() (busy bool) {
 	d.site.failure = e.failure
 	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
-	if e.standing.seat == 0 && !e.post.leaving && e.cfg.ClusterHosts != nil {
-		e.post.seek(e.cfg.ClusterHosts(), e.news())
+	if e.standing.seat == 0 && !e.post.leaving {
+		e.post.seek(e.cfg.Cluster.Hosts(), e.news())
+	} else if e.own.opened && !e.post.claim.established {
+		e.post.askAround(e.news(), true)
 	}
 	if len(d.hosts()) > 0 {
 		n := e.news()

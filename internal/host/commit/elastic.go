@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,11 +19,26 @@ type ElasticConfig struct {
 	Config
 	MinSites int
 	Weight   int // this site's
-	// Replaces lists the hosts of this site that have stopped for good, and that spares stand in for.
+	// Replaces lists the hosts of this site that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
-	// ClusterHosts, if set, returns how many hosts the cluster has at each site. Any may be a spare.
-	ClusterHosts func() []int
+	Cluster  Cluster // nil if the job's hosts are all that there is
 }
+
+// Cluster is what a host knows of its surroundings.
+type Cluster interface {
+	// Hosts returns how many each site has. Any may be a spare, or run the job already.
+	Hosts() []int
+	// Attached reports whether any relay of this host's site answers it.
+	Attached() bool
+	// Reaches reports whether there is a path to a site.
+	Reaches(mesh.Site) bool
+}
+
+type noCluster struct{}
+
+func (noCluster) Hosts() []int           { return nil }
+func (noCluster) Attached() bool         { return true }
+func (noCluster) Reaches(mesh.Site) bool { return true }
 
 // Elastic is one host's state in a job whose members can change. It is used as a
 // Member is, and the methods that the two share mean the same.
@@ -39,7 +55,9 @@ type Elastic struct {
 	decided    uint64
 	exclusions int
 	site       siteNews
-	held       uint64 // see Held
+	held       uint64    // see Held
+	learnt     time.Time // when it first knew of the job
+	clash      clash
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -88,8 +106,11 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	if cfg.Patience <= 0 {
 		cfg.Patience = DefaultElasticPatience
 	}
-	e := &Elastic{cfg: cfg, post: newPost(cfg, now), deadline: now}
-	e.calls = calls{e.act}
+	if cfg.Cluster == nil {
+		cfg.Cluster = noCluster{}
+	}
+	e := &Elastic{cfg: cfg, deadline: now}
+	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
 		e.delegate = &delegate{host: e}
 	}
@@ -98,7 +119,10 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 
 // Tick does whatever is due.
 func (e *Elastic) Tick(now time.Time) {
-	e.post.now = now
+	e.setTime(now)
+	if e.failure == healthy && !e.Knows() && e.clash.certain(now) {
+		e.failure = mixed
+	}
 	for e.delegate != nil && e.failure == healthy {
 		next, chosen := e.delegate.work()
 		if !chosen {
@@ -106,6 +130,7 @@ func (e *Elastic) Tick(now time.Time) {
 		}
 		e.adopt(next)
 	}
+	e.callRivals()
 	busy := e.own.opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -113,6 +138,13 @@ func (e *Elastic) Tick(now time.Time) {
 		busy = e.delegate.gossip()
 	}
 	e.deadline = now.Add(e.post.interval(busy))
+}
+
+func (e *Elastic) setTime(now time.Time) {
+	e.post.now = now
+	if e.cfg.Cluster.Attached() {
+		e.post.presence.note(now)
+	}
 }
 
 // Deadline returns when Tick is next due.
@@ -136,7 +168,7 @@ func (e *Elastic) Seats() []Seat { return e.record.seats }
 func (e *Elastic) Outsiders(now time.Time) (left, returning mesh.SiteSet) {
 	e.post.now = now
 	for _, x := range e.record.exits {
-		left = left.With(x.site)
+		left = left.With(x.site())
 	}
 	for _, c := range e.post.remotes {
 		if e.post.hears(c) && c.latest.standing.wants != 0 {
@@ -178,7 +210,10 @@ func (e *Elastic) Outcome(step uint64) (o Outcome, decided bool) {
 	return e.history.outcome(step, e.decided, e.cfg.Self.Site)
 }
 
-// Err returns ErrLost or ErrSettings once the host has stopped for good.
+// Dismiss stops this host, because another process has taken its place.
+func (e *Elastic) Dismiss() { e.failure = cmp.Or(e.failure, replaced) }
+
+// Err returns one of this package's errors once the host has stopped for good.
 func (e *Elastic) Err() error { return e.failure.err() }
 
 // Watch says that this host's caller waits for a result before the commit.
@@ -255,7 +290,11 @@ func (e *Elastic) Leave(now time.Time) {
 func (e *Elastic) Settled() bool {
 	if e.failure != healthy {
 		untold := func(c *contact) bool {
-			return e.post.hears(c) && c.latest.failure == healthy && c.latest.record.job == e.record.job
+			if !e.post.hears(c) || c.latest.failure != healthy || c.latest.record.job != e.record.job {
+				return false
+			}
+			seat, _ := c.latest.record.seatOf(e.cfg.Self.Site)
+			return e.failure != replaced || (e.standing.seat != 0 && seat.id == e.standing.seat)
 		}
 		return !slices.ContainsFunc(e.post.contacts(), untold)
 	}
@@ -264,7 +303,12 @@ func (e *Elastic) Settled() bool {
 		n, there := c.last, e.post.now.Sub(c.lastAt) < e.cfg.Patience
 		return n != nil && there && n.standing.seat != 0 && n.record.job == e.record.job && n.record.view < e.record.view
 	}
-	return e.standing.seat == 0 && !slices.ContainsFunc(e.post.contacts(), behind)
+	// A member may be about to seat this site, until it has heard that the site is leaving.
+	seating := func(c *contact) bool {
+		return e.delegate != nil && e.delegate.offered && e.post.leaving && e.post.hears(c) && c.latest.standing.seat != 0 &&
+			c.latest.record.job == e.record.job && (c.latest.read != e.post.token() || c.latest.acceptor.value.sites().Has(e.cfg.Self.Site))
+	}
+	return e.standing.seat == 0 && !slices.ContainsFunc(e.post.contacts(), behind) && !slices.ContainsFunc(e.post.remotes, seating)
 }
 
 // Suspect returns whom the job is waiting for.
@@ -293,52 +337,85 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 		err = errMalformed
 	}
 	if err != nil {
-		return fmt.Errorf("from host %v: %w", from, err)
+		if _, other := decode(b); other != nil {
+			return fmt.Errorf("from host %v: %w", from, err)
+		}
+		if find(e.post.contacts(), from) != nil {
+			e.clash.note(now)
+		}
+		return nil
 	}
-	e.post.now = now
-	c, current := e.post.take(from, n)
+	e.setTime(now)
+	p := e.post
+	c, current := p.take(from, n)
+	rival := c != nil && c == find(p.rivals, from)
+	if n.answer && n.read == p.token() && e.delegate != nil {
+		e.delegate.noteAnswer(from, n)
+		current = current || (!e.Knows() && e.related(&n.record) && (n.place == 0 || n.established))
+	}
 	switch {
 	case e.failure != healthy:
-	case n.settings != e.post.settings:
-		// A running job is not brought down by one badly configured newcomer.
-		if current && !e.Knows() && !n.leaving {
-			e.failure = misconfigured
+	case e.Knows() && n.record.exists() && n.record.job != e.record.job:
+		if current && !rival {
+			e.meetFounding(n)
 		}
-	case current || (e.Knows() && n.record.job == e.record.job):
-		e.hear(n, current && c.host.Site == e.cfg.Self.Site && n.place == 0)
+	case n.settings != p.settings:
+		// A running job is not brought down by one badly configured newcomer.
+		if current && !rival && !e.Knows() && !n.leaving {
+			e.failure = difference(n.settings, p.settings)
+		}
+	case (current && !rival) || (e.Knows() && n.record.job == e.record.job):
+		e.hear(n, current && c != nil && c == p.locals[0])
 	}
+	if current && rival {
+		e.meetContender(from, n)
+	}
+	p.noteEnded(from, n)
 	e.Tick(now)
-	if c == nil && !n.answer && from.Site != e.cfg.Self.Site {
-		e.post.answer(from, e.news())
+	if c == nil && !n.answer && from != e.cfg.Self {
+		p.answer(from, address{read: n.token}, e.news())
 	}
 	return nil
 }
 
-// Recall is Receive for a host that has been discarded. It only passes on its last record.
+// Recall is Receive for a host that has been discarded. It only passes on its last record, and says that it has gone.
 func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
 	n, err := decodeNotice(b)
-	if err == nil && e.Knows() && n.record.job == e.record.job && n.record.round < e.record.round && !n.answer {
-		e.post.now = now
-		e.post.answer(from, e.news())
+	if err != nil || n.answer {
+		return
+	}
+	e.post.now, e.post.leaving = now, true
+	if n.minds() || (n.record.job == e.record.job && n.record.round < e.record.round) {
+		e.post.answer(from, address{read: n.token, vacant: true}, e.news())
 	}
 }
 
 // hear takes in a notice that is either current, or about the job that this host knows.
 func (e *Elastic) hear(n *notice, fromDelegate bool) {
+	p := e.post
 	switch {
 	case e.Knows() && n.record.job != e.record.job:
 		return
-	case !e.Knows() && n.failure == misconfigured:
-		e.failure = misconfigured
+	case e.Knows():
+	case n.failure.ofSettings() && !n.vacant:
+		e.failure = n.failure
 		return
-	case !e.Knows() && (n.leaving || n.failure != healthy):
+	case n.leaving || n.failure != healthy:
 		return // a job that is ending must not pass its past to a new one of the same name
+	case n.record.exists() && e.delegate != nil && !e.delegate.believes(n):
+		return
+	}
+	if founded := p.now.Add(-time.Duration(n.age) * time.Millisecond); n.record.exists() && (!e.Knows() || founded.Before(p.founded)) {
+		p.founded = founded
 	}
 	if n.record.round > e.record.round {
 		e.adopt(n.record)
 	}
 	if n.failure == lost && n.record.round == e.record.round {
-		e.failure = lost
+		e.failure = cmp.Or(e.failure, lost)
+	}
+	if n.failure == second && (fromDelegate || n.seated != 0) {
+		e.failure = cmp.Or(e.failure, second)
 	}
 	if !fromDelegate {
 		return
@@ -371,10 +448,15 @@ func (e *Elastic) hearSite(n siteNews) {
 // adopt moves on to a later record.
 func (e *Elastic) adopt(next record) {
 	was, voted := e.record.steps, e.own.voted
+	if !e.Knows() {
+		e.learnt, e.post.founded = e.post.now, cmp.Or(e.post.founded, e.post.now)
+	}
 	e.record, e.own, e.site.watched = next, stepState{}, false
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
 	case e.standing.seat == 0:
+	case e.standing.seat != seat.id && !slices.ContainsFunc(next.exits, func(x exit) bool { return x.seat == e.standing.seat }):
+		e.Dismiss() // its site has had a seat without it since, and nobody remembers how its last step ended
 	case e.standing.seat != seat.id:
 		e.exclude(was, voted)
 	case next.steps.commits > was.commits && (!voted || next.steps.since != was.next+1):
@@ -389,8 +471,11 @@ func (e *Elastic) adopt(next record) {
 			e.sit(seat)
 		}
 	}
+	if next.displaces(e.cfg.Self, e.post.claim.seated) {
+		e.Dismiss()
+	}
 	if !e.post.leaving && len(next.seats) == 0 {
-		e.failure = lost
+		e.failure = cmp.Or(e.failure, lost)
 	}
 }
 
@@ -398,7 +483,7 @@ func (e *Elastic) adopt(next record) {
 func (e *Elastic) sit(seat Seat) {
 	if e.standing.seat == 0 {
 		e.standing = standing{seat: seat.id, health: e.standing.health}
-		e.history, e.decided = nil, e.record.steps.next
+		e.history, e.decided, e.post.claim.seated = nil, e.record.steps.next, seat.round
 		e.history.extend(seat.step, e.record.steps)
 	}
 }
@@ -411,7 +496,7 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 		e.history.extend(was.next, was.committed())
 		e.decided = was.next + 1
 	}
-	e.standing, e.site = standing{}, siteNews{}
+	e.standing, e.site, e.post.claim.established = standing{}, siteNews{}, false
 	e.exclusions++
 	e.post.renew()
 }
@@ -423,8 +508,9 @@ func (e *Elastic) news() news { return news{failure: e.failure, record: e.record
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
 	n.standing, n.stepState = e.standing, e.own
+	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {
-		e.post.askAround(e.record.seats, e.news()) // without its delegate, a host can still learn its fate
+		e.post.askAround(e.news(), e.own.opened) // without its delegate, a host can still learn its fate
 	}
 }

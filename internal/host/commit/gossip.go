@@ -83,6 +83,9 @@ func (m *Member) PeerRestarted(now time.Time, h mesh.Host) {
 // malformed, and has changed nothing.
 func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	msg, err := decode(b)
+	if err != nil && m.meetElastic(now, from, b) {
+		return nil
+	}
 	if err == nil && msg.settings == m.settings && !msg.fits(m.sites) {
 		err = errMalformed
 	}
@@ -104,10 +107,29 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 	return nil
 }
 
+// meetElastic takes a message if it is an elastic job's notice, and reports whether it was.
+func (m *Member) meetElastic(now time.Time, from mesh.Host, b []byte) bool {
+	n, err := decodeNotice(b)
+	if err == nil && !n.asks && !n.answer && m.byHost[from] != nil {
+		m.clash.note(now)
+	}
+	m.disown(from, b)
+	return err == nil
+}
+
+func (m *Member) disown(to mesh.Host, b []byte) {
+	if answer := Disown(b, m.cfg.protocolWith(to)); answer != nil {
+		m.cfg.Send(to, answer)
+	}
+}
+
 // Recall is Receive for a member that has been discarded. It tells a host of its last view the outcomes
 // that it has missed, and helps to end a step that has been given up, so that nobody is left in doubt for ever.
 func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	msg, err := decode(b)
+	if err != nil {
+		m.disown(from, b)
+	}
 	if err != nil || !m.hasJoined || !msg.inView() || msg.view.id != m.view.id || msg.answer {
 		return
 	}
@@ -147,12 +169,9 @@ func (m *Member) hear(p *peer, msg *message) {
 	case msg.settings != m.settings:
 		// A running job is not brought down by one badly configured newcomer.
 		if !m.hasJoined && (!msg.hasJoined || m.now.Sub(m.born) >= min(handover, m.cfg.Patience)) {
-			m.failure = misconfigured
-			if uint8(msg.settings) != m.cfg.Codec {
-				m.failure = miscoded
-			}
+			m.failure = difference(msg.settings, m.settings)
 		}
-	case (msg.failure == misconfigured || msg.failure == miscoded) && !m.hasJoined:
+	case msg.failure.ofSettings() && !m.hasJoined:
 		m.failure = msg.failure
 	default:
 		if m.invitedBy(msg) {

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,6 +65,7 @@ type Member struct {
 	first   uint64 // the first step of its first view
 	history history
 	failure failure
+	clash   clash
 	leaving bool
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
@@ -122,6 +124,8 @@ func (m *Member) Tick(now time.Time) {
 	m.now, m.alarm = now, now.Add(m.cfg.heartbeat())
 	switch {
 	case m.failure != healthy:
+	case !m.hasJoined && m.clash.certain(now):
+		m.failure = mixed
 	case m.delegate:
 		for m.lead() {
 		}
@@ -172,7 +176,10 @@ func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
 	return m.history.outcome(step, m.ledger.next, m.cfg.Self.Site)
 }
 
-// Err returns ErrLost, ErrSettings or ErrCodec once the member has stopped for good. It
+// Dismiss stops the member, because another process has taken its host's place.
+func (m *Member) Dismiss() { m.failure = cmp.Or(m.failure, replaced) }
+
+// Err returns one of this package's errors once the member has stopped for good. It
 // should still be run until Settled, so that it tells the others.
 func (m *Member) Err() error { return m.failure.err() }
 
@@ -272,7 +279,14 @@ func (m *Member) adopt(other ledger) {
 		// The only commit that can be news is of the step this host voted on.
 		noCommit := l.commits == was.commits && l.since == was.since
 		ownCommit := l.commits == was.commits+1 && l.since == was.next+1 && m.round.own.voted
-		if !noCommit && !ownCommit {
+		switch {
+		case noCommit, ownCommit:
+		case l.commits < was.commits: // from an old process, which has given up steps that the job had long passed
+			return
+		case l.commits > was.commits:
+			m.failure = replaced // no step commits without every host, so another process has voted as this one
+			return
+		default:
 			m.failure = lost // stopping beats running on with a different past
 			return
 		}

@@ -70,13 +70,27 @@ const (
 	lost
 	miscoded
 	misconfigured
+	mixed
+	replaced // unlike the others, it stops only the one member
+	second
 )
 
 // Valid implements wire.Limited.
-func (f failure) Valid() bool { return f <= misconfigured }
+func (f failure) Valid() bool { return f <= second }
+
+// ofSettings reports whether it is that hosts were given different ones.
+func (f failure) ofSettings() bool { return f == miscoded || f == misconfigured || f == mixed }
+
+// difference returns how two settings differ, which have the codec in their last byte.
+func difference(a, b uint64) failure {
+	if uint8(a) != uint8(b) {
+		return miscoded
+	}
+	return misconfigured
+}
 
 func (f failure) err() error {
-	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings}[f]
+	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings, mixed: ErrKind, replaced: ErrReplaced, second: ErrSecond}[f]
 }
 
 // decode parses a message. The result does not refer to b.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -22,10 +23,24 @@ type address struct {
 	echo                  uint64 // the recipient's incarnation
 	generation, sequence  uint64
 	place                 int      // the sender's, among its site's hosts
-	replaces              []uint16 // from a spare delegate: the hosts of its site that are dead
+	replaces              []uint16 // the hosts of its site that it was told are dead
+	asks                  bool     // it wants an answer from whoever gets it, and no contact
 	answer                bool
+	vacant                bool // an answer from a host that has no such job, or has closed it
 	leaving               bool
 	suspect               Fault // to a host: whom the job waits for; to a delegate: which host of this site
+
+	// A notice that has read the recipient's token was written after all that the token stands for: see post.token.
+	token, read uint32
+	claim
+}
+
+// claim is a process's right to its place, and its job's right to its name.
+type claim struct {
+	seated      uint64 // the round of its last seat; zero if it has had none
+	established bool   // it has a seat, among members that can decide
+	age         uint64 // of its founding, in milliseconds
+	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
 }
 
 // news is the sender's state. Between delegates, it speaks for the whole site.
@@ -44,6 +59,7 @@ type news struct {
 	offer    Seat         // the one that it asks for, once all its hosts are there
 	founding uint64       // the job that it would found
 	listed   mesh.SiteSet // the sites that it would found it with
+	heads    []mesh.Host  `most:"32"` // whom it would ask at those sites
 	stage    stage
 	unheard  mesh.SiteSet // the members that have used up its patience
 	acceptor acceptor[record]
@@ -56,11 +72,26 @@ func decodeNotice(b []byte) (*notice, error) {
 	inRange := max(n.sequence, n.standing.wants, n.standing.holds, n.replayed.holds) <= maxCounter &&
 		n.place < mesh.MaxHosts && len(n.replaces) <= mesh.MaxHosts && n.standing.health <= resigned
 	inRange = inRange && !slices.ContainsFunc(n.replaces, func(id uint16) bool { return id >= mesh.MaxHosts })
+	inRange = inRange && !slices.ContainsFunc(n.heads, impossibleHost) && n.age <= math.MaxInt64/uint64(time.Millisecond)
 	if r.Err() != nil || n.kind != kindNotice || n.incarnation == 0 || !inRange || !n.possible() {
 		return nil, errMalformed
 	}
 	return n, nil
 }
+
+// Disown returns the answer of a host that has no such elastic job, or nil if the message calls for none.
+// It lets a founder go ahead, and tells members that a seat's process has ended.
+func Disown(msg []byte, p wire.Protocol) []byte {
+	n, err := decodeNotice(msg)
+	if err != nil || !n.minds() {
+		return nil
+	}
+	a := address{kind: kindNotice, incarnation: 1, answer: true, vacant: true, read: n.token}
+	return wire.Append(wire.Append(nil, p, a), wire.Newest, news{})
+}
+
+// minds reports whether the sender would act on hearing that the recipient is not in its job.
+func (n *notice) minds() bool { return !n.answer && (n.asks || (n.place == 0 && n.record.exists())) }
 
 // possible reports whether the acceptor can be so in the round of the record.
 func (n *news) possible() bool {
@@ -81,11 +112,13 @@ func (r *record) Valid() bool {
 			return false
 		}
 	}
-	return r.round != 0 && max(r.round, r.view, r.kept) <= maxCounter && len(r.exits) <= mesh.MaxSites
+	return r.round != 0 && max(r.round, r.view, r.kept) <= maxCounter && !slices.ContainsFunc(r.delegates, impossibleHost)
 }
 
+func impossibleHost(h mesh.Host) bool { return h.Site >= mesh.MaxSites || h.ID >= mesh.MaxHosts }
+
 // Valid implements wire.Limited.
-func (e exit) Valid() bool { return e.commits <= maxCounter }
+func (e exit) Valid() bool { return len(e.hosts) > 0 && max(e.commits, e.round) <= maxCounter }
 
 // Valid implements wire.Limited.
 func (s *Seat) Valid() bool {

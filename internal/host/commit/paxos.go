@@ -52,6 +52,7 @@ type voters struct {
 	all     mesh.SiteSet
 	audible mesh.SiteSet // heard lately, this one included
 	gone    mesh.SiteSet // restarted, and so never to speak again in this decree
+	unsure  bool         // those may have decided alone, believing this one replaced: see fence.go
 }
 
 // quorum reports whether these may decide. More than half may, and so may exactly half
@@ -59,7 +60,7 @@ type voters struct {
 // never act again. So a job of two sites survives either's restart.
 func (v voters) quorum(set mesh.SiteSet) bool {
 	n := v.all.Len()
-	return 2*set.Len() > n || (2*set.Len() == n && set|v.gone == v.all)
+	return 2*set.Len() > n || (2*set.Len() == n && set|v.gone == v.all && !v.unsure)
 }
 
 // motion is what a delegate would have a decree choose.

@@ -20,15 +20,20 @@ type post struct {
 	replaces    []uint16
 	leaving     bool
 	now         time.Time
+	record      *record // its host's
+	claim       claim   // but for the age, which follows from
+	founded     time.Time
+	presence    presence
 
 	locals  []*contact // by place; a delegate's own is nil
 	remotes []*contact
+	rivals  []*contact // other hosts of this site that have had its place, or want it
 
-	sequence      uint64
-	wide, local   told // to other sites, and within this one
-	scratch, wire []byte
-	asked         time.Time // when it last turned to hosts that are not contacts
-	sought        int       // how often it has looked for spares
+	sequence           uint64
+	wide, local, rival told // to other sites, within this one, and to rivals
+	scratch, wire      []byte
+	asked              time.Time // when it last turned to hosts that are not contacts
+	sought             int       // how often it has looked for spares
 }
 
 // told is the news that was last sent.
@@ -47,20 +52,26 @@ type contact struct {
 	heard  time.Time // or when it became a contact
 	// wantedAt is when it, or a process before it, last asked for a state; zero once it has a seat or is leaving.
 	wantedAt time.Time
+	ended    uint64 // the last seat whose delegate, at this host, is known to have ended
+	parted   uint64 // the same, if it said so itself, and so passed on all that it knew
 }
 
-func newPost(cfg ElasticConfig, now time.Time) *post {
-	p := &post{cfg: cfg.Config, settings: mix(mix(cfg.Settings, uint64(cfg.Codec)), uint64(cfg.MinSites)), incarnation: max(cfg.Incarnation, 1), now: now}
+func newPost(cfg ElasticConfig, r *record, now time.Time) *post {
+	p := &post{cfg: cfg.Config, settings: mix(mix(0, cfg.Settings), uint64(cfg.MinSites))<<8 | uint64(cfg.Codec),
+		incarnation: max(cfg.Incarnation, 1), record: r, now: now}
 	site := cfg.position()
 	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
+	for _, h := range cfg.Replaces {
+		p.replaces = append(p.replaces, h.ID)
+		if !slices.Contains(cfg.Hosts[site], h) {
+			p.meetRival(h)
+		}
+	}
 	p.locals = []*contact{{host: cfg.Hosts[site][0], heard: now}}
 	if p.place != 0 {
 		return p
 	}
 	p.locals[0] = nil
-	for _, h := range cfg.Replaces {
-		p.replaces = append(p.replaces, h.ID)
-	}
 	for _, h := range cfg.Hosts[site][1:] {
 		p.locals = append(p.locals, &contact{host: h, heard: now})
 	}
@@ -71,11 +82,22 @@ func newPost(cfg ElasticConfig, now time.Time) *post {
 }
 
 // remote returns the contact that is another site's delegate h, or nil.
-func (p *post) remote(h mesh.Host) *contact {
-	if i := slices.IndexFunc(p.remotes, func(c *contact) bool { return c.host == h }); i >= 0 {
-		return p.remotes[i]
+func (p *post) remote(h mesh.Host) *contact { return find(p.remotes, h) }
+
+func find(among []*contact, h mesh.Host) *contact {
+	if i := slices.IndexFunc(among, func(c *contact) bool { return c.host == h }); i >= 0 {
+		return among[i]
 	}
 	return nil
+}
+
+// token changes with the members, when this host begins to leave, and whenever it has been away.
+func (p *post) token() uint32 {
+	h := mix(mix(mix(p.incarnation, p.record.job), p.record.view), p.presence.absences)
+	if p.leaving {
+		h = mix(h, 1)
+	}
+	return uint32(h) | 1
 }
 
 // speaker returns the delegate that is heard from another site, or nil. It may be a spare.
@@ -84,17 +106,6 @@ func (p *post) speaker(site mesh.Site) *contact {
 		return p.remotes[i]
 	}
 	return nil
-}
-
-// declaredDead reports whether a spare stands in for a delegate, which has indeed fallen silent.
-func (p *post) declaredDead(h mesh.Host) bool {
-	if h.Site == p.cfg.Self.Site {
-		return slices.Contains(p.replaces, h.ID)
-	}
-	old := p.remote(h)
-	return old != nil && p.outwaited(old, time.Time{}) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
-		return c.host.Site == h.Site && p.hears(c) && slices.Contains(c.latest.replaces, h.ID)
-	})
 }
 
 // meet makes sure that a delegate is a contact, unless it is this site's.
@@ -128,9 +139,9 @@ func (p *post) interval(pending bool) time.Duration {
 
 // forget drops all that a process said, now that another has taken its place.
 func (p *post) forget(h mesh.Host) {
-	for _, c := range p.contacts() {
+	for _, c := range append(p.contacts(), p.rivals...) {
 		if c.host == h {
-			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt}
+			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, parted: c.parted}
 		}
 	}
 }
@@ -150,6 +161,9 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	if c == nil || !c.advance(n.incarnation, n.generation, n.sequence) {
 		return c, false
 	}
+	if c.last != nil && c.last.token != n.token {
+		c.sent = time.Time{}
+	}
 	c.latest, c.last, c.lastAt = nil, n, p.now
 	if n.standing.seat != 0 || n.leaving {
 		c.wantedAt = time.Time{}
@@ -167,23 +181,27 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 
 // sender finds or adds the contact that a notice is from.
 func (p *post) sender(from mesh.Host, n *notice) *contact {
-	if from.Site != p.cfg.Self.Site {
+	switch {
+	case n.asks, n.vacant, from == p.cfg.Self:
+		return nil
+	case from.Site != p.cfg.Self.Site:
 		sought := func(id uint16) bool { return p.remote(mesh.Host{Site: from.Site, ID: id}) != nil }
 		if p.place == 0 && n.place == 0 && (!n.answer || (p.remote(from) == nil && slices.ContainsFunc(n.replaces, sought))) {
 			p.meet(from)
 			return p.remote(from)
 		}
 		return nil
-	}
-	if n.place >= len(p.locals) || p.locals[n.place] == nil || from == p.cfg.Self {
+	case n.answer, n.place >= len(p.locals) && n.place != p.place:
 		return nil
+	case n.place == p.place:
+		return p.meetRival(from)
 	}
 	c := p.locals[n.place]
 	if c.host != from {
-		if p.hears(c) {
+		if !p.mayTakeOver(c, from, n) {
 			return nil
 		}
-		*c = contact{host: from, heard: c.heard} // a spare stands in for one that has fallen silent
+		*c = contact{host: from, heard: c.heard}
 	}
 	return c
 }
@@ -200,21 +218,32 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 	for _, c := range to {
 		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
 		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
-			c.sent, a.echo = p.now, c.incarnation
+			c.sent, a.echo, a.read = p.now, c.incarnation, 0
+			if c.last != nil {
+				a.read = c.last.token
+			}
 			p.send(c.host, a, last.news)
 		}
 	}
 }
 
-// askAround asks the other members' delegates for their records, now and then.
-func (p *post) askAround(seats []Seat, n news) {
+// askAround asks the silent among the other members for their records, now and then. Besides their
+// delegates it asks each other host in turn, if the step is open: that may be the only one whose endpoint still runs.
+func (p *post) askAround(n news, opened bool) {
 	if p.now.Sub(p.asked) < p.interval(false) {
 		return
 	}
 	p.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, n)
-	for _, s := range seats {
-		if s.Site() != p.cfg.Self.Site {
+	p.sought++
+	for _, s := range n.record.seats {
+		if s.Site() == p.cfg.Self.Site || p.speaker(s.Site()) != nil {
+			continue
+		}
+		if p.place != 0 {
 			p.send(s.Hosts[0], address{}, p.scratch)
+		}
+		if opened && len(s.Hosts) > 1 {
+			p.send(inTurn(s.Hosts[1:], p.sought), address{asks: true}, p.scratch)
 		}
 	}
 }
@@ -229,22 +258,32 @@ func (p *post) seek(hosts []int, n news) {
 	p.sought++
 	for _, c := range p.remotes {
 		if site := c.host.Site; p.speaker(site) == nil && p.outwaited(c, time.Time{}) && int(site) < len(hosts) {
-			// It asks as a plain host, which nobody makes a contact: another job of the same name may run there.
-			p.send(mesh.Host{Site: site, ID: uint16(p.sought % max(hosts[site], 1))}, address{place: 1}, p.scratch)
+			// It asks for no contact: another job of the same name may run there.
+			p.send(mesh.Host{Site: site, ID: uint16(p.sought % max(hosts[site], 1))}, address{asks: true}, p.scratch)
 		}
 	}
 }
 
 // answer replies to one who is not a contact.
-func (p *post) answer(to mesh.Host, n news) {
-	p.scratch = wire.Append(p.scratch[:0], wire.Newest, n)
-	p.send(to, address{answer: true}, p.scratch)
+func (p *post) answer(to mesh.Host, a address, n news) {
+	p.scratch, a.answer = wire.Append(p.scratch[:0], wire.Newest, n), true
+	p.send(to, a, p.scratch)
+}
+
+// age returns that of the job's founding, as a claim gives it.
+func (p *post) age() uint64 {
+	if p.founded.IsZero() {
+		return 0
+	}
+	return uint64(p.now.Sub(p.founded).Milliseconds())
 }
 
 func (p *post) send(to mesh.Host, a address, news []byte) {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
-	a.kind, a.place, a.replaces, a.leaving = kindNotice, max(a.place, p.place), p.replaces, p.leaving
+	a.kind, a.place, a.replaces, a.leaving = kindNotice, p.place, p.replaces, p.leaving
+	a.token, a.claim = p.token(), p.claim
+	a.age = p.age()
 	p.wire = append(wire.Append(p.wire[:0], p.cfg.protocolWith(to), a), news...)
 	p.cfg.Send(to, p.wire)
 }

@@ -25,9 +25,15 @@ func (s Seat) Site() mesh.Site { return s.Hosts[0].Site }
 // exit says how many steps had committed when a site last lost its seat. A host
 // that was cut off after its vote reads in it whether that step was among them.
 type exit struct {
-	site          mesh.Site
+	hosts         hostList
 	seat, commits uint64
+	round         uint64 // the seat's
 }
+
+func (e exit) site() mesh.Site { return e.hosts[0].Site }
+
+// maxDelegates bounds a record's list of them: all the founders, and many more.
+const maxDelegates = 3 * mesh.MaxSites
 
 // record is all that an elastic job has decided. Each round of Paxos chooses the
 // next record, and the seats of one record are the acceptors of the next.
@@ -38,7 +44,10 @@ type record struct {
 	view  uint64 // counts the changes of members
 	steps ledger
 	seats []Seat `most:"32"` // by ascending site; none once the job has ended
-	exits []exit
+	exits []exit `most:"32"`
+	// delegates are the hosts that have ever been seated as one. Only a job that shares one with this
+	// is a second founding of it: any other just has the same name.
+	delegates []mesh.Host `most:"96"`
 	// kept, unless zero, is one more than a number of commits. Members keep the state as
 	// it was after so many, and every result since, for the sites that are catching up.
 	kept uint64
@@ -60,6 +69,15 @@ func (r *record) seatOf(site mesh.Site) (seat Seat, ok bool) {
 		return Seat{}, false
 	}
 	return r.seats[i], true
+}
+
+// displaces reports whether a host's site has been seated without it, since the round of its own last seat.
+func (r *record) displaces(h mesh.Host, seated uint64) bool {
+	last, ok := r.seatOf(h.Site)
+	if i := slices.IndexFunc(r.exits, func(e exit) bool { return e.site() == h.Site }); !ok && i >= 0 {
+		last.Hosts, last.round = r.exits[i].hosts, r.exits[i].round
+	}
+	return seated != 0 && last.round > seated && !slices.Contains(last.Hosts, h)
 }
 
 // committed returns the next record, in which the open step has committed.
@@ -86,11 +104,11 @@ func (r record) reseated(leave mesh.SiteSet, enter []Seat) record {
 		return r
 	}
 	r.view++
-	r.exits = slices.DeleteFunc(slices.Clone(r.exits), func(e exit) bool { return leave.Has(e.site) })
+	r.exits = slices.DeleteFunc(slices.Clone(r.exits), func(e exit) bool { return leave.Has(e.site()) })
 	var seats []Seat
 	for _, s := range r.seats {
 		if leave.Has(s.Site()) {
-			r.exits = append(r.exits, exit{s.Site(), s.id, r.steps.commits})
+			r.exits = append(r.exits, exit{s.Hosts, s.id, r.steps.commits, s.round})
 		} else {
 			seats = append(seats, s)
 		}
@@ -98,6 +116,9 @@ func (r record) reseated(leave mesh.SiteSet, enter []Seat) record {
 	for _, s := range enter {
 		s.round, s.step = r.round, r.steps.next
 		seats = append(seats, s)
+		if len(r.delegates) < maxDelegates && !slices.Contains(r.delegates, s.Hosts[0]) {
+			r.delegates = append(slices.Clip(r.delegates), s.Hosts[0])
+		}
 	}
 	slices.SortFunc(seats, func(a, b Seat) int { return cmp.Compare(a.Site(), b.Site()) })
 	r.seats = seats

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ type peer struct {
 	incarnation uint64 // 0 until known
 	epoch       uint32 // counts its restarts
 	challenge   uint64
+	born        time.Time     // that incarnation, by this host's clock
+	former      []uint64      // incarnations that have been replaced: see fence.go
+	dismissed   uint64        // the last of them to have spoken
 	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
 	confirmed   bool          // it knows our incarnation too
 	stalled     bool
@@ -96,7 +100,8 @@ func (t *Transport) greet(now time.Time, p *peer) {
 func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
 	b, draft := wire.Newest.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
-	b = draft.End(append(b, byte(wire.Oldest), byte(wire.Newest)))
+	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), p.dismissed)
+	b = draft.End(wire.AppendNumbers(b, uint64(now.Sub(t.born).Milliseconds()), uint64(t.awake.Milliseconds())))
 	t.post(now, p, typeHello, b, nil)
 }
 
@@ -105,13 +110,27 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	outside := r.Enter()
 	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
 	protocol, agreed := wire.Agree(wire.Protocol(r.U8()), wire.Protocol(r.U8()))
+	span := func() time.Duration {
+		return time.Duration(r.Number(math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+	}
+	dismissed, life := r.U64(), lifetime{span(), span()}
 	r.Leave(outside)
 	if r.Err() != nil || !agreed {
 		return Invalid
 	}
 	adopted := echo == p.challenge && pkt.From != p.incarnation
-	if adopted {
-		p.protocol = protocol
+	if adopted && !p.isFormer(pkt.From) {
+		p.weigh(now, pkt.From, life)
+	}
+	switch {
+	case p.isFormer(pkt.From):
+		t.rebuff(now, p, pkt.From)
+		return Used
+	case dismissed == t.incarnation:
+		t.stepDown(now)
+		return Used
+	case adopted:
+		p.protocol, p.born = protocol, now.Add(-life.age)
 		t.adopt(now, p, pkt.From)
 	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
@@ -149,7 +168,7 @@ func (t *Transport) heard(now time.Time, p *peer) {
 // post sends a control packet that is not acknowledged.
 func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
 	w := t.wayToPost(now, p)
-	if w.relay == nil {
+	if w.relay == nil || t.replaced {
 		return
 	}
 	w.relay.Send(now, wire.Seal(

@@ -150,6 +150,10 @@ type Transport struct {
 
 	cfg         Config
 	incarnation uint64
+	born        time.Time
+	awake       time.Duration // see lifetime
+	replaced    bool
+	onReplaced  []func(time.Time)
 	handlers    [types]Handler
 	peers       map[mesh.Host]*peer
 	attended    []*peer // those that need hellos or keep-alives
@@ -178,6 +182,7 @@ func New(cfg Config, now time.Time) *Transport {
 		incarnation: cfg.Rand.Uint64() | 1,
 		peers:       make(map[mesh.Host]*peer),
 		flights:     make(map[uint64]*flight),
+		born:        now,
 		deadline:    now,
 	}
 	t.SetHosts(cfg.Hosts)
@@ -301,6 +306,9 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 		return Used // it has been removed, or its cluster file arrived before this host's
 	}
 	p, typ := t.peer(from), Type(pkt.Type)
+	if t.replaced {
+		return Used
+	}
 	if typ == typeHello {
 		return t.hello(now, p, pkt)
 	}
@@ -308,7 +316,7 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 		return t.takeScout(now, p, pkt)
 	}
 	if pkt.From != p.incarnation || pkt.To != t.incarnation {
-		t.greet(now, p) // one of us has restarted, or the packet is old
+		t.rebuff(now, p, pkt.From) // one of us has restarted, or the packet is old
 		return Used
 	}
 	t.heard(now, p)
@@ -361,6 +369,8 @@ func (t *Transport) TickBy(when time.Time) {
 func (t *Transport) Tick(now time.Time) {
 	if now.Sub(t.ticked) > 2*idleTick {
 		t.graceUntil = now.Add(retryDelay) // after a pause, the acknowledgements are waiting to be read
+	} else {
+		t.awake += now.Sub(t.ticked)
 	}
 	t.ticked, t.deadline = now, now.Add(idleTick)
 	t.Access.Tick(now)

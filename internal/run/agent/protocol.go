@@ -120,7 +120,7 @@ func describe(err error) *failure {
 		}
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
-	} else if errors.Is(err, braid.ErrJobLost) {
+	} else if errors.Is(err, braid.ErrJobLost) || errors.Is(err, braid.ErrReplaced) {
 		f.Kind = "job_lost"
 	} else if errors.Is(err, braid.ErrExcluded) {
 		f.Kind = "excluded"

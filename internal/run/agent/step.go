@@ -65,7 +65,7 @@ func (s *step) drive(last error) (outcome error, final bool) {
 	if _, aborted := errors.AsType[*braid.AbortedError](err); err == nil || aborted || errors.Is(err, braid.ErrExcluded) {
 		return err, false
 	}
-	if !errors.Is(err, braid.ErrJobLost) {
+	if !errors.Is(err, braid.ErrJobLost) && !errors.Is(err, braid.ErrReplaced) {
 		err = fmt.Errorf("%w: %v", braid.ErrJobLost, err)
 	}
 	return err, true

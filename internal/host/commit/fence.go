@@ -1,0 +1,180 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Nobody can tell a dead host from one that is cut off, so a host that has been replaced may speak
+// again. (A process that another has replaced as the same host is fenced by the transport.)
+//
+// It has no say in any later round, and stops when it learns of one that seats its site without it.
+// Until then, two processes that want one place call each other, and the one with the weaker claim stops.
+//
+// That leaves the one decision that needs no majority. Half of the members decide alone if the other half
+// has gone, which is safe unless that half has first done the same, believing this one replaced. So a
+// successor calls for fenceTime before it says so, which a delegate that stays at its site will hear. One that
+// has been away is unsure, and decides nothing by half until a majority or its site's other hosts have answered.
+
+const (
+	// awayTime is how long a host may be paused, or hear no relay, and still be sure that it missed no successor.
+	awayTime = 2 * idleRepeat
+	// fenceTime outlasts that, the time that it takes to notice, and several calls.
+	fenceTime = 3 * awayTime
+)
+
+// presence follows whether this host can be reached from within its site.
+type presence struct {
+	since, last time.Time // the present spell
+	absences    uint64
+	vouched     uint64 // those of them in which it is known not to have been replaced
+}
+
+func (p *presence) note(now time.Time) {
+	switch {
+	case p.since.IsZero():
+		p.since = now
+	case now.Sub(p.last) >= awayTime:
+		p.since = now
+		p.absences++
+	}
+	p.last = now
+}
+
+// lasted returns how much of the time since then has been in the present spell.
+func (p *presence) lasted(then time.Time) time.Duration {
+	if p.since.IsZero() {
+		return 0
+	}
+	return p.last.Sub(later(p.since, then))
+}
+
+func (p *post) meetRival(h mesh.Host) *contact {
+	if find(p.rivals, h) == nil {
+		p.rivals = append(p.rivals, &contact{host: h, heard: p.now})
+	}
+	return find(p.rivals, h)
+}
+
+// mayTakeOver reports whether a host is to be given the place of a contact at this site.
+func (p *post) mayTakeOver(holder *contact, from mesh.Host, n *notice) bool {
+	foreign := p.record.exists() && n.record.exists() && n.record.job != p.record.job
+	if foreign || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) {
+		return false
+	}
+	return !p.hears(holder) || holder.latest.failure == replaced
+}
+
+// contender is one of two processes that want the same place.
+type contender struct {
+	host     mesh.Host
+	replaces []uint16
+	job      uint64
+	claim
+}
+
+// names reports whether c was told to replace the other, and is not just left over from an earlier founding.
+func (c contender) names(other contender) bool {
+	leftOver := c.job != 0 && other.job != 0 && c.job != other.job && c.age > other.age && !c.established
+	return slices.Contains(c.replaces, other.host.ID) && !leftOver
+}
+
+// outranks is never true both ways round.
+func (c contender) outranks(other contender) bool {
+	if c.names(other) != other.names(c) {
+		return c.names(other)
+	}
+	return c.established && !other.established
+}
+
+// meetContender stops this host if a rival has the better claim.
+func (e *Elastic) meetContender(from mesh.Host, n *notice) {
+	p := e.post
+	own, rival := contender{e.cfg.Self, p.replaces, e.record.job, p.claim}, contender{from, n.replaces, n.record.job, n.claim}
+	own.age = p.age()
+	displaced := rival.job == own.job && e.record.displaces(from, n.seated)
+	if n.failure == healthy && !n.leaving && !displaced && rival.outranks(own) {
+		e.Dismiss()
+	}
+}
+
+// callRivals tells them of this host, and finds whether it has succeeded the one that has its site's seat.
+func (e *Elastic) callRivals() {
+	p := e.post
+	p.claim.succeeds = 0
+	seat, ok := e.record.seatOf(e.cfg.Self.Site)
+	if ok && p.place < len(seat.Hosts) && !slices.Contains(seat.Hosts, e.cfg.Self) && e.failure == healthy && !p.leaving {
+		if c := p.meetRival(seat.Hosts[p.place]); p.presence.lasted(c.heard) >= fenceTime {
+			p.claim.succeeds = seat.id
+		}
+	}
+	if len(p.rivals) > 0 {
+		n := e.news()
+		p.tell(&p.rival, p.rivals, &n, false, address{})
+	}
+}
+
+// outlived reports whether a seat's delegate has restarted, or has fallen silent and has a successor.
+func (p *post) outlived(seat Seat) bool {
+	old := p.remote(seat.Hosts[0])
+	if old == nil {
+		return seat.Hosts[0] == p.cfg.Self || p.claim.succeeds == seat.id
+	}
+	return old.ended == seat.id || (p.outwaited(old, time.Time{}) && slices.ContainsFunc(p.remotes, func(c *contact) bool {
+		return c.host.Site == seat.Site() && p.hears(c) && c.latest.succeeds == seat.id
+	}))
+}
+
+// noteEnded takes in a notice that may show a member's delegate to have ended. Another incarnation
+// at its host may be one from before the seat, unless it has heard of that.
+func (p *post) noteEnded(from mesh.Host, n *notice) {
+	seat, ok := p.record.seatOf(from.Site)
+	c := p.remote(from)
+	switch {
+	case !ok || c == nil || seat.Hosts[0] != from:
+	case n.incarnation == seat.delegate:
+		if n.vacant || n.failure == replaced {
+			c.parted = seat.id
+		}
+	case n.read == p.token(), n.record.job == p.record.job && n.record.round >= seat.round:
+		c.ended = seat.id
+	}
+}
+
+// reassure does what may show that this delegate was not replaced while it was away.
+func (d *delegate) reassure(a *assembly) {
+	e, p := d.host, d.host.post
+	d.unaccounted = nil
+	if p.presence.vouched == p.presence.absences {
+		return
+	}
+	witnesses := a.where(func(m attendee) bool {
+		c := p.remote(m.seat.Hosts[0])
+		return c == nil || (c.latest != nil && c.latest.read == p.token())
+	})
+	if 2*(witnesses&a.audible).Len() > a.all.Len() {
+		p.presence.vouched = p.presence.absences
+		return
+	}
+	if !a.unsure || 2*a.gone.Len() != a.all.Len() {
+		return
+	}
+	// Its own seat's hosts, and those that it replaces, may well be dead. They only get time to answer.
+	seat, _ := e.record.seatOf(e.cfg.Self.Site)
+	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
+	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
+		expected := slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
+		return expected && !d.roll.contends[h] && p.presence.lasted(d.roll.began) >= askTime
+	})
+	if len(d.unaccounted) == 0 {
+		p.presence.vouched = p.presence.absences
+	}
+}
+
+func unsureOf(h mesh.Host) Fault {
+	return Fault{h.Site, Silent, fmt.Sprintf("host %d does not answer, and may have replaced the site's first host while that was cut off; "+
+		"start an agent there, or take it out of the cluster file", h.ID)}
+}

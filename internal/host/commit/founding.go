@@ -1,0 +1,180 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A job may have grown beyond the sites that its founders list. So before they found one they ask every other
+// host of the cluster whether it is running. A host that does not answer is most likely not running at all, and
+// cannot be waited for. If it was only cut off there are two jobs, and the younger ends as soon as they meet.
+
+// askTime is how long hosts have to answer, once there is a path to their site: several tries on the longest links.
+const askTime = 3 * time.Second
+
+// roll is a question to hosts that are not contacts.
+type roll struct {
+	token        uint32
+	began, asked time.Time
+	answered     map[mesh.Host]bool
+	contends     map[mesh.Host]bool // those whose last answer was that they have this delegate's place
+	reachable    map[mesh.Site]time.Time
+}
+
+// callRoll asks some of the cluster's hosts, now and then, and returns those that have yet to answer.
+func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
+	e, p, r := d.host, d.host.post, &d.roll
+	if r.token != p.token() {
+		*r = roll{token: p.token(), began: p.now, answered: map[mesh.Host]bool{}, contends: map[mesh.Host]bool{}, reachable: map[mesh.Site]time.Time{}}
+	}
+	for site, count := range e.cfg.Cluster.Hosts() {
+		for id := range count {
+			if h := (mesh.Host{Site: mesh.Site(site), ID: uint16(id)}); h != e.cfg.Self && !r.answered[h] && called(h) {
+				silent = append(silent, h)
+			}
+		}
+	}
+	if p.now.Sub(r.asked) >= p.interval(false) {
+		r.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
+		for _, h := range silent {
+			p.send(h, address{asks: true}, p.scratch)
+		}
+	}
+	return silent
+}
+
+// noteAnswer takes in an answer to the present roll call.
+func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
+	self := d.host.cfg.Self
+	if r := &d.roll; r.token == n.read && r.answered != nil {
+		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, self)
+		r.contends[from] = from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
+		runsIt := !d.host.Knows() && d.host.related(&n.record) && !n.leaving && n.failure == healthy
+		r.answered[from] = !r.contends[from] && !runsIt
+	}
+}
+
+// askedEveryone reports whether the hosts that this one does not list have answered, or had their time.
+func (d *delegate) askedEveryone() bool {
+	e, p := d.host, d.host.post
+	silent := d.callRoll(func(h mesh.Host) bool {
+		return !slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == h.Site && slices.Contains(hosts, h) })
+	})
+	var sites mesh.SiteSet
+	for _, h := range silent {
+		sites = sites.With(h.Site)
+	}
+	all := true
+	for _, site := range sites.Sites() {
+		reachable := d.roll.reachable
+		if !e.cfg.Cluster.Reaches(site) {
+			delete(reachable, site)
+		} else if reachable[site].IsZero() {
+			reachable[site] = p.now
+		}
+		// After an outage, the way to a site may come back well after this host has.
+		since, ok := reachable[site]
+		all = all && ((ok && p.presence.lasted(since) >= askTime) || p.presence.lasted(d.roll.began) >= keepTime)
+	}
+	return all
+}
+
+// related reports whether a job has had a delegate that this host lists, or stands in for.
+func (e *Elastic) related(r *record) bool {
+	return slices.ContainsFunc(r.delegates, func(h mesh.Host) bool {
+		return slices.Contains(e.cfg.Replaces, h) || slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0] == h })
+	})
+}
+
+// believes reports whether a delegate that knows of no job is to take this one for it. If the sender's cannot
+// decide, it may be left over from before a later founding, whose members get time to be heard.
+func (d *delegate) believes(n *notice) bool {
+	p := d.host.post
+	if !d.hesitates() {
+		d.sightedFirst = p.now
+	}
+	d.sightedLast = p.now
+	seat, _ := n.record.seatOf(d.host.cfg.Self.Site)
+	return n.established || seat.delegate == p.incarnation || p.now.Sub(d.sightedFirst) >= askTime
+}
+
+// hesitates reports whether it has lately heard of a job, and not believed in it yet.
+func (d *delegate) hesitates() bool {
+	return !d.host.Knows() && d.host.post.now.Sub(d.sightedLast) < quietAfter
+}
+
+// meetFounding takes in a notice of another founding than this host's, and ends this one if that is to go on.
+// An older one that cannot decide is no reason to: it may be all that is left of a job that was given up.
+func (e *Elastic) meetFounding(n *notice) {
+	p := e.post
+	if !n.established || n.leaving || n.failure != healthy {
+		return
+	}
+	alive := func(c *contact) bool {
+		return p.hears(c) && c.latest.established && c.latest.record.job == e.record.job
+	}
+	misled := e.delegate != nil && p.claim.seated == 0 && !slices.ContainsFunc(p.remotes, alive) && p.now.Sub(e.learnt) >= askTime
+	if n.age > p.age() || misled {
+		e.failure = second
+	}
+}
+
+// found returns the first record, once every site has proposed the same one.
+//
+// A site proposes only while none of its hosts knows of any job, and a proposal names
+// every incarnation. So when all have made one, no host of an earlier job is left among them.
+// Were some sites enough, those that restart behind a partition would found a second.
+func (d *delegate) found() (first record, chosen bool) {
+	e := d.host
+	var seats []Seat
+	var proposals []uint64
+	job := e.post.settings
+	d.listFounders()
+	if e.post.leaving || !d.askedEveryone() || d.hesitates() {
+		return record{}, false
+	}
+	for _, site := range d.site.listed.Sites() {
+		offer := d.site.offer
+		if site != e.cfg.Self.Site {
+			c := e.post.speaker(site)
+			if c == nil || c.latest.record.exists() {
+				return record{}, false
+			}
+			offer, proposals = c.latest.offer, append(proposals, c.latest.founding)
+		}
+		if offer.id == 0 {
+			return record{}, false
+		}
+		seats, job = append(seats, offer), mix(job, offer.id)
+	}
+	d.site.founding = max(job, 1)
+	if slices.ContainsFunc(proposals, func(id uint64) bool { return id != d.site.founding }) {
+		return record{}, false
+	}
+	return record{job: d.site.founding, round: 1}.reseated(0, seats), true
+}
+
+// listFounders finds the sites that this one lists, and any more that those do, and meets them. One
+// that restarts may have been given a longer list, and the two would never agree.
+func (d *delegate) listFounders() {
+	p := d.host.post
+	for _, hosts := range d.host.cfg.Hosts {
+		d.site.listed = d.site.listed.With(hosts[0].Site)
+		if c := p.speaker(hosts[0].Site); c != nil {
+			d.site.listed |= c.latest.listed
+			for _, h := range c.latest.heads {
+				if !slices.ContainsFunc(p.remotes, func(c *contact) bool { return c.host.Site == h.Site }) {
+					p.meet(h)
+				}
+			}
+		}
+	}
+	for _, site := range d.site.listed.Sites() {
+		if c := p.speaker(site); c != nil {
+			d.site.heads = append(d.site.heads, c.host)
+		}
+	}
+}

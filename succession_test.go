@@ -1,0 +1,280 @@
+package braid
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// keepCommitting is goOn for pupils that may not have fetched the past.
+func (s *stage) keepCommitting(pupils ...*pupil) {
+	s.Helper()
+	for _, p := range pupils {
+		target := len(p.past()) + 3
+		s.until("they commit", func() bool { return len(p.past()) >= target }, pupils...)
+	}
+}
+
+func TestAProcessThatWasReplacedStopsAlone(t *testing.T) {
+	for _, minSites := range []int{0, 1} {
+		for _, forgotten := range []bool{false, true} {
+			t.Run(fmt.Sprintf("MinSites %d, all others restarted %v", minSites, forgotten), func(t *testing.T) {
+				onStage(t, 3, 1, func(s *stage) {
+					cfg := elasticAt("abc", minSites)
+					sites := s.trainAll(cfg)
+					old := sites[2]
+					plug := old.unplug()
+					time.Sleep(20 * time.Second)
+					for site := range mesh.Site(2) {
+						if forgotten {
+							sites[site].kill()
+							sites[site] = s.train(site, 0, cfg)
+						}
+					}
+					sites[2] = s.train(2, 0, cfg)
+					s.keepCommitting(sites...)
+					plug()
+					s.ends(old, ErrReplaced)
+					s.keepCommitting(sites...)
+				})
+			})
+		}
+	}
+}
+
+func TestAHostThatASpareReplacedIsToldSo(t *testing.T) {
+	for _, sites := range []string{"ab", "abc"} {
+		for _, fate := range []string{"returns", "returns after the spare has gone", "boots", "was never away"} {
+			t.Run(sites+" "+fate, func(t *testing.T) {
+				onStage(t, len(sites), 2, func(s *stage) {
+					cfg := elasticAt(sites, 1)
+					all := s.trainAll(cfg)
+					old, plug := all[1], func() {}
+					if fate != "was never away" {
+						plug = old.unplug()
+					}
+					all[1] = s.train(1, 1, withSpare(cfg, "b", 0, 1))
+					s.goOn(all...)
+					switch fate {
+					case "boots":
+						old.kill()
+						old = s.train(1, 0, cfg)
+					case "returns after the spare has gone":
+						all[1].joined().Close()
+						all[1] = all[0]
+						fallthrough
+					default:
+						plug()
+					}
+					s.ends(old, ErrReplaced)
+					s.goOn(all...)
+				})
+			})
+		}
+	}
+}
+
+func TestAReplacedHostNeverDecidesAlone(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		plugOld := sites[1].unplug()
+		spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
+		s.goOn(sites[0], spare)
+
+		// All that knew of the spare is now dead or cut off.
+		plugSpare, before := spare.unplug(), len(sites[1].past())
+		sites[0].kill()
+		time.Sleep(time.Second)
+		restarted := s.train(0, 0, cfg)
+		plugOld()
+		time.Sleep(time.Minute)
+		if len(sites[1].past()) > before {
+			s.Fatalf("it has committed %v, and the job %v", sites[1].past(), spare.past())
+		}
+		var why string
+		sites[1].driver.Do(func(now time.Time) { why = sites[1].job.core.Ledger().Suspect(now).Detail })
+		if !strings.Contains(why, "host 1 does not answer") {
+			s.Errorf("it says that it waits because %q", why)
+		}
+		plugSpare()
+		s.ends(sites[1], ErrReplaced)
+		s.until("the other goes on, or is told", func() bool { return len(restarted.past()) > before || restarted.err() != nil }, restarted)
+	})
+}
+
+func TestAHostThatWasAwayDecidesAloneOnceItsSiteHasAnswered(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		plug := sites[1].unplug()
+		sites[0].kill()
+		time.Sleep(10 * time.Second)
+		plug()
+		s.boot(1, 1)
+		s.goOn(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestASpareHasASuccessorInItsTurn(t *testing.T) {
+	for _, next := range []int{0, 2} {
+		for _, cfg := range []JobConfig{elasticAt("ab", 1), elasticAt("abc", 3)} {
+			onStage(t, len(cfg.Hosts), 3, func(s *stage) {
+				sites := s.trainAll(cfg)
+				for _, host := range []int{1, next} {
+					sites[1].kill()
+					given := cfg
+					if host != 0 {
+						given = withSpare(cfg, "b", 0, host)
+					}
+					sites[1] = s.train(1, host, given)
+					s.goOn(sites...)
+				}
+			})
+		}
+	}
+}
+
+// grown returns a job that a founded, and the other sites joined.
+func grown(s *stage) (sites []*pupil) {
+	for site := range mesh.Site(len(s.hosts)) {
+		sites = append(sites, s.train(site, 0, elasticAt("abc"[:site+1], 1)))
+		s.goOn(sites...)
+	}
+	return sites
+}
+
+func TestAFounderThatRestartsFindsItsJob(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		for _, host := range []int{0, 1} {
+			onStage(t, count, 2, func(s *stage) {
+				s.far = mesh.SetOf(0)
+				sites, cfg := grown(s), elasticAt("a", 1)
+				if host != 0 { // of which the members have never heard
+					cfg = withSpare(cfg, "a", 0, host)
+				}
+				sites[0].kill()
+				time.Sleep(10 * time.Second)
+				sites[0] = s.train(0, host, cfg)
+				s.goOn(sites...)
+			})
+		}
+	}
+}
+
+func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		onStage(t, count, 1, func(s *stage) {
+			sites := grown(s)
+			s.split(0)
+			sites[0].kill()
+			second := s.train(0, 0, elasticAt("a", 1))
+			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
+			s.split()
+			time.Sleep(3 * time.Second)
+			if err := second.err(); !errors.Is(err, ErrJobLost) {
+				s.Fatalf("the second job has met the first, and has had %v", err)
+			}
+			second.joined().Close()
+			sites[0] = second.train(elasticAt("a", 1), 0)
+			s.goOn(sites...)
+		})
+	}
+}
+
+func TestAJobOfTheSameNameOnOtherHostsIsAnother(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		first := s.trainAll(elasticAt("ab", 1))
+		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {1}, "b": {1}}}
+		s.goOn(s.train(0, 1, cfg), s.train(1, 1, cfg))
+		s.goOn(first...)
+	})
+}
+
+func TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
+		s.far = mesh.SetOf(1)
+		old := s.trainAll(elasticAt("abcd", 2))
+		s.split(2)
+		for _, site := range []int{0, 1, 3} {
+			old[site].kill()
+		}
+		cfg := elasticAt("ab", 2)
+		sites := s.trainAll(cfg)
+		s.split()
+		s.goOn(sites...)
+		sites[0].kill()
+		time.Sleep(10 * time.Second)
+		s.goOn(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestFoundersNeedNotListEachOther(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		s.goOn(s.train(0, 0, elasticAt("abc", 2)), s.train(1, 0, elasticAt("ab", 2)), s.train(2, 0, elasticAt("ac", 2)))
+	})
+}
+
+func TestOneOfTwoGoesOnOnceTheOtherIsKnownToHaveGone(t *testing.T) {
+	for name, leave := range map[string]func(*stage, *pupil){
+		"it closed during an outage": func(s *stage, b *pupil) {
+			s.split(1)
+			b.joined().Close()
+			s.split()
+		},
+		"its endpoint restarted, and joined nothing": func(s *stage, b *pupil) {
+			b.kill()
+			s.boot(1, 0)
+		},
+		"it closed and exited just as it was seated": func(s *stage, b *pupil) {
+			b.joined().Close()
+			job, _ := b.Join(s.Context(), elasticAt("ab", 1))
+			_, _ = job.Group(0)
+			_, _ = job.CatchUp(s.Context())
+			_, _ = job.Begin(s.within(5 * time.Millisecond))
+			job.Close()
+			b.kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 2, 1, func(s *stage) {
+				sites := s.trainAll(elasticAt("ab", 1))
+				leave(s, sites[1])
+				s.goOn(sites[0])
+			})
+		})
+	}
+}
+
+func TestALossIsToldThoughASiteIsGoneForGood(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
+		cfg := elasticAt("abcd", 2)
+		sites := s.trainAll(cfg)
+		sites[3].joined().Close()
+		for _, p := range sites[1:] {
+			p.kill()
+		}
+		for _, p := range []*pupil{sites[0], s.train(1, 0, cfg), s.train(2, 0, cfg)} {
+			s.ends(p, ErrJobLost)
+		}
+	})
+}
+
+func TestJoinSaysWhatDiffers(t *testing.T) {
+	for word, other := range map[string]JobConfig{"codec": {MinSites: 1, Groups: 8, Codec: Int8}, "MinSites": {Groups: 8}} {
+		onStage(t, 2, 1, func(s *stage) {
+			actors := []*actor{s.boot(0, 0), s.boot(1, 0)}
+			together(2, func(i int) {
+				time.Sleep(time.Duration(i) * time.Minute)
+				_, err := actors[i].Join(s.within(5*time.Minute), []JobConfig{{MinSites: 1, Groups: 8}, other}[i])
+				if text := fmt.Sprint(err); !strings.Contains(text, word) || strings.Contains(text, "ranks") {
+					s.Errorf("the difference is in %s, and the error is: %v", word, err)
+				}
+			})
+		})
+	}
+}

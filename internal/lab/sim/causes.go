@@ -71,7 +71,7 @@ func (j *elasticJob) inspect(period time.Duration) {
 	w := j.world
 	for site := range j.posts {
 		s := &j.troubles.sites[site]
-		j.inspectHosts(s, slices.Concat(j.posts[site], j.takeIntruders(site)), period)
+		j.inspectHosts(s, j.posts[site], period)
 		failing := func(m *machine) bool {
 			return !m.running() || m.process.paused || m.lanCut || m.wanCut || m.estranged != nil || m.tamper > 0 ||
 				m.process.relay.draining || j.troubles.jumped(m.process) > 0
@@ -88,17 +88,6 @@ func (j *elasticJob) inspect(period time.Duration) {
 			}
 		}
 	}
-}
-
-// takeIntruders returns the replaced hosts that woke, and caught up in their spare's place. The site's seat is then
-// theirs, and their faults count. Each is returned for as long as it has the state, and once more.
-func (j *elasticJob) takeIntruders(site int) (hosts []*machine) {
-	for _, m := range j.world.hostAt[site] {
-		if t := j.trainers[m]; t != nil && t.intruding {
-			hosts, t.intruding = append(hosts, m), !t.dead && !t.elastic.Behind()
-		}
-	}
-	return hosts
 }
 
 func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time.Duration) {
@@ -143,7 +132,6 @@ func (j *elasticJob) lostState(p *past, site mesh.Site) bool {
 // the site has a seat, or may get one by a decree that is under way: that would be its dead processes'.
 func (j *elasticJob) witnessFetch(t *elasticTrainer) {
 	p := t.past
-	t.intruding = !j.onDuty(t) && !t.elastic.Behind() // a state is handed over only to the hosts of a whole team
 	if !t.elastic.Behind() && !p.members().Has(t.site) && (p.proven[t.site] == 0 || p.decided > j.troubles.sites[t.site].lost) {
 		p.prove(t.site, t.behindAt)
 	}

@@ -310,6 +310,11 @@ func (j *elasticJob) pending() error {
 			return fmt.Errorf("the elastic job is not whole again: %v: %v", m, t)
 		}
 	}
+	for _, m := range j.world.machines {
+		if t := j.trainers[m]; t != nil && !t.dead && !t.closed && !j.onDuty(t) {
+			return fmt.Errorf("%v has not been told that it was replaced: %v", m, t)
+		}
+	}
 	j.ended = true
 	return nil
 }
@@ -429,16 +434,4 @@ func (j *elasticJob) useSpare() func() {
 	posts[place] = spare
 	j.enlist(spare)
 	return func() { w.resume(old) }
-}
-
-// retire stops the hosts that spares have replaced, as an operator would in the end.
-func (j *elasticJob) retire() {
-	if j == nil {
-		return
-	}
-	for _, m := range slices.Concat(j.world.hostAt...) {
-		if t := j.trainers[m]; t != nil && !t.dead && !j.onDuty(t) {
-			j.world.kill(m)
-		}
-	}
 }

@@ -28,11 +28,10 @@ type elasticTrainer struct {
 	groups  []uint32
 	past    *past // once it has joined
 
-	history   uint64 // its state: a hash of every commit applied
-	attempt   *elasticAttempt
-	behindAt  time.Duration // when it began to catch up; zero unless it is
-	intruding bool          // see takeIntruders
-	together  int           // steps committed with every site since the faults ended
+	history  uint64 // its state: a hash of every commit applied
+	attempt  *elasticAttempt
+	behindAt time.Duration // when it began to catch up; zero unless it is
+	together int           // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -96,6 +95,9 @@ func (t *elasticTrainer) work() {
 		if t.core.Ledger().Settled() {
 			t.close()
 		}
+	case errors.Is(err, commit.ErrReplaced) && !t.job.onDuty(t):
+		t.world.logf("%v: %v", t.process, err)
+		t.leave(closeTime)
 	case err != nil:
 		if !errors.Is(err, commit.ErrLost) || t.world.faults == 0 {
 			t.world.violate("the job failed at %v: %v", t.process, err)

@@ -144,7 +144,6 @@ func (w *world) healEnough() {
 	for _, j := range w.jobs {
 		j.setTarget(j.commits + 2)
 	}
-	w.elastic.retire()
 	generosity := oneOf(w.rand, 0, 0.5, 1)
 	for _, m := range w.machines {
 		m.tamper = 0

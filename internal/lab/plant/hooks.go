@@ -35,6 +35,7 @@ var hooks = []hook{
 		}
 		`},
 	{file: "host/collective/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]message"},
+	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},
 	{file: "host/collective/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
 	{file: "host/collective/elastic.go", at: "if !e.current || e.applied != e.ledger.Commits()", before: "e.skipCatchingUp()\n"},
 	{file: "host/collective/elastic.go", at: "again := s.suspend()", before: `if s.mayKeepExcludedInput() && s.voted && !s.detached {

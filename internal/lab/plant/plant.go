@@ -22,6 +22,7 @@ const (
 	// In elastic jobs.
 	TwoMemberships Bug = "two-memberships" // a site leaves out those it cannot hear, with no majority
 	ExcludedInput  Bug = "excluded-input"  // a result is kept though one of its sites has been left out
+	StaleInput     Bug = "stale-input"     // a site that is admitted again to an open step gives its old input
 	EarlyVote      Bug = "early-vote"      // a site that is admitted votes before it has caught up
 	LostJob        Bug = "lost-job"        // the job is lost whenever a site is left out
 	FalseSilence   Bug = "false-silence"   // a site that is heard is left out as silent

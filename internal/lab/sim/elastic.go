@@ -119,32 +119,54 @@ func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	return cfg
 }
 
-// operations returns a group's operations in a step. Their shapes follow the commits, and their inputs the step.
-func (j *elasticJob) operations(step, commits uint64, group uint32) (ops []*operation) {
+// operations returns a group's operations in a step. Their shapes follow the commits, and their inputs
+// the step and the try: a site that is admitted again to an open step has new ones.
+func (j *elasticJob) operations(step, commits uint64, try int, group uint32) (ops []*operation) {
 	for index, spec := range j.work(commits, group) {
 		if spec.Kind == collective.Broadcast {
 			spec.Root = uint8(mix(step) % uint64(len(j.posts)))
 		}
 		ops = append(ops, &operation{group: group, index: uint32(index), spec: spec, ranks: mostWeight * len(j.posts),
-			name: mix(step, uint64(group), uint64(index))})
+			name: mix(step, uint64(group), uint64(index), uint64(try))})
 	}
 	return ops
 }
 
-// result returns what an operation gives among these members.
-func (j *elasticJob) result(o *operation, members mesh.SiteSet) []byte {
+// input returns the one that counts of a site's, for an operation of a step: that of the last host to be seated.
+func (j *elasticJob) input(p *past, step uint64, o *operation, site mesh.Site) []byte {
+	var last *elasticAttempt
+	for _, a := range p.votes[[3]uint64{step, uint64(site), uint64(int(o.group) % len(j.posts[site]))}] {
+		if !a.step.Replayed() && (last == nil || a.changes >= last.changes) {
+			last = a
+		}
+	}
+	if last != nil {
+		if i := slices.IndexFunc(last.calls, func(c *call) bool { return c.group == o.group && c.index == o.index && c.spec == o.spec }); i >= 0 {
+			return last.calls[i].input(int(site))
+		}
+	}
+	return make([]byte, o.spec.Size) // judgeVotes says what is wrong
+}
+
+// result returns what an operation of a step gives.
+func (j *elasticJob) result(p *past, c committedStep, o *operation) []byte {
 	if o.spec.Kind != collective.AllReduce {
-		return o.input(int(o.spec.Root))
+		return j.input(p, c.step, o, mesh.Site(o.spec.Root))
+	}
+	var inputs [mesh.MaxSites][]byte
+	members := c.members.Sites()
+	for _, site := range members {
+		inputs[site] = j.input(p, c.step, o, site)
 	}
 	t, result := o.spec.Type, make([]byte, o.spec.Size)
 	for at := 0; at < len(result); at += t.Size() {
 		var sum, total float32
-		for _, site := range members.Sites() {
+		for _, site := range members {
 			weight := float32(1)
 			if o.spec.Average {
 				weight = float32(j.cfg.Weights[site])
 			}
-			sum, total = sum+weight*load(o.input(int(site))[at:], t), total+weight
+			sum, total = sum+weight*load(inputs[site][at:], t), total+weight
 		}
 		if o.spec.Average {
 			sum /= total
@@ -210,7 +232,7 @@ func (j *elasticJob) witnessCommit(a *elasticAttempt) {
 		w.violate("two memberships or outcomes: commit %d is %+v at %v, but was %+v (aborted: %v)", a.commits, seen, t.process, first, p.aborted[seen.step])
 	}
 	for _, c := range a.calls {
-		if !bytes.Equal(c.dst, j.result(c.operation, seen.members)) {
+		if !bytes.Equal(c.dst, j.result(p, seen, c.operation)) {
 			w.violate("step %d committed a wrong result at %v, among %v: group %d, %v", seen.step, t.process, seen.members.Sites(), c.group, c.spec)
 		}
 	}

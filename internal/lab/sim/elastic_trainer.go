@@ -43,6 +43,7 @@ type elasticAttempt struct {
 	step             *collective.Step
 	calls            []*call
 	commits, history uint64 // of the state that it began with
+	changes          uint64 // of members, that its host had heard of
 	begun            time.Duration
 	team             uint64   // that it replays with
 	firstHost        *process // of its site, when it began
@@ -172,7 +173,7 @@ func (t *elasticTrainer) begin() {
 		return
 	}
 	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team(),
-		firstHost: t.job.posts[t.site][0].process}
+		changes: t.elastic.Changes(), firstHost: t.job.posts[t.site][0].process}
 	if t.past.step(s.Number()) == nil {
 		t.past.steps[s.Number()] = &stepStory{begun: w.now, changesFrom: w.now}
 	}
@@ -185,7 +186,7 @@ func (t *elasticTrainer) begin() {
 	key := [3]uint64{s.Number(), uint64(t.site), uint64(t.place)}
 	t.attempt, t.past.votes[key] = a, append(t.past.votes[key], a)
 	for _, group := range t.groups {
-		for _, op := range j.operations(s.Number(), a.commits, group) {
+		for _, op := range j.operations(s.Number(), a.commits, len(t.past.votes[key]), group) {
 			if op.spec.Kind == collective.Broadcast {
 				story.roots = story.roots.With(mesh.Site(op.spec.Root))
 			}

@@ -36,6 +36,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.WrongTree:        "aborted .* for no reason.*another tree",
 		plant.TwoMemberships:   "two memberships",
 		plant.ExcludedInput:    "committed a wrong result at .* among",
+		plant.StaleInput:       "committed a wrong result at .* among",
 		plant.EarlyVote:        "voted before it had caught up",
 		plant.LostJob:          "the job was lost with no cause",
 		plant.FalseSilence:     "left out with no cause",
@@ -52,10 +53,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if slices.Contains([]plant.Bug{plant.TwoMemberships, plant.ExcludedInput, plant.EarlyVote, plant.LostJob, plant.FalseSilence}, bug) {
 				seeds = "TestElasticSeeds"
 			}
+			where := "seed "
+			if bug == plant.StaleInput { // it shows in only one seed of some hundreds
+				seeds, where = "GivesItsNewInput", "input_test.go"
+			}
 			cmd := exec.Command(binary, "-test.run", seeds, "-test.v")
 			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
 			out, err := cmd.CombinedOutput()
-			found := regexp.MustCompile("seed .*(" + verdict + ").*").Find(out)
+			found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", out)
 			}

@@ -44,10 +44,14 @@ func (j *elasticJob) observe(e record.Event) {
 		if e.Abort {
 			j.asked[s] = append(j.asked[s], e.Host)
 		}
-		// A host that replays a step in which it once took part gives it no new input. But one that was
-		// excluded may be admitted again while the step is still open, and only its new input may then count.
-		j.readmitted[e.Host] = s.outcome == "" && slices.Contains(j.excluded[s], e.Host)
-		if _, again := s.entered[e.Host]; !again || j.readmitted[e.Host] {
+		// A host that replays a step in which it once took part gives it no new input. But one that was excluded
+		// or killed may be admitted again while the step is still open, and only its new input may then count.
+		anew := s.outcome == "" && !e.Replayed
+		j.readmitted[e.Host] = anew && slices.Contains(j.excluded[s], e.Host)
+		if anew {
+			j.excluded[s] = slices.DeleteFunc(j.excluded[s], func(h record.Host) bool { return h == e.Host })
+		}
+		if _, again := s.entered[e.Host]; !again || anew {
 			s.entered[e.Host] = e
 		}
 		j.open[e.Host] = e
@@ -78,6 +82,9 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	}
 	if e.Replayed {
 		j.replayed(s, e)
+		if j.readmitted[e.Host] { // it was not, after all
+			j.excluded[s] = append(j.excluded[s], e.Host)
+		}
 	}
 	switch {
 	case e.Outcome == record.Excluded:
@@ -90,9 +97,6 @@ func (j *elasticJob) finish(s *step, e record.Event) {
 	case e.Outcome == record.Aborted:
 		j.aborted(s, e)
 	default:
-		if !e.Replayed && j.readmitted[e.Host] {
-			j.excluded[s] = slices.DeleteFunc(j.excluded[s], func(h record.Host) bool { return h == e.Host })
-		}
 		j.committed(s, e)
 	}
 }

@@ -57,8 +57,12 @@ func TestAnExcludedInputCountsOnlyIfItIsGivenAgain(t *testing.T) {
 		name     string
 		summed   uint64 // the key of c's input that is in the result
 		replayed bool   // c's second try
+		killed   int    // in which of its tries c is, and so records no outcome
 		broken   Promise
 	}{
+		{name: "the new input of a host that was killed counts", summed: 3, killed: 1},
+		{name: "the dead process's input counts", summed: 2, killed: 1, broken: ExactResults},
+		{name: "it is killed after its second vote", summed: 3, killed: 2},
 		{name: "the new input counts", summed: 3},
 		{name: "the excluded input counts", summed: 2, broken: ExactResults},
 		{name: "it only replays", summed: 3, replayed: true, broken: OneMembership},
@@ -72,9 +76,11 @@ func TestAnExcludedInputCountsOnlyIfItIsGivenAgain(t *testing.T) {
 			}
 			excluded, again := event(record.Finished, c, 2), event(record.Finished, c, 3)
 			excluded.Outcome, again.Replayed = record.Excluded, test.replayed
-			for _, e := range []record.Event{event(record.Entered, a, 1), event(record.Entered, c, 2), excluded,
+			for i, e := range []record.Event{event(record.Entered, a, 1), event(record.Entered, c, 2), excluded,
 				event(record.Entered, c, 3), event(record.Finished, a, 1), again} {
-				j.observe(e)
+				if i != 3*test.killed-1 { // the third event ends the first try, and the sixth the second
+					j.observe(e)
+				}
 			}
 			j.judgeExclusions()
 			if len(j.broken) != min(len(test.broken), 1) || (test.broken != "" && j.broken[test.broken] == 0) {

@@ -96,6 +96,7 @@ func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
 	}
 	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
 	a := t.prepare(step.Number(), commits)
+	a.entered.Replayed = step.Replayed()
 	a.entered.Abort = random.IntN(abortOneIn) == 0
 	t.add(a.entered)
 	var ops []*braid.Op

@@ -2,6 +2,7 @@ package collective
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/braid-net/braid/internal/lab/plant"
 )
@@ -36,4 +37,16 @@ func (o *Op) plantStale(m *message) {
 			m.body = old.body
 		}
 	}
+}
+
+var firstInputs sync.Map
+
+// plantFirstInput is the planted bug that takes a host's first input to a step for that of a later try.
+func (s *Step) plantFirstInput(group uint32, src []byte) []byte {
+	if !plant.On(plant.StaleInput) || s.job.elastic == nil || s.replay != nil {
+		return src
+	}
+	name := [...]any{s.job.elastic.Founding(), s.job.engine.transport.Self(), s.number, group, len(s.groups[group]), len(src)}
+	first, _ := firstInputs.LoadOrStore(name, slices.Clone(src))
+	return first.([]byte)
 }

@@ -17,6 +17,7 @@ var (
 	ErrJobLost = commit.ErrLost
 	// ErrReplaced means that another process has taken this one's place, most likely while it was unreachable:
 	// as the same host, or as its spare in an elastic job. It must apply nothing more, and stop. The job goes on.
+	// It is a case of [net.ErrClosed], so that a loop which ends on that does not spin.
 	ErrReplaced = commit.ErrReplaced
 	// ErrExcluded means that this site is not a member of an elastic job: it is new, or the
 	// others went on without it. It must apply nothing of the step, and call [Job.CatchUp].

@@ -370,10 +370,13 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	if current && rival {
 		e.meetContender(from, n)
 	}
+	if n.fenced && n.read == p.token() {
+		e.Dismiss()
+	}
 	p.noteEnded(from, n)
 	e.Tick(now)
 	if c == nil && !n.answer && from != e.cfg.Self {
-		p.answer(from, address{read: n.token}, e.news())
+		p.answer(from, address{read: n.token, fenced: p.fences(from, n)}, e.news())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package commit
 import (
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -10,19 +11,22 @@ import (
 
 // Errors that end a member for good.
 var (
-	ErrLost     = errors.New("job is lost: too many of its hosts restarted to tell how the last step ended")
-	ErrSettings = errors.New("hosts of the job were given different settings")
-	ErrCodec    = fmt.Errorf("%w: they disagree on the codec", ErrSettings)
-	ErrKind     = fmt.Errorf("%w: some have MinSites, and some have not", ErrSettings)
-	ErrReplaced = errors.New("another process has taken this one's place as its host, or as its host's spare; this one must stop")
-	ErrSecond   = lossError("job is lost: it was founded beside another of the same name, which goes on; join again to catch up with that one")
+	ErrLost           = errors.New("job is lost: too many of its hosts restarted to tell how the last step ended")
+	ErrSettings       = errors.New("hosts of the job were given different settings")
+	ErrCodec          = fmt.Errorf("%w: they disagree on the codec", ErrSettings)
+	ErrKind           = fmt.Errorf("%w: some have MinSites, and some have not", ErrSettings)
+	ErrReplaced error = &caseOf{net.ErrClosed, "another process has taken this one's place, as its host or as a spare; this one must stop"}
+	ErrSecond   error = &caseOf{ErrLost, "job is lost: it was founded beside another of the same name, which goes on; join again to catch up with that one"}
 )
 
-// lossError is another reason for ErrLost.
-type lossError string
+// caseOf is an error that a caller may treat as another, with a reason of its own.
+type caseOf struct {
+	general error
+	text    string
+}
 
-func (e lossError) Error() string      { return string(e) }
-func (lossError) Is(target error) bool { return target == ErrLost }
+func (e *caseOf) Error() string { return e.text }
+func (e *caseOf) Unwrap() error { return e.general }
 
 // Digest sums up the results that a host holds. A site's digest is the wrapping
 // sum of its hosts', word by word.

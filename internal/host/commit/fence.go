@@ -62,10 +62,19 @@ func (p *post) meetRival(h mesh.Host) *contact {
 // mayTakeOver reports whether a host is to be given the place of a contact at this site.
 func (p *post) mayTakeOver(holder *contact, from mesh.Host, n *notice) bool {
 	foreign := p.record.exists() && n.record.exists() && n.record.job != p.record.job
-	if foreign || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) {
+	if foreign || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) || p.fences(from, n) {
 		return false
 	}
 	return !p.hears(holder) || holder.latest.failure == replaced
+}
+
+// fences reports whether a notice is from a process of this site that was in the job before a spare was given its place.
+func (p *post) fences(from mesh.Host, n *notice) bool {
+	if from.Site != p.cfg.Self.Site || !n.record.exists() || n.place >= len(p.locals) || p.locals[n.place] == nil {
+		return false
+	}
+	holder := p.locals[n.place]
+	return holder.host != from && slices.Contains(holder.replaces, from.ID)
 }
 
 // contender is one of two processes that want the same place.

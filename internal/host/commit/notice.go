@@ -27,6 +27,7 @@ type address struct {
 	asks                  bool     // it wants an answer from whoever gets it, and no contact
 	answer                bool
 	vacant                bool // an answer from a host that has no such job, or has closed it
+	fenced                bool // an answer to a host whose place has been given to its spare
 	leaving               bool
 	suspect               Fault // to a host: whom the job waits for; to a delegate: which host of this site
 

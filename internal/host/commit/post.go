@@ -52,8 +52,9 @@ type contact struct {
 	heard  time.Time // or when it became a contact
 	// wantedAt is when it, or a process before it, last asked for a state; zero once it has a seat or is leaving.
 	wantedAt time.Time
-	ended    uint64 // the last seat whose delegate, at this host, is known to have ended
-	parted   uint64 // the same, if it said so itself, and so passed on all that it knew
+	ended    uint64   // the last seat whose delegate, at this host, is known to have ended
+	replaces []uint16 // as it, or a process before it, last said
+	parted   uint64   // the same, if it said so itself, and so passed on all that it knew
 }
 
 func newPost(cfg ElasticConfig, r *record, now time.Time) *post {
@@ -141,7 +142,7 @@ func (p *post) interval(pending bool) time.Duration {
 func (p *post) forget(h mesh.Host) {
 	for _, c := range append(p.contacts(), p.rivals...) {
 		if c.host == h {
-			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, parted: c.parted}
+			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, parted: c.parted, replaces: c.replaces}
 		}
 	}
 }
@@ -164,7 +165,7 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	if c.last != nil && c.last.token != n.token {
 		c.sent = time.Time{}
 	}
-	c.latest, c.last, c.lastAt = nil, n, p.now
+	c.latest, c.last, c.lastAt, c.replaces = nil, n, p.now, n.replaces
 	if n.standing.seat != 0 || n.leaving {
 		c.wantedAt = time.Time{}
 	} else if n.standing.wants != 0 {

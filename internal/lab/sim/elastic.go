@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -22,12 +23,15 @@ type elasticJob struct {
 	cfg   collective.JobConfig // with every site, and the hosts that each began with
 	training
 	listed     int // the sites after these have yet to join
+	founders   int // if not zero, hosts keep the lists that they were first given
+	departed   int // so many of the last sites are gone for good
 	stateSize  int
 	steady     bool          // for a script: every host computes for exactly as long
 	replayTime time.Duration // for a script: how long a host computes for a step that has already committed
 	observes   float64       // the share of steps in which a host uses a result before the commit
 
 	posts         [][]*machine // by site and place: who is to run it now
+	ghosts        []*machine   // whose host numbers have been given to other machines
 	trainers      map[*machine]*elasticTrainer
 	pasts         map[uint64]*past // by founding
 	troubles      troubles
@@ -103,7 +107,7 @@ func (j *elasticJob) hostStarted(p *process) {
 // configFor returns what a host is given: a site is listed once it has joined, and so is a spare once it stands in.
 func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	cfg := j.cfg
-	sites := max(j.listed, int(m.site)+1)
+	sites := max(min(cmp.Or(j.founders, j.listed), len(j.posts)-j.departed), int(m.site)+1)
 	cfg.Hosts, cfg.Weights = slices.Clone(cfg.Hosts[:sites]), cfg.Weights[:sites]
 	for place, h := range cfg.Hosts[m.site] {
 		if j.posts[m.site][place].host() != h {
@@ -322,17 +326,19 @@ func (j *elasticJob) onDuty(t *elasticTrainer) bool {
 	return slices.Contains(j.posts[t.site], t.machine)
 }
 
+func (j *elasticJob) remaining() [][]*machine { return j.posts[:len(j.posts)-j.departed] }
+
 // pending demands that, since the faults ended, every host has committed steps with every site.
 func (j *elasticJob) pending() error {
 	if j == nil || j.ended {
 		return nil
 	}
-	for _, m := range slices.Concat(j.posts...) {
+	for _, m := range slices.Concat(j.remaining()...) {
 		if t := j.trainers[m]; t == nil || t.dead || t.closed || t.together < 2 {
 			return fmt.Errorf("the elastic job is not whole again: %v: %v", m, t)
 		}
 	}
-	for _, m := range j.world.machines {
+	for _, m := range slices.Concat(j.world.machines, j.ghosts) {
 		if t := j.trainers[m]; t != nil && !t.dead && !t.closed && !j.onDuty(t) {
 			return fmt.Errorf("%v has not been told that it was replaced: %v", m, t)
 		}
@@ -347,7 +353,7 @@ func (j *elasticJob) close() {
 		return
 	}
 	var trainers []*elasticTrainer
-	for _, m := range slices.Concat(j.posts...) {
+	for _, m := range slices.Concat(j.remaining()...) {
 		t := j.trainers[m]
 		trainers = append(trainers, t)
 		t.after(0, func() { t.leave(patience) })

@@ -99,6 +99,9 @@ func (t *elasticTrainer) work() {
 	case errors.Is(err, commit.ErrReplaced) && !t.job.onDuty(t):
 		t.world.logf("%v: %v", t.process, err)
 		t.leave(closeTime)
+	case errors.Is(err, commit.ErrSecond) && len(t.job.pasts) > 1:
+		t.world.logf("%v: %v", t.process, err)
+		t.leave(closeTime)
 	case err != nil:
 		if !errors.Is(err, commit.ErrLost) || t.world.faults == 0 {
 			t.world.violate("the job failed at %v: %v", t.process, err)
@@ -257,7 +260,7 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	case o.Committed:
 		j.witnessCommit(a)
 		t.history = committedStep{a.step.Number(), a.step.Members()}.after(t.history)
-		if w.calm && a.step.Members().Len() == len(j.posts) {
+		if w.calm && a.step.Members().Len() == len(j.remaining()) {
 			t.together++
 		}
 	case a.excluded:

@@ -64,7 +64,7 @@ func (w *world) boot(within time.Duration) {
 // start starts a process on a machine, unless it has one. Each has a clock of
 // its own, so a controller may well believe itself older than the last.
 func (w *world) start(m *machine) {
-	if m.running() {
+	if m.running() || m.scrapped {
 		return
 	}
 	w.logf("%v starts", m)
@@ -120,6 +120,12 @@ func (p *process) startHost(relays []uint8) {
 		core.Streams.LimitMemory(w.memory)
 		core.Collectives.LimitMemory(w.memory)
 	}
+	core.OnReplaced(func(time.Time) { // as the root package does, it leaves its relays
+		if !p.scrapped {
+			w.violate("%v was told that it has been replaced", p)
+		}
+		w.after(0, func() { w.kill(p.machine) })
+	})
 	h := &hostNode{core: core}
 	p.host = h
 	p.drive(core)

@@ -20,11 +20,13 @@ const (
 // machine is a place in the cluster, which outlives the processes that fill it.
 // Nodes keep nothing on disk, so a process inherits nothing from the last.
 type machine struct {
-	role    role
-	site    mesh.Site
-	id      int
-	process *process // the latest, which may be dead; nil before the first
-	lives   int
+	role     role
+	site     mesh.Site
+	id       int
+	process  *process // the latest, which may be dead; nil before the first
+	lives    int
+	moved    bool // it has the number of a host that ran on another
+	scrapped bool // no process starts on it again
 
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool

@@ -26,6 +26,7 @@ func (r *Relay) FarSick(now time.Time, site mesh.Site, id uint8) bool {
 // Paired records which far relay the lane now leads to.
 func (o *Outlet) Paired(far uint8) {
 	if far != o.partner {
+		o.record = record{blamed: o.record.blamed}
 		o.partner, o.partnerSickAt = far, time.Time{}
 	}
 }
@@ -36,7 +37,7 @@ func (o *Outlet) checkAiling(now time.Time) {
 	if o.to != r.cfg.Site && r.FarSick(now, o.to, o.partner) {
 		o.partnerSickAt = now
 	}
-	ailing := now.Sub(o.partnerSickAt) < sickLife || o.comparison.Ailing()
+	ailing := now.Sub(o.partnerSickAt) < sickLife || o.comparison.Ailing() || now.Before(o.record.failingUntil)
 	if ailing == o.ailing {
 		return
 	}
@@ -46,7 +47,9 @@ func (o *Outlet) checkAiling(now time.Time) {
 }
 
 // carrying reports whether the lane has enough traffic for its loss to be up to date.
-func (o *Outlet) carrying() bool { return o.active && o.delivered.rate > o.Capacity()/4 }
+func (o *Outlet) carrying() bool {
+	return o.active && (o.delivered.rate > o.Capacity()/4 || o.queued > 0)
+}
 
 // trip returns the round trip to compare with siblings'. Other tenants' queue is in all of them alike.
 func (o *Outlet) trip() time.Duration { return cmp.Or(o.state.Trip, o.state.RTT) }

@@ -119,7 +119,10 @@ func (r *Relay) FromClient(now time.Time, c *Client, f *wire.Frame) {
 	case f.Kind() == wire.KindWork:
 		r.noticeTwin(now, c)
 		r.absorbed(now, f, r.takeWork(now, c, f.Body()))
+	case f.Kind() == wire.KindReport && f.Has(wire.Passed):
+		r.absorbed(now, f, r.takePassedReport(now, f.Body()))
 	case f.Kind() == wire.KindReport:
+		r.passReport(now, f)
 		r.absorbed(now, f, r.takeReport(now, c, f.Body()))
 	case f.Arrived():
 		r.deliver(now, f)

@@ -22,6 +22,19 @@ type leadState struct {
 	work   uint64 // the bytes of chunks that the site had sent when the budget last earned
 	rhythm rhythm
 	soon   bool
+
+	otherPart []uint8 // the relays on the far side of a cut in the site's network, if that has all the hosts
+	// The links as another relay has them that leads too, because the two cannot hear each other.
+	rivalLinks []mesh.Link
+	rivalAt    time.Time
+	passed     []passedReport
+}
+
+// passedReport is from a relay that the lead cannot hear.
+type passedReport struct {
+	wire.Report
+	from uint8
+	at   time.Time
 }
 
 // toLead takes gossip or a plan that has reached the site. A sibling that cannot hear the
@@ -56,6 +69,31 @@ func (r *Relay) takeReport(now time.Time, c *Client, body []byte) error {
 	return nil
 }
 
+// passReport gives the lead a copy of the report of a sibling that cannot reach it.
+func (r *Relay) passReport(now time.Time, f *wire.Frame) {
+	if lead := r.site.lead; lead != nil && lead.Alive() {
+		r.pass(now, lead, f.Clone())
+	}
+}
+
+// takePassedReport is the other end of that. A report names its relay only beside its build.
+func (r *Relay) takePassedReport(now time.Time, body []byte) error {
+	report, err := wire.DecodeReport(body, r.cfg.Sites)
+	if err != nil {
+		return err
+	}
+	r.Widen(report.Row.Width())
+	for _, sibling := range r.siblings.Relays() {
+		wrote := func(b mesh.Build) bool { return b.Relays.Has(uint16(sibling.ID)) }
+		if !r.hears(sibling.ID) && slices.ContainsFunc(report.Row.Work.Builds, wrote) {
+			r.takeFeedback(now, report.Lanes)
+			r.lead.passed = slices.DeleteFunc(r.lead.passed, func(p passedReport) bool { return p.from == sibling.ID })
+			r.lead.passed = append(r.lead.passed, passedReport{report, sibling.ID, now})
+		}
+	}
+	return nil
+}
+
 // takeGossip keeps the younger of each pair of rows. Ages need no shared clock
 // and no sequence number that a restart could reset; a row that was delayed on
 // its way passes for younger than it is, but only until the next one comes.
@@ -72,6 +110,12 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 	transit := table[from].Links[r.cfg.Site].RTT/2 + time.Millisecond
 	for i, row := range table {
 		if mesh.Site(i) == r.cfg.Site {
+			if from == r.cfg.Site {
+				r.lead.rivalLinks, r.lead.rivalAt = row.Links, now
+			} else {
+				r.noteHearing(now, from, row.Age)
+				r.noteOtherPart(row)
+			}
 			// A site whose relays all restarted learns what they had measured.
 			for to, l := range row.Links {
 				if own := &s.rows[i].Links[to]; own.Capacity == 0 {
@@ -105,12 +149,8 @@ func (r *Relay) leadSite(now time.Time) {
 		s.reported = minTime(now, next.Add(-access.IdlePeriod))
 	}
 	for to, l := range table[r.cfg.Site].Links {
-		if !l.Up {
-			continue
-		}
-		gossip := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, mesh.Site(to)}}, wire.TableOfBulletin(s.scratch))
-		if gossip != nil {
-			r.forward(now, gossip)
+		if l.Up {
+			r.gossip(now, mesh.Site(to), wire.TableOfBulletin(s.scratch))
 		}
 	}
 }
@@ -163,11 +203,23 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Sent.Add(report.Row.Sent)
 		}
 	}
+	// Those that the lead cannot hear are not listed, but their lanes count.
+	r.lead.passed = slices.DeleteFunc(r.lead.passed, func(p passedReport) bool {
+		return now.Sub(p.at) >= life || reports[p.from] != nil || len(p.Lanes) < r.cfg.Sites
+	})
+	for i, p := range r.lead.passed {
+		reports[p.from] = &r.lead.passed[i].Report
+	}
 	row.Sick = r.health.sick
 	r.lead.budget.Earn(r.site.clock.read(now), float64(row.Sent[mesh.First]-min(r.lead.work, row.Sent[mesh.First])))
 	r.lead.work = row.Sent[mesh.First]
 	for to := range mesh.Site(r.cfg.Sites) {
 		row.Links[to] = r.governTrunk(now, to, &reports)
+		// A sibling that hears both leads can pass frames on to the other's lanes.
+		if rival := r.lead.rivalLinks; !row.Links[to].Up && now.Sub(r.lead.rivalAt) < homeLife && int(to) < len(rival) && rival[to].Width > 0 {
+			row.Links[to].Up, row.Links[to].RTT, row.Links[to].Capacity = rival[to].Up, rival[to].RTT, rival[to].Capacity
+			row.Links[to].Width = 0 // no lanes of its own, so the rival does not borrow it back
+		}
 	}
 	return row
 }

@@ -52,6 +52,8 @@ type Outlet struct {
 	partnerSickAt time.Time
 	comparison    checkup.Lane
 	ailing        bool
+	record        record
+	hearing       hearing
 
 	defects  mesh.Defects // of packets from the far site
 	defectAt time.Time
@@ -109,6 +111,9 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 			a.used, c.sending = now, true
 		}
 	}
+	if f.Has(wire.Elsewhere) {
+		o.blamePartner(now)
+	}
 	switch {
 	case !o.state.Up:
 		r.credit(now, c, o, f)
@@ -145,7 +150,9 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	if ahead > burst {
 		return false
 	}
-	*free = now.Add(ahead + min(time.Duration(float64(len(f.B))/(share*o.Capacity())*float64(time.Second)), longest))
+	back := o.relay.site.rows[o.to].Links[o.relay.cfg.Site].CapacityOrAssumed()
+	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/back)
+	*free = now.Add(ahead + min(time.Duration(takes/share*float64(time.Second)), longest))
 	return true
 }
 
@@ -200,6 +207,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	o.relay.stats.Link.Add(s.Sent)
 	o.delivered.bytes += s.Delivered
 	o.keep(now, s.Feedback)
+	o.judge(now, s)
 	o.state = s
 	if changed {
 		o.relay.lanesChanged(now)
@@ -209,7 +217,11 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 			o.relay.forward(now, o.pop(now, class))
 		}
 	}
-	return lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now)}
+	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now)}
+	if !o.active {
+		advice.Standby = len(o.relay.cfg.Relays)
+	}
+	return advice
 }
 
 func (o *Outlet) policy() mesh.Policy {

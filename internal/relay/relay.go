@@ -14,6 +14,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -140,17 +141,48 @@ func (r *Relay) forward(now time.Time, f *wire.Frame) {
 		return
 	}
 	own := r.outlets[f.Site(f.Hop()+1)]
+	if turn := f.Turn(); turn > 0 && !f.Has(wire.Passed) {
+		if lanes := r.lanesTo(own.to); len(lanes) > 0 {
+			r.sendBy(now, lanes[(int(r.cfg.ID)+(turn-1)*max(len(lanes)/(wire.Turns-1), 1))%len(lanes)], f)
+			return
+		}
+	}
 	if !f.Has(wire.Passed) {
 		if sibling, _ := r.siblings.Pick(own.to, f.Class(), nil); sibling != nil && !own.beats(sibling, f.Class()) {
 			r.pass(now, sibling, f)
 			return
 		}
 	}
-	if !own.state.Up {
+	switch {
+	case own.state.Up:
+		own.push(now, f, nil)
+	case !r.stray(now, own.to, f):
 		r.drop(now, f, NoLane)
-		return
 	}
-	own.push(now, f, nil)
+}
+
+// stray gives a frame to any sibling, if the table says that the site has a lane
+// for it, and this relay cannot hear every one that might have that lane.
+func (r *Relay) stray(now time.Time, to mesh.Site, f *wire.Frame) bool {
+	unheard := func(s *access.Relay) bool { return !r.hears(s.ID) }
+	if f.Has(wire.Passed|wire.Strayed) || !r.site.rows[r.cfg.Site].Links[to].Up || !slices.ContainsFunc(r.siblings.Relays(), unheard) {
+		return false
+	}
+	sibling := r.siblings.Nth(r.scattered())
+	if sibling == nil {
+		return false
+	}
+	f.Set(wire.Strayed)
+	if !sibling.Send(now, f) {
+		r.stats.Dropped[Congested]++
+	}
+	return true
+}
+
+// scattered returns the next of a sequence with no pattern.
+func (r *Relay) scattered() int {
+	r.scatter = r.scatter*1664525 + 1013904223
+	return int(r.scatter >> 16)
 }
 
 func (r *Relay) pass(now time.Time, sibling *access.Relay, f *wire.Frame) {
@@ -178,8 +210,7 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 	default:
 		// This relay is not in the host's circle, or has only just started. A sibling may
 		// not know yet that it has lost the host, so they are tried in no fixed pattern.
-		r.scatter = r.scatter*1664525 + 1013904223
-		if sibling := r.siblings.NthWith(int(r.scatter>>16), f.Dest().ID); sibling != nil && !f.Has(wire.Passed) {
+		if sibling := r.siblings.NthWith(r.scattered(), f.Dest().ID); sibling != nil && !f.Has(wire.Passed) {
 			r.pass(now, sibling, f)
 		} else {
 			r.drop(now, f, NoHost)

@@ -28,19 +28,22 @@ const (
 
 // siteState is what every relay knows of its site and the network.
 type siteState struct {
-	started  time.Time
-	heard    time.Time   // from any other node of the site
-	rows     mesh.Table  // their ages are in written
-	written  []time.Time // by site, on this clock; zero if never
-	plan     mesh.HeldPlan
-	planHeld bool          // it has yet to be passed on
-	lead     *access.Relay // nil if this relay leads
-	reported time.Time
-	informed time.Time // when the lead's last bulletin came
-	busy     bool      // some site has work
-	urgent   bool      // report now
-	clock    siteClock
-	scratch  []byte
+	started   time.Time
+	heard     time.Time   // from any other node of the site
+	rows      mesh.Table  // their ages are in written
+	written   []time.Time // by site, on this clock; zero if never
+	plan      mesh.HeldPlan
+	planHeld  bool          // it has yet to be passed on
+	lead      *access.Relay // nil if this relay leads
+	reported  time.Time
+	informed  time.Time     // when the lead's last bulletin came
+	leadAlone bool          // as that said
+	rival     *access.Relay // a sibling that also sends bulletins, since it cannot hear the lead
+	rivalAt   time.Time
+	busy      bool // some site has work
+	urgent    bool // report now
+	clock     siteClock
+	scratch   []byte
 }
 
 // Table returns the links as the relay knows them, good until the next call on the relay.
@@ -59,11 +62,15 @@ func (r *Relay) Diagnoses(now time.Time) []mesh.Diagnosis {
 // Plan returns the last plan that the relay saw.
 func (r *Relay) Plan() mesh.HeldPlan { return r.site.plan }
 
-// Alone reports whether the relay has siblings, yet hears no node of its
-// site. It may be cut off from its LAN, so other sites should send it nothing
+// Alone reports whether the relay has siblings, yet hears no node of its site, or only relays
+// that are cut off from all its hosts. It may be cut off from its LAN, so other sites should send it nothing
 // while they have a choice; or it may be the last one alive, so it carries on.
 func (r *Relay) Alone(now time.Time) bool {
-	return len(r.cfg.Relays) > 1 && now.Sub(r.site.heard) > aloneAfter
+	stranded := r.site.leadAlone
+	if r.site.lead == nil {
+		stranded = r.stranded()
+	}
+	return len(r.cfg.Relays) > 1 && (stranded || now.Sub(r.site.heard) > aloneAfter)
 }
 
 // AttachSibling records this relay's connection to another of its site, or with a nil port its end.
@@ -93,7 +100,9 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 		r.followVerdict(now)
 	case f.Kind() == wire.KindBulletin && r.siblings.Nth(0) == r.siblings.Relay(id): // two may lead, if they cannot hear each other
 		err = r.takeBulletin(now, id, f.Body())
+		r.informRival(now, id, wire.TableOfBulletin(f.Body()))
 	case f.Kind() == wire.KindBulletin:
+		r.site.rival, r.site.rivalAt = r.siblings.Relay(id), now
 		r.mediate(now, id, wire.KindGossip, wire.TableOfBulletin(f.Body()))
 		r.sharePlan(now, r.siblings.Relay(id))
 	case f.Kind() == wire.KindPlan:
@@ -106,6 +115,17 @@ func (r *Relay) FromSibling(now time.Time, id uint8, f *wire.Frame) {
 // sharePlan gives the plan to a rival of the lead, on whose own lanes none may come.
 func (r *Relay) sharePlan(now time.Time, rival *access.Relay) {
 	if f := r.planFrame(now, []mesh.Site{r.cfg.Site}); f != nil {
+		r.pass(now, rival, f)
+	}
+}
+
+// informRival gives the lead's table to a rival, which may have the only lane to some site.
+func (r *Relay) informRival(now time.Time, lead uint8, table []byte) {
+	rival := r.site.rival
+	if rival == nil || now.Sub(r.site.rivalAt) > homeLife || rival.ID <= lead || r.site.lead == nil {
+		return
+	}
+	if f := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site}}, table); f != nil {
 		r.pass(now, rival, f)
 	}
 }
@@ -179,7 +199,7 @@ func (r *Relay) takeBulletin(now time.Time, from uint8, body []byte) error {
 	for i, row := range bulletin.Table {
 		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
 	}
-	r.site.informed = now
+	r.site.informed, r.site.leadAlone = now, r.site.rows[r.cfg.Site].Age >= aloneAge
 	r.site.clock.follow(now, bulletin.Clock)
 	copy(r.lead.paces, bulletin.Paces)
 	clear(r.lead.links) // if this relay takes the lead, what it once knew will be out of date

@@ -63,8 +63,12 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) m
 	need := func(rate float64) int { return int(math.Ceil(rate / r.cfg.LaneRate)) }
 	width := min(max(need(link.Capacity), min(int(last.Width), need(slack*link.Capacity)), 1), lanes.working, math.MaxUint8)
 	link.Width = uint8(width)
-	// Lanes that the trunk has just lost have their queues to send.
-	r.lead.paces[to] = control.Pace(max(width, lanes.sending) - (lanes.active-lanes.paced)*min(lanes.paced, 1))
+	// Lanes that the trunk has just lost have their queues to send, and hosts may have turned to others.
+	sending := lanes.sending
+	if sending > 0 {
+		sending += lanes.active
+	}
+	r.lead.paces[to] = control.Pace(max(width, sending) - (lanes.active-lanes.paced)*min(lanes.paced, 1))
 	return link
 }
 
@@ -73,7 +77,7 @@ type laneSum struct {
 	mesh.Link
 	working, active int
 	paced, full     int // of the active ones
-	sending         int // up to the last that has chunks waiting
+	sending         int // of those that stand by, and yet have chunks waiting
 	payload         float64
 	through         int64
 }
@@ -86,10 +90,10 @@ func (r *Relay) sumLanes(to mesh.Site, width int, reports *siteReports) laneSum 
 		sum.working++
 		sum.Rate += l.Rate
 		sum.Inbound |= l.Inbound
-		if l.Wait > 0 {
-			sum.sending = n + 1
-		}
 		if n >= width {
+			if l.Wait > 0 {
+				sum.sending++
+			}
 			continue
 		}
 		sum.active++

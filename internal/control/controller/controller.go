@@ -5,6 +5,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/control/planner"
@@ -96,16 +97,33 @@ func (c *Controller) Tick(now time.Time) {
 	c.planner.SetSites(len(up.Table), sitesWith(c.cfg.Hosts))
 	c.plan = mesh.HeldPlan{Plan: c.planner.Plan(now, up.Table), Published: now}
 	body := encode(*c.plan.Plan)
-	for to := range mesh.Site(len(up.Table)) {
-		route := up.PathTo(to)
+	// A slow link takes only the first few copies, so each site has its turn at being first.
+	first := int(c.plan.Version * 0x9e3779b9 >> 16 % uint64(len(up.Table)))
+	for i := range len(up.Table) {
+		route := up.PathTo(mesh.Site((first + i) % len(up.Table)))
 		if route == nil {
 			continue
 		}
-		relay, _ := up.First(route, wire.Control, nil)
-		if f := wire.With(wire.Header{Kind: wire.KindPlan, Route: route}, body); relay != nil && f != nil {
+		relay, turn := c.wayFor(route)
+		if f := wire.With(wire.Header{Kind: wire.KindPlan, Flags: wire.Turn(turn), Route: route}, body); relay != nil && f != nil {
 			relay.Send(now, f)
 		}
 	}
+}
+
+// wayFor returns the relay that takes the present plan along a route, and its turn at third sites. Nothing
+// says whether plans arrive, so on a link with room to spare one in otherEvery takes the other ways in turn.
+func (c *Controller) wayFor(route []mesh.Site) (*access.Relay, uint8) {
+	const otherEvery, roomy = 3, 200e3
+	up := c.Access
+	if c.plan.Version%otherEvery == 0 && len(route) > 1 && up.Table[route[0]].Links[route[1]].Capacity >= roomy {
+		others := slices.DeleteFunc(up.Firsts(route), func(r *access.Relay) bool { return r.Shunned(route[1]) })
+		if n := c.plan.Version / otherEvery; len(others) > 0 {
+			return others[n%uint64(len(others))], uint8(n % (wire.Turns - 1))
+		}
+	}
+	relay, _ := up.First(route, wire.Control, nil)
+	return relay, 0
 }
 
 // encode leaves out routes until the plan fits a frame; those pairs find their own detours.

@@ -130,7 +130,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
 		Send: func(to mesh.Host, msg []byte) {
 			if e.knows(to) {
-				e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg)
+				e.transport.PostState(j.now, to, transport.TypeCommit, prefix, msg)
 			}
 		},
 	}

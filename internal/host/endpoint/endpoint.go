@@ -75,7 +75,7 @@ func (e *Endpoint) Work() mesh.Work {
 func (e *Endpoint) Reaches() bool {
 	table := e.Access.Table
 	for to := range mesh.Site(len(table)) {
-		if int(to) < len(e.Hosts()) && e.Hosts()[to] > 0 && (e.Access.PathTo(to) == nil || table[to].Age >= mesh.RowLife) {
+		if int(to) < len(e.Hosts()) && e.Hosts()[to] > 0 && (e.Access.PathTo(to) == nil || table[to].Age >= mesh.NeverHeard) {
 			return false
 		}
 		for _, l := range table[to].Links {

@@ -74,6 +74,7 @@ func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
 		listeners: make(map[uint16]*Listener)}
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
+	m.send.borrowedBy = make(map[mesh.Host]int)
 	t.Handle(transport.TypeStream, m)
 	t.Unqueued = m.Unsent
 	return m

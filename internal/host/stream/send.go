@@ -15,8 +15,9 @@ const (
 	// the endpoint's streams hold less than unsentMemory; after that, one chunk.
 	maxUnsent    = 1 << 20
 	unsentMemory = 16 << 20
-	// sendMemory bounds all that they hold, but for maxQueued chunks each.
-	sendMemory = 192 << 20
+	// sendMemory bounds all that they hold, but for maxQueued chunks each, and a reserve of one part in reserveShare.
+	sendMemory   = 192 << 20
+	reserveShare = 4
 	// maxQueued is how many of a stream's chunks wait in the transport at once.
 	maxQueued = 2
 	// A burst of up to shortBurst bytes has the greatest weight there is.
@@ -36,13 +37,15 @@ const (
 
 // sendPool is what the sending sides of an endpoint's streams share.
 type sendPool struct {
-	limit    int
-	memory   int
-	buffered int                // bytes not yet given to the transport
-	unsent   [mesh.MaxSites]int // the same by site, with what blocked writers still hold
-	ahead    int                // bytes acknowledged beyond a gap
-	acked    meter
-	clock    int64 // of fair queueing: the tag of the last chunk sent
+	limit      int
+	memory     int
+	buffered   int                // bytes not yet given to the transport
+	unsent     [mesh.MaxSites]int // the same by site, with what blocked writers still hold
+	ahead      int                // bytes acknowledged beyond a gap
+	borrowed   int                // of the memory, from the reserve
+	borrowedBy map[mesh.Host]int
+	acked      meter
+	clock      int64 // of fair queueing: the tag of the last chunk sent
 }
 
 // pressure returns the share of the allowance for data out of order that is in use.
@@ -79,15 +82,16 @@ type sender struct {
 }
 
 type chunk struct {
-	stream  *Stream
-	buffer  *wire.Frame // nil once acknowledged
-	size    int
-	offset  uint64
-	start   int64 // its place in the fair queue
-	last    bool
-	resumes uint32 // the stream's, when it was last sent
-	head    [headSize]byte
-	message transport.Message
+	stream   *Stream
+	buffer   *wire.Frame // nil once acknowledged
+	size     int
+	offset   uint64
+	start    int64 // its place in the fair queue
+	last     bool
+	borrowed bool   // from the reserve
+	resumes  uint32 // the stream's, when it was last sent
+	head     [headSize]byte
+	message  transport.Message
 }
 
 func (c *chunk) room() []byte { return c.buffer.B[c.size:min(cap(c.buffer.B), wire.ChunkSize)] }
@@ -110,8 +114,11 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 	for taken < len(p) {
 		c := o.tail()
 		if c == nil || len(c.room()) == 0 {
-			if (c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent)) ||
-				(pool.memory >= pool.limit && o.chunks.Len() >= maxQueued) {
+			if c != nil && (pool.buffered >= unsentMemory || o.buffered >= maxUnsent) {
+				break
+			}
+			full := pool.memory >= pool.limit && o.chunks.Len() >= maxQueued
+			if full && !s.mayBorrow() {
 				break
 			}
 			size := wire.ChunkSize
@@ -119,6 +126,9 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 				size = min(size, len(p)-taken)
 			}
 			c = s.addChunk(size)
+			if full {
+				c.borrow()
+			}
 		}
 		n := copy(c.room(), p[taken:])
 		c.size, taken, o.written = c.size+n, taken+n, o.written+uint64(n)
@@ -127,6 +137,25 @@ func (s *Stream) Write(now time.Time, p []byte) (int, error) {
 		s.issue(now)
 	}
 	return taken, nil
+}
+
+// mayBorrow reports whether the stream may take a chunk from the reserve. Stalled readers can fill the pool, so
+// that is for streams whose readers have opened their windows. Some of those will
+// stall too, so no peer's streams get more of it than they leave to the others.
+func (s *Stream) mayBorrow() bool {
+	o, pool := &s.out, &s.mux.send
+	reading := o.limit > baseWindow && o.written < o.limit && len(o.shelved) == 0
+	return reading && pool.borrowedBy[s.peer] < pool.limit/reserveShare-pool.borrowed
+}
+
+func (c *chunk) borrow() {
+	c.borrowed = true
+	c.stream.mux.send.lend(c.stream.peer, cap(c.buffer.B))
+}
+
+func (p *sendPool) lend(to mesh.Host, bytes int) {
+	p.borrowed += bytes
+	p.borrowedBy[to] += bytes
 }
 
 // Withdraw says that the writer has given up on what Write did not take.
@@ -281,6 +310,9 @@ func (c *chunk) Acked(now time.Time) {
 func (c *chunk) release() {
 	if c.buffer != nil {
 		c.stream.mux.send.memory -= cap(c.buffer.B)
+		if c.borrowed {
+			c.stream.mux.send.lend(c.stream.peer, -cap(c.buffer.B))
+		}
 		c.buffer.Release()
 		c.buffer = nil
 	}

@@ -115,9 +115,13 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		m, owner := f.message, f.message.Owner
 		if refused {
 			m.failures = 0
-			if s, ok := owner.(Shelver); ok && !f.landed && s.Shelve() {
+			switch s, shelves := owner.(Shelver); {
+			case f.landed:
+			case shelves && s.Shelve():
 				t.land(f)
-			} else if !f.landed {
+			case shelves: // it is wanted now, and so must not go behind the others
+				t.retryLater(now, f)
+			default:
 				m.refusals++
 				t.retryLater(now, f)
 			}
@@ -176,7 +180,7 @@ func (t *Transport) rescue(now time.Time) {
 		t.route(now, r.to)
 		alternative := r.shortest.clear() || slices.ContainsFunc(r.detours, (*path).clear)
 		for _, p := range r.paths {
-			working := t.working(p.sites)
+			working := p == r.shortest || t.working(p.sites)
 			for i := range p.flights.Len() {
 				f := *p.flights.At(i)
 				overtaken := alternative && p.jammed() && !f.jammed && f.message.Mode != Direct

@@ -43,6 +43,7 @@ type path struct {
 	delay    time.Duration // one way, with the present queues
 	backlog  time.Duration // to send what endpoints already have for its links
 	capacity float64       // of its narrowest link
+	back     float64       // and of the narrowest in the other direction
 	rate     float64       // this host's part of the planned rate, or else of the capacity
 	planned  float64       // the last planned rate
 
@@ -56,7 +57,7 @@ type path struct {
 }
 
 func (p *path) survey(table mesh.Table, hosts int) {
-	p.rtt, p.delay, p.backlog, p.capacity = 0, 0, 0, math.MaxUint32
+	p.rtt, p.delay, p.backlog, p.capacity, p.back = 0, 0, 0, math.MaxUint32, math.MaxUint32
 	for i := 1; i < len(p.sites); i++ {
 		row := table[p.sites[i-1]]
 		l := row.Links[p.sites[i]]
@@ -65,6 +66,7 @@ func (p *path) survey(table mesh.Table, hosts int) {
 		p.delay += l.RTT/2 + l.Lag + l.Wait
 		p.backlog += seconds(float64(row.Work.To[p.sites[i]].Total()) / l.Capacity)
 		p.capacity = min(p.capacity, l.Capacity)
+		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())
 	}
 	// Unplanned, it asks for less than a planned path would.
 	p.rate = p.capacity / float64(2*hosts)

@@ -36,7 +36,9 @@ const (
 	// neededTime is how long after its last use the ways to a peer are still looked after.
 	neededTime = 5 * time.Second
 	// After so many scoutEvery, a search for a host that is running asks for ways that do not exist yet.
+	// So, later, does one for any host that has no more than fewWays.
 	despairAfter = 8
+	fewWays      = 4
 
 	maxSightings = 12
 	// A scout's number ends with its trial's place in the list.
@@ -65,18 +67,19 @@ type scouting struct {
 	trials []*trial
 	byWay  map[way]*trial
 	lost   int
+	count  uint64    // of all the scouts sent
 	refuge way       // the last that was proven
 	proven time.Time // when the newest scout that has been answered left
 
-	listed   bool // in Transport.scouted
-	needed   time.Time
-	answered time.Time
-	searchAt time.Time // unless an answer comes first; zero if none is awaited
-	found    time.Time // when the last search ended
-	batchAt  time.Time
-	cursor   int       // scouts of this search
-	running  time.Time // when the table last gave reason to think that the peer is
-	despair  time.Time // when to ask next for new ways
+	listed    bool // in Transport.scouted
+	needed    time.Time
+	answered  time.Time
+	searchAt  time.Time // unless an answer comes first; zero if none is awaited
+	found     time.Time // when the last search ended
+	batchAt   time.Time
+	cursor    int       // scouts of this search
+	running   time.Time // when the table last gave reason to think that the peer is
+	despaired time.Time // when it last asked for new ways
 
 	// The other direction.
 	sender    uint64 // the incarnation that sent them
@@ -141,15 +144,15 @@ func (t *Transport) check(now time.Time, p *peer, w way) {
 	t.scout(now, p, w, 0)
 	if s := &p.ways; s.searchAt.IsZero() {
 		s.searchAt, s.cursor = now.Add(w.path.timeout(wire.Control, 0)), 0
-		s.despair = s.searchAt.Add(despairAfter * w.path.scoutEvery())
+		s.despaired = s.searchAt
 		t.TickBy(s.searchAt)
 	}
 }
 
 func (t *Transport) scout(now time.Time, p *peer, w way, flags wire.Flags) {
 	tr := p.ways.trial(w)
-	t.counter++
-	tr.last, tr.sent = t.counter<<trialBits|uint64(tr.place), now
+	p.ways.count++
+	tr.last, tr.sent = p.ways.count<<trialBits|uint64(tr.place), now
 	if tr.first == 0 {
 		tr.first, tr.since = tr.last, now
 	}
@@ -234,7 +237,8 @@ func (t *Transport) judge(now time.Time, s *scouting) {
 // exists reports whether the relays say that a way works.
 func (t *Transport) exists(w way) bool {
 	sites := w.path.sites
-	return w.relay.Alive() && (len(sites) == 1 || w.relay.Lane(sites[1]).Up) && t.working(sites)
+	return w.relay.Alive() && (len(sites) == 1 || w.relay.Lane(sites[1]).Up) &&
+		(w.path == t.routes[sites[len(sites)-1]].shortest || t.working(sites))
 }
 
 func (t *Transport) tickScouts(now time.Time) {
@@ -282,6 +286,9 @@ func (t *Transport) batch(now time.Time, p *peer, began time.Time) (count int) {
 func (t *Transport) search(now time.Time, p *peer) {
 	s := &p.ways
 	if row := t.Access.Table[p.host.Site]; row.Age >= mesh.RowLife || row.Hosts.Has(p.host.ID) {
+		if now.Sub(s.running) >= neededTime { // it may have only just started
+			s.despaired = now
+		}
 		s.running = now
 	}
 	count, running := t.batch(now, p, s.searchAt), now.Sub(s.running) < access.HostLife
@@ -299,12 +306,13 @@ func (t *Transport) search(now time.Time, p *peer) {
 			w.turn = uint8((round + place) % wire.Turns)
 		}
 		var flags wire.Flags
-		switch every := despairAfter * w.path.scoutEvery(); {
-		case !running:
-			s.despair = now.Add(every)
-		case now.After(s.despair):
+		every := despairAfter * w.path.scoutEvery()
+		if !running { // unless its site has split, and the table has the row of the other part
+			every *= 4
+		}
+		if (running || len(ways) <= fewWays) && now.Sub(s.despaired) >= every {
 			// The peer may be doing the same, and would undo each lucky change if it kept in step.
-			flags, s.despair = wire.Elsewhere, now.Add(every/2+time.Duration(t.cfg.Rand.Int64N(int64(every))))
+			flags, s.despaired = wire.Elsewhere, now.Add(time.Duration(t.cfg.Rand.Int64N(int64(every/2))))
 			t.Access.Doubt(now)
 		}
 		s.cursor++

@@ -158,6 +158,7 @@ type Transport struct {
 	routes      []*route
 	flights     map[uint64]*flight
 	delayed     []delay
+	states      []state
 	counter     uint64 // numbers flights, and orders messages
 	turn        int    // the route that is served first
 	stats       Stats
@@ -367,6 +368,7 @@ func (t *Transport) Tick(now time.Time) {
 	t.tickPeers(now)
 	t.tickFlights(now)
 	t.tickScouts(now)
+	t.tickStates(now)
 	if len(t.flights) > 0 || len(t.delayed) > 0 {
 		t.TickBy(now.Add(busyTick))
 	}

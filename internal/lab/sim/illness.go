@@ -10,9 +10,11 @@ import (
 // illness is what ails a machine that is alive. The zero value is health.
 type illness struct {
 	loss    float64       // the share of packets that it sends
+	deaf    float64       // and of those that come to it from other sites
 	delay   time.Duration // added to all that it sends
 	out, in *link         // its own network, if that is slow
 	wanOnly bool          // loss and delay spare the LAN
+	listens bool          // it is starved, and finishes a handshake all the same
 	spell   int           // counts starvations, so that an old one's timers stop
 }
 
@@ -85,7 +87,7 @@ func (w *world) throughCards(from, to *machine, size int) (wait time.Duration) {
 // illDrops reports whether illness costs a packet between two machines its life.
 func (w *world) illDrops(from, to *machine) bool {
 	out, in := from.ill.out, to.ill.in
-	return w.chance(from.ill.loss) || (out != nil && out.overflows(w.now)) || (in != nil && in.overflows(w.now))
+	return w.chance(from.ill.loss) || w.chance(to.ill.deaf) || (out != nil && out.overflows(w.now)) || (in != nil && in.overflows(w.now))
 }
 
 // waitingFrame is in a port's queue, behind a slow network.

@@ -73,7 +73,7 @@ func (w *world) passes(from, to *machine) bool {
 }
 
 func lanWorks(a, b *machine) bool {
-	return !a.lanCut && !b.lanCut && a.estranged != b && b.estranged != a
+	return !a.lanCut && !b.lanCut && a.rack == b.rack && a.estranged != b && b.estranged != a
 }
 
 // backlog returns how long a packet would now queue.
@@ -142,7 +142,7 @@ func (p *process) dial(to *machine, done func(*process)) {
 		switch {
 		case through && !to.running():
 			p.after(rtt, func() { done(nil) })
-		case through && !far.paused && waited+trips*rtt < secure.HandshakeTime:
+		case through && (!far.paused || to.ill.listens) && waited+rtt < secure.HandshakeTime && waited+trips*rtt < secure.HandshakeLimit(rtt):
 			p.after(trips*rtt, func() { done(far) })
 		case waited+retry < secure.HandshakeTime:
 			p.after(retry, func() { try(waited+retry, 2*retry) })

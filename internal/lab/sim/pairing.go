@@ -38,7 +38,7 @@ func (p *pairing) Candidates() []*machine {
 	return partner.OwnFirst(p.world.relayAt[p.to], p.id, p.world.relays[p.site])
 }
 
-func (p *pairing) Sick(far *machine) bool { return p.relay.core.FarSick(p.now(), p.to, uint8(far.id)) }
+func (p *pairing) Sick(far *machine) bool { return p.Shuns(p.now(), uint8(far.id)) }
 
 func (p *pairing) Busy() bool { return p.relay.core.Table(p.now()).Busy() }
 

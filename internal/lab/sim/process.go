@@ -29,6 +29,7 @@ type machine struct {
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool
 	estranged      *machine // one of its own site that it cannot reach
+	rack           int      // it reaches only the machines of its site that have the same
 	tamper         float64  // the share of frames that a relay alters
 	ill            illness
 	speed          float64 // the bytes a second that its processor can move; 0 for no limit

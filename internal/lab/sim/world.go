@@ -20,7 +20,7 @@
 //	causes.go                            and that each bad outcome of that has a cause
 //	settle.go                            promises 3 and 4, and leaks
 //
-// random.go draws a cluster, a workload and faults from a seed.
+// random.go draws a cluster, a workload and faults from a seed, and lasting.go faults that are never mended.
 package sim
 
 import (

@@ -68,6 +68,11 @@ type Relay struct {
 // Alive reports whether the relay is answering.
 func (r *Relay) Alive() bool { return r.alive }
 
+// HasHosts reports whether it is alive, and has told this sibling of any host.
+func (r *Relay) HasHosts() bool {
+	return r.alive && slices.ContainsFunc(r.hosts, func(b byte) bool { return b != 0 })
+}
+
 // Lane returns what the relay last said of its lane to a site.
 func (r *Relay) Lane(to mesh.Site) wire.LaneStatus { return r.status[to] }
 

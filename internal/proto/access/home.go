@@ -145,7 +145,13 @@ func (c *Client) PathTo(to mesh.Site) []mesh.Site {
 	if path := c.Table.Shortest(c.site, to, undisputed); path != nil {
 		return path
 	}
-	return c.Table.Shortest(c.site, to, c.LinkUp)
+	if path := c.Table.Shortest(c.site, to, c.LinkUp); path != nil {
+		return path
+	}
+	// Along a chain of slow links, rows are old when they arrive. Where the chain has broken, a younger one says so.
+	return c.Table.Shortest(c.site, to, func(from, to mesh.Site) bool {
+		return c.LinkUp(from, to) || (from != c.site && c.Table[from].Age < mesh.NeverHeard && c.Table[from].Links[to].Up)
+	})
 }
 
 // First returns the relay that should take a frame along a route, and whether

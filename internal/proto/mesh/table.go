@@ -55,6 +55,9 @@ type Link struct {
 // too much would flood a slow link, while too little only slows the first moments.
 const AssumedCapacity = 2.5e6
 
+// AnswerBytes is about what a lone frame costs the link in the other direction, in a lane's acknowledgements.
+const AnswerBytes = 200
+
 // CapacityOrAssumed never returns zero.
 func (l Link) CapacityOrAssumed() float64 { return cmp.Or(l.Capacity, AssumedCapacity) }
 

@@ -211,7 +211,9 @@ func (e *Examiner) HostAnswered(now time.Time, answer wire.Checkup) {
 	r.answered, r.first = true, now.Sub(r.sent)
 	if r.padded {
 		e.paddedTook = r.first
-	} else {
+	}
+	// Padding only adds to a round trip. At rest every round has it, and nothing else would end a high figure.
+	if !r.padded || r.first < e.first {
 		e.first += (r.first - e.first) / 4
 	}
 }

@@ -11,20 +11,33 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// fallbackTime is how long the preferred lane has to come up, or back, alone.
-const fallbackTime = time.Second
+const (
+	// fallbackTime is how long the preferred lane has to come up, or back, alone.
+	fallbackTime = time.Second
+	// A firewall that lets a few packets through brings the preferred lane up, and it falls again as soon as it has work.
+	// From its relapses'th fall in a row it is on probation: the second lane carries, if it
+	// can, for firstProbation, and for twice as long after each further fall.
+	relapses       = 3
+	firstProbation = 4 * time.Second
+	mostProbation  = 64 * time.Second
+)
 
-// Fallback is a preferred lane, and a second that stands in while the first is down, or the advice is mesh.OverTCP. It is a Lane.
+// Fallback is a preferred lane, and a second that stands in while the first is down or on probation, or the advice is mesh.OverTCP. It is a Lane.
 type Fallback struct {
 	source            Source
 	preferred, second Lane
-	changed           drive.Signal // the preferred lane has come up or gone down, or advised has changed
+	changed           drive.Signal // the preferred lane has come up or gone down, or wanted has changed
 	preferredUp       atomic.Bool
 	secondRuns        atomic.Bool
 	secondUp, advised atomic.Bool
+	doubted           atomic.Bool  // the preferred lane is on probation
+	queue             atomic.Int64 // the time that its packets last spent in one
 
-	mu     sync.Mutex // orders the two lanes' reports; after their locks, before the source's
-	advice [2]Advice  // the last that each was given
+	mu           sync.Mutex    // orders the two lanes' reports; after their locks, before the source's
+	advice       [2]Advice     // the last that each was given
+	falls        Falls         // of the preferred lane, while it speaks to the source
+	probation    time.Duration // the last
+	doubtedUntil time.Time
 }
 
 // NewFallback makes both lanes, each with its own view of source.
@@ -40,10 +53,10 @@ func (f *Fallback) Run(ctx context.Context) {
 	wg.Go(func() { f.preferred.Run(ctx) })
 	for ctx.Err() == nil {
 		var overdue <-chan time.Time
-		if f.advised.Load() {
+		if f.wanted() {
 			overdue = time.After(0)
 		} else if !f.preferredUp.Load() {
-			overdue = time.After(fallbackTime)
+			overdue = time.After(fallbackTime + 2*time.Duration(f.queue.Load())) // handshakes would only lengthen it
 		}
 		select {
 		case <-ctx.Done():
@@ -55,13 +68,16 @@ func (f *Fallback) Run(ctx context.Context) {
 	wg.Wait()
 }
 
+// wanted reports whether the second lane is to carry, though the preferred one be up.
+func (f *Fallback) wanted() bool { return f.advised.Load() || f.doubted.Load() }
+
 // standIn runs the second lane for as long as it is wanted.
 func (f *Fallback) standIn(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	f.secondRuns.Store(true)
 	running.Go(func() { f.second.Run(ctx) })
-	for ctx.Err() == nil && (f.advised.Load() || !f.preferredUp.Load()) {
+	for ctx.Err() == nil && (f.wanted() || !f.preferredUp.Load()) {
 		select {
 		case <-ctx.Done():
 		case <-f.changed:
@@ -72,8 +88,10 @@ func (f *Fallback) standIn(ctx context.Context) {
 	f.secondRuns.Store(false)
 }
 
-// StandingIn reports whether the second lane speaks to the source because the preferred one is down.
-func (f *Fallback) StandingIn() bool { return f.secondRuns.Load() && !f.preferredUp.Load() }
+// StandingIn reports whether the second lane speaks to the source because the preferred one does not work.
+func (f *Fallback) StandingIn() bool {
+	return f.secondRuns.Load() && (!f.preferredUp.Load() || (f.doubted.Load() && f.secondUp.Load()))
+}
 
 // Wake implements Lane.
 func (f *Fallback) Wake() {
@@ -110,6 +128,7 @@ func (g gate) Return(now time.Time, f *wire.Frame) { g.source.Return(now, f) }
 func (g gate) Report(now time.Time, s State) Advice {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.weigh(now, s)
 	if g.lane == preferredLane && s.Up != g.preferredUp.Load() {
 		g.preferredUp.Store(s.Up)
 		g.changed.Raise()
@@ -125,4 +144,29 @@ func (g gate) Report(now time.Time, s State) Advice {
 		}
 	}
 	return g.advice[g.lane]
+}
+
+// weigh begins and ends probations. It needs g.mu.
+func (g gate) weigh(now time.Time, s State) {
+	switch {
+	case g.lane == secondLane:
+		if g.secondUp.Load() && !s.Up && g.preferredUp.Load() { // it is no better
+			g.doubtedUntil, g.probation, g.falls = now, 0, Falls{}
+		}
+	case now.Before(g.doubtedUntil):
+		g.falls = Falls{count: relapses - 1} // with no work, staying up proves nothing
+	default:
+		g.queue.Store(int64(max(s.Trip+s.Spread-s.RTT, 0)))
+		switch falls := g.falls.Note(now, s); {
+		case falls >= relapses:
+			g.probation = min(max(2*g.probation, firstProbation), mostProbation)
+			g.doubtedUntil = now.Add(g.probation)
+		case falls == 0:
+			g.probation = 0
+		}
+	}
+	if doubted := now.Before(g.doubtedUntil); doubted != g.doubted.Load() {
+		g.doubted.Store(doubted)
+		g.changed.Raise()
+	}
 }

@@ -62,3 +62,37 @@ func TestTheSecondLaneStandsInWheneverThePreferredOneIsDown(t *testing.T) {
 		}
 	})
 }
+
+// A firewall that passes a few UDP packets a second brings the preferred lane up again and again.
+func TestAPreferredLaneThatKeepsFallingIsPutOnProbation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := endless{make(chan State, 1000)}
+		preferred, second := &puppet{running: make(chan struct{}, 1)}, &puppet{running: make(chan struct{}, 1)}
+		f := NewFallback(source,
+			func(s Source) Lane { preferred.Source = s; return preferred },
+			func(s Source) Lane { second.Source = s; return second })
+		go f.Run(t.Context())
+		// pass returns for how many of so many tenths of a second the second lane carried.
+		pass := func(tenths int, works func(tenth int) bool) (carried int) {
+			for tenth := range tenths {
+				time.Sleep(100 * time.Millisecond)
+				preferred.Report(time.Now(), State{Up: works(tenth)})
+				synctest.Wait()
+				if len(second.running) > 0 {
+					second.Report(time.Now(), State{Up: true})
+				}
+				if second.carries() {
+					carried++
+				}
+			}
+			return carried
+		}
+		if carried := pass(300, func(tenth int) bool { return tenth%5 < 3 }); carried < 250 {
+			t.Errorf("the second lane carried for %d tenths of a second in 300", carried)
+		}
+		pass(400, func(int) bool { return true })
+		if !preferred.carries() || len(second.running) > 0 {
+			t.Error("the preferred lane has not taken over, though it is well again")
+		}
+	})
+}

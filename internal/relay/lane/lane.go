@@ -32,6 +32,8 @@ type Source interface {
 	Report(now time.Time, s State) Advice
 }
 
+const longQueue = 150 * time.Millisecond
+
 // State is what a lane has measured.
 type State struct {
 	Up     bool
@@ -46,6 +48,10 @@ type State struct {
 	Sent      mesh.Sent
 	Delivered int // bytes of frames
 }
+
+// Queued reports whether packets have lately met a long queue. The link is then too slow for
+// what it is given, and no other lane or partner would fare better.
+func (s State) Queued() bool { return s.Trip+s.Spread > s.RTT+longQueue }
 
 // PurposeOf returns what a frame's own bytes count as.
 func PurposeOf(f *wire.Frame) mesh.Purpose {
@@ -63,4 +69,6 @@ type Advice struct {
 	Pace  mesh.Pace     // the zero value, until the lead has spoken
 	Cap   float64       // the lane's part of the operator's, in bytes a second; 0 for none
 	Clock time.Duration // the site's, as the time since 1970
+	// Standby is 0 for a lane that carries its trunk. For one that stands by, it is how many may be doing so.
+	Standby int
 }

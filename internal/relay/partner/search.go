@@ -37,7 +37,7 @@ const (
 type Site[R comparable] interface {
 	// Candidates lists the relays, in the order that OwnFirst gives.
 	Candidates() []R
-	// Sick reports whether the far site says that one is ill.
+	// Sick reports whether the far site says that one is ill, or a lane to it has lately failed to deliver.
 	Sick(R) bool
 	// Busy reports whether any site has work.
 	Busy() bool
@@ -209,6 +209,9 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 		return all, true
 	}
 	switch i := slices.Index(all, s.partner.relay); {
+	case i == 0 && s.partner.alone && len(all) > 1:
+		// Its neighbours may share its rack, and their callers would all end at the first relay beyond that.
+		return slices.Concat(all[len(all)/2:], all[1:len(all)/2]), true
 	case i >= 0 && s.partner.alone:
 		return slices.Concat(all[i+1:], all[:i]), true
 	case i >= len(well):

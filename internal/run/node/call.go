@@ -73,6 +73,8 @@ func (c *call) tell(n news) {
 func (c *call) dial(ctx context.Context, purpose secure.Purpose) (*secure.Conn, error) {
 	want := pki.Identity{Role: pki.Relay, Site: c.name, ID: c.with.ID}
 	if c.with.DialsOut() {
+		ctx, cancel := context.WithTimeout(ctx, secure.HandshakeTime)
+		defer cancel()
 		return c.relay.offers.take(ctx, want, purpose)
 	}
 	return c.relay.dial(ctx, want, c.with.Addr, purpose)
@@ -87,12 +89,12 @@ func (r *Relay) dial(ctx context.Context, want pki.Identity, addr string, purpos
 }
 
 func (c *call) greet() (greeting, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, secure.HandshakeTime)
-	defer cancel()
-	conn, err := c.dial(ctx, secure.Pair)
+	conn, err := c.dial(c.ctx, secure.Pair)
 	if err != nil {
 		return greeting{}, err
 	}
+	ctx, cancel := context.WithTimeout(c.ctx, secure.HandshakeLimit(conn.RoundTrip()))
+	defer cancel()
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
 	first, err := readGreeting(conn)
 	kept := keep()

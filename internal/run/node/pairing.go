@@ -80,7 +80,7 @@ func (p *pairing) Candidates() []config.Relay {
 func (p *pairing) Sick(far config.Relay) bool {
 	now := p.relay.driver.Lock()
 	defer p.relay.driver.Unlock()
-	return p.relay.core.FarSick(now, p.to, uint8(far.ID))
+	return p.outlet.Shuns(now, uint8(far.ID))
 }
 
 func (p *pairing) Busy() bool {

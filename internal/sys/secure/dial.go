@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -67,14 +68,18 @@ func (c Call) DialWide(ctx context.Context) (*Conn, error) {
 
 // race returns the outcome of the first attempt that ends, and starts another whenever the newest hangs.
 func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
+	ctx, expire := context.WithCancelCause(ctx)
+	cancel := func() { expire(nil) }
 	defer cancel()
+	began, limit := time.Now(), time.AfterFunc(HandshakeTime, func() { expire(context.DeadlineExceeded) })
+	defer limit.Stop()
+	connected := func(raw net.Conn) { limit.Reset(HandshakeLimit(roundTripOf(raw)) - time.Since(began)) }
 	var attempts sync.WaitGroup
 	var first sync.Once
 	for i, segment := range segments {
 		hung := make(chan struct{})
 		attempts.Go(func() {
-			opened, failure := c.attempt(ctx, segment, func() { close(hung) })
+			opened, failure := c.attempt(ctx, segment, connected, func() { close(hung) })
 			if opened != nil && i > 0 {
 				opened.Narrowed = segment
 			}
@@ -96,12 +101,13 @@ func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) 
 	return conn, err
 }
 
-func (c Call) attempt(ctx context.Context, segment int, hung func()) (*Conn, error) {
+func (c Call) attempt(ctx context.Context, segment int, connected func(net.Conn), hung func()) (*Conn, error) {
 	began := time.Now()
 	raw, err := c.dialer(segment).DialContext(ctx, "tcp", c.Addr)
 	if err != nil {
-		return nil, fmt.Errorf("connect to %v: %w", c.To, err)
+		return nil, fmt.Errorf("connect to %v: %w", c.To, cmp.Or(context.Cause(ctx), err))
 	}
+	connected(raw)
 	hanging := time.AfterFunc(hangTime+4*time.Since(began), hung)
 	defer hanging.Stop()
 	conn := &Conn{Peer: c.To, Purpose: c.Purpose, socket: newSocket(raw), out: records{fromClient: true}}
@@ -155,6 +161,14 @@ func Yield(fd int) {
 
 // segmentOf returns the most that the connection sends in one packet; 0 if unknown.
 func segmentOf(conn net.Conn) int { return int(rawio.TCPInfo(conn).Snd_mss) }
+
+// roundTripOf returns the kernel's measure; 0 if unknown.
+func roundTripOf(conn net.Conn) time.Duration {
+	return time.Duration(rawio.TCPInfo(conn).Rtt) * time.Microsecond
+}
+
+// RoundTrip returns the kernel's measure of the connection's; 0 if unknown.
+func (c *Conn) RoundTrip() time.Duration { return roundTripOf(c.Socket()) }
 
 // PathMTU returns the largest packet that the kernel believes to reach the peer; 0 if unknown.
 func (c *Conn) PathMTU() int { return int(rawio.TCPInfo(c.Socket()).Pmtu) }

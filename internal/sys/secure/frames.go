@@ -22,11 +22,12 @@ import (
 // As in TLS, the nonce is the record's number, which is not sent. A record that is
 // altered, lost, repeated or moved fails to open, and that ends the connection.
 const (
-	lengthSize     = 2
-	keySize        = 16
-	nonceSize      = 12
-	tagSize        = 16
-	recordOverhead = lengthSize + tagSize
+	lengthSize = 2
+	keySize    = 16
+	nonceSize  = 12
+	tagSize    = 16
+	// RecordOverhead is what a record adds to its frame.
+	RecordOverhead = lengthSize + tagSize
 
 	keyLabel = "EXPORTER-braid-frames"
 	// A key seals 2^epochBits records: at most 2^32 blocks, well within the 2^34.5 that RFC 8446 allows AES-GCM.
@@ -90,7 +91,7 @@ func (c *Conn) ReadFrame() (*wire.Frame, error) {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint16(length))
-	record, err := c.socket.peek(recordOverhead + size)
+	record, err := c.socket.peek(RecordOverhead + size)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +121,7 @@ func (c *Conn) WriteFrames(frames ...*wire.Frame) error {
 		if err != nil {
 			return err
 		}
-		batch = binary.BigEndian.AppendUint16(slices.Grow(batch, recordOverhead+f.Size()), uint16(f.Size()))
+		batch = binary.BigEndian.AppendUint16(slices.Grow(batch, RecordOverhead+f.Size()), uint16(f.Size()))
 		batch = c.out.aead.Seal(batch, c.out.nonce[:], f.Bytes(batch[len(batch):]), nil)
 	}
 	*pooled = batch

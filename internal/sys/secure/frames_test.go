@@ -102,7 +102,7 @@ func TestFramesOfAnySizeArriveWholeAcrossAChangeOfKey(t *testing.T) {
 }
 
 func TestARecordThatWasTamperedWithIsRefused(t *testing.T) {
-	const size = recordOverhead + len("one")
+	const size = RecordOverhead + len("one")
 	for name, tamper := range map[string]func(two []byte) []byte{
 		"altered":   func(two []byte) []byte { two[size+lengthSize] ^= 1; return two },
 		"shortened": func(two []byte) []byte { two[size+1]--; return two },

@@ -21,8 +21,18 @@ import (
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
-// HandshakeTime bounds all that it takes to open a connection.
-const HandshakeTime = 4 * time.Second
+const (
+	// HandshakeTime bounds all that it takes to open a connection, but for its round trips: see HandshakeLimit.
+	HandshakeTime = 4 * time.Second
+	// mostHandshakeTime bounds them too, since a stranger can make its round trip seem as long as it likes.
+	mostHandshakeTime = 4 * HandshakeTime
+)
+
+// HandshakeLimit returns the time allowed for opening a connection that has a given round trip. The
+// handshake takes three, and another three if it has to be begun again with smaller segments.
+func HandshakeLimit(roundTrip time.Duration) time.Duration {
+	return min(max(HandshakeTime, HandshakeTime/2+9*roundTrip), mostHandshakeTime)
+}
 
 // Purpose says what a connection is for.
 type Purpose uint8
@@ -72,7 +82,7 @@ type Conn struct {
 
 // Accept takes a connection from a listener, and closes it unless admit agrees.
 func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
+	ctx, cancel := context.WithTimeout(ctx, HandshakeLimit(roundTripOf(raw)))
 	defer cancel()
 	c := &Conn{socket: newSocket(raw), in: records{fromClient: true}}
 	c.tls = tls.Server(c.socket, tune(node.Credentials.Server()))
@@ -93,7 +103,7 @@ func (c *Conn) handshake(ctx context.Context, exchange func() error) error {
 	stop := context.AfterFunc(ctx, func() { c.Close() })
 	err := exchange()
 	if !stop() {
-		err = ctx.Err()
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		c.Close()

@@ -16,7 +16,7 @@ const (
 	// and to peek at the next. So no more than that peek is ever moved to the front.
 	readWindow = 64 << 10
 	readPeek   = 256
-	readBuffer = readWindow + recordOverhead + wire.MaxFrame + readPeek
+	readBuffer = readWindow + RecordOverhead + wire.MaxFrame + readPeek
 )
 
 // socket is a connection's one read buffer, which TLS and then frames are read from.

@@ -278,7 +278,10 @@ func (l *Link) learnFull(s sample, span time.Duration, overflowed bool) {
 	before := scale(cmp.Or(l.averaged, l.memory()+s.span), 1-weight(s.span, l.memory()))
 	l.averaged = before + max(span, 0)
 	// Tenants' overflow goes on however little is sent. But a link is no slower than its packets' delay shows.
-	least := min(packetSize/(l.reported+1).Seconds(), leastPulsing, l.peak*slumpShare)
+	least := min(packetSize/(l.reported+1).Seconds(), leastPulsing, l.peak*slumpShare, l.capacity*(1+deepHaste))
+	if l.loss.recent > leastDelivered { // no tenant presses so hard
+		least = 0
+	}
 	l.setCapacity(max((l.capacity*before.Seconds()+served)/l.averaged.Seconds(), least))
 	l.fullAt, l.calm, l.tokens, l.unused = l.trunk.Clock, 0, 0, 0
 

@@ -15,6 +15,9 @@ const (
 	tripPeriod = time.Second
 	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
 	stallTime = 50 * time.Millisecond
+	// A lane that has lost swampedLoss of its last recentPackets keeps the least delay that it knew.
+	swampedLoss   = 0.2
+	recentPackets = 32
 )
 
 // Meter is one lane's end of the rate control. Make it with NewMeter.
@@ -22,6 +25,8 @@ type Meter struct {
 	pace  mesh.Pace
 	limit float64       // the operator's; 0 for none
 	clock time.Duration // added to a time, gives the site's clock
+
+	standby int // see lane.Advice
 
 	slots []mesh.Slot // not yet reported
 
@@ -34,6 +39,8 @@ type Meter struct {
 
 	loss, packets float64
 	lostLast      bool
+	recentLoss    float64       // from any cause
+	calmAt        time.Duration // when that was last below swampedLoss
 }
 
 // window is the least and the most of a figure, in this period and the one before.
@@ -62,7 +69,7 @@ func NewMeter() Meter {
 
 // Follow takes the relay's latest word.
 func (m *Meter) Follow(now time.Duration, advice lane.Advice) {
-	m.limit, m.clock = advice.Cap, advice.Clock-now
+	m.limit, m.clock, m.standby = advice.Cap, advice.Clock-now, advice.Standby
 	if advice.Pace.Rate > 0 {
 		m.pace = advice.Pace
 	}
@@ -111,6 +118,13 @@ func (m *Meter) TimeFor(bytes int) time.Duration {
 	return seconds(float64(bytes) / m.Capacity())
 }
 
+// PingGap returns the least time between the pings of a lane that has nothing to send. Those
+// that stand by would otherwise fill a very slow link between them.
+func (m *Meter) PingGap() time.Duration {
+	const pingBytes, share = 200, 0.1 // with its answer
+	return m.TimeFor(int(float64(m.standby) * pingBytes / share))
+}
+
 // Window bounds the bytes in flight. It slows a lane whose own way has become worse than the link, or whose lead is silent.
 func (m *Meter) Window(now time.Duration) int {
 	trip := m.RTT()
@@ -123,6 +137,13 @@ func (m *Meter) Window(now time.Duration) int {
 // Time takes the newest packet of an acknowledgement: when it was sent, and when it arrived on the far clock.
 func (m *Meter) Time(now, sent, arrived time.Duration) {
 	trip, delay := max(now-sent, 1), arrived-sent
+	// A queue that overflows never empties, and would soon pass for a longer route.
+	switch {
+	case m.recentLoss < swampedLoss:
+		m.calmAt = now
+	case now-m.calmAt < longMemory && m.trips.until != 0:
+		m.trips.until, m.delays.until = now+basePeriod, now+basePeriod
+	}
 	m.trips.add(now, basePeriod, trip)
 	m.recent.add(now, tripPeriod, trip)
 	if delay-m.delays.min() > trip { // no queue is longer than the round trip, so the far clock has jumped
@@ -162,6 +183,7 @@ func (m *Meter) Count(sent time.Duration, bytes int, arrived bool) {
 		m.loss += (slot.Lost/slot.Sent - m.loss) / m.packets
 	}
 	m.lostLast = !arrived
+	m.recentLoss += (slot.Lost/slot.Sent - m.recentLoss) / recentPackets
 }
 
 // RTT returns the round trip with no queue.
@@ -172,6 +194,9 @@ func (m *Meter) RoundTrip() time.Duration { return max(m.roundTrip, m.RTT()+m.qu
 
 // Queue returns how long the last packet waited on the link.
 func (m *Meter) Queue() time.Duration { return m.queue }
+
+// Swamped reports whether that was far longer than the rate control ever lets a queue grow.
+func (m *Meter) Swamped() bool { return m.queue > 3*stallTime }
 
 // Loss returns the share of packets to provide parity for.
 func (m *Meter) Loss() float64 { return m.pace.Loss }

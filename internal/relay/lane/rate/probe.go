@@ -30,6 +30,7 @@ const (
 	probeEvery     = time.Second
 	restRatio      = 8
 	slowProbeEvery = 5 * time.Second
+	restProbeEvery = 20 * time.Second
 
 	// Work earns paddingShare of its bytes. The budget holds what work has earned in the last longMemory or so.
 	paddingShare = 0.028
@@ -54,6 +55,7 @@ type probe struct {
 	budget     *Budget
 	again      bool          // the last found more than was believed, and did not fill the link
 	failures   int           // of a new link's
+	wake       int64         // the slots before this met what it left in a slow link's queue
 	next       time.Duration // no other is due before this
 }
 
@@ -116,7 +118,8 @@ func (l *Link) best() float64 { return l.limited(max(l.peak, mesh.AssumedCapacit
 // probeDue reports whether work would gain from the link's being measured again.
 func (l *Link) probeDue() bool {
 	now := l.trunk.Clock
-	if now < l.probe.next {
+	// Work measures a link that it fills. A probe would find no room in the queue, and take the little that passed for its rate.
+	if now < l.probe.next || (l.longQueue() && now-l.fullAt < probeEvery) {
 		return false
 	}
 	// A link that is believed too slow for pulses or haste would stay so, and hold up even control frames.
@@ -124,6 +127,10 @@ func (l *Link) probeDue() bool {
 	if l.capacity < l.limited(leastPulsing) && (l.trunk.Busy || now-l.restedAt > probeEvery) {
 		wasFaster := leastPulsing < slumpShare*l.peak && !l.spare()
 		return wasFaster || now >= l.probe.next+slowProbeEvery
+	}
+	// At rest too, since tables and plans are cut down to fit it.
+	if l.capacity < l.limited(leastPulsing) && now >= l.probe.next+restProbeEvery {
+		return true
 	}
 	starved := l.trunk.Busy && l.capacity < slumpShare*l.best()
 	unknown := !l.pulsing() && now-l.fullAt > probeEvery
@@ -158,6 +165,10 @@ func (l *Link) learnProbe(s *slot) {
 	}
 	p.again = l.mode != starting && grew && !filled && l.capacity < l.best()
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
+	if lost := s.Lost + l.history.at(p.Slot-1).Lost; l.capacity < leastPulsing && (!s.Timed || lost > 0) { // its queue may be too short to show that
+		p.next = max(p.next, l.trunk.Clock+min(seconds(2*leastProbe/l.capacity), 2*slowProbeEvery))
+		p.wake = p.Slot + int64(probeEvery/mesh.SlotTime)
+	}
 
 	measured := l.capacity > l.whole || (filled && l.mode != shared)
 	if l.mode == starting {

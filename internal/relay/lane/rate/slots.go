@@ -76,7 +76,7 @@ func (l *Link) Take(clock time.Duration, slots []mesh.Slot) {
 	h := &l.history
 	h.advance(mesh.SlotAt(clock))
 	for _, s := range slots {
-		if s.Number < h.next-2*lateSlots {
+		if s.Number < h.next-2*lateSlots && l.reported < 3*stallTime { // behind a very long queue, all news of loss is late
 			continue
 		}
 		number := min(max(s.Number, h.next), h.now)
@@ -102,6 +102,9 @@ func (l *Link) judge(through int64) {
 			if s.Number == l.probe.Slot {
 				l.learnProbe(s)
 			}
+			continue
+		}
+		if s.Number > l.probe.Slot && s.Number < l.probe.wake {
 			continue
 		}
 		if s.pulsing && l.pulsing() {

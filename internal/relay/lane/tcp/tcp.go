@@ -34,6 +34,14 @@ const (
 	sampleTime = 250 * time.Millisecond
 	// maxUnanswered bounds the frames that one connection holds: 32 MB of chunks.
 	maxUnanswered = 512
+	// A connection is closed when its oldest frame has made no headway for stuckTime and eight round trips: it has met
+	// a black hole, or a damaged length has left one end waiting for more. The time doubles, up
+	// to mostStuckTime, while connections deliver nothing, in case they are only slow.
+	stuckTime     = 3 * time.Second
+	mostStuckTime = time.Minute
+	// If the first connection takes longer than slowDial to open, the others are opened one at a time.
+	// Their handshakes would otherwise fill a slow link, and all run out of time together.
+	slowDial = 1500 * time.Millisecond
 )
 
 // Lane is the sending end.
@@ -47,6 +55,7 @@ type Lane struct {
 	state     lane.State
 	advice    lane.Advice
 	heard     time.Time
+	open      int       // connections for chunks
 	carried   bool      // a frame has been answered since sampled
 	sampled   time.Time // when the last sample ended
 	starved   bool      // a connection has found nothing to send since then
@@ -68,22 +77,61 @@ func (l *Lane) Wake() {
 // Run implements lane.Lane.
 func (l *Lane) Run(ctx context.Context) {
 	var conns sync.WaitGroup
-	for i := range 1 + dataConns {
-		conns.Go(func() {
-			for ctx.Err() == nil {
-				if conn, err := l.dial(ctx); err == nil {
-					l.carry(ctx, conn, i == 0)
-				}
-				sleep(ctx, pingTime)
+	var first sync.Once
+	dialFirst := func(ctx context.Context) (*secure.Conn, error) {
+		began := time.Now()
+		conn, err := l.dial(ctx)
+		if err != nil {
+			return nil, err
+		}
+		first.Do(func() {
+			dial := l.dial
+			if time.Since(began) > slowDial {
+				dial = inTurn(dial)
+			}
+			for range dataConns {
+				conns.Go(func() { l.keepUp(ctx, dial, false) })
 			}
 		})
+		return conn, nil
 	}
+	conns.Go(func() { l.keepUp(ctx, dialFirst, true) })
 	for ctx.Err() == nil {
 		sleep(ctx, reportTime)
 		l.report(time.Now())
 	}
 	l.source.Report(time.Now(), lane.State{})
 	conns.Wait()
+}
+
+type dialer = func(context.Context) (*secure.Conn, error)
+
+// inTurn returns a dialer that opens one connection at a time.
+func inTurn(dial dialer) dialer {
+	var turn sync.Mutex
+	return func(ctx context.Context) (*secure.Conn, error) {
+		turn.Lock()
+		defer turn.Unlock()
+		return dial(ctx)
+	}
+}
+
+// keepUp runs one of the pool's connections, and another whenever that fails.
+func (l *Lane) keepUp(ctx context.Context, dial dialer, control bool) {
+	patience := stuckTime
+	for ctx.Err() == nil {
+		if conn, err := dial(ctx); err == nil {
+			c := &connection{Conn: conn, control: control, patience: patience}
+			l.carry(ctx, c)
+			switch {
+			case c.delivered:
+				patience = stuckTime
+			case c.stuck:
+				patience = min(2*patience, mostStuckTime)
+			}
+		}
+		sleep(ctx, pingTime)
+	}
 }
 
 func sleep(ctx context.Context, d time.Duration) {
@@ -100,7 +148,7 @@ func (l *Lane) report(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := &l.state
-	s.Up = now.Sub(l.heard) < silence+4*s.RTT
+	s.Up = now.Sub(l.heard) < silence+4*s.RTT && (s.Up || l.open > 0)
 	if now.Sub(l.sampled) >= sampleTime {
 		s.Full = l.carried && !l.starved
 		l.sampled, l.carried, l.starved = now, false, false
@@ -113,22 +161,80 @@ func (l *Lane) report(now time.Time) {
 type unanswered struct {
 	frame *wire.Frame
 	since time.Time
+	end   uint64 // the bytes written to its connection, with its own
+}
+
+// connection is one of the pool.
+type connection struct {
+	*secure.Conn
+	control  bool
+	patience time.Duration
+
+	// These are guarded by Lane.mu.
+	sent      fifo.Queue[unanswered]
+	written   uint64
+	answered  time.Time
+	delivered bool // some frame that was not a ping
+	stuck     bool
+}
+
+// watch returns when ctx ends, or the connection is stuck. The kernel's count of bytes that have
+// crossed shows headway on a slow link, but only as far as the oldest frame's end: pings go on crossing behind it.
+func (l *Lane) watch(ctx context.Context, c *connection, before uint64) {
+	var crossed uint64
+	for moved := time.Now(); ctx.Err() == nil; {
+		began := time.Now()
+		sleep(ctx, stuckTime/4)
+		now, last := time.Now(), crossed
+		crossed = rawio.TCPInfo(c.Socket()).Bytes_acked - before
+		slept := now.Sub(began) > stuckTime/2 // this machine did, and the answers are waiting to be read
+		l.mu.Lock()
+		if c.sent.Len() == 0 || slept || c.answered.After(began) || c.sent.At(0).since.After(began) || (crossed > last && last < c.sent.At(0).end) {
+			moved = now
+		}
+		stuck := now.Sub(moved) >= c.patience+8*l.state.RTT
+		c.stuck = stuck
+		l.mu.Unlock()
+		if stuck {
+			return
+		}
+	}
+}
+
+func (l *Lane) countOpen(c *connection, change int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !c.control {
+		l.open += change
+	}
 }
 
 // carry sends frames on one connection until it fails.
-func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
+func (l *Lane) carry(ctx context.Context, conn *connection) {
 	tune(conn.Socket())
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { conn.Close() })
-	var sent fifo.Queue[unanswered]             // guarded by l.mu
-	slots := make(chan struct{}, maxUnanswered) // one for each of them
+	context.AfterFunc(ctx, func() {
+		// What the kernel still holds will be sent another way, and must not go on loading the link.
+		if socket, ok := conn.Socket().(*net.TCPConn); ok {
+			_ = socket.SetLinger(0)
+		}
+		conn.Close()
+	})
+	l.countOpen(conn, 1)
+	defer l.countOpen(conn, -1)
+	sent, handshake := &conn.sent, rawio.TCPInfo(conn.Socket()).Bytes_acked
+	slots := make(chan struct{}, maxUnanswered) // one for each of sent
 	var reader sync.WaitGroup
+	reader.Go(func() {
+		defer cancel()
+		l.watch(ctx, conn, handshake)
+	})
 	reader.Go(func() {
 		defer cancel()
 		for {
 			answer, err := conn.ReadFrame()
 			answer.Release()
-			if err != nil || !l.freeOldest(&sent) {
+			if err != nil || !l.freeOldest(conn) {
 				return
 			}
 			<-slots
@@ -139,14 +245,15 @@ func (l *Lane) carry(ctx context.Context, conn *secure.Conn, control bool) {
 		case slots <- struct{}{}:
 		case <-ctx.Done():
 		}
-		f := l.next(ctx, control)
+		f := l.next(ctx, conn.control)
 		if f == nil {
 			break
 		}
 		// The answer could otherwise free the frame before the write has returned.
 		held := f.Clone()
 		l.mu.Lock()
-		sent.Push(unanswered{held, time.Now()})
+		conn.written += uint64(len(f.B) + secure.RecordOverhead)
+		sent.Push(unanswered{held, time.Now(), conn.written})
 		if len(f.B) > 0 { // the kernel adds headers and repairs, which are not counted
 			l.state.Sent[lane.PurposeOf(f)] += uint64(len(f.B))
 		}
@@ -209,14 +316,15 @@ func (l *Lane) charge(now time.Time, f *wire.Frame, control bool) time.Duration 
 }
 
 // freeOldest frees the oldest frame, and reports whether there was one.
-func (l *Lane) freeOldest(sent *fifo.Queue[unanswered]) bool {
+func (l *Lane) freeOldest(c *connection) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if sent.Len() == 0 {
+	if c.sent.Len() == 0 {
 		return false
 	}
 	l.heard = time.Now()
-	u := sent.Pop()
+	u := c.sent.Pop()
+	c.answered, c.delivered = l.heard, c.delivered || len(u.frame.B) > 0
 	if rtt := l.heard.Sub(u.since); l.state.RTT == 0 || rtt < l.state.RTT {
 		l.state.RTT = rtt
 	}

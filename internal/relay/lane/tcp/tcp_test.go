@@ -122,3 +122,38 @@ func TestAPartnerThatNeverAnswersCostsBoundedMemory(t *testing.T) {
 		t.Errorf("it took %d frames, and gave back %d", source.made, len(source.returned))
 	}
 }
+
+// A connection freezes if a length in it is damaged, or if it meets a black hole. The one that carries pings goes on.
+func TestFrozenConnectionsAreReplaced(t *testing.T) {
+	const frames = 20000
+	var mu sync.Mutex
+	seen, all, frozen := make(map[uint32]bool), make(chan struct{}), 0
+	thaw := make(chan struct{})
+	defer runLane(t, &numbered{limit: frames}, func(conn *secure.Conn) {
+		first := true
+		_ = Serve(conn, func(f *wire.Frame) {
+			defer f.Release()
+			mu.Lock()
+			defer mu.Unlock()
+			if first && frozen < dataConns {
+				frozen++
+				mu.Unlock()
+				<-thaw
+				mu.Lock()
+			}
+			first = false
+			if number := binary.BigEndian.Uint32(f.Body()); !seen[number] {
+				seen[number] = true
+				if len(seen) == frames {
+					close(all)
+				}
+			}
+		})
+	})()
+	defer close(thaw)
+	select {
+	case <-all:
+	case <-time.After(time.Minute):
+		t.Error("the frames have not crossed in a minute")
+	}
+}

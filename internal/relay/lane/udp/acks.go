@@ -104,13 +104,13 @@ func (s *Sender) Receive(now time.Time, raw []byte) error {
 	if a.newest < s.first {
 		return nil
 	}
-	if !s.up {
-		s.revived = s.now
-	}
 	newest := *s.sent.At(int(a.newest - s.first))
 	if a.newest > s.newest {
 		s.newest = a.newest
 		s.rate.Time(s.now, newest.at, a.arrived)
+	}
+	if !s.up && !s.rate.Swamped() { // which is no outage: the link has shrunk, and the lead must hear of what it lost
+		s.revived = s.now
 	}
 	overtaken := newest.at
 	if s.now-s.reordered < reorderMemory {
@@ -164,10 +164,8 @@ func (s *Sender) resolve(p *packet, arrived bool) {
 	switch {
 	case f.frame == nil:
 	case f.complete():
-		s.held -= cap(f.frame.B)
 		s.delivered += len(f.frame.B)
-		f.frame.Release()
-		f.frame = nil
+		s.release(f)
 	case f.pending == 0:
 		s.repair(f)
 	}
@@ -181,7 +179,11 @@ func (s *Sender) repair(f *outgoing) {
 	if f.urgent {
 		margin = urgentMargin
 	}
-	f.queue(&s.repairs, shardsFor(f.data-f.count, s.rate.Loss(), margin), mesh.Repair)
+	queue := &s.repairs
+	if f.control { // which keeps to its share of the lane: see lane.Precedence
+		queue = &s.control
+	}
+	f.queue(queue, shardsFor(f.data-f.count, s.rate.Loss(), margin), mesh.Repair)
 }
 
 // Stirred reports whether Poll should be called now, after an acknowledgement.

@@ -60,10 +60,13 @@ type mtuSearch struct {
 }
 
 // probe returns the size of a packet to try now, or 0.
-func (m *mtuSearch) probe(now, rtt time.Duration, jumbo bool) int {
+func (m *mtuSearch) probe(now, rtt time.Duration, jumbo, slow bool) int {
 	if m.doubted > 0 && now >= m.retry {
 		m.retry = now + doubtEvery
 		return m.size
+	}
+	if slow {
+		return 0
 	}
 	if m.round >= searchRounds && m.size < usualPacket && now >= m.usualDue {
 		m.usualDue = now + usualEvery

@@ -33,6 +33,17 @@ const (
 	// Silence is blamed on this machine's own stalls only so many times in a row.
 	// One that is always stalling would otherwise never find that its link is cut.
 	maxStalls = 4
+	// A lane of less than slowLane bytes a second tries no larger packets. The tries would cost more than they save.
+	slowLane = 100e3
+	// It also gives up a control frame after controlLife, by when its sender has sent it again, or a newer one.
+	controlLife = 2 * time.Second
+	// And it sends no parity unless it loses slowLoss.
+	slowLoss = 0.05
+	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
+	slowestPing = 2 * time.Second
+	// A machine that is stopped again within starvedGap is starved, and its lanes make up for as much as starvedCatchUp.
+	starvedGap     = 250 * time.Millisecond
+	starvedCatchUp = 100 * time.Millisecond
 )
 
 // Sender is the sending end of a lane.
@@ -59,6 +70,8 @@ type Sender struct {
 	drained    bool          // there was nothing to send when the pace last allowed it
 	pace       time.Duration // when the next batch may go
 	unfed      time.Duration // when that last ended: such time is not made up for
+	woke       time.Duration // from the last stop of this machine
+	starved    bool          // that came soon after the one before
 	lastSent   time.Duration
 	probed     time.Duration // when the last probe began
 	lastData   time.Duration
@@ -75,6 +88,8 @@ type outgoing struct {
 	block
 	id      uint64
 	urgent  bool
+	control bool
+	cut     time.Duration
 	next    uint8 // the index of the next shard to send
 	pending int   // shards that are queued or in flight
 	refs    int   // pending, and one for Sender.frames
@@ -117,6 +132,9 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 		s.acked = s.now // this machine has stalled, and the acknowledgements are waiting to be read
 		s.stalls++
 	}
+	if s.now-s.deadline > 2*catchUp && s.now != s.woke {
+		s.starved, s.woke = s.now-s.woke < starvedGap, s.now
+	}
 	if s.up && s.now > s.downAt() {
 		s.fail(now)
 	}
@@ -134,7 +152,11 @@ func (s *Sender) Poll(now time.Time, buf []byte) (batch []byte, size int) {
 // charge moves the pace on by a batch that has just gone.
 func (s *Sender) charge(bytes int) {
 	takes := time.Duration(float64(bytes) / s.rate.Rate(s.now) * float64(time.Second))
-	s.pace = max(s.pace, s.now-catchUp, s.unfed) + takes
+	owed := catchUp
+	if s.starved && s.now-s.woke < starvedCatchUp {
+		owed = starvedCatchUp
+	}
+	s.pace = max(s.pace, s.now-owed, s.unfed) + takes
 }
 
 func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
@@ -149,7 +171,7 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		if batch, size := s.ahead(now, buf); len(batch) > 0 {
 			return batch, size
 		}
-		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo); size > 0 {
+		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo, s.rate.Capacity() < slowLane); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
 		}
 		if batch, size := s.paced(now, buf); len(batch) > 0 {
@@ -249,11 +271,12 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	s.spare = s.spare[:len(s.spare)-1]
 	room := s.mtu.size - headerSize - tagSize
 	s.lastFrame++
-	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, refs: 1}
+	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, control: purpose == mesh.Control, cut: s.now, refs: 1}
 	s.frames.Push(f)
 	s.held += cap(frame.B)
 	shards := f.data
 	switch {
+	case s.rate.Capacity() < slowLane && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), urgentMargin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
@@ -288,6 +311,9 @@ func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []b
 	}
 	for q.Len() > 0 {
 		f, index := q.At(0).frame, q.At(0).index
+		if f.frame != nil && f.control && s.now-f.cut > controlLife && s.rate.Capacity() < slowLane {
+			s.release(f)
+		}
 		if f.frame == nil { // delivered meanwhile
 			s.settle(q.Pop())
 			continue
@@ -319,16 +345,20 @@ func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
 }
 
 func (s *Sender) pingAt() time.Duration {
-	every := max(busyPing, s.rate.TimeFor(minPacket))
+	every := max(busyPing, s.rate.TimeFor(3*minPacket))
+	gap := s.rate.PingGap()
 	switch {
 	case !s.up:
-		return s.lastPing + downPing
+		return s.lastPing + max(downPing, min(gap, slowestPing))
 	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
 		return s.lastSent + tailPing
 	case s.awaited > 0:
 		return s.lastSent + every
 	case s.sent.Len() > 0:
+		every = max(every, min(gap, s.rate.TimeFor(silentBytes/4)))
 		return max(s.lastSent+every, s.sent.At(0).at+s.rate.RTT()+every)
+	case gap > idlePing:
+		return s.lastSent + gap
 	}
 	return drive.NextBeat(s.epoch.Add(s.lastSent+busyPing), idlePing).Sub(s.epoch)
 }
@@ -371,6 +401,13 @@ func (s *Sender) returnAll(now time.Time) {
 			s.settle(q.Pop())
 		}
 	}
+}
+
+// release ends a frame that needs no more shards.
+func (s *Sender) release(f *outgoing) {
+	s.held -= cap(f.frame.B)
+	f.frame.Release()
+	f.frame = nil
 }
 
 // settle notes that a shard is no longer queued or in flight.

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const (
+	// The states that go to one peer keep to stateShare of a slow path, and less on a long one, whose links many pairs share.
+	stateShare = 0.05
+	// stateOverhead is about what headers, parity and a lane's acknowledgement add to each.
+	stateOverhead = 250
+	// A gap under leastStateGap is not worth keeping. One over mostStateGap might pass for silence.
+	leastStateGap = 20 * time.Millisecond
+	mostStateGap  = time.Second
+	// On one link it is no more than hopStateGap.
+	hopStateGap = 400 * time.Millisecond
+)
+
+// state is the latest of a series of posts.
+type state struct {
+	peer       *peer
+	epoch      uint32
+	typ        Type
+	head, body []byte    // body is nil unless one is waiting
+	free       time.Time // when the next may go
+}
+
+// PostState is Post for a series of payloads of which each replaces the last, and that have the same head.
+// On a path so slow that they would crowd out chunks, only the latest is sent now and then.
+func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body []byte) {
+	p := t.peer(to)
+	i := slices.IndexFunc(t.states, func(s state) bool { return s.peer == p && s.typ == typ && slices.Equal(s.head, head) })
+	if i >= 0 {
+		t.states[i].epoch, t.states[i].body = p.epoch, slices.Clone(body)
+		return
+	}
+	t.Post(now, to, typ, head, body)
+	shortest := t.route(now, to.Site).shortest
+	if shortest == nil {
+		return
+	}
+	takes := max(float64(len(body)+stateOverhead)/shortest.capacity, mesh.AnswerBytes/shortest.back)
+	gap := min(min(seconds(takes/stateShare), hopStateGap)*time.Duration(len(shortest.sites)-1), mostStateGap)
+	if gap >= leastStateGap {
+		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), free: now.Add(gap)})
+		t.TickBy(now.Add(gap))
+	}
+}
+
+func (t *Transport) tickStates(now time.Time) {
+	var due []state
+	t.states = slices.DeleteFunc(t.states, func(s state) bool {
+		if now.Before(s.free) {
+			t.TickBy(s.free)
+			return false
+		}
+		due = append(due, s)
+		return true
+	})
+	for _, s := range due {
+		if s.body != nil && s.epoch == s.peer.epoch {
+			t.PostState(now, s.peer.host, s.typ, s.head, s.body)
+		}
+	}
+}

@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestLastingSeeds(t *testing.T) { runSeeds(t, RunLasting) }

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// only keeps some of a cluster's links.
+func only(cfg config, joined func(a, b int) bool) config {
+	usual := cfg.link
+	cfg.link = func(a, b int) linkSpec {
+		if joined(a, b) {
+			return usual(a, b)
+		}
+		return linkSpec{}
+	}
+	return cfg
+}
+
+func slowLink(capacity float64) linkSpec {
+	return linkSpec{capacity: capacity, delay: 20 * time.Millisecond, queue: 300 * time.Millisecond}
+}
+
+// chain joins each site to the next, and no other.
+func chain(cfg config, capacity float64) config {
+	cfg.link = func(int, int) linkSpec { return slowLink(capacity) }
+	return only(cfg, func(a, b int) bool { return a-b == 1 || b-a == 1 })
+}
+
+// spur leaves the first site one link, to the second.
+func spur(cfg config, capacity float64) config {
+	usual := cfg.link
+	cfg.link = func(a, b int) linkSpec {
+		if a+b == 1 {
+			return slowLink(capacity)
+		}
+		return usual(a, b)
+	}
+	return only(cfg, func(a, b int) bool { return a+b == 1 || min(a, b) > 0 })
+}
+
+// beginFrom is begin with another seed.
+func beginFrom(t *testing.T, seed uint64, cfg config) *script {
+	t.Helper()
+	s := &script{newWorld(seed, cfg), t}
+	s.boot(10 * time.Millisecond)
+	s.wait(100 * time.Millisecond)
+	for _, p := range s.live(hostRole) {
+		s.until("every host is ready", p.host.core.Reaches)
+	}
+	return s
+}
+
+func TestVerySlowLinksAdvanceWhateverTheSeed(t *testing.T) {
+	heavy(t)
+	for _, sites := range []int{2, 6} {
+		for seed := range uint64(30) {
+			t.Run(fmt.Sprintf("%d sites, seed %d", sites, seed+1), func(t *testing.T) {
+				t.Parallel()
+				cfg := cluster(sites, 2, 1)
+				cfg.link = func(int, int) linkSpec { return slowLink(10e3) }
+				s := beginFrom(t, seed+1, cfg)
+				start := s.now
+				s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 200e3))
+				t.Logf("took %v", s.now-start)
+			})
+		}
+	}
+}
+
+func TestALinkThatCollapsesUnderAJobStillCarriesChunks(t *testing.T) {
+	heavy(t)
+	for sites, capacity := range map[int]float64{3: 10e3, 6: 20e3} {
+		t.Run(fmt.Sprint(sites, " sites"), func(t *testing.T) {
+			s := begin(t, spur(cluster(sites, 1, 1), 2e6))
+			j := s.train(1000, training{compute: time.Second})
+			s.commits(j, 3)
+			s.links[0][1].capacity = capacity
+			start := s.now
+			f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], 100e3)
+			s.await(3*patience, f.pending) // the lane holds half a megabyte from before
+			s.check()
+			t.Logf("took %v", s.now-start)
+			s.commits(j, 2)
+		})
+	}
+}
+
+func TestManyRelaysLeaveAVerySlowLinkRoomForChunks(t *testing.T) {
+	heavy(t)
+	for relays, capacity := range map[int]float64{8: 10e3, 16: 30e3, 40: 10e3} {
+		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) {
+			s := begin(t, cluster(2, relays, 1))
+			f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+			s.wait(2 * time.Second)
+			s.links[0][1].linkSpec, s.links[1][0].linkSpec = slowLink(capacity), slowLink(capacity)
+			s.wait(30 * time.Second)
+			rate := s.rateOf(f, time.Minute)
+			t.Log(rate)
+			s.expect(rate > capacity/10, "the stream has %.0f bytes a second", rate)
+		})
+	}
+}
+
+func TestTheEndsOfAChainOfSlowLinksHaveAPath(t *testing.T) {
+	heavy(t)
+	for sites, capacity := range map[int]float64{8: 30e3, 12: 100e3} {
+		t.Run(fmt.Sprint(sites, " sites"), func(t *testing.T) {
+			s := begin(t, chain(cluster(sites, 1, 1), capacity))
+			s.wait(20 * time.Second)
+			s.delivered(s.oneWay(s.hostAt[0][0], s.hostAt[sites-1][0], 100e3))
+		})
+	}
+}
+
+func TestAStepCommitsAlongAChainOfSlowLinks(t *testing.T) {
+	heavy(t)
+	s := begin(t, chain(cluster(6, 1, 1), 10e3))
+	s.commits(s.train(64, training{compute: time.Second}), 2)
+}
+
+func TestEverySiteBehindASlowLinkGetsPlans(t *testing.T) {
+	heavy(t)
+	s := begin(t, spur(cluster(6, 1, 1), 10e3))
+	s.wait(20 * time.Second)
+	since := s.controllers[0].process.controller.core.Plan().Version
+	for _, p := range s.live(hostRole) {
+		held := &p.host.core.Access.Plan
+		s.until(fmt.Sprint(p, " has a new plan"), func() bool { return held.Plan != nil && held.Version > since })
+	}
+}
+
+func TestALinkThatRecoversAtRestIsFoundTo(t *testing.T) {
+	heavy(t)
+	s := begin(t, spur(cluster(6, 1, 1), 2e6))
+	s.wait(3 * time.Second)
+	s.links[0][1].capacity = 12e3
+	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 20e3))
+	s.wait(time.Minute)
+	s.restoreLink(0, 1)
+	s.until("it is believed fast", func() bool { return s.hostAt[0][0].process.host.core.Access.Table[0].Links[1].Capacity > 200e3 })
+	s.end()
+}

@@ -1,0 +1,121 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A table takes its trunk's first lane, which may lead to a relay that damages it, or is cut off
+// from most of its site. The tables that come back show whether it is arriving, by the age of this site's row.
+
+const (
+	// A row older than missedAge, and a round trip, has missed two tables at rest.
+	missedAge = 2*access.IdlePeriod + access.IdlePeriod/4
+	// Spare copies then take the other lanes in turn, up to spareShare of the link and spareCopies at once.
+	spareShare  = 0.01
+	spareCopies = 16
+	// When none has arrived for unheardTime, the usual lane is asked to find another partner.
+	unheardTime = 8 * time.Second
+	// partLife is how long the row of another part of this site shows that there is one.
+	partLife = mesh.RowLife
+)
+
+// hearing is what a lead knows of how its tables reach one neighbour.
+type hearing struct {
+	missedSince, missedAt time.Time // when the neighbour's tables began to show that they do not, and last did
+	spareAt               time.Time // of the last spare copies
+	turn                  int
+}
+
+// gossip sends the table to a neighbour. It borrows the table.
+func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
+	f := wire.With(wire.Header{Kind: wire.KindGossip, Route: []mesh.Site{r.cfg.Site, to}}, table)
+	if f == nil {
+		return
+	}
+	defer r.forward(now, f)
+	h, link := &r.outlets[to].hearing, r.site.rows[r.cfg.Site].Links[to]
+	missed := now.Sub(h.missedAt) < missedAge
+	if !missed && now.Sub(r.site.written[to]) < missedAge+link.RTT { // if its tables do not come, it cannot say
+		return
+	}
+	rest := min(now.Sub(h.spareAt), time.Minute)
+	copies := min(int(rest.Seconds()*spareShare*link.CapacityOrAssumed())/len(f.B), spareCopies)
+	if rest < access.IdlePeriod/2 || copies == 0 {
+		return
+	}
+	h.spareAt = now
+	lanes := r.lanesTo(to)
+	for i := 0; i < min(copies, len(lanes)) && len(lanes) > 1; i++ {
+		h.turn++
+		r.sendBy(now, lanes[h.turn%len(lanes)], f.Clone())
+	}
+	if missed && now.Sub(h.missedSince) > unheardTime {
+		h.missedSince = now
+		f.Set(wire.Elsewhere)
+	}
+}
+
+// noteHearing takes the age that a neighbour's table gives this site's row.
+func (r *Relay) noteHearing(now time.Time, from mesh.Site, age time.Duration) {
+	h, link := &r.outlets[from].hearing, r.site.rows[r.cfg.Site].Links[from]
+	if age < missedAge+link.RTT {
+		h.missedSince = now
+		return
+	}
+	// A long queue delays tables whatever their lane.
+	if h.missedSince.IsZero() || now.Sub(h.missedAt) > mesh.RowLife || age < unheardTime/2 {
+		h.missedSince = now
+	}
+	h.missedAt = now
+}
+
+// lanesTo returns the relays, this one among them, whose lanes to a site are up.
+func (r *Relay) lanesTo(to mesh.Site) []*access.Relay {
+	return slices.DeleteFunc(slices.Clone(r.siblings.Relays()), func(s *access.Relay) bool {
+		if s.ID == r.cfg.ID {
+			return !r.outlets[to].status().Up
+		}
+		return !s.Alive() || !s.Lane(to).Up
+	})
+}
+
+// sendBy sends a frame on the lane of one of those.
+func (r *Relay) sendBy(now time.Time, relay *access.Relay, f *wire.Frame) {
+	if relay.ID == r.cfg.ID {
+		r.outlets[f.Site(f.Hop()+1)].push(now, f, nil)
+	} else {
+		r.pass(now, relay, f)
+	}
+}
+
+// noteOtherPart takes this site's row as another site has it. If it has hosts and none of the
+// relays that this one hears, then the site's network has split, and those hosts are beyond the cut.
+func (r *Relay) noteOtherPart(row mesh.Row) {
+	hasHosts := slices.ContainsFunc(row.Hosts, func(b byte) bool { return b != 0 })
+	if row.Age < partLife && hasHosts && len(row.Relays) > 0 && !slices.ContainsFunc(row.Relays, r.hears) && !r.reachesHost() {
+		r.lead.otherPart = row.Relays
+	}
+}
+
+func (r *Relay) hears(id uint8) bool {
+	sibling := r.siblings.Relay(id)
+	return id == r.cfg.ID || (sibling != nil && sibling.Alive())
+}
+
+func (r *Relay) reachesHost() bool {
+	return len(r.hosts) > 0 || slices.ContainsFunc(r.siblings.Relays(), (*access.Relay).HasHosts)
+}
+
+// stranded reports whether the relays that this one leads have been cut off from all of the site's hosts.
+// Once other sites have left them they hear no more of the rest, so it lasts until the cut is seen to end.
+func (r *Relay) stranded() bool {
+	if len(r.lead.otherPart) > 0 && (r.reachesHost() || slices.ContainsFunc(r.lead.otherPart, r.hears)) {
+		r.lead.otherPart = nil
+	}
+	return len(r.lead.otherPart) > 0
+}

@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/relay/lane"
+)
+
+// One answered ping brings a lane up, so one that loses nearly everything is never down for long.
+// It is judged by what it delivers instead. Either end may be to blame, so hosts
+// are sent to other lanes if any are better, and this one is given another partner.
+
+const (
+	// A lane is failing if it loses failingLoss of its packets in two periods in a row, or keeps going down.
+	failingLoss   = 0.55
+	failingPeriod = 2 * time.Second
+	failingBytes  = 8 << 10 // in a period, or that says nothing
+	// It is given failingRest, and then another try. The partner is called last for blameTime.
+	failingRest = 20 * time.Second
+	blameTime   = 2 * time.Minute
+)
+
+// record is how a lane has done with its present partner.
+type record struct {
+	since        time.Time
+	sent, lost   float64 // since then
+	lossy        bool    // in the period before
+	falls        lane.Falls
+	failingUntil time.Time
+
+	blamed map[uint8]time.Time // when each far relay last was
+}
+
+// judge takes a lane's report, before that becomes its state.
+func (o *Outlet) judge(now time.Time, s lane.State) {
+	c := &o.record
+	failing := c.falls.Note(now, s) >= lane.ManyFalls
+	for _, slot := range s.Feedback.Slots {
+		c.sent, c.lost = c.sent+slot.Sent, c.lost+slot.Lost
+	}
+	if now.Sub(c.since) >= failingPeriod {
+		lossy := c.sent >= failingBytes && c.lost > failingLoss*c.sent && !s.Queued()
+		failing = failing || (lossy && c.lossy)
+		c.since, c.sent, c.lost, c.lossy = now, 0, 0, lossy
+	}
+	if failing {
+		c.failingUntil, c.falls, c.lossy = now.Add(failingRest), lane.Falls{}, false
+		o.blamePartner(now)
+	}
+}
+
+// blamePartner has the lane look for another.
+func (o *Outlet) blamePartner(now time.Time) {
+	// One that was blamed already has been kept because all the others were too. They get another turn.
+	if o.record.blamed == nil || now.Sub(o.record.blamed[o.partner]) < blameTime {
+		o.record.blamed = make(map[uint8]time.Time)
+	}
+	o.record.blamed[o.partner] = now
+}
+
+// Shuns reports whether a far relay is to be the lane's partner only if no other will do.
+func (o *Outlet) Shuns(now time.Time, far uint8) bool {
+	return o.relay.FarSick(now, o.to, far) || now.Sub(o.record.blamed[far]) < blameTime
+}

@@ -43,9 +43,10 @@ type Outlet struct {
 	state     lane.State
 	slots     []mesh.Slot // that the lead has yet to hear of
 	pace      mesh.Pace
-	width     int  // of the trunk
-	active    bool // this is one of the lanes that carry it
-	probing   bool // the lead is waiting for the result
+	back      mesh.Link // the other direction
+	width     int       // of the trunk
+	active    bool      // this is one of the lanes that carry it
+	probing   bool      // the lead is waiting for the result
 	delivered meter
 
 	partner       uint8 // the far relay
@@ -150,8 +151,7 @@ func (o *Outlet) affords(now time.Time, f *wire.Frame) bool {
 	if ahead > burst {
 		return false
 	}
-	back := o.relay.site.rows[o.to].Links[o.relay.cfg.Site].CapacityOrAssumed()
-	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/back)
+	takes := max(float64(len(f.B))/o.Capacity(), mesh.AnswerBytes/o.back.CapacityOrAssumed())
 	*free = now.Add(ahead + min(time.Duration(takes/share*float64(time.Second)), longest))
 	return true
 }

@@ -155,6 +155,9 @@ func (g gate) weigh(now time.Time, s State) {
 		}
 	case now.Before(g.doubtedUntil):
 		g.falls = Falls{count: relapses - 1} // with no work, staying up proves nothing
+		if !s.Up && g.preferredUp.Load() {
+			g.doubtedUntil = now.Add(g.probation)
+		}
 	default:
 		g.queue.Store(int64(max(s.Trip+s.Spread-s.RTT, 0)))
 		switch falls := g.falls.Note(now, s); {

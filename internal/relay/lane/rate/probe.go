@@ -54,9 +54,11 @@ type probe struct {
 	mesh.Probe // the last
 	budget     *Budget
 	again      bool          // the last found more than was believed, and did not fill the link
+	atRest     bool          // the link had no work when the last was ordered
 	failures   int           // of a new link's
 	wake       int64         // the slots before this met what it left in a slow link's queue
 	next       time.Duration // no other is due before this
+	spare      time.Duration // nor before this, while work keeps the link fed
 }
 
 // leadSlots returns how many slots the lead-in touches.
@@ -86,7 +88,7 @@ func (l *Link) considerProbe() {
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
 	case p.again || l.probeDue():
-		p.Probe = l.laterProbe()
+		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()
 	default:
 		return
@@ -115,6 +117,8 @@ func (l *Link) laterProbe() mesh.Probe {
 // best returns what the link may come back to. One that has always been slow may be new to being fast.
 func (l *Link) best() float64 { return l.limited(max(l.peak, mesh.AssumedCapacity)) }
 
+func (l *Link) hasWork() bool { return l.trunk.Busy || l.trunk.Clock-l.restedAt > probeEvery }
+
 // probeDue reports whether work would gain from the link's being measured again.
 func (l *Link) probeDue() bool {
 	now := l.trunk.Clock
@@ -122,9 +126,12 @@ func (l *Link) probeDue() bool {
 	if now < l.probe.next || (l.longQueue() && now-l.fullAt < probeEvery) {
 		return false
 	}
+	if now < l.probe.spare && l.restedAt < l.probe.next-probeEvery {
+		return false
+	}
 	// A link that is believed too slow for pulses or haste would stay so, and hold up even control frames.
 	// So if it has anything to send it is probed, whatever the budget or bucket: at once if it has been faster, and else seldom.
-	if l.capacity < l.limited(leastPulsing) && (l.trunk.Busy || now-l.restedAt > probeEvery) {
+	if l.capacity < l.limited(leastPulsing) && l.hasWork() {
 		wasFaster := leastPulsing < slumpShare*l.peak && !l.spare()
 		return wasFaster || now >= l.probe.next+slowProbeEvery
 	}
@@ -165,8 +172,11 @@ func (l *Link) learnProbe(s *slot) {
 	}
 	p.again = l.mode != starting && grew && !filled && l.capacity < l.best()
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
+	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
+		p.next = l.trunk.Clock + max(probeEvery, s.Queue)
+	}
 	if lost := s.Lost + l.history.at(p.Slot-1).Lost; l.capacity < leastPulsing && (!s.Timed || lost > 0) { // its queue may be too short to show that
-		p.next = max(p.next, l.trunk.Clock+min(seconds(2*leastProbe/l.capacity), 2*slowProbeEvery))
+		p.spare = l.trunk.Clock + min(seconds(2*leastProbe/l.capacity), 2*slowProbeEvery)
 		p.wake = p.Slot + int64(probeEvery/mesh.SlotTime)
 	}
 

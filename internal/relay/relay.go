@@ -202,6 +202,9 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 		return
 	}
 	host, size := r.hosts[f.Dest().ID], len(f.B)
+	if f.ForEveryone() {
+		r.tellTwins(host, f)
+	}
 	switch {
 	case host != nil && host.port.Send(f):
 		r.stats.Delivered += uint64(size)

@@ -7,6 +7,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Running reports whether some process has lately reported to this relay as the host.
@@ -25,4 +26,13 @@ func (r *Relay) noticeTwin(now time.Time, c *Client) {
 	}
 	r.Findings.Raise(now, mesh.Diagnosis{Code: diagnosis.HostTaken, Subject: mesh.HostSubject(mesh.Host{Site: r.cfg.Site, ID: c.id}),
 		Detail: "is run by two processes at once, and only the newer receives anything"})
+}
+
+// tellTwins copies a frame to a host's older connections, which get no others. It says which process has been replaced.
+func (r *Relay) tellTwins(newest *Client, f *wire.Frame) {
+	for _, c := range r.clients {
+		if c.role == Host && c.id == f.Dest().ID && c != newest {
+			send(c, f.Clone())
+		}
+	}
 }

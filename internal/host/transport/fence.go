@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // A process that was only unreachable may speak again after another has been started as its host. It is not
@@ -42,10 +43,13 @@ func (p *peer) isFormer(incarnation uint64) bool { return slices.Contains(p.form
 
 // rebuff answers a packet that is not from the believed process to this one.
 func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
-	if p.isFormer(from) {
-		p.dismissed = from
+	switch {
+	case !p.isFormer(from):
+		t.greet(now, p)
+	case now.Sub(p.rebuffed) >= helloEvery:
+		p.rebuffed = now
+		t.postTo(now, p, wire.Everyone, typeHello, t.writeHello(now, p, 0, false, from), nil)
 	}
-	t.greet(now, p)
 }
 
 // weigh finds which is the former, if it can: the believed process, or another that has just shown itself alive.

@@ -38,7 +38,7 @@ type peer struct {
 	challenge   uint64
 	born        time.Time     // that incarnation, by this host's clock
 	former      []uint64      // incarnations that have been replaced: see fence.go
-	dismissed   uint64        // the last of them to have spoken
+	rebuffed    time.Time     // when one of them was last told so
 	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
 	confirmed   bool          // it knows our incarnation too
 	stalled     bool
@@ -98,11 +98,14 @@ func (t *Transport) greet(now time.Time, p *peer) {
 }
 
 func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
+	t.post(now, p, typeHello, t.writeHello(now, p, echo, ask, 0), nil)
+}
+
+func (t *Transport) writeHello(now time.Time, p *peer, echo uint64, ask bool, dismissed uint64) []byte {
 	b, draft := wire.Newest.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
-	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), p.dismissed)
-	b = draft.End(wire.AppendNumbers(b, uint64(now.Sub(t.born).Milliseconds()), uint64(t.awake.Milliseconds())))
-	t.post(now, p, typeHello, b, nil)
+	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), dismissed)
+	return draft.End(wire.AppendNumbers(b, uint64(now.Sub(t.born).Milliseconds()), uint64(t.awake.Milliseconds())))
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
@@ -167,13 +170,17 @@ func (t *Transport) heard(now time.Time, p *peer) {
 
 // post sends a control packet that is not acknowledged.
 func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
+	t.postTo(now, p, p.incarnation, typ, head, body)
+}
+
+func (t *Transport) postTo(now time.Time, p *peer, incarnation uint64, typ Type, head, body []byte) {
 	w := t.wayToPost(now, p)
 	if w.relay == nil || t.replaced {
 		return
 	}
 	w.relay.Send(now, wire.Seal(
 		wire.Header{Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: p.host.ID, Route: w.path.sites},
-		wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body))
+		wire.Packet{From: t.incarnation, To: incarnation, Type: uint8(typ), Payload: head}, body))
 	if typ != typeHello || p.unanswered >= usualHellos { // a hello has an answer of its own
 		t.posted(now, p, w)
 	}

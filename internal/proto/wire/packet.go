@@ -27,9 +27,19 @@ type Packet struct {
 
 const (
 	checkSize    = 16
+	offTo        = 24
 	offNumber    = 32
 	packetHeader = 41
 )
+
+// Everyone, as a Packet's To, asks the last relay to give it to every process that is attached as that host. No incarnation is even.
+const Everyone = 2
+
+// ForEveryone reports whether a valid frame is such a packet.
+func (f *Frame) ForEveryone() bool {
+	body := f.Body()
+	return f.Kind() == KindPacket && len(body) >= packetHeader && binary.BigEndian.Uint64(body[offTo:]) == Everyone
+}
 
 // Seal returns a frame holding p, with tail appended to its payload.
 func Seal(h Header, p Packet, tail []byte) *Frame {

@@ -45,9 +45,10 @@ func (e *Endpoint) placeSpares(bySite [][]mesh.Host, spares map[string]map[int]i
 }
 
 func (e *Endpoint) replaced(spares map[string]map[int]int) (dead []mesh.Host) {
-	site := e.core.Self().Site
-	for _, id := range slices.Sorted(maps.Keys(spares[e.names[site]])) {
-		dead = append(dead, hostOf(site, id))
+	for site, name := range e.names {
+		for _, id := range slices.Sorted(maps.Keys(spares[name])) {
+			dead = append(dead, hostOf(mesh.Site(site), id))
+		}
 	}
 	return dead
 }

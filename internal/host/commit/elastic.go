@@ -19,7 +19,7 @@ type ElasticConfig struct {
 	Config
 	MinSites int
 	Weight   int // this site's
-	// Replaces lists the hosts of this site that are believed dead, and that spares stand in for.
+	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
 	Cluster  Cluster // nil if the job's hosts are all that there is
 }
@@ -347,16 +347,23 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	e.setTime(now)
 	p := e.post
+	if n.contests && n.place != p.place {
+		return nil
+	}
 	c, current := p.take(from, n)
 	rival := c != nil && c == find(p.rivals, from)
-	if n.answer && n.read == p.token() && e.delegate != nil {
+	answered := n.answer && n.read == p.token()
+	if answered && n.fenced {
+		e.Dismiss()
+	}
+	if answered && e.delegate != nil {
 		e.delegate.noteAnswer(from, n)
-		current = current || (!e.Knows() && e.related(&n.record) && (n.place == 0 || n.established))
+		current = current || (!e.Knows() && e.related(from, n) && (n.place == 0 || n.established))
 	}
 	switch {
 	case e.failure != healthy:
 	case e.Knows() && n.record.exists() && n.record.job != e.record.job:
-		if current && !rival {
+		if (current && !rival) || (answered && e.delegate == nil && from == p.locals[0].host) {
 			e.meetFounding(n)
 		}
 	case n.settings != p.settings:
@@ -369,9 +376,6 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	if current && rival {
 		e.meetContender(from, n)
-	}
-	if n.fenced && n.read == p.token() {
-		e.Dismiss()
 	}
 	p.noteEnded(from, n)
 	e.Tick(now)

@@ -16,7 +16,7 @@ var (
 	ErrCodec          = fmt.Errorf("%w: they disagree on the codec", ErrSettings)
 	ErrKind           = fmt.Errorf("%w: some have MinSites, and some have not", ErrSettings)
 	ErrReplaced error = &caseOf{net.ErrClosed, "another process has taken this one's place, as its host or as a spare; this one must stop"}
-	ErrSecond   error = &caseOf{ErrLost, "job is lost: it was founded beside another of the same name, which goes on; join again to catch up with that one"}
+	ErrSecond   error = &caseOf{ErrLost, "job is lost: it has been founded twice, and the other founding goes on; join again to catch up with that one"}
 )
 
 // caseOf is an error that a caller may treat as another, with a reason of its own.

@@ -62,15 +62,20 @@ func (p *post) meetRival(h mesh.Host) *contact {
 // mayTakeOver reports whether a host is to be given the place of a contact at this site.
 func (p *post) mayTakeOver(holder *contact, from mesh.Host, n *notice) bool {
 	foreign := p.record.exists() && n.record.exists() && n.record.job != p.record.job
-	if foreign || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) || p.fences(from, n) {
+	if (foreign && (n.place != 0 || p.leftOver(n))) || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) || p.fences(from, n) {
 		return false
 	}
 	return !p.hears(holder) || holder.latest.failure == replaced
 }
 
+// leftOver reports whether a notice of another founding is from a process that was a member of an earlier one than this.
+func (p *post) leftOver(n *notice) bool { return n.seated != 0 && n.age > p.age() }
+
 // fences reports whether a notice is from a process of this site that was in the job before a spare was given its place.
 func (p *post) fences(from mesh.Host, n *notice) bool {
-	if from.Site != p.cfg.Self.Site || !n.record.exists() || n.place >= len(p.locals) || p.locals[n.place] == nil {
+	// A first host that is mended learns of the job from other sites, and any other only once it has its place.
+	old := n.seated != 0 || (n.place != 0 && n.record.exists())
+	if from.Site != p.cfg.Self.Site || !old || n.place >= len(p.locals) || p.locals[n.place] == nil {
 		return false
 	}
 	holder := p.locals[n.place]
@@ -122,7 +127,7 @@ func (e *Elastic) callRivals() {
 	}
 	if len(p.rivals) > 0 {
 		n := e.news()
-		p.tell(&p.rival, p.rivals, &n, false, address{})
+		p.tell(&p.rival, p.rivals, &n, false, address{contests: true})
 	}
 }
 

@@ -52,7 +52,7 @@ func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 	if r := &d.roll; r.token == n.read && r.answered != nil {
 		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, self)
 		r.contends[from] = from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
-		runsIt := !d.host.Knows() && d.host.related(&n.record) && !n.leaving && n.failure == healthy
+		runsIt := !d.host.Knows() && d.host.related(from, n) && !n.leaving && n.failure == healthy
 		r.answered[from] = !r.contends[from] && !runsIt
 	}
 }
@@ -82,11 +82,14 @@ func (d *delegate) askedEveryone() bool {
 	return all
 }
 
-// related reports whether a job has had a delegate that this host lists, or stands in for.
-func (e *Elastic) related(r *record) bool {
-	return slices.ContainsFunc(r.delegates, func(h mesh.Host) bool {
+// related reports whether a notice is of this host's job: its sender stands in for a host that this one was
+// told of, or such a host has been one of its delegates.
+func (e *Elastic) related(from mesh.Host, n *notice) bool {
+	toldOf := func(h mesh.Host) bool {
 		return slices.Contains(e.cfg.Replaces, h) || slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0] == h })
-	})
+	}
+	return n.record.exists() && (slices.ContainsFunc(n.record.delegates, toldOf) ||
+		slices.ContainsFunc(n.replaces, func(id uint16) bool { return toldOf(mesh.Host{Site: from.Site, ID: id}) }))
 }
 
 // believes reports whether a delegate that knows of no job is to take this one for it. If the sender's cannot
@@ -110,14 +113,15 @@ func (d *delegate) hesitates() bool {
 // An older one that cannot decide is no reason to: it may be all that is left of a job that was given up.
 func (e *Elastic) meetFounding(n *notice) {
 	p := e.post
-	if !n.established || n.leaving || n.failure != healthy {
-		return
-	}
 	alive := func(c *contact) bool {
 		return p.hears(c) && c.latest.established && c.latest.record.job == e.record.job
 	}
-	misled := e.delegate != nil && p.claim.seated == 0 && !slices.ContainsFunc(p.remotes, alive) && p.now.Sub(e.learnt) >= askTime
-	if n.age > p.age() || misled {
+	misled := p.claim.seated == 0 && !slices.ContainsFunc(p.remotes, alive) && p.now.Sub(e.learnt) >= askTime
+	switch {
+	case n.leaving || n.failure != healthy:
+	case e.delegate == nil && !p.leftOver(n): // its site has gone over to the other
+		e.failure = second
+	case n.established && (n.age > p.age() || misled):
 		e.failure = second
 	}
 }

@@ -26,6 +26,7 @@ type address struct {
 	replaces              []uint16 // the hosts of its site that it was told are dead
 	asks                  bool     // it wants an answer from whoever gets it, and no contact
 	answer                bool
+	contests              bool // it is only for a process that has the same place
 	vacant                bool // an answer from a host that has no such job, or has closed it
 	fenced                bool // an answer to a host whose place has been given to its spare
 	leaving               bool

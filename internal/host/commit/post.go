@@ -63,6 +63,9 @@ func newPost(cfg ElasticConfig, r *record, now time.Time) *post {
 	site := cfg.position()
 	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
 	for _, h := range cfg.Replaces {
+		if h.Site != cfg.Self.Site {
+			continue
+		}
 		p.replaces = append(p.replaces, h.ID)
 		if !slices.Contains(cfg.Hosts[site], h) {
 			p.meetRival(h)

@@ -52,15 +52,16 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 	}
 }
 
-// weigh finds which is the former, if it can: the believed process, or another that has just shown itself alive.
-func (p *peer) weigh(now time.Time, other uint64, its lifetime) {
+// weigh finds which is the former, if it can: the believed process, or another. A hello that was
+// delayed makes its sender seem young, so that counts only if it has just shown itself alive.
+func (p *peer) weigh(now time.Time, other uint64, its lifetime, alive bool) {
 	var former uint64
 	switch age := now.Sub(p.born); {
 	case p.incarnation == 0:
 		return
 	case its.awake > age+ageMargin:
 		former = other
-	case its.age < age:
+	case alive && its.age < age:
 		former = p.incarnation
 	default:
 		return

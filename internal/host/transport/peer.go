@@ -122,8 +122,8 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		return Invalid
 	}
 	adopted := echo == p.challenge && pkt.From != p.incarnation
-	if adopted && !p.isFormer(pkt.From) {
-		p.weigh(now, pkt.From, life)
+	if pkt.From != p.incarnation && !p.isFormer(pkt.From) {
+		p.weigh(now, pkt.From, life, adopted)
 	}
 	switch {
 	case p.isFormer(pkt.From):

@@ -28,6 +28,9 @@ func (w *world) describe() {
 			w.logf("%s; %+v; %s; %s", state, core.Stats(), describeTable(core.Table(p.now())), describePlan(p, core.Plan()))
 		case hostRole:
 			core := p.host.core
+			if j := w.elastic; j != nil && j.trainers[m] != nil {
+				w.logf("%v in founding %x: %v", m, j.trainers[m].elastic.Founding(), j.trainers[m])
+			}
 			w.logf("%s; %+v; %s; %s", state, core.Stats(), describeTable(core.Access.Table), describePlan(p, core.Access.Plan))
 		default:
 			core := p.controller.core

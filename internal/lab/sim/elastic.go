@@ -109,14 +109,12 @@ func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	cfg := j.cfg
 	sites := max(min(cmp.Or(j.founders, j.listed), len(j.posts)-j.departed), int(m.site)+1)
 	cfg.Hosts, cfg.Weights = slices.Clone(cfg.Hosts[:sites]), cfg.Weights[:sites]
-	for place, h := range cfg.Hosts[m.site] {
-		if j.posts[m.site][place].host() != h {
-			cfg.Replaces = append(cfg.Replaces, h)
-		}
-	}
-	for site := range cfg.Hosts {
+	for site, first := range cfg.Hosts {
 		cfg.Hosts[site] = nil
-		for _, other := range j.posts[site] {
+		for place, other := range j.posts[site] {
+			if other.host() != first[place] {
+				cfg.Replaces = append(cfg.Replaces, first[place])
+			}
 			cfg.Hosts[site] = append(cfg.Hosts[site], other.host())
 		}
 	}
@@ -257,6 +255,9 @@ func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTraine
 			attempts := p.votes[[3]uint64{c.step, uint64(site), uint64(place)}]
 			for _, a := range attempts {
 				proven = min(proven, a.begun)
+			}
+			if !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return j.onDuty(a.trainer) }) {
+				proven = 0 // the vote of a host that has yet to hear of its spare says nothing of the spare
 			}
 			switch {
 			case !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return a.step.Sealed() && !a.excluded }):

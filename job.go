@@ -86,8 +86,8 @@ type JobConfig struct {
 	// comes back with other ranks then fails to join, where it would get a seat and stop every step.
 	Groups int
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
-	// Hosts that are running need not be given it. A host that has been replaced
-	// must have stopped, and must not join the job while its spare is in it.
+	// Hosts that are running need not be given it. A host that has been replaced gets
+	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job.
 	Spares map[string]map[int]int
 }
 
@@ -101,7 +101,8 @@ type Job struct {
 
 	// Guarded by the endpoint's lock.
 	core    *collective.Job
-	groups  []uint32 // that have been opened, ascending
+	groups  []uint32      // that have been opened, ascending
+	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
 	changed broadcast
 	closed  bool
 }
@@ -123,8 +124,8 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		if errors.Is(err, commit.ErrCodec) {
 			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
 		}
-		if errors.Is(err, commit.ErrSettings) && !errors.Is(err, commit.ErrCodec) && cfg.Groups != 0 {
-			err = fmt.Errorf("%w; this site has %d ranks, and all must have equally many", err, cfg.Groups)
+		if errors.Is(err, commit.ErrSettings) && !errors.Is(err, commit.ErrCodec) && !errors.Is(err, commit.ErrKind) && cfg.Groups != 0 {
+			err = fmt.Errorf("%w; compare their options, and their ranks: this site has %d ranks, and all must have equally many", err, cfg.Groups)
 		}
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
@@ -282,18 +283,26 @@ func (j *Job) LastCommit() (step uint64, ok bool) {
 // operation. Every host also sees every outcome, so the step may be one that has
 // already aborted: a restart always aborts one. A retry is simply the next step.
 //
+// After an [*InDoubtError] it returns that error again, until Resolve has given the outcome: a caller
+// that did not know of a commit would add its old input to the others' new ones.
+//
 // In an elastic job it returns [ErrExcluded] if this host must first call [Job.CatchUp].
 func (j *Job) Begin(ctx context.Context) (*Step, error) {
 	s := &Step{job: j}
+	var refusal error
 	err := j.await(ctx, func(now time.Time) bool {
-		s.core = j.core.Begin(now)
+		if j.doubt != nil && !j.doubt.step.told && !j.behindLocked() {
+			refusal = fmt.Errorf("call Resolve first: %w", j.doubt)
+			return j.core.Ledger().Err() == nil
+		}
+		refusal, s.core = ErrExcluded, j.core.Begin(now)
 		if s.core != nil {
 			s.number = s.core.Number()
 		}
 		return s.core != nil || j.behindLocked()
 	})
 	if err == nil && s.core == nil {
-		err = ErrExcluded
+		err = refusal
 	}
 	if err != nil {
 		return nil, fmt.Errorf("begin a step of job %q: %w", j.name, err)
@@ -391,6 +400,7 @@ func (j *Job) Group(n int) (*Group, error) {
 }
 
 // AllReduce is a step of one operation: [Job.Begin], [Step.AllReduce] and [Step.Commit].
+// If it ends in doubt, call [InDoubtError.Resolve].
 func (g *Group) AllReduce(ctx context.Context, dst, src []byte, t DType, r Reduction) error {
 	s, err := g.job.Begin(ctx)
 	if err != nil {

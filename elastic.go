@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,6 +143,7 @@ func (j *Job) behindLocked() bool {
 // other: they give the members' results, and do not read this site's inputs. Each commits at all the
 // site's hosts or at none: if one aborts it, or the site falls too far behind, all get [ErrExcluded].
 // Once the site is level with the members, it is one of them. If it cannot gain on them, they pause for it.
+// If three times in a row the fetch outlasts the results that they keep, it returns an error that says so.
 //
 // A host that calls this while it is a member gives up its site's place, as with [Job.Withdraw].
 func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
@@ -152,11 +154,17 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 		return nil, fmt.Errorf("catch up with job %q: that needs MinSites, and at least one group", j.name)
 	}
 	var fetched collective.States
+	var overrun error
 	err = j.await(ctx, func(now time.Time) bool {
+		overrun = elastic.TakeOverrun()
+		if overrun != nil {
+			return true
+		}
 		elastic.CatchUp(now, groups)
 		fetched, j.doubt = elastic.TakeStates(), nil
 		return fetched != nil
 	})
+	err = cmp.Or(err, overrun)
 	if err != nil {
 		return nil, fmt.Errorf("catch up with job %q: %w", j.name, err)
 	}
@@ -173,16 +181,30 @@ func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
-	return j.core.Elastic() != nil && j.core.Elastic().StateWanted(g.number)
+	elastic := j.core.Elastic()
+	wanted := elastic != nil && elastic.StateWanted(g.number)
+	if _, owed := j.wantedAt[g.number]; wanted && !owed {
+		j.wantedAt[g.number] = elastic.Applied()
+	}
+	return wanted
 }
 
 // ShareState hands over the group's part of the training state, as it is after [Job.Commits]
 // steps: say, its shard of the model and of the optimizer. It should be the same at every
 // site. The job keeps state, which must not be modified again. The call waits for no other site.
+//
+// It may be made in the background. But a state that comes after a later commit than the one
+// at which [Group.StateWanted] asked for it is dropped, and is asked for again.
 func (g *Group) ShareState(state []byte) {
 	j := g.job
 	if elastic := j.core.Elastic(); elastic != nil {
 		commits, blob := j.Commits(), transfer.NewBlob(state)
-		j.endpoint.driver.Do(func(time.Time) { elastic.ShareState(g.number, commits, blob) })
+		j.endpoint.driver.Do(func(time.Time) {
+			if asked, ok := j.wantedAt[g.number]; ok {
+				commits = asked
+			}
+			delete(j.wantedAt, g.number)
+			elastic.ShareState(g.number, commits, blob)
+		})
 	}
 }

@@ -3,6 +3,7 @@ package braid
 import (
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -255,5 +256,70 @@ func TestAFetchOfAStateThatIsNoLongerKeptIsGivenUp(t *testing.T) {
 		if took := time.Since(began); took > 25*time.Second {
 			s.Errorf("the job stood still for %v", took)
 		}
+	})
+}
+
+func TestAJobThatWasJoinedAnewStillTellsItsOutcome(t *testing.T) {
+	for _, minSites := range []int{0, 1} {
+		onStage(t, 3, 1, func(s *stage) {
+			actors, cfg := []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0)}, elasticAt("abc", minSites)
+			jobs, _ := s.joinAll(cfg, actors...)
+			step, _ := jobs[2].Begin(s.Context())
+			voteThenLoseTouch(s, jobs, apart(hostOf(2, 0)), step.Seal)
+			together(2, func(i int) { jobs[i].Close() })
+			for _, a := range actors[:2] {
+				a.train(cfg, 0)
+			}
+			time.Sleep(time.Second)
+			s.drop(nil)
+			if err := step.Resolve(s.within(time.Minute)); err != nil {
+				s.Errorf("with MinSites %d: %v", minSites, err)
+			}
+		})
+	}
+}
+
+func TestAStateThatIsSharedLateIsNotTakenForALaterOne(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
+		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
+		_, _ = late.Group(0)
+		go func() {
+			for saved := ""; jobs[0].endpoint.closed.Err() == nil; time.Sleep(time.Second) {
+				_ = groups[0].AllReduce(s.Context(), nil, nil, I64, Sum)
+				switch {
+				case saved != "" && groups[0].StateWanted(): // it has taken some steps to write
+					groups[0].ShareState([]byte(saved))
+					saved = ""
+				case groups[0].StateWanted() && jobs[0].Commits() < 4:
+					saved = fmt.Sprint(jobs[0].Commits())
+				case groups[0].StateWanted():
+					groups[0].ShareState(fmt.Append(nil, jobs[0].Commits()))
+				}
+			}
+		}()
+		states, err := late.CatchUp(s.within(time.Minute))
+		if want := fmt.Sprint(late.Commits()); err != nil || string(states[0]) != want {
+			s.Errorf("the state after %s commits came as that after %s: %v", states[0], want, err)
+		}
+	})
+}
+
+func TestASiteThatIsOverrunAgainAndAgainIsTold(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		a := s.boot(0, 0)
+		a.driver.Do(func(time.Time) { a.core.Collectives.LimitResults(2000) })
+		a.train(elasticAt("a", 1), 0)
+		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
+		g, _ := late.Group(0)
+		for range 5 {
+			if _, err := late.CatchUp(s.Context()); err != nil {
+				return
+			}
+			time.Sleep(time.Minute) // to load it
+			for g.AllReduce(s.Context(), make([]byte, 8), make([]byte, 8), I64, Sum) == nil {
+			}
+		}
+		s.Error("it starts again for ever")
 	})
 }

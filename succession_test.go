@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -277,4 +278,48 @@ func TestJoinSaysWhatDiffers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheSpareOfAHostThatKeptItsRelayIsHeardOf(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) { replaceAcrossASplitLAN(s, false) })
+}
+
+func TestAHostThatCannotHearItsSpareNeverDecidesAlone(t *testing.T) {
+	known.Issue(t, "spare-beyond-a-split-lan", "it has committed")
+	onStage(t, 2, 2, func(s *stage) { replaceAcrossASplitLAN(s, true) })
+}
+
+// replaceAcrossASplitLAN replaces a host that still hears a relay, but never its spare. Then the other site restarts.
+func replaceAcrossASplitLAN(s *stage, spareVanishes bool) {
+	cfg := elasticAt("ab", 1)
+	sites := s.trainAll(cfg)
+	s.drop(apart(hostOf(1, 0)))
+	spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
+	s.goOn(sites[0], spare)
+	sites[0].kill()
+	before := len(sites[1].past())
+	s.drop(func(from, to mesh.Host) bool { return from.Site == to.Site || apart(hostOf(1, 1))(from, to) })
+	s.train(0, 0, cfg)
+	time.Sleep(time.Second)
+	if !spareVanishes {
+		s.drop(func(from, to mesh.Host) bool { return from.Site == to.Site })
+	}
+	time.Sleep(time.Minute)
+	if old := sites[1].past(); len(old) > before && old[before] != spare.past()[before] {
+		s.Fatalf("it has committed %v, and the job %v", old[:before+1], spare.past()[:before+1])
+	}
+}
+
+func TestFoundersThatRestartBehindAPartitionCommitNothing(t *testing.T) {
+	known.Issue(t, "second-job-behind-a-partition", "two jobs")
+	onStage(t, 3, 1, func(s *stage) {
+		sites := grown(s)
+		s.split(0)
+		sites[0].kill()
+		second := s.train(0, 0, elasticAt("a", 1))
+		time.Sleep(time.Minute)
+		if len(second.past()) > 0 {
+			s.Error("there are two jobs")
+		}
+	})
 }

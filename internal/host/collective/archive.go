@@ -2,6 +2,7 @@ package collective
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -14,17 +15,26 @@ import (
 
 // A host keeps results for a site that is catching up until they are resultsPerState
 // times its state, or leastResults if that is more. A site that has fallen further
-// behind does better to fetch a newer state, and may be too slow ever to catch up.
+// behind does better to fetch a newer state, and is told if that happens maxOverruns times in a row.
 const (
 	resultsPerState = 4
 	leastResults    = 1 << 30
+	maxOverruns     = 3
 )
+
+// ErrOverrun is for a site that may never catch up.
+var ErrOverrun = errors.New("three times in a row, the members committed more results than they keep (1 GiB a host, or four times its state) " +
+	"while this site fetched and loaded the state; it needs a faster link, or a faster way to load")
+
+// overrunResults is served in place of those that have been dropped.
+var overrunResults = transfer.NewBlob(nil)
 
 // archive is what a member keeps while a site is catching up: the state as it was
 // after some commit, and the results of every commit since.
 type archive struct {
-	commits uint64                           // of the state
-	blobs   map[transfer.Name]*transfer.Blob // nil once it has outgrown its bound
+	commits uint64 // of the state
+	blobs   map[transfer.Name]*transfer.Blob
+	overrun bool // it has outgrown its bound, and keeps no results
 	bytes   struct{ state, results int }
 }
 
@@ -43,7 +53,7 @@ func (e *Elastic) nameAfter(commits uint64, kind uint8, group uint32) transfer.N
 // StateWanted reports whether a site is waiting for a group's state as it is now.
 func (e *Elastic) StateWanted(group uint32) bool {
 	a := e.archive
-	return a != nil && a.blobs != nil && a.commits == e.applied && a.blobs[e.blobName(blobState, group)] == nil
+	return a != nil && a.commits == e.applied && a.blobs[e.blobName(blobState, group)] == nil
 }
 
 // ShareState keeps a group's state, as it is after so many commits, if it is wanted.
@@ -68,7 +78,7 @@ func (e *Elastic) followKept() {
 // vote, since by the time of the commit the caller may have been told of a doubt, and have its buffers back.
 func (s *Step) copyResults() {
 	e := s.job.elastic
-	if e == nil || e.archive == nil || e.archive.blobs == nil || s.copies != nil {
+	if e == nil || e.archive == nil || e.archive.overrun || s.copies != nil {
 		return
 	}
 	s.copies = map[uint32]*transfer.Copy{}
@@ -90,11 +100,10 @@ func (s *Step) copyResults() {
 // keepResults keeps the copies of a step that has just committed.
 func (e *Elastic) keepResults(s *Step) {
 	a := e.archive
-	if commits, wanted := e.ledger.Kept(); !wanted || a == nil || a.commits != commits || a.blobs == nil {
+	if commits, wanted := e.ledger.Kept(); !wanted || a == nil || a.commits != commits || a.overrun {
 		return
 	}
 	if s.copies == nil { // it voted before it knew that they were wanted
-		a.blobs = nil
 		return
 	}
 	keep := func(group uint32, blob *transfer.Blob) {
@@ -106,8 +115,9 @@ func (e *Elastic) keepResults(s *Step) {
 	for group, c := range s.copies {
 		keep(group, c.Blob())
 	}
-	if a.bytes.results > max(leastResults, resultsPerState*a.bytes.state) {
-		a.blobs = nil
+	if a.bytes.results > max(e.job.engine.leastResults, resultsPerState*a.bytes.state) {
+		a.overrun = true
+		maps.DeleteFunc(a.blobs, func(name transfer.Name, _ *transfer.Blob) bool { return name.Kind == blobResults })
 	}
 }
 
@@ -118,6 +128,9 @@ func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
 		if blob == nil && name.Kind == blobResults {
 			name.Group = anyGroup
 			blob = a.blobs[name]
+		}
+		if a.overrun && name.Kind == blobResults && name.Index == uint32(e.Founding()) {
+			blob = overrunResults
 		}
 	}
 	// The asker may have heard of a commit, or of the wish for a state, before this host or its caller.

@@ -56,6 +56,15 @@ func (e *Elastic) CatchUp(now time.Time, groups []uint32) {
 	e.job.settle(now)
 }
 
+// TakeOverrun returns ErrOverrun once, when this host has fallen too far behind too often.
+func (e *Elastic) TakeOverrun() error {
+	if e.overruns < maxOverruns {
+		return nil
+	}
+	e.overruns = 0
+	return ErrOverrun
+}
+
 // TakeStates returns the states once every host of the site has its own, and nil until then.
 // From then on Begin returns steps: first those that the host has missed, with their results.
 // If the host falls behind meanwhile, it returns nil until CatchUp is called again.

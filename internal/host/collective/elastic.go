@@ -24,6 +24,7 @@ type Elastic struct {
 	states  States   // that it has fetched, until the caller takes them
 	// leastState is the fewest commits that a state must include to be worth fetching.
 	leastState uint64
+	overruns   int // since it was last a member, or told
 }
 
 // membership is what an Elastic has last acted on.
@@ -105,7 +106,7 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 		j.joined, e.current = true, is.member // a founder
 	}
 	if is.member && (!was.member || is.exclusions != was.exclusions) {
-		j.next = e.ledger.FirstStep()
+		j.next, e.overruns = e.ledger.FirstStep(), 0
 		e.stopCatchingUp()
 		if !e.current || e.applied != e.ledger.Commits() { // it gave up just as it was seated
 			e.fallBehind(now)

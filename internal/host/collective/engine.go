@@ -56,23 +56,24 @@ type Engine struct {
 	// Processors returns how many tasks can run at once.
 	Processors func() int
 
-	transport  *transport.Transport
-	names      mesh.Numbering // for errors
-	rand       *rand.Rand
-	transfers  *transfer.Service
-	jobs       []*Job
-	closed     []*Job // the latest last
-	joins      uint64
-	early      int
-	earlyLimit int
-	tasks      tasks
-	worker     *codec.Worker // for RunTasks
-	load       load
+	transport    *transport.Transport
+	names        mesh.Numbering // for errors
+	rand         *rand.Rand
+	transfers    *transfer.Service
+	jobs         []*Job
+	closed       []*Job // the latest last
+	joins        uint64
+	early        int
+	earlyLimit   int
+	leastResults int
+	tasks        tasks
+	worker       *codec.Worker // for RunTasks
+	load         load
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, Processors: func() int { return 1 }}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: leastResults, Processors: func() int { return 1 }}
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
@@ -139,19 +140,31 @@ type commits struct{ *Engine }
 func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.Frame) transport.Verdict {
 	r := wire.NewReader(payload)
 	id := r.U64()
-	j := c.job(id)
-	if j == nil {
-		if i := slices.IndexFunc(c.closed, func(j *Job) bool { return j.id == id }); i >= 0 {
-			c.closed[i].now = now
-			c.closed[i].ledger.Recall(now, from, r.Rest())
-		} else if answer := commit.Disown(r.Rest(), c.transport.Protocol(from)); answer != nil {
+	j, msg := c.job(id), r.Rest()
+	answered := j != nil
+	for _, old := range slices.Backward(c.closed) {
+		if old.id != id {
+			continue
+		}
+		old.now = now
+		if answered {
+			old.ledger.Remind(now, from, msg)
+		} else {
+			old.ledger.Recall(now, from, msg)
+		}
+		answered = true
+	}
+	if !answered {
+		if answer := commit.Disown(msg, c.transport.Protocol(from)); answer != nil {
 			c.transport.Post(now, from, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 		}
+	}
+	if j == nil {
 		return transport.Used
 	}
 	j.now = now
 	defer j.settle(now)
-	if j.ledger.Receive(now, from, r.Rest()) != nil {
+	if j.ledger.Receive(now, from, msg) != nil {
 		return transport.Invalid
 	}
 	return transport.Used
@@ -188,6 +201,9 @@ func (e *Engine) AddWork(w *mesh.Work) {
 
 // LimitMemory sets the most that Held may reach.
 func (e *Engine) LimitMemory(bytes int) { e.earlyLimit = bytes }
+
+// LimitResults sets how many bytes of them a job with a small state keeps for a site that is catching up.
+func (e *Engine) LimitResults(bytes int) { e.leastResults = bytes }
 
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }

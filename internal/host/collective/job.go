@@ -98,6 +98,7 @@ type protocol interface {
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
+	Remind(now time.Time, from mesh.Host, msg []byte)
 	PeerRestarted(now time.Time, h mesh.Host)
 	Tick(now time.Time)
 	Deadline() time.Time
@@ -128,7 +129,6 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.local = j.dealtTo(j.rank)
 	j.residuals = make(map[residualName]*residual)
 	e.joins++
-	e.closed = slices.DeleteFunc(e.closed, func(old *Job) bool { return old.id == j.id })
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),

@@ -33,6 +33,11 @@ func (c *catchUp) nextStep(now time.Time) *Step {
 	for i, group := range c.groups {
 		r := wire.NewReader(c.results[0][i].Take())
 		s.number, s.members = r.U64(), mesh.SiteSet(r.U32())
+		if r.Err() != nil { // see overrunResults
+			c.elastic.overruns++
+			c.giveUp(now)
+			return nil
+		}
 		s.replay[group] = r.Rest()
 		size += len(s.replay[group])
 	}

@@ -38,7 +38,7 @@ func (d *delegate) assembly() *assembly {
 		case c != nil && c.parted == seat.id:
 			a.gone = a.gone.With(seat.Site())
 		case e.post.outlived(seat):
-			a.gone, a.unsure = a.gone.With(seat.Site()), e.post.presence.vouched != e.post.presence.absences
+			a.gone, a.unsure = a.gone.With(seat.Site()), true
 		case c == nil || c.latest == nil || c.incarnation != seat.delegate:
 		case c.latest.failure == healthy:
 			if e.post.hears(c) {

@@ -54,7 +54,6 @@ func (d *delegate) work() (next record, chosen bool) {
 	e.post.claim.established = false
 	if e.standing.seat != 0 {
 		d.reassure(a)
-		a.unsure = a.unsure && e.post.presence.vouched != e.post.presence.absences
 		e.post.claim.established = a.quorum(a.audible)
 		if d.openedAt.IsZero() && a.opened() {
 			d.openedAt = e.post.now

@@ -379,6 +379,9 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	p.noteEnded(from, n)
 	e.Tick(now)
+	if c != nil && !e.Knows() {
+		p.passOnLater(from, n)
+	}
 	if c == nil && !n.answer && from != e.cfg.Self {
 		p.answer(from, address{read: n.token, fenced: p.fences(from, n)}, e.news())
 	}
@@ -394,6 +397,15 @@ func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
 	e.post.now, e.post.leaving = now, true
 	if n.minds() || (n.record.job == e.record.job && n.record.round < e.record.round) {
 		e.post.answer(from, address{read: n.token, vacant: true}, e.news())
+	}
+}
+
+// Remind is Recall for one whose host has since joined the job anew, and so has not gone.
+func (e *Elastic) Remind(now time.Time, from mesh.Host, b []byte) {
+	n, err := decodeNotice(b)
+	if err == nil && !n.answer && n.standing.seat != 0 && n.record.job == e.record.job && n.record.round < e.record.round {
+		e.post.now = now
+		e.post.answer(from, address{}, e.news())
 	}
 }
 

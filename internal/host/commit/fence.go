@@ -15,9 +15,10 @@ import (
 // Until then, two processes that want one place call each other, and the one with the weaker claim stops.
 //
 // That leaves the one decision that needs no majority. Half of the members decide alone if the other half
-// has gone, which is safe unless that half has first done the same, believing this one replaced. So a
-// successor calls for fenceTime before it says so, which a delegate that stays at its site will hear. One that
-// has been away is unsure, and decides nothing by half until a majority or its site's other hosts have answered.
+// has gone, which is safe unless that half has first done the same, believing this one replaced. So a delegate
+// first asks every other host of its site. If all answer, it knows. But most spares are idle, and never answer.
+// A successor calls for fenceTime before it says that it is one, which a delegate that stays at its site will hear,
+// so that one only gives them askTime. One that has been away waits for them for ever, and says so.
 
 const (
 	// awayTime is how long a host may be paused, or hear no relay, and still be sure that it missed no successor.
@@ -158,34 +159,28 @@ func (p *post) noteEnded(from mesh.Host, n *notice) {
 	}
 }
 
-// reassure does what may show that this delegate was not replaced while it was away.
+// reassure finds whether this delegate can be sure that it has not been replaced.
 func (d *delegate) reassure(a *assembly) {
 	e, p := d.host, d.host.post
-	d.unaccounted = nil
-	if p.presence.vouched == p.presence.absences {
-		return
-	}
 	witnesses := a.where(func(m attendee) bool {
 		c := p.remote(m.seat.Hosts[0])
 		return c == nil || (c.latest != nil && c.latest.read == p.token())
 	})
 	if 2*(witnesses&a.audible).Len() > a.all.Len() {
 		p.presence.vouched = p.presence.absences
-		return
 	}
+	d.unaccounted = nil
 	if !a.unsure || 2*a.gone.Len() != a.all.Len() {
 		return
 	}
-	// Its own seat's hosts, and those that it replaces, may well be dead. They only get time to answer.
 	seat, _ := e.record.seatOf(e.cfg.Self.Site)
 	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
 	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
-		expected := slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
-		return expected && !d.roll.contends[h] && p.presence.lasted(d.roll.began) >= askTime
+		// Its own seat's hosts cannot have its place, and those that it replaces are believed dead.
+		excused := p.presence.vouched == p.presence.absences || slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
+		return excused && !d.roll.contends[h] && p.presence.lasted(d.roll.began) >= askTime
 	})
-	if len(d.unaccounted) == 0 {
-		p.presence.vouched = p.presence.absences
-	}
+	a.unsure = len(d.unaccounted) > 0
 }
 
 func unsureOf(h mesh.Host) Fault {

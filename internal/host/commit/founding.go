@@ -109,6 +109,17 @@ func (d *delegate) hesitates() bool {
 	return !d.host.Knows() && d.host.post.now.Sub(d.sightedLast) < quietAfter
 }
 
+// passOnLater gives a notice's sender any later record of its job that this host has heard, though it believes
+// in neither yet. The sender may have been replaced, and be about to decide without this site.
+func (p *post) passOnLater(to mesh.Host, n *notice) {
+	for _, c := range p.contacts() {
+		if c.last != nil && c.last.record.job == n.record.job && c.last.record.round > n.record.round {
+			p.answer(to, address{}, news{record: c.last.record})
+			return
+		}
+	}
+}
+
 // meetFounding takes in a notice of another founding than this host's, and ends this one if that is to go on.
 // An older one that cannot decide is no reason to: it may be all that is left of a job that was given up.
 func (e *Elastic) meetFounding(n *notice) {

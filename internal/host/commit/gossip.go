@@ -145,6 +145,13 @@ func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	}
 }
 
+// Remind is Recall for one whose host has since joined the job anew, and so must decide nothing more.
+func (m *Member) Remind(now time.Time, from mesh.Host, b []byte) {
+	if msg, err := decode(b); err == nil && msg.ledger.next < m.ledger.next {
+		m.Recall(now, from, b)
+	}
+}
+
 func (m *Member) answer(to mesh.Host, msg *message) {
 	r := report{failure: m.failure, memory: m.memory}
 	m.scratch = wire.Append(m.scratch[:0], wire.Newest, r)
@@ -154,6 +161,9 @@ func (m *Member) answer(to mesh.Host, msg *message) {
 // hear takes in a neighbour's message.
 func (m *Member) hear(p *peer, msg *message) {
 	if !p.advance(msg.incarnation, msg.generation, msg.sequence) {
+		if msg.answer {
+			m.overhear(msg) // it may be from the job that its host closed before this one
+		}
 		return
 	}
 	p.state = nil

@@ -20,11 +20,10 @@ const (
 	ageMargin = 10 * time.Second
 )
 
-// lifetime is how long a process has been running, as its hellos say.
-type lifetime struct {
-	age   time.Duration
-	awake time.Duration // without its pauses, which it cannot tell from leaps of its clock
-}
+// lifetime bounds how long a process has been running: it cannot tell its pauses from leaps of its clock.
+type lifetime struct{ most, least time.Duration }
+
+func (t *Transport) lifetime(now time.Time) lifetime { return lifetime{now.Sub(t.born), t.awake} }
 
 // OnReplaced has a function called if a peer says that another process has taken this one's place. It must not call back.
 func (t *Transport) OnReplaced(do func(now time.Time)) { t.onReplaced = append(t.onReplaced, do) }
@@ -54,14 +53,14 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 
 // weigh finds which is the former, if it can: the believed process, or another. A hello that was
 // delayed makes its sender seem young, so that counts only if it has just shown itself alive.
-func (p *peer) weigh(now time.Time, other uint64, its lifetime, alive bool) {
+func (p *peer) weigh(own lifetime, other uint64, its lifetime, alive bool) {
 	var former uint64
-	switch age := now.Sub(p.born); {
+	switch {
 	case p.incarnation == 0:
 		return
-	case its.awake > age+ageMargin:
+	case its.least > own.most+p.older.most+ageMargin:
 		former = other
-	case alive && its.age < age:
+	case alive && its.most < own.least+p.older.least:
 		former = p.incarnation
 	default:
 		return

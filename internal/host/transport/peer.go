@@ -36,7 +36,7 @@ type peer struct {
 	incarnation uint64 // 0 until known
 	epoch       uint32 // counts its restarts
 	challenge   uint64
-	born        time.Time     // that incarnation, by this host's clock
+	older       lifetime      // by how much that incarnation is older than this host
 	former      []uint64      // incarnations that have been replaced: see fence.go
 	rebuffed    time.Time     // when one of them was last told so
 	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
@@ -114,16 +114,17 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
 	protocol, agreed := wire.Agree(wire.Protocol(r.U8()), wire.Protocol(r.U8()))
 	span := func() time.Duration {
-		return time.Duration(r.Number(math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+		return time.Duration(r.Number(math.MaxInt64/4/uint64(time.Millisecond))) * time.Millisecond
 	}
 	dismissed, life := r.U64(), lifetime{span(), span()}
 	r.Leave(outside)
 	if r.Err() != nil || !agreed {
 		return Invalid
 	}
+	own := t.lifetime(now)
 	adopted := echo == p.challenge && pkt.From != p.incarnation
 	if pkt.From != p.incarnation && !p.isFormer(pkt.From) {
-		p.weigh(now, pkt.From, life, adopted)
+		p.weigh(own, pkt.From, life, adopted)
 	}
 	switch {
 	case p.isFormer(pkt.From):
@@ -133,7 +134,7 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		t.stepDown(now)
 		return Used
 	case adopted:
-		p.protocol, p.born = protocol, now.Add(-life.age)
+		p.protocol, p.older = protocol, lifetime{life.most - own.most, life.least - own.least}
 		t.adopt(now, p, pkt.From)
 	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation

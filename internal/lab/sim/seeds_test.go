@@ -45,7 +45,6 @@ func eachSeed(first, count uint64, run func(seed uint64) bool) {
 
 func TestSeeds(t *testing.T)           { runSeeds(t, Run) }
 func TestElasticSeeds(t *testing.T)    { runSeeds(t, RunElastic) }
-func TestSuccessionSeeds(t *testing.T) { runSeeds(t, RunSuccessions) }
 func TestCircleSeeds(t *testing.T)     { runSeeds(t, RunCircles) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {

@@ -52,6 +52,7 @@ func TestModelHolds(t *testing.T) {
 		{"elastic.pml", "-DN=3 -DROUNDS=2 -DLED=1 -DFOUNDERS=3"},
 		{"elastic.pml", "-DN=3 -DROUNDS=1 -DLED=2 -DRESTARTS=0"},
 		{"elastic.pml", "-DN=4 -DROUNDS=1 -DLED=1 -DRESTARTS=0"},
+		{"fence.pml", ""}, {"fence.pml", "-DSPLIT_LAN -DALL_ANSWER"},
 	} {
 		t.Run(search.model+" "+search.defines, func(t *testing.T) {
 			t.Parallel()
@@ -86,6 +87,17 @@ func TestElasticModelCatchesPlantedBugs(t *testing.T) {
 			t.Parallel()
 			if report := verify(t, "elastic.pml", "-D"+bug); !strings.Contains(report, "assertion violated "+assertion) {
 				t.Fatalf("it was not found:\n%s", report)
+			}
+		})
+	}
+}
+
+func TestFenceModelNeedsItsRuleAndItsAssumption(t *testing.T) {
+	for _, without := range []string{"NO_ABSENCE", "SPLIT_LAN"} {
+		t.Run(without, func(t *testing.T) {
+			t.Parallel()
+			if report := verify(t, "fence.pml", "-D"+without); !strings.Contains(report, "assertion violated") {
+				t.Fatalf("no split was found:\n%s", report)
 			}
 		})
 	}

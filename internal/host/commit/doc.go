@@ -12,8 +12,9 @@
 //   - Only if more than half of the delegates restart can the job be lost, and
 //     then it says so (ErrLost).
 //
-// They rest on one assumption: by the time a host's new Member speaks, its old
-// one has stopped for good. If more than half of the delegates restart, aborts
+// They rest on one assumption: once a host's new Member has been heard, no message of its old
+// one is passed on, which package transport sees to. One that finds commits which it never
+// voted on has been replaced, and stops alone (ErrReplaced). If more than half of the delegates restart, aborts
 // that only they knew of are forgotten, so a job that goes on skips to numbers
 // that they cannot have used (Member.Skip). A commit is never forgotten so.
 // It also skips when a site aborts alone, for a majority that a restart has spoilt.
@@ -52,4 +53,5 @@
 // gathers what the members say (assembly.go), and works out what to propose (agenda.go).
 // A site is seated only once all its hosts hold the state after every commit. Until then
 // it has no vote, and if it cannot gain on the members it asks them to pause (chase.go).
+// Founders first ask the whole cluster for the job (founding.go), and a host that a spare has replaced is fenced (fence.go).
 package commit

@@ -43,9 +43,9 @@ func eachSeed(first, count uint64, run func(seed uint64) bool) {
 	workers.Wait()
 }
 
-func TestSeeds(t *testing.T)           { runSeeds(t, Run) }
-func TestElasticSeeds(t *testing.T)    { runSeeds(t, RunElastic) }
-func TestCircleSeeds(t *testing.T)     { runSeeds(t, RunCircles) }
+func TestSeeds(t *testing.T)        { runSeeds(t, Run) }
+func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
+func TestCircleSeeds(t *testing.T)  { runSeeds(t, RunCircles) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
 	if *oneSeed != 0 {

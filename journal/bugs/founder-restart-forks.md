@@ -1,0 +1,13 @@
+# Founders that restarted began a second job
+
+**Showed.** `founder_restart_forks`, `founder_restarts_and_trains_alone`, `second_job_beside_late_sites`, `old_record_loses_job` and `replaced_host_loses_job`. With every link working, a founder with its first list trained from nothing, beside the real job or while that hung. And a process that was left over from an old founding lost a healthy job.
+
+**Cause.** Founding waited only for the listed sites. A notice of another founding was dropped, yet counted as a sign of life, and a newcomer believed the first record that it heard.
+
+**Fix.** Founders ask every other host of the cluster, and an endpoint with no such job says so. A record lists every host that has been one of its delegates, so a job that only has the same name is left alone.
+A process that has read a member's token and is not the seated one proves that seat gone, whatever job it is in. Each founding has an age, and the younger ends (`ErrJobLost`) when it hears an older one that can decide.
+A newcomer waits 3 s before it believes a record whose members cannot decide. A host whose first host has gone over to another founding is told; the simulator's new seeds found that it waited for ever.
+
+**Cost.** Founding takes 3 s if the cluster has unlisted hosts that run no endpoint, and 30 s if there is no path to their site. Notices are about 30 bytes longer. [A partition can still hide the job](second-job-behind-a-partition.md).
+
+**Test.** `TestAFounderThatRestartsFindsItsJob`, `TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet`, `TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew`; simulator, `TestSuccessionSeeds`.

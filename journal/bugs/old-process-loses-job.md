@@ -1,0 +1,13 @@
+# An old process that was heard again lost the job
+
+**Showed.** `woken_process_loses_job` and `returning_machine_loses_the_job`: a machine that was only unreachable came back after its host had been started elsewhere, and every site got `ErrJobLost`.
+
+**Cause.** Peers believed whichever process answered their challenge. The old one found commits that it had never voted on, called the job lost, and all took its word.
+
+**Fix.** A peer remembers the incarnations that it has seen replaced, and hellos carry their sender's age, for a peer that has itself restarted. It never believes the older again, and tells it. That one gets `ErrReplaced` and leaves its relays, which turn back to the other.
+The simulator showed that an old process which kept its connections heard nothing, so relays copy that one hello to all of a host's connections. It also showed that an age misleads if a clock leaps, so an age is two bounds.
+A member that finds commits without its vote stops only itself.
+
+**Cost.** Hellos are about 14 bytes longer. The newer process may lose a round trip of traffic. A second process that is started by mistake now ends the first for good.
+
+**Test.** `TestAProcessThatWasReplacedStopsAlone`; simulator, `TestSuccessionSeeds`.

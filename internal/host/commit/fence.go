@@ -15,9 +15,10 @@ import (
 // Until then, two processes that want one place call each other, and the one with the weaker claim stops.
 //
 // That leaves the one decision that needs no majority. Half of the members decide alone if the other half
-// has gone, which is safe unless that half has first done the same, believing this one replaced. So a
-// successor calls for fenceTime before it says so, which a delegate that stays at its site will hear. One that
-// has been away is unsure, and decides nothing by half until a majority or its site's other hosts have answered.
+// has gone, which is safe unless that half has first done the same, believing this one replaced. So a delegate
+// first asks every other host of its site. If all answer, it knows. But most spares are idle, and never answer.
+// A successor calls for fenceTime before it says that it is one, which a delegate that stays at its site will hear,
+// so that one only gives them askTime. One that has been away waits for them for ever, and says so.
 
 const (
 	// awayTime is how long a host may be paused, or hear no relay, and still be sure that it missed no successor.
@@ -62,15 +63,20 @@ func (p *post) meetRival(h mesh.Host) *contact {
 // mayTakeOver reports whether a host is to be given the place of a contact at this site.
 func (p *post) mayTakeOver(holder *contact, from mesh.Host, n *notice) bool {
 	foreign := p.record.exists() && n.record.exists() && n.record.job != p.record.job
-	if foreign || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) || p.fences(from, n) {
+	if (foreign && (n.place != 0 || p.leftOver(n))) || n.leaving || n.failure != healthy || p.record.displaces(from, n.seated) || p.fences(from, n) {
 		return false
 	}
 	return !p.hears(holder) || holder.latest.failure == replaced
 }
 
+// leftOver reports whether a notice of another founding is from a process that was a member of an earlier one than this.
+func (p *post) leftOver(n *notice) bool { return n.seated != 0 && n.age > p.age() }
+
 // fences reports whether a notice is from a process of this site that was in the job before a spare was given its place.
 func (p *post) fences(from mesh.Host, n *notice) bool {
-	if from.Site != p.cfg.Self.Site || !n.record.exists() || n.place >= len(p.locals) || p.locals[n.place] == nil {
+	// A first host that is mended learns of the job from other sites, and any other only once it has its place.
+	old := n.seated != 0 || (n.place != 0 && n.record.exists())
+	if from.Site != p.cfg.Self.Site || !old || n.place >= len(p.locals) || p.locals[n.place] == nil {
 		return false
 	}
 	holder := p.locals[n.place]
@@ -122,7 +128,7 @@ func (e *Elastic) callRivals() {
 	}
 	if len(p.rivals) > 0 {
 		n := e.news()
-		p.tell(&p.rival, p.rivals, &n, false, address{})
+		p.tell(&p.rival, p.rivals, &n, false, address{contests: true})
 	}
 }
 
@@ -153,34 +159,28 @@ func (p *post) noteEnded(from mesh.Host, n *notice) {
 	}
 }
 
-// reassure does what may show that this delegate was not replaced while it was away.
+// reassure finds whether this delegate can be sure that it has not been replaced.
 func (d *delegate) reassure(a *assembly) {
 	e, p := d.host, d.host.post
-	d.unaccounted = nil
-	if p.presence.vouched == p.presence.absences {
-		return
-	}
 	witnesses := a.where(func(m attendee) bool {
 		c := p.remote(m.seat.Hosts[0])
 		return c == nil || (c.latest != nil && c.latest.read == p.token())
 	})
 	if 2*(witnesses&a.audible).Len() > a.all.Len() {
 		p.presence.vouched = p.presence.absences
-		return
 	}
+	d.unaccounted = nil
 	if !a.unsure || 2*a.gone.Len() != a.all.Len() {
 		return
 	}
-	// Its own seat's hosts, and those that it replaces, may well be dead. They only get time to answer.
 	seat, _ := e.record.seatOf(e.cfg.Self.Site)
 	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
 	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
-		expected := slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
-		return expected && !d.roll.contends[h] && p.presence.lasted(d.roll.began) >= askTime
+		// Its own seat's hosts cannot have its place, and those that it replaces are believed dead.
+		excused := p.presence.vouched == p.presence.absences || slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
+		return excused && !d.roll.contends[h] && p.presence.lasted(d.roll.began) >= askTime
 	})
-	if len(d.unaccounted) == 0 {
-		p.presence.vouched = p.presence.absences
-	}
+	a.unsure = len(d.unaccounted) > 0
 }
 
 func unsureOf(h mesh.Host) Fault {

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import functools
 import inspect
+import sys
 import warnings
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from datetime import timedelta
@@ -58,6 +59,26 @@ def in_autograd_node() -> bool:
 def after_backward(callback: Callable[[], None]) -> None:
     """Run the callback as the pass ends, after those that are queued already."""
     torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+def after_node(callback: Callable[[], None]) -> None:
+    """Run the callback once, in the pass of the node that this thread is running, when that node has returned."""
+
+    def hook(*unused: Any) -> None:
+        handle.remove()
+        callback()
+
+    handle = torch._C._current_autograd_node().register_hook(hook)
+
+
+def version_of(tensor: Any) -> int:
+    """A number that grows whenever the tensor, or this rank's shard of it, is changed in place."""
+    return tensor._version + (tensor._local_tensor._version if hasattr(tensor, "to_local") else 0)
+
+
+def check_on_wait(future: torch.futures.Future[Any], check: Callable[[], Any]) -> None:
+    """Have whoever takes the future's value in Python call ``check`` first, which may raise."""
+    future._set_unwrap_func(lambda value: check())
 
 
 # torch.compile.
@@ -165,11 +186,31 @@ def is_joining(ddp: DistributedDataParallel) -> bool:
 
 
 @functools.cache
+def before_each_forward(prepare: Callable[[DistributedDataParallel], None]) -> None:
+    """Call ``prepare`` wherever DDP prepares a forward pass. A module's hooks would miss model.forward(), and replicate().
+
+    DDP is the only class that Braid patches.
+    """
+    pre_forward = DistributedDataParallel._pre_forward
+
+    def prepared(ddp: Any, *args: Any, **kwargs: Any) -> Any:
+        prepare(ddp)
+        return pre_forward(ddp, *args, **kwargs)
+
+    DistributedDataParallel._pre_forward = prepared
+
+
+def is_counting_active_ranks(ddp: DistributedDataParallel) -> bool:
+    """Whether the reducer will wait for the first call of the forward pass, of whose Work it keeps only the C++ half."""
+    return is_joining(ddp) and not ddp._divide_by_initial_world_size
+
+
+@functools.cache
 def bracket_joined_passes(sync_of: Callable[[DistributedDataParallel], Any]) -> None:
     """Put into one step the calls with which a rank that has joined answers the others' backward pass.
 
     It makes them outside any backward pass, where each would be a step by itself, and nothing in them shows
-    that they belong together. This is the only class that Braid patches. Without a Sync it behaves as before.
+    that they belong together. Without a Sync it behaves as before.
     """
     match_buckets = DistributedDataParallel._match_all_reduce_for_bwd_pass
     match_unused = DistributedDataParallel._match_unused_params_allreduce
@@ -178,7 +219,8 @@ def bracket_joined_passes(sync_of: Callable[[DistributedDataParallel], Any]) -> 
         sync = sync_of(ddp)
         if sync:
             sync.begin()
-        match_buckets(ddp)
+        with sync.waiting_futures() if sync else nullcontext():
+            match_buckets(ddp)
         if sync and not ddp.find_unused_parameters:
             sync.commit()
 
@@ -195,12 +237,23 @@ def bracket_joined_passes(sync_of: Callable[[DistributedDataParallel], Any]) -> 
 # FSDP2.
 
 
+def calling_fsdp() -> bool:
+    """Whether it is FSDP2 that has made the torch.distributed call which is under way."""
+    frame: Any = sys._getframe(1)
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(("braid.", "torch.")):
+        if frame.f_globals["__name__"].endswith("._fsdp_collectives"):
+            return True
+        frame = frame.f_back
+    return False
+
+
 class Unit:
     """The parameters of one call of fully_shard(), which FSDP2 reduces together."""
 
-    def __init__(self, group: Any) -> None:
-        self._group = group
-        self._post_backward = group.post_backward
+    def __init__(self, group: Any, state: Any) -> None:
+        self._group, self._state = group, state
+        self._pre_backward, self._post_backward = group.pre_backward, group.post_backward
+        self.modules = state._modules
         self.replicas = getattr(group.mesh_info, "replicate_process_group", None)
         self.shards = getattr(group.mesh_info, "shard_process_group", None)
         self.device = group.device
@@ -214,8 +267,8 @@ class Unit:
             if isinstance(module, FSDPModule):
                 state = module._get_fsdp_state()
                 own = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
-                groups.update({id(group): group for group in own if group is not None})
-        return [cls(group) for group in groups.values()]
+                groups.update({id(group): (group, state) for group in own if group is not None})
+        return [cls(*pair) for pair in groups.values()]
 
     @property
     def parameters(self) -> list[Any]:
@@ -239,6 +292,76 @@ class Unit:
     @property
     def has_gradient_hooks(self) -> bool:
         return any(param._post_accumulate_grad_hooks for param in self.parameters)
+
+    @property
+    def has_all_reduce_hook(self) -> bool:
+        return self._group._all_reduce_hook is not None
+
+    @property
+    def gathered_parameters(self) -> list[Any]:
+        """The whole ones, while they stand in the modules in place of the sharded."""
+        return [param.unsharded_param for param in self._group.fsdp_params] if self._group.is_unsharded else []
+
+    @property
+    def root(self) -> object:
+        """The same for all the units under one root, from the first forward pass on."""
+        return self._state._state_ctx
+
+    @property
+    def is_in_backward(self) -> bool:
+        """Whether its root has begun a backward pass, and not ended it."""
+        return self._state._state_ctx.post_backward_final_callback_queued
+
+    @property
+    def is_in_forward(self) -> bool:
+        """Whether its root has begun a forward pass, and not ended it."""
+        return self._state._state_ctx.iter_forward_root is not None
+
+    @property
+    def forward_roots(self) -> list[torch.nn.Module]:
+        """The modules with which that pass began."""
+        return list(self._state._state_ctx.iter_forward_root._modules) if self.is_in_forward else []
+
+    def rewind(self) -> None:
+        """Forget a pass that an exception has cut short, but no gradient.
+
+        FSDP2's reset_iter_state() drops those too, and the oldest PyTorch lacks it.
+        """
+        group, context = self._group, self._state._state_ctx
+        idle = type(group._training_state).IDLE
+        if self.device.type == "cuda":
+            torch.cuda.synchronize(self.device)  # what is dropped here may be in use on FSDP2's streams
+        for state in (self._state, *context.all_states):
+            state._training_state = idle
+            state._modules_to_run_forward.clear()
+        context.iter_forward_root, context.post_backward_final_callback_queued = None, False
+        work = getattr(group._all_gather_result, "all_gather_work", None)
+        if isinstance(work, dist.Work) and not isinstance(work, Work):
+            work.wait()
+        group._training_state, group._all_gather_result = idle, None
+        group._post_forward_indices.clear()
+        getattr(group.comm_ctx, "post_forward_order", []).clear()
+        group._to_sharded()
+
+    def drop_held_gradients(self) -> None:
+        group = self._group
+        for param in group.fsdp_params:
+            if getattr(param, "_unsharded_param", None) is not None:
+                param._unsharded_param.grad = None
+            if "unsharded_accumulated_grad" in vars(param):  # in later releases it is only a view of the other
+                param.unsharded_accumulated_grad = None
+        group._partial_reduce_output = None
+        if hasattr(group, "_partial_reduce_output_layout"):
+            group._partial_reduce_output_layout.clear()
+
+    def before_backward(self, callback: Callable[[], None]) -> None:
+        """Call it whenever a backward pass reaches the unit, before any of its gradients is computed."""
+
+        def pre_backward(*args: Any, **kwargs: Any) -> None:
+            callback()
+            self._pre_backward(*args, **kwargs)
+
+        self._group.pre_backward = pre_backward
 
     @property
     def is_taken_over(self) -> bool:

@@ -4,18 +4,22 @@ from __future__ import annotations
 
 import functools
 import weakref
-from typing import Any
+from typing import Any, Callable
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _compat
-from ._guard import Watch, require_cleared
+from ._guard import Named, Watch, digest
+from ._spoilt import spoilt
+from ._work import Work
 from .sync import Sync
 
+Tensor = torch.Tensor
+
 _HOOKS_THAT_LET_RANKS_DIFFER = {"post_localSGD_hook", "noop_hook"}
-_watches: weakref.WeakKeyDictionary[DistributedDataParallel, Watch] = weakref.WeakKeyDictionary()
-_failures: weakref.WeakKeyDictionary[DistributedDataParallel, int] = weakref.WeakKeyDictionary()  # as of its last forward pass
+_models: weakref.WeakKeyDictionary[DistributedDataParallel, _Model] = weakref.WeakKeyDictionary()
 
 
 def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
@@ -25,60 +29,108 @@ def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
 @functools.cache
 def watch_new_models() -> None:
     torch.nn.modules.module.register_module_module_registration_hook(_adopt)
+    _compat.before_each_forward(_prepare_forward)
+    _compat.bracket_joined_passes(_sync_of)
 
 
 def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
     if isinstance(parent, DistributedDataParallel) and name == "module" and _sync_of(parent):
-        parent.register_forward_pre_hook(_before_forward)
-        parent.register_forward_hook(_after_forward, always_call=True)
-        _compat.bracket_joined_passes(_sync_of)
-
-
-def _reduced_parameters(module: torch.nn.Module, ignored: set[str]) -> list[tuple[str, torch.Tensor]]:
-    """Not the buffers, which each rank's forward pass changes in its own way."""
-    return [(name, parameter) for name, parameter in module.named_parameters() if name not in ignored]
+        parent.process_group.reserve_for_this_thread()
+        parent.register_forward_pre_hook(_enter_forward)
+        parent.register_forward_hook(_leave_forward, always_call=True)
 
 
 @_compat.untraced_hook
-def _before_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
+def _enter_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     sync = _sync_of(ddp)
-    if sync is None:
-        return
-    if _failures.setdefault(ddp, sync.failures) != sync.failures:
-        # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
-        ddp.require_forward_param_sync = True
-        _failures[ddp] = sync.failures
-    if not torch.is_grad_enabled():
-        return
-    parameters = functools.partial(_reduced_parameters, ddp.module, ddp.parameters_to_ignore)
-    if ddp not in _watches:
-        _watches[ddp] = Watch(sync, 1, parameters)
-    watch = _watches[ddp]
-    if watch.attempt is not None and watch.attempt.error is not None:
-        watch.attempt = None
-        _refuse_old_gradients([parameter for _, parameter in parameters() if parameter.requires_grad])
-    hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
-    if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
-        watch.compares = False
-    if ddp.require_backward_grad_sync:
-        watch.expect_gradients()
     # DDP acts at once on the broadcast that reorders its buckets, so that must have committed.
-    sync.enter_forward(not _compat.is_joining(ddp) and not _compat.may_reorder_buckets(ddp))
+    if sync and torch.is_grad_enabled() and not _compat.is_joining(ddp) and not _compat.may_reorder_buckets(ddp):
+        sync.enter_forward(id(ddp))
 
 
 @_compat.untraced_hook
-def _after_forward(ddp: DistributedDataParallel, inputs: Any, output: Any) -> None:
-    sync = _sync_of(ddp)
-    if sync is not None:
-        sync.enter_forward(False)
+def _leave_forward(ddp: DistributedDataParallel, inputs: Any, output: Any) -> None:
+    if sync := _sync_of(ddp):
+        sync.enter_forward(None)
 
 
-def _refuse_old_gradients(parameters: list[torch.Tensor]) -> None:
-    """Look just before the first new gradient is added, since many loops call zero_grad() after the forward pass."""
+@_compat.untraced_hook
+def _prepare_forward(ddp: DistributedDataParallel) -> None:
+    if not _sync_of(ddp):
+        return
+    if ddp not in _models:
+        _models[ddp] = _Model(ddp)
+    _models[ddp].prepare_forward(ddp)
 
-    def look(gradient: torch.Tensor) -> None:
-        require_cleared(parameters)
-        for handle in handles:
-            handle.remove()
 
-    handles = [parameter.register_hook(look) for parameter in parameters]
+class _Model:
+    """What Braid keeps of a DDP model, from its first forward pass on. It must not keep the model alive."""
+
+    def __init__(self, ddp: DistributedDataParallel) -> None:
+        sync = self._sync = _sync_of(ddp)
+        self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
+        self._watch = Watch(sync, 1, _weakly(self._compared))
+        self._failures = sync.failures  # as of its last forward pass
+        self._expects_gradients = False  # as DDP's reducer does
+        self._last_pass = _compat.NO_PASS  # that added to its gradients
+        self._unhooked = [parameter for _, parameter in self._parameters()]
+        self._count_of_active_ranks: list[Work] = []
+        # PyTorch lets each rank's forward pass change these in its own way, as it does the buffers.
+        self._renormed = {id(m.weight) for m in ddp.module.modules() if getattr(m, "max_norm", None) is not None and hasattr(m, "weight")}
+        self._first_digests = WeakIdKeyDictionary()
+        for parameter in self._unhooked if self._watch.compares else []:
+            if self._may_differ(parameter):
+                self._first_digests[parameter] = digest(parameter)
+        sync.recoverers.add(self)
+
+    def prepare_forward(self, ddp: DistributedDataParallel) -> None:
+        if self._failures != self._sync.failures:
+            # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
+            ddp.require_forward_param_sync = True
+            self._failures = self._sync.failures
+        if _compat.is_counting_active_ranks(ddp):
+            self._count_of_active_ranks.clear()
+            ddp.process_group.keep_next_all_reduce(self._count_of_active_ranks)
+        if not torch.is_grad_enabled():
+            return
+        ddp.process_group.reserve_for_this_thread()
+        hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
+        if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
+            self._watch.compares = False
+        self._expects_gradients |= ddp.require_backward_grad_sync
+        for parameter in self._unhooked:
+            if parameter.requires_grad:
+                parameter.register_post_accumulate_grad_hook(_weakly(self._note_gradient))
+        self._unhooked = [parameter for parameter in self._unhooked if not parameter.requires_grad]
+
+    def recover(self, spoilt_pass: int | None) -> None:
+        attempt = self._watch.attempt
+        failed = attempt is not None and attempt.error is not None
+        if failed or (spoilt_pass is not None and self._last_pass >= spoilt_pass):
+            spoilt.add(parameter for _, parameter in self._parameters())
+        if failed:
+            self._watch.attempt = None
+
+    def _note_gradient(self, parameter: Tensor) -> None:
+        """The model's own backward pass books its comparison. A forward pass may have none, and may be one rank's alone."""
+        self._last_pass = _compat.backward_pass()
+        if self._expects_gradients:
+            self._expects_gradients = False
+            self._watch.expect_gradients()
+
+    def _parameters(self) -> list[tuple[str, Tensor]]:
+        """Not the buffers, which each rank's forward pass changes in its own way."""
+        return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
+
+    def _may_differ(self, parameter: Tensor) -> bool:
+        return not parameter.requires_grad or id(parameter) in self._renormed
+
+    def _compared(self) -> Named:
+        """Those that may come to differ must still have been the same before the first forward pass."""
+        return [(name, self._first_digests.get(p) if self._may_differ(p) else p) for name, p in self._parameters()]
+
+
+def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:
+    """The method, which does nothing once its object has gone."""
+    reference = weakref.WeakMethod(method)
+    return lambda *args: (reference() or (lambda *args: None))(*args)

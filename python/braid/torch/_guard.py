@@ -16,7 +16,7 @@ from typing import Any, Callable, Iterable
 
 import torch
 
-from ..errors import BraidError, DivergedError
+from ..errors import DivergedError
 from . import _compat
 from ._collectives import flatten
 from ._pipeline import Attempt
@@ -82,6 +82,10 @@ class Guard:
         self._work: Work | None = None
         self._steps, self._since = 0, time.monotonic()  # since the last comparison
 
+    def hasten(self) -> None:
+        """Compare in the next step, and in the one after, which shows what the sites have made of its sums."""
+        self.wait = self._steps = 0
+
     def measure(self, state: Callable[[], Named]) -> None:
         """Take the state's digests, if a comparison is due."""
         self._summary = self._work = None
@@ -101,7 +105,7 @@ class Guard:
         self._summary = torch.cat([header, totals.flatten()])
 
     def send(self) -> None:
-        """Add the comparison, if one is due, to the backward pass's step."""
+        """Add the comparison, if one is due, to the backward pass's step. Outside a pass, make it now."""
         if self._summary is not None:
             self._work = self._sync.all_reduce(self._summary, "max")
             self._sync.finish_with_backward(self._work)
@@ -141,17 +145,6 @@ class Guard:
         return DivergedError("the list of tensors", job.members, [])
 
 
-def require_cleared(parameters: Iterable[Tensor]) -> None:
-    """Refuse to add to the gradients that a failed step has left."""
-    for parameter in parameters:
-        grad = parameter.grad
-        if grad is not None and (grad.to_local() if hasattr(grad, "to_local") else grad).any():
-            raise BraidError(
-                "the last step failed, and left gradients that are neither the old nor the new: "
-                "call zero_grad(), and do the whole iteration again, every accumulated pass included"
-            )
-
-
 class Watch:
     """Guards a model of a fixed job, whose loop Braid does not see. Its steps are the passes that reduce gradients.
 
@@ -163,18 +156,35 @@ class Watch:
         self.attempt: Attempt | None = None
         self.compares = os.environ.get("BRAID_GUARD") != "0"
         self._sync, self._guard, self._parameters = sync, Guard(sync, teams), parameters
+        self._round = 0  # of the last step that was counted
+        sync.recoverers.add(self)
 
     def expect_gradients(self) -> None:
-        """The pass that ends next reduces the model's gradients."""
+        """The backward pass that is under way reduces the model's gradients."""
         self._sync.riders[self] = self._ride
 
+    def compare_after(self, attempt: Attempt) -> None:
+        """The model's gradients are being reduced outside any pass, as by a pipeline's schedule, and this step is the first."""
+        self._send(attempt)
+        self._guard.check()
+
+    def recover(self, spoilt_pass: int | None) -> None:
+        self._sync.riders.pop(self, None)  # its pass was cut short
+
     def _ride(self, attempt: Attempt) -> None:
+        if self._send(attempt):
+            _compat.after_backward(self._guard.check)
+
+    def _send(self, attempt: Attempt) -> bool:
         previous, self.attempt = self.attempt, attempt
         if previous is attempt or not self.compares:
-            return
+            return False
         # Ranks leave a failed step at different points, so only those that committed can be counted.
         if previous is not None and self._sync.has_committed(previous):
             self._guard.count()
+            self._round = previous.round
+        if attempt.round != self._round:  # some step has failed since, and the scripts may have gone different ways
+            self._guard.hasten()
         self._guard.measure(self._parameters)
         self._guard.send()
-        _compat.after_backward(self._guard.check)
+        return True

@@ -28,6 +28,7 @@ from ..job import Job, join
 log = logging.getLogger("braid")
 
 _QUIET_WAIT = 15.0  # seconds: sites' launches are seldom closer, and after longer a user wonders what hangs
+_POLL = 0.02  # seconds between looks at a store, which cannot say when a key has changed
 _names: Counter[str] = Counter()
 
 
@@ -68,7 +69,7 @@ class Run:
         """Swap a message with the first rank of every site."""
         deadline, own = time.monotonic() + timeout, np.frombuffer(json.dumps(message).encode(), np.uint8)
         hosts = {site: [host] for site, host in self.first_hosts.items()}
-        with self.join(_unused(f"{self.name}/meeting"), hosts=hosts, timeout=timeout) as job:
+        with self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout) as job:
             while True:
                 try:
                     with job.step() as step:
@@ -87,6 +88,31 @@ class Card(NamedTuple):
     token: str  # the first rank's names the job
 
 
+def _swap_cards(store: Any, own: Card, rank: int, size: int, timeout: float) -> list[Card]:
+    """A store outlives a group, and a launch that torchrun has restarted, so it may hold the cards of ranks that have gone.
+
+    So the first rank writes to the token on each card that it finds, and takes the card only once that has been answered.
+    """
+    if rank != 0:
+        store.set(f"braid/card/{rank}", own.token)
+        store.wait([f"braid/{own.token}/first"], timedelta(seconds=timeout))
+        first = store.get(f"braid/{own.token}/first").decode()
+        store.set(f"braid/{first}/{rank}", json.dumps(own))
+        store.wait([f"braid/{first}/cards"], timedelta(seconds=timeout))
+        return [Card(*card) for card in json.loads(store.get(f"braid/{first}/cards"))]
+    deadline, asked, missing = time.monotonic() + timeout, set(), list(range(1, size))
+    while missing := [r for r in missing if not store.check([f"braid/{own.token}/{r}"])]:
+        for token in {store.get(f"braid/card/{r}").decode() for r in missing if store.check([f"braid/card/{r}"])} - asked:
+            store.set(f"braid/{token}/first", own.token)
+            asked.add(token)
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"ranks {missing} of this launch did not call init_process_group within {timeout:g} s")
+        time.sleep(_POLL)
+    cards = [own, *(Card(*json.loads(store.get(f"braid/{own.token}/{r}"))) for r in range(1, size))]
+    store.set(f"braid/{own.token}/cards", json.dumps(cards))
+    return cards
+
+
 class Layout:
     """A rank's view of its group. A site's ranks are numbered there in the order of their ranks in the group."""
 
@@ -101,10 +127,8 @@ class Layout:
     def of_store(cls, store: Any, rank: int, size: int, timeout: float) -> Layout:
         """The ranks that share a store. Its mailbox is new, and the caller's to close."""
         mailbox = Mailbox(timeout)
-        # A store can outlive a group, and a new one of the same name must not read the old cards.
-        turn = (store.add("braid/arrivals", 1) - 1) // size
-        store.set(f"braid/{turn}/{rank}", json.dumps(Card(mailbox.site, mailbox.host, mailbox.address, uuid.uuid4().hex)))
-        cards = [Card(*json.loads(card)) for card in store.multi_get([f"braid/{turn}/{r}" for r in range(size)])]
+        own = Card(mailbox.site, mailbox.host, mailbox.address, uuid.uuid4().hex)
+        cards = _swap_cards(store, own, rank, size, timeout)
         return cls(f"torch-{cards[0].token}", cards, rank, mailbox)
 
     def with_other_sites(self, store: Any, timeout: float) -> Layout:

@@ -41,7 +41,7 @@ from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
 _END, _FAILED, _COUNT = -1, -2, -3
 
-_STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
+STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
 
 _MOST_SHARING, _SMALL_CALL = 256, 1 << 20  # calls in a shared step, and bytes in each: they bound its memory
 _LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
@@ -179,8 +179,8 @@ class Pipeline:
         self._receiver.submit(self._resolve, attempt, timeout)
 
     def stop(self) -> None:
-        self._sender.stop(_STOP_TIMEOUT)
-        self._receiver.stop(_STOP_TIMEOUT)
+        self._sender.stop(STOP_TIMEOUT)
+        self._receiver.stop(STOP_TIMEOUT)
 
     @torch.inference_mode()  # in which a thread may write to any tensor, those made for inference included
     def _guard(self, attempt: Attempt, task: Callable[..., None], *args: Any) -> None:

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import threading
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Callable, Sequence
 
 import torch
 
 from .._mail import Delivery, Mailbox
+from .._threads import Changes
 from . import _compat
 from ._pipeline import Operation
 
@@ -59,6 +61,41 @@ class Deferred(Future):
         return chained
 
 
+class Eventual(Future):
+    """A future of a call outside a backward pass, which a thread of Braid's completes.
+
+    Nothing of the caller's runs on that thread, where a collective would race with the caller's own. So
+    whoever adds a callback waits for the call, and a failure is raised by whoever waits for the future.
+    """
+
+    def __init__(self, work: Work) -> None:
+        super().__init__()
+        self._work, self._completing = work, threading.Lock()
+        _compat.check_on_wait(self, work.wait)  # as in torch.futures.wait_all, which passes by this class
+
+    def complete_when_decided(self, changes: Changes) -> None:
+        changes.wait(self._work.is_decided)
+        self._complete()
+
+    def wait(self) -> Any:
+        self._work.wait()  # which a signal can interrupt
+        self._complete()
+        return super().wait()
+
+    def then(self, callback: Callable[[Future], Any]) -> Future:
+        self.wait()
+        return super().then(callback)
+
+    def add_done_callback(self, callback: Callable[[Future], None]) -> None:
+        self.wait()
+        super().add_done_callback(callback)
+
+    def _complete(self) -> None:
+        with self._completing:
+            if not self.done():
+                self.set_result(self._work.outputs)
+
+
 @_compat.untraced
 class Work(_compat.Work):
     """One collective. Waiting for it or polling it raises if its step failed, and changes no step.
@@ -101,13 +138,14 @@ class Work(_compat.Work):
         return attempt.error if attempt.ended else None
 
     def get_future(self) -> Future:
-        """A future of the outputs. Outside a backward pass it is complete on return."""
-        if self._future is None:
-            self._future = self._sync._defer_to_backward(self)
-        if self._future is None:
+        """A future of the outputs."""
+        future = self._future or self._sync._future_of(self)
+        if future is None:
             self.wait()  # raises here, as C++ takes a future's Python exception for a value
-            self._future = _completed(self.outputs)
-        return self._future
+            future = _completed(self.outputs)
+        if not isinstance(future, Eventual):  # which holds this Work, and the two would outlive their tensors' use
+            self._future = future
+        return future
 
     def result(self) -> list[Tensor]:
         self.wait()

@@ -33,8 +33,8 @@ Tensor = torch.Tensor
 
 _LEAST_SETUP = 60.0  # seconds: a short timeout is meant for calls, and meeting across the world takes longer
 _UNADAPTED = (
-    "a backward pass waits for each all-reduce on one dimension of a DeviceMesh, as FSDP2's does. It cannot overlap them "
-    "with compute, or be retried, as each of the mesh's groups commits by itself: call braid.torch.hsdp(model)"
+    "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
+    "of the mesh's groups commits by itself, and nothing checks that the sites train one model: call braid.torch.hsdp(model)"
 )
 
 
@@ -71,6 +71,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._number = zlib.crc32(layout.name.encode())  # tells its messages from those of the mailbox's other groups
         self._coalescing = False  # a step is open for the sake of _coalescing_manager
         self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
+        self._keepers: list[list[Work]] = []
         self._trainer: threading.Thread | None = None
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
@@ -97,9 +98,13 @@ class BraidProcessGroup(_compat.ProcessGroup):
         """Give other threads' calls steps of their own from now on.
 
         On Gloo, HSDP's gradients use the mesh's groups, which leaves the world's free for a thread that saves a
-        checkpoint. Here they share the world's steps, and that thread's calls would fall among them differently at each rank.
+        checkpoint, and on GPUs DDP's use another backend. Here they share the world's steps, and that thread's calls would fall among them differently at each rank.
         """
         self._trainer = threading.current_thread()
+
+    def keep_next_all_reduce(self, keeper: list[Work]) -> None:
+        """Add its Work to the list. PyTorch's C++ can wait for one only while Python holds it too."""
+        self._keepers = [keeper]
 
     def _own_sync(self) -> Sync:
         if self._trainer in (None, threading.current_thread()) or in_backward():
@@ -136,11 +141,14 @@ class BraidProcessGroup(_compat.ProcessGroup):
 
     def allreduce(self, tensors: Any, opts: Any = None) -> Work:
         blocking = not getattr(opts, "asyncOp", True)
-        if blocking and in_backward() and self.description.startswith("mesh_") and not self.sync.no_retry:
+        if blocking and not self.sync.no_retry and _compat.calling_fsdp():
             self.sync.no_retry = _UNADAPTED
             warnings.warn(_UNADAPTED, stacklevel=2)
         tensor = _only(tensors)
-        return self._own_sync().start(*_collectives.all_reduce_in_parts(tensor, reduction_in(opts)), outputs=[tensor])
+        work = self._own_sync().start(*_collectives.all_reduce_in_parts(tensor, reduction_in(opts)), outputs=[tensor])
+        if self._keepers:
+            self._keepers.pop().append(work)
+        return work
 
     def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Work:
         return self._own_sync().start(self._calls.all_reduce(tensors, reduction_in(opts)))
@@ -304,7 +312,7 @@ def _sync(group: Any) -> Sync:
     group = dist.group.WORLD if group is None else group
     if not isinstance(group, BraidProcessGroup):
         raise BraidError('this needs a "braid" process group that spans sites; with a Sync, call its own method')
-    return group.sync
+    return group._own_sync()
 
 
 def begin(group: Any = None) -> None:

@@ -19,14 +19,21 @@ from .._arrays import Reduction
 from . import _collectives, _compat
 from ._calls import reduction_in
 from ._compat import Unit
-from ._guard import Watch, require_cleared
+from ._guard import Watch
 from ._layout import Layout
 from ._pipeline import Attempt
+from ._recovery import Recovery
 from ._site import Channel
+from ._spoilt import spoilt
 from .backend import BraidProcessGroup
 from .sync import Sync
 
 Tensor = torch.Tensor
+
+_OUTSIDE_BACKWARD = (
+    "gradients that are reduced outside backward(), as by a pipeline's schedule, cannot be tried again, "
+    "as each layer and each stage commits by itself"
+)
 
 
 def hsdp(model: torch.nn.Module) -> Sync:
@@ -51,13 +58,32 @@ def hsdp(model: torch.nn.Module) -> Sync:
     teams = [_count_teams(unit, ranks, group.layout) for unit in units]
     group.reserve_for_this_thread()
     watch = Watch(group.sync, math.lcm(*teams), lambda: [named for unit in units for named in zip(unit.names, unit.parameters)])
+    sent, recovery = _tell(watch, group.sync), Recovery(units, group.sync)
     for unit, count in zip(units, teams):
-        _Reducer(unit, group.sync, count, _NoAllReduce(unit.replicas), watch.expect_gradients)
+        _Reducer(unit, group.sync, count, _NoAllReduce(unit.replicas), recovery, sent)
     return group.sync
+
+
+def _tell(watch: Watch, sync: Sync) -> Callable[[Unit, Attempt], None]:
+    """What to call when a unit's gradient has set off."""
+    outside: set[Unit] = set()  # those of this iteration that set off outside a backward pass
+
+    def sent(unit: Unit, attempt: Attempt) -> None:
+        if _compat.in_backward():
+            watch.expect_gradients()
+            return
+        sync.no_retry = _OUTSIDE_BACKWARD
+        if unit in outside or not outside:
+            outside.clear()
+            watch.compare_after(attempt)
+        outside.add(unit)
+
+    return sent
 
 
 def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
     """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'."""
+    recovery = Recovery(units, sync)
     for unit in units:
         if unit.is_taken_over:
             raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
@@ -65,7 +91,7 @@ def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
         teams = dist.get_world_size() // len(replicas)
         if replicas != list(range(dist.get_rank() % teams, dist.get_world_size(), teams)):
             raise ValueError(f"the mesh's first dimension must be the one that replicates, but its ranks here are {replicas}")
-        _Reducer(unit, sync, teams, None, lambda: None)
+        _Reducer(unit, sync, teams, None, recovery, lambda unit, attempt: None)
 
 
 def _group_of(ranks: list[int]) -> BraidProcessGroup:
@@ -119,10 +145,10 @@ class _NoAllReduce(dist.ProcessGroup):
 class _Reducer:
     """Takes over the end of one unit's backward pass."""
 
-    def __init__(self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, sent: Callable[[], None]) -> None:
-        self._unit, self._sync, self._teams, self._stand_in, self._sent = unit, sync, teams, stand_in, sent
-        self._held = False  # FSDP2 has gradients of earlier passes that are not in .grad
-        self._sole_copy: Attempt | None = None  # the step that took those, and loses them if it fails
+    def __init__(
+        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, sent: Callable[[Unit, Attempt], None]
+    ) -> None:
+        self._unit, self._sync, self._teams, self._stand_in, self._recovery, self._sent = unit, sync, teams, stand_in, recovery, sent
         unit.take_over(self._post_backward)
         if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, BraidProcessGroup):
             unit.replace_default_reduce_scatter(_ReduceScatter)
@@ -131,9 +157,10 @@ class _Reducer:
         unit, params = self._unit, self._unit.parameters
         if unit.has_gradient_hooks:
             raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")
-        if self._sole_copy is not None and self._sole_copy.error is not None:
-            require_cleared(params)
-            self._sole_copy = None
+        if unit.has_all_reduce_hook:
+            raise ValueError("set_all_reduce_hook() would see one site's gradient, and not the sum: change .grad after backward()")
+        self._recovery.resume()
+        spoilt.look(params)
         earlier = [param.grad for param in params]
         try:
             for param in params:
@@ -146,7 +173,7 @@ class _Reducer:
         if shares:
             with torch.no_grad(), unit.after_post_backward():
                 self._reduce_across_sites(*zip(*shares))
-        self._held = unit.holds_back
+        self._recovery.note(unit)
 
     def _reduce_across_sites(self, params: Sequence[Any], shares: Sequence[Any]) -> None:
         op, dtype = self._stand_in.asked if self._stand_in else ("avg", self._unit.reduce_dtype)
@@ -160,11 +187,12 @@ class _Reducer:
                 param.grad = torch.zeros_like(share) if param.grad is None else param.grad
             grads = [param.grad.to_local() for param in params]
             reduced = reduced.then("added", grads, lambda *totals: [g + t.to(g).view(g.shape) for g, t in zip(grads, totals)])
-        if self._held:  # no undo can give those back, so show that the gradient is void until it is zeroed
+        held = self._unit in self._recovery.holding
+        if held:  # no undo can give those back, so show that the gradient is void until it is zeroed
             reduced = replace(reduced, blank=math.nan)
         signature = f"gradients {op} {dtype} {[param.numel() for param in params]}"
         work = self._sync.start(reduced.in_teams(self._teams, signature))
-        if self._held:
-            self._sole_copy = work.operation.attempt
+        if held:
+            self._recovery.takers[self._unit] = work.operation.attempt
+        self._sent(self._unit, work.operation.attempt)
         self._sync.finish_with_backward(work)
-        self._sent()

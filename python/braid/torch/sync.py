@@ -3,26 +3,40 @@
 from __future__ import annotations
 
 import atexit
+import functools
 import math
 import sys
 import time
+import weakref
 from collections import deque
-from contextlib import suppress
-from typing import Any, Callable, NoReturn, Sequence
+from contextlib import contextmanager, suppress
+from typing import Any, Callable, Iterator, NoReturn, Protocol, Sequence
 
 import torch
 
 from .._arrays import Reduction
-from .._threads import uninterrupted
+from .._threads import Worker, uninterrupted
 from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, StepError
 from ..job import Job
 from . import _collectives
 from ._collectives import Collective
-from ._compat import NO_PASS, after_backward, backward_pass, in_autograd_node, in_backward
-from ._pipeline import Attempt, Operation, Pipeline
+from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_autograd_node, in_backward
+from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
 from ._site import Site
 from ._staging import Ready
-from ._work import Deferred, Future, Work
+from ._work import Deferred, Eventual, Future, Work
+
+_LEFT_OPEN = "a backward pass that raised has left its step open: call settle()"
+
+_syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
+
+
+class Recoverer(Protocol):
+    def recover(self, spoilt_pass: int | None) -> None:
+        """A failure is about to be raised, or settle() to return. It may be called again for the same one.
+
+        ``spoilt_pass`` numbers the backward pass that failed or was cut short, if any. Those inside it have greater numbers.
+        """
 
 
 class Sync:
@@ -38,12 +52,17 @@ class Sync:
     a DDP model before it; or else one collective. In the first two, results are provisional
     until the step's end. An abort puts back every tensor that the step wrote to.
 
+    Nothing inside a backward pass raises a step's failure, since neither DDP nor FSDP2 can be resumed. The
+    pass runs to its end on whatever its tensors hold, and the outermost one raises as its last act.
+
     Attributes:
         waited: The seconds that its caller has spent waiting for results and commits.
         no_retry: Why a step that fails must not be tried again, if it must not.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
-        riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step.
+        riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
+            and what it gives after_backward() runs once the step has ended.
+        recoverers: They mend what a failure leaves half done outside the step's tensors.
     """
 
     def __init__(self, job: Job, site_group: Any = None) -> None:
@@ -54,19 +73,26 @@ class Sync:
         self.no_retry = ""
         self.follows_backward = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
+        self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
         self._pipeline = Pipeline(job, site)
         self._round = self._failures = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
         self._open: Attempt | None = None  # it takes more collectives
         self._explicit = False  # the open attempt ends at commit(), not with a backward pass
-        self._in_forward = False  # see enter_forward()
+        self._in_forward: object = None  # the model: see enter_forward()
+        self._forwarded: set[object] = set()  # models whose earlier forward pass has calls in the open attempt
+        self._forward_has_calls = False
         self._of_forward = False  # the open attempt was begun there, and no backward pass has joined it
         self._doubted: Attempt | None = None
-        self._watched_pass = NO_PASS  # _end_backward is queued for it
+        # The backward passes that have made calls, each with the callback queued for it, which autograd drops if the pass raises.
+        self._passes: dict[int, Callable[[], object]] = {}
+        self._spoilt_pass: int | None = None  # the recoverers have yet to hear of it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
-        self._quiet_pass = NO_PASS  # it will raise as its last act, so nothing in it should
+        self._futures_wait = False
+        self._completer: Worker | None = None  # of futures outside a backward pass
+        _syncs.add(self)
         atexit.register(self._exit)
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
@@ -108,19 +134,30 @@ class Sync:
 
     def is_open(self) -> bool:
         """Whether a call made now would join a step, and not be one by itself."""
-        return (self._open is not None and not self._of_forward) or self._in_forward or in_backward()
+        return (self._open is not None and not self._of_forward) or self._in_forward is not None or in_backward()
 
     @property
     def failures(self) -> int:
-        """How many failed steps the caller has been told of. One in doubt counts only if it did not commit."""
+        """How many failed steps the caller has been told of. One of an elastic job that is in doubt counts only if it did not commit."""
         return self._failures
 
-    def enter_forward(self, entering: bool) -> None:
-        """Calls made in between leave their step open for the backward pass, which saves a commit for each.
+    def enter_forward(self, model: object) -> None:
+        """Calls made until the next enter_forward(None) leave their step open for the backward pass, which saves a commit for each.
 
-        If a lone call comes first, that step commits before it.
+        If a lone call comes first, or a call of the same model's next forward pass, that step commits before it.
         """
-        self._in_forward = entering
+        if self._forward_has_calls:
+            self._forwarded.add(self._in_forward)
+        self._in_forward, self._forward_has_calls = model, False
+
+    @contextmanager
+    def waiting_futures(self) -> Iterator[None]:
+        """Have get_future() wait for its call, as it must if PyTorch's C++ is to chain further calls to it in order."""
+        try:
+            self._futures_wait = True
+            yield
+        finally:
+            self._futures_wait = False
 
     @uninterrupted
     def begin(self) -> None:
@@ -157,7 +194,7 @@ class Sync:
                 raise  # an earlier step has failed, and the caller has yet to hear of it
 
     def resolve(self, timeout: float | None = None) -> bool:
-        """After InDoubtError, wait for the true outcome: True if all that was started has committed."""
+        """After an elastic job's InDoubtError, wait for the true outcome: True if all that was started has committed."""
         doubted = self._doubted
         if doubted is None:
             raise BraidError("no step is in doubt")
@@ -173,15 +210,17 @@ class Sync:
 
         Call it after any exception, such as a signal's. An open step aborts. Those that were already
         ended run their course; the first to fail is put back, and none after it is taken.
-        May raise InDoubtError: call it again.
+        In an elastic job it may raise InDoubtError: call it again.
         """
-        self._in_forward = False
+        self._in_forward = None
+        self._forget_passes()
         self._end_open(abort="interrupted")
         if self._doubted is None:
             with suppress(AbortedError, ExcludedError, InDoubtError):
                 self.commit()
         if self._doubted is not None:
             self.resolve()
+        self._recover()
         return self.job.commits + self._pipeline.shared
 
     def close(self, wait: bool = True) -> None:
@@ -192,22 +231,27 @@ class Sync:
         if wait and self._open is None and self._last is not None:
             self._wait_for_end(self._last)  # the other ranks may need collectives that nobody here waited for
         self.job.close()
-        self._pipeline.stop()
+        self._stop_threads()
 
     def _exit(self) -> None:
         if self._of_forward and not hasattr(sys, "last_value"):
             self.close()  # leaving would abort the step, and other ranks may still need its results
-        self._pipeline.stop()  # a thread left inside PyTorch would crash the exit
+        self._stop_threads()  # one left inside PyTorch would crash the exit
+
+    def _stop_threads(self) -> None:
+        self._pipeline.stop()
+        if self._completer is not None:
+            self._completer.stop(STOP_TIMEOUT)
 
     @uninterrupted
     def _start(
         self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool
     ) -> Work:
-        joins = watched or self._in_forward
-        if self._of_forward and not joins:
+        joins = watched or self._in_forward is not None
+        if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
             self._end_open()
         if self._open is not None and not (self._explicit or self._of_forward or watched):
-            raise BraidError("a backward pass that raised has left its step open: call settle()")
+            raise BraidError(_LEFT_OPEN)
         alone = self._open is None and not joins
         attempt = self._new_attempt() if alone else self._open or self._open_attempt()
         operations = [Operation(attempt, collective, ready) for collective in collectives]
@@ -215,7 +259,7 @@ class Sync:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)
         else:
-            self._of_forward = not (watched or self._explicit)
+            self._of_forward = self._forward_has_calls = not (watched or self._explicit)
             for operation in operations:
                 self._pipeline.start(operation)
         return Work(self, operations[-1], outputs, alone)
@@ -238,7 +282,8 @@ class Sync:
     def _end_open(self, abort: str | None = None) -> None:
         if self._open is not None:
             self._pipeline.end(self._open, abort)
-        self._open, self._explicit, self._of_forward, self._watched_pass = None, False, False, NO_PASS
+        self._open, self._explicit, self._of_forward, self._forward_has_calls = None, False, False, False
+        self._forwarded.clear()
         self._futures.clear()
         self._awaited = None
 
@@ -263,19 +308,37 @@ class Sync:
     def _wait(self, work: Work, timeout: float | None = None) -> None:
         if not self._wait_until(work.is_decided, timeout or math.inf):
             raise BraidError(f"Timed out after {timeout:g} s, and the call is still under way: wait again, or settle()")
-        quiet = in_backward() and (self._quiet_pass == backward_pass() or not self.follows_backward)
-        if not work.is_success() and not quiet:
-            self._report(work.operation.attempt)
+        if work.is_success():
+            return
+        failed = work.operation.attempt
+        if in_backward() and not self.follows_backward:
+            return
+        if failed.round != self._round or not self._watch_backward():  # or else the pass raises it
+            self._report(failed)
 
     def _report(self, failed: Attempt) -> NoReturn:
         """Raise an attempt's failure, once all that was started since has ended too."""
         if failed.round == self._round:
+            self._forget_passes()
             self._end_open()
             self._wait_for_end(self._last)
             self._next_round()
+            if self._doubted is None:
+                self._recover()
         if self.no_retry and isinstance(failed.error, StepError):
             raise BraidError(f"{failed.error}; {self.no_retry}") from failed.error
         raise failed.error
+
+    @uninterrupted
+    def _forget_passes(self) -> None:
+        """Those that are still watched have failed, or were cut short."""
+        self._spoilt_pass = min(self._passes, default=self._spoilt_pass)
+        self._passes.clear()
+
+    def _recover(self) -> None:
+        for recoverer in list(self.recoverers):
+            recoverer.recover(self._spoilt_pass)
+        self._spoilt_pass = None
 
     @uninterrupted
     def _next_round(self) -> None:
@@ -304,13 +367,22 @@ class Sync:
     def _watch_backward(self) -> bool:
         """Arrange to be called as the backward pass ends, or return False if there is none."""
         current = backward_pass() if self.follows_backward else NO_PASS
-        if current not in (NO_PASS, self._watched_pass):
-            after_backward(self._end_backward)
-            self._watched_pass = current
+        if current != NO_PASS and current not in self._passes:
+            if self._open is None or self._of_forward:  # any that were cut short have left nothing open
+                self._passes = {number: callback for number, callback in self._passes.items() if callback()}
+            callback = functools.partial(self._leave_pass, current)
+            self._passes[current] = weakref.ref(callback)
+            after_backward(callback)
         return current != NO_PASS
 
-    def _defer_to_backward(self, work: Work) -> Future | None:
-        """A future to complete as the backward pass ends, or None if it is not the pass's to complete."""
+    def _future_of(self, work: Work) -> Future | None:
+        """A future that will be completed later, or None if the caller must wait now."""
+        if not in_backward() and self.follows_backward and not self._futures_wait and not work.is_decided():
+            self._watch()
+            self._completer = self._completer or Worker("braid-futures")
+            future = Eventual(work)
+            self._completer.submit(future.complete_when_decided, self._pipeline.changes)
+            return future
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
         if work.operation.attempt is not self._open or not in_autograd_node():
@@ -333,42 +405,76 @@ class Sync:
         if wanted is not None and not wanted.done():
             raise BraidError("the future's step has ended without it: call settle(), and try the step again")
 
-    def _end_backward(self) -> None:
-        # This runs before DDP's own callback, which waits for the futures.
-        attempt = self._open
-        if attempt is None:
+    def _leave_pass(self, current: int) -> None:
+        """The pass has run its nodes. Callbacks that were queued after this one have yet to run, and DDP's waits for the futures."""
+        if current not in self._passes:
             return
-        riders, self.riders = self.riders, {}
-        for rider in riders.values():
-            rider(attempt)
-        self._quiet_pass = backward_pass()
-        if self.job.elastic and not self._explicit:  # commit first, so that no result is seen that may yet change
+        if in_autograd_node() or any(callback() for number, callback in self._passes.items() if number != current):
+            self._leave_inner_pass(current)
+            return
+        after_backward(_end_pass)  # behind those callbacks, in which FSDP2 reduces its last units
+        if not self._futures:
+            return
+        self._call_riders()
+        if self.job.elastic:  # commit first, so that no result is seen that may yet change
             futures = list(self._futures)
-            self._end_open()
+            self._end_step_of_pass()
             self._futures.extend(futures)
         self._hurry(None)
+
+    def _leave_inner_pass(self, inner: int) -> None:
+        """A node has run a pass of its own, as a reentrant checkpoint does. Its calls are the outer pass's."""
+
+        def hand_over() -> None:
+            if self._passes.pop(inner, None):
+                self._watch_backward()
+
+        self._hurry(None)  # DDP may finish in this one
+        if in_autograd_node():
+            self._passes[inner] = lambda: None
+            after_node(hand_over)
+        else:  # it has ended on another device's thread, and the outer one is watched already
+            self._passes.pop(inner, None)
+
+    def _call_riders(self) -> None:
+        if self._open is not None:
+            riders, self.riders = self.riders, {}
+            for rider in riders.values():
+                rider(self._open)
+
+    def _end_step_of_pass(self) -> None:
+        self._call_riders()
+        if len(self._passes) > 1:
+            self._end_open(abort=_LEFT_OPEN)
+        elif not self._explicit:
+            self._end_open()
+
+    def _conclude_pass(self) -> None:
+        """Wait until the pass's results are in place, and committed unless the caller will do that, or raise."""
+        if len(self._passes) > 1:  # an earlier one never ended, and this one has joined its step
+            self.settle()
+            raise BraidError(f"{_LEFT_OPEN} before the next")
         if self._awaited is not None:
             self._wait_until(self._awaited.is_decided)
-        self._watched_pass = NO_PASS
-        if self._explicit and not attempt.failing:
-            after_backward(self._raise_if_failing)
-            return
+        if self._open is None or self._open.failing:
+            self.commit()
+        self._passes.clear()
+
+
+def _end_pass() -> None:
+    """End the outermost pass's step in every group before waiting for any, since ranks may first use them in any order."""
+    syncs, failures = [sync for sync in list(_syncs) if backward_pass() in sync._passes], []
+    for sync in syncs:
+        sync._hurry(None)
+        sync._end_step_of_pass()
+    for sync in syncs:
         try:
-            self.commit()
+            sync._conclude_pass()
         except Exception as failure:
-            after_backward(_raiser(failure))
-        else:
-            self._quiet_pass = NO_PASS
-
-    def _raise_if_failing(self) -> None:
-        """DDP may have waited in silence for a collective that failed, and then its gradients are wrong."""
-        self._quiet_pass = NO_PASS
-        if self._open is not None and self._open.failing:
-            self.commit()
+            failures.append(failure)
+    if failures:  # one that invites a retry must not hide one that forbids it
+        after_backward(functools.partial(_raise, min(failures, key=lambda failure: isinstance(failure, StepError))))
 
 
-def _raiser(error: Exception) -> Callable[[], None]:
-    def raise_it() -> None:
-        raise error
-
-    return raise_it
+def _raise(error: Exception) -> NoReturn:
+    raise error

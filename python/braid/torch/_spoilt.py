@@ -1,0 +1,78 @@
+"""The gradients that a failed backward pass has left, which are neither the old nor the new, and must be cleared before use."""
+
+from __future__ import annotations
+
+from typing import Any, Iterable
+
+import torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch.utils.weak import WeakIdKeyDictionary
+
+from ..errors import BraidError
+from ._compat import NO_PASS, backward_pass
+
+Tensor = torch.Tensor
+
+_ADVICE = (
+    "the last step failed, and left gradients that are neither the old nor the new: "
+    "call zero_grad(), and do the whole iteration again, every accumulated pass included"
+)
+
+
+def is_clear(parameter: Tensor) -> bool:
+    grad = parameter.grad
+    return grad is None or not (grad.to_local() if hasattr(grad, "to_local") else grad).any()
+
+
+class Spoilt:
+    """Refuses the next pass if the script has cleared none of them, and an optimizer's step if it would read one.
+
+    A script need not clear them all. No optimizer may hold some, and a GAN clears its critic's only before their next use.
+    """
+
+    def __init__(self) -> None:
+        self._hooks = WeakIdKeyDictionary()  # by parameter
+        self._latest = WeakIdKeyDictionary()  # those of the last failure, until the script has cleared one
+        self._looked_in = NO_PASS
+        self._watches_optimizers = False
+
+    def add(self, parameters: Iterable[Tensor]) -> None:
+        for parameter in parameters:
+            if not parameter.requires_grad or is_clear(parameter):
+                continue
+            self._latest[parameter] = None
+            if parameter not in self._hooks:
+                # Look just before a gradient is added, since many loops call zero_grad() after the forward pass.
+                self._hooks[parameter] = parameter.register_hook(lambda gradient: self._look())
+            if not self._watches_optimizers:
+                self._watches_optimizers = True
+                register_optimizer_step_pre_hook(self._before_step)
+
+    def look(self, parameters: Iterable[Tensor]) -> None:
+        """Gradients are about to be added to these, and not by autograd."""
+        if self._hooks and any(parameter in self._hooks for parameter in parameters):
+            self._look()
+
+    def _look(self) -> None:
+        if self._looked_in == backward_pass() != NO_PASS:
+            return
+        self._release_cleared()
+        if self._latest:
+            raise BraidError(_ADVICE)
+        self._looked_in = backward_pass()
+
+    def _release_cleared(self) -> None:
+        for parameter in [parameter for parameter in self._hooks if is_clear(parameter)]:
+            self._hooks.pop(parameter).remove()
+            if parameter in self._latest:
+                self._latest.clear()
+
+    def _before_step(self, optimizer: torch.optim.Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        if not self._hooks or any(map(callable, (*args, *kwargs.values()))):  # a closure has yet to clear them
+            return
+        held = [parameter for group in optimizer.param_groups for parameter in group["params"] if parameter in self._hooks]
+        if not all(map(is_clear, held)):
+            raise BraidError(_ADVICE)
+
+
+spoilt = Spoilt()

@@ -185,14 +185,15 @@ func (e *Endpoint) Addr() Addr { return Addr{Site: e.node.Site, Host: e.node.ID}
 type Site struct {
 	Name  string
 	Hosts int // numbered from 0
+	ID    int // stays the same when other sites are added or removed
 }
 
 // Sites lists the cluster's sites, in the order of their IDs. It follows changes to the cluster file.
 func (e *Endpoint) Sites() []Site {
 	var sites []Site
 	e.driver.Do(func(time.Time) {
-		for _, site := range e.cluster.Sites {
-			sites = append(sites, Site{site.Name, site.Hosts})
+		for id, site := range e.cluster.AllSites() {
+			sites = append(sites, Site{site.Name, site.Hosts, int(id)})
 		}
 	})
 	return sites

@@ -85,6 +85,11 @@ type JobConfig struct {
 	// Groups, if not zero, is how many groups the job has. Only its being the same is checked: a site that
 	// comes back with other ranks then fails to join, where it would get a seat and stop every step.
 	Groups int
+	// Layout is likewise only compared. It says, in any form, which part of the work each group has.
+	Layout string
+	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late] before the host has
+	// sealed or watched it, and enough sites remain. Without it, a caller that hangs stops every site.
+	ExcludeLate bool
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced
 	// must have stopped, and must not join the job while its spare is in it.
@@ -124,7 +129,7 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
 		}
 		if errors.Is(err, commit.ErrSettings) && !errors.Is(err, commit.ErrCodec) && cfg.Groups != 0 {
-			err = fmt.Errorf("%w; this site has %d ranks, and all must have equally many", err, cfg.Groups)
+			err = fmt.Errorf("%w; this site has %d ranks, and all must have equally many, in the same order on their hosts", err, cfg.Groups)
 		}
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
@@ -159,7 +164,8 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
-		Groups: cfg.Groups, MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares)})
+		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate,
+		MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares)})
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ from __future__ import annotations
 import fcntl
 import mmap
 import os
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Callable
 
@@ -32,6 +33,12 @@ class Span:
 
     def part(self, start: int, stop: int) -> Span:
         return Span(self.segment, self.offset + start, self.bytes[start:stop])
+
+    def free(self) -> None:
+        """Give back the pages of a whole segment, in every process that has mapped it."""
+        mapping = self.bytes.base
+        with suppress(OSError):  # some sandboxes cannot
+            getattr(mapping, "obj", mapping).madvise(mmap.MADV_REMOVE)
 
     def wire(self) -> dict[str, int]:
         return {"segment": self.segment, "offset": self.offset, "length": self.bytes.size}
@@ -86,11 +93,24 @@ class Arena:
             if start + size <= segment.bytes.size:
                 self._used[i] = start + size + -size % _ALIGNMENT
                 return segment.part(start, start + size)
+        # A call that has outgrown a segment may grow again, and the agent maps only so many.
+        room = size // _GROWTH if self._drop_unused() else 0
         so_far = sum(segment.bytes.size for segment in self._segments)
         stride = size + -size % _ALIGNMENT  # calls come in runs of one size, and a whole number of them leaves no gap
-        self._segments.append(self._new_segment(stride * -(-max(so_far // _GROWTH, _SMALLEST_SEGMENT) // stride)))
+        self._segments.append(self._new_segment(stride * -(-max(so_far // _GROWTH, _SMALLEST_SEGMENT) // stride) + room))
         self._used.append(0)
         return self.take(size)
+
+    def _drop_unused(self) -> bool:
+        """Give up the segments that this step has not used, and return whether there were any.
+
+        The agent keeps them mapped, so their pages must be freed by name. They are never used again: a GPU has pinned the old pages.
+        """
+        unused = [i for i, used in enumerate(self._used) if not used]
+        for i in reversed(unused):
+            del self._used[i]
+            self._segments.pop(i).free()
+        return bool(unused)
 
     def _check_room(self, total: int) -> None:
         if total > self._checked + _UNCHECKED_GROWTH:

@@ -60,6 +60,7 @@ class Connection:
         self.site: str = hello["site"]
         self.host: int = hello["host"]
         self.sites: list[str] = hello["sites"]  # of the whole cluster
+        self.site_ids: dict[str, int] = hello["site_ids"]
 
     def send(self, kind: str, fd: int | None = None, **fields: Any) -> Request:
         """Send a request without waiting for its reply."""

@@ -31,11 +31,21 @@ class StepError(BraidError):
 
 
 class AbortedError(StepError):
-    """The step committed nowhere. Inputs are intact, so it can be tried again."""
+    """The step committed nowhere. Inputs are intact, so it can be tried again.
+
+    ``cause`` is "restarted", "mismatch", "requested", "diverged", "silent", "late", "regrouped" or "too few sites".
+    """
+
+    cause = ""
 
 
 class InDoubtError(StepError):
-    """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve()."""
+    """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve().
+
+    If one of Job's own collectives raised it, ``result`` is the array that it would have returned, once resolve() is True.
+    """
+
+    result: Any = None
 
 
 class ExcludedError(BraidError):
@@ -58,8 +68,11 @@ class DivergedError(BraidError):
 def from_reply(failure: Mapping[str, Any]) -> BraidError:
     """Turn the ``error`` of an agent's reply into an exception."""
     kind, message = failure["kind"], failure["message"]
-    if kind in ("aborted", "in_doubt"):
-        step_error = AbortedError if kind == "aborted" else InDoubtError
-        return step_error(message, failure["step"], failure.get("site", ""))
+    if kind == "in_doubt":
+        return InDoubtError(message, failure["step"], failure.get("site", ""))
+    if kind == "aborted":
+        aborted = AbortedError(message, failure["step"], failure.get("site", ""))
+        aborted.cause = failure.get("cause", "")
+        return aborted
     others = {"job_lost": JobLostError, "no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

@@ -7,7 +7,7 @@ import math
 import os
 import sys
 from contextlib import suppress
-from typing import Any, Literal, Mapping, Sequence
+from typing import Any, Callable, Literal, Mapping, Sequence
 
 import numpy as np
 
@@ -16,8 +16,8 @@ from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
 from ._connection import Connection
 from ._threads import uninterrupted
 from ._undo import Undo
-from .errors import AbortedError, BraidError, ExcludedError
-from .step import GRACE, Step, pieces
+from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
+from .step import GRACE, Handle, Step, pieces
 
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
@@ -46,6 +46,8 @@ def join(
     error_feedback: bool | None = None,
     min_sites: int = 0,
     spares: Mapping[str, Mapping[int, int]] | None = None,
+    layout: str = "",
+    exclude_late: bool = False,
     keep_results: bool = True,
     patience: float | None = None,
     timeout: float = 600.0,
@@ -76,6 +78,8 @@ def join(
         min_sites: If not 0, the job is elastic: it goes on without sites that are lost while so many
             remain, and takes them back. See Job.catch_up().
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
+        layout: Any text that says which part of the work each rank has. A site that gives another cannot join.
+        exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
         patience: Seconds after which a silent host aborts an open step. By default only ``timeout`` does, so
             a shorter outage is only a delay. In an elastic job its site is left out instead (default 1.5).
@@ -106,19 +110,10 @@ def join(
         "patience_ms": int((patience or 0) * 1000),
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
+        "layout": layout,
+        "exclude_late": exclude_late,
     }
-    try:
-        reply = connection.call("join", timeout, job=spec, local_rank=local_rank)
-    except TimeoutError:
-        raise TimeoutError(
-            f"not every rank at every site joined job {name!r} within {timeout:g} s: start it on each of its hosts "
-            "(all the cluster's, unless `hosts` lists them), and run `braid status` to see who cannot be reached"
-        ) from None
-    except BaseException:
-        connection.close()
-        raise
-    job = Job(connection, reply["sites"], reply["commits"], timeout, keep_results)
-    job.elastic, job.members, job.behind = min_sites > 0, reply["members"], reply.get("behind", False)
+    job = Job(connection, spec, local_rank, timeout, keep_results)
     if ranks is not None:
         job.ranks, job.site_rank = ranks, here[local_rank]
     return job
@@ -132,6 +127,7 @@ class Job:
 
     Attributes:
         cluster: All the sites that had hosts when it was joined.
+        site_ids: By name, a number below 32 that a site of the cluster keeps when others are added or removed.
         sites: The job's sites, in the cluster's order.
         site: This rank's site.
         rank: The position of ``site`` in ``sites``.
@@ -143,22 +139,38 @@ class Job:
         members: The sites whose inputs were in the last step, if that committed, or else those that remain.
         behind: Whether this rank must call catch_up() before it can take a step.
         state_wanted: Whether a site is waiting for share_state(). Look after every step, even one that aborts.
+        returning: Whether a site is catching up, as of the last step. It gets in only if the members take more steps.
     """
 
-    elastic = behind = state_wanted = False
     ranks: Mapping[str, Sequence[int]] | None = None
     site_rank: int | None = None
 
-    def __init__(self, connection: Connection, sites: list[str], commits: int, timeout: float, keep_results: bool) -> None:
-        self.cluster = connection.sites
-        self.sites = sites
-        self.site = connection.site
-        self.rank = sites.index(self.site)
-        self.members = sites
-        self.commits = commits
+    def __init__(self, connection: Connection, spec: dict[str, Any], local_rank: int, timeout: float, keep_results: bool) -> None:
+        self.elastic = spec["min_sites"] > 0
         self.timeout = timeout
+        self._spec, self._local_rank, self._keep_results = spec, local_rank, keep_results
+        self._join(connection)
+
+    def _join(self, connection: Connection) -> None:
+        try:
+            reply = connection.call("join", self.timeout, job=self._spec, local_rank=self._local_rank)
+        except TimeoutError:
+            raise TimeoutError(
+                f"not every rank at every site joined job {self._spec['name']!r} within {self.timeout:g} s: start it on each of its "
+                "hosts (all the cluster's, unless `hosts` lists them), and run `braid status` to see who cannot be reached"
+            ) from None
+        except BaseException:
+            connection.close()
+            raise
+        self.cluster, self.site_ids = connection.sites, connection.site_ids
+        self.sites: list[str] = reply["sites"]
+        self.site = connection.site
+        self.rank = self.sites.index(self.site)
+        self.members: list[str] = reply.get("members", [])
+        self.commits: int = reply["commits"]
+        self.behind: bool = reply.get("behind", False)
+        self.state_wanted = self.returning = False
         self._connection = connection
-        self._keep_results = keep_results
         self._step: Step | None = None
         self._renew_memory()
         atexit.register(self._exit)
@@ -176,24 +188,16 @@ class Job:
         return self._step
 
     def all_reduce(self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False) -> Array:
-        with self.step() as step:
-            handle = step.all_reduce(array, op, out=out, bf16=bf16)
-        return handle.wait()
+        return self._alone(lambda step: step.all_reduce(array, op, out=out, bf16=bf16))
 
     def reduce_scatter(self, array: Array, op: Reduction = "sum", *, bf16: bool = False) -> Array:
-        with self.step() as step:
-            handle = step.reduce_scatter(array, op, bf16=bf16)
-        return handle.wait()
+        return self._alone(lambda step: step.reduce_scatter(array, op, bf16=bf16))
 
     def broadcast(self, array: Array, root: int = 0, *, out: Array | None = None) -> Array:
-        with self.step() as step:
-            handle = step.broadcast(array, root, out=out)
-        return handle.wait()
+        return self._alone(lambda step: step.broadcast(array, root, out=out))
 
     def all_gather(self, array: Array, *, out: Array | None = None) -> Array:
-        with self.step() as step:
-            handle = step.all_gather(array, out=out)
-        return handle.wait()
+        return self._alone(lambda step: step.all_gather(array, out=out))
 
     def barrier(self) -> None:
         """Wait for every rank of the job: no step commits without them all."""
@@ -202,8 +206,8 @@ class Job:
     def resolve(self, timeout: float | None = None) -> bool:
         """After InDoubtError, wait for the true outcome.
 
-        True means committed, and the results are in place. False means aborted,
-        and the inputs are. If there is still no telling, raises InDoubtError again.
+        True means committed, and the results are in place: in ``out``, the handles, or the error's ``result``.
+        False means aborted, and the inputs are. If there is still no telling, raises InDoubtError again.
         """
         if self._step is None or self._step._error is None:
             raise BraidError("no step is in doubt")
@@ -288,6 +292,22 @@ class Job:
             self._connection.close(goodbye=False)
         self.close()
 
+    def _alone(self, start: Callable[[Step], Handle]) -> Array:
+        """Take a step of one operation."""
+        step = self.step()
+        try:
+            with step:
+                handle = start(step)
+        except InDoubtError as doubt:
+            doubt.result = handle._result
+            raise
+        return handle.wait()
+
+    def _join_anew(self) -> None:
+        """Leave a job that is over, for the next of its name."""
+        self.close()
+        self._join(Connection(self._connection.path))
+
     def _require_no_step(self, call: str) -> None:
         if self._step is not None:
             raise BraidError(f"{call} needs the time between two steps")
@@ -295,6 +315,7 @@ class Job:
     def _note_members(self, verdict: Mapping[str, Any], excluded: bool) -> None:
         self.members = verdict.get("members", self.members)
         self.behind, self.state_wanted = excluded, verdict.get("state_wanted", False)
+        self.returning = verdict.get("returning", False)
 
     def _renew_memory(self) -> None:
         new_segment = Segments(self._connection).new

@@ -37,6 +37,12 @@ func (e *Elastic) StateWanted(group uint32) bool {
 	return a != nil && a.blobs != nil && a.commits == e.applied && a.blobs[e.blobName(blobState, group)] == nil
 }
 
+// Returning reports whether the members keep a state for some site.
+func (e *Elastic) Returning() bool {
+	_, wanted := e.ledger.Kept()
+	return wanted
+}
+
 // ShareState keeps a group's state, as it is after so many commits, if it is wanted.
 func (e *Elastic) ShareState(group uint32, commits uint64, state *transfer.Blob) {
 	if commits == e.applied && e.StateWanted(group) {

@@ -97,8 +97,9 @@ func (e *Elastic) follow(now time.Time) {
 
 func (e *Elastic) followMembership(now time.Time, was membership) {
 	j, is := e.job, e.seen
+	overdue := is.next != was.next && e.overdue(is.next-1)
 	j.endDecidedStep()
-	if is.exclusions != was.exclusions {
+	if overdue || is.exclusions != was.exclusions {
 		e.fallBehind(now)
 	}
 	if is.known && !was.known {

@@ -1,11 +1,16 @@
 package agent
 
 import (
+	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +51,74 @@ func TestListenReplacesOnlyADeadSocket(t *testing.T) {
 	if _, err := Listen(path); err == nil {
 		t.Error("replaced a file that is not a socket")
 	}
+}
+
+func TestAnotherUserIsRefused(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as another user")
+	}
+	dir := t.TempDir()
+	path := filepath.Join(dir, "s")
+	ln, err := Listen(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { Serve(t.Context(), ln, nil, slog.New(slog.DiscardHandler)) })
+	t.Cleanup(serving.Wait)
+	for _, folder := range []string{dir, filepath.Dir(dir)} {
+		os.Chmod(folder, 0o755)
+	}
+	const nobody = 65534
+	if err := askAs(nobody, path); !errors.Is(err, unix.EACCES) {
+		t.Errorf("the socket's mode let another user in: %v", err)
+	}
+	os.Chmod(path, 0o666)
+	if err := askAs(nobody, path); err == nil || errors.Is(err, unix.EACCES) {
+		t.Errorf("the agent itself did not turn another user away: %v", err)
+	}
+	if err := askAs(0, path); err != nil {
+		t.Errorf("its own user had no answer: %v", err)
+	}
+}
+
+// askAs sends the agent a request as the given user, and returns nil if it is answered.
+func askAs(user uintptr, path string) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that no other goroutine runs as that user
+		const unchanged = ^uintptr(0)
+		if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, unchanged, user, unchanged); errno != 0 {
+			panic(errno)
+		}
+		conn, err := net.Dial("unixpacket", path)
+		unix.RawSyscall(unix.SYS_SETRESUID, unchanged, 0, unchanged)
+		if err == nil {
+			defer conn.Close()
+			conn.Write([]byte(`{"id":1,"type":"hello"}`))
+			_, err = conn.Read(make([]byte, maxPacket))
+		}
+		result <- err
+	}()
+	return <-result
+}
+
+// A rank that dies is settled for, while the host's catch-up may be waiting for the same step.
+func TestAPlaceMovesOnceThoughTwoWaitForItsStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJob(t.Context(), jobSpec{LocalSize: 1}, braid.Addr{}, slog.New(slog.DiscardHandler))
+		defer j.cancel()
+		s, next := j.stepOf(0), newStep(j)
+		go j.settle(0)
+		go j.settle(0)
+		synctest.Wait()
+		s.next = next
+		close(s.decided)
+		synctest.Wait()
+		if j.stepOf(0) != next {
+			t.Errorf("the place is at step %p, and the next is %p", j.stepOf(0), next)
+		}
+	})
 }
 
 func TestSegmentMustNotShrink(t *testing.T) {

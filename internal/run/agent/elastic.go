@@ -30,6 +30,13 @@ func (j *job) withdraw(rank int) {
 	}
 }
 
+// noteEnd keeps new ranks out of an elastic job that is over. They wait for its last rank to go.
+func (j *job) noteEnd() {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.ended = j.elastic()
+}
+
 // abandonCatchUp makes the ranks that are catching up begin again.
 func (j *job) abandonCatchUp() {
 	j.mu.Lock()
@@ -69,10 +76,13 @@ func (j *job) runCatchUp(ctx context.Context, c *catchUp) {
 				c.err = s.outcome
 				return
 			}
-			j.advance(rank)
+			j.advance(rank, s)
 		}
 	}
 	c.states, c.err = j.lib.CatchUp(ctx)
+	if c.err != nil && ctx.Err() == nil {
+		j.noteEnd()
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if ctx.Err() != nil {

@@ -32,6 +32,7 @@ type job struct {
 	mu      sync.Mutex // after agent.mu; also guards the job's steps
 	places  []place
 	catchUp *catchUp // while ranks of an elastic job wait for their state
+	ended   bool     // an elastic job can have no more steps, so a rank that joins is one of the next
 }
 
 func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger) *job {
@@ -61,12 +62,16 @@ func (j *job) run(endpoint *braid.Endpoint) {
 		return
 	}
 	j.log.Info("joined", "ranks", len(j.places), "commits", j.lib.Commits())
+	if j.lacksRank() { // it went while the job was being founded, when there was no seat to give up
+		j.lib.Withdraw()
+	}
 
 	var committed holdings // peers may fetch the last committed step's results
 	var last error
 	for {
 		outcome, final := s.drive(last)
 		if final {
+			j.noteEnd()
 			j.lib.Close() // only now is the library sure to be done with s's memory
 			committed.release()
 			s.decide(outcome, s).release()
@@ -94,7 +99,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	}
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Members: j.spec.Members, Weights: j.spec.Weights,
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: j.spec.Spares,
-		Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
+		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
 	var err error
 	cfg.Schedule, err = braid.ParseSchedule(cmp.Or(j.spec.Schedule, "auto"))
 	if err != nil {
@@ -111,6 +116,9 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	if j.elastic() && j.spec.Members == nil {
 		_, hosts, _ := positionOf(j.self, j.spec.Spares, endpoint.Sites(), j.spec.Hosts) // groupsOf has checked it
 		cfg.Groups = hosts * j.spec.LocalSize
+		if j.spec.LocalSize > 1 { // two hosts of two ranks have as many groups as four of one, but deal them otherwise
+			cfg.Layout += fmt.Sprintf(" %d ranks a host", j.spec.LocalSize)
+		}
 	}
 	j.lib, err = endpoint.Join(j.ctx, cfg)
 	return err

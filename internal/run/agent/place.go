@@ -21,7 +21,7 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	defer j.mu.Unlock()
 	same := reflect.DeepEqual(spec, j.spec)
 	switch {
-	case j.ctx.Err() != nil, !same && j.abandonedLocked():
+	case j.ctx.Err() != nil, j.ended, !same && j.abandonedLocked():
 		return j.closed, nil
 	case !same:
 		return nil, fmt.Errorf("another rank of this host joined job %q with other settings: %+v, not %+v", spec.Name, j.spec, spec)
@@ -47,6 +47,13 @@ func (j *job) vacancyLocked() int {
 	return slices.IndexFunc(j.places, func(s place) bool { return !s.taken })
 }
 
+// lacksRank reports whether some place has no living rank.
+func (j *job) lacksRank() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.ContainsFunc(j.places, func(s place) bool { return !s.taken || s.clearing != nil })
+}
+
 // abandonedLocked reports whether the job has had ranks and none is alive.
 func (j *job) abandonedLocked() bool {
 	alive := slices.ContainsFunc(j.places, func(s place) bool { return s.taken && s.clearing == nil })
@@ -60,11 +67,13 @@ func (j *job) stepOf(rank int) *step {
 	return j.places[rank].step
 }
 
-// advance moves a rank past its step, which must be decided.
-func (j *job) advance(rank int) {
+// advance moves a rank past a step that is decided. Several may have waited for that on the rank's behalf.
+func (j *job) advance(rank int, s *step) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.places[rank].step = j.places[rank].step.next
+	if j.places[rank].step == s {
+		j.places[rank].step = s.next
+	}
 }
 
 // vacate clears a rank away. One that died aborts a step, even between steps,
@@ -114,7 +123,7 @@ func (j *job) settle(rank int) {
 	for {
 		select {
 		case <-s.decided:
-			j.advance(rank)
+			j.advance(rank, s)
 			return
 		case <-patience.C:
 			j.mu.Lock()

@@ -65,6 +65,8 @@ type jobSpec struct {
 	PatienceMS    int64                  `json:"patience_ms"`
 	MinSites      int                    `json:"min_sites"`
 	Spares        map[string]map[int]int `json:"spares"`
+	Layout        string                 `json:"layout"`
+	ExcludeLate   bool                   `json:"exclude_late"`
 }
 
 // A span is a range of bytes in one of the rank's segments.
@@ -86,10 +88,13 @@ type reply struct {
 	Address string   `json:"address,omitempty"`
 	Commits uint64   `json:"commits"`
 
+	SiteIDs map[string]int `json:"site_ids,omitempty"`
+
 	// Of an elastic job.
 	Members     []string `json:"members,omitempty"`
 	Behind      bool     `json:"behind,omitempty"`
 	StateWanted bool     `json:"state_wanted,omitempty"`
+	Returning   bool     `json:"returning,omitempty"`
 	Length      int      `json:"length,omitempty"`
 }
 
@@ -99,6 +104,7 @@ type failure struct {
 	Message string `json:"message"`
 	Step    uint64 `json:"step"`
 	Site    string `json:"site,omitempty"`
+	Cause   string `json:"cause,omitempty"`
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
@@ -112,6 +118,7 @@ func describe(err error) *failure {
 	f := &failure{Kind: "invalid", Message: err.Error()}
 	if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
 		f.Kind, f.Step, f.Site = "aborted", aborted.Step, aborted.Site
+		f.Cause = aborted.Cause.String()
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
 	} else if errors.Is(err, braid.ErrJobLost) {

@@ -26,6 +26,7 @@ type rank struct {
 	background sync.WaitGroup // replies, and pages being populated
 	operations sync.WaitGroup // their replies
 	unanswered atomic.Int32
+	writing    sync.Mutex  // so that a rank that does not read has only one reply that is not counted
 	left       atomic.Bool // it said goodbye
 
 	// Owned by the handling goroutine.
@@ -142,8 +143,10 @@ func (r *rank) handle(req arrival) {
 func (r *rank) send(id uint64, answer reply, err error) {
 	answer.ID, answer.Error = id, describe(err)
 	packet, _ := json.Marshal(answer) // plain data cannot fail
-	r.conn.Write(packet)              // a broken connection is the reader's to notice
-	r.unanswered.Add(-1)
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	r.unanswered.Add(-1) // first, since the rank may send another request as soon as it has this reply
+	r.conn.Write(packet) // a broken connection is the reader's to notice
 }
 
 func (r *rank) hello(version int) (reply, error) {
@@ -152,8 +155,9 @@ func (r *rank) hello(version int) (reply, error) {
 	}
 	r.greeted = true
 	self := r.agent.endpoint.Addr()
-	answer := reply{Version: Version, Site: self.Site, Host: self.Host}
+	answer := reply{Version: Version, Site: self.Site, Host: self.Host, SiteIDs: map[string]int{}}
 	for _, site := range r.agent.endpoint.Sites() {
+		answer.SiteIDs[site.Name] = site.ID
 		if site.Hosts > 0 {
 			answer.Sites = append(answer.Sites, site.Name)
 		}
@@ -219,8 +223,8 @@ func (r *rank) commit(req request) (reply, error) {
 	if !decided {
 		return reply{}, err
 	}
-	r.job.advance(r.localRank)
-	return reply{Commits: s.commits, Members: s.members, StateWanted: r.group.StateWanted()}, err
+	r.job.advance(r.localRank, s)
+	return reply{Commits: s.commits, Members: s.members, StateWanted: r.group.StateWanted(), Returning: r.job.lib.Returning()}, err
 }
 
 func (r *rank) fetch(req request) error {

@@ -97,7 +97,7 @@ class Guard:
         self._steps, self._since = 0, time.monotonic()
         totals = torch.full((self._teams, 2), _NOTHING, device="cpu")
         totals[self._team] = _with_negatives([_number(self._digests)])[0]
-        header = torch.tensor([wait, len(self._digests), len(self._sync.job.cluster)], device="cpu")
+        header = torch.tensor([wait, len(self._digests), max(self._sync.job.site_ids.values()) + 1], device="cpu")
         self._summary = torch.cat([header, totals.flatten()])
 
     def send(self) -> None:
@@ -127,12 +127,14 @@ class Guard:
         table = torch.full((tensors, sites, 2), _NOTHING, device="cpu")
         if team == self._team:
             own = [*self._digests, *[0] * (tensors - len(self._digests))]
-            table[:, job.cluster.index(job.site)] = _with_negatives(own)
+            table[:, job.site_ids[job.site]] = _with_negatives(own)
         self._sync.begin()
         self._sync.all_reduce(table, "max")
         self._sync.commit()
         names = [*self._names, *["a tensor that this site lacks"] * tensors]
-        rows = [{site: (most, -least) for site, (most, least) in zip(job.cluster, row) if most >= 0} for row in table.tolist()]
+        known = {number: site for site, number in job.site_ids.items()}
+        columns = [known.get(number, f"site {number}") for number in range(sites)]
+        rows = [{site: (most, -least) for site, (most, least) in zip(columns, row) if most >= 0} for row in table.tolist()]
         for name, by_site in zip(names, rows):
             usual = Counter(most for most, least in by_site.values() if most == least).most_common(1)
             odd = [site for site, bounds in by_site.items() if not usual or bounds != (usual[0][0],) * 2]

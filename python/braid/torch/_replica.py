@@ -8,6 +8,7 @@ from typing import Any, Iterable
 import torch
 from torch.nn.parallel import DistributedDataParallel
 
+from ..errors import BraidError
 from . import _collectives, fsdp
 from ._compat import Unit
 from ._staging import raw
@@ -68,36 +69,45 @@ class Buffers:
         self._module, self._sync, self._rank = module, sync, rank
         saved = module.state_dict(keep_vars=True).values()
         kept = {id(tensor) for tensor in saved if not hasattr(tensor, "to_local")}
-        self._names = [name for name, buffer in module.named_buffers() if id(buffer) in kept and buffer.numel()]
-        self._before = self._agreed = torch.empty(0)
+        self._names = [name for name, buffer in module.named_buffers() if id(buffer) in kept]
+        self._before: list[Tensor] = []
+        self._agreed: Tensor | None = None
 
     def begin(self) -> None:
-        if self._names:
-            self._before = self._packed()
+        self._before = [tensor.detach().clone() for tensor in self._tensors()]
 
     def send(self) -> None:
-        if self._names:
+        self._agreed = None
+        if self._filled():
             self._agreed = self._packed() | self._rank << 32
             self._sync.finish_with_backward(self._sync.all_reduce(self._agreed, "min"))
 
     def apply(self) -> None:
-        self._unpack(self._agreed)
+        if self._agreed is not None:
+            self._unpack(self._agreed)
 
     def put_back(self) -> None:
-        self._unpack(self._before)
+        for tensor, before in zip(self._tensors(), self._before):
+            if tensor.shape == before.shape and tensor.dtype == before.dtype:
+                tensor.data.copy_(before)
+            else:
+                tensor.data = before
 
     def _tensors(self) -> list[Tensor]:
         return [self._module.get_buffer(name) for name in self._names]  # a forward pass may have replaced them
 
+    def _filled(self) -> list[Tensor]:
+        return [tensor for tensor in self._tensors() if tensor.numel()]  # some get their size only in the first pass
+
     def _packed(self) -> Tensor:
-        data = [raw(_collectives.flatten([tensor])) for tensor in self._tensors()]
+        data = [raw(_collectives.flatten([tensor])) for tensor in self._filled()]
         padding = data[0].new_zeros(-sum(map(len, data)) % 4)
         return torch.cat([part.to(padding.device) for part in (*data, padding)]).view(torch.int32).long() & 0xFFFFFFFF
 
     @torch.no_grad()
     def _unpack(self, words: Tensor) -> None:
         data, start = raw(words.int()), 0
-        for tensor in self._tensors():
+        for tensor in self._filled():
             tensor.data.copy_(data[start : start + tensor.nbytes].clone().view(tensor.dtype).view(tensor.shape))
             start += tensor.nbytes
 
@@ -115,15 +125,31 @@ class Replica:
         units = [unit for module in self._modules for unit in Unit.all_of(module)]
         if not wrappers and not units:
             raise ValueError("give Elastic the model as DistributedDataParallel or fully_shard() returned it")
-        fsdp.average_across_sites(units, sync)
-        self.teams = sync.site.sending.size if units else 1
+        self.teams = fsdp.average_across_sites(units, sync, self._refuse_old_gradients)
+        in_ddp = [parameter for ddp in wrappers for parameter in ddp.parameters() if parameter.requires_grad]
+        for parameter in in_ddp:
+            parameter.register_hook(lambda gradient: self._refuse_old_gradients())
+        self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
         self._parts = [*(Gradients(ddp, sync) for ddp in wrappers), *self._buffers]
-        self._sent = False
+        self._sent = self._before_gradients = False
 
     def begin(self) -> None:
+        self._before_gradients = True
         for part in self._parts:
             part.begin()
+
+    def _refuse_old_gradients(self) -> None:
+        """Look just before an attempt's first gradient is added, since many loops call zero_grad() after the forward pass."""
+        if not self._before_gradients:
+            return
+        gradients = (parameter.grad for parameter in self._trained if parameter.grad is not None)
+        if any((grad.to_local() if hasattr(grad, "to_local") else grad).any() for grad in gradients):
+            raise BraidError(
+                "an attempt must not add to the gradients of earlier ones, which a failure or a site's return would lose: call "
+                "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
+            )
+        self._before_gradients = False
 
     def send(self) -> None:
         """Add to the backward pass's step what the sites must agree on besides the gradients."""

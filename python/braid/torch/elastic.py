@@ -1,59 +1,71 @@
-"""A training loop that goes on when sites are lost, and takes them back."""
+"""A training loop that goes on when sites are lost, and takes them back.
+
+Its job has three kinds of step. Which comes next follows from the state alone, so a site that replays them takes the same.
+
+    the start      gives every site the state of the first
+    an attempt     reduces the gradients of one iteration
+    closing steps  follow the last iteration: they compare the states, and go on while a site may yet fetch one
+"""
 
 from __future__ import annotations
 
-import io
-import itertools
 import math
+import secrets
 import time
-from typing import Any, Iterator, Mapping, Protocol
+from collections import Counter
+from typing import Any, Iterator, Mapping
 
 import numpy as np
 import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError
+from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, JobLostError
 from ..job import Job, locate
 from . import _compat, _pipeline
 from ._guard import Guard
 from ._layout import Run, log
 from ._replica import Replica
+from ._state import State, Stateful
 from .backend import BraidProcessGroup
 from .sync import Sync
 
 _BEHIND = -1  # what a rank tells its neighbours in place of its count of commits
-# So many aborts in a row, with enough sites present, have a cause that no retry removes, as when sites make different calls.
-_MOST_ABORTS = 10
-
-
-class Stateful(Protocol):
-    def state_dict(self) -> Any: ...
-
-    def load_state_dict(self, state: Any, /) -> Any: ...
+_FAILURES = AbortedError, ExcludedError, InDoubtError  # of a step, after which the job goes on
+# The causes of aborts that waiting does not remove, as when sites make different calls, and how many in a row show that no retry does.
+_LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged"), 10
+_LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
+_PAUSE = 0.25  # seconds between steps that only wait for a site
+_ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
 def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
     """Every site has as many hosts as this one, numbered in the same way from its first."""
+
+    def listed(site: str, host: int) -> int:
+        """A spare goes by the number of the host that it stands in for."""
+        return next((dead for dead, spare in (options.get("spares") or {}).get(site, {}).items() if spare == host), host)
+
     hosts = [0] * dist.get_world_size()
-    dist.all_gather_object(hosts, locate()[1])
-    run, rank = Run(hosts[0]), dist.get_rank()
+    dist.all_gather_object(hosts, listed(*locate()))
+    if len(set(Counter(hosts).values())) > 1:
+        raise ValueError(f"an elastic job needs equally many ranks on each host, but this site's are on hosts {hosts}")
+    run, rank, places = Run(hosts[0]), dist.get_rank(), sorted(set(hosts))
     settings = {
-        "hosts": {site: {first + host - hosts[0] for host in hosts} for site, first in run.first_hosts.items()},
+        "hosts": {site: {listed(site, first) + host - hosts[0] for host in hosts} for site, first in run.first_hosts.items()},
         "local_rank": hosts[:rank].count(hosts[rank]),
         "local_size": hosts.count(hosts[rank]),
+        # The agent pairs ranks by their hosts, and what a rank carries follows from its number.
+        "layout": "" if hosts == sorted(hosts) else str([places.index(host) for host in hosts]),
+        "exclude_late": True,
         "timeout": dist.default_pg_timeout.total_seconds(),
     }
-    return run.join(run.name, min_sites=min_sites, keep_results=False, **{**settings, **options})
-
-
-def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """The tensors and plain values in a state, by name."""
-    if isinstance(value, (Mapping, list, tuple)):
-        for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
-            yield from _leaves(f"{name}.{key}", item)
-    elif isinstance(value, (torch.Tensor, int, float, str)):
-        yield name, value
+    try:
+        return run.join(run.name, min_sites=min_sites, keep_results=False, **{**settings, **options})
+    except BraidError as error:
+        if "different settings" not in str(error):
+            raise
+        raise BraidError(f"{error}. This site's are on hosts {hosts}; torchrun's --node-rank sets the order") from None
 
 
 class Elastic:
@@ -75,7 +87,7 @@ class Elastic:
     Attributes:
         site: This site's name.
         rank: A number that no other rank of any site has, to draw data by. dist.get_rank() repeats at every site.
-        iteration: How many attempts have committed.
+        iteration: How many attempts have committed. To resume from a checkpoint, set it before the first attempts().
     """
 
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
@@ -86,56 +98,75 @@ class Elastic:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
         job = self._job = _join(min_sites, options or {})
         self.site, self.iteration = job.site, 0
-        self.rank = job.cluster.index(job.site) * dist.get_world_size() + dist.get_rank()
-        self._min_sites, self._state = min_sites, state
+        self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
         self._sync = Sync(job, dist.group.WORLD)
         self._site = self._sync.site.sending
         self._replica = Replica([part for part in state.values() if isinstance(part, torch.nn.Module)], self._sync, self.rank)
+        self._state = State(state, self._site, self._replica.teams)
         self._guard = Guard(self._sync, self._replica.teams)
+        self._first = job.sites[0]  # whose state the job starts from
+        self._loaded = False  # this site has had a state of the job's
         self._behind = job.behind
-        self._members: list[str] = []  # of the last iteration
+        self._closed_at = -1  # the last iteration whose closing steps are over
+        # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
+        self._token, self._greatest_token = 0, torch.empty(0)
         self._failing_since: float | None = None
-        self._aborts = 0  # since the last commit, with enough sites present
+        self._aborts = 0  # in a row, of a lasting cause
+        self._members = job.members  # as of the last step
+        self._missing_since: dict[str, float] = {}
+        self._returning_since: float | None = None
 
     def attempts(self, iterations: float = math.inf) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
 
-        Raises DivergedError if the sites' states differ, and another BraidError if nothing commits within the timeout.
+        Before it ends the sites compare their states, and wait for any that is catching up or has only just been lost.
+        Raises DivergedError if the states differ, and another BraidError if nothing commits within the timeout.
         """
-        while True:
-            self._get_level()
-            if self.iteration >= iterations:
-                return
-            self._guard.measure(self._named_state)
+        while self._get_ready(iterations):
+            self._guard.measure(self._state.named)
             self._replica.begin()
             self._sync.riders[self] = self._ride
             attempt, commits = Attempt(self), self._job.commits
             yield attempt
             if not attempt.ended or (self._job.commits != commits + attempt.committed and not self._behind):
-                raise BraidError("enter each attempt once, with `with`, and reduce gradients only there")
-            self.iteration += attempt.committed
+                raise BraidError(_ONCE)
 
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
         self._sync.close()
 
-    def _named_state(self) -> list[tuple[str, Any]]:
-        leaves = [leaf for name, part in self._state.items() for leaf in _leaves(name, part.state_dict())]
-        return sorted(leaves, key=lambda leaf: leaf[0])
+    def _get_ready(self, iterations: float) -> bool:
+        """Take the steps that come before the next attempt, and return whether there is one."""
+        while True:
+            try:
+                self._get_level()
+                if self.iteration != iterations or self._closed_at == iterations or self._take_closing_steps():
+                    return self.iteration < iterations
+            except (JobLostError, InDoubtError, TimeoutError) as error:
+                if self._loaded and self.iteration == iterations:
+                    self._warn(f"it has the last iteration, but could not end with the others: {error}")
+                    return False
+                if self._loaded or not isinstance(error, JobLostError):
+                    raise
+                # It has nothing of that job, which may have been the last run's. So it does as if it had come a moment later.
+                self._note_failure(error)
+                time.sleep(_PAUSE)
+                self._job._join_anew()
+                self._first, self._behind, self._members = self._job.sites[0], self._job.behind, self._job.members
+                self._failing_since = None
+
+    # Attempts.
 
     def _ride(self, step: _pipeline.Attempt) -> None:
         self._replica.send()
         self._guard.send()
+        self._greatest_token = torch.tensor([self._token], device="cpu")
+        self._sync.finish_with_backward(self._sync.all_reduce(self._greatest_token, "max"))
         _compat.after_backward(lambda: self._replica.apply() if step.ended and step.error is None else None)
 
     def _conclude(self, attempt: Attempt, commits: int, error: BaseException | None) -> None:
         """Learn how an attempt ended, which began after so many commits."""
-        job = self._job
-        try:
-            self._sync.settle()  # a site that is cut off waits here for the timeout, and then raises
-        except ExcludedError as late:
-            error = late
-        self._behind = job.behind or isinstance(error, ExcludedError)
+        job, error = self._job, self._settle(error)
         if error is None and not self._behind and job.commits != commits + 1:
             raise BraidError(f"an attempt must run one backward pass that reduces gradients, not {job.commits - commits}")
         attempt.committed, attempt.members = job.commits == commits + 1 and not self._behind, job.members
@@ -147,104 +178,158 @@ class Elastic:
         self._replica.apply()
         self._guard.check()
         self._guard.count()
-        if set(attempt.members) - set(self._members):
+        self.iteration += 1
+        if self._greatest_token:
             self._guard.wait = 0  # a site has returned
-        self._members = attempt.members
+        if self._greatest_token == self._token:
+            self._token = 0
+
+    def _settle(self, error: BaseException | None) -> BaseException | None:
+        """Wait for the end of a step that raised the given error, if any, and return its last."""
+        job = self._job
+        try:
+            self._sync.settle()  # a site that is cut off waits here for the timeout, and then raises
+        except ExcludedError as late:
+            error = late
+        self._behind = job.behind or isinstance(error, ExcludedError)
+        silent = [error.site] if _cause_of(error) == "too few sites" else []  # it is still a member
+        for site in (*silent, *(set(self._members) - set(job.members))):
+            self._missing_since.setdefault(site, time.monotonic())
+        for site in job.members if error is None else []:
+            self._missing_since.pop(site, None)
+        self._members = job.members
+        self._returning_since = (self._returning_since or time.monotonic()) if job.returning else None
+        return error
 
     def _note_failure(self, error: BaseException | None) -> None:
-        """Say why an attempt failed, and raise once there is no sense in another."""
-        if self._site.rank == 0:
-            log.warning("%s, iteration %d: %s", self.site, self.iteration, error)
+        """Say why a step failed, and raise once there is no sense in another."""
+        self._warn(error)
         self._failing_since = self._failing_since or time.monotonic()
-        self._aborts += not self._behind and len(self._job.members) >= self._min_sites
+        self._aborts = self._aborts + 1 if _cause_of(error) in _LASTING else 0
         if time.monotonic() - self._failing_since > self._job.timeout:
             raise BraidError(f"iteration {self.iteration} has not committed in {self._job.timeout:g} s: {error}") from error
         if self._aborts >= _MOST_ABORTS:
             raise BraidError(f"iteration {self.iteration} has aborted {self._aborts} times: {error}") from error
 
+    def _warn(self, what: object) -> None:
+        if self._site.rank == 0:
+            log.warning("%s, iteration %d: %s", self.site, self.iteration, what)
+
+    # The state.
+
     def _get_level(self) -> None:
+        """Return once the site's ranks all hold the job's state after the same commit."""
+        job = self._job
         while True:
             # Hosts hear of an exclusion at different times, and a site's ranks must load the same state.
-            standings = self._site.exchange(_BEHIND if self._behind else self._job.commits)
+            standings = self._site.exchange(_BEHIND if self._behind else job.commits)
             if len(standings) > 1 or _BEHIND in standings:
                 self._catch_up()
                 continue
-            if self._job.state_wanted:
-                self._job.share_state(self._pack())
-            if self._job.commits > 0:
+            if job.state_wanted:
+                # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
+                job.share_state(self._pack() if job.commits else np.frombuffer(self._first.encode(), np.uint8))
+            if job.commits > 0:
                 return
-            self._start_alike()
+            self._start()
 
     def _catch_up(self) -> None:
-        part = self._job.catch_up()
-        self._behind = len(self._site.exchange(self._job.commits)) > 1
-        if not self._behind:
-            self._load(part)
+        job = self._job
+        part = job.catch_up()
+        self._behind = len(self._site.exchange(job.commits)) > 1
+        if self._behind:
+            return
+        self._members = job.members
+        self._token = max(self._site.exchange(1 + secrets.randbits(62)))
+        if job.commits:
+            self._load(part, job.members, first=False)
+        else:
+            self._first = part.tobytes().decode()
 
-    def _start_alike(self) -> None:
-        """The job's first step gives every site the state of its first member."""
-        job, part = self._job, self._pack()
-        root = job.sites.index(job.members[0])
+    def _start(self) -> None:
+        """Try to give every site the state of the first. If that has been left out, the others wait for it."""
+        job = self._job
+        if self._first not in job.sites:
+            raise BraidError(f"the job is still to start from the state of {self._first}: list that site in BRAID_SITES")
+        root = job.sites.index(self._first)
+        part = self._pack() if root == job.rank else np.empty(0, np.uint8)
         try:
             with job.step() as step:
-                size = step.broadcast(np.array([part.size]), root).wait()
-                part = step.broadcast(np.resize(part, size[0]), root).wait()
-        except (AbortedError, ExcludedError, InDoubtError) as error:
+                size = step.broadcast(np.array([part.size]), root).wait()[0]
+                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), root).wait()
+        except _FAILURES as error:
             job.settle()
             self._behind = job.behind
-            self._note_failure(error)
+            awaited = self._first not in (self.site, *job.members)
+            self._note_failure(BraidError(f"waiting for the state of {self._first}, which has been left out") if awaited else error)
+            time.sleep(_PAUSE)
         if self._site.exchange(job.commits) == {1}:
-            self._load(part)
+            self._load(part, [self._first], first=True)
+            self._failing_since = None
 
     def _pack(self) -> Bytes:
-        """This rank's part of the state: its own shards, and its share of what every rank holds."""
-        whole = {
-            "progress": (self.iteration, self._members, self._guard.wait),
-            "state": {name: part.state_dict() for name, part in self._state.items()},
-        }
-        numbers, shared, shards = itertools.count(), {}, {}
+        return self._state.pack((self.iteration, self._closed_at, self._guard.wait))
 
-        def take_out(tensor: torch.Tensor) -> _Taken:
-            number = next(numbers)
-            if hasattr(tensor, "to_local"):
-                layout = _name_of(tensor.device_mesh), tensor.placements, tensor.shape, tensor.stride()
-                shards[number] = tensor.to_local().detach().to("cpu", copy=True), *layout
-            elif number % self._site.size == self._site.rank:
-                shared[number] = tensor.detach().to("cpu", copy=True)
-            return _Taken(number)
+    def _load(self, part: Bytes, source: list[str], first: bool) -> None:
+        """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
+        self._loaded = False
+        try:
+            self.iteration, self._closed_at, self._guard.wait = self._state.load(part, source, first)
+        except BaseException:
+            self.close()
+            raise
+        self._loaded = True
 
-        outline = _compat.map_leaves(torch.Tensor, take_out, whole)
-        file = io.BytesIO()
-        torch.save({"outline": outline, "shared": shared, "shards": shards}, file)
-        return np.frombuffer(file.getbuffer(), np.uint8)
+    # The end.
 
-    def _load(self, part: Bytes) -> None:
-        with torch.serialization.safe_globals([_Taken]):
-            mine = torch.load(io.BytesIO(part.data), weights_only=True)
-        everyones = [mine["shared"]] * self._site.size
-        if self._site.group is not None:
-            dist.all_gather_object(everyones, mine["shared"], self._site.group)
-        tensors = {number: tensor for shared in everyones for number, tensor in shared.items()}
-        sharded = [leaf for _, leaf in self._named_state() if hasattr(leaf, "to_local")]
-        meshes = {_name_of(leaf.device_mesh): leaf.device_mesh for leaf in sharded}
-        for number, (local, mesh, placements, shape, stride) in mine["shards"].items():
-            tensors[number] = dist.tensor.DTensor.from_local(local, meshes[mesh], placements, shape=shape, stride=stride)
-        whole = _compat.map_leaves(_Taken, lambda taken: tensors[taken.number], mine["outline"])
-        for name, part in self._state.items():
-            part.load_state_dict(whole["state"][name])
-        self.iteration, self._members, self._guard.wait = whole["progress"]
+    def _take_closing_steps(self) -> bool:
+        """Return True once they are over, or False if the site has fallen behind."""
+        job, digests = self._job, self._state.digests()
+        while True:
+            commits, error, wait = job.commits, None, self._guard.wait
+            more = torch.tensor([int(self._expects_a_site())], device="cpu")
+            self._guard.wait = 0
+            self._guard.measure(lambda: digests)
+            self._guard.wait = wait
+            try:
+                self._sync.begin()
+                self._sync.all_reduce(more, "max")
+                self._guard.send()
+                self._sync.commit()
+            except _FAILURES as failure:
+                error = failure
+            error = self._settle(error)
+            if self._site.exchange(_BEHIND if self._behind else job.commits) not in ({commits}, {commits + 1}):
+                return False
+            if job.commits > commits:
+                self._failing_since, self._aborts = None, 0
+                self._guard.check()
+                if not more:
+                    self._closed_at = self.iteration
+                    return True
+            elif any(self._site.exchange(int(self._ends_closing(error)))):
+                self._failing_since = None
+                return True
+            else:
+                self._note_failure(error)
+            if job.state_wanted:
+                job.share_state(self._pack())
+            if self.site in job.members:  # and not while it replays
+                time.sleep(_PAUSE)
+
+    def _expects_a_site(self) -> bool:
+        now, timeout = time.monotonic(), self._job.timeout
+        returning = self._returning_since is not None and now - self._returning_since < timeout
+        return returning or any(now - since < min(_LINGER, timeout / 2) for since in self._missing_since.values())
+
+    def _ends_closing(self, error: BaseException | None) -> bool:
+        """The others may have been asked for more iterations. And training that is over needs no number of sites."""
+        cause = _cause_of(error)
+        return cause == "mismatch" or (cause == "too few sites" and not self._expects_a_site())
 
 
-class _Taken:
-    """Marks the place of a tensor in the outline of a state."""
-
-    def __init__(self, number: int) -> None:
-        self.number = number
-
-
-def _name_of(mesh: Any) -> str:
-    """The same for the corresponding mesh at every site."""
-    return f"{mesh.mesh_dim_names} {tuple(mesh.shape)}"
+def _cause_of(error: BaseException | None) -> str:
+    return error.cause if isinstance(error, AbortedError) else ""
 
 
 class Attempt:
@@ -264,6 +349,8 @@ class Attempt:
         self._commits = elastic._job.commits
 
     def __enter__(self) -> Attempt:
+        if self.ended:
+            raise BraidError(_ONCE)
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:

@@ -56,8 +56,12 @@ def hsdp(model: torch.nn.Module) -> Sync:
     return group.sync
 
 
-def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
-    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'."""
+def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[], None]) -> int:
+    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'.
+
+    ``before`` is called whenever a unit is about to add to its gradients. Returns how many ranks make one replica.
+    """
+    counts = []
     for unit in units:
         if unit.is_taken_over:
             raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
@@ -65,7 +69,9 @@ def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
         teams = dist.get_world_size() // len(replicas)
         if replicas != list(range(dist.get_rank() % teams, dist.get_world_size(), teams)):
             raise ValueError(f"the mesh's first dimension must be the one that replicates, but its ranks here are {replicas}")
-        _Reducer(unit, sync, teams, None, lambda: None)
+        _Reducer(unit, sync, teams, None, lambda: None).before = before
+        counts.append(teams)
+    return math.lcm(*counts)
 
 
 def _group_of(ranks: list[int]) -> BraidProcessGroup:
@@ -121,6 +127,7 @@ class _Reducer:
 
     def __init__(self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, sent: Callable[[], None]) -> None:
         self._unit, self._sync, self._teams, self._stand_in, self._sent = unit, sync, teams, stand_in, sent
+        self.before: Callable[[], None] = lambda: None
         self._held = False  # FSDP2 has gradients of earlier passes that are not in .grad
         self._sole_copy: Attempt | None = None  # the step that took those, and loses them if it fails
         unit.take_over(self._post_backward)
@@ -128,6 +135,7 @@ class _Reducer:
             unit.replace_default_reduce_scatter(_ReduceScatter)
 
     def _post_backward(self) -> None:
+        self.before()
         unit, params = self._unit, self._unit.parameters
         if unit.has_gradient_hooks:
             raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")

@@ -1,0 +1,168 @@
+"""An elastic job's state, as the bytes that one rank hands to its peer at another site."""
+
+from __future__ import annotations
+
+import copy
+import io
+import itertools
+from dataclasses import replace
+from typing import Any, Callable, Iterator, Mapping, Protocol
+
+import numpy as np
+import torch
+import torch.distributed as dist
+
+from .._arrays import Bytes
+from ..errors import BraidError, DivergedError
+from . import _compat
+from ._guard import digest
+from ._site import Channel, Landing
+
+Tensor = torch.Tensor
+Digests = list[tuple[str, int]]
+
+
+class Stateful(Protocol):
+    def state_dict(self) -> Any: ...
+
+    def load_state_dict(self, state: Any, /) -> Any: ...
+
+
+class State:
+    """The objects that Elastic was given.
+
+    The ranks of a team (see Channel) hold the same, so each saves only its share of the tensors.
+    Every rank saves the digests of all that it holds, and one that loads must arrive at those.
+    """
+
+    def __init__(self, parts: Mapping[str, Stateful], site: Channel, teams: int) -> None:
+        self._parts, self._site, self._team = parts, site, site.in_teams(teams)
+
+    def named(self) -> list[tuple[str, Any]]:
+        """The tensors and plain values in it."""
+        return _named(self._dicts())
+
+    def digests(self) -> Digests:
+        return _digests(self._dicts())
+
+    def pack(self, progress: Any) -> Bytes:
+        """This rank's part. ``progress`` travels with it."""
+        dicts, numbers, share = self._dicts(), itertools.count(), {}
+
+        def take_out(tensor: Tensor) -> _Taken:
+            number, layout = next(numbers), None
+            if hasattr(tensor, "to_local"):
+                layout = _name_of(tensor.device_mesh), tensor.placements, tensor.shape, tensor.stride()
+                tensor = tensor.to_local()
+            if number % self._team.size == self._team.rank:
+                share[number] = tensor.detach().to("cpu", copy=True)
+            return _Taken(number, layout)
+
+        outline, file = _replaced(Tensor, take_out, dicts), io.BytesIO()
+        torch.save({"progress": progress, "outline": outline, "share": share, "digests": _digests(dicts)}, file)
+        return np.frombuffer(file.getbuffer(), np.uint8)
+
+    def load(self, part: Bytes, source: list[str], first: bool) -> Any:
+        """Load what the ``source`` sites packed, and return its progress. Every rank of the site must.
+
+        All raise unless each then holds what its peer held. The ``first`` time, at which every site
+        loads, that may also have added something, as an optimizer does with its defaults.
+        """
+        with torch.serialization.safe_globals([_Taken]):
+            parts = [torch.load(io.BytesIO(each.data), weights_only=True) for each in self._gather(part)]
+        mine = parts[self._team.rank]
+        saved = set(mine["digests"])
+        name = self._first_at_any_rank({leaf for other in parts for leaf in saved ^ set(other["digests"])})
+        if name:
+            raise DivergedError(name, source, [])
+        tensors = {number: tensor for other in parts for number, tensor in other["share"].items()}
+        meshes = {_name_of(leaf.device_mesh): leaf.device_mesh for _, leaf in self.named() if hasattr(leaf, "to_local")}
+
+        def put_in(taken: _Taken) -> Tensor:
+            if taken.layout is None:
+                return tensors[taken.number]
+            mesh, placements, shape, stride = taken.layout
+            return dist.tensor.DTensor.from_local(tensors[taken.number], meshes[mesh], placements, shape=shape, stride=stride)
+
+        dicts = _replaced(_Taken, put_in, mine["outline"])
+        for key, stateful in self._parts.items():
+            stateful.load_state_dict(dicts[key])
+            if type(stateful).state_dict is torch.optim.Optimizer.state_dict:
+                _undo_casts(stateful, dicts[key])
+        loaded = set(self.digests())
+        name = self._first_at_any_rank(saved - loaded if first else saved ^ loaded)
+        if name:
+            raise BraidError(
+                f"{name} is not what {', '.join(source)} saved, so this site has left the job: "
+                "load_state_dict() must restore every bit of what state_dict() gave"
+            )
+        return mine["progress"]
+
+    def _dicts(self) -> dict[str, Any]:
+        return {name: part.state_dict() for name, part in self._parts.items()}
+
+    def _gather(self, part: Bytes) -> list[Bytes]:
+        """The parts of all the team."""
+        if self._team.size == 1:
+            return [part]
+        team = replace(self._team, landing=Landing())  # or it would keep the memory
+        lengths = team.all_gather([torch.tensor([part.size], device="cpu")], [1] * team.size).tolist()
+        return [each.numpy() for each in team.all_gather([torch.from_numpy(part)], lengths).split(lengths)]
+
+    def _first_at_any_rank(self, leaves: set[tuple[str, int]]) -> str:
+        names = [min(leaves)[0] if leaves else ""] * self._site.size
+        if self._site.exchange(len(leaves)) != {0} and self._site.group is not None:
+            dist.all_gather_object(names, names[0], self._site.group)
+        return min(filter(None, names), default="")
+
+
+class _Taken:
+    """Marks the place of a tensor in the outline of a state. A DTensor has a layout."""
+
+    def __init__(self, number: int, layout: Any) -> None:
+        self.number, self.layout = number, layout
+
+
+def _name_of(mesh: Any) -> str:
+    """The same for the corresponding mesh at every site."""
+    return f"{mesh.mesh_dim_names} {tuple(mesh.shape)}"
+
+
+def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+    if isinstance(value, (Mapping, list, tuple)):
+        for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
+            yield from _leaves(f"{name}.{key}", item)
+    elif isinstance(value, (Tensor, int, float, str)):
+        yield name, value
+
+
+def _named(dicts: Mapping[str, Any]) -> list[tuple[str, Any]]:
+    return sorted((leaf for name, value in dicts.items() for leaf in _leaves(name, value)), key=lambda leaf: leaf[0])
+
+
+def _digests(dicts: Mapping[str, Any]) -> Digests:
+    return [(name, digest(value)) for name, value in _named(dicts)]
+
+
+def _replaced(kind: type, replacement: Callable[[Any], Any], state: Any) -> Any:
+    """A state with other leaves of one kind. Its dicts are copied, and not rebuilt, since a module's has its versions as an attribute."""
+
+    def visit(value: Any) -> Any:
+        if not isinstance(value, dict):
+            return replacement(value)
+        result = copy.copy(value)
+        for key, item in value.items():
+            result[key] = _replaced(kind, replacement, item)
+        return result
+
+    return _compat.map_leaves((kind, dict), visit, state, is_leaf=lambda value: isinstance(value, dict))
+
+
+def _undo_casts(optimizer: Any, saved: Mapping[str, Any]) -> None:
+    """PyTorch loads an optimizer's state in the type of its parameter, which rounds float32 beside 16-bit weights."""
+    for group, saved_group in zip(optimizer.param_groups, saved["param_groups"]):
+        for parameter, number in zip(group["params"], saved_group["params"]):
+            for key, value in saved["state"].get(number, {}).items():
+                loaded = optimizer.state[parameter].get(key)
+                if isinstance(value, Tensor) and isinstance(loaded, Tensor) and loaded.dtype != value.dtype:
+                    optimizer.state[parameter][key] = value.to(loaded.device)

@@ -1,0 +1,143 @@
+"""How an elastic run starts, waits and ends when sites fail. See sites.py."""
+
+import os
+import signal
+import time
+
+import pytest
+from conftest import SITES, eventually
+from sites import Trainer, alone, ddp, failed, network, sites  # noqa: F401
+from torch.nn.parallel import DistributedDataParallel
+
+QUICK = {"patience": 0.5}
+
+
+def from_easts_weights(rank):
+    trainer = Trainer(ddp(network(SITES.index(rank.site)))).join(2)
+    if rank.site == "east":
+        rank.stop_once("there")
+    for _ in trainer.elastic.attempts():
+        return trainer.weights()
+
+
+def test_the_start_waits_for_a_first_site_that_is_lost(sites):
+    sites.launch(from_easts_weights)
+    sites.wait("there")
+    sites.kill("east")
+    sites.launch(from_easts_weights, "east")
+    assert sites.result("west", "north") == alone(0)
+
+
+def through_an_outage(rank):
+    trainer, failures = Trainer().join(3, QUICK), 0
+    for attempt in trainer.elastic.attempts(4):
+        if attempt.iteration == 2:
+            rank.note(f"there-{rank.site}")
+            rank.wait("cut")
+        failures += not trainer.take(attempt)
+        if failures == 12:
+            rank.note("long enough")
+    return trainer.weights()
+
+
+def cut_off(sites, site):
+    for name in SITES:
+        sites.wait(f"there-{name}")
+    sites.lab.fault("isolate", f"site/{site}")
+    sites.note("cut")
+
+
+def test_an_outage_that_leaves_too_few_sites_is_waited_out(sites):
+    sites.launch(through_an_outage)
+    cut_off(sites, "north")
+    eventually(lambda: sites.has("long enough") or sites.has_ended("east"))
+    sites.lab.undo()
+    assert sites.result() == alone(4)
+
+
+def cut_near_the_end(rank):
+    trainer = Trainer().join(2, {"patience": 2})
+    for attempt in trainer.elastic.attempts(4):
+        if attempt.iteration == 2:
+            rank.note(f"there-{rank.site}")
+            rank.wait("cut")
+        if trainer.take(attempt) and attempt.iteration == 3:
+            rank.note("trained")
+    return trainer.weights()
+
+
+def test_a_site_that_is_left_out_near_the_end_gets_the_model(sites):
+    sites.launch(cut_near_the_end)
+    cut_off(sites, "east")
+    sites.wait("trained")
+    sites.lab.undo()
+    assert sites.result()
+
+
+def one_run(rank, seed):
+    """East stays in the first run until the others have joined what they take for the second."""
+    trainer = Trainer(ddp(network(seed))).join(3)
+    rank.note(f"joined-{seed}-{rank.site}")
+    weights = trainer.train(2)
+    if rank.site == "east":
+        rank.wait("joined-1-west"), rank.wait("joined-1-north")
+    return weights
+
+
+def test_the_next_run_does_not_end_with_the_last(sites):
+    sites.launch(one_run, hosts=(0, 0), seed=0)
+    assert sites.result("west", "north") == alone(2, ranks=6)
+    sites.launch(one_run, "west", "north", hosts=(0, 0), seed=1)
+    assert sites.result("east")
+    sites.launch(one_run, "east", hosts=(0, 0), seed=1)
+    assert sites.result() == alone(2, seed=1, ranks=6)
+
+
+def hanging(rank, amid):
+    """North freezes, before an attempt or with part of its gradients sent. The others are patient except in that iteration."""
+    model = network()
+    trainer = Trainer(DistributedDataParallel(model, find_unused_parameters=True, bucket_cap_mb=1e-5)).join(2)
+
+    def freeze(gradient=None):
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+    for attempt in trainer.elastic.attempts():
+        if attempt.iteration == 2 and rank.site == "north":
+            model[0].weight.register_hook(lambda gradient: time.sleep(0.5) or freeze()) if amid else freeze()
+        trainer.elastic._job.timeout = 5 if attempt.iteration == 2 else 120
+        if trainer.take(attempt) and attempt.iteration == 3:
+            return attempt.members
+
+
+@pytest.mark.parametrize("amid", [False, True])
+def test_a_site_that_hangs_is_left_out_at_the_timeout(sites, amid):
+    sites.launch(hanging, amid=amid)
+    assert sites.result("east", "west") == ["east", "west"]
+
+
+def on_a_spare(rank, options=None):
+    trainer = Trainer().join(3, options)
+    return trainer.train(4, lambda attempt: rank.site == "north" and attempt.iteration == 2 and rank.stop_once("there"))
+
+
+def test_a_spare_needs_no_list_of_hosts(sites):
+    sites.launch(on_a_spare)
+    sites.wait("there")
+    sites.kill("north")
+    with sites.host_killed("north", 0):
+        sites.launch(on_a_spare, "north", hosts=(1,), options={"spares": {"north": {0: 1}}})
+        assert sites.result("north") == sites.result() == alone(4)
+
+
+def of_two_sites(rank):
+    os.environ["BRAID_SITES"] = "east,west"
+    trainer = Trainer().join(1)
+    trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}-{trainer.elastic.rank % 2}"), rank.wait("killed")))
+
+
+def test_a_rank_whose_agent_has_died_raises(sites):
+    sites.launch(of_two_sites, "east", "west", hosts=(0, 1))
+    sites.wait("there-east-0"), sites.wait("there-east-1")
+    with sites.host_killed("east", 0):
+        sites.note("killed")
+        assert failed([sites.end_of("east", 0)], "AgentError", "")

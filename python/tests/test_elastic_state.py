@@ -1,0 +1,229 @@
+"""Ordinary variations of the elastic loop train the right model, or say why they cannot. See sites.py."""
+
+import time
+import warnings
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import SITES
+from sites import Trainer, alone, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
+
+
+class Held:
+    """A part of the state that is just what it is given."""
+
+    def __init__(self, value):
+        self.value = value
+
+    def state_dict(self):
+        return self.value
+
+    def load_state_dict(self, value):
+        self.value = value
+
+
+def in_epochs(rank):
+    trainer, taken = Trainer().join(3), []
+    for _, attempt in zip(range(3), trainer.elastic.attempts()):
+        taken += [attempt.iteration] * trainer.take(attempt)
+    for attempt in trainer.elastic.attempts():
+        taken += [attempt.iteration] * trainer.take(attempt)
+        if len(taken) == 6:
+            break
+    assert taken == list(range(6)) and trainer.elastic.iteration == 6
+    trainer.train(8)
+    return trainer.train(10)
+
+
+def test_epochs_take_each_iteration_once(sites):
+    sites.launch(in_epochs)
+    assert sites.result() == alone(10)
+
+
+def accumulating(rank, wrap):
+    trainer = Trainer(wrap(network())).join(3)
+    for attempt in trainer.elastic.attempts(2):
+        with attempt:
+            loss_on(trainer.model, attempt.iteration, trainer.elastic.rank).backward()
+
+
+@pytest.mark.parametrize("wrap", [ddp, fsdp])
+def test_gradients_cannot_be_accumulated_over_attempts(sites, wrap):
+    sites.launch(accumulating, wrap=wrap)
+    assert failed(sites.ends(), "BraidError", "zero_grad")
+
+
+def in_two_copies(rank, seeded):
+    return Trainer(fsdp(network(0 if seeded else dist.get_rank()), copies=2)).join(3).train(2)
+
+
+def test_a_sites_copies_must_be_the_same(sites):
+    sites.launch(in_two_copies, hosts=(0, 1), seeded=False)
+    assert failed(sites.ends(), "DivergedError", "between their own ranks")
+
+
+def test_a_sites_copies_share_the_work_of_saving(sites):
+    sites.launch(in_two_copies, hosts=(0, 0, 1, 1), seeded=True)
+    assert sites.result() == alone(2, ranks=12)
+
+
+def with_own_shards(rank):
+    own = Held([torch.full((3,), dist.get_rank()) for _ in range(2)])
+    Trainer(fsdp(network())).join(3, own=own).train(1)
+    return all((tensor == dist.get_rank()).all() for tensor in own.value)
+
+
+def test_a_rank_keeps_its_own_plain_tensors(sites):
+    sites.launch(with_own_shards, hosts=(0, 0))
+    assert sites.result()
+
+
+def with_observer(rank):
+    warnings.simplefilter("ignore")
+    observer = torch.ao.quantization.MinMaxObserver(eps=2**-12)
+    Trainer(ddp(network().append(observer))).join(3).train(1)
+    return observer.eps.item()
+
+
+def test_a_module_is_loaded_with_its_version(sites):
+    sites.launch(with_observer)
+    assert sites.result() == 2**-12
+
+
+class Peaks(torch.nn.Module):
+    """Like an observer of channels, it has an empty buffer until its first pass."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("peaks", torch.empty(0))
+
+    def forward(self, x):
+        peaks = x.detach().amax(0)
+        self.peaks = torch.maximum(self.peaks, peaks) if self.peaks.numel() else peaks
+        return x
+
+
+def with_empty_buffer(rank):
+    peaks = Peaks()
+    trainer = Trainer(ddp(network().append(peaks))).join(3)
+    for attempt in trainer.elastic.attempts():
+        if not trainer.take(attempt):
+            assert not peaks.peaks.numel()
+            continue
+        return peaks.peaks.tolist()
+
+
+def test_a_buffer_that_begins_empty_is_agreed_on(sites):
+    sites.launch(with_empty_buffer)
+    assert len(sites.result()) == 4
+
+
+def leaving_once(rank, trainer, iterations=4):
+    return trainer.train(iterations, lambda attempt: rank.site == "north" and attempt.iteration == 2 and rank.stop_once("there"))
+
+
+def relaunch_north(sites, script, **arguments):
+    sites.launch(script, **arguments)
+    sites.wait("there")
+    sites.kill("north")
+    sites.launch(script, "north", **arguments)
+
+
+def in_bfloat16(rank):
+    return leaving_once(rank, Trainer(ddp(network().bfloat16()), torch.optim.NAdam).join(3))
+
+
+def test_an_optimizers_state_is_not_rounded_when_a_site_returns(sites):
+    relaunch_north(sites, in_bfloat16)
+    assert sites.result()
+
+
+class Forgetful(Held):
+    def load_state_dict(self, value):
+        pass
+
+
+def loading_badly(rank):
+    trainer, count = Trainer(), Forgetful(0)
+    trainer.join(2, count=count)
+    for attempt in trainer.elastic.attempts():
+        if rank.site == "north" and attempt.iteration == 2:
+            rank.stop_once("there")
+        count.value += trainer.take(attempt)
+        if rank.has("enough") and attempt.iteration >= rank.wait("enough"):
+            return count.value
+        rank.note(f"at-{rank.site}", attempt.iteration)
+        time.sleep(0.02)
+
+
+def test_a_site_that_loads_something_else_stops_alone(sites):
+    relaunch_north(sites, loading_badly)
+    assert failed(sites.ends("north"), "BraidError", "count is not what east, west saved")
+    sites.note("enough", sites.wait("at-east") + 20)
+    assert sites.result("east", "west")
+
+
+def drifting(rank, returns):
+    """No routine comparison is due. North's learning rate is wrong after its return, or else in the last iteration."""
+    returned, trainer = rank.has("there"), Trainer().join(3)
+    for attempt in trainer.elastic.attempts(6):
+        if returns and rank.site == "north" and attempt.iteration == 2:
+            rank.stop_once("there")
+        trainer.take(attempt)
+        if attempt.iteration < 2:
+            trainer.elastic._guard.wait = 10**9
+        if rank.site == "north" and (returned or attempt.iteration == 5):
+            trainer.optimizer.param_groups[0]["lr"] = 1.0
+        if returns and attempt.iteration == 5:
+            break
+
+
+def test_states_are_compared_after_a_return_that_all_waited_for(sites):
+    relaunch_north(sites, drifting, returns=True)
+    assert failed(sites.ends(), "DivergedError", "north")
+
+
+def test_states_are_compared_after_the_last_iteration(sites):
+    sites.launch(drifting, returns=False)
+    assert failed(sites.ends(), "DivergedError", "north")
+
+
+def plainly(rank):
+    return leaving_once(rank, Trainer().join(3))
+
+
+def test_a_site_whose_ranks_lie_otherwise_on_its_hosts_cannot_join(sites):
+    sites.launch(plainly, hosts=(0, 1))
+    sites.wait("there")
+    sites.kill("north")
+    for hosts in [(1, 0), (0, 0)]:
+        sites.launch(plainly, "north", hosts=hosts)
+        assert failed(sites.ends("north"), "BraidError", "--node-rank")
+    sites.launch(plainly, "north", hosts=(0, 1))
+    assert sites.result() == alone(4, ranks=6)
+
+
+def resuming(rank):
+    """Only the first site keeps checkpoints. All are killed after the first."""
+    trainer = Trainer(ddp(network(SITES.index(rank.site)))).join(3)
+    if rank.site == "east" and rank.has("checkpoint"):
+        model, optimizer, trainer.elastic.iteration = rank.wait("checkpoint")
+        trainer.model.load_state_dict(model)
+        trainer.optimizer.load_state_dict(optimizer)
+    for attempt in trainer.elastic.attempts(8):
+        if trainer.take(attempt) and trainer.elastic.iteration == 3 and rank.site == "east":
+            rank.note("checkpoint", (trainer.model.state_dict(), trainer.optimizer.state_dict(), trainer.elastic.iteration))
+        if attempt.iteration == 5:
+            rank.stop_once(f"there-{rank.site}")
+    return trainer.weights()
+
+
+def test_a_lost_job_resumes_from_a_checkpoint(sites):
+    sites.launch(resuming)
+    for site in SITES:
+        sites.wait(f"there-{site}")
+    for site in SITES:
+        sites.kill(site)
+    sites.launch(resuming)
+    assert sites.result() == alone(8)

@@ -22,21 +22,20 @@ class NoResultError(BraidError):
 
 
 class StepError(BraidError):
-    """A step did not end as committed. ``step`` counts attempts; ``site`` is the one to blame."""
+    """A step did not end as committed. ``step`` counts attempts; ``site`` is the one to blame.
 
-    def __init__(self, message: str, step: int = 0, site: str = "") -> None:
+    ``cause`` is the kind of reason for an abort, as docs/agent-protocol.md lists them.
+    """
+
+    def __init__(self, message: str, step: int = 0, site: str = "", cause: str = "") -> None:
         super().__init__(message)
         self.step = step
         self.site = site
+        self.cause = cause
 
 
 class AbortedError(StepError):
-    """The step committed nowhere. Inputs are intact, so it can be tried again.
-
-    ``cause`` is "restarted", "mismatch", "requested", "diverged", "silent", "late", "regrouped" or "too few sites".
-    """
-
-    cause = ""
+    """The step committed nowhere. Inputs are intact, so it can be tried again."""
 
 
 class InDoubtError(StepError):
@@ -68,11 +67,8 @@ class DivergedError(BraidError):
 def from_reply(failure: Mapping[str, Any]) -> BraidError:
     """Turn the ``error`` of an agent's reply into an exception."""
     kind, message = failure["kind"], failure["message"]
-    if kind == "in_doubt":
-        return InDoubtError(message, failure["step"], failure.get("site", ""))
-    if kind == "aborted":
-        aborted = AbortedError(message, failure["step"], failure.get("site", ""))
-        aborted.cause = failure.get("cause", "")
-        return aborted
+    if kind in ("aborted", "in_doubt"):
+        step_error = AbortedError if kind == "aborted" else InDoubtError
+        return step_error(message, failure["step"], failure.get("site", ""), failure.get("cause", ""))
     others = {"job_lost": JobLostError, "no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

@@ -13,7 +13,7 @@ import numpy as np
 
 from ._arena import Arena, Segments
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
-from ._connection import Connection
+from ._connection import Connection, milliseconds
 from ._threads import uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
@@ -21,8 +21,6 @@ from .step import GRACE, Handle, Step, pieces
 
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
-
-_ENDLESS_PATIENCE = 30 * 24 * 3600.0  # seconds: the most that the agent accepts
 
 
 def locate(agent: str | None = None) -> tuple[str, int]:
@@ -49,6 +47,7 @@ def join(
     layout: str = "",
     exclude_late: bool = False,
     keep_results: bool = True,
+    rejoin: bool = True,
     patience: float | None = None,
     timeout: float = 600.0,
     agent: str | None = None,
@@ -81,6 +80,8 @@ def join(
         layout: Any text that says which part of the work each rank has. A site that gives another cannot join.
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
+        rejoin: If False, nobody will take the place of a rank that has gone. So one that leaves aborts the next
+            step, as one that dies does, and the abort's ``cause`` is "left".
         patience: Seconds after which a silent host aborts an open step. By default only ``timeout`` does, so
             a shorter outage is only a delay. In an elastic job its site is left out instead (default 1.5).
         timeout: Seconds for which any one call waits.
@@ -94,7 +95,7 @@ def join(
         common = math.gcd(*map(len, ranks.values()))
         weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
     if patience is None and not min_sites:
-        patience = _ENDLESS_PATIENCE
+        patience = math.inf
     connection = Connection(agent)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
@@ -107,7 +108,8 @@ def join(
         "reproducible": reproducible,
         "codec": codec or os.environ.get("BRAID_CODEC") or "lossless",
         "error_feedback": os.environ.get("BRAID_ERROR_FEEDBACK") == "1" if error_feedback is None else error_feedback,
-        "patience_ms": int((patience or 0) * 1000),
+        "patience_ms": milliseconds(patience or 0),
+        "no_rejoin": not rejoin,
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
         "layout": layout,
@@ -136,6 +138,7 @@ class Job:
         ranks: What join() was given, if anything.
         site_rank: This rank's place in its site's list of ``ranks``.
         elastic: Whether it was joined with ``min_sites``.
+        rejoin: What join() was given.
         members: The sites whose inputs were in the last step, if that committed, or else those that remain.
         behind: Whether this rank must call catch_up() before it can take a step.
         state_wanted: Whether a site is waiting for share_state(). Look after every step, even one that aborts.
@@ -146,7 +149,7 @@ class Job:
     site_rank: int | None = None
 
     def __init__(self, connection: Connection, spec: dict[str, Any], local_rank: int, timeout: float, keep_results: bool) -> None:
-        self.elastic = spec["min_sites"] > 0
+        self.elastic, self.rejoin = spec["min_sites"] > 0, not spec["no_rejoin"]
         self.timeout = timeout
         self._spec, self._local_rank, self._keep_results = spec, local_rank, keep_results
         self._join(connection)
@@ -236,7 +239,7 @@ class Job:
             dst = self._fetched.take(bytes_of(out).size)
             try:
                 for start, stop in pieces(out.nbytes, out.itemsize):
-                    part, timeout_ms = dst.part(start, stop).wire(), int(self.timeout * 1000)
+                    part, timeout_ms = dst.part(start, stop).wire(), milliseconds(self.timeout)
                     self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
                     index += 1
                 np.copyto(out, shaped_like(dst.bytes, out))

@@ -65,6 +65,8 @@ type jobSpec struct {
 	PatienceMS    int64                  `json:"patience_ms"`
 	MinSites      int                    `json:"min_sites"`
 	Spares        map[string]map[int]int `json:"spares"`
+	Layout        string                 `json:"layout"`
+	ExcludeLate   bool                   `json:"exclude_late"`
 	NoRejoin      bool                   `json:"no_rejoin"` // nobody will take the place of a rank that has gone
 }
 
@@ -87,10 +89,13 @@ type reply struct {
 	Address string   `json:"address,omitempty"`
 	Commits uint64   `json:"commits"`
 
+	SiteIDs map[string]int `json:"site_ids,omitempty"`
+
 	// Of an elastic job.
 	Members     []string `json:"members,omitempty"`
 	Behind      bool     `json:"behind,omitempty"`
 	StateWanted bool     `json:"state_wanted,omitempty"`
+	Returning   bool     `json:"returning,omitempty"`
 	Length      int      `json:"length,omitempty"`
 }
 

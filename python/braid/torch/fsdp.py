@@ -81,9 +81,12 @@ def _tell(watch: Watch, sync: Sync) -> Callable[[Unit, Attempt], None]:
     return sent
 
 
-def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
-    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'."""
-    recovery = Recovery(units, sync)
+def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[], None]) -> int:
+    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'.
+
+    ``before`` is called whenever a unit is about to add to its gradients. Returns how many ranks make one replica.
+    """
+    counts, recovery = [], Recovery(units, sync)
     for unit in units:
         if unit.is_taken_over:
             raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
@@ -91,7 +94,9 @@ def average_across_sites(units: Sequence[Unit], sync: Sync) -> None:
         teams = dist.get_world_size() // len(replicas)
         if replicas != list(range(dist.get_rank() % teams, dist.get_world_size(), teams)):
             raise ValueError(f"the mesh's first dimension must be the one that replicates, but its ranks here are {replicas}")
-        _Reducer(unit, sync, teams, None, recovery, lambda unit, attempt: None)
+        _Reducer(unit, sync, teams, None, recovery, lambda unit, attempt: None).before = before
+        counts.append(teams)
+    return math.lcm(*counts)
 
 
 def _group_of(ranks: list[int]) -> BraidProcessGroup:
@@ -149,11 +154,13 @@ class _Reducer:
         self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, sent: Callable[[Unit, Attempt], None]
     ) -> None:
         self._unit, self._sync, self._teams, self._stand_in, self._recovery, self._sent = unit, sync, teams, stand_in, recovery, sent
+        self.before: Callable[[], None] = lambda: None
         unit.take_over(self._post_backward)
         if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, BraidProcessGroup):
             unit.replace_default_reduce_scatter(_ReduceScatter)
 
     def _post_backward(self) -> None:
+        self.before()
         unit, params = self._unit, self._unit.parameters
         if unit.has_gradient_hooks:
             raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")

@@ -81,7 +81,7 @@ programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo
 		--programs $(PROGRAMS) --first $(FIRST) --at-once 3
 
 loops: build venv ## Compare LOOPS drawn training loops, fixed and elastic, with one process
-	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_loops.py --loops $(LOOPS) --first $(FIRST)
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_loops.py tests/test_failing_loops.py --loops $(LOOPS) --first $(FIRST)
 
 lint: ## Run gofmt, vet, staticcheck, and our own check for plain statements
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }

@@ -111,7 +111,7 @@ def seats(hosts, ranks_per_host=1):
 def run_ranks(lab, arguments, layout, patience=PATIENT, env=lambda rank: {}):
     """Run a script of this folder as a PyTorch world, adding RANK and WORLD to its arguments. See launch.py."""
     places = [(site, host) for site, hosts in layout.items() for host in hosts]
-    command = [sys.executable, Path(__file__).with_name(arguments[0]), *arguments[1:]]
+    command = [sys.executable, Path(__file__).parent / arguments[0], *arguments[1:]]
     common = {**os.environ, "GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1", "PYTHONFAULTHANDLER": "1"}
     common["BRAID_SITES"] = ",".join(f"{site}/{hosts[0]}" for site, hosts in layout.items())
     in_site = [{"SITE_RANK": str(r), "SITE_SIZE": str(len(hosts))} for hosts in layout.values() for r in range(len(hosts))]

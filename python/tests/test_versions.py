@@ -12,6 +12,7 @@ from braid.torch import _compat
 OLDEST = PYTHON.parent / ".venv-oldest/bin/python"
 # What leans on PyTorch's private names: the group's methods, DDP, torch.compile and FSDP2.
 TESTS = ["tests/test_torch.py::test_ranks", "tests/test_fsdp.py::test_fsdp[equal]", "tests/test_loops.py"]
+TESTS += ["tests/test_retries.py", "tests/test_sharded_retries.py"]
 
 
 def dotted(version):
@@ -49,4 +50,4 @@ def test_private_names_are_used_in_one_module():
 
 def test_the_oldest_version():
     assert OLDEST.exists(), "run make venv-oldest"
-    subprocess.run([OLDEST, "-m", "pytest", "-q", "-n2", "--loops=24", *TESTS], cwd=PYTHON, check=True)
+    subprocess.run([OLDEST, "-m", "pytest", "-q", "-n3", "--loops=24", *TESTS], cwd=PYTHON, check=True)

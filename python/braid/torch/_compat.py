@@ -176,6 +176,10 @@ def comm_hooks(ddp: DistributedDataParallel) -> list[Callable[..., Any]]:
     return [hook for hook, _ in ddp._comm_hooks]
 
 
+def comm_hook_states(ddp: DistributedDataParallel) -> list[Any]:
+    return [state for _, state in ddp._comm_hooks]
+
+
 def may_reorder_buckets(ddp: DistributedDataParallel) -> bool:
     return not ddp._has_rebuilt_buckets and (ddp.static_graph or not ddp.find_unused_parameters)
 
@@ -237,14 +241,32 @@ def bracket_joined_passes(sync_of: Callable[[DistributedDataParallel], Any]) -> 
 # FSDP2.
 
 
-def calling_fsdp() -> bool:
-    """Whether it is FSDP2 that has made the torch.distributed call which is under way."""
+def calling_fsdp() -> Any:
+    """The group of parameters for which FSDP2 has made the torch.distributed call that is under way, or None."""
+    return _calling("FSDPParamGroup")
+
+
+def calling_fsdp_root() -> torch.nn.Module | None:
+    """The root module whose pass has made that call, if a pass has."""
+    state = _calling("FSDPState")
+    states = state._state_ctx.all_states if state else []
+    return states[0]._modules[0] if states else None
+
+
+def _calling(class_name: str) -> Any:
+    """The nearest of the callers that is of this class, with only PyTorch's and Braid's code between."""
     frame: Any = sys._getframe(1)
     while frame is not None and frame.f_globals.get("__name__", "").startswith(("braid.", "torch.")):
-        if frame.f_globals["__name__"].endswith("._fsdp_collectives"):
-            return True
+        if "_fully_shard" in frame.f_globals["__name__"]:
+            caller = frame.f_locals.get("self")
+            if any(cls.__name__ == class_name for cls in type(caller).__mro__):
+                return caller
         frame = frame.f_back
-    return False
+    return None
+
+
+def is_taken_over(group: Any) -> bool:
+    return "post_backward" in vars(group)
 
 
 class Unit:
@@ -365,7 +387,7 @@ class Unit:
 
     @property
     def is_taken_over(self) -> bool:
-        return "post_backward" in vars(self._group)
+        return is_taken_over(self._group)
 
     def take_over(self, post_backward: Callable[[], None]) -> None:
         """FSDP2 has no public hook between one unit's gradient and the next."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import functools
 import weakref
 from typing import Any, Callable
@@ -74,6 +75,8 @@ class _Model:
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
+        self._compressors: list[Any] = []  # PowerSGD's states
+        self._saved: list[dict[str, Any]] = []  # as they were before the model's last step
         self._count_of_active_ranks: list[Work] = []
         # PyTorch lets each rank's forward pass change these in its own way, as it does the buffers.
         self._renormed = {id(m.weight) for m in ddp.module.modules() if getattr(m, "max_norm", None) is not None and hasattr(m, "weight")}
@@ -97,6 +100,7 @@ class _Model:
         hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
         if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
             self._watch.compares = False
+        self._compressors = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
@@ -109,6 +113,9 @@ class _Model:
         if failed or (spoilt_pass is not None and self._last_pass >= spoilt_pass):
             spoilt.add(parameter for _, parameter in self._parameters())
         if failed:
+            for state, saved in zip(self._compressors, self._saved):
+                for name, value in saved.items():
+                    setattr(state, name, value)
             self._watch.attempt = None
 
     def _note_gradient(self, parameter: Tensor) -> None:
@@ -116,6 +123,8 @@ class _Model:
         self._last_pass = _compat.backward_pass()
         if self._expects_gradients:
             self._expects_gradients = False
+            if self._watch.attempt is None or self._watch.attempt.ended:
+                self._saved = [_save_compressor(state) for state in self._compressors]
             self._watch.expect_gradients()
 
     def _parameters(self) -> list[tuple[str, Tensor]]:
@@ -128,6 +137,12 @@ class _Model:
     def _compared(self) -> Named:
         """Those that may come to differ must still have been the same before the first forward pass."""
         return [(name, self._first_digests.get(p) if self._may_differ(p) else p) for name, p in self._parameters()]
+
+
+def _save_compressor(state: Any) -> dict[str, Any]:
+    """What a pass changes in PowerSGD's state. It replaces each error, and writes into the rest."""
+    copied = {name: copy.deepcopy(getattr(state, name)) for name in ("iter", "rng", "p_memory_dict", "q_memory_dict")}
+    return {**copied, "error_dict": dict(state.error_dict)}
 
 
 def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:

@@ -15,8 +15,9 @@ import time
 import uuid
 import zlib
 from collections import Counter
+from contextlib import contextmanager
 from datetime import timedelta
-from typing import Any, NamedTuple, Sequence
+from typing import Any, Iterable, Iterator, NamedTuple, Sequence
 
 import numpy as np
 
@@ -36,6 +37,17 @@ def _unused(name: str) -> str:
     """A name that no earlier job of this process had. Ranks that make the same groups get the same."""
     _names[name] += 1
     return f"{name}/{_names[name]}"
+
+
+@contextmanager
+def _reminder(hint: str, sites: Iterable[str], *more: str) -> Iterator[None]:
+    timer = threading.Timer(_QUIET_WAIT, log.warning, [hint, ", ".join(sites), *more])
+    timer.daemon = True
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 class Run:
@@ -58,12 +70,8 @@ class Run:
     def join(self, name: str, **options: Any) -> Job:
         """Join a job of the run's sites, and say what for if that takes long."""
         hint = "waiting for %s to launch %r; if some are not meant to, list the others in BRAID_SITES"
-        reminder = threading.Timer(_QUIET_WAIT, log.warning, [hint, ", ".join(self.first_hosts), self.name])
-        reminder.start()
-        try:
+        with _reminder(hint, self.first_hosts, self.name):
             return join(name, **options)
-        finally:
-            reminder.cancel()
 
     def meet(self, message: Any, timeout: float) -> list[Any]:
         """Swap a message with the first rank of every site."""
@@ -154,4 +162,5 @@ class Layout:
         on_this_host = [r for r in self.neighbours if self.cards[r].host == self.cards[self.rank].host]
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
         name, local_rank = self.name + purpose, on_this_host.index(self.rank)
-        return join(name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
+        with _reminder("waiting for ranks at %s to make the same process group: every rank must make the same groups and meshes", ranks):
+            return join(name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)

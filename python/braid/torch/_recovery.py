@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 from typing import Any, NamedTuple, Sequence
 
@@ -11,10 +12,15 @@ from ..errors import BraidError
 from . import _compat
 from ._compat import Unit
 from ._pipeline import Attempt
-from ._spoilt import is_clear, spoilt
+from ._spoilt import is_clear, local, spoilt
 from .sync import Sync
 
 Tensor = torch.Tensor
+
+OUTSIDE_BACKWARD = (
+    "gradients that are reduced outside backward(), as by a pipeline's schedule, cannot be tried again, "
+    "as each layer and each stage commits by itself"
+)
 
 
 def _new_gradient(parameter: Tensor, value: float) -> Tensor:
@@ -22,11 +28,11 @@ def _new_gradient(parameter: Tensor, value: float) -> Tensor:
 
 
 class _Mark(NamedTuple):
-    """A gradient as it was at the failure. One of zeros is planted where there is none, or zero_grad() would leave no trace."""
+    """A gradient at the failure. If it was clear, zero_grad() would leave no trace, so it is made -0.0, which adds as nothing."""
 
     parameter: Tensor
     grad: Tensor
-    version: int
+    version: int  # which alone tells of an empty shard
     planted: bool
 
     @classmethod
@@ -34,11 +40,13 @@ class _Mark(NamedTuple):
         planted = parameter.grad is None
         if planted:
             parameter.grad = _new_gradient(parameter, 0.0)
+        if is_clear(parameter):
+            local(parameter.grad).fill_(-0.0)
         return cls(parameter, parameter.grad, _compat.version_of(parameter.grad), planted)
 
     def was_cleared(self) -> bool:
         touched = self.parameter.grad is not self.grad or _compat.version_of(self.grad) != self.version
-        return touched and is_clear(self.parameter)
+        return is_clear(self.parameter) and (touched or not local(self.grad).signbit().all())
 
     def remove(self) -> None:
         if self.planted and self.parameter.grad is self.grad:
@@ -129,3 +137,34 @@ class Recovery:
                     cut.rewind()
 
         return before_forward
+
+
+class ShardedAcrossSites(Recovery):
+    """For a model whose own all-gathers and reduce-scatters are Braid's calls, as on a mesh of one dimension.
+
+    FSDP2 has copied their results into its parameters and gradients, so a failure spoils both.
+    """
+
+    def __init__(self, root: torch.nn.Module, sync: Sync) -> None:
+        super().__init__([unit for unit in Unit.all_of(root) if not unit.is_taken_over], sync)
+        self._sync, self._failures = sync, sync.failures
+        for unit in self._units:
+            unit.take_over(functools.partial(self._post_backward, unit))
+
+    def recover(self, spoilt_pass: int | None) -> None:
+        super().recover(spoilt_pass)
+        if self._failures != self._sync.failures:  # which every rank sees, so they all gather again
+            self._failures = self._sync.failures
+            for unit in self._units:
+                if not unit.is_in_forward:
+                    unit.rewind()
+
+    def _post_backward(self, unit: Unit) -> None:
+        self.resume()
+        spoilt.look(unit.parameters)
+        if not _compat.in_backward() and not unit.holds_back:
+            self._sync.no_retry = OUTSIDE_BACKWARD
+        unit.post_backward(unit.replicas)
+        self.note(unit)
+        if not unit.holds_back and self._sync.last_attempt is not None:
+            self.takers[unit] = self._sync.last_attempt

@@ -19,9 +19,13 @@ _ADVICE = (
 )
 
 
+def local(tensor: Any) -> Tensor:
+    """This rank's shard of it."""
+    return tensor.to_local() if hasattr(tensor, "to_local") else tensor
+
+
 def is_clear(parameter: Tensor) -> bool:
-    grad = parameter.grad
-    return grad is None or not (grad.to_local() if hasattr(grad, "to_local") else grad).any()
+    return parameter.grad is None or not local(parameter.grad).any()
 
 
 class Spoilt:

@@ -24,6 +24,7 @@ from ._calls import Calls, reduction_in
 from ._collectives import check_tensors, flatten
 from ._compat import in_backward
 from ._layout import Layout
+from ._recovery import ShardedAcrossSites
 from ._site import Site, native_group
 from ._staging import Ready, Streams, raw, tensor_of
 from ._work import MessageWork, Work
@@ -36,6 +37,7 @@ _UNADAPTED = (
     "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
     "of the mesh's groups commits by itself, and nothing checks that the sites train one model: call braid.torch.hsdp(model)"
 )
+_PART_OF_A_MESH = "FSDP2 shards over a part of the world, and cannot be retried, as each of the mesh's groups commits by itself"
 
 
 def _only(items: Any) -> Any:
@@ -169,7 +171,18 @@ class BraidProcessGroup(_compat.ProcessGroup):
         return self._own_sync().start(*map(self._calls.all_gather, zip(*by_rank), tensors))
 
     def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
+        self._follow_fsdp()
         return self.all_gather_single_coalesced([output], [tensor])
+
+    def _follow_fsdp(self) -> None:
+        """FSDP2 needs no adapter to shard across the sites, but would not survive a failure without one."""
+        group = _compat.calling_fsdp()
+        if group is None or _compat.is_taken_over(group):
+            return
+        if self is not dist.group.WORLD and self.size() != dist.get_world_size():
+            self.sync.no_retry = self.sync.no_retry or _PART_OF_A_MESH
+        elif root := _compat.calling_fsdp_root():
+            ShardedAcrossSites(root, self.sync)
 
     def all_gather_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
         return self._own_sync().start(*(self._calls.all_gather_single(*pair) for pair in zip(outputs, tensors, strict=True)))

@@ -22,18 +22,13 @@ from ._compat import Unit
 from ._guard import Watch
 from ._layout import Layout
 from ._pipeline import Attempt
-from ._recovery import Recovery
+from ._recovery import OUTSIDE_BACKWARD, Recovery
 from ._site import Channel
 from ._spoilt import spoilt
 from .backend import BraidProcessGroup
 from .sync import Sync
 
 Tensor = torch.Tensor
-
-_OUTSIDE_BACKWARD = (
-    "gradients that are reduced outside backward(), as by a pipeline's schedule, cannot be tried again, "
-    "as each layer and each stage commits by itself"
-)
 
 
 def hsdp(model: torch.nn.Module) -> Sync:
@@ -72,7 +67,7 @@ def _tell(watch: Watch, sync: Sync) -> Callable[[Unit, Attempt], None]:
         if _compat.in_backward():
             watch.expect_gradients()
             return
-        sync.no_retry = _OUTSIDE_BACKWARD
+        sync.no_retry = OUTSIDE_BACKWARD
         if unit in outside or not outside:
             outside.clear()
             watch.compare_after(attempt)

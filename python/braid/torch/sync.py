@@ -137,6 +137,11 @@ class Sync:
         return (self._open is not None and not self._of_forward) or self._in_forward is not None or in_backward()
 
     @property
+    def last_attempt(self) -> Attempt | None:
+        """The step of the last call."""
+        return self._last
+
+    @property
     def failures(self) -> int:
         """How many failed steps the caller has been told of. One of an elastic job that is in doubt counts only if it did not commit."""
         return self._failures

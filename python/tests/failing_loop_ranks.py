@@ -1,0 +1,133 @@
+"""What each rank of test_failing_loops.py runs: failing_loop_ranks.py FIRST_SEED COUNT STORE RANK WORLD.
+
+The loops are those of loops.py, with more calls in and between their passes. Any call or vote may fail, and
+the script does as docs/python-reference.md says. No error but AbortedError is allowed.
+"""
+
+import collections
+import contextlib
+import hashlib
+import random
+import sys
+
+import torch
+import torch.distributed as dist
+from faults import abort, abort_at_call, at_vote, doubt
+from launch import init_at_site
+from loops import Loop
+from torch.distributed.device_mesh import init_device_mesh
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.checkpoint import checkpoint
+
+import braid
+import braid.torch
+
+FIRST, COUNT, STORE, RANK, WORLD = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
+PER_SITE = WORLD // 3
+SITE = RANK // PER_SITE
+
+seen = collections.Counter()
+
+
+def a_call(label):
+    """Its sum shows whether every rank is at the same place."""
+    total = torch.tensor([float(label)])
+    dist.all_reduce(total)
+    return total.item() == WORLD * label
+
+
+class FailingLoop(Loop):
+    def __init__(self, seed):
+        super().__init__(seed, elastic=False)
+        draw = self.draw = random.Random(f"failing {seed}")
+        self.in_forward, self.in_backward, self.logs, self.validates, self.explicit = (draw.random() < 0.4 for _ in range(5))
+        plain = not self.sharded and not self.skips
+        self.reentrant = plain and draw.random() < 0.4
+        self.static = plain and not self.reentrant and not self.hold_back and draw.random() < 0.5
+
+    def prepare(self, mesh):
+        network = self.new_model(SITE)
+        network.norm.register_forward_hook(self._add_calls)
+        if self.reentrant:
+            head = network.head.forward
+            network.head.forward = lambda x: checkpoint(head, x, use_reentrant=True) if x.requires_grad else head(x)
+        model = DistributedDataParallel(network, bucket_cap_mb=0.0005, static_graph=True) if self.static else self.wrap(network, mesh)
+        if self.sharded:
+            braid.torch.hsdp(model)
+        return model
+
+    def _add_calls(self, module, inputs, output):
+        if self.in_forward:
+            a_call(1)
+        if self.in_backward and output.requires_grad:
+            output.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
+
+    def failure(self):
+        """One, at a drawn rank and place, though there may be no such place."""
+        here, kind = self.draw.randrange(WORLD) == RANK, self.draw.choice(["call", "call", "vote", "doubt", "none"])
+        if kind == "call":
+            return abort_at_call(self.draw.randint(1, self.draw.choice([3, 6 * self.passes])), here)
+        return at_vote(self.draw.randint(1, 2 * self.passes), abort if kind == "vote" else doubt, here and kind != "none")
+
+    def until_done(self, name, work):
+        with self.failure(), contextlib.suppress(braid.AbortedError):
+            return work()
+        seen[name] += 1
+        with self.failure(), contextlib.suppress(braid.AbortedError):
+            return work()
+        seen[f"{name} again"] += 1
+        return work()
+
+    def iterate(self, model, optimizer, iteration):
+        def before_last():
+            assert not self.logs or a_call(iteration)
+            if self.explicit:
+                braid.torch.begin()
+
+        self.gradients(model, optimizer, iteration, RANK, SITE, before_last)
+        if self.explicit:
+            assert a_call(iteration)
+            braid.torch.commit()
+
+    def validate(self, model, iteration):
+        model.eval()
+        with torch.set_grad_enabled(self.seed % 2 == 0 and not self.sharded and not self.static), contextlib.ExitStack() as stack:
+            stack.callback(model.train)
+            if self.sharded:
+                stack.callback(model.reshard)
+            else:
+                stack.enter_context(model.no_sync())
+            self.loss(model, iteration, 0, RANK, SITE)
+            assert a_call(iteration)
+
+
+def train(loop, mesh):
+    model = loop.prepare(mesh)
+    optimizer = loop.new_optimizer(model)
+    for iteration in range(loop.iterations):
+        loop.until_done("iterations", lambda: loop.iterate(model, optimizer, iteration))
+        optimizer.step()
+        if loop.validates:
+            loop.until_done("validations", lambda: loop.validate(model, iteration))
+    return [(p.full_tensor() if loop.sharded else p).detach().contiguous() for p in optimizer.param_groups[0]["params"]]
+
+
+def main():
+    init_at_site(STORE)
+    mesh = init_device_mesh("cpu", (3, PER_SITE), mesh_dim_names=("sites", "shards"))
+    for seed in range(FIRST, FIRST + COUNT):
+        loop = FailingLoop(seed)
+        try:
+            weights = train(loop, mesh)
+            alone = loop.alone([[(rank, rank // PER_SITE) for rank in range(WORLD)]] * loop.iterations)
+            torch.testing.assert_close(weights, [p.detach() for p in alone.parameters()], atol=2e-4, rtol=2e-4)
+        except BaseException:
+            print(f"rank {RANK} of {WORLD}: {vars(loop)}", file=sys.stderr)
+            raise
+        with open(f"{STORE}.{RANK}", "a") as hashes:
+            print(seed, hashlib.sha256(b"".join(weight.numpy().tobytes() for weight in weights)).hexdigest(), file=hashes)
+    print(f"rank {RANK} of {WORLD}: {COUNT} failing loops from seed {FIRST} agree with one process; repeated: {dict(seen)}")
+    dist.destroy_process_group()
+
+
+main()

@@ -1,0 +1,55 @@
+"""Ways to have a step fail at an exact place in a rank's script."""
+
+import contextlib
+from unittest import mock
+
+import braid
+from braid.torch import _pipeline
+
+
+@contextlib.contextmanager
+def abort_at_call(nth, here=True):
+    """This rank asks for an abort as it sends its nth collective from now, and goes on as if nothing had happened."""
+    send, count = _pipeline.Pipeline._send, [0]
+
+    def counted(pipeline, operation):
+        count[0] += 1
+        if here and count[0] == nth and operation.attempt.step is not None:
+            operation.attempt.step.request_abort("placed")
+        send(pipeline, operation)
+
+    with mock.patch.object(_pipeline.Pipeline, "_send", counted):
+        yield
+
+
+@contextlib.contextmanager
+def at_vote(nth, action, here=True):
+    """Call action(step) in place of this rank's nth vote from now."""
+    commit, count = braid.Step.commit, [0]
+
+    def counted(step):
+        count[0] += 1
+        if here and count[0] == nth:
+            action(step)
+        commit(step)
+
+    with mock.patch.object(braid.Step, "commit", counted):
+        yield
+
+
+def abort(step):
+    step.request_abort("placed")
+
+
+def doubt(step):
+    """The step commits, and this rank is first told that it is in doubt."""
+    with contextlib.suppress(braid.AbortedError):
+        step.seal()
+        step._conclude()
+
+    def resolve(timeout):
+        del step._job.resolve
+        return step._committed
+
+    step._job.resolve = resolve
+    raise braid.InDoubtError("placed")

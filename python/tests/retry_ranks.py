@@ -1,0 +1,386 @@
+"""What each rank of test_retries.py and test_final_errors.py runs: retry_ranks.py CASES STORE RANK WORLD."""
+
+import contextlib
+import copy
+import os
+import sys
+import threading
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from faults import abort, abort_at_call, at_vote, doubt
+from launch import init_at_site
+from torch import nn
+from torch.distributed._composable.replicate import replicate
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.checkpoint import checkpoint
+
+import braid
+import braid.torch
+from braid import _memory, _undo
+from braid.torch import _guard
+
+CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
+LAST = RANK == WORLD - 1
+MEAN = (WORLD + 1) / 2  # of RANK + 1
+
+
+def mine(size=4):
+    return torch.full((size,), RANK + 1.0)
+
+
+class Network(nn.Module):
+    """The gradient of its last bias is 1, and that of its first weight depends on the rank's input."""
+
+    def __init__(self, way=""):
+        super().__init__()
+        torch.manual_seed(0)
+        self.first, self.last, self.way = nn.Linear(4, 4), nn.Linear(4, 4), way
+        if way == "buffers":
+            self.register_buffer("count", torch.zeros(1))
+
+    def forward(self, x):
+        x = self.first(x)
+        if self.way == "collective" and x.requires_grad:  # as in SyncBatchNorm
+            x.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
+        return (checkpoint(self.last, x, use_reentrant=True) if self.way == "reentrant" else self.last(x)).sum()
+
+
+def check(network):
+    alone = Network()
+    alone(torch.full((4,), MEAN)).backward()
+    for got, want in zip(network.parameters(), alone.parameters()):
+        torch.testing.assert_close(got.grad, want.grad)
+
+
+def backward(model):
+    model.zero_grad()
+    model(mine()).backward()
+
+
+def commits():
+    return dist.group.WORLD.sync.job.commits
+
+
+def ddp_is_retried():
+    for way in ("collective", "reentrant", "static"):
+        for iteration, nth in [(0, 1), (2, 1), (2, 2)]:
+            model = DistributedDataParallel(Network(way), bucket_cap_mb=0.00005, static_graph=way == "static")
+            for _ in range(iteration):
+                backward(model)
+            with abort_at_call(nth, LAST), pytest.raises(braid.AbortedError):
+                backward(model)
+            for _ in range(3):
+                before = commits()
+                backward(model)
+                check(model)
+            assert commits() == before + 1, "one backward pass is one step"
+
+
+def a_doubt_sends_nobody_back():
+    """In each step of the first iterations, with two passes in each, and then of a validation."""
+    for nth in range(1, 11):
+        model = DistributedDataParallel(Network("buffers"))
+        with at_vote(nth, doubt, LAST):
+            for _ in range(4):
+                backward(model)
+                check(model)
+            with torch.no_grad():
+                model(mine())
+            dist.all_reduce(total := mine(1))
+        assert total == WORLD * MEAN
+
+
+def a_pass_does_not_join_one_that_was_cut_short():
+    def fail(gradient):
+        raise KeyboardInterrupt
+
+    weight, totals = torch.ones(1, requires_grad=True), []
+
+    def a_pass(cut):
+        early = weight * 2
+        late = early * 2
+        totals.append(mine(1))
+        late.register_hook(lambda gradient: dist.all_reduce(totals[-1]))
+        if cut:
+            early.register_hook(fail)
+        late.backward()
+
+    with pytest.raises(KeyboardInterrupt) as kept:  # and with it the pass's frames
+        a_pass(cut=True)
+    with pytest.raises(braid.BraidError, match="settle"):
+        a_pass(cut=False)
+    assert totals == [RANK + 1] * 2 and kept
+    a_pass(cut=False)
+    assert totals[-1] == WORLD * MEAN
+
+
+def two_groups_in_any_order():
+    groups = [dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2)]
+    models = [DistributedDataParallel(Network(), process_group=group) for group in groups]
+
+    def both():
+        for model in models:
+            model.zero_grad()
+        sum(model(mine()) for model in (models if LAST else models[::-1])).backward()
+
+    both()
+    for model in models:  # each agrees on its buckets, for which it waits
+        backward(model)
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        both()
+    both()
+    for model in models:
+        check(model)
+
+
+def only_gradients_that_are_read_must_be_cleared():
+    model = DistributedDataParallel(Network())
+    used, unused = (torch.optim.SGD(layer.parameters(), lr=0) for layer in model.module.children())
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        backward(model)
+    used.zero_grad()
+    model(mine()).backward()
+    used.step()
+    with pytest.raises(braid.BraidError, match="zero_grad"):
+        unused.step()
+    backward(model)
+    unused.step()
+
+
+def a_failed_pass_under_no_sync_must_be_cleared():
+    model = DistributedDataParallel(Network("collective"))
+    with model.no_sync():
+        with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+            backward(model)
+        with pytest.raises(braid.BraidError, match="zero_grad"):
+            model(mine()).backward()
+
+
+def powersgd_forgets_a_failed_pass():
+    def train(abort_at):
+        model = DistributedDataParallel(Network())
+        model.register_comm_hook(powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2, min_compression_rate=1), powerSGD_hook.powerSGD_hook)
+        for iteration in range(5):
+            inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
+            for fails in [True] * (iteration == abort_at) + [False]:
+                model.zero_grad()
+                loss = model(inputs).square()
+                with at_vote(1, abort, LAST and fails), pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
+                    loss.backward()
+        return [parameter.grad for parameter in model.parameters()]
+
+    want = train(None)
+    for abort_at in (1, 2, 3):
+        torch.testing.assert_close(train(abort_at), want)
+
+
+def a_rank_without_memory_does_not_vote():
+    def refuse(undo, output):
+        raise _memory.too_little(1 << 20, "placed")
+
+    tensor = mine()
+    with mock.patch.object(_undo.Undo, "claim", refuse) if LAST else contextlib.nullcontext():
+        with pytest.raises(braid.BraidError, match="no room" if LAST else "aborted"):
+            dist.all_reduce(tensor)
+    assert torch.equal(tensor, mine())
+
+
+def forward_passes_do_not_pile_up():
+    model = DistributedDataParallel(Network("buffers"), find_unused_parameters=True)
+    before = commits()
+    for _ in range(5):
+        model(mine())
+    assert commits() == before + 4
+
+
+def join_with_a_shrinking_divisor():
+    for way in ("", "reentrant"):
+        model = DistributedDataParallel(Network(way), bucket_cap_mb=0.00005)
+        with model.join(divide_by_initial_world_size=False):
+            for _ in range(3 + LAST):
+                backward(model)
+                assert torch.allclose(model.module.last.bias.grad, torch.ones(4))
+
+
+def other_threads_have_steps_of_their_own():
+    """Ranks make the two threads' calls in different orders, and a doubt does not stop the one that saves."""
+    model, saved = DistributedDataParallel(Network()), mine()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(dist.barrier).result()
+        calls = [lambda: pool.submit(dist.all_reduce, saved, async_op=True).result(), lambda: backward(model)]
+        works = [call() for call in (calls if LAST else calls[::-1])]
+        pool.submit(works[0 if LAST else 1].wait).result()
+        assert saved[0] == WORLD * MEAN and pool.submit(braid.torch.settle).result() == 2
+    check(model)
+    with at_vote(1, doubt, LAST):
+        for name in ("first", "second"):
+            dcp.async_save(model.state_dict(), checkpoint_id=f"{STORE}-{name}").result()
+
+
+def a_future_does_not_wait():
+    for wait in (lambda future: future.wait(), lambda future: torch.futures.wait_all([future])):
+        total = mine(1)
+        if LAST:
+            dist.recv(torch.ones(1), 0)
+        future = dist.all_reduce(total, async_op=True).get_future()
+        if RANK == 0:
+            dist.send(torch.ones(1), WORLD - 1)
+        wait(future)
+        assert total == WORLD * MEAN
+        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+            wait(dist.all_reduce(total, async_op=True).get_future())
+
+
+def a_timeout_of_a_year():
+    group = dist.new_group(timeout=timedelta(days=365))
+    dist.all_reduce(total := mine(1), group=group)
+    assert total == WORLD * MEAN
+
+
+def differing_network():
+    network = Network()
+    network.last.bias.data += LAST
+    return network
+
+
+def every_way_into_ddp_is_guarded():
+    model = DistributedDataParallel(differing_network(), init_sync=False)
+    copied = copy.deepcopy(DistributedDataParallel(differing_network(), init_sync=False))
+    for forward in (model.forward, replicate(differing_network(), init_sync=False), copied):
+        with pytest.raises(braid.DivergedError, match="at north"):
+            forward(mine()).backward()
+
+
+def an_older_checkpoint_under_the_broadcast_is_found():
+    """DDP's broadcast hides the older weights, and the optimizer's state shows in the next."""
+    network = differing_network()
+    optimizer = torch.optim.SGD(network.parameters(), lr=0.1, momentum=0.9)
+    optimizer.state[network.last.bias]["momentum_buffer"] = network.last.bias.detach().clone()
+    model = DistributedDataParallel(network)
+    backward(model)
+    optimizer.step()
+    with pytest.raises(braid.DivergedError, match="last.bias at north"):
+        backward(model)
+
+
+def the_guard_compares_after_a_failure():
+    for steps_later in (0, 1):
+        with mock.patch.object(_guard, "_SHARE", 1e-12):  # so that time alone brings no third comparison
+            model = DistributedDataParallel(Network())
+            for _ in range(3):
+                backward(model)
+            with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+                dist.barrier()
+            for _ in range(steps_later):
+                backward(model)
+            model.module.last.bias.data += LAST
+            with pytest.raises(braid.DivergedError):
+                backward(model)
+
+
+def an_extra_forward_pass_books_no_comparison():
+    generator, critic = DistributedDataParallel(Network()), DistributedDataParallel(Network())
+    if LAST:
+        generator(mine())
+    backward(critic)
+    check(critic)
+
+
+def what_a_forward_pass_changes_may_differ():
+    torch.manual_seed(0)
+    network = nn.Embedding(WORLD, 4, max_norm=0.1)
+    network.frozen = nn.Parameter(torch.zeros(1), requires_grad=False)
+    network.register_forward_pre_hook(lambda module, inputs: module.frozen.add_(RANK).numel() and None)
+    model = DistributedDataParallel(network)
+    for _ in range(3):
+        model(torch.tensor([RANK])).sum().backward()
+    network = differing_network()
+    network.last.bias.requires_grad = False
+    model = DistributedDataParallel(network, init_sync=False)
+    with pytest.raises(braid.DivergedError, match="last.bias"):  # but not from the start
+        backward(model)
+
+
+# Each of these ends its world.
+
+
+def retry_until_lost(call, why):
+    with pytest.raises(braid.JobLostError, match=why):
+        for _ in range(5):
+            with contextlib.suppress(braid.AbortedError):
+                call()
+    with pytest.raises(braid.JobLostError):
+        dist.barrier()
+
+
+def a_rank_that_leaves_loses_the_job():
+    dist.barrier()
+    if not LAST:
+        retry_until_lost(dist.barrier, "north has died or left")
+
+
+def a_departure_is_not_hidden_by_another_abort():
+    left = Path(STORE).with_name("aborted")
+    dist.barrier()
+    if LAST:
+        while not left.exists():
+            threading.Event().wait(0.02)
+        return
+    with at_vote(1, abort), pytest.raises(braid.AbortedError):
+        dist.barrier()
+    left.touch()
+    retry_until_lost(dist.barrier, "north has died or left")
+
+
+def sites_out_of_phase_lose_the_job():
+    """One abort reaches the sites at different calls, and each repeats its own."""
+    model = DistributedDataParallel(Network("buffers"), find_unused_parameters=True)
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        dist.barrier()
+    retry_until_lost(lambda: (model(mine()), dist.barrier()) if LAST else dist.all_reduce(mine()), "out of phase")
+
+
+def ranks_of_one_site_out_of_phase_lose_the_job():
+    retry_until_lost(lambda: dist.all_reduce(mine(4 + LAST)), "out of phase|has died or left")
+
+
+def a_site_that_stays_away_loses_the_job():
+    done = Path(STORE).with_name(f"lost-{RANK}")
+    dist.barrier()
+    if LAST:
+        while len(list(done.parent.glob("lost-*"))) < WORLD - 1:
+            threading.Event().wait(0.02)
+        return
+    dist.group.WORLD.set_timeout(timedelta(seconds=1))
+    with mock.patch("braid.torch._outcomes._LEAST_REPRIEVE", 2):
+        retry_until_lost(dist.barrier, "waited .* for north|has died or left")
+    done.touch()
+
+
+def a_rank_that_dies_loses_the_job():
+    model = DistributedDataParallel(Network())
+    backward(model)
+    if LAST:
+        os._exit(0)
+    retry_until_lost(lambda: backward(model), "north has died or left")
+
+
+warnings.simplefilter("ignore", FutureWarning)
+for case in CASES.split(","):
+    if not dist.is_initialized():
+        init_at_site(STORE)
+    globals()[case]()
+    if "lose" in case or "departure" in case:
+        dist.destroy_process_group()
+if dist.is_initialized():
+    dist.barrier()
+    dist.destroy_process_group()

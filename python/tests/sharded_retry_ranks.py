@@ -1,0 +1,242 @@
+"""What each rank of test_sharded_retries.py runs: sharded_retry_ranks.py CASES SHARDS STORE RANK WORLD."""
+
+import contextlib
+import itertools
+import sys
+import warnings
+
+import pytest
+import torch
+import torch.distributed as dist
+from faults import abort, abort_at_call, at_vote
+from launch import init_at_site
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+from torch.distributed.pipelining import PipelineStage, ScheduleGPipe
+
+import braid
+import braid.torch
+
+CASES, SHARDS, STORE, RANK, WORLD = sys.argv[1], int(sys.argv[2]), sys.argv[3], int(sys.argv[4]), int(sys.argv[5])
+LAST = RANK == WORLD - 1
+HOLDS = ("set_requires_gradient_sync", "set_requires_all_reduce")
+
+
+class Tap(nn.Module):
+    """Calls its actions as the passes go by."""
+
+    on_forward = on_backward = None
+
+    def forward(self, x):
+        if self.on_forward:
+            self.on_forward()
+        x.register_hook(lambda gradient: self.on_backward and self.on_backward() and None)
+        return x
+
+
+def new_network():
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4), Tap(), nn.Linear(4, 4), nn.Linear(4, 1))
+
+
+def sharded(network, on=None, **options):
+    """Every Linear but the last is a unit of its own."""
+    for layer in [layer for layer in network if isinstance(layer, nn.Linear)][:-1]:
+        fully_shard(layer, mesh=on or mesh, **options)
+    return fully_shard(network, mesh=on or mesh, **options)
+
+
+def with_hsdp(**options):
+    model = sharded(new_network(), **options)
+    braid.torch.hsdp(model)
+    return model, torch.optim.SGD(model.parameters(), lr=0)
+
+
+def loss(model, batch, rank=RANK):
+    return model(torch.randn(3, 4, generator=torch.Generator().manual_seed(100 * batch + rank))).float().square().mean()
+
+
+def check(optimizer, batches, tolerance=1e-5):
+    alone = new_network()
+    for batch, rank in itertools.product(batches, range(WORLD)):
+        (loss(alone, batch, rank) / WORLD).backward()
+    for got, want in zip(optimizer.param_groups[0]["params"], alone.parameters(), strict=True):
+        torch.testing.assert_close(got.grad.full_tensor(), want.grad, atol=tolerance, rtol=tolerance)
+    optimizer.step()
+
+
+def accumulate(model, switch, batches, last=2):
+    for batch in batches:
+        getattr(model, switch)(batch == last)
+        loss(model, batch).backward()
+
+
+def a_call():
+    dist.all_reduce(torch.ones(1))
+
+
+def a_call_fails():
+    with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+        a_call()
+
+
+def interrupt():
+    raise KeyboardInterrupt
+
+
+def an_abort_inside_the_pass_is_retried():
+    for where, nth in [("on_backward", 1), ("on_backward", 2), ("on_backward", 3), ("on_forward", 1)]:
+        model, optimizer = with_hsdp()
+        setattr(model[2], where, a_call)
+        with abort_at_call(nth, LAST), pytest.raises(braid.AbortedError):
+            loss(model, 0).backward()
+        for batch in range(2):
+            optimizer.zero_grad()
+            loss(model, batch).backward()
+            check(optimizer, [batch])
+
+
+def a_signal_inside_the_pass_is_retried_or_refused():
+    for switch, held in [(HOLDS[0], []), *itertools.product(HOLDS, [[0, 1]])]:
+        model, optimizer = with_hsdp()
+        accumulate(model, switch, held)
+        model[2].on_backward = interrupt
+        with pytest.raises(KeyboardInterrupt):
+            accumulate(model, switch, [2])
+        model[2].on_backward = None
+        with pytest.raises(braid.BraidError, match="settle"):
+            loss(model, 0)
+        braid.torch.settle()
+        with pytest.raises(braid.BraidError, match="zero_grad"):
+            optimizer.step()
+        for _ in range(2):
+            model.zero_grad()
+            accumulate(model, switch, [*held, 2])
+            check(optimizer, [*held, 2])
+
+
+def held_passes_count_once():
+    """After a failure between two passes, the script may begin again or go on."""
+    clears = [
+        lambda model, optimizer: optimizer.zero_grad(),
+        lambda model, optimizer: optimizer.zero_grad(set_to_none=False),
+        lambda model, optimizer: torch.optim.SGD(optimizer.param_groups[0]["params"], foreach=True).zero_grad(set_to_none=False),
+        lambda model, optimizer: model.zero_grad(),
+        None,
+    ]
+    for switch, failure in itertools.product(HOLDS, [a_call_fails, braid.torch.settle]):
+        mixed = failure is a_call_fails
+        model, optimizer = with_hsdp(mp_policy=MixedPrecisionPolicy(torch.bfloat16, torch.float32) if mixed else MixedPrecisionPolicy())
+        for clear, set_to_none in zip(clears, itertools.cycle([True, False])):
+            optimizer.zero_grad(set_to_none)
+            accumulate(model, switch, [0, 1])
+            failure()
+            if clear:
+                clear(model, optimizer)
+            accumulate(model, switch, [0, 1, 2] if clear else [2])
+            check(optimizer, [0, 1, 2], 0.02 if mixed else 1e-5)
+
+
+def held_passes_count_once_if_the_root_is_gathered():
+    model = fully_shard(new_network(), mesh=mesh)
+    optimizer = torch.optim.SGD(model.parameters(), lr=0)
+    braid.torch.hsdp(model)
+    accumulate(model, HOLDS[1], [0])
+    loss(model, 1)
+    a_call_fails()
+    model.zero_grad()
+    accumulate(model, HOLDS[1], [0, 1, 2])
+    check(optimizer, [0, 1, 2])
+
+
+def a_held_pass_that_fails_must_be_cleared():
+    model, optimizer = with_hsdp()
+    model[2].on_backward = a_call
+    for cleared in (True, False):
+        with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+            accumulate(model, HOLDS[0], [0])
+        if cleared:
+            optimizer.zero_grad()
+            accumulate(model, HOLDS[0], [0, 2])
+            check(optimizer, [0, 2])
+    with pytest.raises(braid.BraidError, match="zero_grad"):
+        accumulate(model, HOLDS[0], [2])
+    braid.torch.settle()
+
+
+def two_roots_are_one_step():
+    whole = new_network()
+    model = nn.Sequential(sharded(whole[:2]), sharded(whole[2:]))
+    sync, optimizer = braid.torch.hsdp(model), torch.optim.SGD(model.parameters(), lr=0)
+    before = sync.job.commits
+    loss(model, 0).backward()
+    assert sync.job.commits == before + 1
+    optimizer.zero_grad(set_to_none=False)
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        loss(model, 1).backward()
+    optimizer.zero_grad(set_to_none=False)
+    loss(model, 1).backward()
+    check(optimizer, [1])
+
+
+def an_all_reduce_hook_is_refused():
+    model = fully_shard(nn.Linear(4, 1), mesh=mesh)
+    braid.torch.hsdp(model)
+    model.set_all_reduce_hook(lambda gradient: gradient.clamp_(-1, 1))
+    with pytest.raises(ValueError, match="set_all_reduce_hook"):
+        loss(model, 0).backward()
+
+
+def shards_across_sites_are_retried():
+    """With an abort at each of the calls of an iteration of two passes."""
+    across = init_device_mesh("cpu", (WORLD,))
+    for nth in range(1, 18):
+        model = sharded(new_network(), across)
+        model.set_reshard_after_backward(nth % 2 == 0)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0)
+        with abort_at_call(nth, LAST), contextlib.suppress(braid.AbortedError):
+            accumulate(model, HOLDS[0], [0, 2])
+        optimizer.zero_grad()
+        accumulate(model, HOLDS[0], [0, 2])
+        check(optimizer, [0, 2])
+    pending = loss(model, 0)
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        pending.backward()
+    with pytest.raises(braid.BraidError, match="zero_grad"):
+        optimizer.step()
+
+
+def pipeline(seed, adapted=True):
+    """Two stages inside each site. Returns what takes one iteration."""
+    staged = init_device_mesh("cpu", (WORLD // 2, 1, 2), mesh_dim_names=("copies", "shards", "stages"))
+    number = staged["stages"].get_local_rank()
+    torch.manual_seed(seed)
+    model = fully_shard(nn.Linear(8, 8), mesh=staged["copies", "shards"])
+    if adapted:
+        braid.torch.hsdp(model)
+    stage = PipelineStage(model, number, 2, torch.device("cpu"), group=staged["stages"].get_group())
+    schedule = ScheduleGPipe(stage, 2, loss_fn=nn.functional.mse_loss)
+    return lambda: schedule.step(torch.ones(4, 8)) if number == 0 else schedule.step(target=torch.ones(4, 8))
+
+
+def pipelines_are_guarded():
+    with pytest.raises(braid.DivergedError, match="weight at north"):
+        pipeline(seed=RANK >= WORLD - 2)()
+    with pytest.warns(UserWarning, match="nothing checks"):
+        pipeline(seed=0, adapted=False)()
+    iteration = pipeline(seed=0)
+    for _ in range(3):
+        iteration()
+    with at_vote(1, abort, RANK >= WORLD - 2), pytest.raises(braid.BraidError, match="cannot be tried again") as caught:
+        iteration()
+    assert not isinstance(caught.value, braid.AbortedError), "the other stage may have committed"
+
+
+warnings.simplefilter("ignore", FutureWarning)
+init_at_site(STORE)
+mesh = init_device_mesh("cpu", (WORLD // SHARDS, SHARDS), mesh_dim_names=("copies", "shards"))
+for case in CASES.split(","):
+    globals()[case]()
+dist.barrier()
+dist.destroy_process_group()

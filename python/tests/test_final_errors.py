@@ -1,0 +1,85 @@
+"""No retry goes on without end, and a launch that comes again is met. See retry_ranks.py."""
+
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENT, PYTHON, SITES, each, run_ranks, seats, together
+from test_guide import block
+
+import braid
+import braid.torch
+from braid.torch import _layout
+
+CASES = [
+    "a_rank_that_leaves_loses_the_job",
+    "a_departure_is_not_hidden_by_another_abort",
+    "sites_out_of_phase_lose_the_job",
+    "a_site_that_stays_away_loses_the_job",
+    "a_rank_that_dies_loses_the_job",
+]
+
+
+def test_a_retry_that_cannot_work_is_not_invited(lab, tmp_path):
+    run_ranks(lab, ["retry_ranks.py", ",".join(CASES), tmp_path / "store"], seats(1))
+
+
+def test_nor_if_a_sites_own_ranks_differ(lab, tmp_path):
+    layout = {"east": [0], "north": [0, 1]}
+    run_ranks(lab, ["retry_ranks.py", "ranks_of_one_site_out_of_phase_lose_the_job", tmp_path / "store"], layout)
+
+
+def test_a_site_that_stays_cut_off_is_told_for_good(lab, team, monkeypatch):
+    monkeypatch.setattr("braid.torch._outcomes._LEAST_REPRIEVE", 1)
+    sync = braid.torch.Sync(team.join()[2])
+    lab.fault("isolate", "site/north")
+    sync.job.timeout, tensor = 1, torch.ones(3)
+    for call in (sync.all_reduce(tensor).wait, lambda: sync.barrier().wait(), sync.settle):
+        with pytest.raises(braid.JobLostError, match="cut off"):
+            call()
+    assert (tensor == 1).all()
+    sync.close()
+
+
+def test_ranks_meet_in_a_store_that_an_earlier_launch_has_used(lab, monkeypatch):
+    """In each earlier launch, one rank died before it came."""
+    monkeypatch.setenv("BRAID_AGENT", lab.env("east")["BRAID_AGENT"])
+    store = dist.HashStore()
+    store.set_timeout(dist.default_pg_timeout / 3600)
+    for rank in (0, 1, 1):
+        assert isinstance(together(lambda rank: _layout.Layout.of_store(store, rank, 2, 0.5), [rank])[0], (TimeoutError, RuntimeError))
+    store.set_timeout(dist.default_pg_timeout / 30)
+    layouts = each(lambda rank: _layout.Layout.of_store(store, rank, 2, PATIENT), [0, 1])
+    for layout in layouts:
+        assert [card.address for card in layout.cards] == [other.mailbox.address for other in layouts]
+    for layout in layouts:
+        layout.mailbox.close(0)
+
+
+def test_a_site_that_is_launched_again_meets_those_that_are_not(lab, tmp_path):
+    script = tmp_path / "again.py"
+    script.write_text(
+        "import sys, torch.distributed as dist, braid.torch\n"
+        "for _ in range(int(sys.argv[1])):\n"
+        "    dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
+        "    dist.barrier()\n"
+        "    dist.destroy_process_group()\n"
+    )
+
+    def launch(site, worlds):
+        return lab.start(site, 0, [sys.executable, script, worlds], {"BRAID_JOB": tmp_path.name, "PYTHONPATH": PYTHON})
+
+    survivors = [launch(site, 2) for site in SITES[:2]]
+    assert [launch("north", 1).wait(PATIENT) for _ in range(2)] == [0, 0]
+    assert [survivor.wait(PATIENT) for survivor in survivors] == [0, 0]
+
+
+def test_the_readme_trains_on_hosts_of_unequal_size(lab, tmp_path):
+    layout = {"east": [0, 0], "west": [0]}
+    launch = "import os, launch, sys, torch.distributed as d; init = d.init_process_group\n"
+    launch += "def at_site(backend): d.init_process_group = init; launch.init_at_site(sys.argv[1])\n"
+    launch += "d.init_process_group, os.environ['LOCAL_WORLD_SIZE'] = at_site, os.environ['SITE_SIZE']\n"
+    (tmp_path / "train.py").write_text(launch + block("README.md", "python"))
+    env = {"PYTHONPATH": f"{PYTHON}:{PYTHON / 'tests'}", "CUDA_VISIBLE_DEVICES": ""}
+    run_ranks(lab, [tmp_path / "train.py", tmp_path / "store"], layout, env=lambda rank: env)

@@ -1,0 +1,34 @@
+"""With DDP and with plain calls, a retry is right or raises, and the guard sees what it should. See retry_ranks.py."""
+
+import pytest
+from conftest import run_ranks, seats
+
+CASES = {
+    "retries": [
+        "ddp_is_retried",
+        "a_doubt_sends_nobody_back",
+        "a_pass_does_not_join_one_that_was_cut_short",
+        "two_groups_in_any_order",
+        "only_gradients_that_are_read_must_be_cleared",
+        "a_failed_pass_under_no_sync_must_be_cleared",
+        "powersgd_forgets_a_failed_pass",
+        "a_rank_without_memory_does_not_vote",
+    ],
+    "no fault": [
+        "forward_passes_do_not_pile_up",
+        "join_with_a_shrinking_divisor",
+        "other_threads_have_steps_of_their_own",
+        "a_future_does_not_wait",
+        "a_timeout_of_a_year",
+        "every_way_into_ddp_is_guarded",
+        "an_older_checkpoint_under_the_broadcast_is_found",
+        "the_guard_compares_after_a_failure",
+        "an_extra_forward_pass_books_no_comparison",
+        "what_a_forward_pass_changes_may_differ",
+    ],
+}
+
+
+@pytest.mark.parametrize("cases", CASES.values(), ids=CASES)
+def test_ddp(lab, tmp_path, cases):
+    run_ranks(lab, ["retry_ranks.py", ",".join(cases), tmp_path / "store"], seats(1), patience=300)

@@ -1,0 +1,19 @@
+"""With FSDP2, a retry is right or raises. See sharded_retry_ranks.py."""
+
+from conftest import run_ranks
+
+CASES = [
+    "an_abort_inside_the_pass_is_retried",
+    "a_signal_inside_the_pass_is_retried_or_refused",
+    "held_passes_count_once",
+    "held_passes_count_once_if_the_root_is_gathered",
+    "a_held_pass_that_fails_must_be_cleared",
+    "two_roots_are_one_step",
+    "an_all_reduce_hook_is_refused",
+    "shards_across_sites_are_retried",
+    "pipelines_are_guarded",
+]
+
+
+def test_fsdp(lab, tmp_path):
+    run_ranks(lab, ["sharded_retry_ranks.py", ",".join(CASES), 2, tmp_path / "store"], {"east": [0, 1], "north": [0, 1]}, patience=600)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,8 +62,10 @@ type Member struct {
 	delegate bool
 
 	memory
+	first   uint64 // the first step of its first view
 	history history
 	failure failure
+	clash   clash
 	leaving bool
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
@@ -121,6 +124,8 @@ func (m *Member) Tick(now time.Time) {
 	m.now, m.alarm = now, now.Add(m.cfg.heartbeat())
 	switch {
 	case m.failure != healthy:
+	case !m.hasJoined && m.clash.certain(now):
+		m.failure = mixed
 	case m.delegate:
 		for m.lead() {
 		}
@@ -146,6 +151,9 @@ func (m *Member) View() (id uint64, ok bool) {
 // of the job's past only once View has been ok.
 func (m *Member) Next() uint64 { return m.ledger.next }
 
+// FirstStep returns the step with which this member came in. Others may have aborted it before it heard so.
+func (m *Member) FirstStep() uint64 { return m.first }
+
 // Skip returns the first step from the given one on that a caller should begin.
 // It passes over the numbers that were given up for want of a quorum, but not
 // those before them, so that a host that lags sees the aborts that the others saw.
@@ -168,7 +176,10 @@ func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
 	return m.history.outcome(step, m.ledger.next, m.cfg.Self.Site)
 }
 
-// Err returns ErrLost, ErrSettings or ErrCodec once the member has stopped for good. It
+// Dismiss stops the member, because another process has taken its host's place.
+func (m *Member) Dismiss() { m.failure = cmp.Or(m.failure, replaced) }
+
+// Err returns one of this package's errors once the member has stopped for good. It
 // should still be run until Settled, so that it tells the others.
 func (m *Member) Err() error { return m.failure.err() }
 
@@ -206,6 +217,9 @@ func (m *Member) Leave(now time.Time) {
 // so that discarding it leaves nobody in doubt. While one of them is dead that
 // never comes, so the caller must limit its wait.
 func (m *Member) Settled() bool {
+	if _, ok := m.View(); ok && m.leaving && m.round.own.opened {
+		return false // the others may need it to decide that step
+	}
 	for _, p := range m.neighbours {
 		switch s := p.state; {
 		case m.failure != healthy:
@@ -265,7 +279,14 @@ func (m *Member) adopt(other ledger) {
 		// The only commit that can be news is of the step this host voted on.
 		noCommit := l.commits == was.commits && l.since == was.since
 		ownCommit := l.commits == was.commits+1 && l.since == was.next+1 && m.round.own.voted
-		if !noCommit && !ownCommit {
+		switch {
+		case noCommit, ownCommit:
+		case l.commits < was.commits: // from an old process, which has given up steps that the job had long passed
+			return
+		case l.commits > was.commits:
+			m.failure = replaced // no step commits without every host, so another process has voted as this one
+			return
+		default:
 			m.failure = lost // stopping beats running on with a different past
 			return
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -22,12 +23,15 @@ type elasticJob struct {
 	cfg   collective.JobConfig // with every site, and the hosts that each began with
 	training
 	listed     int // the sites after these have yet to join
+	founders   int // if not zero, hosts keep the lists that they were first given
+	departed   int // so many of the last sites are gone for good
 	stateSize  int
 	steady     bool          // for a script: every host computes for exactly as long
 	replayTime time.Duration // for a script: how long a host computes for a step that has already committed
 	observes   float64       // the share of steps in which a host uses a result before the commit
 
 	posts         [][]*machine // by site and place: who is to run it now
+	ghosts        []*machine   // whose host numbers have been given to other machines
 	trainers      map[*machine]*elasticTrainer
 	pasts         map[uint64]*past // by founding
 	troubles      troubles
@@ -103,7 +107,7 @@ func (j *elasticJob) hostStarted(p *process) {
 // configFor returns what a host is given: a site is listed once it has joined, and so is a spare once it stands in.
 func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	cfg := j.cfg
-	sites := max(j.listed, int(m.site)+1)
+	sites := max(min(cmp.Or(j.founders, j.listed), len(j.posts)-j.departed), int(m.site)+1)
 	cfg.Hosts, cfg.Weights = slices.Clone(cfg.Hosts[:sites]), cfg.Weights[:sites]
 	for place, h := range cfg.Hosts[m.site] {
 		if j.posts[m.site][place].host() != h {
@@ -119,32 +123,54 @@ func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	return cfg
 }
 
-// operations returns a group's operations in a step. Their shapes follow the commits, and their inputs the step.
-func (j *elasticJob) operations(step, commits uint64, group uint32) (ops []*operation) {
+// operations returns a group's operations in a step. Their shapes follow the commits, and their inputs
+// the step and the try: a site that is admitted again to an open step has new ones.
+func (j *elasticJob) operations(step, commits uint64, try int, group uint32) (ops []*operation) {
 	for index, spec := range j.work(commits, group) {
 		if spec.Kind == collective.Broadcast {
 			spec.Root = uint8(mix(step) % uint64(len(j.posts)))
 		}
 		ops = append(ops, &operation{group: group, index: uint32(index), spec: spec, ranks: mostWeight * len(j.posts),
-			name: mix(step, uint64(group), uint64(index))})
+			name: mix(step, uint64(group), uint64(index), uint64(try))})
 	}
 	return ops
 }
 
-// result returns what an operation gives among these members.
-func (j *elasticJob) result(o *operation, members mesh.SiteSet) []byte {
+// input returns the one that counts of a site's, for an operation of a step: that of the last host to be seated.
+func (j *elasticJob) input(p *past, step uint64, o *operation, site mesh.Site) []byte {
+	var last *elasticAttempt
+	for _, a := range p.votes[[3]uint64{step, uint64(site), uint64(int(o.group) % len(j.posts[site]))}] {
+		if !a.step.Replayed() && (last == nil || a.changes >= last.changes) {
+			last = a
+		}
+	}
+	if last != nil {
+		if i := slices.IndexFunc(last.calls, func(c *call) bool { return c.group == o.group && c.index == o.index && c.spec == o.spec }); i >= 0 {
+			return last.calls[i].input(int(site))
+		}
+	}
+	return make([]byte, o.spec.Size) // judgeVotes says what is wrong
+}
+
+// result returns what an operation of a step gives.
+func (j *elasticJob) result(p *past, c committedStep, o *operation) []byte {
 	if o.spec.Kind != collective.AllReduce {
-		return o.input(int(o.spec.Root))
+		return j.input(p, c.step, o, mesh.Site(o.spec.Root))
+	}
+	var inputs [mesh.MaxSites][]byte
+	members := c.members.Sites()
+	for _, site := range members {
+		inputs[site] = j.input(p, c.step, o, site)
 	}
 	t, result := o.spec.Type, make([]byte, o.spec.Size)
 	for at := 0; at < len(result); at += t.Size() {
 		var sum, total float32
-		for _, site := range members.Sites() {
+		for _, site := range members {
 			weight := float32(1)
 			if o.spec.Average {
 				weight = float32(j.cfg.Weights[site])
 			}
-			sum, total = sum+weight*load(o.input(int(site))[at:], t), total+weight
+			sum, total = sum+weight*load(inputs[site][at:], t), total+weight
 		}
 		if o.spec.Average {
 			sum /= total
@@ -210,7 +236,7 @@ func (j *elasticJob) witnessCommit(a *elasticAttempt) {
 		w.violate("two memberships or outcomes: commit %d is %+v at %v, but was %+v (aborted: %v)", a.commits, seen, t.process, first, p.aborted[seen.step])
 	}
 	for _, c := range a.calls {
-		if !bytes.Equal(c.dst, j.result(c.operation, seen.members)) {
+		if !bytes.Equal(c.dst, j.result(p, seen, c.operation)) {
 			w.violate("step %d committed a wrong result at %v, among %v: group %d, %v", seen.step, t.process, seen.members.Sites(), c.group, c.spec)
 		}
 	}
@@ -300,14 +326,21 @@ func (j *elasticJob) onDuty(t *elasticTrainer) bool {
 	return slices.Contains(j.posts[t.site], t.machine)
 }
 
+func (j *elasticJob) remaining() [][]*machine { return j.posts[:len(j.posts)-j.departed] }
+
 // pending demands that, since the faults ended, every host has committed steps with every site.
 func (j *elasticJob) pending() error {
 	if j == nil || j.ended {
 		return nil
 	}
-	for _, m := range slices.Concat(j.posts...) {
+	for _, m := range slices.Concat(j.remaining()...) {
 		if t := j.trainers[m]; t == nil || t.dead || t.closed || t.together < 2 {
 			return fmt.Errorf("the elastic job is not whole again: %v: %v", m, t)
+		}
+	}
+	for _, m := range slices.Concat(j.world.machines, j.ghosts) {
+		if t := j.trainers[m]; t != nil && !t.dead && !t.closed && !j.onDuty(t) {
+			return fmt.Errorf("%v has not been told that it was replaced: %v", m, t)
 		}
 	}
 	j.ended = true
@@ -320,7 +353,7 @@ func (j *elasticJob) close() {
 		return
 	}
 	var trainers []*elasticTrainer
-	for _, m := range slices.Concat(j.posts...) {
+	for _, m := range slices.Concat(j.remaining()...) {
 		t := j.trainers[m]
 		trainers = append(trainers, t)
 		t.after(0, func() { t.leave(patience) })
@@ -429,16 +462,4 @@ func (j *elasticJob) useSpare() func() {
 	posts[place] = spare
 	j.enlist(spare)
 	return func() { w.resume(old) }
-}
-
-// retire stops the hosts that spares have replaced, as an operator would in the end.
-func (j *elasticJob) retire() {
-	if j == nil {
-		return
-	}
-	for _, m := range slices.Concat(j.world.hostAt...) {
-		if t := j.trainers[m]; t != nil && !t.dead && !j.onDuty(t) {
-			j.world.kill(m)
-		}
-	}
 }

@@ -39,7 +39,12 @@ class AbortedError(StepError):
 
 
 class InDoubtError(StepError):
-    """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve()."""
+    """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve().
+
+    If one of Job's own collectives raised it, ``result`` is the array that it would have returned, once resolve() is True.
+    """
+
+    result: Any = None
 
 
 class ExcludedError(BraidError):

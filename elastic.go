@@ -91,6 +91,14 @@ func (e *Endpoint) namesLocked(sites mesh.SiteSet) (names []string) {
 	return names
 }
 
+// MembersCommits returns how many steps have committed, with this site or without, as far as this host knows.
+// After [ErrJobLost] it tells a site that was left out whether the members had finished their work.
+func (j *Job) MembersCommits() uint64 {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Ledger().Commits()
+}
+
 // Withdraw gives up this site's place in an elastic job, for a host that has lost its state. The others
 // go on at once. Do not call it between a step's Commit and its outcome, which this host would then not learn.
 func (j *Job) Withdraw() {

@@ -14,7 +14,18 @@ class AgentError(BraidError):
 
 
 class JobLostError(BraidError):
-    """The job has failed for good. Start again from a checkpoint."""
+    """The job has failed for good. Start again from a checkpoint.
+
+    ``commits`` is how many steps are known to have committed, with this site or without.
+    """
+
+    def __init__(self, message: str, commits: int = 0) -> None:
+        super().__init__(message)
+        self.commits = commits
+
+
+class JobEndedError(BraidError):
+    """The other sites have finished the iterations, and left, while this one was left out. They have the model, and it has not."""
 
 
 class NoResultError(BraidError):
@@ -70,5 +81,7 @@ def from_reply(failure: Mapping[str, Any]) -> BraidError:
     if kind in ("aborted", "in_doubt"):
         step_error = AbortedError if kind == "aborted" else InDoubtError
         return step_error(message, failure["step"], failure.get("site", ""), failure.get("cause", ""))
-    others = {"job_lost": JobLostError, "no_result": NoResultError, "excluded": ExcludedError}
+    if kind == "job_lost":
+        return JobLostError(message, failure.get("commits", 0))
+    others = {"no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

@@ -5,9 +5,11 @@ import signal
 import time
 
 import pytest
-from conftest import SITES, eventually
+from conftest import PATIENT, SITES, eventually
 from sites import Trainer, alone, ddp, failed, network, sites  # noqa: F401
 from torch.nn.parallel import DistributedDataParallel
+
+import braid.torch
 
 QUICK = {"patience": 0.5}
 
@@ -55,7 +57,8 @@ def test_an_outage_that_leaves_too_few_sites_is_waited_out(sites):
     assert sites.result() == alone(4)
 
 
-def cut_near_the_end(rank):
+def cut_near_the_end(rank, linger=PATIENT):
+    braid.torch.elastic._LINGER = linger
     trainer = Trainer().join(2, {"patience": 2})
     for attempt in trainer.elastic.attempts(4):
         if attempt.iteration == 2:
@@ -72,6 +75,14 @@ def test_a_site_that_is_left_out_near_the_end_gets_the_model(sites):
     sites.wait("trained")
     sites.lab.undo()
     assert sites.result()
+
+
+def test_a_site_that_comes_back_too_late_is_told_that_the_run_has_ended(sites):
+    sites.launch(cut_near_the_end, linger=0)
+    cut_off(sites, "east")
+    assert sites.result("west", "north")
+    sites.lab.undo()
+    assert failed(sites.ends("east"), "JobEndedError", "finished iteration 4")
 
 
 def one_run(rank, seed):

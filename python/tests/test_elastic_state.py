@@ -9,6 +9,8 @@ import torch.distributed as dist
 from conftest import SITES
 from sites import Trainer, alone, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
 
+from braid._connection import Connection
+
 
 class Held:
     """A part of the state that is just what it is given."""
@@ -202,6 +204,25 @@ def test_a_site_whose_ranks_lie_otherwise_on_its_hosts_cannot_join(sites):
         assert failed(sites.ends("north"), "BraidError", "--node-rank")
     sites.launch(plainly, "north", hosts=(0, 1))
     assert sites.result() == alone(4, ranks=6)
+
+
+def numbered(rank):
+    """Every site of a lab has hosts. So West is taken from the agent's list of those that do, as if it only relayed."""
+    greet = Connection.__init__
+
+    def without_west(connection, path):
+        greet(connection, path)
+        connection.sites.remove("west")
+
+    Connection.__init__ = without_west
+    trainer = Trainer().join(2)
+    trainer.train(1)
+    return trainer.elastic.rank
+
+
+def test_ranks_leave_room_for_a_site_that_has_no_hosts_yet(sites):
+    sites.launch(numbered, "east", "north", hosts=(0, 1))
+    assert sites.ends("east", "north") == [0, 1, 4, 5]
 
 
 def resuming(rank):

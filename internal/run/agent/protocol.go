@@ -105,12 +105,19 @@ type failure struct {
 	Message string `json:"message"`
 	Step    uint64 `json:"step"`
 	Site    string `json:"site,omitempty"`
-	Cause   string `json:"cause,omitempty"` // of an abort
+	Cause   string `json:"cause,omitempty"`   // of an abort
+	Commits uint64 `json:"commits,omitempty"` // of a job that is lost
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
 // commit request then learns the outcome.
 var errStepFailed = errors.New("the operation's step failed")
+
+// lostAfter is the loss of a job that had made so many commits.
+type lostAfter struct {
+	error
+	commits uint64
+}
 
 func describe(err error) *failure {
 	if err == nil {
@@ -125,6 +132,8 @@ func describe(err error) *failure {
 		}
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
+	} else if lost, ok := errors.AsType[lostAfter](err); ok {
+		f.Kind, f.Commits = "job_lost", lost.commits
 	} else if errors.Is(err, braid.ErrJobLost) {
 		f.Kind = "job_lost"
 	} else if errors.Is(err, braid.ErrExcluded) {

@@ -137,6 +137,9 @@ func (r *rank) handle(req arrival) {
 		r.operate(req.request)
 		return
 	}
+	if r.group != nil && errors.Is(err, braid.ErrJobLost) {
+		err = lostAfter{err, r.job.lib.MembersCommits()}
+	}
 	r.background.Go(func() { r.send(req.ID, answer, err) })
 }
 

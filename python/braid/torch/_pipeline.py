@@ -259,6 +259,9 @@ class Pipeline:
                 with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
                     outputs = [self._claim(collective, output.data) for output in collective.outputs]
+        except AgentError as error:
+            self._broken = error  # before the receiver can wait for neighbours, whose results may need this host
+            raise
         finally:
             # The neighbours' receivers expect this rank's, whatever happened here.
             attempt.writers.append(operation)

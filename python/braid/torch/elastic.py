@@ -20,7 +20,7 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, JobLostError
+from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, JobEndedError, JobLostError
 from ..job import Job, locate
 from . import _compat, _pipeline
 from ._guard import Guard
@@ -107,6 +107,7 @@ class Elastic:
         self._first = job.sites[0]  # whose state the job starts from
         self._loaded = False  # this site has had a state of the job's
         self._behind = job.behind
+        self._other_steps = 0  # the job's commits less its iterations
         self._closed_at = -1  # the last iteration whose closing steps are over
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
         self._token, self._greatest_token = 0, torch.empty(0)
@@ -120,9 +121,11 @@ class Elastic:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
 
         Before it ends the sites compare their states, and wait for any that is catching up or has only just been lost.
-        Raises DivergedError if the states differ, and another BraidError if nothing commits within the timeout.
+        Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
+        and another BraidError if nothing commits within the timeout.
         """
         while self._get_ready(iterations):
+            self._other_steps = self._job.commits - self.iteration
             self._guard.measure(self._state.named)
             self._replica.begin()
             self._sync.riders[self] = self._ride
@@ -146,14 +149,25 @@ class Elastic:
                 if self._loaded and self.iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
-                if self._loaded or not isinstance(error, JobLostError):
+                if not isinstance(error, JobLostError):
                     raise
-                # It has nothing of that job, which may have been the last run's. So it does as if it had come a moment later.
-                self._note_failure(error)
-                time.sleep(_PAUSE)
-                self._job._join_anew()
-                self._first, self._behind, self._members = self._job.sites[0], self._job.behind, self._job.members
-                self._failing_since = None
+                if not self._loaded:
+                    self._join_anew()
+                elif error.commits - self._other_steps > iterations:  # a closing step has committed
+                    raise JobEndedError(
+                        f"the other sites finished iteration {iterations} and left before {self.site} was back: "
+                        f"its state is that of iteration {self.iteration}, so take the model from one of them"
+                    ) from None
+                else:
+                    raise
+
+    def _join_anew(self) -> None:
+        """A site that has nothing of a job that is over, which may have been the last run's, does as if it had come a moment later."""
+        self._warn("the job that it had joined is over, so it waits for every site to begin another")
+        time.sleep(_PAUSE)
+        job = self._job
+        job._join_anew()
+        self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
 
     # Attempts.
 
@@ -278,7 +292,7 @@ class Elastic:
         except BaseException:
             self.close()
             raise
-        self._loaded = True
+        self._loaded, self._other_steps = True, self._job.commits - self.iteration
 
     # The end.
 

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_so_many_requests_may_be_outstanding` in `python/tests/test_agent.py`. The promise beside it, that another user is refused, held: `TestAnotherUserIsRefused` in `internal/run/agent`.
+**Test.** `TestSoManyRequestsMayBeOutstanding` in `internal/run/agent`. The promise beside it, that another user is refused, held: `TestAnotherUserIsRefused`.

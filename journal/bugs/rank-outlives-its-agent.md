@@ -4,7 +4,7 @@
 
 **Cause.** The pipeline took `AgentError` for a failed step, and went on to tell the site's other ranks. They were waiting for a result that needed the dead host.
 
-**Fix.** The error breaks the pipeline, which then exchanges nothing. Letting it merely propagate still hung: the sender had already queued the receiver's exchange.
+**Fix.** The error breaks the pipeline, which then exchanges nothing.
 
 **Cost.** None.
 

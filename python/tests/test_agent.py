@@ -2,12 +2,11 @@
 
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import PATIENT, SITES, each, eventually
+from conftest import SITES, each, eventually
 
 import braid
 from braid._connection import Connection
@@ -81,22 +80,3 @@ def test_steps_that_grow_give_back_what_they_have_outgrown(lab):
             array = np.full(size + (step << 22), step, np.uint8)
             assert (job.all_reduce(array) == step).all()
         assert agents_shared_bytes(lab) - before <= 4 * array.size
-
-
-def test_so_many_requests_may_be_outstanding(team):
-    """A site has left, so the next step cannot begin, and none of its barriers is answered."""
-    east, _, north = team.join()
-    north.close()
-    east.timeout = 1
-    with pytest.raises(braid.InDoubtError):
-        while True:
-            with suppress(braid.AbortedError):
-                east.barrier()
-    connection, most = east._connection, 65_536
-    waiting = [connection.send("barrier") for _ in range(most - 1)]
-    for _ in range(3000):
-        connection.call("share_state", PATIENT)
-    assert not any(request.reply for request in waiting)
-    with pytest.raises(braid.AgentError):
-        connection.send("barrier")
-        connection.call("share_state", PATIENT)

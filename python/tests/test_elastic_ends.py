@@ -85,6 +85,22 @@ def test_a_site_that_comes_back_too_late_is_told_that_the_run_has_ended(sites):
     assert failed(sites.ends("east"), "JobEndedError", "finished iteration 4")
 
 
+def dying_at_the_end(rank):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(3, QUICK)
+    for attempt in trainer.elastic.attempts(2):
+        if trainer.take(attempt) and attempt.iteration == 1 and rank.site == "north":
+            rank.stop_once("there")
+    return trainer.weights()
+
+
+def test_a_run_that_is_trained_ends_though_too_few_sites_remain(sites):
+    sites.launch(dying_at_the_end)
+    sites.wait("there")
+    sites.kill("north")
+    assert sites.result("east", "west") == alone(2)
+
+
 def one_run(rank, seed):
     """East stays in the first run until the others have joined what they take for the second."""
     trainer = Trainer(ddp(network(seed))).join(3)

@@ -132,6 +132,22 @@ def relaunch_north(sites, script, **arguments):
     sites.launch(script, "north", **arguments)
 
 
+def with_a_schedule_by_epochs(rank, leaves_at):
+    trainer = Trainer()
+    schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
+    trainer.join(3, schedule=schedule)
+    for epoch in range(4):
+        trainer.train(2 * epoch + 2, lambda attempt: rank.site == "north" and attempt.iteration == leaves_at and rank.stop_once("there"))
+        schedule.step()
+    return schedule.last_epoch, trainer.weights()
+
+
+@pytest.mark.parametrize("leaves_at", [4, 5])
+def test_a_site_that_passes_over_epochs_undoes_their_ends(sites, leaves_at):
+    relaunch_north(sites, with_a_schedule_by_epochs, leaves_at=leaves_at)
+    assert sites.result()[0] == 4
+
+
 def in_bfloat16(rank):
     return leaving_once(rank, Trainer(ddp(network().bfloat16()), torch.optim.NAdam).join(3))
 

@@ -103,6 +103,54 @@ func askAs(user uintptr, path string) error {
 	return <-result
 }
 
+func TestSoManyRequestsMayBeOutstanding(t *testing.T) {
+	const promised = 65536
+	path := filepath.Join(t.TempDir(), "s")
+	ln, err := Listen(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	client, err := net.Dial("unixpacket", path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	conn, err := ln.AcceptUnix()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, arrivals := &rank{conn: conn, ctx: t.Context()}, make(chan arrival)
+	go func() {
+		defer close(arrivals)
+		defer conn.Close()
+		r.read(arrivals)
+	}()
+	ask := func() (arrival, bool) {
+		client.Write([]byte("{}"))
+		next, taken := <-arrivals
+		return next, taken
+	}
+	for i := range promised - 1 {
+		if _, taken := ask(); !taken {
+			t.Fatalf("dropped at request %d", i)
+		}
+	}
+	buf := make([]byte, maxPacket)
+	for i := range 50_000 { // each follows the last one's reply at once
+		next, taken := ask()
+		if !taken {
+			t.Fatalf("dropped after %d replies, with no more than %d requests outstanding", i, promised)
+		}
+		r.handle(next)
+		client.Read(buf)
+	}
+	ask()
+	if _, taken := ask(); taken {
+		t.Error("a rank can make the agent hold any number of requests")
+	}
+}
+
 // A rank that dies is settled for, while the host's catch-up may be waiting for the same step.
 func TestAPlaceMovesOnceThoughTwoWaitForItsStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

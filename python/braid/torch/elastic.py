@@ -9,11 +9,12 @@ Its job has three kinds of step. Which comes next follows from the state alone, 
 
 from __future__ import annotations
 
+import functools
 import math
 import secrets
 import time
 from collections import Counter
-from typing import Any, Iterator, Mapping
+from typing import Any, Callable, Iterator, Mapping
 
 import numpy as np
 import torch
@@ -106,6 +107,8 @@ class Elastic:
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
         self._loaded = False  # this site has had a state of the job's
+        # Until it takes a step with that state, a site may pass over epochs, and must undo what the script does between them.
+        self._reload: Callable[[], None] | None = None
         self._behind = job.behind
         self._other_steps = 0  # the job's commits less its iterations
         self._closed_at = -1  # the last iteration whose closing steps are over
@@ -124,7 +127,10 @@ class Elastic:
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
+        if self._reload:
+            self._reload()
         while self._get_ready(iterations):
+            self._reload = None
             self._other_steps = self._job.commits - self.iteration
             self._guard.measure(self._state.named)
             self._replica.begin()
@@ -293,15 +299,16 @@ class Elastic:
             self.close()
             raise
         self._loaded, self._other_steps = True, self._job.commits - self.iteration
+        self._reload = functools.partial(self._load, part, source, first)
 
     # The end.
 
     def _take_closing_steps(self) -> bool:
         """Return True once they are over, or False if the site has fallen behind."""
-        job, digests = self._job, self._state.digests()
+        job, digests, began, self._reload = self._job, self._state.digests(), time.monotonic(), None
         while True:
             commits, error, wait = job.commits, None, self._guard.wait
-            more = torch.tensor([int(self._expects_a_site())], device="cpu")
+            more = torch.tensor([int(self._expects_a_site(began))], device="cpu")
             self._guard.wait = 0
             self._guard.measure(lambda: digests)
             self._guard.wait = wait
@@ -321,8 +328,11 @@ class Elastic:
                 if not more:
                     self._closed_at = self.iteration
                     return True
-            elif any(self._site.exchange(int(self._ends_closing(error)))):
-                self._failing_since = None
+            elif any(self._site.exchange(int(_cause_of(error) == "mismatch"))):  # the others were asked for more iterations
+                return True
+            elif any(self._site.exchange(int(self._waits_in_vain(error, began)))):
+                self._warn(f"it ends with no last comparison: {error}")
+                self._closed_at, self._failing_since = self.iteration, None
                 return True
             else:
                 self._note_failure(error)
@@ -331,15 +341,17 @@ class Elastic:
             if self.site in job.members:  # and not while it replays
                 time.sleep(_PAUSE)
 
-    def _expects_a_site(self) -> bool:
+    def _expects_a_site(self, began: float) -> bool:
+        """Whether closing steps that began then should go on. A site that is lost during them has the model, and does not prolong them."""
         now, timeout = time.monotonic(), self._job.timeout
         returning = self._returning_since is not None and now - self._returning_since < timeout
-        return returning or any(now - since < min(_LINGER, timeout / 2) for since in self._missing_since.values())
+        return returning or any(now - min(since, began) < min(_LINGER, timeout / 2) for since in self._missing_since.values())
 
-    def _ends_closing(self, error: BaseException | None) -> bool:
-        """The others may have been asked for more iterations. And training that is over needs no number of sites."""
-        cause = _cause_of(error)
-        return cause == "mismatch" or (cause == "too few sites" and not self._expects_a_site())
+    def _waits_in_vain(self, error: BaseException | None, began: float) -> bool:
+        """Training that is over needs no number of sites, and must not end in an error for want of one."""
+        if self._failing_since is not None and time.monotonic() - self._failing_since > self._job.timeout / 2:
+            return True
+        return _cause_of(error) == "too few sites" and not self._expects_a_site(began)
 
 
 def _cause_of(error: BaseException | None) -> str:

@@ -16,10 +16,11 @@ class AgentError(BraidError):
 class JobLostError(BraidError):
     """The job has failed for good. Start again from a checkpoint.
 
-    ``commits`` is how many steps are known to have committed, with this site or without.
+    ``commits`` is how many steps are known to have committed, with this site or without. It is None if the job
+    may go on without this rank, as when another host has taken this one's place.
     """
 
-    def __init__(self, message: str, commits: int = 0) -> None:
+    def __init__(self, message: str, commits: int | None = None) -> None:
         super().__init__(message)
         self.commits = commits
 
@@ -82,6 +83,6 @@ def from_reply(failure: Mapping[str, Any]) -> BraidError:
         step_error = AbortedError if kind == "aborted" else InDoubtError
         return step_error(message, failure["step"], failure.get("site", ""), failure.get("cause", ""))
     if kind == "job_lost":
-        return JobLostError(message, failure.get("commits", 0))
+        return JobLostError(message, failure.get("commits"))
     others = {"no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

@@ -20,15 +20,18 @@ const (
 // machine is a place in the cluster, which outlives the processes that fill it.
 // Nodes keep nothing on disk, so a process inherits nothing from the last.
 type machine struct {
-	role    role
-	site    mesh.Site
-	id      int
-	process *process // the latest, which may be dead; nil before the first
-	lives   int
+	role     role
+	site     mesh.Site
+	id       int
+	process  *process // the latest, which may be dead; nil before the first
+	lives    int
+	moved    bool // it has the number of a host that ran on another
+	scrapped bool // no process starts on it again
 
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool
 	estranged      *machine // one of its own site that it cannot reach
+	rack           int      // it reaches only the machines of its site that have the same
 	tamper         float64  // the share of frames that a relay alters
 	ill            illness
 	speed          float64 // the bytes a second that its processor can move; 0 for no limit

@@ -101,12 +101,12 @@ type reply struct {
 
 // A failure is an error as a rank sees it.
 type failure struct {
-	Kind    string `json:"kind"`
-	Message string `json:"message"`
-	Step    uint64 `json:"step"`
-	Site    string `json:"site,omitempty"`
-	Cause   string `json:"cause,omitempty"`   // of an abort
-	Commits uint64 `json:"commits,omitempty"` // of a job that is lost
+	Kind    string  `json:"kind"`
+	Message string  `json:"message"`
+	Step    uint64  `json:"step"`
+	Site    string  `json:"site,omitempty"`
+	Cause   string  `json:"cause,omitempty"`   // of an abort
+	Commits *uint64 `json:"commits,omitempty"` // of a job that is lost, and not only to this host
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
@@ -133,8 +133,8 @@ func describe(err error) *failure {
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
 	} else if lost, ok := errors.AsType[lostAfter](err); ok {
-		f.Kind, f.Commits = "job_lost", lost.commits
-	} else if errors.Is(err, braid.ErrJobLost) {
+		f.Kind, f.Commits = "job_lost", &lost.commits
+	} else if errors.Is(err, braid.ErrJobLost) || errors.Is(err, braid.ErrReplaced) {
 		f.Kind = "job_lost"
 	} else if errors.Is(err, braid.ErrExcluded) {
 		f.Kind = "excluded"

@@ -155,7 +155,7 @@ class Elastic:
                 if self._loaded and self.iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
-                if not isinstance(error, JobLostError):
+                if not isinstance(error, JobLostError) or error.commits is None:
                     raise
                 if not self._loaded:
                     self._join_anew()

@@ -117,7 +117,7 @@ func (c *Controller) wayFor(route []mesh.Site) (*access.Relay, uint8) {
 	const otherEvery, roomy = 3, 200e3
 	up := c.Access
 	if c.plan.Version%otherEvery == 0 && len(route) > 1 && up.Table[route[0]].Links[route[1]].Capacity >= roomy {
-		others := slices.DeleteFunc(up.Firsts(route), func(r *access.Relay) bool { return r.Shunned(route[1]) })
+		others := slices.DeleteFunc(up.Firsts(route), (*access.Relay).Suspect)
 		if n := c.plan.Version / otherEvery; len(others) > 0 {
 			return others[n%uint64(len(others))], uint8(n % (wire.Turns - 1))
 		}

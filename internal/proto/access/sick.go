@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Every relay tells its clients which of its siblings it accuses of being ill:
@@ -15,6 +16,11 @@ func (r *Relay) Sick() bool { return r.sick }
 
 // Shunned reports whether its lane to a site is, because of either end.
 func (r *Relay) Shunned(to mesh.Site) bool { return r.sick || r.status[to].Ailing }
+
+// Suspect reports whether any of its lanes is.
+func (r *Relay) Suspect() bool {
+	return r.sick || slices.ContainsFunc(r.status, func(l wire.LaneStatus) bool { return l.Ailing })
+}
 
 // SetSelf says which relay this node is. Its word counts, though it is never alive.
 func (s *Set) SetSelf(id uint8) { s.self = s.Relay(id) }

@@ -11,16 +11,8 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-const (
-	// fallbackTime is how long the preferred lane has to come up, or back, alone.
-	fallbackTime = time.Second
-	// A firewall that lets a few packets through brings the preferred lane up, and it falls again as soon as it has work.
-	// From its relapses'th fall in a row it is on probation: the second lane carries, if it
-	// can, for firstProbation, and for twice as long after each further fall.
-	relapses       = 3
-	firstProbation = 4 * time.Second
-	mostProbation  = 64 * time.Second
-)
+// fallbackTime is how long the preferred lane has to come up, or back, alone.
+const fallbackTime = time.Second
 
 // Fallback is a preferred lane, and a second that stands in while the first is down or on probation, or the advice is mesh.OverTCP. It is a Lane.
 type Fallback struct {
@@ -33,11 +25,9 @@ type Fallback struct {
 	doubted           atomic.Bool  // the preferred lane is on probation
 	queue             atomic.Int64 // the time that its packets last spent in one
 
-	mu           sync.Mutex    // orders the two lanes' reports; after their locks, before the source's
-	advice       [2]Advice     // the last that each was given
-	falls        Falls         // of the preferred lane, while it speaks to the source
-	probation    time.Duration // the last
-	doubtedUntil time.Time
+	mu        sync.Mutex // orders the two lanes' reports; after their locks, before the source's
+	advice    [2]Advice  // the last that each was given
+	probation probation
 }
 
 // NewFallback makes both lanes, each with its own view of source.
@@ -148,27 +138,13 @@ func (g gate) Report(now time.Time, s State) Advice {
 
 // weigh begins and ends probations. It needs g.mu.
 func (g gate) weigh(now time.Time, s State) {
-	switch {
-	case g.lane == secondLane:
-		if g.secondUp.Load() && !s.Up && g.preferredUp.Load() { // it is no better
-			g.doubtedUntil, g.probation, g.falls = now, 0, Falls{}
-		}
-	case now.Before(g.doubtedUntil):
-		g.falls = Falls{count: relapses - 1} // with no work, staying up proves nothing
-		if !s.Up && g.preferredUp.Load() {
-			g.doubtedUntil = now.Add(g.probation)
-		}
-	default:
+	if g.lane == secondLane {
+		g.probation.noteSecond(now, s, g.secondUp.Load() && !s.Up && g.preferredUp.Load())
+	} else {
+		g.probation.notePreferred(now, s, g.preferredUp.Load() && !s.Up)
 		g.queue.Store(int64(max(s.Trip+s.Spread-s.RTT, 0)))
-		switch falls := g.falls.Note(now, s); {
-		case falls >= relapses:
-			g.probation = min(max(2*g.probation, firstProbation), mostProbation)
-			g.doubtedUntil = now.Add(g.probation)
-		case falls == 0:
-			g.probation = 0
-		}
 	}
-	if doubted := now.Before(g.doubtedUntil); doubted != g.doubted.Load() {
+	if doubted := now.Before(g.probation.until); doubted != g.doubted.Load() {
 		g.doubted.Store(doubted)
 		g.changed.Raise()
 	}

@@ -90,7 +90,7 @@ func TestAPreferredLaneThatKeepsFallingIsPutOnProbation(t *testing.T) {
 		if carried := pass(300, func(tenth int) bool { return tenth%5 < 3 }); carried < 250 {
 			t.Errorf("the second lane carried for %d tenths of a second in 300", carried)
 		}
-		pass(100, func(int) bool { return true })
+		pass(200, func(int) bool { return true })
 		if !preferred.carries() || len(second.running) > 0 {
 			t.Error("the preferred lane has not taken over, though it is well again")
 		}

@@ -1,0 +1,89 @@
+package lane
+
+import "time"
+
+// A firewall that lets only a little UDP through keeps the preferred lane up, or brings it up again and
+// again, and it delivers next to nothing. It is then put on probation, during which the second lane carries if it can.
+
+const (
+	// It begins at the relapses'th fall in a row.
+	relapses = 3
+	// Or when, in two periods in a row, the lane has lost poorLoss of its packets with
+	// no queue to explain that, and has delivered less than poorRate bytes a second.
+	poorLoss    = 0.1
+	poorRate    = 200e3
+	poorPeriod  = time.Second
+	periodBytes = 8 << 10 // a period lasts until it has so many
+	// Each probation is twice as long as the last, until the lane has done well.
+	firstProbation = 6 * time.Second
+	mostProbation  = 48 * time.Second
+	// If the second lane does no better, the link is to blame, and loss begins no probation for lossRest.
+	lossRest = time.Minute
+)
+
+// probation judges the preferred lane by what it delivers. The zero value trusts it.
+type probation struct {
+	until, restUntil time.Time
+	length           time.Duration // of the last; 0 if the lane has done well since
+	falls            Falls
+
+	since      time.Time // of the period
+	sent, lost float64
+	poor       bool    // the period before was
+	rate       float64 // that it delivered
+
+	// Of the second lane, in this probation.
+	running, full bool
+	delivered     int
+}
+
+// notePreferred takes a report of the preferred lane, and whether it has just gone down.
+func (p *probation) notePreferred(now time.Time, s State, fell bool) {
+	if now.Before(p.until) { // with no work, staying up proves nothing
+		if fell {
+			p.until = now.Add(p.length)
+		}
+		return
+	}
+	if p.running {
+		p.end(now, p.delivered == 0 || p.full, p.length)
+	}
+	for _, slot := range s.Feedback.Slots {
+		p.sent, p.lost = p.sent+slot.Sent, p.lost+slot.Lost
+	}
+	failing := p.falls.Note(now, s) >= relapses
+	switch elapsed := now.Sub(p.since); {
+	case elapsed >= poorPeriod && p.sent >= periodBytes:
+		p.rate = (p.sent - p.lost) / elapsed.Seconds()
+		poor := p.lost > poorLoss*p.sent && p.rate < poorRate && !s.Queued()
+		failing = failing || (poor && p.poor && !now.Before(p.restUntil))
+		if p.rate >= poorRate {
+			p.length = 0
+		}
+		p.since, p.sent, p.lost, p.poor = now, 0, 0, poor
+	case elapsed > firstProbation: // it is at rest
+		p.since, p.sent, p.lost = now, 0, 0
+	}
+	if failing {
+		p.length = min(max(2*p.length, firstProbation), mostProbation)
+		p.until, p.running, p.full, p.delivered = now.Add(p.length), true, false, 0
+	}
+}
+
+// noteSecond takes a report of the second lane, and whether it has just gone down while the preferred one is up.
+func (p *probation) noteSecond(now time.Time, s State, fell bool) {
+	p.delivered, p.full = p.delivered+s.Delivered, p.full || s.Full
+	if fell && now.Before(p.until) {
+		p.until, p.length, p.restUntil = now, 0, now.Add(firstProbation)
+		p.end(now, false, 0)
+		p.falls = Falls{}
+	}
+}
+
+// end leaves the preferred lane one step from the next probation, unless the second was tested for so long and did no better.
+func (p *probation) end(now time.Time, tested bool, lasted time.Duration) {
+	p.running, p.since, p.sent, p.lost, p.falls = false, now, 0, 0, Falls{count: relapses - 1}
+	if tested && float64(p.delivered) < p.rate*lasted.Seconds()/2 {
+		p.restUntil, p.length = now.Add(lossRest), 0
+	}
+}

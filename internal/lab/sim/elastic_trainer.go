@@ -28,11 +28,10 @@ type elasticTrainer struct {
 	groups  []uint32
 	past    *past // once it has joined
 
-	history   uint64 // its state: a hash of every commit applied
-	attempt   *elasticAttempt
-	behindAt  time.Duration // when it began to catch up; zero unless it is
-	intruding bool          // see takeIntruders
-	together  int           // steps committed with every site since the faults ended
+	history  uint64 // its state: a hash of every commit applied
+	attempt  *elasticAttempt
+	behindAt time.Duration // when it began to catch up; zero unless it is
+	together int           // steps committed with every site since the faults ended
 
 	resting, leaving, closed bool
 	damagesState             bool // for a script: it shares a state that is not the job's
@@ -44,6 +43,7 @@ type elasticAttempt struct {
 	step             *collective.Step
 	calls            []*call
 	commits, history uint64 // of the state that it began with
+	changes          uint64 // of members, that its host had heard of
 	begun            time.Duration
 	team             uint64   // that it replays with
 	firstHost        *process // of its site, when it began
@@ -96,6 +96,12 @@ func (t *elasticTrainer) work() {
 		if t.core.Ledger().Settled() {
 			t.close()
 		}
+	case errors.Is(err, commit.ErrReplaced) && !t.job.onDuty(t):
+		t.world.logf("%v: %v", t.process, err)
+		t.leave(closeTime)
+	case errors.Is(err, commit.ErrSecond) && len(t.job.pasts) > 1:
+		t.world.logf("%v: %v", t.process, err)
+		t.leave(closeTime)
 	case err != nil:
 		if !errors.Is(err, commit.ErrLost) || t.world.faults == 0 {
 			t.world.violate("the job failed at %v: %v", t.process, err)
@@ -170,7 +176,7 @@ func (t *elasticTrainer) begin() {
 		return
 	}
 	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team(),
-		firstHost: t.job.posts[t.site][0].process}
+		changes: t.elastic.Changes(), firstHost: t.job.posts[t.site][0].process}
 	if t.past.step(s.Number()) == nil {
 		t.past.steps[s.Number()] = &stepStory{begun: w.now, changesFrom: w.now}
 	}
@@ -183,7 +189,7 @@ func (t *elasticTrainer) begin() {
 	key := [3]uint64{s.Number(), uint64(t.site), uint64(t.place)}
 	t.attempt, t.past.votes[key] = a, append(t.past.votes[key], a)
 	for _, group := range t.groups {
-		for _, op := range j.operations(s.Number(), a.commits, group) {
+		for _, op := range j.operations(s.Number(), a.commits, len(t.past.votes[key]), group) {
 			if op.spec.Kind == collective.Broadcast {
 				story.roots = story.roots.With(mesh.Site(op.spec.Root))
 			}
@@ -254,7 +260,7 @@ func (a *elasticAttempt) conclude(o commit.Outcome) {
 	case o.Committed:
 		j.witnessCommit(a)
 		t.history = committedStep{a.step.Number(), a.step.Members()}.after(t.history)
-		if w.calm && a.step.Members().Len() == len(j.posts) {
+		if w.calm && a.step.Members().Len() == len(j.remaining()) {
 			t.together++
 		}
 	case a.excluded:

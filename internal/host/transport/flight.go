@@ -25,6 +25,7 @@ type flight struct {
 	jammed  bool // its path already was, when it was sent
 	shunned bool // and so its first lane
 	lost    bool // and its way
+	struck  bool // it was taken for lost, and held against its way
 	landed  bool // acknowledged, or given up on
 	loan    wire.Loan
 }
@@ -113,6 +114,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 			continue
 		}
 		m, owner := f.message, f.message.Owner
+		p.ways.arrived(now, f)
 		if refused {
 			m.failures = 0
 			switch s, shelves := owner.(Shelver); {
@@ -234,6 +236,10 @@ func (t *Transport) slowEnds(f *flight) time.Duration {
 func (t *Transport) timedOut(now time.Time, f *flight) {
 	m := f.message
 	m.failures++
+	if ways := &m.peer.ways; ways.answered.After(f.sent) || m.peer.heard.After(f.sent) {
+		f.struck = true
+		t.strike(now, m.peer, ways.trial(f.way))
+	}
 	t.failed(now, f)
 	if m.failures >= distrustAfter {
 		if !slices.Contains(m.failedBy, f.relay) {

@@ -17,6 +17,7 @@ import (
 //  3. A way is lost when the peer has missed its scout and answered one that left no earlier.
 //     So a peer that is dead or paused costs no way its good name.
 //  4. Nothing but scouts takes a lost way, until one of them is answered.
+//  5. A way that passes scouts, and loses much else, is lost for a set time: see strike.go.
 //
 // Every scout also answers the last few from its peer. So when both directions
 // have failed, each end finds its own, and the two need not be lucky at once.
@@ -60,6 +61,7 @@ type trial struct {
 	first, last uint64    // the numbers of the oldest scout that is unanswered, or 0; and of the newest
 	since, sent time.Time // when those left
 	lost        bool
+	conduct
 }
 
 // scouting is what is known of the ways to one peer.
@@ -70,6 +72,8 @@ type scouting struct {
 	count  uint64    // of all the scouts sent
 	refuge way       // the last that was proven
 	proven time.Time // when the newest scout that has been answered left
+
+	struck time.Time // the latest of any trial's
 
 	listed    bool // in Transport.scouted
 	needed    time.Time
@@ -176,7 +180,7 @@ func (t *Transport) takeScout(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	s := &p.ways
 	if pkt.To == t.incarnation {
 		for _, number := range sightings {
-			t.sighted(now, s, number)
+			t.sighted(now, p, number)
 		}
 		t.judge(now, s)
 	}
@@ -195,8 +199,8 @@ func (t *Transport) takeScout(now time.Time, p *peer, pkt wire.Packet) Verdict {
 }
 
 // sighted hears that the peer has seen a scout.
-func (t *Transport) sighted(now time.Time, s *scouting, number uint64) {
-	place := int(number % maxTrials)
+func (t *Transport) sighted(now time.Time, p *peer, number uint64) {
+	s, place := &p.ways, int(number%maxTrials)
 	if place >= len(s.trials) {
 		return
 	}
@@ -214,11 +218,19 @@ func (t *Transport) sighted(now time.Time, s *scouting, number uint64) {
 	if s.cursor > 0 {
 		s.found, s.batchAt = now, now
 	}
+	tr.arrived++
+	if number != tr.first {
+		t.strike(now, p, tr)
+	}
+	searched := s.cursor > 0
+	tr.first, s.answered, s.searchAt, s.cursor = 0, now, time.Time{}, 0
+	if now.Before(tr.suspendedUntil) {
+		return
+	}
 	// Of several that work, the first to answer is likely the shortest.
-	if s.cursor > 0 || s.refuge.relay == nil || s.isLost(s.refuge) || !t.exists(s.refuge) {
+	if searched || s.refuge.relay == nil || s.isLost(s.refuge) || !t.exists(s.refuge) {
 		s.refuge = tr.way
 	}
-	tr.first, s.answered, s.searchAt, s.cursor = 0, now, time.Time{}, 0
 	t.dirty = t.dirty || tr.lost
 	s.setLost(tr, false)
 }
@@ -351,7 +363,7 @@ func (t *Transport) recheck(now time.Time, p *peer) {
 	}
 	due := slices.DeleteFunc(slices.Clone(s.trials), func(tr *trial) bool {
 		fresh := !tr.sent.Before(s.found) && now.Sub(tr.sent) < calmGap
-		return !tr.lost || tr.turn != 0 || fresh || !t.exists(tr.way)
+		return !tr.lost || tr.turn != 0 || fresh || now.Before(tr.suspendedUntil) || !t.exists(tr.way)
 	})
 	slices.SortStableFunc(due, func(a, b *trial) int { return a.sent.Compare(b.sent) })
 	for _, tr := range due[:min(count, len(due))] {

@@ -136,6 +136,28 @@ func TestAllTrafficLeavesARelayThatDamagesEverything(t *testing.T) {
 	}
 }
 
+func TestAWayThatPassesScoutsAndLosesChunksIsLeft(t *testing.T) {
+	heavy(t)
+	for name, damage := range map[string]func(*script, *machine){
+		"long frames": func(s *script, m *machine) { m.tamperOver = 4000; s.setTamper(m, 1) },
+		"most frames": func(s *script, m *machine) { s.setTamper(m, 0.8) },
+	} {
+		for _, relays := range [][]int{{1, 2}, {2, 2}, {1, 2, 1}} {
+			t.Run(fmt.Sprint(name, relays), func(t *testing.T) {
+				cfg := chain(cluster(len(relays), 1, 1), 2e6)
+				cfg.relays = relays
+				s := begin(t, cfg)
+				f := s.oneWay(s.hostAt[0][0], s.hostAt[len(relays)-1][0], endless)
+				s.wait(2 * time.Second)
+				damage(s, s.relayAt[1][0])
+				s.wait(30 * time.Second)
+				rate := s.rateOf(f, 15*time.Second)
+				s.expect(rate > 2e6/3, "the stream has %.0f bytes a second", rate)
+			})
+		}
+	}
+}
+
 func TestAWayThatWasLostIsUsedAgain(t *testing.T) {
 	cfg := cluster(2, 2, 1)
 	cfg.laneRate = 1e6

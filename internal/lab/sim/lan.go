@@ -62,7 +62,7 @@ func (p *pipe) Send(f *wire.Frame) bool {
 	if p.closed || p.bytes >= portLimit {
 		return false
 	}
-	if p.from.tamper > 0 && f.Kind() == wire.KindPacket && f.Arrived() && w.chance(p.from.tamper) {
+	if p.from.tamper > 0 && len(f.B) > p.from.tamperOver && f.Kind() == wire.KindPacket && f.Arrived() && w.chance(p.from.tamper) {
 		w.flip(f.B)
 	}
 	p.bytes += len(f.B)

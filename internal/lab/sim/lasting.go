@@ -68,7 +68,8 @@ func (w *world) lastingFault(site mesh.Site) {
 		}
 	case kind == 3:
 		for _, m := range struck {
-			w.setTamper(m, oneOf(w.rand, 0.5, 1, 1))
+			m.tamperOver = oneOf(w.rand, 0, 0, 4000)
+			w.setTamper(m, oneOf(w.rand, 0.5, 0.8, 1, 1))
 		}
 	default:
 		for _, m := range struck {

@@ -110,7 +110,7 @@ func (p *process) alone() bool { return !p.dead && !p.paused && p.relay.core.Alo
 
 // fromLane gives a relay a frame that has crossed a link. No lane's checks can see what happens to it here.
 func (p *process) fromLane(from mesh.Site, f *wire.Frame) {
-	if p.world.chance(p.tamper) {
+	if len(f.B) > p.tamperOver && p.world.chance(p.tamper) {
 		p.world.flip(f.B)
 	}
 	p.relay.core.FromLane(p.now(), from, f)

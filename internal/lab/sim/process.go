@@ -33,6 +33,7 @@ type machine struct {
 	estranged      *machine // one of its own site that it cannot reach
 	rack           int      // it reaches only the machines of its site that have the same
 	tamper         float64  // the share of frames that a relay alters
+	tamperOver     int      // of those that are longer than this
 	ill            illness
 	speed          float64 // the bytes a second that its processor can move; 0 for no limit
 }

@@ -1,0 +1,105 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Scouts are small, and one answer clears a way. One that loses only long frames, or only most frames, gets strikes
+// instead: for what it loses while the peer is answering. Enough of them suspend it, whatever scouts then find.
+
+const (
+	// A way gets at most one strike in each scoutEvery, so that an outage or a pause gives it only a few.
+	maxStrikes = 5
+	// They are forgotten after strikeLife times that.
+	strikeLife = 20
+	// They suspend it only if it has lost one in poorShare of what it was given meanwhile.
+	poorShare = 5
+	// Each suspension is twice as long as the last, if the way has had strikes ever since.
+	firstSuspension = 10 * time.Second
+	mostSuspension  = 160 * time.Second
+)
+
+// conduct is a way's record of strikes.
+type conduct struct {
+	strikes         int
+	struck          time.Time
+	missed, arrived int // since the first
+	suspension      time.Duration
+	suspendedUntil  time.Time
+}
+
+// strike notes that a way has lost something.
+func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
+	every := tr.path.scoutEvery()
+	if now.Before(tr.suspendedUntil) {
+		return
+	}
+	if now.Sub(tr.struck) > strikeLife*every {
+		tr.conduct = conduct{}
+	}
+	tr.missed++
+	if now.Sub(tr.struck) < every {
+		return
+	}
+	tr.strikes, tr.struck, p.ways.struck = tr.strikes+1, now, now
+	if tr.strikes < maxStrikes {
+		return
+	}
+	if poorShare*tr.missed < tr.missed+tr.arrived {
+		tr.conduct = conduct{}
+		return
+	}
+	length := min(max(2*tr.suspension, firstSuspension), mostSuspension)
+	tr.conduct = conduct{strikes: maxStrikes / 2, struck: now.Add(length), suspension: length, suspendedUntil: now.Add(length)}
+	p.ways.struck = tr.struck
+	p.ways.setLost(tr, true)
+	t.stale = true
+	t.findRefuge(now, p, tr)
+}
+
+// arrived notes a flight's acknowledgement. A late one shows that it was not lost after all.
+func (s *scouting) arrived(now time.Time, f *flight) {
+	if now.Sub(s.struck) > strikeLife*f.path.scoutEvery() {
+		return
+	}
+	if tr := s.byWay[f.way]; tr != nil {
+		tr.arrived++
+		if f.struck {
+			tr.missed--
+		}
+	}
+}
+
+// findRefuge follows a suspension, which may have left no relay for the shortest path. The fault may be at
+// a third site or at a lane's far end, and nothing tells which, so the remedy is drawn by lot.
+func (t *Transport) findRefuge(now time.Time, p *peer, suspended *trial) {
+	s, r := &p.ways, t.route(now, p.host.Site)
+	if r.shortest == nil {
+		return
+	}
+	if relay, _ := t.open(p, r.shortest, wire.Control, nil); relay != nil {
+		return
+	}
+	var others []way
+	for _, w := range t.everyWay(now, r.to) {
+		for ; w.turn == 0 || (len(w.path.sites) > 2 && w.turn < wire.Turns); w.turn++ {
+			if !s.isLost(w) {
+				others = append(others, w)
+			}
+		}
+	}
+	if len(others) > 0 && t.cfg.Rand.IntN(2) == 0 {
+		s.refuge = others[t.cfg.Rand.IntN(len(others))]
+		return
+	}
+	t.scout(now, p, suspended.way, wire.Elsewhere)
+	t.Access.Doubt(now)
+	for _, tr := range s.trials { // some now lead to other relays
+		if now.Before(tr.suspendedUntil) {
+			tr.conduct = conduct{}
+			s.setLost(tr, false)
+		}
+	}
+}

@@ -65,7 +65,10 @@ func (s *Store) learnCertificate(folder string, data []byte) bool {
 
 func (s *Store) learnCluster(data []byte) {
 	c, err := parsePublished(clusterName, data)
-	if err == nil && c.Name == s.cluster.Name && c.Revision > s.cluster.Revision {
+	if err != nil || c.Name != s.cluster.Name || c.Revision <= s.cluster.Revision {
+		return
+	}
+	if new(s.cluster.Numbering()).Conflict(new(c.Numbering())) == "" { // or else Init did not write it
 		s.cluster, s.clusterYAML = c, data
 	}
 }

@@ -44,12 +44,10 @@ import (
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
-// closeTime is how long closing waits for peers to hear the last of it.
-const closeTime = 5 * time.Second
-
 // Endpoint is one host's presence on the overlay.
 type Endpoint struct {
 	node    *config.Node
+	log     *slog.Logger
 	names   mesh.Numbering  // guarded by driver; it keeps removed sites
 	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
@@ -122,7 +120,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	var seed [32]byte
 	crand.Read(seed[:])
 	c, site := node.Cluster, node.SiteID()
-	e := &Endpoint{node: node, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
+	e := &Endpoint{node: node, log: o.log, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
 	e.core.Access.Revision = c.Revision
@@ -137,7 +135,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.driver.Do(func(time.Time) { e.core.Dispatch = e.workers.Dispatch })
 	e.closed, e.stop = context.WithCancel(context.Background())
 	e.running.Go(func() {
-		e.connect(o.log)
+		e.connect()
 		e.workers.Stop()
 		stopAdmin()
 	})
@@ -145,14 +143,15 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 }
 
 // connect keeps the endpoint attached to its relays until it is closed.
-func (e *Endpoint) connect(log *slog.Logger) {
-	book, choice := contact.NewBook(e.node, log), new(lan.Choice)
+func (e *Endpoint) connect() {
+	book, choice := contact.NewBook(e.node, e.log), new(lan.Choice)
 	defer drive.Every(contact.Period, func() {
 		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Access.Findings, e.core.Access.Table.Revision()) })
 	})()
 	e.driver.Do(func(now time.Time) { e.core.Access.Choose(now, uint16(e.node.ID), choice.Set) })
-	lan.Run(e.closed, e.node, book, log, lan.Handler{
+	lan.Run(e.closed, e.node, book, e.log, lan.Handler{
 		Choice:  choice,
+		Process: e.core.Process(),
 		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
 		Receive: e.receive,
 		Follow: func(c *config.Cluster) {
@@ -296,34 +295,4 @@ func (p *ping) Sending(now time.Time) { p.sent = now }
 func (p *ping) Acked(now time.Time) {
 	p.acked = now
 	p.changed.send()
-}
-
-// Close closes the endpoint's jobs and resets its open streams. It waits a few
-// seconds, at most, for streams that were closed to finish delivering.
-func (e *Endpoint) Close() error {
-	var undelivered int
-	e.closing.Do(func() {
-		var jobs sync.WaitGroup
-		e.driver.Do(func(now time.Time) {
-			e.core.Streams.Shutdown(now)
-			for j := range e.jobs {
-				jobs.Go(func() { j.Close() })
-			}
-		})
-		ctx, cancel := context.WithTimeout(context.Background(), closeTime)
-		defer cancel()
-		_ = e.poll(ctx, func() bool {
-			undelivered = e.core.Streams.Streams()
-			return undelivered == 0 && e.core.Quiet()
-		})
-		jobs.Wait()
-		time.Sleep(10 * time.Millisecond) // for the last acknowledgements to leave
-		e.stop()
-		e.running.Wait()
-		e.driver.Stop()
-	})
-	if undelivered > 0 {
-		return fmt.Errorf("close: %d closed streams had not finished delivering", undelivered)
-	}
-	return nil
 }

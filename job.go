@@ -337,6 +337,7 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 
 // Close leaves the job, aborting a step that is open. It waits a few seconds, at
 // most, until the other hosts know the last outcome. Afterwards the job holds none of the caller's buffers.
+// The endpoint tells any that were cut off when they return, so end it with [Endpoint.Shutdown].
 // An elastic job goes on without this site at once, and aborts nothing.
 func (j *Job) Close() error {
 	j.close(closeTime)
@@ -353,9 +354,10 @@ func (j *Job) close(patience time.Duration) {
 		}
 	})
 	_ = e.await(ctx, &j.changed, func(time.Time) bool { return j.closed || j.core.Ledger().Settled() })
-	e.driver.Do(func(time.Time) {
+	e.driver.Do(func(now time.Time) {
 		if !j.closed {
 			j.closed = true
+			j.core.NoteDebts(now)
 			j.core.Close()
 			j.changed.send()
 			delete(e.jobs, j)

@@ -21,8 +21,9 @@ first=$(scontrol show hostnames | sed -n 1p)
 PET_MASTER_ADDR=$(sinfo --noheader --Node --nodes="$first" --format=%o | sed -n 1p)
 export PET_MASTER_ADDR PET_MASTER_PORT=$((20000 + SLURM_JOB_ID % 10000)) PET_NNODES=$SLURM_JOB_NUM_NODES
 
-# Each agent ends with its torchrun, and the first to fail ends the others.
+# Each agent ends after its torchrun, once the other sites have what it owes them, and the first to fail ends
+# the others. In an outage that can take up to the process group's timeout, so no task is given a limit (--wait).
 # shellcheck disable=SC2016 # each node expands these for itself
-exec srun --kill-on-bad-exit --whole bash -c '
+exec srun --kill-on-bad-exit --wait=0 --whole bash -c '
   host=host-$BRAID_SITE-$((BRAID_FIRST_HOST + SLURM_NODEID))
   exec braid agent --config "$BRAID_KEYS/$host/node.yaml" -- torchrun --node-rank "$SLURM_NODEID" "$@"' node "$@"

@@ -160,6 +160,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
+			row.Ended = mesh.MergeEnded(row.Ended, report.Row.Ended)
 			row.Sent.Add(report.Row.Sent)
 		}
 	}

@@ -40,6 +40,7 @@ type siteState struct {
 	busy     bool      // some site has work
 	urgent   bool      // report now
 	clock    siteClock
+	endings  []ending
 	scratch  []byte
 }
 
@@ -289,7 +290,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent = r.stats.Link
+	row.Sent, row.Ended = r.stats.Link, r.ended(now)
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -65,3 +65,6 @@ training:
   shm: 8Gi
   # How often a pod that fails is started again.
   backoffLimit: 6
+  # How long a pod may take to end. Keep it above the process group's timeout (30 minutes unless the script sets
+  # one): after an outage at the last step, the agent needs up to so long to tell the other sites. It usually ends at once.
+  graceSeconds: 1860

@@ -61,6 +61,7 @@ type Engine struct {
 	transfers  *transfer.Service
 	jobs       []*Job
 	closed     []*Job // the latest last
+	debts      []*debt
 	joins      uint64
 	early      int
 	earlyLimit int
@@ -108,6 +109,12 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 	if j == nil {
 		return transport.Repeated // no step can open without this host, so the job has been closed
 	}
+	if m.kind == kindHeard {
+		if j.lacksOutcome(m) {
+			return transport.Refused
+		}
+		return transport.Used
+	}
 	m.frame = f
 	defer j.settle(now)
 	return j.deliver(now, from, m)
@@ -115,6 +122,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 
 // PeerRestarted implements transport.Handler.
 func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
+	e.dropDebts(func(d *debt) bool { return d.message.To == h })
 	for _, j := range e.jobs {
 		if j.elastic != nil || j.has(h) {
 			j.ledger.PeerRestarted(now, h)
@@ -150,6 +158,7 @@ func (commits) PeerRestarted(time.Time, mesh.Host) {}
 // Tick does all that is due. Jobs ask the transport for the ticks that they need.
 func (e *Engine) Tick(now time.Time) {
 	e.transfers.Tick(now)
+	e.tickDebts(now)
 	for _, j := range e.jobs {
 		j.tick(now)
 	}

@@ -93,6 +93,7 @@ type protocol interface {
 	Abort(now time.Time, step uint64, f commit.Fault)
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
+	Untold() []mesh.Host
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)

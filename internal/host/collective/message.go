@@ -13,6 +13,7 @@ const (
 	kindAssign             // leader to member: two transport modes, then the trees of the slices from this one on
 	kindPartial            // up a tree: the sum of the ranks named
 	kindResult             // down a tree
+	kindHeard              // from a closed job: have you heard the outcomes before this step? See debt.go
 
 	headSize = wire.MessageOverhead + 58
 	maxSize  = 1 << 46
@@ -62,6 +63,6 @@ func decodeMessage(payload []byte) (message, error) {
 		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.body = r.Rest()
-	r.Require(m.kind >= kindBegun && m.kind <= kindResult && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(m.kind >= kindBegun && m.kind <= kindHeard && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -10,6 +10,7 @@
 package stream
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -49,6 +50,8 @@ const (
 	halfOpenLife = 5 * time.Minute
 	// sweepEvery is seldom, because a sweep visits every stream.
 	sweepEvery = 30 * time.Second
+	// mournEvery is how often it looks for far processes that have ended.
+	mournEvery = time.Second
 )
 
 // Mux is all the streams of one endpoint.
@@ -59,6 +62,7 @@ type Mux struct {
 	listeners map[uint16]*Listener
 	lastID    uint64
 	swept     time.Time
+	mourned   time.Time
 
 	send    sendPool
 	receive receivePool
@@ -238,6 +242,10 @@ func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
 
 // Tick gives up on streams that nobody will ever finish.
 func (m *Mux) Tick(now time.Time) {
+	if now.Sub(m.mourned) >= mournEvery {
+		m.mourned = now
+		m.mourn(now)
+	}
 	if now.Sub(m.swept) < sweepEvery {
 		return
 	}
@@ -246,6 +254,39 @@ func (m *Mux) Tick(now time.Time) {
 		if s.abandoned(now) {
 			s.Abort(now)
 		}
+	}
+}
+
+// mourn breaks the streams whose far process has ended. A dial goes on, for the host's next process.
+func (m *Mux) mourn(now time.Time) {
+	var orphans []*Stream
+	for _, s := range m.streams {
+		if !s.dialling() && m.transport.Ended(now, s.peer) {
+			orphans = append(orphans, s)
+		}
+	}
+	slices.SortFunc(orphans, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
+	for _, s := range orphans {
+		s.control(now, kindReset, 0) // in case something between the host and its relay only feigned that end
+		s.fail(ErrReset)
+	}
+}
+
+// Owed returns the hosts, in no order, for which closed streams are still delivering.
+func (m *Mux) Owed() []mesh.Host {
+	owed := map[mesh.Host]bool{}
+	for _, s := range m.streams {
+		if s.closed {
+			owed[s.peer] = true
+		}
+	}
+	return slices.Collect(maps.Keys(owed))
+}
+
+// AbortAll breaks every stream at both ends, even those that were closed and are still delivering.
+func (m *Mux) AbortAll(now time.Time) {
+	for _, s := range m.all() {
+		s.Abort(now)
 	}
 }
 

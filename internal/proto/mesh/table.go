@@ -16,9 +16,10 @@ type Row struct {
 	Links  []Link        // its outgoing trunks, by far site
 	Relays []uint8       // the relays that are alive, ascending
 	Sick   []uint8       // those that other sites should send nothing to, while they have a choice
-	Hosts  HostSet       // the hosts that are reporting; only for operators
-	Sent   Sent          `wire:"amount"`  // by those relays since they started; likewise
+	Hosts  HostSet       // the hosts that are reporting
+	Sent   Sent          `wire:"amount"`  // by those relays since they started; only for operators
 	Work   Work          `wire:"message"` // what its endpoints have yet to send
+	Ended  []Ended       `most:"256"`     // the processes of its hosts that have ended lately
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`

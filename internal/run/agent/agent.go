@@ -11,6 +11,7 @@
 // and go to the library in operations (operation.go). The ranks of one job sit in
 // its places (place.go), and the job (job.go) takes them through one step after
 // another (step.go). Outside steps, ranks can send each other bytes (stream.go).
+// At the end the agent stays until other hosts have what it owes them (end.go).
 package agent
 
 import (
@@ -69,6 +70,7 @@ type agent struct {
 	log      *slog.Logger
 	ctx      context.Context // ends when the agent stops
 	running  sync.WaitGroup
+	ending   ending
 
 	mu   sync.Mutex // before job.mu
 	jobs map[string]*job
@@ -77,8 +79,14 @@ type agent struct {
 // Serve serves the ranks that connect to ln until ctx ends. It closes ln, and
 // returns once every job is closed and all shared memory is unmapped.
 func Serve(ctx context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger) error {
-	ctx, cancel := context.WithCancel(ctx)
-	a := &agent{endpoint: endpoint, log: log, ctx: ctx, jobs: map[string]*job{}}
+	a := &agent{endpoint: endpoint, log: log, jobs: map[string]*job{}}
+	defer a.abandonMessages()
+	return a.serve(ctx, ln)
+}
+
+func (a *agent) serve(ctx context.Context, ln *net.UnixListener) error {
+	var cancel context.CancelFunc
+	a.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
 	defer a.running.Wait()
 	defer cancel()
 	defer ln.Close()
@@ -87,16 +95,21 @@ func Serve(ctx context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, 
 		conn, err := ln.AcceptUnix()
 		if err != nil {
 			if ctx.Err() != nil {
+				a.seeRanksOff(ctx)
 				return nil
 			}
 			return fmt.Errorf("accept a rank: %w", err)
 		}
 		if err := checkPeer(conn); err != nil {
-			log.Warn("refused a local connection", "err", err)
+			a.log.Warn("refused a local connection", "err", err)
 			conn.Close()
 			continue
 		}
-		a.running.Go(func() { serveRank(a, conn) })
+		gone := a.ending.track(conn)
+		a.running.Go(func() {
+			defer gone()
+			serveRank(a, conn)
+		})
 	}
 }
 

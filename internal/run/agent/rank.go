@@ -102,6 +102,7 @@ func (r *rank) read(arrivals chan<- arrival) error {
 func (r *rank) handle(req arrival) {
 	var answer reply
 	var err error
+	r.agent.ending.note(req.request)
 	switch {
 	case req.Type == "hello":
 		answer, err = r.hello(req.Version)

@@ -48,26 +48,38 @@ func (r *rank) openStream(req arrival) error {
 			socket.Close()
 			return
 		}
-		r.agent.running.Go(func() { r.agent.carry(socket, stream.(*braid.Conn), req.Type == "accept") })
+		if req.Type == "accept" {
+			r.agent.running.Go(func() { r.agent.carryIn(socket, stream.(*braid.Conn)) })
+		} else {
+			r.agent.carryOut(socket, stream.(*braid.Conn))
+		}
 	})
 	return nil
 }
 
-// carry copies until the end or until the agent stops, and closes both. That goes
-// on after the rank has left, which one that dialled may do as soon as it has written.
-func (a *agent) carry(socket net.Conn, stream *braid.Conn, accepted bool) {
+// carryIn copies until the end or until the agent stops. It has written nothing, and so owes the far end no clean end.
+func (a *agent) carryIn(socket net.Conn, stream *braid.Conn) {
 	closeBoth := func() {
 		socket.Close()
-		stream.Close()
+		stream.Abort()
 	}
 	defer closeBoth()
 	defer context.AfterFunc(a.ctx, closeBoth)()
-	if accepted {
-		io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
-		return
-	}
-	_, err := io.Copy(stream, socket)
-	if err != nil {
-		stream.Abort()
-	}
+	io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
+}
+
+// carryOut starts to copy all that the rank writes. A send is done once it is in the socket, so the copy
+// goes on after the rank has left. When the agent stops, the socket takes no more, but gives up what it holds.
+func (a *agent) carryOut(socket net.Conn, stream *braid.Conn) {
+	a.ending.outgoing.Store(stream, socket)
+	a.ending.sending.Go(func() {
+		defer a.ending.outgoing.Delete(stream)
+		defer socket.Close()
+		defer context.AfterFunc(a.ctx, func() { closeRead(socket) })()
+		_, err := io.Copy(stream, socket)
+		if err != nil {
+			stream.Abort()
+		}
+		stream.Close()
+	})
 }

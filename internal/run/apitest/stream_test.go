@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -205,4 +206,32 @@ func FuzzParseAddr(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAnEndpointThatEndsDeliversAClosedStreamOrBreaksIt(t *testing.T) {
+	t.Parallel()
+	sent := noise(1 << 20) // more than a reader's window
+	for _, patient := range []bool{true, false} {
+		e := open(2, closingHost)
+		near, far := connect(t, e, shared.endpoints[1])
+		must(near.Write(sent))
+		near.Close()
+		ctx, giveUp := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() { ended <- e.Shutdown(ctx, time.Hour) }()
+		if !patient {
+			giveUp()
+			if err := <-ended; err == nil || !strings.Contains(err.Error(), "west/0") {
+				t.Errorf("giving up, it says %v", err)
+			}
+		}
+		far.SetReadDeadline(time.Now().Add(time.Minute))
+		got, err := io.ReadAll(far)
+		if patient && (errors.Join(err, <-ended) != nil || !bytes.Equal(got, sent)) {
+			t.Errorf("the reader got %d bytes of %d, and %v", len(got), len(sent), err)
+		} else if !patient && !errors.Is(err, braid.ErrReset) {
+			t.Errorf("the reader of what was given up got %v", err)
+		}
+		giveUp()
+	}
 }

@@ -35,8 +35,12 @@ func newAgentCommand() *cobra.Command {
 through a Unix socket, whose path they take from BRAID_AGENT.
 
 Given a command, the agent waits for a relay to answer, runs the command with
-BRAID_AGENT set, and exits when and as it does. The socket is then in a temporary
-folder, so the node file may be on a shared file system.
+BRAID_AGENT set, and exits as it does. The command gets each signal once. The socket
+is then in a temporary folder, so the node file may be on a shared file system.
+
+Before it exits, the agent stays until other sites have its messages and the outcome
+of its last step, for as long as the ranks' timeout. Another signal ends that wait.
+If it gives up, it fails.
 
 The agent also serves the "forward" section of the node file: see braid forward.`,
 		Example: "  braid agent --config host-tokyo-0/node.yaml -- torchrun --standalone train.py",
@@ -68,8 +72,15 @@ func (o agentOptions) run(ctx context.Context, argv []string) error {
 		defer os.RemoveAll(folder)
 		o.socket = filepath.Join(folder, "agent.sock")
 	}
+	socket := cmp.Or(o.socket, node.Socket)
+	if len(argv) > 0 { // which may change its folder
+		socket, err = filepath.Abs(socket)
+	}
+	if err != nil {
+		return err
+	}
 	// The socket and the check come first: a second agent must not displace the first's endpoint.
-	ln, err := agent.Listen(cmp.Or(o.socket, node.Socket))
+	ln, err := agent.Listen(socket)
 	if err != nil {
 		return err
 	}
@@ -97,9 +108,12 @@ func (o agentOptions) serve(ctx context.Context, node *config.Node, ln *net.Unix
 	}
 	defer forwarder.Close()
 	slog.Info("agent ready", "host", node.Identity, "socket", ln.Addr())
-	serve := func(ctx context.Context) error { return agent.Serve(ctx, ln, endpoint, slog.Default()) }
+	serve := func(ctx, hurry context.Context) error {
+		defer context.AfterFunc(ctx, func() { forwarder.Close() })()
+		return agent.Run(ctx, hurry, ln, endpoint, slog.Default())
+	}
 	if len(argv) == 0 {
-		return serve(ctx)
+		return serve(ctx, context.Background()) // a second signal kills it
 	}
 	return serveWhileRunning(ctx, serve, ln.Addr().String(), argv)
 }

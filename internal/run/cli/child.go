@@ -4,40 +4,46 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"syscall"
-	"time"
-)
 
-// signalDelay passes before a signal is handed on. Ctrl-C and Slurm signal the
-// program too, and a second signal would cut torchrun's own clean-up short.
-const signalDelay = 3 * time.Second
+	"github.com/braid-net/braid/internal/run/agent"
+)
 
 // exitStatus is the error of a command that must exit as the program that it ran did.
 type exitStatus int
 
 func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
 
-// serveWhileRunning serves for as long as a program runs. When ctx ends it asks the
-// program to stop, and goes on serving: the program may need a last step or two.
-func serveWhileRunning(ctx context.Context, serve func(context.Context) error, socket string, argv []string) error {
+// serveWhileRunning serves for as long as a program runs, whatever signals come: those are the
+// program's, which may need a last step or two. Once it has ended, one tells serve to hurry.
+func serveWhileRunning(ctx context.Context, serve func(ctx, hurry context.Context) error, socket string, argv []string) error {
 	program := exec.Command(argv[0], argv[1:]...)
 	program.Stdin, program.Stdout, program.Stderr = os.Stdin, os.Stdout, os.Stderr
 	program.Env = append(os.Environ(), "BRAID_AGENT="+socket)
+	signals := catchSignals()
+	defer signals.stop()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if err := program.Start(); err != nil {
 		return fmt.Errorf("%w; install it, or activate the virtual environment that has it", err)
 	}
-	defer context.AfterFunc(ctx, func() {
-		time.Sleep(signalDelay)
-		_ = program.Process.Signal(syscall.SIGTERM) // it may have ended
-	})()
-	running, ended := context.WithCancel(context.WithoutCancel(ctx))
+	running, ended := context.WithCancelCause(context.Background())
+	hurry, urge := context.WithCancel(context.Background())
+	defer urge()
+	go signals.passOn(running, program.Process, urge)
 	served := make(chan error, 1)
-	go func() { served <- serve(running) }()
+	go func() { served <- serve(running, hurry) }()
 	_ = program.Wait() // its state says all
-	ended()
-	return cmp.Or(<-served, StatusOf(program.ProcessState))
+	ended(agent.ErrCommandEnded)
+	status, err := StatusOf(program.ProcessState), <-served
+	if status != nil && err != nil {
+		slog.Error("the agent failed too", "err", err)
+	}
+	return cmp.Or(status, err)
 }
 
 // StatusOf returns what a shell would report, or nil for success.

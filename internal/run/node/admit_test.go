@@ -94,7 +94,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 		node    *config.Node
 		allowed int
 	}{
-		{load("host-a-0"), local | 1<<secure.Claim},
+		{load("host-a-0"), local | 1<<secure.Claim | 1<<secure.Lifeline},
 		{load("relay-a-0"), local},
 		{load("controller-a-0"), local},
 		{load("operator-a-0"), local},
@@ -104,7 +104,7 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 		{load("host-a-1"), 0},      // not in the relay's cluster file
 		{issue(t)("relay-b-0"), 0}, // another authority's
 	} {
-		for purpose := range secure.Compare + 2 {
+		for purpose := range secure.Lifeline + 2 {
 			conn, err := dial(t, c.node, addr, gateway, purpose)
 			if err == nil {
 				conn.Close()

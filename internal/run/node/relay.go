@@ -213,6 +213,8 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 		return errors.New("it has just started, and is asking its peers for revocations")
 	case (purpose == secure.Attach || purpose == secure.Watch) && local:
 		return nil
+	case purpose == secure.Lifeline && local && peer.Role == pki.Host:
+		return nil
 	case purpose == secure.Claim && local && peer.Role == pki.Host:
 		return r.checkVacant(uint16(peer.ID))
 	case (purpose == secure.Pair || purpose == secure.Carry || purpose == secure.Offer) && !local && peer.Role == pki.Relay:
@@ -236,6 +238,12 @@ func (r *Relay) checkVacant(host uint16) error {
 func (r *Relay) serve(conn *secure.Conn) error {
 	if conn.Purpose == secure.Claim {
 		return nil // being let in was the answer
+	}
+	if conn.Purpose == secure.Lifeline {
+		if process, ended := lan.AwaitEnd(conn); ended {
+			r.driver.Do(func(now time.Time) { r.core.HostEnded(now, mesh.Ended{Host: uint16(conn.Peer.ID), Process: process}) })
+		}
+		return nil
 	}
 	if conn.Purpose == secure.Attach || conn.Purpose == secure.Watch {
 		return r.serveClient(conn)

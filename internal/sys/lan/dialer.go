@@ -35,6 +35,7 @@ type Handler struct {
 	Watch   bool                                // attach only to look: see secure.Watch
 	Dialer  secure.Dialer                       // may be nil
 	Choice  *Choice                             // nil for every relay
+	Process uint32                              // a host's, as in mesh.Ended; 0 for a node that holds no lifeline
 }
 
 // Dialer keeps a node connected to the relays of its site that it has chosen, but never itself.
@@ -53,6 +54,11 @@ func Run(ctx context.Context, node *config.Node, book *contact.Book, log *slog.L
 	defer connections.Stop()
 	if !h.Watch {
 		defer drive.Go(ctx, d.compareRevocations)()
+	}
+	if h.Process != 0 {
+		for n := range lifelines {
+			defer drive.Go(ctx, func(ctx context.Context) { d.holdLifeline(ctx, n) })()
+		}
 	}
 	connections.Keep(ctx, node.Cluster.Site(node.SiteID()).Relays, d.keepWhileWanted)
 	node.Watch(ctx, log, func(c *config.Cluster) {

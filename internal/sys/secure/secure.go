@@ -44,6 +44,8 @@ const (
 	Offer
 	// Compare is only a handshake, in which the two ends tell each other of revocations.
 	Compare
+	// Lifeline is idle, and ends cleanly only with the host's process: see package lan.
+	Lifeline
 )
 
 // VersionError means that two nodes share no version of the protocol.

@@ -35,6 +35,8 @@ spec:
       hostname: {{ $name }}-{{ $rank }}
       subdomain: {{ $name }}
       restartPolicy: Never
+      # The agent stays after the trainer until the other sites have what it owes them, which an outage delays.
+      terminationGracePeriodSeconds: {{ int $run.graceSeconds }}
       automountServiceAccountToken: false
       imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
       nodeSelector: {{ toJson $run.nodeSelector }}

@@ -1,0 +1,26 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// lastWords is how long a process that has ended must have been silent, so that what it sent last has arrived.
+const lastWords = 2 * time.Second
+
+// Process returns this endpoint's name in mesh.Ended, which is never 0. It may be called at any time.
+func (t *Transport) Process() uint32 { return uint32(t.incarnation) }
+
+// Heard returns when a host was last heard from; the zero time if never.
+func (t *Transport) Heard(h mesh.Host) time.Time { return t.peer(h).heard }
+
+// Ended reports whether a host's relays have seen the end of the process that this endpoint knows as that host.
+func (t *Transport) Ended(now time.Time, h mesh.Host) bool {
+	if int(h.Site) >= len(t.Access.Table) {
+		return false
+	}
+	p, row := t.peer(h), &t.Access.Table[h.Site]
+	return now.Sub(p.heard) >= lastWords && !row.Hosts.Has(h.ID) && slices.Contains(row.Ended, mesh.Ended{Host: h.ID, Process: uint32(p.incarnation)})
+}

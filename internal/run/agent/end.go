@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+const (
+	// leastStay is how long an agent may stay for other hosts, however short its ranks' timeouts, or urgent its operator.
+	leastStay = 5 * time.Second
+	// usualTimeout is the clients' default, for ranks that only send messages and so never name theirs.
+	usualTimeout = 30 * time.Minute
+)
+
+// ErrCommandEnded, as the cause of a context's end, tells [Run] that the ranks are not coming back. Each is then cleared away as
+// one that has gone, so that the other sites hear of it. Otherwise they are only cut off, and may go on with the host's next agent.
+var ErrCommandEnded = errors.New("the agent's command has ended")
+
+// ending is what the agent needs in order to stop with nothing lost.
+type ending struct {
+	ranks, sending  sync.WaitGroup
+	conns, outgoing sync.Map // the ranks' connections; and the socket of each stream that is being sent
+
+	mu      sync.Mutex    // a leaf
+	timeout time.Duration // the longest that a rank has named
+	dialled bool
+}
+
+func (e *ending) track(conn *net.UnixConn) (gone func()) {
+	e.conns.Store(conn, nil)
+	e.ranks.Add(1)
+	return func() {
+		e.conns.Delete(conn)
+		e.ranks.Done()
+	}
+}
+
+func (e *ending) note(req request) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.dialled = e.dialled || req.Type == "dial"
+	if req.TimeoutMS > 0 {
+		e.timeout = max(e.timeout, req.timeout())
+	}
+}
+
+// stay returns how long other hosts may be waiting for this one.
+func (e *ending) stay() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.timeout == 0 && e.dialled {
+		return usualTimeout
+	}
+	return max(e.timeout, leastStay)
+}
+
+// Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no
+// longer than its ranks' timeout, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
+func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger) error {
+	a := &agent{endpoint: endpoint, log: log, jobs: map[string]*job{}}
+	err := a.serve(ctx, ln)
+	stay, earliest := a.ending.stay(), time.Now().Add(leastStay)
+	staying, giveUp := context.WithTimeout(context.Background(), stay)
+	defer giveUp()
+	defer context.AfterFunc(hurry, func() { time.AfterFunc(time.Until(earliest), giveUp) })()
+	return errors.Join(err, a.finishMessages(staying), endpoint.Shutdown(staying, stay))
+}
+
+// seeRanksOff reads what the ranks of a command that has ended said last, and waits until they have been cleared away.
+func (a *agent) seeRanksOff(ended context.Context) {
+	if context.Cause(ended) != ErrCommandEnded {
+		return
+	}
+	for conn := range a.ending.conns.Range {
+		closeRead(conn.(net.Conn))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), min(a.ending.stay(), longestPatience))
+	defer cancel()
+	a.await(ctx, &a.ending.ranks, func() string { return "the news that this host's ranks have gone" })
+}
+
+// finishMessages waits until the streams have taken all that the ranks sent.
+func (a *agent) finishMessages(ctx context.Context) error {
+	if a.await(ctx, &a.ending.sending, func() string { return "messages to " + a.ending.recipients() }) {
+		return nil
+	}
+	defer a.abandonMessages()
+	return fmt.Errorf("gave up sending messages to %s", a.ending.recipients())
+}
+
+func (e *ending) recipients() string {
+	var hosts []net.Addr
+	for stream := range e.outgoing.Range {
+		hosts = append(hosts, stream.(*braid.Conn).RemoteAddr())
+	}
+	return fmt.Sprint(hosts)
+}
+
+func (a *agent) abandonMessages() {
+	for stream, socket := range a.ending.outgoing.Range {
+		stream.(*braid.Conn).Abort()
+		socket.(net.Conn).Close()
+	}
+	a.ending.sending.Wait()
+}
+
+// await reports whether a group finished before ctx did. If that takes long, it logs what is owed.
+func (a *agent) await(ctx context.Context, group *sync.WaitGroup, owed func() string) bool {
+	done := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(done)
+	}()
+	defer time.AfterFunc(time.Second, func() { a.log.Warn("waiting for other hosts before closing", "owed", owed()) }).Stop()
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+		return isClosed(done)
+	}
+}
+
+// closeRead makes a socket refuse what its peer writes from now on. What was written before can still be read.
+func closeRead(socket net.Conn) {
+	unix, ok := socket.(*net.UnixConn)
+	if !ok || unix.CloseRead() != nil {
+		socket.Close()
+	}
+}

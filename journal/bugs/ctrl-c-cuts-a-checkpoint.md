@@ -1,0 +1,15 @@
+# Ctrl-C under braid agent killed the trainer while it saved
+
+**Showed.** `ctrl_c_cuts_a_checkpoint`: 3 s after Ctrl-C the agent sent a SIGTERM of its own, and the rank died with a third of its checkpoint
+written. By hand: a relative `--socket` failed once the command changed its folder.
+
+**Cause.** The agent passed a signal on whether or not the program had got it too. A signal does not say who else was sent it.
+
+**Fix.** The agent starts a witness beside the program, and passes on only what the witness did not get, as the same signal. It no longer dies of a
+second signal while the program runs. Never passing SIGINT on would have left Slurm's SIGTERM doubled; a process group of its own would too, since
+Slurm signals every process, and would take the terminal from the program. The socket's path is made absolute.
+
+**Cost.** One idle process. A signal that only the agent gets still arrives 3 s late.
+
+**Test.** `test_the_command_gets_each_signal_once` and `test_a_relative_socket_serves_a_command_that_changes_its_folder` in
+`python/tests/test_last_send.py`.

@@ -1,0 +1,18 @@
+# A stream's reader was never told that the far process had died
+
+**Showed.** `killed_forwarder_never_resets`: with every link working, the program at the far end of a killed forwarder got nothing, for ever. So did
+the reader of any stream.
+
+**Cause.** Only a new process for that host broke a stream.
+
+**Fix.** A host holds an idle connection, a lifeline, to two of its relays, and names its process on it. Only the end of the process, or of its
+endpoint, closes that cleanly. The relay then lists the process in its site's row, and every endpoint breaks its streams with it.
+
+Two simpler ways were rejected. A host that its row does not list may only be paused or cut off, which must only delay. And its usual connections say
+nothing, since both ends give them up after a short silence. A machine that loses power still cannot be told from one that is paused, and is waited
+for.
+
+**Cost.** A change of protocol: an eighth purpose, and a list in the row, of about 6 bytes for each host that has ended in the last 30 minutes. Two
+idle connections for each host.
+
+**Test.** `test_a_reader_waits_for_a_paused_sender_and_is_told_of_a_killed_one` in `python/tests/test_last_send.py`.

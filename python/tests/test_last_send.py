@@ -1,0 +1,57 @@
+"""A message that was sent arrives though its script has ended, and a reader is told when its sender's process has."""
+
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from conftest import PATIENT
+from ending import Run
+
+
+@pytest.mark.parametrize("most", [1, 10_000], ids=["one", "until the agent takes no more"])
+def test_the_last_sends_outlast_an_outage(bare_lab, tmp_path, most):
+    run = Run(bare_lab, tmp_path, "last_sends", ["east", "west"])
+    run.hear("one has come")
+    bare_lab.fault("isolate", "site/east")
+    run.tell("go", most)
+    sent = int(run.hear("east has finished"))
+    time.sleep(7)  # longer than closing an endpoint waits by itself
+    run.await_staying("east")
+    assert "west/0" in run.log("east")
+    bare_lab.undo()
+    assert int(run.hear("west has finished")) == sent > 1
+    assert run.statuses() == [0, 0]
+
+
+def test_a_reader_waits_for_a_paused_sender_and_is_told_of_a_killed_one(bare_lab, tmp_path):
+    run = Run(bare_lab, tmp_path, "last_sends", ["east", "west"])
+    run.hear("one has come")
+    run.signal("east", signal.SIGSTOP)
+    time.sleep(8)  # longer than any of its usual connections is waited for
+    told_too_soon = (run.folder / "west has failed").exists()
+    os.killpg(os.getpgid(run.pid("east")), signal.SIGKILL)
+    assert not told_too_soon
+    assert "has gone" in run.hear("west has failed")
+
+
+@pytest.mark.parametrize("number, everyone", [(signal.SIGINT, True), (signal.SIGUSR1, False)])
+def test_the_command_gets_each_signal_once(bare_lab, tmp_path, number, everyone):
+    run = Run(bare_lab, tmp_path, "signals", ["east"])
+    run.hear("ready")
+    agent = run.pid("east")
+    if everyone:  # as a terminal or Slurm does
+        children = [int(pid) for file in Path(f"/proc/{agent}/task").glob("*/children") for pid in file.read_text().split()]
+        for pid in children:
+            os.kill(pid, number)
+    os.kill(agent, number)
+    assert run.hear("got") == number.name
+    assert run.statuses() == [0]
+
+
+def test_a_relative_socket_serves_a_command_that_changes_its_folder(bare_lab, tmp_path):
+    agent = [bare_lab.binary, "agent", "--config", bare_lab.env("east")["BRAID_CONFIG"], "--socket", "here.sock", "--"]
+    script = [sys.executable, "-c", "import os, braid; os.chdir('/'); braid.locate()"]
+    assert bare_lab.start("east", 0, ["env", "-C", tmp_path, *agent, *script]).wait(PATIENT) == 0

@@ -1,0 +1,44 @@
+"""An agent whose command has ended stays until the other sites know how its job did."""
+
+import signal
+import time
+
+import pytest
+from conftest import SITES
+from ending import Run
+
+
+def cut_off_after_its_vote(lab, folder, case):
+    run = Run(lab, folder, case, SITES)
+    for site in SITES:
+        run.hear(f"{site} is ready")
+    # Nothing shows when a vote has arrived. If north's had not, the others cannot finish, and it is given longer.
+    while True:
+        time.sleep(1)
+        lab.fault("isolate", "site/north")
+        run.tell("go")
+        for _ in range(100):
+            if (run.folder / "east has finished").exists():
+                return run
+            time.sleep(0.1)
+        lab.undo()
+
+
+@pytest.mark.parametrize("case", ["last_step", "last_elastic_step"])
+def test_a_site_that_is_cut_off_at_the_last_step_still_hears_of_it(bare_lab, tmp_path, case):
+    run = cut_off_after_its_vote(bare_lab, tmp_path, case)
+    if not (run.folder / "north has finished").exists():
+        for site in ("east", "west"):
+            run.await_staying(site)
+            assert "north/0" in run.log(site)
+        run.signal("west", signal.SIGTERM)
+        assert run.agents["west"].wait() == 1 and "gave up" in run.log("west")
+    bare_lab.undo()
+    east, _, north = run.statuses()
+    assert (east, north) == (0, 0), run.log("east") + run.log("north")
+
+
+def test_the_death_of_the_agents_own_command_is_heard_at_once(bare_lab, tmp_path):
+    run = Run(bare_lab, tmp_path, "death", SITES)
+    assert "died" in run.hear("east has finished")
+    assert run.statuses() == [0, 0, 128 + signal.SIGKILL]

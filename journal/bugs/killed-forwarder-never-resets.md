@@ -8,6 +8,7 @@ the reader of any stream.
 **Fix.** A host holds an idle connection, a lifeline, to two of its relays, and names its process on it. Only the end of the process, or of its
 endpoint, closes that cleanly. The relay then lists the process in its site's row, and every endpoint breaks its streams with it.
 
+The first version dialled them in the background, and missed a process that was killed in its first second. They now come before a host attaches.
 Two simpler ways were rejected. A host that its row does not list may only be paused or cut off, which must only delay. And its usual connections say
 nothing, since both ends give them up after a short silence. A machine that loses power still cannot be told from one that is paused, and is waited
 for.

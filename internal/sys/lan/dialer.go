@@ -40,25 +40,22 @@ type Handler struct {
 
 // Dialer keeps a node connected to the relays of its site that it has chosen, but never itself.
 type dialer struct {
-	node    *config.Node
-	handler Handler
-	book    *contact.Book
+	node      *config.Node
+	handler   Handler
+	book      *contact.Book
+	lifelines *holder
 }
 
 // Run keeps a node connected to the relays of its site that it has chosen, but never to itself, and follows
 // its folder (config.Node.Watch). It returns when every connection has ended, after the context has.
 func Run(ctx context.Context, node *config.Node, book *contact.Book, log *slog.Logger, h Handler) {
 	h.Choice = cmp.Or(h.Choice, new(Choice))
-	d := &dialer{node, h, book}
+	d := &dialer{node, h, book, &holder{ctx: ctx, process: h.Process, held: map[pki.Identity]bool{}}}
+	defer d.lifelines.running.Wait()
 	var connections drive.Crew[config.Relay]
 	defer connections.Stop()
 	if !h.Watch {
 		defer drive.Go(ctx, d.compareRevocations)()
-	}
-	if h.Process != 0 {
-		for n := range lifelines {
-			defer drive.Go(ctx, func(ctx context.Context) { d.holdLifeline(ctx, n) })()
-		}
 	}
 	connections.Keep(ctx, node.Cluster.Site(node.SiteID()).Relays, d.keepWhileWanted)
 	node.Watch(ctx, log, func(c *config.Cluster) {
@@ -119,6 +116,14 @@ func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn)
 		defer drive.Go(ctx, func(ctx context.Context) {
 			d.recheck(ctx, call)
 			cancel() // to dial again, with full segments
+		})()
+	}
+	if d.handler.Process != 0 {
+		d.lifelines.open(ctx, call) // first, so that no host hears of a process whose end could go unseen
+		defer drive.Go(ctx, func(ctx context.Context) {
+			for drive.Sleep(ctx, lifelineEvery) == nil {
+				d.lifelines.open(ctx, call)
+			}
 		})()
 	}
 	// TCP would take minutes to give up on a relay that has vanished.

@@ -5,10 +5,9 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"slices"
+	"sync"
+	"time"
 
-	"github.com/braid-net/braid/internal/proto/drive"
-	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -17,38 +16,59 @@ import (
 // do that: both ends give those up after a short silence. So it also holds a lifeline, on which it says which process it is and then
 // nothing more. It closes that only when its endpoint closes, and the kernel does when the process dies.
 
-// lifelines is how many a host holds, so that one relay that is down or paused hides nothing.
-const lifelines = 2
+const (
+	// lifelines is how many a host holds, so that one relay that is down or paused hides nothing.
+	lifelines = 2
+	// lifelineEvery is how soon one that has ended is replaced.
+	lifelineEvery = 2 * time.Second
+)
 
-// holdLifeline keeps the n'th lifeline until ctx ends. Each has its own share of the site's relays to choose from.
-func (d *dialer) holdLifeline(ctx context.Context, n int) {
-	for turn := d.node.ID; ctx.Err() == nil; turn++ {
-		var share []config.Relay
-		for pair := range slices.Chunk(d.node.Latest().Site(d.node.SiteID()).Relays, lifelines) {
-			if n < len(pair) {
-				share = append(share, pair[n])
-			}
-		}
-		if len(share) > 0 {
-			d.holdOne(ctx, share[turn%len(share)])
-		}
-		drive.Sleep(ctx, lastRetry/4)
-	}
+// holder keeps a host's lifelines, to relays that it has attached to.
+type holder struct {
+	ctx     context.Context // ends when the endpoint closes
+	process uint32
+	running sync.WaitGroup
+
+	mu   sync.Mutex // a leaf
+	held map[pki.Identity]bool
 }
 
-func (d *dialer) holdOne(ctx context.Context, r config.Relay) {
-	relay := pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}
-	conn, err := secure.Call{From: d.node, To: relay, Addr: r.LAN, Purpose: secure.Lifeline, Dialer: d.handler.Dialer}.Dial(ctx)
-	if err != nil {
-		drive.Sleep(ctx, lastRetry)
+// open makes a lifeline to the relay of a call, unless there is one or there are enough.
+func (h *holder) open(ctx context.Context, call secure.Call) {
+	if !h.reserve(call.To) {
 		return
 	}
-	defer conn.CloseWith(ctx)()
-	_, _ = conn.Write(binary.BigEndian.AppendUint32(nil, d.handler.Process)) // if this fails, so does the read
-	_, _ = conn.ReadByte()
-	if tcp, ok := conn.Socket().(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // this host lives on, so the end must not look clean
+	call.Purpose = secure.Lifeline
+	conn, err := call.Dial(ctx)
+	if err != nil {
+		h.release(call.To)
+		return
 	}
+	_, _ = conn.Write(binary.BigEndian.AppendUint32(nil, h.process)) // if this fails, so does the read
+	h.running.Go(func() {
+		defer h.release(call.To)
+		defer conn.CloseWith(h.ctx)()
+		_, _ = conn.ReadByte()
+		if tcp, ok := conn.Socket().(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // this host lives on, so the end must not look clean
+		}
+	})
+}
+
+func (h *holder) reserve(relay pki.Identity) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.held) >= lifelines || h.held[relay] {
+		return false
+	}
+	h.held[relay] = true
+	return true
+}
+
+func (h *holder) release(relay pki.Identity) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.held, relay)
 }
 
 // AwaitEnd is the relay's end of a lifeline. It returns once that is over, and reports whether the process is.

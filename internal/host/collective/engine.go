@@ -63,6 +63,7 @@ type Engine struct {
 	closed     []*Job // the latest last
 	debts      []*debt
 	joins      uint64
+	epoch      time.Time
 	early      int
 	earlyLimit int
 	tasks      tasks
@@ -188,3 +189,11 @@ func (e *Engine) LimitMemory(bytes int) { e.earlyLimit = bytes }
 
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }
+
+// age orders the slices of all the engine's jobs by one clock. By each step's own, one that had long been open would yield to every newer one.
+func (e *Engine) age(now time.Time) int64 {
+	if e.epoch.IsZero() {
+		e.epoch = now
+	}
+	return int64(now.Sub(e.epoch))
+}

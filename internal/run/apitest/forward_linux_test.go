@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid"
 	"github.com/braid-net/braid/internal/run/forward"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -356,4 +357,34 @@ func judgeInHaste(script []move, c connection) error {
 		}
 	}
 	return nil
+}
+
+func TestAForwardedConnectionWaitsOutALongOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the outage takes over a minute")
+	}
+	t.Parallel()
+	server := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	near, to := open(0, lateHost), server.Addr().String()
+	defer near.Close()
+	via := braid.Addr{Site: siteNames[1], Host: lateHost}.String()
+	entrance := must(forward.Start(near, config.Forward{Tunnels: []config.Tunnel{{Listen: "127.0.0.1:0", Via: via, To: to}}}, quiet))
+	defer entrance.Close()
+	client := must(net.Dial("tcp", entrance.Tunnels()[0].String()))
+	defer client.Close()
+	client.SetReadDeadline(time.Now().Add(62 * time.Second))
+	_, err := client.Read(make([]byte, 1))
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("while the far host was away, the program got %v", err)
+	}
+	far := open(1, lateHost)
+	defer far.Close()
+	defer must(forward.Start(far, config.Forward{Allow: []config.Destination{{To: to}}}, quiet)).Close()
+	server.(*net.TCPListener).SetDeadline(time.Now().Add(hang))
+	accepted, err := server.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted.Close()
 }

@@ -38,6 +38,7 @@ const (
 	closingHost
 	stalledHost
 	forwardingHost
+	lateHost
 	absentHost
 	hostsPerSite
 )

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/sys/config"
 )
 
@@ -25,9 +26,8 @@ import (
 const Port = 1
 
 const (
-	// setupTimeout bounds all that happens before the first byte is carried. It
-	// is long enough to sit out the loss of a site's relays.
-	setupTimeout = time.Minute
+	// dialTimeout bounds the far host's connecting to the destination. Before that, only the program sets a limit.
+	dialTimeout = time.Minute
 	// maxConnections bounds each listener's; more wait in its backlog.
 	maxConnections = 4096
 	// acceptPause keeps a lack of file descriptors from becoming a busy loop.
@@ -111,8 +111,16 @@ func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	resetOnClose(tcp)
 	defer tcp.Close()
-	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
+	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
+	stopLooking := drive.Go(ctx, func(ctx context.Context) {
+		for program := (&socket{TCPConn: tcp}); drive.Sleep(ctx, lookEvery) == nil; {
+			if program.over() { // keep-alives bring that about if it has closed its end
+				cancel()
+			}
+		}
+	})
+	defer stopLooking()
 	stream, err := f.endpoint.Dial(ctx, fmt.Sprintf("%s:%d", tunnel.Via, Port))
 	if err != nil {
 		return fmt.Errorf("reach the forwarder at %s: %w", tunnel.Via, err)
@@ -122,22 +130,21 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 		stream.Abort()
 		return fmt.Errorf("reach %s through %s: %w", tunnel.To, tunnel.Via, err)
 	}
+	stopLooking()
 	abort()
 	return join(f.ctx, tcp, stream)
 }
 
 // deliver is the far end.
 func (f *Forwarder) deliver(stream *braid.Conn) error {
-	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
-	defer cancel()
-	abort := context.AfterFunc(ctx, stream.Abort)
+	abort := context.AfterFunc(f.ctx, stream.Abort)
 	defer abort()
 	to, err := readText(stream)
 	if err != nil {
 		stream.Abort()
 		return fmt.Errorf("read the destination: %w", err)
 	}
-	tcp, err := f.dial(ctx, stream.RemoteAddr(), to)
+	tcp, err := f.dial(f.ctx, stream.RemoteAddr(), to)
 	if err != nil {
 		writeText(stream, err.Error()) // the refusal stands whether or not it is heard
 		stream.Close()
@@ -161,7 +168,7 @@ func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.
 	if !allows(f.allowed, from.Site, to) {
 		return nil, fmt.Errorf("the far host's forward.allow does not let %s reach %q", from.Site, to)
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", to)
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", to)
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ func (e *Endpoint) payDebts(ctx context.Context, patience time.Duration) error {
 		round, cancel := context.WithTimeout(ctx, wait)
 		err := e.poll(round, paid)
 		cancel()
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || e.ended() != nil {
 			break
 		}
 		e.log.Warn("waiting for other hosts before closing", "owed", owed)

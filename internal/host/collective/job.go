@@ -85,6 +85,7 @@ type protocol interface {
 	Ledger
 	View() (id uint64, ok bool)
 	Next() uint64
+	FirstStep() uint64
 	Skip(step uint64) uint64
 	Outcome(step uint64) (o commit.Outcome, decided bool)
 
@@ -94,6 +95,7 @@ type protocol interface {
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
 	Untold() []mesh.Host
+	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
@@ -116,6 +118,9 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		cfg.SliceSize = DefaultSliceSize
 	}
 	j := &Job{Notify: func() {}, engine: e, cfg: cfg, id: xxh3.HashString(cfg.Name), now: now, early: make(map[opName][]message)}
+	if e.transport.Replaced() {
+		return nil, commit.ErrReplaced
+	}
 	if e.job(j.id) != nil {
 		return nil, ErrJoined
 	}
@@ -131,7 +136,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
 		Send: func(to mesh.Host, msg []byte) {
 			if e.knows(to) {
-				e.transport.Post(j.now, to, transport.TypeCommit, prefix, msg)
+				e.transport.PostState(j.now, to, transport.TypeCommit, prefix, msg)
 			}
 		},
 	}
@@ -327,7 +332,7 @@ func (j *Job) settle(now time.Time) {
 	}
 	j.seen = latest
 	if ok && !j.joined {
-		j.joined, j.next = true, latest.next
+		j.joined, j.next = true, j.ledger.FirstStep()
 	}
 	j.dropEarly(func(name opName) bool { return name.step < latest.next || name.view != view })
 	j.Notify()

@@ -26,7 +26,7 @@ func (e *Elastic) Untold() (hosts []mesh.Host) {
 		if e.failure != healthy || n == nil || n.leaving || n.record.job != r.job || n.record.steps.commits+1 != r.steps.commits {
 			continue
 		}
-		leftSince := func(x exit) bool { return x.site == site && x.commits == r.steps.commits }
+		leftSince := func(x exit) bool { return x.site() == site && x.commits == r.steps.commits }
 		if r.sites().Has(site) || slices.ContainsFunc(r.exits, leftSince) {
 			hosts = append(hosts, c.host)
 		}

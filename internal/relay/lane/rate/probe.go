@@ -30,6 +30,7 @@ const (
 	probeEvery     = time.Second
 	restRatio      = 8
 	slowProbeEvery = 5 * time.Second
+	restProbeEvery = 20 * time.Second
 
 	// Work earns paddingShare of its bytes. The budget holds what work has earned in the last longMemory or so.
 	paddingShare = 0.028
@@ -53,8 +54,11 @@ type probe struct {
 	mesh.Probe // the last
 	budget     *Budget
 	again      bool          // the last found more than was believed, and did not fill the link
+	atRest     bool          // the link had no work when the last was ordered
 	failures   int           // of a new link's
+	wake       int64         // the slots before this met what it left in a slow link's queue
 	next       time.Duration // no other is due before this
+	spare      time.Duration // nor before this, while work keeps the link fed
 }
 
 // leadSlots returns how many slots the lead-in touches.
@@ -84,7 +88,7 @@ func (l *Link) considerProbe() {
 	case l.mode == starting:
 		p.Probe = l.firstProbe()
 	case p.again || l.probeDue():
-		p.Probe = l.laterProbe()
+		p.Probe, p.atRest = l.laterProbe(), !p.again && !l.hasWork()
 		p.budget.bytes -= p.Rate * (p.LeadIn + p.Length).Seconds()
 	default:
 		return
@@ -113,17 +117,27 @@ func (l *Link) laterProbe() mesh.Probe {
 // best returns what the link may come back to. One that has always been slow may be new to being fast.
 func (l *Link) best() float64 { return l.limited(max(l.peak, mesh.AssumedCapacity)) }
 
+func (l *Link) hasWork() bool { return l.trunk.Busy || l.trunk.Clock-l.restedAt > probeEvery }
+
 // probeDue reports whether work would gain from the link's being measured again.
 func (l *Link) probeDue() bool {
 	now := l.trunk.Clock
-	if now < l.probe.next {
+	// Work measures a link that it fills. A probe would find no room in the queue, and take the little that passed for its rate.
+	if now < l.probe.next || (l.longQueue() && now-l.fullAt < probeEvery) {
+		return false
+	}
+	if now < l.probe.spare && l.restedAt < l.probe.next-probeEvery {
 		return false
 	}
 	// A link that is believed too slow for pulses or haste would stay so, and hold up even control frames.
 	// So if it has anything to send it is probed, whatever the budget or bucket: at once if it has been faster, and else seldom.
-	if l.capacity < l.limited(leastPulsing) && (l.trunk.Busy || now-l.restedAt > probeEvery) {
+	if l.capacity < l.limited(leastPulsing) && l.hasWork() {
 		wasFaster := leastPulsing < slumpShare*l.peak && !l.spare()
 		return wasFaster || now >= l.probe.next+slowProbeEvery
+	}
+	// At rest too, since tables and plans are cut down to fit it.
+	if l.capacity < l.limited(leastPulsing) && now >= l.probe.next+restProbeEvery {
+		return true
 	}
 	starved := l.trunk.Busy && l.capacity < slumpShare*l.best()
 	unknown := !l.pulsing() && now-l.fullAt > probeEvery
@@ -158,6 +172,13 @@ func (l *Link) learnProbe(s *slot) {
 	}
 	p.again = l.mode != starting && grew && !filled && l.capacity < l.best()
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
+	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
+		p.next = l.trunk.Clock + max(probeEvery, s.Queue)
+	}
+	if lost := s.Lost + l.history.at(p.Slot-1).Lost; l.capacity < leastPulsing && (!s.Timed || lost > 0) { // its queue may be too short to show that
+		p.spare = l.trunk.Clock + min(seconds(2*leastProbe/l.capacity), 2*slowProbeEvery)
+		p.wake = p.Slot + int64(probeEvery/mesh.SlotTime)
+	}
 
 	measured := l.capacity > l.whole || (filled && l.mode != shared)
 	if l.mode == starting {

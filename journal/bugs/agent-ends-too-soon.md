@@ -20,4 +20,5 @@ The chart and the systemd unit allow it that long, and the Slurm script turns `W
 the others cannot know that, wait, and exit with an error. `Close` now also returns an error for an outcome that it could not deliver. One new kind of
 collective message, and one new call.
 
-**Test.** `python/tests/test_last_step.py` and `test_last_send.py`; `TestAnEndpointThatEndsDeliversAClosedStreamOrBreaksIt` in `internal/run/apitest`.
+**Test.** `python/tests/test_last_step.py` and `test_last_send.py`; `TestAnEndpointThatEndsDeliversAClosedStreamOrBreaksIt` in `internal/run/apitest`;
+`TestAnOutcomeIsOwedUntilItIsHeardHoweverManyJobsCloseSince` in `internal/host/endpoint`.

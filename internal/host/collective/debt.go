@@ -37,6 +37,16 @@ func (j *Job) NoteDebts(now time.Time) {
 	}
 }
 
+// keepClosed keeps a job that has closed, and forgets the oldest beyond maxClosed that owe nothing.
+func (e *Engine) keepClosed(j *Job) {
+	e.closed = append(e.closed, j)
+	split := max(len(e.closed)-maxClosed, 0)
+	owing := slices.DeleteFunc(slices.Clone(e.closed[:split]), func(old *Job) bool {
+		return !slices.ContainsFunc(e.debts, func(d *debt) bool { return d.job == old })
+	})
+	e.closed = append(owing, e.closed[split:]...)
+}
+
 // lacksOutcome reports whether this host is still waiting for a step that the sender of a kindHeard has seen decided.
 func (j *Job) lacksOutcome(m message) bool {
 	view, ok := j.ledger.View()

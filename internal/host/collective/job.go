@@ -298,7 +298,7 @@ func (j *Job) Close() {
 	j.watched = nil
 	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
 	j.step = nil
-	e.closed = append(e.closed[max(len(e.closed)+1-maxClosed, 0):], j)
+	e.keepClosed(j)
 }
 
 func (j *Job) tick(now time.Time) {

@@ -27,6 +27,7 @@ type overlay struct {
 	sites []*site
 	// tamper, if set, may change each packet, which is then sealed afresh.
 	tamper func(*wire.Packet)
+	cut    mesh.SiteSet // those whose packets, in and out, are all lost
 }
 
 type site struct {
@@ -84,7 +85,9 @@ func (o *overlay) step() {
 			if o.tamper != nil {
 				o.tamper(&p)
 			}
-			o.deliver(from, to, p)
+			if !o.cut.Has(from) && !o.cut.Has(to) {
+				o.deliver(from, to, p)
+			}
 		}
 		sent.Release()
 	}

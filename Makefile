@@ -53,7 +53,7 @@ unit: test-deps ## Run the Go tests, the simulator and the model check among the
 	go test ./...
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
-	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Succession|Circle)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Succession|Circle|Lasting)?Seeds' -seeds $(SEEDS) -first $(FIRST)
 
 corpus: ## Measure the data path on CORPUS generated networks, in virtual time (a few minutes on 32 cores)
 	go test -count=1 -timeout 0 -v ./internal/lab/sim -run TestCorpus -corpus $(CORPUS) -corpus-first $(CORPUS_FIRST) | grep -v '^ *\(===\|--- PASS\)'
@@ -81,7 +81,7 @@ programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo
 		--programs $(PROGRAMS) --first $(FIRST) --at-once 3
 
 loops: build venv ## Compare LOOPS drawn training loops, fixed and elastic, with one process
-	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_loops.py --loops $(LOOPS) --first $(FIRST)
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_loops.py tests/test_failing_loops.py --loops $(LOOPS) --first $(FIRST)
 
 lint: ## Run gofmt, vet, staticcheck, and our own check for plain statements
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }

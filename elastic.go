@@ -93,6 +93,14 @@ func (e *Endpoint) namesLocked(sites mesh.SiteSet) (names []string) {
 	return names
 }
 
+// MembersCommits returns how many steps have committed, with this site or without, as far as this host knows.
+// After [ErrJobLost] it tells a site that was left out whether the members had finished their work.
+func (j *Job) MembersCommits() uint64 {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Ledger().Commits()
+}
+
 // Withdraw gives up this site's place in an elastic job, for a host that has lost its state. The others
 // go on at once. Do not call it between a step's Commit and its outcome, which this host would then not learn.
 func (j *Job) Withdraw() {
@@ -187,6 +195,14 @@ func (g *Group) StateWanted() bool {
 		j.wantedAt[g.number] = elastic.Applied()
 	}
 	return wanted
+}
+
+// Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching
+// up. They should take steps until it is false before they all close the job, or that site never gets their state.
+func (j *Job) Returning() bool {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Elastic() != nil && j.core.Elastic().Returning()
 }
 
 // ShareState hands over the group's part of the training state, as it is after [Job.Commits]

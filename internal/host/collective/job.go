@@ -38,6 +38,8 @@ type JobConfig struct {
 	Patience      time.Duration
 	SliceSize     int         // a multiple of 64, at most DefaultSliceSize; 0 for that
 	Groups        int         // if not zero, how many the job has
+	Layout        string      // only compared
+	ExcludeLate   bool        // of an elastic job: see Elastic.overdue
 	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
 	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for
 }
@@ -94,6 +96,7 @@ type protocol interface {
 	Abort(now time.Time, step uint64, f commit.Fault)
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
+	Untold() []mesh.Host
 	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
@@ -156,7 +159,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 // settings returns a hash of what all the job's hosts must have been given alike.
 func (j *Job) settings() uint64 {
 	cfg := j.cfg
-	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize, cfg.Groups)
+	alike := fmt.Sprint(cfg.Schedule, cfg.Reproducible, cfg.ErrorFeedback, cfg.SliceSize, cfg.Groups) + cfg.Layout
 	if cfg.MinSites == 0 {
 		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
 	}
@@ -297,7 +300,7 @@ func (j *Job) Close() {
 	j.watched = nil
 	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
 	j.step = nil
-	e.closed = append(e.closed[max(len(e.closed)+1-maxClosed, 0):], j)
+	e.keepClosed(j)
 }
 
 func (j *Job) tick(now time.Time) {

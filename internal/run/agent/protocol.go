@@ -65,6 +65,8 @@ type jobSpec struct {
 	PatienceMS    int64                  `json:"patience_ms"`
 	MinSites      int                    `json:"min_sites"`
 	Spares        map[string]map[int]int `json:"spares"`
+	Layout        string                 `json:"layout"`
+	ExcludeLate   bool                   `json:"exclude_late"`
 	NoRejoin      bool                   `json:"no_rejoin"` // nobody will take the place of a rank that has gone
 }
 
@@ -87,25 +89,35 @@ type reply struct {
 	Address string   `json:"address,omitempty"`
 	Commits uint64   `json:"commits"`
 
+	SiteIDs map[string]int `json:"site_ids,omitempty"`
+
 	// Of an elastic job.
 	Members     []string `json:"members,omitempty"`
 	Behind      bool     `json:"behind,omitempty"`
 	StateWanted bool     `json:"state_wanted,omitempty"`
+	Returning   bool     `json:"returning,omitempty"`
 	Length      int      `json:"length,omitempty"`
 }
 
 // A failure is an error as a rank sees it.
 type failure struct {
-	Kind    string `json:"kind"`
-	Message string `json:"message"`
-	Step    uint64 `json:"step"`
-	Site    string `json:"site,omitempty"`
-	Cause   string `json:"cause,omitempty"` // of an abort
+	Kind    string  `json:"kind"`
+	Message string  `json:"message"`
+	Step    uint64  `json:"step"`
+	Site    string  `json:"site,omitempty"`
+	Cause   string  `json:"cause,omitempty"`   // of an abort
+	Commits *uint64 `json:"commits,omitempty"` // of a job that is lost, and not only to this host
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
 // commit request then learns the outcome.
 var errStepFailed = errors.New("the operation's step failed")
+
+// lostAfter is the loss of a job that had made so many commits.
+type lostAfter struct {
+	error
+	commits uint64
+}
 
 func describe(err error) *failure {
 	if err == nil {
@@ -120,6 +132,8 @@ func describe(err error) *failure {
 		}
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
+	} else if lost, ok := errors.AsType[lostAfter](err); ok {
+		f.Kind, f.Commits = "job_lost", &lost.commits
 	} else if errors.Is(err, braid.ErrJobLost) || errors.Is(err, braid.ErrReplaced) {
 		f.Kind = "job_lost"
 	} else if errors.Is(err, braid.ErrExcluded) {

@@ -41,7 +41,7 @@ from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
 _END, _FAILED, _COUNT = -1, -2, -3
 
-_STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
+STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
 
 _MOST_SHARING, _SMALL_CALL = 256, 1 << 20  # calls in a shared step, and bytes in each: they bound its memory
 _LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
@@ -179,8 +179,8 @@ class Pipeline:
         self._receiver.submit(self._resolve, attempt, timeout)
 
     def stop(self) -> None:
-        self._sender.stop(_STOP_TIMEOUT)
-        self._receiver.stop(_STOP_TIMEOUT)
+        self._sender.stop(STOP_TIMEOUT)
+        self._receiver.stop(STOP_TIMEOUT)
 
     @torch.inference_mode()  # in which a thread may write to any tensor, those made for inference included
     def _guard(self, attempt: Attempt, task: Callable[..., None], *args: Any) -> None:
@@ -259,6 +259,9 @@ class Pipeline:
                 with _unless_failed(attempt.step):
                     launched = [self._launch(attempt.step, group, transfer) for group, transfer in transfers if transfer]
                     outputs = [self._claim(collective, output.data) for output in collective.outputs]
+        except AgentError as error:
+            self._broken = error  # before the receiver can wait for neighbours, whose results may need this host
+            raise
         finally:
             # The neighbours' receivers expect this rank's, whatever happened here.
             attempt.writers.append(operation)

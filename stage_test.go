@@ -28,6 +28,7 @@ type stage struct {
 
 	mu     sync.Mutex
 	actors []*actor // every process so far; a host's traffic goes to the last that is plugged in
+	held   map[[2]mesh.Site]time.Time
 	cut    func(from, to mesh.Host) bool
 }
 
@@ -94,6 +95,7 @@ func (a *actor) unplug() (plug func()) {
 	defer s.mu.Unlock()
 	a.unplugged = true
 	return func() {
+		defer a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, a.status.Frame(wire.Newest)) })
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		a.unplugged = false
@@ -142,23 +144,36 @@ func (a *actor) Send(f *wire.Frame) bool {
 			delay = 90 * time.Millisecond
 		}
 	}
+	s.mu.Lock()
+	delay += max(time.Until(s.held[[2]mesh.Site{from.Site, to.Site}]), 0) * 999 / 1000 // so that they keep their order
+	s.mu.Unlock()
 	time.AfterFunc(delay, func() {
-		if other := s.reach(from, to); other != nil {
-			other.driver.Do(func(now time.Time) { other.core.FromRelay(now, 0, f) })
+		for i, other := range s.reach(from, to) {
+			if i == 0 || f.ForEveryone() {
+				other.driver.Do(func(now time.Time) { other.core.FromRelay(now, 0, f.Clone()) })
+			}
 		}
 	})
 	return true
 }
 
-func (s *stage) reach(from, to mesh.Host) *actor {
+// reach returns a host's processes, the newest connection first.
+func (s *stage) reach(from, to mesh.Host) (attached []*actor) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, a := range slices.Backward(s.actors) {
 		if a.core.Self() == to && !a.unplugged && a.closed.Err() == nil && (s.cut == nil || !s.cut(from, to)) {
-			return a
+			attached = append(attached, a)
 		}
 	}
-	return nil
+	return attached
+}
+
+// hold makes all that one site sends to another wait, for a time from now.
+func (s *stage) hold(from, to mesh.Site, d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = map[[2]mesh.Site]time.Time{{from, to}: time.Now().Add(d)}
 }
 
 // until fails unless something comes true within a few minutes.

@@ -114,10 +114,93 @@ func TestAHostThatWasAwayDecidesAloneOnceItsSiteHasAnswered(t *testing.T) {
 		sites := s.trainAll(cfg)
 		plug := sites[1].unplug()
 		sites[0].kill()
-		time.Sleep(10 * time.Second)
+		time.Sleep(20 * time.Second)
 		plug()
 		s.boot(1, 1)
 		s.goOn(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestAShortBreakDoesNotKeepAHostFromDecidingAlone(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		plug := sites[1].unplug()
+		sites[0].kill()
+		time.Sleep(5 * time.Second)
+		plug()
+		s.goOn(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestAPeerThatHasRestartedMeetsBothProcessesOfAHost(t *testing.T) {
+	for _, minSites := range []int{0, 1} {
+		onStage(t, 2, 1, func(s *stage) {
+			cfg := elasticAt("ab", minSites)
+			sites := s.trainAll(cfg)
+			plug := sites[1].unplug()
+			successor := s.train(1, 0, cfg)
+			s.keepCommitting(successor)
+			time.Sleep(20 * time.Second)
+			sites[0].kill()
+			before := len(sites[1].past())
+			plug()
+			s.keepCommitting(successor, s.train(0, 0, cfg))
+			s.ends(sites[1], ErrReplaced)
+			if old := sites[1].past(); len(old) > before {
+				s.Errorf("the old process has committed %v", old[before:])
+			}
+		})
+	}
+}
+
+func TestALateHelloDoesNotFenceTheOnlyProcessOfAHost(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		cfg := elasticAt("abc", 2)
+		sites := s.trainAll(cfg)
+		sites[2].kill()
+		time.Sleep(2 * time.Second)
+		s.hold(2, 0, 20*time.Second)
+		shortLived := s.train(2, 0, cfg)
+		time.Sleep(2 * time.Second)
+		shortLived.kill()
+		sites[2] = s.train(2, 0, cfg)
+		time.Sleep(time.Minute)
+		s.goOn(sites...)
+	})
+}
+
+func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
+	for _, host := range []int{0, 1} {
+		onStage(t, 2, 2, func(s *stage) {
+			sites, cfg := grown(s), elasticAt("a", 1)
+			if host != 0 {
+				cfg = withSpare(cfg, "a", 0, host)
+			}
+			plug := sites[1].unplug()
+			sites[0].kill()
+			second := s.train(0, host, cfg)
+			time.Sleep(20 * time.Second)
+			plug()
+			s.ends(second, ErrJobLost)
+		})
+	}
+}
+
+func TestShortBreaksDoNotKeepAJobFromBeingFounded(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		a := s.boot(0, 0)
+		a.driver.Do(func(time.Time) { a.status[1].Up = false })
+		founder := a.train(elasticAt("a", 1), 0)
+		for range 5 {
+			time.Sleep(10 * time.Second)
+			plug := a.unplug()
+			time.Sleep(3 * time.Second)
+			plug()
+		}
+		if founder.joined() == nil {
+			s.Error("it is still waiting for a site to which there is no path")
+		}
 	})
 }
 

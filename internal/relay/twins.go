@@ -28,7 +28,7 @@ func (r *Relay) noticeTwin(now time.Time, c *Client) {
 		Detail: "is run by two processes at once, and only the newer receives anything"})
 }
 
-// tellTwins copies a frame to a host's older connections, which get no others. It says which process has been replaced.
+// tellTwins copies a frame to a host's older connections, which get no others. So peers can meet both processes, and tell the older to stop.
 func (r *Relay) tellTwins(newest *Client, f *wire.Frame) {
 	for _, c := range r.clients {
 		if c.role == Host && c.id == f.Dest().ID && c != newest {

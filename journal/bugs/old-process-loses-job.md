@@ -5,7 +5,8 @@
 **Cause.** Peers believed whichever process answered their challenge. The old one found commits that it had never voted on, called the job lost, and all took its word.
 
 **Fix.** A peer remembers the incarnations that it has seen replaced, and hellos carry their sender's age, for a peer that has itself restarted. It never believes the older again, and tells it. That one gets `ErrReplaced` and leaves its relays, which turn back to the other.
-The simulator showed that an old process which kept its connections heard nothing, so relays copy that one hello to all of a host's connections. It also showed that an age misleads if a clock leaps, so an age is two bounds.
+The simulator showed that an old process which kept its connections heard nothing, and that an age misleads if a clock leaps, so an age is two bounds.
+An independent check broke the first version twice. A late hello made a dead process seem the younger, and the only live one was dismissed: now both must answer a fresh challenge. And a restarted peer met only the newest connection: now relays copy a first hello to all of a host's.
 A member that finds commits without its vote stops only itself.
 
 **Cost.** Hellos are about 14 bytes longer. The newer process may lose a round trip of traffic. A second process that is started by mistake now ends the first for good.

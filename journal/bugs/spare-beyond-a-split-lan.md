@@ -1,6 +1,6 @@
 # A replaced host that never hears its spare can decide alone
 
-**Showed.** By the model, with `SPLIT_LAN`. In a job of two members, a first host is cut off from the other site and from its spare, but keeps a relay and is never paused. The other site goes on with the spare. Then that site restarts, or is replaced in the same way, and the old host hears so while the spare reaches neither of them. It commits a step whose number has been used.
+**Showed.** By the model, with `SPLIT_LAN`, and by an independent check, with a rack that loses its uplink. In a job of two members, a first host is cut off from the other site and from its spare, but keeps a relay and is not paused for 10 s. The other site goes on with the spare. Then that site restarts, or is replaced in the same way, and the old host hears so while the spare reaches neither of them. It commits a step whose number has been used.
 
 **Cause.** All that the old host sees is what it would see if the other had simply restarted, beside an idle spare. Only its having been away, which it has not, would tell the two apart.
 

@@ -23,6 +23,9 @@ type delegate struct {
 	longSilent              mesh.SiteSet // the members that have been so for keepTime
 
 	roll                      roll
+	unasked                   []mesh.Host // see askOn
+	askedOn                   time.Time
+	turns                     int
 	sightedFirst, sightedLast time.Time   // see believes
 	unaccounted               []mesh.Host // for whom it waits before it decides by half: see reassure
 
@@ -54,7 +57,7 @@ func (d *delegate) work() (next record, chosen bool) {
 	e.post.claim.established = false
 	if e.standing.seat != 0 {
 		d.reassure(a)
-		e.post.claim.established = a.quorum(a.audible)
+		e.post.claim.established = e.post.claim.established || a.quorum(a.audible)
 		if d.openedAt.IsZero() && a.opened() {
 			d.openedAt = e.post.now
 		}
@@ -274,6 +277,7 @@ func (d *delegate) gossip() (busy bool) {
 	} else if e.own.opened && !e.post.claim.established {
 		e.post.askAround(e.news(), true)
 	}
+	d.askOn()
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched

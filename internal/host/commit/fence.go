@@ -21,36 +21,48 @@ import (
 // so that one only gives them askTime. One that has been away waits for them for ever, and says so.
 
 const (
-	// awayTime is how long a host may be paused, or hear no relay, and still be sure that it missed no successor.
-	awayTime = 2 * idleRepeat
+	// steadyTime is how long a host must run, and hear a relay, without a break to be sure of hearing a call.
+	steadyTime = 2 * idleRepeat
+	// awayTime is how long it may go without that, and still be sure that it missed no successor.
+	// It outlasts a relay's restart, and most pauses.
+	awayTime = 10 * time.Second
 	// fenceTime outlasts that, the time that it takes to notice, and several calls.
-	fenceTime = 3 * awayTime
+	fenceTime = awayTime + 3*time.Second
 )
 
 // presence follows whether this host can be reached from within its site.
 type presence struct {
-	since, last time.Time // the present spell
-	absences    uint64
-	vouched     uint64 // those of them in which it is known not to have been replaced
+	last     time.Time // when it last could
+	unbroken time.Time // since when, with no break
+	steady   time.Time // when that had last been for steadyTime
+	back     time.Time // since when, with no absence
+	absences uint64
+	vouched  uint64 // those of them in which it is known not to have been replaced
 }
 
 func (p *presence) note(now time.Time) {
-	switch {
-	case p.since.IsZero():
-		p.since = now
-	case now.Sub(p.last) >= awayTime:
-		p.since = now
+	if p.last.IsZero() {
+		p.steady, p.back = now, now
+	}
+	if now.Sub(p.last) >= steadyTime {
+		p.unbroken = now
+	}
+	if now.Sub(p.steady) >= awayTime {
+		p.steady, p.back = now, now
 		p.absences++
+	}
+	if now.Sub(p.unbroken) >= steadyTime {
+		p.steady = now
 	}
 	p.last = now
 }
 
-// lasted returns how much of the time since then has been in the present spell.
+// lasted returns how much time this host has had, since then, in which to hear an answer. Short breaks count, once they are over.
 func (p *presence) lasted(then time.Time) time.Duration {
-	if p.since.IsZero() {
+	if p.last.IsZero() {
 		return 0
 	}
-	return p.last.Sub(later(p.since, then))
+	return p.steady.Sub(later(p.back, then))
 }
 
 func (p *post) meetRival(h mesh.Host) *contact {
@@ -122,7 +134,7 @@ func (e *Elastic) callRivals() {
 	p.claim.succeeds = 0
 	seat, ok := e.record.seatOf(e.cfg.Self.Site)
 	if ok && p.place < len(seat.Hosts) && !slices.Contains(seat.Hosts, e.cfg.Self) && e.failure == healthy && !p.leaving {
-		if c := p.meetRival(seat.Hosts[p.place]); p.presence.lasted(c.heard) >= fenceTime {
+		if c := p.meetRival(seat.Hosts[p.place]); p.presence.lasted(later(c.heard, p.presence.unbroken)) >= fenceTime {
 			p.claim.succeeds = seat.id
 		}
 	}
@@ -175,12 +187,16 @@ func (d *delegate) reassure(a *assembly) {
 	}
 	seat, _ := e.record.seatOf(e.cfg.Self.Site)
 	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
+	away, waited := p.presence.vouched != p.presence.absences, p.presence.lasted(d.roll.began) >= askTime
 	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
 		// Its own seat's hosts cannot have its place, and those that it replaces are believed dead.
-		excused := p.presence.vouched == p.presence.absences || slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
-		return excused && !d.roll.contends[h] && p.presence.lasted(d.roll.began) >= askTime
+		excused := !away || slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
+		return excused && !d.roll.contends[h] && waited
 	})
-	a.unsure = len(d.unaccounted) > 0
+	// A successor may also run as this very host. The other sites need a moment to meet both.
+	a.unsure = len(d.unaccounted) > 0 || (away && !waited)
+	// Though it may not decide, its job has a better right to its name than one that was founded meanwhile.
+	p.claim.established = waited && a.audible|a.gone == a.all
 }
 
 func unsureOf(h mesh.Host) Fault {

@@ -49,6 +49,14 @@ func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
 // noteAnswer takes in an answer to the present roll call.
 func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 	self := d.host.cfg.Self
+	if i := slices.Index(d.unasked, from); i >= 0 && d.host.Knows() {
+		d.unasked = slices.Delete(d.unasked, i, i+1)
+		if n.record.job != d.host.record.job && d.host.related(from, n) {
+			for _, s := range n.record.seats {
+				d.host.post.meet(s.Hosts[0])
+			}
+		}
+	}
 	if r := &d.roll; r.token == n.read && r.answered != nil {
 		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, self)
 		r.contends[from] = from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
@@ -63,6 +71,7 @@ func (d *delegate) askedEveryone() bool {
 	silent := d.callRoll(func(h mesh.Host) bool {
 		return !slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == h.Site && slices.Contains(hosts, h) })
 	})
+	d.unasked = silent
 	var sites mesh.SiteSet
 	for _, h := range silent {
 		sites = sites.With(h.Site)
@@ -80,6 +89,18 @@ func (d *delegate) askedEveryone() bool {
 		all = all && ((ok && p.presence.lasted(since) >= askTime) || p.presence.lasted(d.roll.began) >= keepTime)
 	}
 	return all
+}
+
+// askOn asks one more of the hosts that had not answered when the job was founded. An older
+// founding may never have heard of this host, and the two would then never meet.
+func (d *delegate) askOn() {
+	e, p := d.host, d.host.post
+	if len(d.unasked) == 0 || !e.Knows() || p.claim.seated == 0 || p.leaving || p.now.Sub(d.askedOn) < idleRepeat {
+		return
+	}
+	d.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
+	d.turns++
+	p.send(inTurn(d.unasked, d.turns), address{asks: true}, p.scratch)
 }
 
 // related reports whether a notice is of this host's job: its sender stands in for a host that this one was
@@ -128,11 +149,14 @@ func (e *Elastic) meetFounding(n *notice) {
 		return p.hears(c) && c.latest.established && c.latest.record.job == e.record.job
 	}
 	misled := p.claim.seated == 0 && !slices.ContainsFunc(p.remotes, alive) && p.now.Sub(e.learnt) >= askTime
+	// One of two members can decide as soon as this host, having lost its own job, succeeds the other.
+	seat, ok := n.record.seatOf(e.cfg.Self.Site)
+	viable := n.established || (ok && len(n.record.seats) == 2 && n.standing.seat != 0 && seat.Hosts[0] != e.cfg.Self)
 	switch {
 	case n.leaving || n.failure != healthy:
 	case e.delegate == nil && !p.leftOver(n): // its site has gone over to the other
 		e.failure = second
-	case n.established && (n.age > p.age() || misled):
+	case viable && (n.age > p.age() || misled):
 		e.failure = second
 	}
 }

@@ -40,7 +40,7 @@ type address struct {
 // claim is a process's right to its place, and its job's right to its name.
 type claim struct {
 	seated      uint64 // the round of its last seat; zero if it has had none
-	established bool   // it has a seat, among members that can decide
+	established bool   // it has a seat, among members that are enough to decide
 	age         uint64 // of its founding, in milliseconds
 	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
 }

@@ -11,14 +11,22 @@ import (
 
 // A process that was only unreachable may speak again after another has been started as its host. It is not
 // believed, but told so, and then falls silent for good. A peer knows it either as one that it has seen replaced,
-// or, if the peer has itself restarted since, as one that has been running for longer than its successor.
+// or as the older of two that both show themselves alive. So that both can, a hello that is not for the believed
+// process goes to every process that is attached as the host.
 
 const (
 	// maxFormer is how many of a host's replaced incarnations are remembered. Earlier ones are known by their age.
 	maxFormer = 8
-	// ageMargin allows for the delay of the hello from which the believed process's age is known.
-	ageMargin = 10 * time.Second
+	// contestTime is how long the believed process has to show itself alive, when another speaks that may be the older.
+	contestTime = 2 * time.Second
 )
+
+// contest is between the believed process and one that is not plainly its successor.
+type contest struct {
+	rival    uint64
+	began    time.Time
+	defended bool // the believed one has answered a challenge that was made since
+}
 
 // lifetime bounds how long a process has been running: it cannot tell its pauses from leaps of its clock.
 type lifetime struct{ most, least time.Duration }
@@ -51,21 +59,32 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 	}
 }
 
-// weigh finds which is the former, if it can: the believed process, or another. A hello that was
-// delayed makes its sender seem young, so that counts only if it has just shown itself alive.
-func (p *peer) weigh(own lifetime, other uint64, its lifetime, alive bool) {
-	var former uint64
+// prevails reports whether a process that has answered the challenge is to be believed in place of the present one.
+//
+// What is known of the present one's age may be too little: its hello may have been delayed, or this machine
+// suspended since. So nobody is dismissed in its favour until it has answered again.
+func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime) bool {
+	own := t.lifetime(now)
+	present := lifetime{own.most + p.older.most, own.least + p.older.least}
 	switch {
 	case p.incarnation == 0:
-		return
-	case its.least > own.most+p.older.most+ageMargin:
-		former = other
-	case alive && its.most < own.least+p.older.least:
-		former = p.incarnation
-	default:
-		return
+		return true
+	case its.most < present.least:
+	case p.contest.rival != other:
+		p.contest, p.challenge = contest{rival: other, began: now}, t.cfg.Rand.Uint64()|1
+		return false
+	case !p.contest.defended:
+		return now.Sub(p.contest.began) >= contestTime
+	case its.most >= present.most || its.least >= present.least:
+		p.dismiss(other)
+		return false
 	}
-	p.former = append(p.former[max(len(p.former)+1-maxFormer, 0):], former)
+	p.dismiss(p.incarnation)
+	return true
+}
+
+func (p *peer) dismiss(incarnation uint64) {
+	p.former = append(p.former[max(len(p.former)+1-maxFormer, 0):], incarnation)
 }
 
 // Attached reports whether any relay answers this host.

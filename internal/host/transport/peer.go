@@ -36,8 +36,9 @@ type peer struct {
 	incarnation uint64 // 0 until known
 	epoch       uint32 // counts its restarts
 	challenge   uint64
-	older       lifetime      // by how much that incarnation is older than this host
-	former      []uint64      // incarnations that have been replaced: see fence.go
+	older       lifetime // by how much that incarnation is older than this host
+	former      []uint64 // incarnations that have been replaced: see fence.go
+	contest     contest
 	rebuffed    time.Time     // when one of them was last told so
 	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
 	confirmed   bool          // it knows our incarnation too
@@ -121,24 +122,28 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	if r.Err() != nil || !agreed {
 		return Invalid
 	}
-	own := t.lifetime(now)
-	adopted := echo == p.challenge && pkt.From != p.incarnation
-	if pkt.From != p.incarnation && !p.isFormer(pkt.From) {
-		p.weigh(own, pkt.From, life, adopted)
-	}
-	switch {
-	case p.isFormer(pkt.From):
-		t.rebuff(now, p, pkt.From)
-		return Used
-	case dismissed == t.incarnation:
+	if dismissed == t.incarnation && !p.isFormer(pkt.From) {
 		t.stepDown(now)
 		return Used
-	case adopted:
-		p.protocol, p.older = protocol, lifetime{life.most - own.most, life.least - own.least}
+	}
+	alive := echo == p.challenge && !p.isFormer(pkt.From)
+	adopted := alive && pkt.From != p.incarnation && t.prevails(now, p, pkt.From, life)
+	if p.isFormer(pkt.From) {
+		t.rebuff(now, p, pkt.From)
+		return Used
+	}
+	if adopted {
+		p.protocol, p.contest = protocol, contest{}
 		t.adopt(now, p, pkt.From)
 	}
+	if own := t.lifetime(now); alive && pkt.From == p.incarnation {
+		p.older, p.contest.defended = lifetime{life.most - own.most, life.least - own.least}, true
+	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
-	if asked || adopted {
+	switch {
+	case pkt.From != p.incarnation && asked:
+		t.postTo(now, p, wire.Everyone, typeHello, t.writeHello(now, p, challenge, true, 0), nil)
+	case asked || adopted:
 		t.sendHello(now, p, challenge, !settled)
 	}
 	if settled {

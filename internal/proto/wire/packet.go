@@ -32,8 +32,8 @@ const (
 	packetHeader = 41
 )
 
-// Everyone, as a Packet's To, asks the last relay to give it to every process that is attached as that host. No incarnation is even.
-const Everyone = 2
+// Everyone, as a Packet's To, asks the last relay to give it to every process that is attached as that host.
+const Everyone = 0
 
 // ForEveryone reports whether a valid frame is such a packet.
 func (f *Frame) ForEveryone() bool {

@@ -215,6 +215,11 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	}
 }
 
+// mayYield reports whether a host may be told that another founding goes on. One of the oldest may be only if its site has lost its state.
+func (j *elasticJob) mayYield(t *elasticTrainer) bool {
+	return len(j.pasts) > 1 && t.past != nil && (t.past.earlier > 0 || j.lostState(t.past, t.site))
+}
+
 func (p *past) members() mesh.SiteSet { return p.memberships[len(p.memberships)-1].sites }
 
 // membersSince returns the sites that have been members throughout, and at all, and whether that has changed.

@@ -52,6 +52,7 @@ type past struct {
 	heardOf     uint64        // commits
 	decided     time.Duration // when a commit or a change of members was last heard of first
 	lost        bool
+	earlier     int                 // foundings
 	replays     map[replayName]bool // whether each committed
 }
 
@@ -209,7 +210,7 @@ func (j *elasticJob) joined(t *elasticTrainer) *past {
 		}
 	}
 	j.pasts[id] = &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, steps: map[uint64]*stepStory{},
-		replays: map[replayName]bool{}}
+		replays: map[replayName]bool{}, earlier: len(j.pasts)}
 	return j.pasts[id]
 }
 
@@ -313,11 +314,11 @@ type replayName struct {
 }
 
 // witnessReplay checks that a site's hosts agree on whether a replayed step has committed.
-// As promised, that holds while its first host lives: it may die between telling one host and the next.
+// As promised, that holds while its first host lives and keeps its place: it may go between telling one host and the next.
 func (j *elasticJob) witnessReplay(a *elasticAttempt, committed bool) {
 	t := a.trainer
 	name := replayName{t.site, a.team, a.commits}
-	if first, seen := t.past.replays[name]; seen && first != committed && !a.firstHost.dead {
+	if first, seen := t.past.replays[name]; seen && first != committed && !a.firstHost.dead && j.posts[t.site][0] == a.firstHost.machine {
 		j.world.violate("the hosts of site %d disagree on step %d, which they replayed: committed is %v at %v", t.site, a.step.Number(), committed, t.process)
 	}
 	t.past.replays[name] = committed

@@ -99,7 +99,7 @@ func (t *elasticTrainer) work() {
 	case errors.Is(err, commit.ErrReplaced) && !t.job.onDuty(t):
 		t.world.logf("%v: %v", t.process, err)
 		t.leave(closeTime)
-	case errors.Is(err, commit.ErrSecond) && len(t.job.pasts) > 1:
+	case errors.Is(err, commit.ErrSecond) && t.job.mayYield(t):
 		t.world.logf("%v: %v", t.process, err)
 		t.leave(closeTime)
 	case err != nil:

@@ -25,7 +25,6 @@ type machine struct {
 	id       int
 	process  *process // the latest, which may be dead; nil before the first
 	lives    int
-	moved    bool // it has the number of a host that ran on another
 	scrapped bool // no process starts on it again
 
 	dark           bool // its power is off, so it does not even refuse connections

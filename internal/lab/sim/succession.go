@@ -119,31 +119,26 @@ func (j *elasticJob) replaceHost() func() {
 	return undo
 }
 
-// moveHost starts a host's number on another machine. The old one comes back once the new one is in the job.
+// moveHost starts a host's number on another machine. The old one comes back later.
 func (j *elasticJob) moveHost() func() {
 	w := j.world
 	posts, place := j.anyPost()
 	old := posts[place]
-	if t := j.trainers[old]; t == nil || t.dead || old.lives > 1 || old.moved {
+	if t := j.trainers[old]; t == nil || t.dead {
 		return func() {}
 	}
 	w.isolate(old, true, false)
-	next := &machine{role: hostRole, site: old.site, id: old.id, moved: true}
+	next := &machine{role: hostRole, site: old.site, id: old.id}
 	w.fault("%v is started on another machine", old)
 	old.scrapped, j.ghosts = true, append(j.ghosts, old)
 	posts[place], w.hostAt[old.site][old.id], w.machines[slices.Index(w.machines, old)] = next, next, next
 	w.start(next)
-	var comeBack func()
-	comeBack = func() {
-		if t := j.trainers[next]; !slices.Contains(posts, next) {
+	w.after(w.between(0, 15*time.Second), func() {
+		if !slices.Contains(posts, next) {
 			w.kill(old)
-		} else if t == nil || t.dead || t.past == nil {
-			w.after(100*time.Millisecond, comeBack)
-		} else {
-			w.isolate(old, false, false)
-			j.troubles.sites[old.site].relays = w.now // for a moment it takes the other's traffic
 		}
-	}
-	w.after(w.between(0, 10*time.Second), comeBack)
+		w.isolate(old, false, false)
+		j.troubles.sites[old.site].relays = w.now // for a moment it takes the other's traffic
+	})
 	return func() {}
 }

@@ -32,7 +32,8 @@ func (d *delegate) applicants() (all applicants) {
 			continue
 		}
 		all.wants = max(all.wants, n.standing.wants)
-		if !e.post.hears(c) || n.offer.id == 0 || !n.standing.ready || all.awaited.Has(c.host.Site) {
+		ended := n.offer.id == c.ended || n.offer.id == c.parted // it would be seated and left out again without end
+		if !e.post.hears(c) || n.offer.id == 0 || ended || !n.standing.ready || all.awaited.Has(c.host.Site) {
 			continue
 		}
 		level := n.standing.holds == e.Commits()+1

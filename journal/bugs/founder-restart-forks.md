@@ -11,4 +11,4 @@ An independent check found two jobs that never met, when a spare had founded the
 
 **Cost.** Founding takes 3 s if the cluster has unlisted hosts that run no endpoint, and 30 s if there is no path to their site. Notices are about 30 bytes longer. [A partition can still hide the job](second-job-behind-a-partition.md).
 
-**Test.** `TestAFounderThatRestartsFindsItsJob`, `TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet`, `TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew`; simulator, `TestSuccessionSeeds`.
+**Test.** `TestAFounderThatRestartsFindsItsJob`, `TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet`, `TestAJobThatIsFoundedWhileAMemberIsAwayEnds`, `TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew`; simulator, `TestSuccessionSeeds`.

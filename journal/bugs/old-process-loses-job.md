@@ -9,6 +9,6 @@ The simulator showed that an old process which kept its connections heard nothin
 An independent check broke the first version twice. A late hello made a dead process seem the younger, and the only live one was dismissed: now both must answer a fresh challenge. And a restarted peer met only the newest connection: now relays copy a first hello to all of a host's.
 A member that finds commits without its vote stops only itself.
 
-**Cost.** Hellos are about 14 bytes longer. The newer process may lose a round trip of traffic. A second process that is started by mistake now ends the first for good.
+**Cost.** Hellos are about 14 bytes longer. A restart is believed 2 s late if the ages leave any doubt. The newer process may lose a round trip of traffic. A second process that is started by mistake now ends the first for good.
 
-**Test.** `TestAProcessThatWasReplacedStopsAlone`; simulator, `TestSuccessionSeeds`.
+**Test.** `TestAProcessThatWasReplacedStopsAlone`, `TestAPeerThatHasRestartedMeetsBothProcessesOfAHost`, `TestALateHelloDoesNotFenceTheOnlyProcessOfAHost`; simulator, `TestSuccessionSeeds`.

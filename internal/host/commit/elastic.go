@@ -28,8 +28,8 @@ type ElasticConfig struct {
 type Cluster interface {
 	// Hosts returns how many each site has. Any may be a spare, or run the job already.
 	Hosts() []int
-	// Attached reports whether any relay of this host's site answers it.
-	Attached() bool
+	// Attached returns how many of its site's relays answer this host.
+	Attached() int
 	// Reaches reports whether there is a path to a site.
 	Reaches(mesh.Site) bool
 }
@@ -37,7 +37,7 @@ type Cluster interface {
 type noCluster struct{}
 
 func (noCluster) Hosts() []int           { return nil }
-func (noCluster) Attached() bool         { return true }
+func (noCluster) Attached() int          { return 1 }
 func (noCluster) Reaches(mesh.Site) bool { return true }
 
 // Elastic is one host's state in a job whose members can change. It is used as a
@@ -142,8 +142,8 @@ func (e *Elastic) Tick(now time.Time) {
 
 func (e *Elastic) setTime(now time.Time) {
 	e.post.now = now
-	if e.cfg.Cluster.Attached() {
-		e.post.presence.note(now)
+	if relays := e.cfg.Cluster.Attached(); relays > 0 {
+		e.post.presence.note(now, relays)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 // so that one only gives them askTime. One that has been away waits for them for ever, and says so.
 
 const (
-	// steadyTime is how long a host must run, and hear a relay, without a break to be sure of hearing a call.
+	// steadyTime is how long a host must run, and hear at least half of its relays, without a break to be sure of hearing a call.
 	steadyTime = 2 * idleRepeat
 	// awayTime is how long it may go without that, and still be sure that it missed no successor.
 	// It outlasts a relay's restart, and most pauses.
@@ -36,11 +36,12 @@ type presence struct {
 	unbroken time.Time // since when, with no break
 	steady   time.Time // when that had last been for steadyTime
 	back     time.Time // since when, with no absence
+	relays   int       // the most that it has heard since then
 	absences uint64
 	vouched  uint64 // those of them in which it is known not to have been replaced
 }
 
-func (p *presence) note(now time.Time) {
+func (p *presence) note(now time.Time, relays int) {
 	if p.last.IsZero() {
 		p.steady, p.back = now, now
 	}
@@ -48,10 +49,12 @@ func (p *presence) note(now time.Time) {
 		p.unbroken = now
 	}
 	if now.Sub(p.steady) >= awayTime {
-		p.steady, p.back = now, now
+		p.steady, p.back, p.relays = now, now, 0
 		p.absences++
 	}
-	if now.Sub(p.unbroken) >= steadyTime {
+	// A host whose rack has lost its uplink may still hear the relays in that rack.
+	p.relays = max(p.relays, relays)
+	if now.Sub(p.unbroken) >= steadyTime && 2*relays >= p.relays {
 		p.steady = now
 	}
 	p.last = now

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -87,9 +86,14 @@ func (p *peer) dismiss(incarnation uint64) {
 	p.former = append(p.former[max(len(p.former)+1-maxFormer, 0):], incarnation)
 }
 
-// Attached reports whether any relay answers this host.
-func (t *Transport) Attached() bool {
-	return slices.ContainsFunc(t.Access.Relays(), (*access.Relay).Alive)
+// Attached returns how many relays answer this host.
+func (t *Transport) Attached() (relays int) {
+	for _, r := range t.Access.Relays() {
+		if r.Alive() {
+			relays++
+		}
+	}
+	return relays
 }
 
 // Reaches reports whether a path to a site is known.

@@ -32,13 +32,13 @@ const (
 	packetHeader = 41
 )
 
-// Everyone, as a Packet's To, asks the last relay to give it to every process that is attached as that host.
+// Everyone, as a control Packet's To, asks the last relay to give it to every process that is attached as that host.
 const Everyone = 0
 
 // ForEveryone reports whether a valid frame is such a packet.
 func (f *Frame) ForEveryone() bool {
 	body := f.Body()
-	return f.Kind() == KindPacket && len(body) >= packetHeader && binary.BigEndian.Uint64(body[offTo:]) == Everyone
+	return f.Kind() == KindPacket && f.Class() == Control && len(body) >= packetHeader && binary.BigEndian.Uint64(body[offTo:]) == Everyone
 }
 
 // Seal returns a frame holding p, with tail appended to its payload.

@@ -212,6 +212,10 @@ class Step:
         """Ask for an abort without waiting for it, unless the step is sealed. commit() gives the outcome."""
         self._ask(min(self._job.timeout, timeout), abort=reason[:200] or "no reason given")
 
+    def abstain(self) -> None:
+        """In place of seal(), if this rank stopped early because the step is known to fail: neither vote nor take the blame."""
+        self._ask(self._job.timeout, abstain=True)
+
     def commit(self) -> None:
         """Return once the step has committed everywhere, or raise AbortedError or InDoubtError."""
         if not self._committed and not self._error:

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import json
 import os
 import sys
 import threading
@@ -26,6 +27,7 @@ from torch.utils.checkpoint import checkpoint
 import braid
 import braid.torch
 from braid import _memory, _undo
+from braid._connection import Connection, Request
 from braid.torch import _guard
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
@@ -163,6 +165,20 @@ def a_failed_pass_under_no_sync_must_be_cleared():
             backward(model)
         with pytest.raises(braid.BraidError, match="zero_grad"):
             model(mine()).backward()
+
+
+def a_failure_before_the_last_backward_pass_is_retried():
+    for unused in (False, True):
+        model = DistributedDataParallel(Network(), find_unused_parameters=unused)
+        for _ in range(3):
+            model(mine())
+            with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+                dist.barrier()
+            with model.no_sync():
+                backward(model)
+            assert torch.allclose(model.module.first.weight.grad[:, 0], (RANK + 1) * model.module.first.bias.grad), "no_sync() has reduced"
+            backward(model)
+            check(model)
 
 
 def powersgd_forgets_a_failed_pass():
@@ -351,6 +367,30 @@ def sites_out_of_phase_lose_the_job():
 
 def ranks_of_one_site_out_of_phase_lose_the_job():
     retry_until_lost(lambda: dist.all_reduce(mine(4 + LAST)), "out of phase|has died or left")
+
+
+def a_neighbour_that_stops_early_is_no_mismatch():
+    """The last rank's abort is slow to reach its agent, and its neighbour leaves out the call."""
+    send = Connection.send
+
+    def slowly(connection, kind, **fields):
+        if "abort" not in fields:
+            return send(connection, kind, **fields)
+        number = next(connection._ids)
+        packet = json.dumps({"id": number, "type": kind, **fields}).encode()
+        threading.Timer(0.5, connection._socket.send, [packet]).start()
+        return connection._unanswered.setdefault(number, Request())
+
+    for _ in range(2):
+        braid.torch.begin()
+        if LAST:
+            with mock.patch.object(Connection, "send", slowly):
+                braid.torch.abort("no")
+            continue
+        dist.all_reduce(mine(), async_op=True)
+        with pytest.raises(braid.AbortedError) as caught:
+            braid.torch.commit()
+        assert (caught.value.site, caught.value.cause) == ("north", "requested")
 
 
 def a_site_that_stays_away_loses_the_job():

@@ -25,9 +25,9 @@ def test_a_retry_that_cannot_work_is_not_invited(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", ",".join(CASES), tmp_path / "store"], seats(1))
 
 
-def test_nor_if_a_sites_own_ranks_differ(lab, tmp_path):
+def test_a_site_of_two_hosts_loses_the_job_only_if_its_ranks_differ(lab, tmp_path):
     layout = {"east": [0], "north": [0, 1]}
-    run_ranks(lab, ["retry_ranks.py", "ranks_of_one_site_out_of_phase_lose_the_job", tmp_path / "store"], layout)
+    run_ranks(lab, ["retry_ranks.py", "a_neighbour_that_stops_early_is_no_mismatch,ranks_of_one_site_out_of_phase_lose_the_job", tmp_path / "store"], layout)
 
 
 def test_a_site_that_stays_cut_off_is_told_for_good(lab, team, monkeypatch):

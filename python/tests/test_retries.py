@@ -11,6 +11,7 @@ CASES = {
         "two_groups_in_any_order",
         "only_gradients_that_are_read_must_be_cleared",
         "a_failed_pass_under_no_sync_must_be_cleared",
+        "a_failure_before_the_last_backward_pass_is_retried",
         "powersgd_forgets_a_failed_pass",
         "a_rank_without_memory_does_not_vote",
     ],

@@ -47,6 +47,7 @@ type request struct {
 	Address string `json:"address"` // dial
 
 	Abort     string `json:"abort"` // commit
+	Abstain   bool   `json:"abstain"`
 	TimedOut  bool   `json:"timed_out"`
 	TimeoutMS int64  `json:"timeout_ms"` // commit and fetch
 }

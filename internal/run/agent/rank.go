@@ -214,7 +214,7 @@ func (r *rank) commit(req request) (reply, error) {
 		s.enter()
 		s.expire()
 	} else {
-		s.vote(r.localRank)
+		s.vote(r.localRank, req.Abstain)
 	}
 	decided, err := s.await(r.ctx, req.timeout())
 	if r.job.elastic() {

@@ -34,6 +34,7 @@ type step struct {
 	lib        *braid.Step // nil until begun; the driver sets it, and may read it freely
 	operations []*operation
 	voted      map[int]bool
+	abstained  bool   // some rank has not finished the step, and knows that it will abort
 	reason     string // why this host wants an abort
 	held       holdings
 }
@@ -56,6 +57,7 @@ func (s *step) drive(last error) (outcome error, final bool) {
 	err := s.begin(last)
 	if err == nil {
 		s.gather()
+		s.holdBack()
 		err = s.lib.Commit(s.patient)
 	}
 	if _, ok := errors.AsType[*braid.InDoubtError](err); ok {
@@ -143,6 +145,20 @@ func (s *step) gather() {
 	}
 }
 
+// holdBack waits, without sealing the step, for the abort that a rank which abstains has foretold. That rank left
+// operations out, so a sealed step would look like a mismatch; and an abort of this host's would take the blame from the cause.
+func (s *step) holdBack() {
+	s.job.mu.Lock()
+	abstained := s.abstained
+	s.job.mu.Unlock()
+	if !abstained {
+		return
+	}
+	if _, doubt := errors.AsType[*braid.InDoubtError](s.lib.Resolve(s.patient)); doubt {
+		s.lib.Abort("a rank could not finish the step")
+	}
+}
+
 // timeOut aborts a step in which some local rank has yet to vote. If an
 // operation is still waiting for another site, that site gets the blame.
 func (s *step) timeOut() {
@@ -208,11 +224,12 @@ func (s *step) enter() {
 }
 
 // vote records that a rank has no more operations.
-func (s *step) vote(rank int) {
+func (s *step) vote(rank int, abstains bool) {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	closeOnce(s.wanted)
 	s.voted[rank] = true
+	s.abstained = s.abstained || abstains
 	if len(s.voted) == len(s.job.places) {
 		closeOnce(s.gathered)
 	}

@@ -184,6 +184,12 @@ def may_reorder_buckets(ddp: DistributedDataParallel) -> bool:
     return not ddp._has_rebuilt_buckets and (ddp.static_graph or not ddp.find_unused_parameters)
 
 
+def forget_forward_passes(ddp: DistributedDataParallel) -> None:
+    """Have the reducer expect no gradients, and forget which parameters were used. It will also reorder its buckets again."""
+    ddp.reducer._reset_state()
+    ddp._has_rebuilt_buckets = False
+
+
 def is_joining(ddp: DistributedDataParallel) -> bool:
     """Whether DDP.join() has been entered. DDP does not note that it has been left."""
     return ddp._join_config.enable

@@ -72,6 +72,7 @@ class _Model:
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
         self._watch = Watch(sync, 1, _weakly(self._compared))
         self._failures = sync.failures  # as of its last forward pass
+        self._may_restart = False  # a step has failed since its last forward pass with gradients
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
@@ -90,13 +91,15 @@ class _Model:
         if self._failures != self._sync.failures:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
             ddp.require_forward_param_sync = True
-            self._failures = self._sync.failures
+            self._failures, self._may_restart = self._sync.failures, True
         if _compat.is_counting_active_ranks(ddp):
             self._count_of_active_ranks.clear()
             ddp.process_group.keep_next_all_reduce(self._count_of_active_ranks)
         if not torch.is_grad_enabled():
             return
         ddp.process_group.reserve_for_this_thread()
+        if self._may_restart:
+            self._forget_unfinished_iteration(ddp)
         hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
         if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
             self._watch.compares = False
@@ -106,6 +109,19 @@ class _Model:
             if parameter.requires_grad:
                 parameter.register_post_accumulate_grad_hook(_weakly(self._note_gradient))
         self._unhooked = [parameter for parameter in self._unhooked if not parameter.requires_grad]
+
+    def _forget_unfinished_iteration(self, ddp: DistributedDataParallel) -> None:
+        """If the failure came between a forward pass and its backward pass, DDP would reduce the next, even under no_sync().
+
+        Forgetting that makes DDP reorder its buckets, which all ranks must do or none, though they may have heard at different points.
+        """
+        self._may_restart = False
+        forget = not ddp.require_backward_grad_sync
+        if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
+            forget = (forget and self._expects_gradients) or all(parameter.grad is None for _, parameter in self._parameters())
+        if forget:
+            _compat.forget_forward_passes(ddp)
+            self._expects_gradients = False
 
     def recover(self, spoilt_pass: int | None) -> None:
         attempt = self._watch.attempt

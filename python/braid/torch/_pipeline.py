@@ -335,10 +335,10 @@ class Pipeline:
         operation.delivered = True
 
     def _conclude(self, attempt: Attempt) -> None:
-        # A rank whose neighbour failed asks to commit all the same. The neighbour never does, so the
-        # step aborts, and the blame goes to the cause rather than to the first who heard of it.
         if attempt.step is not None:
             try:
+                if attempt.failing:  # whoever failed first has asked for the abort, and the blame is theirs
+                    attempt.step.abstain()
                 self._outcomes.commit(attempt.step, attempt.began, attempt.discordant)
                 if attempt.failing and self._job.elastic:
                     raise ExcludedError("a step committed though this site did not finish it, so it must catch up")

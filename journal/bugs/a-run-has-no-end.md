@@ -6,7 +6,7 @@
 **Cause.** Members learn that their state is wanted only with a step's outcome, and took no step after the last iteration.
 
 **Fix.** `attempts(n)` ends with closing steps, which go on while a site is catching up or was lost less than 30 s ago. They are ordinary steps, so the commit protocol is as it was,
-and a returning site replays them. A site that comes later still reads in the job's last record that a closing step committed, and raises `JobEndedError`.
+and a returning site replays them. A site that comes later still reads in the job's last record that the last iteration committed, and raises `JobEndedError`.
 One that has had nothing of a job that is over joins the next of that name. Handing over the state in `close()` was considered, but by then a script may have changed its model.
 
 **Cost.** One step and one digest at the end of each `attempts(n)`, and up to 30 s if a site has just been lost. A loop that is left with `break` takes no closing steps.

@@ -142,6 +142,28 @@ def test_a_site_that_hangs_is_left_out_at_the_timeout(sites, amid):
     assert sites.result("east", "west") == ["east", "west"]
 
 
+def late_together(rank):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(2)
+    for attempt in trainer.elastic.attempts(4):
+        if attempt.iteration == 2:
+            rank.note(f"there-{rank.site}")
+            if rank.site == "east":
+                rank.wait("there-west"), rank.wait("there-north")
+                trainer.elastic._job.timeout = 2
+            else:
+                rank.wait("awake")
+        trainer.take(attempt)
+    return trainer.weights()
+
+
+def test_sites_that_are_late_together_keep_the_job(sites):
+    sites.launch(late_together)
+    assert failed(sites.ends("east"), "BraidError", "has not committed")
+    sites.note("awake")
+    assert sites.result("west", "north")
+
+
 def on_a_spare(rank, options=None):
     trainer = Trainer().join(3, options)
     return trainer.train(4, lambda attempt: rank.site == "north" and attempt.iteration == 2 and rank.stop_once("there"))

@@ -10,9 +10,13 @@ func (e *Elastic) overdue(step uint64) bool {
 	if !j.cfg.ExcludeLate || !e.seen.member || e.Members().Len() <= j.cfg.MinSites {
 		return false
 	}
-	if s := j.step; s != nil && s.number == step && (s.sealed || s.watched) {
+	outcome, decided := e.ledger.Outcome(step)
+	if !decided || outcome.Fault.Cause != commit.Late {
 		return false
 	}
-	outcome, decided := e.ledger.Outcome(step)
-	return decided && outcome.Fault.Cause == commit.Late
+	if s := j.step; s != nil && s.number == step {
+		return !s.sealed && !s.watched
+	}
+	// Of several sites that have not begun, only the one that is named goes. Were all to, too few might keep the state.
+	return outcome.Fault.Site == j.engine.transport.Self().Site
 }

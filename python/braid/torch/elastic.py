@@ -115,6 +115,7 @@ class Elastic:
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
         self._token, self._greatest_token = 0, torch.empty(0)
         self._failing_since: float | None = None
+        self._late: set[str] = set()  # the sites that have been waited for in vain since then
         self._aborts = 0  # in a row, of a lasting cause
         self._members = job.members  # as of the last step
         self._missing_since: dict[str, float] = {}
@@ -159,7 +160,7 @@ class Elastic:
                     raise
                 if not self._loaded:
                     self._join_anew()
-                elif error.commits - self._other_steps > iterations:  # a closing step has committed
+                elif error.commits - self._other_steps >= iterations:
                     raise JobEndedError(
                         f"the other sites finished iteration {iterations} and left before {self.site} was back: "
                         f"its state is that of iteration {self.iteration}, so take the model from one of them"
@@ -224,7 +225,10 @@ class Elastic:
     def _note_failure(self, error: BaseException | None) -> None:
         """Say why a step failed, and raise once there is no sense in another."""
         self._warn(error)
-        self._failing_since = self._failing_since or time.monotonic()
+        if self._failing_since is None:
+            self._failing_since, self._late = time.monotonic(), set()
+        if _cause_of(error) == "late" and error.site not in self._late:  # that took the whole timeout, and the site may now be left out
+            self._failing_since, self._late = time.monotonic(), self._late | {error.site}
         self._aborts = self._aborts + 1 if _cause_of(error) in _LASTING else 0
         if time.monotonic() - self._failing_since > self._job.timeout:
             raise BraidError(f"iteration {self.iteration} has not committed in {self._job.timeout:g} s: {error}") from error

@@ -96,10 +96,12 @@ type protocol interface {
 	Abort(now time.Time, step uint64, f commit.Fault)
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
+	Untold() []mesh.Host
 	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
+	Remind(now time.Time, from mesh.Host, msg []byte)
 	PeerRestarted(now time.Time, h mesh.Host)
 	Tick(now time.Time)
 	Deadline() time.Time
@@ -130,7 +132,6 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.local = j.dealtTo(j.rank)
 	j.residuals = make(map[residualName]*residual)
 	e.joins++
-	e.closed = slices.DeleteFunc(e.closed, func(old *Job) bool { return old.id == j.id })
 	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
@@ -299,7 +300,7 @@ func (j *Job) Close() {
 	j.watched = nil
 	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
 	j.step = nil
-	e.closed = append(e.closed[max(len(e.closed)+1-maxClosed, 0):], j)
+	e.keepClosed(j)
 }
 
 func (j *Job) tick(now time.Time) {

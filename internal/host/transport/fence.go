@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // A process that was only unreachable may speak again after another has been started as its host. It is not
@@ -19,11 +20,10 @@ const (
 	ageMargin = 10 * time.Second
 )
 
-// lifetime is how long a process has been running, as its hellos say.
-type lifetime struct {
-	age   time.Duration
-	awake time.Duration // without its pauses, which it cannot tell from leaps of its clock
-}
+// lifetime bounds how long a process has been running: it cannot tell its pauses from leaps of its clock.
+type lifetime struct{ most, least time.Duration }
+
+func (t *Transport) lifetime(now time.Time) lifetime { return lifetime{now.Sub(t.born), t.awake} }
 
 // OnReplaced has a function called if a peer says that another process has taken this one's place. It must not call back.
 func (t *Transport) OnReplaced(do func(now time.Time)) { t.onReplaced = append(t.onReplaced, do) }
@@ -42,21 +42,25 @@ func (p *peer) isFormer(incarnation uint64) bool { return slices.Contains(p.form
 
 // rebuff answers a packet that is not from the believed process to this one.
 func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
-	if p.isFormer(from) {
-		p.dismissed = from
+	switch {
+	case !p.isFormer(from):
+		t.greet(now, p)
+	case now.Sub(p.rebuffed) >= helloEvery:
+		p.rebuffed = now
+		t.postTo(now, p, wire.Everyone, typeHello, t.writeHello(now, p, 0, false, from), nil)
 	}
-	t.greet(now, p)
 }
 
-// weigh finds which is the former, if it can: the believed process, or another that has just shown itself alive.
-func (p *peer) weigh(now time.Time, other uint64, its lifetime) {
+// weigh finds which is the former, if it can: the believed process, or another. A hello that was
+// delayed makes its sender seem young, so that counts only if it has just shown itself alive.
+func (p *peer) weigh(own lifetime, other uint64, its lifetime, alive bool) {
 	var former uint64
-	switch age := now.Sub(p.born); {
+	switch {
 	case p.incarnation == 0:
 		return
-	case its.awake > age+ageMargin:
+	case its.least > own.most+p.older.most+ageMargin:
 		former = other
-	case its.age < age:
+	case alive && its.most < own.least+p.older.least:
 		former = p.incarnation
 	default:
 		return

@@ -144,7 +144,9 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 	if err != nil {
 		return err
 	}
-	r.Widen(len(work.To))
+	if c.role == Host { // nothing narrows a table again, so an operator's key must not widen it
+		r.Widen(len(work.To))
+	}
 	if now.Sub(c.workAt) > homeLife {
 		r.sendPlan(now, c)
 		r.site.urgent = true

@@ -29,3 +29,13 @@ func TestABulletinFromARelayThatHasJustBeenRemoved(t *testing.T) {
 	}()
 	r.FromSibling(now, 0, bulletin())
 }
+
+func TestOnlyAHostsWorkWidensTheTable(t *testing.T) {
+	for role, want := range map[Role]int{Watcher: sites, Controller: sites, Host: mesh.MaxSites} {
+		r := newRig(t)
+		r.FromClient(r.now, r.clients[role], wire.With(wire.Header{Kind: wire.KindWork}, wire.AppendWork(nil, wire.Newest, mesh.NewWork(mesh.MaxSites))))
+		if got := len(r.Table(r.now)); got != want {
+			t.Errorf("after a report in role %d the table has %d sites", role, got)
+		}
+	}
+}

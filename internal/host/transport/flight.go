@@ -220,6 +220,21 @@ func (t *Transport) tickFlights(now time.Time) {
 					t.timedOut(now, f)
 				}
 			}
+			t.tickControl(now, p)
+		}
+	}
+}
+
+// tickControl times out the control messages that are behind a chunk, which on a slow path has far longer.
+func (t *Transport) tickControl(now time.Time, p *path) {
+	if p.flights.Len() == 0 || now.Before(t.graceUntil) {
+		return
+	}
+	least := p.timeout(wire.Control, 0)
+	for i := 0; i < p.flights.Len() && now.Sub((*p.flights.At(i)).sent) >= least; i++ {
+		f := *p.flights.At(i)
+		if !f.landed && f.message.Class == wire.Control && now.Sub(f.sent) >= f.timeout()+t.slowEnds(f) {
+			t.timedOut(now, f)
 		}
 	}
 }
@@ -239,6 +254,7 @@ func (t *Transport) timedOut(now time.Time, f *flight) {
 	if ways := &m.peer.ways; ways.answered.After(f.sent) || m.peer.heard.After(f.sent) {
 		f.struck = true
 		t.strike(now, m.peer, ways.trial(f.way))
+		t.despairOf(now, f)
 	}
 	t.failed(now, f)
 	if m.failures >= distrustAfter {

@@ -73,6 +73,7 @@ type scouting struct {
 	refuge way       // the last that was proven
 	proven time.Time // when the newest scout that has been answered left
 
+	gaveUp time.Time // see despairOf
 	struck time.Time // the latest of any trial's
 
 	listed    bool // in Transport.scouted

@@ -103,3 +103,14 @@ func (t *Transport) findRefuge(now time.Time, p *peer, suspended *trial) {
 		}
 	}
 }
+
+// despairOf asks for new ways if a message has failed by many, each too seldom to be suspended.
+func (t *Transport) despairOf(now time.Time, f *flight) {
+	const hopelessAfter = 2 * desperateAfter
+	p := f.message.peer
+	if f.message.failures >= hopelessAfter && now.Sub(p.ways.gaveUp) >= despairAfter*f.path.scoutEvery() {
+		p.ways.gaveUp = now
+		t.scout(now, p, f.way, wire.Elsewhere)
+		t.Access.Doubt(now)
+	}
+}

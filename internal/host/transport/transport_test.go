@@ -132,3 +132,22 @@ func TestNothingOfAReplacedProcessIsDeliveredAfterTheNews(t *testing.T) {
 		t.Errorf("%d old messages came before the news and %d in all, with %d restarts", before, in.times["old"], in.restarts)
 	}
 }
+
+// On a very slow link a chunk is given a minute to arrive.
+func TestALostControlMessageDoesNotWaitForAChunksTimeout(t *testing.T) {
+	n := tabletop.New(t)
+	in := listen(n.Hosts[1])
+	n.Hosts[0].Access.Table[0].Links[1].Capacity = 4e3
+	first := send(n, "first", transport.Message{})
+	n.Until("the two have met", func() bool { return first.acks == 1 })
+	n.Loss = 1
+	send(n, "chunk", transport.Message{})
+	n.Step()
+	n.Hosts[0].Send(n.Now, &transport.Message{To: far, Type: transport.TypeStream, Head: []byte("control")})
+	n.Wait(100 * time.Millisecond)
+	n.Loss = 0
+	n.Wait(5 * time.Second)
+	if in.times["control"] == 0 {
+		t.Error("it has not been sent again")
+	}
+}

@@ -166,6 +166,11 @@ func (l *Link) blur() time.Duration { return 3*l.jitter + seconds(leastSample/l.
 
 // Learn takes in all that the lanes have reported.
 func (l *Link) Learn(t Trunk) {
+	if back := l.trunk.Clock - t.Clock; back > probeEvery { // the lead's clock has been set back
+		for _, at := range []*time.Duration{&l.probe.next, &l.probe.spare, &l.fullAt, &l.restedAt, &l.bucketUntil} {
+			*at -= back
+		}
+	}
 	l.trunk = t
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)

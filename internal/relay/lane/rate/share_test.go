@@ -28,3 +28,20 @@ func TestASlotWithOnlyAProbeOfTheMTULeavesTheRateANumber(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkIsStillProbedAfterTheClockStepsBack(t *testing.T) {
+	l := rate.NewLink(mesh.Link{Up: true, Capacity: 20e3}, new(rate.Budget))
+	probes := func(from int64) (count int) {
+		var last int64
+		for n := from; n < from+int64(time.Minute/mesh.SlotTime); n++ {
+			l.Learn(rate.Trunk{Clock: time.Duration(n) * mesh.SlotTime, Through: n, RTT: 40 * time.Millisecond, Busy: true})
+			if slot := l.Pace(1).Probe.Slot; slot != last && slot > n && slot < n+100 {
+				last, count = slot, count+1
+			}
+		}
+		return count
+	}
+	if before, after := probes(2_000_000), probes(1_000_000); before == 0 || after == 0 {
+		t.Errorf("%d probes in the minute before, and %d in the minute after", before, after)
+	}
+}

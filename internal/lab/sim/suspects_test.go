@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/tensor"
+)
+
+func TestAPartnerThatKeepsRestartingIsLeft(t *testing.T) {
+	heavy(t)
+	for _, life := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(life.String(), func(t *testing.T) {
+			cfg := cluster(2, 2, 1)
+			cfg.relays[0] = 1
+			s := begin(t, cfg)
+			f, m := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless), s.relayAt[1][0]
+			s.isolate(m, true, false) // it never lives long enough to say that it is alone
+			var restart func()
+			restart = func() {
+				s.kill(m)
+				s.start(m)
+				s.after(life, restart)
+			}
+			restart()
+			s.wait(10 * time.Second)
+			rate := s.rateOf(f, 40*time.Second)
+			s.expect(rate > 2e6/2, "the stream has %.0f bytes a second", rate)
+		})
+	}
+}
+
+func TestAChokedLaneRunsUpNoDebt(t *testing.T) {
+	heavy(t)
+	s := begin(t, chain(cluster(2, 1, 1), 10e3))
+	f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	s.wait(20 * time.Second)
+	s.setMTU(0, 1, 600)
+	s.wait(5 * time.Minute)
+	s.setMTU(0, 1, 0)
+	s.expect(s.rateOf(f, 40*time.Second) > 0, "nothing has crossed since the hole closed")
+}
+
+// A chunk that is ready late in its step must not yield to every chunk of newer steps.
+func TestJobsThatNeverRestStarveNoOther(t *testing.T) {
+	heavy(t)
+	s := begin(t, chain(cluster(2, 1, 1), 500e3))
+	add := func(name string, size int, how training) *job {
+		how.work = func(uint64, uint32) []collective.Spec {
+			return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: size}}
+		}
+		return s.addJob(collective.JobConfig{Name: name, Hosts: s.everyHost(), Schedule: collective.Ring, Codec: codec.Raw}, how, math.MaxUint64)
+	}
+	for i := range 4 {
+		add(fmt.Sprint(i), (i+4)<<17, training{groups: 1})
+	}
+	late := add("late", 64<<10, training{groups: 2, stagger: 5 * time.Second})
+	s.commits(late, 2)
+}

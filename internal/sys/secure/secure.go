@@ -23,13 +23,12 @@ import (
 )
 
 const (
-	// HandshakeTime bounds all that it takes to open a connection, but for its round trips: see HandshakeLimit.
-	HandshakeTime = 4 * time.Second
-	// mostHandshakeTime bounds them too, since a stranger can make its round trip seem as long as it likes.
+	// HandshakeTime bounds a relay's part in opening a connection, which is one round trip. For the caller's, see HandshakeLimit.
+	HandshakeTime     = 4 * time.Second
 	mostHandshakeTime = 4 * HandshakeTime
 )
 
-// HandshakeLimit returns the time allowed for opening a connection that has a given round trip. The
+// HandshakeLimit returns the time that a caller allows for opening a connection that has a given round trip. The
 // handshake takes three, and another three if it has to be begun again with smaller segments.
 func HandshakeLimit(roundTrip time.Duration) time.Duration {
 	return min(max(HandshakeTime, HandshakeTime/2+9*roundTrip), mostHandshakeTime)
@@ -86,7 +85,7 @@ type Conn struct {
 
 // Accept takes a connection from a listener, and closes it unless admit agrees.
 func Accept(ctx context.Context, node *config.Node, raw net.Conn, admit func(pki.Identity, Purpose) error) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, HandshakeLimit(roundTripOf(raw)))
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTime)
 	defer cancel()
 	c := &Conn{socket: newSocket(raw), in: records{fromClient: true}}
 	c.tls = tls.Server(c.socket, tune(node.Credentials.Server()))

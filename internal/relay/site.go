@@ -44,6 +44,7 @@ type siteState struct {
 	urgent    bool // report now
 	parting   parting
 	clock     siteClock
+	endings   []ending
 	scratch   []byte
 }
 
@@ -314,7 +315,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent = r.stats.Link
+	row.Sent, row.Ended = r.stats.Link, r.ended(now)
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -62,7 +62,9 @@ type Engine struct {
 	transfers    *transfer.Service
 	jobs         []*Job
 	closed       []*Job // the latest last
+	debts        []*debt
 	joins        uint64
+	epoch        time.Time
 	early        int
 	earlyLimit   int
 	leastResults int
@@ -120,6 +122,12 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 	if j == nil {
 		return transport.Repeated // no step can open without this host, so the job has been closed
 	}
+	if m.kind == kindHeard {
+		if j.lacksOutcome(m) {
+			return transport.Refused
+		}
+		return transport.Used
+	}
 	m.frame = f
 	defer j.settle(now)
 	return j.deliver(now, from, m)
@@ -127,6 +135,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 
 // PeerRestarted implements transport.Handler.
 func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
+	e.dropDebts(func(d *debt) bool { return d.message.To == h })
 	for _, j := range e.jobs {
 		if j.elastic != nil || j.has(h) {
 			j.ledger.PeerRestarted(now, h)
@@ -176,6 +185,7 @@ func (commits) PeerRestarted(time.Time, mesh.Host) {}
 // Tick does all that is due. Jobs ask the transport for the ticks that they need.
 func (e *Engine) Tick(now time.Time) {
 	e.transfers.Tick(now)
+	e.tickDebts(now)
 	for _, j := range e.jobs {
 		j.tick(now)
 	}
@@ -216,3 +226,11 @@ func (e *Engine) age(now time.Time) int64 {
 
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }
+
+// age orders the slices of all the engine's jobs by one clock. By each step's own, one that had long been open would yield to every newer one.
+func (e *Engine) age(now time.Time) int64 {
+	if e.epoch.IsZero() {
+		e.epoch = now
+	}
+	return int64(now.Sub(e.epoch))
+}

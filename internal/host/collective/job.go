@@ -96,6 +96,7 @@ type protocol interface {
 	Abort(now time.Time, step uint64, f commit.Fault)
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
+	Untold() []mesh.Host
 	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
@@ -299,7 +300,7 @@ func (j *Job) Close() {
 	j.watched = nil
 	e.jobs = slices.DeleteFunc(slices.Clone(e.jobs), func(other *Job) bool { return other == j })
 	j.step = nil
-	e.closed = append(e.closed[max(len(e.closed)+1-maxClosed, 0):], j)
+	e.keepClosed(j)
 }
 
 func (j *Job) tick(now time.Time) {

@@ -19,6 +19,7 @@ type Row struct {
 	Hosts  HostSet       // the hosts that are reporting
 	Sent   Sent          `wire:"amount"`  // by those relays since they started; only for operators
 	Work   Work          `wire:"message"` // what its endpoints have yet to send
+	Ended  []Ended       `most:"256"`     // the processes of its hosts that have ended lately
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`

@@ -1,0 +1,81 @@
+package lan
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/secure"
+)
+
+// A host that has ended must be told from one that is paused or cut off, and its usual connections cannot
+// do that: both ends give those up after a short silence. So it also holds a lifeline, on which it says which process it is and then
+// nothing more. It closes that only when its endpoint closes, and the kernel does when the process dies.
+
+const (
+	// lifelines is how many a host holds, so that one relay that is down or paused hides nothing.
+	lifelines = 2
+	// lifelineEvery is how soon one that has ended is replaced.
+	lifelineEvery = 2 * time.Second
+)
+
+// holder keeps a host's lifelines, to relays that it has attached to.
+type holder struct {
+	ctx     context.Context // ends when the endpoint closes
+	process uint32
+	running sync.WaitGroup
+
+	mu   sync.Mutex // a leaf
+	held map[pki.Identity]bool
+}
+
+// open makes a lifeline to the relay of a call, unless there is one or there are enough.
+func (h *holder) open(ctx context.Context, call secure.Call) {
+	if !h.reserve(call.To) {
+		return
+	}
+	call.Purpose = secure.Lifeline
+	conn, err := call.Dial(ctx)
+	if err != nil {
+		h.release(call.To)
+		return
+	}
+	_, _ = conn.Write(binary.BigEndian.AppendUint32(nil, h.process)) // if this fails, so does the read
+	h.running.Go(func() {
+		defer h.release(call.To)
+		defer conn.CloseWith(h.ctx)()
+		_, _ = conn.ReadByte()
+		if tcp, ok := conn.Socket().(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // this host lives on, so the end must not look clean
+		}
+	})
+}
+
+func (h *holder) reserve(relay pki.Identity) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.held) >= lifelines || h.held[relay] {
+		return false
+	}
+	h.held[relay] = true
+	return true
+}
+
+func (h *holder) release(relay pki.Identity) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.held, relay)
+}
+
+// AwaitEnd is the relay's end of a lifeline. It returns once that is over, and reports whether the process is.
+func AwaitEnd(conn *secure.Conn) (process uint32, ended bool) {
+	if binary.Read(conn, binary.BigEndian, &process) != nil {
+		return 0, false
+	}
+	_, err := conn.ReadByte()
+	return process, err == io.EOF
+}

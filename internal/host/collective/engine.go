@@ -71,7 +71,6 @@ type Engine struct {
 	tasks        tasks
 	worker       *codec.Worker // for RunTasks
 	load         load
-	epoch        time.Time // see age
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
@@ -215,14 +214,6 @@ func (e *Engine) LimitMemory(bytes int) { e.earlyLimit = bytes }
 
 // LimitResults sets how many bytes of them a job with a small state keeps for a site that is catching up.
 func (e *Engine) LimitResults(bytes int) { e.leastResults = bytes }
-
-// age orders the slices of all jobs by when they got their trees, so that no job's steps can keep another's waiting.
-func (e *Engine) age(now time.Time) int64 {
-	if e.epoch.IsZero() {
-		e.epoch = now
-	}
-	return int64(now.Sub(e.epoch))
-}
 
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }

@@ -9,6 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/relay/checkup"
+	"github.com/braid-net/braid/internal/relay/lane"
 )
 
 // A lane is ailing if its far end is sick, or it does worse than its siblings. Either
@@ -71,6 +72,7 @@ func (r *Relay) compareLanes(now time.Time) {
 		switch {
 		case other == nil, now.Sub(o.partnerSickAt) < sickLife:
 			o.comparison = checkup.Lane{}
+		case o.Capacity() < lane.Slow && o.state.Queued(): // the lane that is used meets a queue that an idle one may miss
 		case o.state.Up: // a bad lane goes down now and then, and comes back no better
 			theirs := other.Lane(o.to)
 			own := o.trip() - o.state.Spread // a queue that comes and goes is the link's, whichever lane happened to meet it

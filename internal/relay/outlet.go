@@ -18,6 +18,8 @@ const (
 	// maxWait is the longest that a chunk queues before its source is told to
 	// try another way: about what the bounce and the second journey cost.
 	maxWait = 400 * time.Millisecond
+	// A control frame may always wait for controlAhead bytes.
+	controlAhead = 16 << 10
 	// maxQueued bounds the memory of one lane's queue for one class of chunks,
 	// and maxControl that of its control frames.
 	maxQueued  = 16 << 20
@@ -289,8 +291,11 @@ func (o *Outlet) follow(width int, pace mesh.Pace) {
 
 func (o *Outlet) tick(now time.Time) {
 	for class := range wire.Class(wire.Classes) {
-		q := &o.queues[class]
-		for q.Len() > 1 && now.Sub(q.At(0).since) > maxWait {
+		q, limit := &o.queues[class], maxWait
+		if class == wire.Control { // on a very slow link, the loss of one acknowledgement costs half a minute
+			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
+		}
+		for q.Len() > 1 && now.Sub(q.At(0).since) > limit {
 			o.relay.drop(now, o.pop(now, class), Congested)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Ways that are half alive and stay so, beside one that is well.
@@ -81,6 +83,78 @@ func TestARackOfEightAmongFortyRelaysCostsLittle(t *testing.T) {
 		m.rack = 0
 	}
 	s.until("the rack has its lanes again", func() bool { return partnered() == len(rack) })
+}
+
+// Each site is left one relay, and those two are not partners.
+func TestRacksAtBothSitesCostSeconds(t *testing.T) {
+	heavy(t)
+	for _, relays := range []int{6, 16} {
+		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) {
+			s := begin(t, cluster(2, relays, 2))
+			s.wait(3 * time.Second)
+			s.cutRack(s.relayAt[0][1:]...)
+			s.cutRack(s.relayAt[1][:relays-1]...)
+			s.await(15*time.Second, s.stream(s.hostAt[0][0], s.hostAt[1][0], 100e3).pending)
+			s.check()
+		})
+	}
+}
+
+// bootAfter starts a cluster that has had a fault from the first.
+func bootAfter(t *testing.T, cfg config, fault func(*script)) *script {
+	s := &script{newWorld(1, cfg), t}
+	fault(s)
+	s.boot(10 * time.Millisecond)
+	s.wait(time.Second)
+	return s
+}
+
+func TestARackThatWasCutOffBeforeItStartedIsLeft(t *testing.T) {
+	s := bootAfter(t, cluster(2, 4, 1), func(s *script) { s.cutRack(s.relayAt[1][:2]...) })
+	s.train(1000, training{})
+	s.until("the rack says that it is alone", func() bool { return s.relayAt[1][0].process.alone() && s.relayAt[1][1].process.alone() })
+}
+
+// No host can judge a way until the tables have given it a path.
+func TestTablesAndPlansGoRoundARelayThatDamagesThem(t *testing.T) {
+	heavy(t)
+	for _, relays := range [][]int{{1, 2, 1}, {2, 2, 2}} {
+		for id := range 2 {
+			t.Run(fmt.Sprint(relays, id), func(t *testing.T) {
+				cfg := chain(cluster(3, 1, 1), 2e6)
+				cfg.relays = relays
+				s := bootAfter(t, cfg, func(s *script) { s.setTamper(s.relayAt[1][id], 1) })
+				first, last := s.hostAt[0][0].process.host.core, s.hostAt[2][0].process.host.core
+				s.wait(map[int]time.Duration{1: time.Minute, 2: 2 * time.Second}[relays[0]]) // a lane changes its partner, or there is another
+				var looks, fresh, planned int
+				s.watch(6*time.Second, func() {
+					looks++
+					if max(first.Access.Table[2].Age, last.Access.Table[0].Age) < mesh.RowLife {
+						fresh++
+					}
+					if last.Access.Plan.Live(s.hostAt[2][0].process.now()) {
+						planned++
+					}
+				})
+				s.expect(fresh > looks*9/10 && planned > looks/2, "of %d looks, %d found the other end's row fresh, and %d a live plan", looks, fresh, planned)
+			})
+		}
+	}
+}
+
+func TestAHostWhoseWholeCircleFailsItTurnsToOtherRelays(t *testing.T) {
+	heavy(t)
+	cfg := cluster(1, 8, 2)
+	cfg.block = 4
+	s := begin(t, cfg)
+	s.wait(20 * time.Second) // for its other connections to close
+	from := s.hostAt[0][0]
+	for _, r := range from.process.host.core.Access.Relays() {
+		if r.Alive() {
+			s.setTamper(s.relayAt[0][r.ID], 1)
+		}
+	}
+	s.delivered(s.stream(from, from, 100e3))
 }
 
 func TestEachHalfOfASplitSiteIsReached(t *testing.T) {
@@ -162,19 +236,18 @@ func TestAWayThatWasLostIsUsedAgain(t *testing.T) {
 	cfg := cluster(2, 2, 1)
 	cfg.laneRate = 1e6
 	s := begin(t, cfg)
-	s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
 	bad := s.relayAt[1][0]
 	delivered := func() uint64 {
 		before := bad.process.relay.core.Stats().Delivered
 		s.wait(time.Second)
 		return bad.process.relay.core.Stats().Delivered - before
 	}
+	s.wait(time.Second)
 	s.setTamper(bad, 1)
-	s.wait(3 * time.Second)
-	s.expect(delivered() < 10e3, "chunks still go to a relay that damages them")
+	s.until("chunks leave it, and arrive", func() bool { return delivered() < 10e3 && s.rateOf(f, time.Second) > 500e3 })
 	bad.tamper = 0
-	s.wait(3 * time.Second)
-	s.expect(delivered() > 500e3, "chunks have not come back to it")
+	s.until("chunks come back to it", func() bool { return delivered() > 500e3 })
 }
 
 func TestALaneThatLosesMostOfItsPacketsIsLeft(t *testing.T) {
@@ -227,7 +300,6 @@ func TestAStarvedRelayThatIsTheOnlyWayUsesItsLink(t *testing.T) {
 	s.starve(s.relayAt[0][0], 0.95)
 	s.wait(5 * time.Second)
 	rate := s.rateOf(f, 10*time.Second)
-	t.Log(rate)
 	s.expect(rate > 2e6/3, "the stream has %.0f bytes a second", rate)
 }
 

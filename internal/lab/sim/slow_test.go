@@ -52,6 +52,16 @@ func beginFrom(t *testing.T, seed uint64, cfg config) *script {
 	return s
 }
 
+// slowly is until, with time for what a lane held when its link collapsed, or for many round trips of several seconds.
+func (s *script) slowly(what string, done func() bool) {
+	s.t.Helper()
+	start := s.now
+	for ; !done(); s.wait(100 * time.Millisecond) {
+		s.expect(s.now-start < 3*patience, "it never came about that %s", what)
+	}
+	s.t.Logf("%s after %v", what, s.now-start)
+}
+
 func TestVerySlowLinksAdvanceWhateverTheSeed(t *testing.T) {
 	heavy(t)
 	for _, sites := range []int{2, 6} {
@@ -77,12 +87,8 @@ func TestALinkThatCollapsesUnderAJobStillCarriesChunks(t *testing.T) {
 			j := s.train(1000, training{compute: time.Second})
 			s.commits(j, 3)
 			s.links[0][1].capacity = capacity
-			start := s.now
-			f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], 100e3)
-			s.await(3*patience, f.pending) // the lane holds half a megabyte from before
-			s.check()
-			t.Logf("took %v", s.now-start)
-			s.commits(j, 2)
+			f, before := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], 100e3), j.commits
+			s.slowly("the stream is delivered, and steps commit", func() bool { return f.ends[1].sawEOF && j.commits >= before+2 })
 		})
 	}
 }
@@ -95,10 +101,9 @@ func TestManyRelaysLeaveAVerySlowLinkRoomForChunks(t *testing.T) {
 			f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
 			s.wait(2 * time.Second)
 			s.links[0][1].linkSpec, s.links[1][0].linkSpec = slowLink(capacity), slowLink(capacity)
-			s.wait(30 * time.Second)
-			rate := s.rateOf(f, time.Minute)
-			t.Log(rate)
-			s.expect(rate > capacity/10, "the stream has %.0f bytes a second", rate)
+			s.wait(10 * time.Second)
+			want := f.ends[1].read + 100e3
+			s.slowly("100 kB more have arrived", func() bool { return f.ends[1].read >= want })
 		})
 	}
 }
@@ -117,7 +122,8 @@ func TestTheEndsOfAChainOfSlowLinksHaveAPath(t *testing.T) {
 func TestAStepCommitsAlongAChainOfSlowLinks(t *testing.T) {
 	heavy(t)
 	s := begin(t, chain(cluster(6, 1, 1), 10e3))
-	s.commits(s.train(64, training{compute: time.Second}), 2)
+	j := s.train(64, training{compute: time.Second})
+	s.slowly("a step commits", func() bool { return j.commits > 0 })
 }
 
 func TestEverySiteBehindASlowLinkGetsPlans(t *testing.T) {

@@ -32,6 +32,9 @@ type Source interface {
 	Report(now time.Time, s State) Advice
 }
 
+// Slow is the bytes a second below which a lane's own overheads matter, and one packet is a queue.
+const Slow = 100e3
+
 const longQueue = 150 * time.Millisecond
 
 // State is what a lane has measured.

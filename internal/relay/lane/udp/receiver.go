@@ -17,9 +17,10 @@ const (
 
 	// A frame that gets no shard for partialLife is dropped, and there are at most
 	// maxPartial. The endpoints repair what the lane could not. Counting from a frame's
-	// first shard would lose, on a slow link, shards that have been acknowledged.
+	// first shard would lose, on a slow link, shards that have been acknowledged. There
+	// a frame's repairs also wait for those of the frames before it, several seconds each.
 	maxPartial  = 1024
-	partialLife = 10 * time.Second
+	partialLife = time.Minute
 )
 
 // Receiver is the receiving end of a lane.

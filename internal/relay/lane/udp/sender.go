@@ -33,10 +33,8 @@ const (
 	// Silence is blamed on this machine's own stalls only so many times in a row.
 	// One that is always stalling would otherwise never find that its link is cut.
 	maxStalls = 4
-	// A lane of less than slowLane bytes a second tries no larger packets. The tries would cost more than they save.
-	slowLane = 100e3
-	// It also gives up a control frame after controlLife, by when its sender has sent it again, or a newer one.
-	controlLife = 2 * time.Second
+	// A lane that is lane.Slow tries no larger packets, which would cost more than they save. It gives up a control frame after controlLife, by when its sender has sent it again, or a newer one.
+	controlLife = 4 * time.Second
 	// And it sends no parity unless it loses slowLoss.
 	slowLoss = 0.05
 	// A lane that is down pings at least every slowestPing, so that it is up again before its partner is given up.
@@ -171,7 +169,7 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		if batch, size := s.ahead(now, buf); len(batch) > 0 {
 			return batch, size
 		}
-		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo, s.rate.Capacity() < slowLane); size > 0 {
+		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo, s.rate.Capacity() < lane.Slow); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
 		}
 		if batch, size := s.paced(now, buf); len(batch) > 0 {
@@ -276,7 +274,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	s.held += cap(frame.B)
 	shards := f.data
 	switch {
-	case s.rate.Capacity() < slowLane && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case s.rate.Capacity() < lane.Slow && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), urgentMargin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
@@ -311,7 +309,7 @@ func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []b
 	}
 	for q.Len() > 0 {
 		f, index := q.At(0).frame, q.At(0).index
-		if f.frame != nil && f.control && s.now-f.cut > controlLife && s.rate.Capacity() < slowLane {
+		if f.frame != nil && f.control && s.now-f.cut > controlLife && s.rate.Capacity() < lane.Slow {
 			s.release(f)
 		}
 		if f.frame == nil { // delivered meanwhile

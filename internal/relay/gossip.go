@@ -20,8 +20,6 @@ const (
 	spareCopies = 16
 	// When none has arrived for unheardTime, the usual lane is asked to find another partner.
 	unheardTime = 8 * time.Second
-	// partLife is how long the row of another part of this site shows that there is one.
-	partLife = mesh.RowLife
 )
 
 // hearing is what a lead knows of how its tables reach one neighbour.
@@ -91,31 +89,4 @@ func (r *Relay) sendBy(now time.Time, relay *access.Relay, f *wire.Frame) {
 	} else {
 		r.pass(now, relay, f)
 	}
-}
-
-// noteOtherPart takes this site's row as another site has it. If it has hosts and none of the
-// relays that this one hears, then the site's network has split, and those hosts are beyond the cut.
-func (r *Relay) noteOtherPart(row mesh.Row) {
-	hasHosts := slices.ContainsFunc(row.Hosts, func(b byte) bool { return b != 0 })
-	if row.Age < partLife && hasHosts && len(row.Relays) > 0 && !slices.ContainsFunc(row.Relays, r.hears) && !r.reachesHost() {
-		r.lead.otherPart = row.Relays
-	}
-}
-
-func (r *Relay) hears(id uint8) bool {
-	sibling := r.siblings.Relay(id)
-	return id == r.cfg.ID || (sibling != nil && sibling.Alive())
-}
-
-func (r *Relay) reachesHost() bool {
-	return len(r.hosts) > 0 || slices.ContainsFunc(r.siblings.Relays(), (*access.Relay).HasHosts)
-}
-
-// stranded reports whether the relays that this one leads have been cut off from all of the site's hosts.
-// Once other sites have left them they hear no more of the rest, so it lasts until the cut is seen to end.
-func (r *Relay) stranded() bool {
-	if len(r.lead.otherPart) > 0 && (r.reachesHost() || slices.ContainsFunc(r.lead.otherPart, r.hears)) {
-		r.lead.otherPart = nil
-	}
-	return len(r.lead.otherPart) > 0
 }

@@ -85,6 +85,12 @@ func (p *pairing) Sick(far config.Relay) bool {
 	return p.outlet.Shuns(now, uint8(far.ID))
 }
 
+func (p *pairing) Promising(far config.Relay) bool {
+	p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Promising(uint8(far.ID))
+}
+
 func (p *pairing) Busy() bool {
 	now := p.relay.driver.Lock()
 	defer p.relay.driver.Unlock()

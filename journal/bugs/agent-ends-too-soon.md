@@ -17,7 +17,8 @@ for each host from when that was last heard, so a script that has timed out does
 The chart and the systemd unit allow it that long, and the Slurm script turns `WaitTime` off.
 
 **Cost.** In an outage a site's machines are held until it ends, or for the timeout. If a site loses every relay just after it has heard the outcome,
-the others cannot know that, wait, and exit with an error. `Close` now also returns an error for an outcome that it could not deliver. One new kind of
+the others cannot know that, wait, and exit with an error. `Close` now also returns an error for an outcome that it could not deliver. A rank's death in an outage is announced for only 30 s, after which the others find it at their timeout.
+One new kind of
 collective message, and one new call.
 
 **Test.** `python/tests/test_last_step.py` and `test_last_send.py`; `TestAnEndpointThatEndsDeliversAClosedStreamOrBreaksIt` in `internal/run/apitest`;

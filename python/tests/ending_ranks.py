@@ -49,7 +49,9 @@ def last_elastic_step():
 def death():
     job = join()
     job.all_reduce(np.ones(1, np.float32))
+    tell(f"{site} is ready")
     if site == "north":
+        hear("go")
         os.kill(os.getpid(), signal.SIGKILL)
     try:
         job.all_reduce(np.ones(1, np.float32))

@@ -38,7 +38,13 @@ def test_a_site_that_is_cut_off_at_the_last_step_still_hears_of_it(bare_lab, tmp
     assert (east, north) == (0, 0), run.log("east") + run.log("north")
 
 
-def test_the_death_of_the_agents_own_command_is_heard_at_once(bare_lab, tmp_path):
+def test_the_death_of_the_agents_own_command_is_heard_once_an_outage_ends(bare_lab, tmp_path):
     run = Run(bare_lab, tmp_path, "death", SITES)
+    for site in SITES:
+        run.hear(f"{site} is ready")
+    bare_lab.fault("isolate", "site/north")
+    run.tell("go")
+    run.await_staying("north")
+    bare_lab.undo()
     assert "died" in run.hear("east has finished")
     assert run.statuses() == [0, 0, 128 + signal.SIGKILL]

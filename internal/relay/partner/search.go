@@ -25,6 +25,8 @@ const (
 	giveUpTime = 6 * time.Second
 	// ReturnEvery is how often a relay tries to leave a stand-in, or a partner that is alone.
 	ReturnEvery = 2 * time.Second
+	// Once all have proved to be alone, each has a longTurn.
+	longTurn = 20 * time.Second
 	// A change of partner sends again all that is in flight, so a stand-in is left only
 	// between steps, unless there has been no such lull for lullPatience.
 	lullPatience = 30 * time.Second
@@ -39,6 +41,8 @@ type Site[R comparable] interface {
 	Candidates() []R
 	// Sick reports whether the far site says that one is ill, or a lane to it has lately failed to deliver.
 	Sick(R) bool
+	// Promising reports whether one seems likelier than others not to be alone.
+	Promising(R) bool
 	// Busy reports whether any site has work.
 	Busy() bool
 	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
@@ -70,6 +74,7 @@ type Search[R comparable] struct {
 
 	callAt  time.Time     // when the round's next call, or the next round, is due
 	checkAt time.Time     // when the lane is next looked at
+	turns   int           // how often in a row it has changed to a partner that is alone
 	backoff time.Duration // after the next round that leaves it with no partner
 }
 
@@ -136,9 +141,16 @@ func (s *Search[R]) Heard(now time.Time, call Call, alone bool) {
 	default:
 		chosen := &partner[R]{relay: s.round.relays[i], call: call, alone: alone, since: now, wasUp: now}
 		s.round.calls[i] = nil
+		s.turns++
+		if !alone || s.partner == nil {
+			s.turns = 0
+		}
 		s.Close()
 		s.backoff, s.checkAt = stagger, now.Add(CheckEvery)
 		s.partner, s.callAt = chosen, now.Add(ReturnEvery)
+		if s.turns > 2*len(s.site.Candidates()) {
+			s.callAt = now.Add(longTurn)
+		}
 		call.OpenLane()
 	}
 }
@@ -209,11 +221,8 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 		return all, true
 	}
 	switch i := slices.Index(all, s.partner.relay); {
-	case i == 0 && s.partner.alone && len(all) > 1:
-		// Its neighbours may share its rack, and their callers would all end at the first relay beyond that.
-		return slices.Concat(all[len(all)/2:], all[1:len(all)/2]), true
 	case i >= 0 && s.partner.alone:
-		return slices.Concat(all[i+1:], all[:i]), true
+		return s.others(all, i), true
 	case i >= len(well):
 		return well, false
 	case s.awaitsLull(now):
@@ -221,6 +230,18 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 		return all[:1], false
 	}
 	return nil, false
+}
+
+// others returns the relays to call in place of the i'th, which is alone.
+func (s *Search[R]) others(all []R, i int) []R {
+	rest := slices.Concat(all[i+1:], all[:i])
+	promising := slices.DeleteFunc(slices.Clone(rest), func(r R) bool { return !s.site.Promising(r) })
+	if len(promising) == 0 || s.site.Promising(all[i]) || s.turns%2 == 1 { // the advice may be wrong
+		return rest
+	}
+	// The callers of a whole rack would otherwise all end at the first relay beyond it.
+	half := len(promising) / 2
+	return slices.Concat(promising[half:], promising[:half], slices.DeleteFunc(rest, s.site.Promising))
 }
 
 // awaitsLull reports whether the partner is a sound stand-in that has work just now.

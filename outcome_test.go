@@ -323,3 +323,23 @@ func TestASiteThatIsOverrunAgainAndAgainIsTold(t *testing.T) {
 		s.Error("it starts again for ever")
 	})
 }
+
+func TestAHostThatAbortsWithoutItsFirstHostSeesEveryAbort(t *testing.T) {
+	onStage(t, 1, 2, func(s *stage) {
+		jobs, _ := s.joinAll(JobConfig{Patience: 2 * time.Second}, s.boot(0, 0), s.boot(0, 1))
+		s.drop(apart(hostOf(0, 1)))
+		time.AfterFunc(10*time.Second, func() { s.drop(nil) })
+		var seen [2][]uint64
+		together(2, func(host int) {
+			for jobs[host].Commits() == 0 {
+				step, _ := jobs[host].Begin(s.Context())
+				time.Sleep(3 * time.Second)
+				_ = step.Commit(s.Context())
+				seen[host] = append(seen[host], step.Number())
+			}
+		})
+		if !slices.Equal(seen[0], seen[1]) {
+			s.Errorf("with no restart, one host saw steps %v, and the other %v", seen[0], seen[1])
+		}
+	})
+}

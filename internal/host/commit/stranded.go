@@ -69,12 +69,16 @@ func (m *Member) forgetfulMajority() bool {
 	return 2*talking > len(m.remotes) && !v.quorum(v.audible)
 }
 
-// strand ends the view for a fault that stranded gave. Only the delegate of one
-// of two sites can know that no other has decided later steps.
+// strand ends the view for a fault that stranded gave. After a restart, later steps may have been aborted and forgotten.
 func (m *Member) strand(f Fault) {
-	if m.delegate && m.gone(m.view) == 0 {
+	switch {
+	case m.delegate && m.gone(m.view) == 0:
 		m.adopt(m.ledger.aborted(f, true))
-	} else {
+	case !m.delegate && f.Cause != Restarted:
+		// Its delegate will tell it of later aborts. In case that restarts first, it keeps the view as it would an offer.
+		m.adopt(m.ledger.aborted(f, true))
+		m.noteOffer(view{m.view.id, m.ledger.next, m.view.entries})
+	default:
 		m.adopt(m.ledger.abandoned(f))
 	}
 }

@@ -4,8 +4,8 @@
 
 **Cause.** `attempts()` added to `iteration` only when its generator was resumed.
 
-**Fix.** The commit itself counts, as the `with` block ends. An attempt cannot be entered twice.
+**Fix.** The commit itself counts, as the `with` block ends. An attempt cannot be entered twice, and if an exception leaves the block after the commit, the next `attempts()` raises.
 
 **Cost.** `elastic.iteration` is now one more in the rest of the loop's body, which is what a checkpoint should hold.
 
-**Test.** `test_epochs_take_each_iteration_once` in `python/tests/test_elastic_state.py`.
+**Test.** `test_epochs_take_each_iteration_once` and `test_a_commit_that_was_not_counted_ends_the_run` in `python/tests/test_elastic_state.py`.

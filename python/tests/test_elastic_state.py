@@ -1,5 +1,6 @@
 """Ordinary variations of the elastic loop train the right model, or say why they cannot. See sites.py."""
 
+import contextlib
 import time
 import warnings
 
@@ -133,12 +134,13 @@ def relaunch_north(sites, script, **arguments):
 
 
 def with_a_schedule_by_epochs(rank, leaves_at):
-    trainer = Trainer()
+    returned, trainer = rank.has("there"), Trainer()
     schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
     trainer.join(3, schedule=schedule)
     for epoch in range(4):
         trainer.train(2 * epoch + 2, lambda attempt: rank.site == "north" and attempt.iteration == leaves_at and rank.stop_once("there"))
         schedule.step()
+        assert trainer.elastic.passed_over == (returned and epoch < 2)
     return schedule.last_epoch, trainer.weights()
 
 
@@ -146,6 +148,43 @@ def with_a_schedule_by_epochs(rank, leaves_at):
 def test_a_site_that_passes_over_epochs_undoes_their_ends(sites, leaves_at):
     relaunch_north(sites, with_a_schedule_by_epochs, leaves_at=leaves_at)
     assert sites.result()[0] == 4
+
+
+def resuming_after_two_epochs(rank, skips):
+    trainer = Trainer()
+    schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
+    trainer.join(3, schedule=schedule)
+    if rank.site == "east":
+        schedule.last_epoch, trainer.elastic.iteration = 2, 4
+    for epoch in range(trainer.elastic.iteration // 2 if skips else 0, 4):
+        trainer.train(2 * epoch + 2)
+        schedule.step()
+    return schedule.last_epoch
+
+
+def test_sites_without_the_checkpoint_pass_over_its_epochs(sites):
+    sites.launch(resuming_after_two_epochs, skips=True)
+    assert sites.result() == 4
+
+
+def test_a_run_that_resumes_cannot_end_an_epoch_again(sites):
+    sites.launch(resuming_after_two_epochs, skips=False)
+    assert failed(sites.ends(), "BraidError", "begin the loop at")
+
+
+def raising_after_the_commit(rank):
+    trainer = Trainer().join(3)
+    with contextlib.suppress(ZeroDivisionError):
+        for attempt in trainer.elastic.attempts():
+            with attempt:
+                loss_on(trainer.model, attempt.iteration, trainer.elastic.rank).backward()
+                raise ZeroDivisionError
+    trainer.train(2)
+
+
+def test_a_commit_that_was_not_counted_ends_the_run(sites):
+    sites.launch(raising_after_the_commit)
+    assert failed(sites.ends(), "BraidError", "enter each attempt once")
 
 
 def in_bfloat16(rank):

@@ -21,13 +21,13 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, JobEndedError, JobLostError
+from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobEndedError, JobLostError
 from ..job import Job, locate
 from . import _compat, _pipeline
 from ._guard import Guard
 from ._layout import Run, log
 from ._replica import Replica
-from ._state import State, Stateful
+from ._state import Digests, State, Stateful
 from .backend import BraidProcessGroup
 from .sync import Sync
 
@@ -107,8 +107,9 @@ class Elastic:
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
         self._loaded = False  # this site has had a state of the job's
-        # Until it takes a step with that state, a site may pass over epochs, and must undo what the script does between them.
-        self._reload: Callable[[], None] | None = None
+        # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
+        self._after_epoch: Callable[[], None] | None = None
+        self._attempt: Attempt | None = None
         self._behind = job.behind
         self._other_steps = 0  # the job's commits less its iterations
         self._closed_at = -1  # the last iteration whose closing steps are over
@@ -128,28 +129,42 @@ class Elastic:
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
-        if self._reload:
-            self._reload()
+        self._check_last_attempt()  # which the loop may have been left amid
+        if self._after_epoch:
+            self._after_epoch()
         while self._get_ready(iterations):
-            self._reload = None
+            self._after_epoch = None
             self._other_steps = self._job.commits - self.iteration
             self._guard.measure(self._state.named)
             self._replica.begin()
             self._sync.riders[self] = self._ride
-            attempt, commits = Attempt(self), self._job.commits
+            attempt = self._attempt = Attempt(self)
             yield attempt
-            if not attempt.ended or (self._job.commits != commits + attempt.committed and not self._behind):
+            if not attempt.ended:
                 raise BraidError(_ONCE)
+            self._check_last_attempt()
+
+    @property
+    def passed_over(self) -> bool:
+        """Whether the last attempts() returned only because the job was further on. The others have ended that epoch: do not end it again."""
+        return self._after_epoch is not None
 
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
         self._sync.close()
 
+    def _check_last_attempt(self) -> None:
+        """Raise if a step has committed since it began, and was not counted."""
+        attempt = self._attempt
+        if attempt and self._job.commits != attempt._commits + attempt.committed and not self._behind:
+            raise BraidError(_ONCE)
+        self._attempt = None
+
     def _get_ready(self, iterations: float) -> bool:
         """Take the steps that come before the next attempt, and return whether there is one."""
         while True:
             try:
-                self._get_level()
+                self._get_level(iterations)
                 if self.iteration != iterations or self._closed_at == iterations or self._take_closing_steps():
                     return self.iteration < iterations
             except (JobLostError, InDoubtError, TimeoutError) as error:
@@ -197,13 +212,20 @@ class Elastic:
             return
         self._failing_since, self._aborts = None, 0
         self._replica.apply()
-        self._guard.check()
+        self._compare()
         self._guard.count()
         self.iteration += 1
         if self._greatest_token:
             self._guard.wait = 0  # a site has returned
         if self._greatest_token == self._token:
             self._token = 0
+
+    def _compare(self) -> None:
+        """Naming a difference takes another step. If that fails, the states differ all the same."""
+        try:
+            self._guard.check()
+        except (*_FAILURES, JobLostError) as error:
+            raise DivergedError("some tensor", self._members, []) from error
 
     def _settle(self, error: BaseException | None) -> BaseException | None:
         """Wait for the end of a step that raised the given error, if any, and return its last."""
@@ -241,7 +263,7 @@ class Elastic:
 
     # The state.
 
-    def _get_level(self) -> None:
+    def _get_level(self, iterations: float) -> None:
         """Return once the site's ranks all hold the job's state after the same commit."""
         job = self._job
         while True:
@@ -255,7 +277,7 @@ class Elastic:
                 job.share_state(self._pack() if job.commits else np.frombuffer(self._first.encode(), np.uint8))
             if job.commits > 0:
                 return
-            self._start()
+            self._start(iterations)
 
     def _catch_up(self) -> None:
         job = self._job
@@ -270,13 +292,14 @@ class Elastic:
         else:
             self._first = part.tobytes().decode()
 
-    def _start(self) -> None:
+    def _start(self, iterations: float) -> None:
         """Try to give every site the state of the first. If that has been left out, the others wait for it."""
         job = self._job
         if self._first not in job.sites:
             raise BraidError(f"the job is still to start from the state of {self._first}: list that site in BRAID_SITES")
         root = job.sites.index(self._first)
-        part = self._pack() if root == job.rank else np.empty(0, np.uint8)
+        self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
+        part = self._pack(passes_over=iterations <= self._closed_at) if root == job.rank else np.empty(0, np.uint8)
         try:
             with job.step() as step:
                 size = step.broadcast(np.array([part.size]), root).wait()[0]
@@ -291,25 +314,37 @@ class Elastic:
             self._load(part, [self._first], first=True)
             self._failing_since = None
 
-    def _pack(self) -> Bytes:
-        return self._state.pack((self.iteration, self._closed_at, self._guard.wait))
+    def _pack(self, passes_over: bool = False) -> Bytes:
+        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait = self._state.load(part, source, first)
+            self.iteration, self._closed_at, self._guard.wait, passes_over = self._state.load(part, source, first)
         except BaseException:
             self.close()
             raise
         self._loaded, self._other_steps = True, self._job.commits - self.iteration
-        self._reload = functools.partial(self._load, part, source, first)
+        if passes_over:
+            self._after_epoch = functools.partial(self._refuse_changes, self._state.digests())
+        else:  # the state was packed as its epoch began or later, so it holds all that the script does until then
+            self._after_epoch = functools.partial(self._load, part, source, first)
+
+    def _refuse_changes(self, digests: Digests) -> None:
+        """Nothing tells whether a checkpoint was written before or after what the script does between two epochs."""
+        if any(self._site.exchange(int(self._state.digests() != digests))):
+            self.close()
+            raise BraidError(
+                f"the run resumes at iteration {self.iteration}, but the script has changed the state after an epoch that "
+                "was done already: begin the loop at the epoch that elastic.iteration is in"
+            )
 
     # The end.
 
     def _take_closing_steps(self) -> bool:
         """Return True once they are over, or False if the site has fallen behind."""
-        job, digests, began, self._reload = self._job, self._state.digests(), time.monotonic(), None
+        job, digests, began, self._after_epoch = self._job, self._state.digests(), time.monotonic(), None
         while True:
             commits, error, wait = job.commits, None, self._guard.wait
             more = torch.tensor([int(self._expects_a_site(began))], device="cpu")
@@ -328,7 +363,7 @@ class Elastic:
                 return False
             if job.commits > commits:
                 self._failing_since, self._aborts = None, 0
-                self._guard.check()
+                self._compare()
                 if not more:
                     self._closed_at = self.iteration
                     return True

@@ -179,6 +179,11 @@ func (r *Relay) stray(now time.Time, to mesh.Site, f *wire.Frame) bool {
 	return true
 }
 
+func (r *Relay) hears(id uint8) bool {
+	sibling := r.siblings.Relay(id)
+	return id == r.cfg.ID || (sibling != nil && sibling.Alive())
+}
+
 // scattered returns the next of a sequence with no pattern.
 func (r *Relay) scattered() int {
 	r.scatter = r.scatter*1664525 + 1013904223

@@ -8,6 +8,7 @@ package mesh
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 )
 
 // Limits on a cluster. They bound what a peer can make a node hold.
@@ -85,6 +86,11 @@ func (set *HostSet) AddAll(other HostSet) {
 }
 
 func (set *HostSet) grow(size int) { *set = append(*set, make([]byte, max(size-len(*set), 0))...) }
+
+// Empty reports whether the set has no host.
+func (set HostSet) Empty() bool {
+	return !slices.ContainsFunc(set, func(b byte) bool { return b != 0 })
+}
 
 // Has reports whether the host is in the set.
 func (set HostSet) Has(id uint16) bool { return int(id/8) < len(set) && set[id/8]&(1<<(id%8)) != 0 }

@@ -47,6 +47,8 @@ func paired(t *testing.T, with string, relays ...string) *script {
 
 func (s *script) Sick(relay string) bool { return slices.Contains(s.sick, relay) }
 
+func (*script) Promising(string) bool { return true }
+
 func (s *script) Busy() bool { return s.busy }
 
 func (s *script) Candidates() []string { return s.relays }

@@ -49,7 +49,7 @@ func (o *Outlet) checkAiling(now time.Time) {
 
 // carrying reports whether the lane has enough traffic for its loss to be up to date.
 func (o *Outlet) carrying() bool {
-	return o.active && (o.delivered.rate > o.Capacity()/4 || o.queued > 0)
+	return o.active && o.delivered.rate > o.Capacity()/4
 }
 
 // trip returns the round trip to compare with siblings'. Other tenants' queue is in all of them alike.

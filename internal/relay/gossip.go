@@ -7,6 +7,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
 )
 
 // A table takes its trunk's first lane, which may lead to a relay that damages it, or is cut off
@@ -18,15 +19,17 @@ const (
 	// Spare copies then take the other lanes in turn, up to spareShare of the link and spareCopies at once.
 	spareShare  = 0.01
 	spareCopies = 16
-	// When none has arrived for unheardTime, the usual lane is asked to find another partner.
-	unheardTime = 8 * time.Second
+	// When the row has been older than unheardAge for unheardTime, the usual lane is asked to find another partner.
+	unheardAge  = 2 * time.Second
+	unheardTime = 6 * time.Second
 )
 
 // hearing is what a lead knows of how its tables reach one neighbour.
 type hearing struct {
-	missedSince, missedAt time.Time // when the neighbour's tables began to show that they do not, and last did
-	spareAt               time.Time // of the last spare copies
-	turn                  int
+	toldAt, missedAt time.Time // when the neighbour's tables last came, and last showed that they do not
+	unheardFor       time.Duration
+	spareAt          time.Time // of the last spare copies
+	turn             int
 }
 
 // gossip sends the table to a neighbour. It borrows the table.
@@ -52,8 +55,8 @@ func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
 		h.turn++
 		r.sendBy(now, lanes[h.turn%len(lanes)], f.Clone())
 	}
-	if missed && now.Sub(h.missedSince) > unheardTime {
-		h.missedSince = now
+	if h.unheardFor >= unheardTime {
+		h.unheardFor = 0
 		f.Set(wire.Elsewhere)
 	}
 }
@@ -61,15 +64,15 @@ func (r *Relay) gossip(now time.Time, to mesh.Site, table []byte) {
 // noteHearing takes the age that a neighbour's table gives this site's row.
 func (r *Relay) noteHearing(now time.Time, from mesh.Site, age time.Duration) {
 	h, link := &r.outlets[from].hearing, r.site.rows[r.cfg.Site].Links[from]
-	if age < missedAge+link.RTT {
-		h.missedSince = now
-		return
+	elapsed := min(now.Sub(h.toldAt), 2*access.IdlePeriod)
+	h.toldAt = now
+	if age >= missedAge+link.RTT {
+		h.missedAt = now
 	}
-	// A long queue delays tables whatever their lane.
-	if h.missedSince.IsZero() || now.Sub(h.missedAt) > mesh.RowLife || age < unheardTime/2 {
-		h.missedSince = now
+	if age < unheardAge+link.RTT || link.Capacity < lane.Slow { // a slow link delays tables whatever their lane
+		elapsed = -elapsed / 4
 	}
-	h.missedAt = now
+	h.unheardFor = max(h.unheardFor+elapsed, 0)
 }
 
 // lanesTo returns the relays, this one among them, whose lanes to a site are up.

@@ -6,9 +6,10 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
 )
 
-func TestABulletinFromARelayThatHasJustBeenRemoved(t *testing.T) {
+func TestFramesFromARemovedSiblingAreDropped(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	r := New(Config{Site: 0, ID: 2, Sites: 2, Relays: []uint8{0, 1, 2}, LaneRate: 1e8}, now)
 	for id := range uint8(2) {
@@ -37,5 +38,27 @@ func TestOnlyAHostsWorkWidensTheTable(t *testing.T) {
 		if got := len(r.Table(r.now)); got != want {
 			t.Errorf("after a report in role %d the table has %d sites", role, got)
 		}
+	}
+}
+
+// A TCP lane knows nothing of loss. A bad one shows only by going down again and again.
+func TestALaneThatKeepsGoingDownIsAvoidedAndLeavesItsPartner(t *testing.T) {
+	r := newRig(t)
+	o := r.Outlet(2)
+	o.Paired(1)
+	r.setLane(2, true)
+	for fall := range lane.ManyFalls {
+		o.checkAiling(r.now)
+		if o.status().Ailing || o.Shuns(r.now, 1) {
+			t.Fatalf("it was given up after %d falls", fall)
+		}
+		for _, up := range []bool{false, true} {
+			r.now = r.now.Add(time.Second)
+			r.setLane(2, up)
+		}
+	}
+	o.checkAiling(r.now)
+	if !o.status().Ailing || !o.Shuns(r.now, 1) || o.Shuns(r.now, 0) {
+		t.Error("it is still trusted")
 	}
 }

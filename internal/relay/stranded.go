@@ -17,7 +17,7 @@ const partingTime = 8 * time.Second
 // parting is what a relay knows of a cut in its site's network.
 type parting struct {
 	withHosts [mesh.MaxRelays]time.Time // when each relay was last in a row of this site that had hosts
-	beyond    []uint8                   // relays on the far side; nil unless this side is stranded
+	beyond    []uint8                   // relays on the far side; none unless this side is stranded
 }
 
 // noteOwnRow takes the site's row as this relay's lead has it, which may be this relay.
@@ -30,10 +30,8 @@ func (p *parting) noteOwnRow(now time.Time, row mesh.Row) {
 		}
 		return
 	}
-	if slices.ContainsFunc(p.beyond, here) {
-		*p = parting{}
-	}
-	if p.beyond != nil {
+	p.beyond = slices.DeleteFunc(p.beyond, here)
+	if len(p.beyond) > 0 {
 		return
 	}
 	for id, at := range p.withHosts {

@@ -28,11 +28,7 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) way {
 	}
 	p, relay := t.choosePath(now, r, q)
 	if relay != nil || m.peer.ways.lost == 0 {
-		w := way{path: p, relay: relay}
-		if relay != nil && m.failures >= desperateAfter && len(p.sites) > 2 { // scouts may pass where chunks do not
-			w.turn = uint8(m.failures % wire.Turns)
-		}
-		return w
+		return way{path: p, relay: relay}
 	}
 	closed := func(p *path) bool {
 		relay, _ := t.open(m.peer, p, m.Class, nil)

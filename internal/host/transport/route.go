@@ -26,6 +26,8 @@ type route struct {
 	paths  []*path // every one lately used
 	pass   float64 // the weighted round robin's clock
 
+	mostRelays int // that the site's row has listed
+
 	stale    bool
 	shortest *path   // nil if the site cannot be reached
 	planned  []*path // the plan's working paths
@@ -92,6 +94,7 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 		return r
 	}
 	r.stale, r.shortest, r.planned, r.detours = false, nil, r.planned[:0], r.detours[:0]
+	r.mostRelays = max(r.mostRelays, len(t.Access.Table[to].Relays))
 	if len(r.paths) > maxPaths {
 		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return p.flights.Len() == 0 && now.Sub(p.used) > time.Minute })
 	}

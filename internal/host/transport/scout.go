@@ -298,7 +298,7 @@ func (t *Transport) batch(now time.Time, p *peer, began time.Time) (count int) {
 // search sends scouts by the next few of all the ways.
 func (t *Transport) search(now time.Time, p *peer) {
 	s := &p.ways
-	if row := t.Access.Table[p.host.Site]; row.Age >= mesh.RowLife || row.Hosts.Has(p.host.ID) {
+	if row := t.Access.Table[p.host.Site]; row.Age >= mesh.RowLife || row.Hosts.Has(p.host.ID) || t.mayBeSplit(now, p.host.Site) {
 		if now.Sub(s.running) >= neededTime { // it may have only just started
 			s.despaired = now
 		}
@@ -331,6 +331,12 @@ func (t *Transport) search(now time.Time, p *peer) {
 		s.cursor++
 		t.scout(now, p, w, flags)
 	}
+}
+
+// mayBeSplit reports whether a site's row may be that of one part, while this host has too few lanes to be sure of one to each.
+func (t *Transport) mayBeSplit(now time.Time, to mesh.Site) bool {
+	r := t.route(now, to)
+	return r.shortest != nil && len(t.Access.Table[to].Relays) < r.mostRelays && 4*len(t.Access.Firsts(r.shortest.sites)) <= 3*r.mostRelays
 }
 
 // everyWay lists the ways to a site, those that would be used sooner first.

@@ -174,7 +174,7 @@ func TestEachHalfOfASplitSiteIsReached(t *testing.T) {
 	}
 }
 
-func TestASiteWithOneBadCablePassesTrafficOn(t *testing.T) {
+func TestABadCableStopsNoTransit(t *testing.T) {
 	heavy(t)
 	for gateway := range 3 {
 		for _, other := range []int{(gateway + 1) % 3, (gateway + 2) % 3} {
@@ -192,6 +192,32 @@ func TestASiteWithOneBadCablePassesTrafficOn(t *testing.T) {
 	}
 }
 
+// Each of the two leads has the only lane to one neighbour. The third relay has none, and hears both.
+func TestTwoLeadsWithALaneEachPassTrafficOn(t *testing.T) {
+	heavy(t)
+	cfg := chain(cluster(3, 1, 1), 2e6)
+	cfg.relays[1] = 3
+	s := bootAfter(t, cfg, func(s *script) {
+		s.narrow(s.relayAt[1][0], s.relayAt[0][0])
+		s.narrow(s.relayAt[1][1], s.relayAt[2][0])
+		s.estrange(s.relayAt[1][0], s.relayAt[1][1])
+	})
+	s.wait(10 * time.Second)
+	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[2][0], 300e3))
+}
+
+// It may be paired with another such rack, so it must not need another site to tell it.
+func TestARackThatLosesAllTheHostsSaysSoAtOnce(t *testing.T) {
+	s := begin(t, cluster(1, 4, 1))
+	s.wait(2 * time.Second)
+	rack := s.relayAt[0][2:]
+	s.cutRack(rack...)
+	s.wait(5 * time.Second)
+	s.expect(rack[0].process.alone() && rack[1].process.alone() && !s.relayAt[0][0].process.alone(), "the wrong relays say that they are alone")
+	rack[0].rack, rack[1].rack = 0, 0
+	s.until("it is no longer", func() bool { return !rack[0].process.alone() && !rack[1].process.alone() })
+}
+
 func TestAllTrafficLeavesARelayThatDamagesEverything(t *testing.T) {
 	heavy(t)
 	for _, c := range []struct{ sites, at int }{{2, 0}, {2, 1}, {3, 1}, {3, 2}} {
@@ -201,7 +227,9 @@ func TestAllTrafficLeavesARelayThatDamagesEverything(t *testing.T) {
 				f := s.oneWay(s.hostAt[0][0], s.hostAt[c.sites-1][0], endless)
 				s.wait(2 * time.Second)
 				s.setTamper(s.relayAt[c.at][id], 1)
-				s.wait(15 * time.Second)
+				s.wait(3 * time.Second)
+				s.expect(s.rateOf(f, time.Second) > 0, "the stream has not gone round")
+				s.wait(11 * time.Second)
 				rate := s.rateOf(f, 5*time.Second)
 				s.expect(rate > 2e6/5, "the stream has %.0f bytes a second", rate)
 				s.commits(s.train(1000, training{}), 5)
@@ -250,7 +278,7 @@ func TestAWayThatWasLostIsUsedAgain(t *testing.T) {
 	s.until("chunks come back to it", func() bool { return delivered() > 500e3 })
 }
 
-func TestALaneThatLosesMostOfItsPacketsIsLeft(t *testing.T) {
+func TestAVeryLossyLaneIsLeft(t *testing.T) {
 	heavy(t)
 	for _, loss := range []float64{0.75, 0.9} {
 		for _, end := range []string{"near", "far"} {

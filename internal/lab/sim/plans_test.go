@@ -8,7 +8,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-func TestAPlanThroughAnUnknownSiteCrashesNoHost(t *testing.T) {
+func TestHostsIgnoreAPathThroughAnUnknownSite(t *testing.T) {
 	s := begin(t, cluster(2, 1, 1))
 	j := s.train(64<<10, training{})
 	s.commits(j, 1)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestAStreamThatIsReadAdvancesBesideStalledAndBusyOnes(t *testing.T) {
+func TestARefusedChunkOfAStreamThatIsReadGoesAgain(t *testing.T) {
 	heavy(t)
 	cfg := cluster(2, 1, 2)
 	cfg.coarse = true

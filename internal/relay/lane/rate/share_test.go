@@ -9,7 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
-func TestASlotWithOnlyAProbeOfTheMTULeavesTheRateANumber(t *testing.T) {
+func TestAnEmptyHalfOfAPulseLeavesTheRateANumber(t *testing.T) {
 	const capacity, queue = 1e6, 40 * time.Millisecond
 	l := rate.NewLink(mesh.Link{Up: true, Capacity: capacity, Whole: 2 * capacity}, new(rate.Budget)) // tenants fill it
 	const first = 1_000_000

@@ -1,11 +1,11 @@
-# Busy jobs starved a step that had long been open
+# Jobs that never rested starved another
 
-**Showed.** Suspected from a run in which a job made no commit in two minutes beside three that never rest, and then reproduced.
+**Showed.** It was suspected. Beside four busy jobs, one whose operations came late in its step did not commit twice in a minute.
 
-**Cause.** A chunk's place in its queue was the time since its own step began, so a step that had been open for 20 s yielded to every newer one.
+**Cause.** A chunk's priority was the time since its own step began, so it yielded to every newer step.
 
-**Fix.** All the jobs of an endpoint use one clock. Within a step the order is as before.
+**Fix.** Priority is the time at which a slice got its trees. The order within a step is the same.
 
 **Cost.** None.
 
-**Test.** `TestAStepThatHasLongBeenOpenIsNotStarvedByBusyJobs` in `internal/host/endpoint`.
+**Test.** `TestJobsThatNeverRestStarveNoOther`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -172,6 +173,17 @@ func TestEachHalfOfASplitSiteIsReached(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No part is stranded, since each has a host. Lanes try the far relays one by one, several seconds apart.
+func TestTwoSplitSitesMeetWithinAMinute(t *testing.T) {
+	known.Issue(t, "two-split-sites-meet-slowly", "it never came about that .* is delivered")
+	const relays = 32
+	s := begin(t, cluster(2, relays, 2))
+	s.wait(2 * time.Second)
+	s.cutRack(s.relayAt[0][0], s.hostAt[0][0])
+	s.cutRack(s.relayAt[1][relays/2], s.hostAt[1][0])
+	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 1000))
 }
 
 func TestABadCableStopsNoTransit(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // only keeps some of a cluster's links.
@@ -91,6 +93,28 @@ func TestALinkThatCollapsesUnderAJobStillCarriesChunks(t *testing.T) {
 			s.slowly("the stream is delivered, and steps commit", func() bool { return f.ends[1].sawEOF && j.commits >= before+2 })
 		})
 	}
+}
+
+// collapse lets the only link fall to 10 kB/s while its buffer stays deep, and then starts a stream.
+func collapse(t *testing.T, relays int, queue time.Duration) (*script, *flow) {
+	s := begin(t, cluster(2, relays, 1))
+	s.wait(3 * time.Second)
+	for _, l := range []*link{s.links[0][1], s.links[1][0]} {
+		l.capacity, l.queue = 10e3, queue
+	}
+	return s, s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+}
+
+func TestALinkThatCollapsesBehindADeepBufferIsMeasured(t *testing.T) {
+	heavy(t)
+	s, _ := collapse(t, 1, 5*time.Second)
+	s.until("it is believed slow", func() bool { return s.hostAt[0][0].process.host.core.Access.Table[0].Links[1].Capacity < 50e3 })
+}
+
+func TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks(t *testing.T) {
+	known.Issue(t, "slow-link-with-a-very-deep-buffer", "it never came about that half a megabyte")
+	s, f := collapse(t, 4, 30*time.Second)
+	s.slowly("half a megabyte has arrived", func() bool { return f.ends[1].read > 500e3 })
 }
 
 func TestManyRelaysLeaveAVerySlowLinkRoomForChunks(t *testing.T) {

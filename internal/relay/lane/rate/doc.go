@@ -26,6 +26,7 @@
 //	link.go     the modes, the capacity and the rate
 //	slots.go    adding up the lanes' reports
 //	loss.go     how much of the loss is overflow, and how much chance
+//	flood.go    a link whose queue has grown to seconds
 //	share.go    the pulses
 //	way.go      whether more ports, or TCP, get past a policer
 //	probe.go    measuring a link that has no work, and the budget for that

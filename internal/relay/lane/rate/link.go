@@ -106,6 +106,7 @@ type Link struct {
 	sightings int // see lookAtRest
 
 	loss  loss
+	flood flood
 	share share
 	probe probe
 	ways  ways

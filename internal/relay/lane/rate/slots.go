@@ -76,6 +76,7 @@ func (l *Link) Take(clock time.Duration, slots []mesh.Slot) {
 	h := &l.history
 	h.advance(mesh.SlotAt(clock))
 	for _, s := range slots {
+		l.takeLate(clock, s)
 		if s.Number < h.next-2*lateSlots && l.reported < 3*stallTime { // behind a very long queue, all news of loss is late
 			continue
 		}

@@ -1,0 +1,11 @@
+# An operator's key could widen every table for good
+
+**Showed.** It was suspected. One report of 32 sites did it.
+
+**Cause.** A relay widened its table before it looked at the client's role.
+
+**Fix.** Only a host's report widens it.
+
+**Cost.** None.
+
+**Test.** `TestOnlyAHostsWorkWidensTheTable`.

@@ -125,6 +125,24 @@ def a_pass_does_not_join_one_that_was_cut_short():
     assert totals[-1] == WORLD * MEAN
 
 
+def a_signal_during_the_commit_spoils_nothing():
+    model = DistributedDataParallel(Network())
+    with mock.patch.object(braid.torch.Sync, "commit", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        backward(model)
+    braid.torch.settle()
+    check(model)
+    torch.optim.SGD(model.parameters(), lr=0).step()
+
+
+def a_model_on_part_of_the_world_is_not_retried():
+    group = dist.new_group([0, WORLD - 1])
+    if RANK in (0, WORLD - 1):
+        model = DistributedDataParallel(Network(), process_group=group)
+        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
+            backward(model)
+        assert not isinstance(caught.value, braid.AbortedError)
+
+
 def two_groups_in_any_order():
     groups = [dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2)]
     models = [DistributedDataParallel(Network(), process_group=group) for group in groups]
@@ -189,9 +207,11 @@ def powersgd_forgets_a_failed_pass():
             inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
             for fails in [True] * (iteration == abort_at) + [False]:
                 model.zero_grad()
+                model(-inputs).square().backward()
                 loss = model(inputs).square()
                 with at_vote(1, abort, LAST and fails), pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
                     loss.backward()
+            torch.optim.SGD(model.parameters(), lr=0.001).step()
         return [parameter.grad for parameter in model.parameters()]
 
     want = train(None)
@@ -363,6 +383,10 @@ def sites_out_of_phase_lose_the_job():
     with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
         dist.barrier()
     retry_until_lost(lambda: (model(mine()), dist.barrier()) if LAST else dist.all_reduce(mine()), "out of phase")
+
+
+def sites_that_differ_in_every_iteration_lose_the_job():
+    retry_until_lost(lambda: (dist.barrier(), dist.all_reduce(mine(4 + LAST))), "out of phase")
 
 
 def ranks_of_one_site_out_of_phase_lose_the_job():

@@ -131,11 +131,62 @@ def held_passes_count_once():
         for clear, set_to_none in zip(clears, itertools.cycle([True, False])):
             optimizer.zero_grad(set_to_none)
             accumulate(model, switch, [0, 1])
+            if failure is braid.torch.settle and not clear:
+                continue
             failure()
             if clear:
                 clear(model, optimizer)
             accumulate(model, switch, [0, 1, 2] if clear else [2])
             check(optimizer, [0, 1, 2], 0.02 if mixed else 1e-5)
+
+
+def held_passes_count_once_after_a_failure_in_another_group():
+    group, (model, optimizer) = dist.new_group(), with_hsdp()
+    accumulate(model, HOLDS[0], [0, 1])
+    with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+        dist.all_reduce(torch.ones(1), group=group)
+    optimizer.zero_grad()
+    accumulate(model, HOLDS[0], [0, 1, 2])
+    check(optimizer, [0, 1, 2])
+
+
+def a_zero_grad_before_settle_is_not_trusted():
+    model, optimizer = with_hsdp()
+    accumulate(model, HOLDS[0], [0])
+    optimizer.zero_grad()
+    braid.torch.settle()
+    with pytest.raises(braid.BraidError, match="after any settle"):
+        accumulate(model, HOLDS[0], [0])
+    braid.torch.settle()
+
+
+def a_signal_at_one_site_sends_every_site_back():
+    """It cuts the second of two reduced passes before any unit has set off."""
+    model, optimizer = with_hsdp()
+    loss(model, 0).backward()
+    second, signalled = loss(model, 1), RANK >= WORLD - SHARDS
+    if signalled:
+        model[4].weight.register_hook(lambda gradient: interrupt() if signalled else None)
+    with pytest.raises(KeyboardInterrupt if signalled else braid.AbortedError):
+        second.backward()
+    braid.torch.settle()
+    signalled = False
+    optimizer.zero_grad()
+    for batch in (0, 1):
+        loss(model, batch).backward()
+    check(optimizer, [0, 1])
+
+
+def the_models_zero_grad_reaches_a_gathered_unit():
+    for reshards, set_to_none in itertools.product((True, False), repeat=2):
+        model, optimizer = with_hsdp()
+        model.set_reshard_after_backward(reshards)
+        loss(model, 0).backward()
+        loss(model, 1)
+        a_call_fails()
+        model.zero_grad(set_to_none)
+        loss(model, 2).backward()
+        check(optimizer, [2])
 
 
 def held_passes_count_once_if_the_root_is_gathered():

@@ -16,6 +16,7 @@ CASES = [
     "a_rank_that_leaves_loses_the_job",
     "a_departure_is_not_hidden_by_another_abort",
     "sites_out_of_phase_lose_the_job",
+    "sites_that_differ_in_every_iteration_lose_the_job",
     "a_site_that_stays_away_loses_the_job",
     "a_rank_that_dies_loses_the_job",
 ]

@@ -8,6 +8,8 @@ CASES = {
         "ddp_is_retried",
         "a_doubt_sends_nobody_back",
         "a_pass_does_not_join_one_that_was_cut_short",
+        "a_signal_during_the_commit_spoils_nothing",
+        "a_model_on_part_of_the_world_is_not_retried",
         "two_groups_in_any_order",
         "only_gradients_that_are_read_must_be_cleared",
         "a_failed_pass_under_no_sync_must_be_cleared",

@@ -370,6 +370,8 @@ class Unit:
         group._post_forward_indices.clear()
         getattr(group.comm_ctx, "post_forward_order", []).clear()
         group._to_sharded()
+        for param in group.fsdp_params:  # the group may have been amid gathering them
+            param.to_sharded()
 
     def drop_held_gradients(self) -> None:
         group = self._group
@@ -410,6 +412,11 @@ class Unit:
         try:
             mesh_info.replicate_process_group = replicas
             yield
+        except ValueError as error:
+            # PyTorch logs a collective's exception, such as a signal's, and fails to find a stand-in's name.
+            if error.__context__ is not None and "world group map" in str(error):
+                raise error.__context__ from None
+            raise
         finally:
             mesh_info.replicate_process_group = self.replicas
 

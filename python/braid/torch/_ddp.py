@@ -15,7 +15,7 @@ from . import _compat
 from ._guard import Named, Watch, digest
 from ._spoilt import spoilt
 from ._work import Work
-from .sync import Sync
+from .sync import Setback, Sync
 
 Tensor = torch.Tensor
 
@@ -68,16 +68,16 @@ class _Model:
     """What Braid keeps of a DDP model, from its first forward pass on. It must not keep the model alive."""
 
     def __init__(self, ddp: DistributedDataParallel) -> None:
-        sync = self._sync = _sync_of(ddp)
+        sync = _sync_of(ddp)
+        sync.carries_a_model()
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
         self._watch = Watch(sync, 1, _weakly(self._compared))
-        self._failures = sync.failures  # as of its last forward pass
-        self._may_restart = False  # a step has failed since its last forward pass with gradients
+        self._has_failed = False  # a step has, since its last forward pass
+        self._may_restart = False  # or since its last with gradients
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
-        self._compressors: list[Any] = []  # PowerSGD's states
-        self._saved: list[dict[str, Any]] = []  # as they were before the model's last step
+        self._compressors = _Compressors()
         self._count_of_active_ranks: list[Work] = []
         # PyTorch lets each rank's forward pass change these in its own way, as it does the buffers.
         self._renormed = {id(m.weight) for m in ddp.module.modules() if getattr(m, "max_norm", None) is not None and hasattr(m, "weight")}
@@ -88,10 +88,10 @@ class _Model:
         sync.recoverers.add(self)
 
     def prepare_forward(self, ddp: DistributedDataParallel) -> None:
-        if self._failures != self._sync.failures:
+        if self._has_failed:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
             ddp.require_forward_param_sync = True
-            self._failures, self._may_restart = self._sync.failures, True
+            self._has_failed, self._may_restart = False, True
         if _compat.is_counting_active_ranks(ddp):
             self._count_of_active_ranks.clear()
             ddp.process_group.keep_next_all_reduce(self._count_of_active_ranks)
@@ -103,7 +103,7 @@ class _Model:
         hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
         if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
             self._watch.compares = False
-        self._compressors = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
+        self._compressors.states = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
@@ -117,21 +117,26 @@ class _Model:
         """
         self._may_restart = False
         forget = not ddp.require_backward_grad_sync
+        cleared = all(parameter.grad is None for _, parameter in self._parameters())
+        if cleared and self._compressors.sees_updates:
+            self._compressors.go_back(self._version())
         if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
-            forget = (forget and self._expects_gradients) or all(parameter.grad is None for _, parameter in self._parameters())
+            forget = (forget and self._expects_gradients) or cleared
         if forget:
             _compat.forget_forward_passes(ddp)
             self._expects_gradients = False
 
-    def recover(self, spoilt_pass: int | None) -> None:
+    def is_interrupted(self) -> bool:
+        return False  # its Watch knows
+
+    def recover(self, setback: Setback) -> None:
+        self._has_failed |= setback.failed
         attempt = self._watch.attempt
         failed = attempt is not None and attempt.error is not None
-        if failed or (spoilt_pass is not None and self._last_pass >= spoilt_pass):
+        if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):
             spoilt.add(parameter for _, parameter in self._parameters())
+            self._compressors.go_back(self._version())
         if failed:
-            for state, saved in zip(self._compressors, self._saved):
-                for name, value in saved.items():
-                    setattr(state, name, value)
             self._watch.attempt = None
 
     def _note_gradient(self, parameter: Tensor) -> None:
@@ -139,13 +144,17 @@ class _Model:
         self._last_pass = _compat.backward_pass()
         if self._expects_gradients:
             self._expects_gradients = False
-            if self._watch.attempt is None or self._watch.attempt.ended:
-                self._saved = [_save_compressor(state) for state in self._compressors]
+            if self._compressors.states and (self._watch.attempt is None or self._watch.attempt.ended):
+                self._compressors.save(self._version())
             self._watch.expect_gradients()
 
     def _parameters(self) -> list[tuple[str, Tensor]]:
         """Not the buffers, which each rank's forward pass changes in its own way."""
         return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
+
+    def _version(self) -> int:
+        """It grows when an optimizer changes the weights."""
+        return sum(_compat.version_of(parameter) for _, parameter in self._parameters() if not self._may_differ(parameter))
 
     def _may_differ(self, parameter: Tensor) -> bool:
         return not parameter.requires_grad or id(parameter) in self._renormed
@@ -155,10 +164,31 @@ class _Model:
         return [(name, self._first_digests.get(p) if self._may_differ(p) else p) for name, p in self._parameters()]
 
 
-def _save_compressor(state: Any) -> dict[str, Any]:
-    """What a pass changes in PowerSGD's state. It replaces each error, and writes into the rest."""
-    copied = {name: copy.deepcopy(getattr(state, name)) for name in ("iter", "rng", "p_memory_dict", "q_memory_dict")}
-    return {**copied, "error_dict": dict(state.error_dict)}
+class _Compressors:
+    """PowerSGD's states, which must not keep the errors of an iteration that is done again."""
+
+    def __init__(self) -> None:
+        self.states: list[Any] = []
+        self._saved: list[dict[str, Any]] = []
+        self._version: int | None = None  # the weights', when they were saved
+        self.sees_updates = False  # one through .data leaves the version as it is
+
+    def save(self, version: int) -> None:
+        """A pass is about to change them. One that finds the weights unchanged belongs to the same iteration."""
+        self.sees_updates |= self._version not in (None, version)
+        if version != self._version or not self.sees_updates:
+            self._saved, self._version = [self._copy(functools.partial(getattr, state)) for state in self.states], version
+
+    def go_back(self, version: int) -> None:
+        for state, saved in zip(self.states, self._saved if version == self._version else []):
+            for name, value in self._copy(saved.__getitem__).items():
+                setattr(state, name, value)
+
+    @staticmethod
+    def _copy(get: Callable[[str], Any]) -> dict[str, Any]:
+        """A pass replaces each error, and writes into the rest."""
+        copied = {name: copy.deepcopy(get(name)) for name in ("iter", "rng", "p_memory_dict", "q_memory_dict")}
+        return {**copied, "error_dict": dict(get("error_dict"))}
 
 
 def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:

@@ -22,7 +22,7 @@ from ._collectives import flatten
 from ._pipeline import Attempt
 from ._staging import raw
 from ._work import Work
-from .sync import Sync
+from .sync import Setback, Sync
 
 Tensor = torch.Tensor
 Named = Iterable[tuple[str, Any]]  # names may repeat, as when FSDP2 has several roots
@@ -170,8 +170,11 @@ class Watch:
         self._send(attempt)
         self._guard.check()
 
-    def recover(self, spoilt_pass: int | None) -> None:
-        self._sync.riders.pop(self, None)  # its pass was cut short
+    def is_interrupted(self) -> bool:
+        return self.compares and self in self._sync.riders  # its pass was cut short
+
+    def recover(self, setback: Setback) -> None:
+        self._sync.riders.pop(self, None)
 
     def _ride(self, attempt: Attempt) -> None:
         if self._send(attempt):

@@ -19,6 +19,7 @@ from ..step import Step
 log = logging.getLogger("braid")
 
 _LEAST_REPRIEVE = 60.0  # seconds: a short timeout is meant to end a step, and not the job
+_LONGEST_ITERATION = 1000  # steps: aborts that are further apart are taken for progress, however regular
 
 _DIFFERENT_CALLS = "mismatch", "diverged"  # the second, if one site made fewer
 _GONE = "left", "restarted"
@@ -35,8 +36,10 @@ class Outcomes:
 
     def __init__(self, job: Job) -> None:
         self._job = job
-        self._retrying = False  # the last step aborted
-        self._wasted = 0.0  # seconds in steps that timed out, since the last commit
+        self._commits = 0  # since the last abort
+        self._stride: int | None = None  # how many came between that one and the one before, if there has been one
+        self._differed = False  # it was for different calls
+        self._wasted = 0.0  # seconds in steps that timed out, at one place in the script
 
     def commit(self, step: Step, began: float, discordant: bool) -> None:
         """Step.commit(), under the two rules. ``discordant`` says that this site's own ranks made different calls."""
@@ -47,12 +50,10 @@ class Outcomes:
         except InDoubtError as doubt:
             raise self._give_up("this site has been cut off for too long, and cannot know if its last step committed", doubt) from doubt
         except AbortedError as abort:
-            self._wasted += time.monotonic() - began if abort.cause in _TIMED_OUT else 0
-            if why := self._why_hopeless(abort, discordant):
+            if why := self._why_hopeless(abort, time.monotonic() - began, discordant or abort.cause in _DIFFERENT_CALLS):
                 raise self._give_up(why, abort) from abort
-            self._retrying = True
             raise
-        self._retrying, self._wasted = False, 0.0
+        self._commits += 1
 
     def _wait_out_doubt(self, step: Step) -> None:
         try:
@@ -63,11 +64,17 @@ class Outcomes:
         self._job.resolve(seconds)
         step.commit()
 
-    def _why_hopeless(self, abort: AbortedError, discordant: bool) -> str:
+    def _why_hopeless(self, abort: AbortedError, seconds: float, differed: bool) -> str:
+        # A script that does a whole iteration again commits its first steps again, and then fails after as many as before.
+        at_once = self._stride is not None and self._commits == 0
+        same_place = at_once or (self._commits == self._stride and self._commits <= _LONGEST_ITERATION)
+        out_of_phase = differed and (at_once or (same_place and self._differed))
+        self._wasted = (self._wasted if same_place else 0) + (seconds if abort.cause in _TIMED_OUT else 0)
+        self._commits, self._stride, self._differed = 0, self._commits, differed
         job = self._job
         if not job.rejoin and abort.cause in _GONE:
             return f"a rank at {abort.site} has died or left, and no other can take its place"
-        if self._retrying and (discordant or abort.cause in _DIFFERENT_CALLS):
+        if out_of_phase:
             return "the ranks are out of phase, as after a failure they made different calls"
         if not job.rejoin and self._wasted >= job.timeout + reprieve(job.timeout):
             return f"steps have waited {self._wasted:.0f} s for {abort.site} in vain"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import math
 from typing import Any, NamedTuple, Sequence
 
@@ -13,7 +14,7 @@ from . import _compat
 from ._compat import Unit
 from ._pipeline import Attempt
 from ._spoilt import is_clear, local, spoilt
-from .sync import Sync
+from .sync import Setback, Sync
 
 Tensor = torch.Tensor
 
@@ -56,9 +57,11 @@ class _Mark(NamedTuple):
 class Recovery:
     """Lets a sharded model go on after a failure, or says why it cannot.
 
-    FSDP2 holds accumulated gradients where zero_grad() does not reach. If a backward pass has failed, they are spoilt, and are
-    dropped at once. After any other failure the script may repeat the call and go on, or call zero_grad() and begin the iteration
-    again. So they are dropped if it has done that by the next backward pass.
+    FSDP2 holds accumulated gradients where zero_grad() does not reach. A backward pass that fails spoils them, and so does a signal, and
+    they are dropped at once. After any other failure the script may repeat the call and go on, or call zero_grad() and begin the
+    iteration again. So they are dropped if it has done that by the next backward pass.
+
+    While a unit is gathered, the model's own zero_grad() finds its whole parameters, and misses the sharded. That is passed on too.
 
     Attributes:
         holding: The units of which FSDP2 has gradients that are not in .grad.
@@ -69,9 +72,12 @@ class Recovery:
         self.holding: set[Unit] = set()
         self.takers: dict[Unit, Attempt] = {}
         self._units = units
-        self._marks: dict[Unit, list[_Mark]] = {}
+        self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
+        self._whole_marks: dict[Unit, _Mark] = {}
+        self._interrupted: list[Unit] = []
         self._cut_in_forward: list[Unit] = []
         sync.recoverers.add(self)
+        sync.carries_a_model()
         for unit in units:
             unit.before_backward(self.resume)
             for module in unit.modules:
@@ -84,35 +90,50 @@ class Recovery:
         else:
             self.holding.discard(unit)
 
+    def is_interrupted(self) -> bool:
+        """Gradients that are held, and were not marked by a failure, may have missed a zero_grad() already."""
+        self._interrupted = [unit for unit in self._units if unit in self.holding and unit not in self._marks]
+        return bool(self._interrupted) or any(unit.is_in_backward for unit in self._units)
+
     @torch.no_grad()
-    def recover(self, spoilt_pass: int | None) -> None:
-        self._drop_if_cleared()
+    def recover(self, setback: Setback) -> None:
+        self.resume()
         cut = [unit for unit in self._units if unit.is_in_backward]
         for unit in self._units:
-            taker = self.takers.pop(unit, None)
-            if unit in cut or (unit in self.holding and spoilt_pass is not None):
+            if unit in cut or (unit in self.holding and (setback.spoilt_pass is not None or unit in self._interrupted)):
                 self._void(unit)
-            elif taker is not None and taker.error is not None:
+            elif unit in self.takers and self.takers[unit].error is not None:
+                del self.takers[unit]
                 spoilt.add(unit.parameters)
-            elif unit in self.holding:
-                # The model's own zero_grad() finds the whole parameters, while they are gathered.
-                whole = sorted((p for p in unit.gathered_parameters if p.requires_grad), key=Tensor.numel)[:1]
-                self._marks[unit] = [_Mark.on(p) for p in (*unit.parameters, *whole) if p.requires_grad]
+        self._interrupted = []
         for unit in cut:
             unit.rewind()
         self._cut_in_forward = [unit for unit in self._units if unit.is_in_forward]
+        self._mark()
 
     def resume(self) -> None:
         """A backward pass is about to add to the gradients."""
-        if self._marks:
-            self._drop_if_cleared()
+        if self._marks or self._whole_marks:
+            self._follow_zero_grad()
 
-    def _drop_if_cleared(self) -> None:
-        marks, self._marks = self._marks, {}
-        roots = [unit.root for unit, its_marks in marks.items() if any(mark.was_cleared() for mark in its_marks)]
-        for unit, its_marks in marks.items():
-            for mark in its_marks:
-                mark.remove()
+    def _mark(self) -> None:
+        for unit in self._units:
+            if unit in self.holding:
+                self._marks[unit] = [_Mark.on(parameter) for parameter in unit.parameters if parameter.requires_grad]
+            if whole := [parameter for parameter in unit.gathered_parameters if parameter.requires_grad]:
+                self._whole_marks[unit] = _Mark.on(min(whole, key=Tensor.numel))
+
+    @torch.no_grad()
+    def _follow_zero_grad(self) -> None:
+        marks, whole_marks, self._marks, self._whole_marks = self._marks, self._whole_marks, {}, {}
+        missed = {unit: mark.parameter.grad is None for unit, mark in whole_marks.items() if mark.was_cleared()}
+        roots = [unit.root for unit in marks if unit in missed or any(mark.was_cleared() for mark in marks[unit])]
+        for mark in (*itertools.chain(*marks.values()), *whole_marks.values()):
+            mark.remove()
+        for unit, to_none in missed.items():
+            for parameter in unit.parameters:
+                parameter.grad = None if to_none or parameter.grad is None else parameter.grad.zero_()
+        for unit in marks:
             if unit.root in roots:
                 self._drop(unit)
 
@@ -147,17 +168,15 @@ class ShardedAcrossSites(Recovery):
 
     def __init__(self, root: torch.nn.Module, sync: Sync) -> None:
         super().__init__([unit for unit in Unit.all_of(root) if not unit.is_taken_over], sync)
-        self._sync, self._failures = sync, sync.failures
+        self._sync = sync
         for unit in self._units:
             unit.take_over(functools.partial(self._post_backward, unit))
 
-    def recover(self, spoilt_pass: int | None) -> None:
-        super().recover(spoilt_pass)
-        if self._failures != self._sync.failures:  # which every rank sees, so they all gather again
-            self._failures = self._sync.failures
-            for unit in self._units:
-                if not unit.is_in_forward:
-                    unit.rewind()
+    def recover(self, setback: Setback) -> None:
+        for unit in self._units:
+            if setback.failed and not unit.is_in_forward and not unit.is_in_backward:  # every rank sees it, so all gather again
+                unit.rewind()
+        super().recover(setback)
 
     def _post_backward(self, unit: Unit) -> None:
         self.resume()

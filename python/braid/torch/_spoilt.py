@@ -15,7 +15,7 @@ Tensor = torch.Tensor
 
 _ADVICE = (
     "the last step failed, and left gradients that are neither the old nor the new: "
-    "call zero_grad(), and do the whole iteration again, every accumulated pass included"
+    "call zero_grad(), after any settle(), and do the whole iteration again, every accumulated pass included"
 )
 
 

@@ -37,7 +37,6 @@ _UNADAPTED = (
     "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
     "of the mesh's groups commits by itself, and nothing checks that the sites train one model: call braid.torch.hsdp(model)"
 )
-_PART_OF_A_MESH = "FSDP2 shards over a part of the world, and cannot be retried, as each of the mesh's groups commits by itself"
 
 
 def _only(items: Any) -> Any:
@@ -77,6 +76,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._trainer: threading.Thread | None = None
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
+        self.sync.is_partial = dist.is_initialized() and self.size() < dist.get_world_size()
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(layout.rank, places)
         self.set_timeout(timeout)
@@ -179,9 +179,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         group = _compat.calling_fsdp()
         if group is None or _compat.is_taken_over(group):
             return
-        if self is not dist.group.WORLD and self.size() != dist.get_world_size():
-            self.sync.no_retry = self.sync.no_retry or _PART_OF_A_MESH
-        elif root := _compat.calling_fsdp_root():
+        if root := _compat.calling_fsdp_root():
             ShardedAcrossSites(root, self.sync)
 
     def all_gather_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:

@@ -6,11 +6,12 @@ import atexit
 import functools
 import math
 import sys
+import threading
 import time
 import weakref
 from collections import deque
 from contextlib import contextmanager, suppress
-from typing import Any, Callable, Iterator, NoReturn, Protocol, Sequence
+from typing import Any, Callable, Iterator, NamedTuple, NoReturn, Protocol, Sequence
 
 import torch
 
@@ -27,16 +28,28 @@ from ._staging import Ready
 from ._work import Deferred, Eventual, Future, Work
 
 _LEFT_OPEN = "a backward pass that raised has left its step open: call settle()"
+_PART_OF_THE_WORLD = "it cannot be tried again, as the ranks outside this group have not failed, and would be an iteration ahead"
 
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
 
 
-class Recoverer(Protocol):
-    def recover(self, spoilt_pass: int | None) -> None:
-        """A failure is about to be raised, or settle() to return. It may be called again for the same one.
+class Setback(NamedTuple):
+    """What a recoverer is told of, on the caller's thread. It may be told twice.
 
-        ``spoilt_pass`` numbers the backward pass that failed or was cut short, if any. Those inside it have greater numbers.
-        """
+    Attributes:
+        failed: A step has failed at all the ranks of the recoverer's group. If not, one has at some of them, or settle() is about to return.
+        spoilt_pass: The backward pass that failed, if any. Those inside it have greater numbers.
+    """
+
+    failed: bool
+    spoilt_pass: int | None
+
+
+class Recoverer(Protocol):
+    def is_interrupted(self) -> bool:
+        """Whether, if settle() is called now, the iteration cannot be continued, and must be done again."""
+
+    def recover(self, setback: Setback) -> None: ...
 
 
 class Sync:
@@ -58,6 +71,7 @@ class Sync:
     Attributes:
         waited: The seconds that its caller has spent waiting for results and commits.
         no_retry: Why a step that fails must not be tried again, if it must not.
+        is_partial: Whether some of the world's ranks are not in the job.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
@@ -71,10 +85,12 @@ class Sync:
         self.site = site
         self.waited = 0.0
         self.no_retry = ""
+        self.is_partial = False
         self.follows_backward = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
         self._pipeline = Pipeline(job, site)
+        self._thread = threading.current_thread()
         self._round = self._failures = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
@@ -87,7 +103,7 @@ class Sync:
         self._doubted: Attempt | None = None
         # The backward passes that have made calls, each with the callback queued for it, which autograd drops if the pass raises.
         self._passes: dict[int, Callable[[], object]] = {}
-        self._spoilt_pass: int | None = None  # the recoverers have yet to hear of it
+        self._setback = Setback(False, None)  # the recoverers have yet to hear of it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._futures_wait = False
@@ -135,6 +151,11 @@ class Sync:
     def is_open(self) -> bool:
         """Whether a call made now would join a step, and not be one by itself."""
         return (self._open is not None and not self._of_forward) or self._in_forward is not None or in_backward()
+
+    def carries_a_model(self) -> None:
+        """Any failure may now make the script do a whole iteration again, which all the world must do or none."""
+        if self.is_partial:
+            self.no_retry = self.no_retry or _PART_OF_THE_WORLD
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -213,18 +234,21 @@ class Sync:
     def settle(self) -> int:
         """End all that is under way, and return how many steps have committed. Each lone call counts as one.
 
-        Call it after any exception, such as a signal's. An open step aborts. Those that were already
-        ended run their course; the first to fail is put back, and none after it is taken.
+        Call it after any exception, such as a signal's. An open step aborts, and so does one more if a model's
+        iteration must be done again, so that every rank does it. Steps that were already ended run
+        their course; the first to fail is put back, and none after it is taken.
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._in_forward = None
-        self._forget_passes()
+        if not self.job.elastic and any([recoverer.is_interrupted() for recoverer in list(self.recoverers)]):  # ask them all
+            self.begin()  # and abort it, or this site alone would go back
         self._end_open(abort="interrupted")
         if self._doubted is None:
             with suppress(AbortedError, ExcludedError, InDoubtError):
                 self.commit()
         if self._doubted is not None:
             self.resolve()
+        self._passes.clear()
         self._recover()
         return self.job.commits + self._pipeline.shared
 
@@ -324,7 +348,7 @@ class Sync:
     def _report(self, failed: Attempt) -> NoReturn:
         """Raise an attempt's failure, once all that was started since has ended too."""
         if failed.round == self._round:
-            self._forget_passes()
+            self._note_setback()
             self._end_open()
             self._wait_for_end(self._last)
             self._next_round()
@@ -335,15 +359,20 @@ class Sync:
         raise failed.error
 
     @uninterrupted
-    def _forget_passes(self) -> None:
-        """Those that are still watched have failed, or were cut short."""
-        self._spoilt_pass = min(self._passes, default=self._spoilt_pass)
+    def _note_setback(self) -> None:
+        """A step has failed, and with it any backward pass that is still watched."""
+        self._setback = Setback(True, min(self._passes, default=self._setback.spoilt_pass))
+        if self._passes:
+            self.carries_a_model()
         self._passes.clear()
 
     def _recover(self) -> None:
-        for recoverer in list(self.recoverers):
-            recoverer.recover(self._spoilt_pass)
-        self._spoilt_pass = None
+        """A failure may make the script begin its iteration again, so the models of this thread's other groups hear of it too."""
+        thread, setback = self._thread if in_backward() else threading.current_thread(), self._setback
+        for sync in [sync for sync in list(_syncs) if sync is self or (setback.failed and sync._thread is thread)]:
+            for recoverer in list(sync.recoverers):
+                recoverer.recover(setback if sync is self or not self.is_partial else Setback(False, setback.spoilt_pass))
+        self._setback = Setback(False, None)
 
     @uninterrupted
     def _next_round(self) -> None:

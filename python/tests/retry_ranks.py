@@ -134,6 +134,20 @@ def a_signal_during_the_commit_spoils_nothing():
     torch.optim.SGD(model.parameters(), lr=0).step()
 
 
+def a_signal_before_the_backward_pass_sends_every_site_back():
+    model = DistributedDataParallel(Network())
+    loss = model(mine())
+    if LAST:
+        braid.torch.settle()
+    else:
+        with pytest.raises(braid.AbortedError):
+            loss.backward()
+    with model.no_sync():
+        backward(model)
+    backward(model)
+    check(model)
+
+
 def a_model_on_part_of_the_world_is_not_retried():
     group = dist.new_group([0, WORLD - 1])
     if RANK in (0, WORLD - 1):
@@ -276,6 +290,10 @@ def a_future_does_not_wait():
             wait(dist.all_reduce(total, async_op=True).get_future())
 
 
+def a_monitored_barrier():
+    dist.monitored_barrier()
+
+
 def a_timeout_of_a_year():
     group = dist.new_group(timeout=timedelta(days=365))
     dist.all_reduce(total := mine(1), group=group)
@@ -306,6 +324,17 @@ def an_older_checkpoint_under_the_broadcast_is_found():
     optimizer.step()
     with pytest.raises(braid.DivergedError, match="last.bias at north"):
         backward(model)
+
+
+def an_older_checkpoint_is_found_without_that_state():
+    network = Network()
+    network.load_state_dict(differing_network().state_dict())
+    with contextlib.suppress(braid.DivergedError):
+        model = DistributedDataParallel(network)
+        for _ in range(2):
+            backward(model)
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+        Path(STORE).with_name("unnoticed").touch()
 
 
 def the_guard_compares_after_a_failure():

@@ -99,7 +99,7 @@ def an_abort_inside_the_pass_is_retried():
 
 def a_signal_inside_the_pass_is_retried_or_refused():
     for switch, held in [(HOLDS[0], []), *itertools.product(HOLDS, [[0, 1]])]:
-        model, optimizer = with_hsdp()
+        model, optimizer = with_hsdp(on=unsharded)
         accumulate(model, switch, held)
         model[2].on_backward = interrupt
         with pytest.raises(KeyboardInterrupt):
@@ -160,9 +160,20 @@ def a_zero_grad_before_settle_is_not_trusted():
     braid.torch.settle()
 
 
+def a_signal_among_shards_is_final():
+    model, _ = with_hsdp()
+    model[2].on_forward = interrupt
+    with pytest.raises(KeyboardInterrupt):
+        loss(model, 0)
+    braid.torch.settle()
+    model[2].on_forward = None
+    with pytest.raises(braid.BraidError, match="share this model's shards"):
+        loss(model, 0)
+
+
 def a_signal_at_one_site_sends_every_site_back():
     """It cuts the second of two reduced passes before any unit has set off."""
-    model, optimizer = with_hsdp()
+    model, optimizer = with_hsdp(on=unsharded)
     loss(model, 0).backward()
     second, signalled = loss(model, 1), RANK >= WORLD - SHARDS
     if signalled:
@@ -287,6 +298,7 @@ def pipelines_are_guarded():
 warnings.simplefilter("ignore", FutureWarning)
 init_at_site(STORE)
 mesh = init_device_mesh("cpu", (WORLD // SHARDS, SHARDS), mesh_dim_names=("copies", "shards"))
+unsharded = init_device_mesh("cpu", (WORLD, 1), mesh_dim_names=("copies", "shards"))
 for case in CASES.split(","):
     globals()[case]()
 dist.barrier()

@@ -1,7 +1,12 @@
 """With DDP and with plain calls, a retry is right or raises, and the guard sees what it should. See retry_ranks.py."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
-from conftest import run_ranks, seats
+import torch
+from conftest import each, run_ranks, seats
+
+import braid.torch
 
 CASES = {
     "retries": [
@@ -9,6 +14,7 @@ CASES = {
         "a_doubt_sends_nobody_back",
         "a_pass_does_not_join_one_that_was_cut_short",
         "a_signal_during_the_commit_spoils_nothing",
+        "a_signal_before_the_backward_pass_sends_every_site_back",
         "a_model_on_part_of_the_world_is_not_retried",
         "two_groups_in_any_order",
         "only_gradients_that_are_read_must_be_cleared",
@@ -22,6 +28,7 @@ CASES = {
         "join_with_a_shrinking_divisor",
         "other_threads_have_steps_of_their_own",
         "a_future_does_not_wait",
+        "a_monitored_barrier",
         "a_timeout_of_a_year",
         "every_way_into_ddp_is_guarded",
         "an_older_checkpoint_under_the_broadcast_is_found",
@@ -35,3 +42,20 @@ CASES = {
 @pytest.mark.parametrize("cases", CASES.values(), ids=CASES)
 def test_ddp(lab, tmp_path, cases):
     run_ranks(lab, ["retry_ranks.py", ",".join(cases), tmp_path / "store"], seats(1), patience=300)
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: older-checkpoint-under-ddps-broadcast")
+def test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found(lab, tmp_path):
+    run_ranks(lab, ["retry_ranks.py", "an_older_checkpoint_is_found_without_that_state", tmp_path / "store"], {"east": [0], "north": [0]})
+    assert not (tmp_path / "unnoticed").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: then-waits-for-its-call")
+def test_a_callback_can_be_added_before_the_other_sites_have_called(team):
+    first, *others = syncs = [braid.torch.Sync(job) for job in team.join()]
+    with ThreadPoolExecutor() as pool:
+        chaining = pool.submit(lambda: first.all_reduce(torch.ones(1)).get_future().then(lambda done: None))
+        returned = wait([chaining], 1).done
+        each(lambda sync: sync.all_reduce(torch.ones(1)).wait(), others)
+    each(braid.torch.Sync.close, syncs)
+    assert returned

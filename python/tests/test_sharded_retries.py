@@ -8,6 +8,7 @@ CASES = [
     "held_passes_count_once",
     "held_passes_count_once_after_a_failure_in_another_group",
     "a_zero_grad_before_settle_is_not_trusted",
+    "a_signal_among_shards_is_final",
     "a_signal_at_one_site_sends_every_site_back",
     "the_models_zero_grad_reaches_a_gathered_unit",
     "held_passes_count_once_if_the_root_is_gathered",

@@ -165,6 +165,22 @@ class ProcessGroup(dist.ProcessGroup):
     alltoall_base = _alias("all_to_all_single")
 
 
+def allow_monitored_barriers() -> None:
+    """Older releases refuse every backend but Gloo, by its name, before they would call the group's method."""
+    theirs = dist.monitored_barrier
+    if not any("only implemented for GLOO" in str(constant) for constant in theirs.__code__.co_consts):
+        return
+
+    @functools.wraps(theirs)
+    def monitored_barrier(group: Any = None, timeout: Any = None, wait_all_ranks: bool = False) -> None:
+        ours = dist.group.WORLD if group is None else group
+        if not isinstance(ours, ProcessGroup):
+            return theirs(group, timeout, wait_all_ranks)
+        return ours.monitored_barrier(timedelta(seconds=timeout) if isinstance(timeout, float) else timeout, wait_all_ranks)
+
+    dist.monitored_barrier = dist.distributed_c10d.monitored_barrier = monitored_barrier
+
+
 class Work(dist.Work):
     _source_rank = _alias("source_rank")
 
@@ -324,6 +340,11 @@ class Unit:
     @property
     def has_all_reduce_hook(self) -> bool:
         return self._group._all_reduce_hook is not None
+
+    @property
+    def has_neighbours(self) -> bool:
+        """Whether it is gathered and scattered by collectives that are not Braid's."""
+        return self.shards is not None and self.shards.size() > 1 and not isinstance(self.shards, ProcessGroup)
 
     @property
     def gathered_parameters(self) -> list[Any]:

@@ -74,6 +74,7 @@ class _Model:
         self._watch = Watch(sync, 1, _weakly(self._compared))
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
+        self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
@@ -104,6 +105,7 @@ class _Model:
         if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
             self._watch.compares = False
         self._compressors.states = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
+        self._in_iteration = True
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
@@ -127,10 +129,11 @@ class _Model:
             self._expects_gradients = False
 
     def is_interrupted(self) -> bool:
-        return False  # its Watch knows
+        return self._in_iteration  # from its first reduced gradient on, its Watch knows
 
     def recover(self, setback: Setback) -> None:
         self._has_failed |= setback.failed
+        self._in_iteration &= not setback.failed
         attempt = self._watch.attempt
         failed = attempt is not None and attempt.error is not None
         if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):
@@ -143,7 +146,7 @@ class _Model:
         """The model's own backward pass books its comparison. A forward pass may have none, and may be one rank's alone."""
         self._last_pass = _compat.backward_pass()
         if self._expects_gradients:
-            self._expects_gradients = False
+            self._expects_gradients = self._in_iteration = False
             if self._compressors.states and (self._watch.attempt is None or self._watch.attempt.ended):
                 self._compressors.save(self._version())
             self._watch.expect_gradients()

@@ -22,6 +22,10 @@ OUTSIDE_BACKWARD = (
     "gradients that are reduced outside backward(), as by a pipeline's schedule, cannot be tried again, "
     "as each layer and each stage commits by itself"
 )
+_OUT_OF_LINE = (
+    "an exception has cut a pass short, and the ranks that share this model's shards may have stopped at different ones "
+    "of FSDP2's own collectives, which nothing can take back: launch every site again, from a checkpoint"
+)
 
 
 def _new_gradient(parameter: Tensor, value: float) -> Tensor:
@@ -75,6 +79,8 @@ class Recovery:
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
         self._whole_marks: dict[Unit, _Mark] = {}
         self._interrupted: list[Unit] = []
+        self._in_iteration = False  # a forward pass with gradients has begun, and no backward pass since
+        self._out_of_line = False
         self._cut_in_forward: list[Unit] = []
         sync.recoverers.add(self)
         sync.carries_a_model()
@@ -85,6 +91,7 @@ class Recovery:
 
     def note(self, unit: Unit) -> None:
         """A backward pass is done with the unit."""
+        self._in_iteration = False
         if unit.holds_back:
             self.holding.add(unit)
         else:
@@ -93,7 +100,9 @@ class Recovery:
     def is_interrupted(self) -> bool:
         """Gradients that are held, and were not marked by a failure, may have missed a zero_grad() already."""
         self._interrupted = [unit for unit in self._units if unit in self.holding and unit not in self._marks]
-        return bool(self._interrupted) or any(unit.is_in_backward for unit in self._units)
+        cut = [unit for unit in self._units if unit.is_in_backward or (unit.is_in_forward and unit not in self._cut_in_forward)]
+        self._out_of_line |= any(unit.has_neighbours for unit in cut)
+        return bool(self._interrupted or cut or self._in_iteration)
 
     @torch.no_grad()
     def recover(self, setback: Setback) -> None:
@@ -106,6 +115,7 @@ class Recovery:
                 del self.takers[unit]
                 spoilt.add(unit.parameters)
         self._interrupted = []
+        self._in_iteration &= not setback.failed
         for unit in cut:
             unit.rewind()
         self._cut_in_forward = [unit for unit in self._units if unit.is_in_forward]
@@ -150,6 +160,9 @@ class Recovery:
 
     def _checker(self, unit: Unit) -> Any:
         def before_forward(module: torch.nn.Module, inputs: Any) -> None:
+            if self._out_of_line:
+                raise BraidError(_OUT_OF_LINE)
+            self._in_iteration |= torch.is_grad_enabled() and not _compat.in_backward()
             if unit.is_in_backward and not _compat.in_backward():
                 raise BraidError("an exception has cut the last backward pass short, and FSDP2 would reduce no more gradients: call settle()")
             if self._cut_in_forward and module in unit.forward_roots:  # or else the script has caught the failure inside the pass

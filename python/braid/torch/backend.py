@@ -346,4 +346,5 @@ def settle(group: Any = None) -> int:
     return _sync(group).settle()
 
 
+_compat.allow_monitored_barriers()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

@@ -1,0 +1,11 @@
+# `Work.get_future()` waited for its call
+
+**Showed.** `get_future_blocks`: a deadlock that Gloo does not have.
+
+**Cause.** Outside a backward pass nothing else would have completed the future.
+
+**Fix.** A thread completes it. Whoever waits for it, even through `wait_all`, raises the step's failure. [`then()` still waits](then-waits-for-its-call.md).
+
+**Cost.** One more thread, once a future is asked for.
+
+**Test.** `a_future_does_not_wait` in `retry_ranks.py`.

@@ -1,0 +1,12 @@
+# A retry on a part of the world left the rest an iteration ahead
+
+**Showed.** `subgroup_abort_splits_the_world`, by an independent check: DDP on one column of a mesh aborted and repeated an iteration, while the other column went on. The weights were wrong, with no error.
+
+**Cause.** Only a group's own ranks see its abort.
+
+**Fix.** A group smaller than the world that carries a model's gradients, or fails in a backward pass, raises a plain `BraidError`. So do gradients that a
+pipeline's schedule reduces layer by layer.
+
+**Cost.** Such a job ends at an outage longer than its timeout, even if its groups train unrelated models.
+
+**Test.** `a_model_on_part_of_the_world_is_not_retried` in `retry_ranks.py`; `pipelines_are_guarded` in `sharded_retry_ranks.py`.

@@ -132,15 +132,10 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.local = j.dealtTo(j.rank)
 	j.residuals = make(map[residualName]*residual)
 	e.joins++
-	prefix := binary.BigEndian.AppendUint64(nil, j.id)
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
-		Send: func(to mesh.Host, msg []byte) {
-			if e.knows(to) {
-				e.transport.PostState(j.now, to, transport.TypeCommit, prefix, msg)
-			}
-		},
+		Send: j.sender(e.transport.Post),
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)
@@ -154,6 +149,16 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.Prepare(now, uint32(slices.Index(cfg.Hosts[j.rank], self)))
 	j.settle(now)
 	return j, nil
+}
+
+// sender returns what the ledger sends its messages with.
+func (j *Job) sender(post func(time.Time, mesh.Host, transport.Type, []byte, []byte)) func(mesh.Host, []byte) {
+	prefix := binary.BigEndian.AppendUint64(nil, j.id)
+	return func(to mesh.Host, msg []byte) {
+		if j.engine.knows(to) {
+			post(j.now, to, transport.TypeCommit, prefix, msg)
+		}
+	}
 }
 
 // settings returns a hash of what all the job's hosts must have been given alike.

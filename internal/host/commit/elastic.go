@@ -21,7 +21,9 @@ type ElasticConfig struct {
 	Weight   int // this site's
 	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
-	Cluster  Cluster // nil if the job's hosts are all that there is
+	// Knock, if set, is Send for a question to a host that may well be idle.
+	Knock   func(to mesh.Host, msg []byte)
+	Cluster Cluster // nil if the job's hosts are all that there is
 }
 
 // Cluster is what a host knows of its surroundings.

@@ -191,6 +191,7 @@ func (d *delegate) reassure(a *assembly) {
 	seat, _ := e.record.seatOf(e.cfg.Self.Site)
 	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
 	away, waited := p.presence.vouched != p.presence.absences, p.presence.lasted(d.roll.began) >= askTime
+	d.roll.over = waited
 	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
 		// Its own seat's hosts cannot have its place, and those that it replaces are believed dead.
 		excused := !away || slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)

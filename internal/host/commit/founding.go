@@ -17,11 +17,12 @@ const askTime = 3 * time.Second
 
 // roll is a question to hosts that are not contacts.
 type roll struct {
-	token        uint32
-	began, asked time.Time
-	answered     map[mesh.Host]bool
-	contends     map[mesh.Host]bool // those whose last answer was that they have this delegate's place
-	reachable    map[mesh.Site]time.Time
+	token                  uint32
+	began, asked, askedAll time.Time
+	over                   bool // the silent have had their time, and are asked less often: there may be hundreds
+	answered               map[mesh.Host]bool
+	contends               map[mesh.Host]bool // those whose last answer was that they have this delegate's place
+	reachable              map[mesh.Site]time.Time
 }
 
 // callRoll asks some of the cluster's hosts, now and then, and returns those that have yet to answer.
@@ -39,8 +40,14 @@ func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
 	}
 	if p.now.Sub(r.asked) >= p.interval(false) {
 		r.asked, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
+		all := !r.over || p.now.Sub(r.askedAll) >= askTime
+		if all {
+			r.askedAll = p.now
+		}
 		for _, h := range silent {
-			p.send(h, address{asks: true}, p.scratch)
+			if _, running := r.contends[h]; all || running {
+				p.send(h, address{asks: true}, p.scratch)
+			}
 		}
 	}
 	return silent
@@ -88,6 +95,7 @@ func (d *delegate) askedEveryone() bool {
 		since, ok := reachable[site]
 		all = all && ((ok && p.presence.lasted(since) >= askTime) || p.presence.lasted(d.roll.began) >= keepTime)
 	}
+	d.roll.over = all
 	return all
 }
 

@@ -14,6 +14,7 @@ import (
 // every other delegate that it has been told of or has heard from.
 type post struct {
 	cfg         Config
+	knock       func(mesh.Host, []byte)
 	settings    uint64
 	incarnation uint64
 	place       int
@@ -59,7 +60,7 @@ type contact struct {
 
 func newPost(cfg ElasticConfig, r *record, now time.Time) *post {
 	p := &post{cfg: cfg.Config, settings: mix(mix(0, cfg.Settings), uint64(cfg.MinSites))<<8 | uint64(cfg.Codec),
-		incarnation: max(cfg.Incarnation, 1), record: r, now: now}
+		incarnation: max(cfg.Incarnation, 1), knock: cfg.Knock, record: r, now: now}
 	site := cfg.position()
 	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
 	for _, h := range cfg.Replaces {
@@ -289,5 +290,9 @@ func (p *post) send(to mesh.Host, a address, news []byte) {
 	a.token, a.claim = p.token(), p.claim
 	a.age = p.age()
 	p.wire = append(wire.Append(p.wire[:0], p.cfg.protocolWith(to), a), news...)
-	p.cfg.Send(to, p.wire)
+	if a.asks && p.knock != nil {
+		p.knock(to, p.wire)
+	} else {
+		p.cfg.Send(to, p.wire)
+	}
 }

@@ -98,3 +98,18 @@ func (t *Transport) Attached() (relays int) {
 
 // Reaches reports whether a path to a site is known.
 func (t *Transport) Reaches(to mesh.Site) bool { return t.Access.PathTo(to) != nil }
+
+// lists reports whether a host's relays have lately said that it is running.
+func (t *Transport) lists(h mesh.Host) bool {
+	table := t.Access.Table
+	return int(h.Site) < len(table) && table[h.Site].Age < mesh.RowLife && table[h.Site].Hosts.Has(h.ID)
+}
+
+// Knock is Post for a host that may well be idle. Unless it is listed, its silence starts no search for other ways.
+func (t *Transport) Knock(now time.Time, to mesh.Host, typ Type, head, body []byte) {
+	if p := t.peer(to); p.confirmed || t.lists(to) {
+		t.Post(now, to, typ, head, body)
+	} else {
+		t.sendHello(now, p, 0, true)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -93,14 +94,6 @@ func (e *Endpoint) namesLocked(sites mesh.SiteSet) (names []string) {
 	return names
 }
 
-// MembersCommits returns how many steps have committed, with this site or without, as far as this host knows.
-// After [ErrJobLost] it tells a site that was left out whether the members had finished their work.
-func (j *Job) MembersCommits() uint64 {
-	j.endpoint.driver.Lock()
-	defer j.endpoint.driver.Unlock()
-	return j.core.Ledger().Commits()
-}
-
 // Withdraw gives up this site's place in an elastic job, for a host that has lost its state. The others
 // go on at once. Do not call it between a step's Commit and its outcome, which this host would then not learn.
 func (j *Job) Withdraw() {
@@ -130,6 +123,10 @@ func (s *Step) AwaitWatch(ctx context.Context) (watched bool) {
 	})
 	return watched
 }
+
+// Finished is the reason to give [Step.Abort] when an elastic job's work is done, just before closing it.
+// Unless another step commits, a site that comes back after all have left then gets [ErrJobEnded].
+const Finished = commit.Finished
 
 // Behind reports whether this host must call [Job.CatchUp] before it can begin a step.
 func (j *Job) Behind() bool {

@@ -15,6 +15,9 @@ var (
 	// last step ended. The job must start again from a checkpoint. It is also the end
 	// of an elastic job that was founded beside an older one of the same name.
 	ErrJobLost = commit.ErrLost
+	// ErrJobEnded is the case of [ErrJobLost] in which nothing went wrong: the members of an elastic job
+	// had said that it was [Finished] before they left. This site was not among them, and lacks their last state.
+	ErrJobEnded = commit.ErrEnded
 	// ErrReplaced means that another process has taken this one's place, most likely while it was unreachable:
 	// as the same host, or as its spare in an elastic job. It must apply nothing more, and stop. The job goes on.
 	// It is a case of [net.ErrClosed], so that a loop which ends on that does not spin.

@@ -16,17 +16,14 @@ class AgentError(BraidError):
 class JobLostError(BraidError):
     """The job has failed for good. Start again from a checkpoint.
 
-    ``commits`` is how many steps are known to have committed, with this site or without. It is None if the job
-    may go on without this rank, as when another host has taken this one's place.
+    If ``replaced`` is true it has failed only for this rank, whose place another host has taken.
     """
 
-    def __init__(self, message: str, commits: int | None = None) -> None:
-        super().__init__(message)
-        self.commits = commits
+    replaced = False
 
 
-class JobEndedError(BraidError):
-    """The other sites have finished the iterations, and left, while this one was left out. They have the model, and it has not."""
+class JobEndedError(JobLostError):
+    """Nothing has failed: the other sites finished the elastic job while this one was left out. They have its last state."""
 
 
 class NoResultError(BraidError):
@@ -83,6 +80,8 @@ def from_reply(failure: Mapping[str, Any]) -> BraidError:
         step_error = AbortedError if kind == "aborted" else InDoubtError
         return step_error(message, failure["step"], failure.get("site", ""), failure.get("cause", ""))
     if kind == "job_lost":
-        return JobLostError(message, failure.get("commits"))
+        lost = (JobEndedError if failure.get("cause") == "finished" else JobLostError)(message)
+        lost.replaced = failure.get("cause") == "replaced"
+        return lost
     others = {"no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

@@ -22,6 +22,8 @@ from .step import GRACE, Handle, Step, pieces
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
 
+_FINISH_TIMEOUT = 5.0  # seconds for which an exit is held up; an abort needs two wide-area delays
+
 
 def locate(agent: str | None = None) -> tuple[str, int]:
     """The name of the agent's site, and the number of its host."""
@@ -280,6 +282,17 @@ class Job:
             return dst.bytes.copy()
         finally:
             self._fetched.reset()
+
+    def finish(self) -> None:
+        """Close an elastic job whose work is done. A site that comes back too late then gets JobEndedError.
+
+        It aborts one step, should the others take any more.
+        """
+        with suppress(BraidError):  # the others say so too
+            step = self.step()
+            step._ask(_FINISH_TIMEOUT, finish=True)
+            step.commit()
+        self.close()
 
     def close(self) -> None:
         """Leave the job and free its shared memory. An open step aborts, unless the job is elastic."""

@@ -82,7 +82,23 @@ def test_a_site_that_comes_back_too_late_is_told_that_the_run_has_ended(sites):
     cut_off(sites, "east")
     assert sites.result("west", "north")
     sites.lab.undo()
-    assert failed(sites.ends("east"), "JobEndedError", "finished iteration 4")
+    assert failed(sites.ends("east"), "JobEndedError", "finished the job")
+
+
+def lost_in_the_second_epoch(rank):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(2, {"patience": 2})
+    trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}"), rank.wait("cut")))
+    trainer.train(8, lambda attempt: attempt.iteration == 5 and rank.stop_once(f"later-{rank.site}"))
+
+
+def test_a_run_that_is_lost_in_a_later_epoch_is_not_called_finished(sites):
+    sites.launch(lost_in_the_second_epoch)
+    cut_off(sites, "east")
+    sites.wait("later-west"), sites.wait("later-north")
+    sites.kill("west"), sites.kill("north")
+    sites.lab.undo()
+    assert failed(sites.ends("east"), "JobLostError", "")
 
 
 def dying_at_the_end(rank):

@@ -187,6 +187,27 @@ def test_a_commit_that_was_not_counted_ends_the_run(sites):
     assert failed(sites.ends(), "BraidError", "enter each attempt once")
 
 
+def with_a_layer_used_once(rank, wrap):
+    """Its gradient is zero from then on, and not None, so that the optimizer still moves it."""
+    layers = torch.nn.ModuleList([wrap(network(0)), wrap(network(1))])
+    trainer = Trainer(layers).join(3)
+    for attempt in trainer.elastic.attempts(4):
+        if rank.site == "north" and attempt.iteration == 2:
+            rank.stop_once("there")
+        layers.zero_grad(set_to_none=False)
+        with attempt:
+            loss_on(layers[attempt.iteration > 0], attempt.iteration, trainer.elastic.rank).backward()
+        if attempt.committed:
+            trainer.optimizer.step()
+    return [int(trainer.optimizer.state[next(layer.parameters())]["step"]) for layer in layers]
+
+
+@pytest.mark.parametrize("wrap", [ddp, fsdp])
+def test_a_gradient_of_zero_outlasts_a_failure_and_a_return(sites, wrap):
+    relaunch_north(sites, with_a_layer_used_once, wrap=wrap)
+    assert sites.result() == [4, 3]
+
+
 def in_bfloat16(rank):
     return leaving_once(rank, Trainer(ddp(network().bfloat16()), torch.optim.NAdam).join(3))
 

@@ -214,7 +214,12 @@ func (e *Elastic) Outcome(step uint64) (o Outcome, decided bool) {
 func (e *Elastic) Dismiss() { e.failure = cmp.Or(e.failure, replaced) }
 
 // Err returns one of this package's errors once the host has stopped for good.
-func (e *Elastic) Err() error { return e.failure.err() }
+func (e *Elastic) Err() error {
+	if e.failure == lost && e.record.steps.finished() {
+		return ErrEnded
+	}
+	return e.failure.err()
+}
 
 // Watch says that this host's caller waits for a result before the commit.
 func (e *Elastic) Watch(now time.Time, step uint64) {

@@ -22,6 +22,11 @@ type catchUp struct {
 
 func (j *job) elastic() bool { return j.spec.MinSites > 0 }
 
+func isFinish(outcome error) bool {
+	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
+	return ok && aborted.Reason == braid.Requested.String()+": "+braid.Finished
+}
+
 // withdraw gives up the site's place, because a rank has lost its state.
 func (j *job) withdraw(rank int) {
 	j.lib.Withdraw()

@@ -83,7 +83,7 @@ func (j *job) run(endpoint *braid.Endpoint) {
 		held := s.decide(outcome, next)
 		if outcome == nil {
 			held, committed = committed, held
-		} else if !isDeparture(outcome) { // every run ends with one
+		} else if !isDeparture(outcome) && !isFinish(outcome) { // every run ends with one
 			j.log.Warn("step failed", "err", outcome)
 		}
 		held.release()

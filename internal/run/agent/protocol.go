@@ -49,6 +49,7 @@ type request struct {
 	Abort     string `json:"abort"` // commit
 	Abstain   bool   `json:"abstain"`
 	TimedOut  bool   `json:"timed_out"`
+	Finish    bool   `json:"finish"`
 	TimeoutMS int64  `json:"timeout_ms"` // commit and fetch
 }
 
@@ -102,23 +103,16 @@ type reply struct {
 
 // A failure is an error as a rank sees it.
 type failure struct {
-	Kind    string  `json:"kind"`
-	Message string  `json:"message"`
-	Step    uint64  `json:"step"`
-	Site    string  `json:"site,omitempty"`
-	Cause   string  `json:"cause,omitempty"`   // of an abort
-	Commits *uint64 `json:"commits,omitempty"` // of a job that is lost, and not only to this host
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+	Step    uint64 `json:"step"`
+	Site    string `json:"site,omitempty"`
+	Cause   string `json:"cause,omitempty"` // of an abort, or of a job's loss
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
 // commit request then learns the outcome.
 var errStepFailed = errors.New("the operation's step failed")
-
-// lostAfter is the loss of a job that had made so many commits.
-type lostAfter struct {
-	error
-	commits uint64
-}
 
 func describe(err error) *failure {
 	if err == nil {
@@ -133,9 +127,11 @@ func describe(err error) *failure {
 		}
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
-	} else if lost, ok := errors.AsType[lostAfter](err); ok {
-		f.Kind, f.Commits = "job_lost", &lost.commits
-	} else if errors.Is(err, braid.ErrJobLost) || errors.Is(err, braid.ErrReplaced) {
+	} else if errors.Is(err, braid.ErrReplaced) {
+		f.Kind, f.Cause = "job_lost", "replaced"
+	} else if errors.Is(err, braid.ErrJobEnded) {
+		f.Kind, f.Cause = "job_lost", "finished"
+	} else if errors.Is(err, braid.ErrJobLost) {
 		f.Kind = "job_lost"
 	} else if errors.Is(err, braid.ErrExcluded) {
 		f.Kind = "excluded"

@@ -138,9 +138,6 @@ func (r *rank) handle(req arrival) {
 		r.operate(req.request)
 		return
 	}
-	if r.group != nil && errors.Is(err, braid.ErrJobLost) {
-		err = lostAfter{err, r.job.lib.MembersCommits()}
-	}
 	r.background.Go(func() { r.send(req.ID, answer, err) })
 }
 
@@ -211,7 +208,9 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 
 func (r *rank) commit(req request) (reply, error) {
 	s := r.job.stepOf(r.localRank)
-	if req.Abort != "" {
+	if req.Finish {
+		s.abort(braid.Finished)
+	} else if req.Abort != "" {
 		s.abort(r.job.rankName(r.localRank) + ": " + req.Abort)
 	}
 	if req.TimedOut {

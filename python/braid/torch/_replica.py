@@ -133,6 +133,7 @@ class Replica:
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
         self._parts = [*(Gradients(ddp, sync) for ddp in wrappers), *self._buffers]
         self._sent = self._before_gradients = False
+        self._had_gradients: list[int] = []  # as the attempt's first was added
 
     def begin(self) -> None:
         self._before_gradients = True
@@ -149,7 +150,19 @@ class Replica:
                 "an attempt must not add to the gradients of earlier ones, which a failure or a site's return would lose: call "
                 "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
             )
-        self._before_gradients = False
+        self._before_gradients, self._had_gradients = False, self.with_gradients()
+
+    def with_gradients(self) -> list[int]:
+        """Which parameters have one. After zero_grad(set_to_none=False) an optimizer moves those, even if no pass has used them."""
+        return [i for i, parameter in enumerate(self._trained) if parameter.grad is not None]
+
+    def reset_gradients(self, kept: list[int]) -> None:
+        """Leave these parameters a gradient of zero, and all others none."""
+        gradients = [self._trained[i].grad for i in kept]
+        for module in self._modules:
+            module.zero_grad()
+        for i, gradient in zip(kept, gradients):
+            self._trained[i].grad = torch.zeros_like(self._trained[i]) if gradient is None else gradient.detach().zero_()
 
     def send(self) -> None:
         """Add to the backward pass's step what the sites must agree on besides the gradients."""
@@ -168,5 +181,4 @@ class Replica:
         self._sent = False
         for buffers in self._buffers:
             buffers.put_back()
-        for module in self._modules:
-            module.zero_grad()
+        self.reset_gradients(self.with_gradients() if self._before_gradients else self._had_gradients)

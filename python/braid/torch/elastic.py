@@ -9,9 +9,11 @@ Its job has three kinds of step. Which comes next follows from the state alone, 
 
 from __future__ import annotations
 
+import atexit
 import functools
 import math
 import secrets
+import sys
 import time
 from collections import Counter
 from typing import Any, Callable, Iterator, Mapping
@@ -21,7 +23,7 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobEndedError, JobLostError
+from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError
 from ..job import Job, locate
 from . import _compat, _pipeline
 from ._guard import Guard
@@ -111,7 +113,6 @@ class Elastic:
         self._after_epoch: Callable[[], None] | None = None
         self._attempt: Attempt | None = None
         self._behind = job.behind
-        self._other_steps = 0  # the job's commits less its iterations
         self._closed_at = -1  # the last iteration whose closing steps are over
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
         self._token, self._greatest_token = 0, torch.empty(0)
@@ -121,6 +122,8 @@ class Elastic:
         self._members = job.members  # as of the last step
         self._missing_since: dict[str, float] = {}
         self._returning_since: float | None = None
+        self._finished = False  # the last attempts() has ended, with its closing steps
+        atexit.register(self._exit)
 
     def attempts(self, iterations: float = math.inf) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
@@ -129,12 +132,12 @@ class Elastic:
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
+        self._finished = False
         self._check_last_attempt()  # which the loop may have been left amid
         if self._after_epoch:
             self._after_epoch()
         while self._get_ready(iterations):
             self._after_epoch = None
-            self._other_steps = self._job.commits - self.iteration
             self._guard.measure(self._state.named)
             self._replica.begin()
             self._sync.riders[self] = self._ride
@@ -143,6 +146,7 @@ class Elastic:
             if not attempt.ended:
                 raise BraidError(_ONCE)
             self._check_last_attempt()
+        self._finished = self._closed_at == self.iteration and not self.passed_over
 
     @property
     def passed_over(self) -> bool:
@@ -151,7 +155,15 @@ class Elastic:
 
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
+        atexit.unregister(self._exit)
+        if self._finished:
+            self._finished = False
+            self._job.finish()
         self._sync.close()
+
+    def _exit(self) -> None:
+        if self._finished and not hasattr(sys, "last_value"):
+            self.close()
 
     def _check_last_attempt(self) -> None:
         """Raise if a step has committed since it began, and was not counted."""
@@ -171,17 +183,9 @@ class Elastic:
                 if self._loaded and self.iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
-                if not isinstance(error, JobLostError) or error.commits is None:
+                if self._loaded or not isinstance(error, JobLostError) or error.replaced:
                     raise
-                if not self._loaded:
-                    self._join_anew()
-                elif error.commits - self._other_steps >= iterations:
-                    raise JobEndedError(
-                        f"the other sites finished iteration {iterations} and left before {self.site} was back: "
-                        f"its state is that of iteration {self.iteration}, so take the model from one of them"
-                    ) from None
-                else:
-                    raise
+                self._join_anew()
 
     def _join_anew(self) -> None:
         """A site that has nothing of a job that is over, which may have been the last run's, does as if it had come a moment later."""
@@ -315,17 +319,18 @@ class Elastic:
             self._failing_since = None
 
     def _pack(self, passes_over: bool = False) -> Bytes:
-        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over))
+        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over, self._replica.with_gradients()))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait, passes_over = self._state.load(part, source, first)
+            self.iteration, self._closed_at, self._guard.wait, passes_over, with_gradients = self._state.load(part, source, first)
+            self._replica.reset_gradients(with_gradients)
         except BaseException:
             self.close()
             raise
-        self._loaded, self._other_steps = True, self._job.commits - self.iteration
+        self._loaded = True
         if passes_over:
             self._after_epoch = functools.partial(self._refuse_changes, self._state.digests())
         else:  # the state was packed as its epoch began or later, so it holds all that the script does until then

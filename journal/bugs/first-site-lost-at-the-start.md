@@ -4,7 +4,7 @@
 
 **Cause.** The start took its state from the first member of the moment, and a site that caught up loaded whatever the members had, though nothing had committed.
 
-**Fix.** The root is always the first founder, and the others wait for it. Before the start has committed, the state that members share is only that site's name, and nothing is loaded.
+**Fix.** The start always needs the first founder, and the others wait for it. Before the start has committed, the state that members share is only that site's name, and nothing is loaded.
 
 **Cost.** A run whose first site is lost before the start does not begin until it is back, and raises at the timeout.
 

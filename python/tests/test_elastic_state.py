@@ -150,12 +150,12 @@ def test_a_site_that_passes_over_epochs_undoes_their_ends(sites, leaves_at):
     assert sites.result()[0] == 4
 
 
-def resuming_after_two_epochs(rank, skips):
+def resuming_after_two_epochs(rank, skips, at="east"):
     trainer = Trainer()
     schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
     trainer.join(3, schedule=schedule)
-    if rank.site == "east":
-        schedule.last_epoch, trainer.elastic.iteration = 2, 4
+    if rank.site in (at, "east"):
+        schedule.last_epoch, trainer.elastic.iteration = (2, 4) if rank.site == at else (1, 2)
     for epoch in range(trainer.elastic.iteration // 2 if skips else 0, 4):
         trainer.train(2 * epoch + 2)
         schedule.step()
@@ -165,6 +165,28 @@ def resuming_after_two_epochs(rank, skips):
 def test_sites_without_the_checkpoint_pass_over_its_epochs(sites):
     sites.launch(resuming_after_two_epochs, skips=True)
     assert sites.result() == 4
+
+
+def test_a_run_resumes_from_the_newest_checkpoint(sites):
+    sites.launch(resuming_after_two_epochs, skips=True, at="north")
+    assert sites.result() == 4
+
+
+def ahead(rank):
+    trainer = Trainer().join(3)
+    trainer.elastic.iteration = 7 if rank.has("there") and rank.site == "north" else 0
+    return leaving_once(rank, trainer, 8)
+
+
+def test_a_site_that_is_ahead_of_the_job_stops_alone(sites):
+    relaunch_north(sites, ahead)
+    assert failed(sites.ends("north"), "BraidError", "checkpoint of north is of iteration 7")
+    sites.launch(without_a_checkpoint, "north")
+    assert sites.result() == alone(8)
+
+
+def without_a_checkpoint(rank):
+    return Trainer().join(3).train(8)
 
 
 def test_a_run_that_resumes_cannot_end_an_epoch_again(sites):

@@ -2,7 +2,7 @@
 
 Its job has three kinds of step. Which comes next follows from the state alone, so a site that replays them takes the same.
 
-    the start      gives every site the state of the first
+    the start      gives every site the state of the first, or of the newest checkpoint
     an attempt     reduces the gradients of one iteration
     closing steps  follow the last iteration: they compare the states, and go on while a site may yet fetch one
 """
@@ -39,6 +39,7 @@ _FAILURES = AbortedError, ExcludedError, InDoubtError  # of a step, after which 
 _LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged"), 10
 _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
 _PAUSE = 0.25  # seconds between steps that only wait for a site
+_MOST_SITES = 32
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
@@ -84,8 +85,8 @@ class Elastic:
                 optimizer.step()
 
     Each site is a PyTorch world of its own, so that it can be restarted by itself. The model is DDP's or
-    FSDP2's over that world. The sites that found the job start from the first one's state, and any other
-    from the members'. ``options`` go to braid.join(), as for spares, weights or a timeout.
+    FSDP2's over that world. The sites that found the job start from the first one's state, unless another's
+    ``iteration`` is greater, and any other from the members'. ``options`` go to braid.join(), as for spares, weights or a timeout.
 
     Attributes:
         site: This site's name.
@@ -108,6 +109,8 @@ class Elastic:
         self._state = State(state, self._site, self._replica.teams)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
+        self._best = -_MOST_SITES  # the greatest known iteration and then the least id of a site to start from, as one number
+        self._resumed_at = 0  # by this site's own checkpoint
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
         self._after_epoch: Callable[[], None] | None = None
@@ -194,6 +197,7 @@ class Elastic:
         job = self._job
         job._join_anew()
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
+        self._best = -_MOST_SITES
 
     # Attempts.
 
@@ -223,6 +227,12 @@ class Elastic:
             self._guard.wait = 0  # a site has returned
         if self._greatest_token == self._token:
             self._token = 0
+        if not self._token and self.iteration <= self._resumed_at:  # its script may be in an epoch that the others have yet to reach
+            self.close()
+            raise BraidError(
+                f"the checkpoint of {self.site} is of iteration {self._resumed_at}, but the job began without it and is at "
+                f"{attempt.iteration}: launch this site without the checkpoint, or all sites again"
+            )
 
     def _compare(self) -> None:
         """Naming a difference takes another step. If that fails, the states differ all the same."""
@@ -297,32 +307,46 @@ class Elastic:
             self._first = part.tobytes().decode()
 
     def _start(self, iterations: float) -> None:
-        """Try to give every site the state of the first. If that has been left out, the others wait for it."""
-        job = self._job
-        if self._first not in job.sites:
-            raise BraidError(f"the job is still to start from the state of {self._first}: list that site in BRAID_SITES")
-        root = job.sites.index(self._first)
-        self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
-        part = self._pack(passes_over=iterations <= self._closed_at) if root == job.rank else np.empty(0, np.uint8)
+        """Try to give every site the state of the one that is furthest on, which is the first unless they resume from checkpoints.
+
+        The others wait for the first site, and for one that they have found to be further on, if it has been left out.
+        """
+        job, source, part = self._job, self._first, np.empty(0, np.uint8)
+        if not self._loaded:
+            self.iteration = max(self._site.exchange(self.iteration))
+            self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
+            self._best = max(self._best, self.iteration * _MOST_SITES - job.site_ids[self.site])
         try:
             with job.step() as step:
-                size = step.broadcast(np.array([part.size]), root).wait()[0]
-                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), root).wait()
+                step.broadcast(np.zeros(1), self._root(source))
+                self._best = int(step.all_reduce(np.array([self._best]), "max").wait()[0])
+                source = next((site for site in job.sites if job.site_ids[site] == -self._best % _MOST_SITES), "a site that joined later")
+                if source == self.site:
+                    part = self._pack(passes_over=iterations <= self._closed_at)
+                size = step.broadcast(np.array([part.size]), self._root(source)).wait()[0]
+                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), self._root(source)).wait()
         except _FAILURES as error:
             job.settle()
             self._behind = job.behind
-            awaited = self._first not in (self.site, *job.members)
-            self._note_failure(BraidError(f"waiting for the state of {self._first}, which has been left out") if awaited else error)
+            awaited = source not in (self.site, *job.members)
+            self._note_failure(BraidError(f"waiting for the state of {source}, which has been left out") if awaited else error)
             time.sleep(_PAUSE)
         if self._site.exchange(job.commits) == {1}:
-            self._load(part, [self._first], first=True)
+            self._load(part, [source], first=True)
             self._failing_since = None
+
+    def _root(self, site: str) -> int:
+        if site not in self._job.sites:
+            raise BraidError(f"the job is still to start, and needs the state of {site}: list that site in BRAID_SITES")
+        return self._job.sites.index(site)
 
     def _pack(self, passes_over: bool = False) -> Bytes:
         return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over, self._replica.with_gradients()))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
+        if not self._loaded:
+            self._resumed_at = self.iteration
         self._loaded = False
         try:
             self.iteration, self._closed_at, self._guard.wait, passes_over, with_gradients = self._state.load(part, source, first)

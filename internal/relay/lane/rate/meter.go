@@ -15,7 +15,8 @@ const (
 	tripPeriod = time.Second
 	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
 	stallTime = 50 * time.Millisecond
-	// A lane that has lost swampedLoss of its last recentPackets keeps the least delay that it knew.
+	// A lane that has lost swampedLoss of its last recentPackets, for longer than tenants overflow a queue, keeps the least delay that it knew.
+	swampedTime   = 500 * time.Millisecond
 	swampedLoss   = 0.2
 	recentPackets = 32
 )
@@ -141,6 +142,7 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 	switch {
 	case m.recentLoss < swampedLoss:
 		m.calmAt = now
+	case now-m.calmAt < swampedTime:
 	case now-m.calmAt < longMemory && m.trips.until != 0:
 		m.trips.until, m.delays.until = now+basePeriod, now+basePeriod
 	}

@@ -125,6 +125,38 @@ def a_pass_does_not_join_one_that_was_cut_short():
     assert totals[-1] == WORLD * MEAN
 
 
+def a_signal_during_the_commit_spoils_nothing():
+    model = DistributedDataParallel(Network())
+    with mock.patch.object(braid.torch.Sync, "commit", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        backward(model)
+    braid.torch.settle()
+    check(model)
+    torch.optim.SGD(model.parameters(), lr=0).step()
+
+
+def a_signal_before_the_backward_pass_sends_every_site_back():
+    model = DistributedDataParallel(Network())
+    loss = model(mine())
+    if LAST:
+        braid.torch.settle()
+    else:
+        with pytest.raises(braid.AbortedError):
+            loss.backward()
+    with model.no_sync():
+        backward(model)
+    backward(model)
+    check(model)
+
+
+def a_model_on_part_of_the_world_is_not_retried():
+    group = dist.new_group([0, WORLD - 1])
+    if RANK in (0, WORLD - 1):
+        model = DistributedDataParallel(Network(), process_group=group)
+        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
+            backward(model)
+        assert not isinstance(caught.value, braid.AbortedError)
+
+
 def two_groups_in_any_order():
     groups = [dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2)]
     models = [DistributedDataParallel(Network(), process_group=group) for group in groups]
@@ -189,9 +221,11 @@ def powersgd_forgets_a_failed_pass():
             inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
             for fails in [True] * (iteration == abort_at) + [False]:
                 model.zero_grad()
+                model(-inputs).square().backward()
                 loss = model(inputs).square()
                 with at_vote(1, abort, LAST and fails), pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
                     loss.backward()
+            torch.optim.SGD(model.parameters(), lr=0.001).step()
         return [parameter.grad for parameter in model.parameters()]
 
     want = train(None)
@@ -256,6 +290,10 @@ def a_future_does_not_wait():
             wait(dist.all_reduce(total, async_op=True).get_future())
 
 
+def a_monitored_barrier():
+    dist.monitored_barrier()
+
+
 def a_timeout_of_a_year():
     group = dist.new_group(timeout=timedelta(days=365))
     dist.all_reduce(total := mine(1), group=group)
@@ -286,6 +324,17 @@ def an_older_checkpoint_under_the_broadcast_is_found():
     optimizer.step()
     with pytest.raises(braid.DivergedError, match="last.bias at north"):
         backward(model)
+
+
+def an_older_checkpoint_is_found_without_that_state():
+    network = Network()
+    network.load_state_dict(differing_network().state_dict())
+    with contextlib.suppress(braid.DivergedError):
+        model = DistributedDataParallel(network)
+        for _ in range(2):
+            backward(model)
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+        Path(STORE).with_name("unnoticed").touch()
 
 
 def the_guard_compares_after_a_failure():
@@ -363,6 +412,10 @@ def sites_out_of_phase_lose_the_job():
     with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
         dist.barrier()
     retry_until_lost(lambda: (model(mine()), dist.barrier()) if LAST else dist.all_reduce(mine()), "out of phase")
+
+
+def sites_that_differ_in_every_iteration_lose_the_job():
+    retry_until_lost(lambda: (dist.barrier(), dist.all_reduce(mine(4 + LAST))), "out of phase")
 
 
 def ranks_of_one_site_out_of_phase_lose_the_job():

@@ -165,6 +165,22 @@ class ProcessGroup(dist.ProcessGroup):
     alltoall_base = _alias("all_to_all_single")
 
 
+def allow_monitored_barriers() -> None:
+    """Older releases refuse every backend but Gloo, by its name, before they would call the group's method."""
+    theirs = dist.monitored_barrier
+    if not any("only implemented for GLOO" in str(constant) for constant in theirs.__code__.co_consts):
+        return
+
+    @functools.wraps(theirs)
+    def monitored_barrier(group: Any = None, timeout: Any = None, wait_all_ranks: bool = False) -> None:
+        ours = dist.group.WORLD if group is None else group
+        if not isinstance(ours, ProcessGroup):
+            return theirs(group, timeout, wait_all_ranks)
+        return ours.monitored_barrier(timedelta(seconds=timeout) if isinstance(timeout, float) else timeout, wait_all_ranks)
+
+    dist.monitored_barrier = dist.distributed_c10d.monitored_barrier = monitored_barrier
+
+
 class Work(dist.Work):
     _source_rank = _alias("source_rank")
 
@@ -326,6 +342,11 @@ class Unit:
         return self._group._all_reduce_hook is not None
 
     @property
+    def has_neighbours(self) -> bool:
+        """Whether it is gathered and scattered by collectives that are not Braid's."""
+        return self.shards is not None and self.shards.size() > 1 and not isinstance(self.shards, ProcessGroup)
+
+    @property
     def gathered_parameters(self) -> list[Any]:
         """The whole ones, while they stand in the modules in place of the sharded."""
         return [param.unsharded_param for param in self._group.fsdp_params] if self._group.is_unsharded else []
@@ -370,6 +391,8 @@ class Unit:
         group._post_forward_indices.clear()
         getattr(group.comm_ctx, "post_forward_order", []).clear()
         group._to_sharded()
+        for param in group.fsdp_params:  # the group may have been amid gathering them
+            param.to_sharded()
 
     def drop_held_gradients(self) -> None:
         group = self._group
@@ -410,6 +433,11 @@ class Unit:
         try:
             mesh_info.replicate_process_group = replicas
             yield
+        except ValueError as error:
+            # PyTorch logs a collective's exception, such as a signal's, and fails to find a stand-in's name.
+            if error.__context__ is not None and "world group map" in str(error):
+                raise error.__context__ from None
+            raise
         finally:
             mesh_info.replicate_process_group = self.replicas
 

@@ -14,6 +14,8 @@ import (
 const (
 	// reviewTime is how long before the step's end it starts.
 	reviewTime = 700 * time.Millisecond
+	// staleReview is how long before the last result a second hash no longer counts, as when a late member has kept the step waiting.
+	staleReview = 2 * reviewTime
 	// reviewBatch slices are hashed by one task: about 100 µs.
 	reviewBatch = 16
 	// Until the last result has come there are few such tasks at once, so that they hold up no sum.
@@ -28,12 +30,29 @@ type finished struct {
 	slice int
 }
 
+// earlyReview is slices that were hashed again before the last result had come.
+type earlyReview struct {
+	slices []finished
+	at     time.Time
+}
+
 // review has some results hashed again, or all that are left once the step has them all.
-func (s *Step) review() {
+func (s *Step) review(now time.Time) {
+	if s.pending == 0 {
+		for _, early := range s.earlyReviews {
+			if now.Sub(early.at) > staleReview {
+				s.unreviewed = append(s.unreviewed, early.slices...)
+			}
+		}
+		s.earlyReviews = nil
+	}
 	for s.reviewIsDue() {
 		count := min(len(s.unreviewed), reviewBatch)
 		t := s.unreviewed[0].op.newTask((*Task).hashAgain, (*Task).reviewed)
 		t.review, s.unreviewed = s.unreviewed[:count], s.unreviewed[count:]
+		if s.pending > 0 {
+			s.earlyReviews = append(s.earlyReviews, earlyReview{t.review, now})
+		}
 		s.reviewing++
 		t.queue()
 	}

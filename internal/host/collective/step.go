@@ -35,14 +35,15 @@ type Step struct {
 	outcome       commit.Outcome
 	request       commit.Fault // the abort that the caller asked for
 
-	unacked    map[*outgoing]bool
-	unsent     mesh.Work
-	missing    int // bytes of results
-	unreviewed []finished
-	copies     map[uint32]*transfer.Copy // of each group's results, for a site that is catching up
-	reviewing  int                       // tasks, of both
-	lease      *lease
-	spoilt     bool // a check has failed here, so this host must not vote
+	unacked      map[*outgoing]bool
+	unsent       mesh.Work
+	missing      int // bytes of results
+	unreviewed   []finished
+	earlyReviews []earlyReview
+	copies       map[uint32]*transfer.Copy // of each group's results, for a site that is catching up
+	reviewing    int                       // tasks, of both
+	lease        *lease
+	spoilt       bool // a check has failed here, so this host must not vote
 
 	// At a leader, of all-reduces only.
 	waiting     []*Op // with slices that have no trees yet
@@ -200,7 +201,7 @@ func (s *Step) advance(now time.Time) {
 		s.job.elastic.ledger.Watch(now, s.number)
 	}
 	s.assign(now)
-	s.review()
+	s.review(now)
 	if s.sealed && s.pending == 0 && !s.voted {
 		s.copyResults()
 	}
@@ -222,7 +223,7 @@ func (s *Step) Detach() {
 	if s.detached {
 		return
 	}
-	s.detached, s.waiting, s.unreviewed = true, nil, nil
+	s.detached, s.waiting, s.unreviewed, s.earlyReviews = true, nil, nil, nil
 	s.lease.end()
 	s.job.engine.tasks.dropEnded()
 	for out := range s.unacked { // in any order

@@ -118,6 +118,23 @@ func TestABitFlippedInDstBeforeTheVoteAbortsTheStep(t *testing.T) {
 	}
 }
 
+func TestABitFlippedInDstWhileTheStepWaitsForALateMemberAbortsIt(t *testing.T) {
+	s := newSumming(t, collective.JobConfig{}, collective.AllReduce, 2<<20)
+	s.submit()
+	s.awaitResults()
+	small := func(rank int) {
+		s.steps[rank].Submit(s.now, 0, collective.Spec{Kind: collective.AllReduce, Type: tensor.F32}, nil, nil, nil)
+		s.steps[rank].Seal(s.now)
+	}
+	small(1)
+	small(2)
+	late := s.now.Add(5 * time.Second)
+	s.until(time.Minute, "waiting", func() bool { return s.now.After(late) })
+	s.results[2][0] ^= 1
+	small(0)
+	wantCaught(t, s.finish(), 2, "at host c/0: a result changed in dst")
+}
+
 func TestAnAbortLeavesNoTraceInTheResidual(t *testing.T) {
 	// run returns the results of three commits. The step is small enough to be one star, with one root.
 	run := func(aborting bool) (results [][]byte) {

@@ -23,7 +23,6 @@ type leadState struct {
 	rhythm rhythm
 	soon   bool
 
-	otherPart []uint8 // the relays on the far side of a cut in the site's network, if that has all the hosts
 	// The links as another relay has them that leads too, because the two cannot hear each other.
 	rivalLinks []mesh.Link
 	rivalAt    time.Time
@@ -114,7 +113,7 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 				r.lead.rivalLinks, r.lead.rivalAt = row.Links, now
 			} else {
 				r.noteHearing(now, from, row.Age)
-				r.noteOtherPart(row)
+				r.site.parting.noteOtherRow(s.rows[i], row)
 			}
 			// A site whose relays all restarted learns what they had measured.
 			for to, l := range row.Links {
@@ -138,6 +137,7 @@ func (r *Relay) leadSite(now time.Time) {
 	s := &r.site
 	s.clock.lead()
 	s.rows[r.cfg.Site], s.written[r.cfg.Site] = r.siteRow(now), now
+	s.parting.noteOwnRow(now, s.rows[r.cfg.Site])
 	if r.Alone(now) {
 		s.written[r.cfg.Site] = now.Add(-aloneAge)
 	}

@@ -106,6 +106,7 @@ type Link struct {
 	sightings int // see lookAtRest
 
 	loss  loss
+	flood flood
 	share share
 	probe probe
 	ways  ways
@@ -166,6 +167,11 @@ func (l *Link) blur() time.Duration { return 3*l.jitter + seconds(leastSample/l.
 
 // Learn takes in all that the lanes have reported.
 func (l *Link) Learn(t Trunk) {
+	if back := l.trunk.Clock - t.Clock; back > probeEvery { // the lead's clock has been set back
+		for _, at := range []*time.Duration{&l.probe.next, &l.probe.spare, &l.fullAt, &l.restedAt, &l.bucketUntil} {
+			*at -= back
+		}
+	}
 	l.trunk = t
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)

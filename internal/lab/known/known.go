@@ -36,7 +36,7 @@ func Issue(t *testing.T, name, failure string) {
 		t.Skipf("known issue %s cannot be shown here:\n%s", name, output)
 	case err == nil:
 		t.Fatalf("known issue %s did not show: if it is fixed, take this mark off, and its line out of the README", name)
-	case !regexp.MustCompile(failure).Match(output):
+	case !regexp.MustCompile(failure).Match(output), strings.Contains(string(output), "\npanic: ") && !strings.Contains(failure, "panic"):
 		t.Fatalf("known issue %s should fail with %q, and ended with %v:\n%s", name, failure, err, output)
 	}
 	t.Skipf("known issue %s is still there; set %s=%[1]s to see it", name, variable)

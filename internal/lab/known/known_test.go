@@ -20,15 +20,19 @@ func TestExample(t *testing.T) {
 	}
 	Issue(t, "example", "wrong sum")
 	if bug != "" {
-		t.Fatal(bug)
+		t.Error(bug)
+	}
+	if strings.Contains(bug, "crash") {
+		panic(bug)
 	}
 }
 
 func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 	for bug, want := range map[string]string{
-		"a wrong sum": "is still there",
-		"a crash":     "should fail with",
-		"":            "did not show",
+		"a wrong sum":              "is still there",
+		"a hang":                   "should fail with",
+		"a wrong sum, and a crash": "should fail with",
+		"":                         "did not show",
 	} {
 		example := exec.Command(os.Args[0], "-test.run", "^TestExample$", "-test.v")
 		example.Env = append(os.Environ(), "EXAMPLE="+bug)

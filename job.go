@@ -105,11 +105,12 @@ type Job struct {
 	rank     int
 
 	// Guarded by the endpoint's lock.
-	core    *collective.Job
-	groups  []uint32      // that have been opened, ascending
-	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
-	changed broadcast
-	closed  bool
+	core     *collective.Job
+	groups   []uint32          // that have been opened, ascending
+	doubt    *InDoubtError     // the last that was returned; nil once the state has been fetched anew
+	wantedAt map[uint32]uint64 // by group: the commits when its state was asked for, until it is given
+	changed  broadcast
+	closed   bool
 }
 
 // Join enters a job, and waits until all its hosts have. A host that has
@@ -170,7 +171,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank()}
+	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank(), wantedAt: map[uint32]uint64{}}
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}
@@ -352,6 +353,7 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 
 // Close leaves the job, aborting a step that is open. It waits a few seconds, at
 // most, until the other hosts know the last outcome. Afterwards the job holds none of the caller's buffers.
+// The endpoint tells any that were cut off when they return, so end it with [Endpoint.Shutdown].
 // An elastic job goes on without this site at once, and aborts nothing.
 func (j *Job) Close() error {
 	j.close(closeTime)
@@ -368,9 +370,10 @@ func (j *Job) close(patience time.Duration) {
 		}
 	})
 	_ = e.await(ctx, &j.changed, func(time.Time) bool { return j.closed || j.core.Ledger().Settled() })
-	e.driver.Do(func(time.Time) {
+	e.driver.Do(func(now time.Time) {
 		if !j.closed {
 			j.closed = true
+			j.core.NoteDebts(now)
 			j.core.Close()
 			j.changed.send()
 			delete(e.jobs, j)

@@ -179,6 +179,11 @@ func (r *Relay) stray(now time.Time, to mesh.Site, f *wire.Frame) bool {
 	return true
 }
 
+func (r *Relay) hears(id uint8) bool {
+	sibling := r.siblings.Relay(id)
+	return id == r.cfg.ID || (sibling != nil && sibling.Alive())
+}
+
 // scattered returns the next of a sequence with no pattern.
 func (r *Relay) scattered() int {
 	r.scatter = r.scatter*1664525 + 1013904223
@@ -202,6 +207,9 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 		return
 	}
 	host, size := r.hosts[f.Dest().ID], len(f.B)
+	if f.ForEveryone() {
+		r.tellTwins(host, f)
+	}
 	switch {
 	case host != nil && host.port.Send(f):
 		r.stats.Delivered += uint64(size)

@@ -42,7 +42,9 @@ type siteState struct {
 	rivalAt   time.Time
 	busy      bool // some site has work
 	urgent    bool // report now
+	parting   parting
 	clock     siteClock
+	endings   []ending
 	scratch   []byte
 }
 
@@ -68,7 +70,7 @@ func (r *Relay) Plan() mesh.HeldPlan { return r.site.plan }
 func (r *Relay) Alone(now time.Time) bool {
 	stranded := r.site.leadAlone
 	if r.site.lead == nil {
-		stranded = r.stranded()
+		stranded = len(r.site.parting.beyond) > 0
 	}
 	return len(r.cfg.Relays) > 1 && (stranded || now.Sub(r.site.heard) > aloneAfter)
 }
@@ -144,7 +146,9 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 	if err != nil {
 		return err
 	}
-	r.Widen(len(work.To))
+	if c.role == Host { // nothing narrows a table again, so an operator's key must not widen it
+		r.Widen(len(work.To))
+	}
 	if now.Sub(c.workAt) > homeLife {
 		r.sendPlan(now, c)
 		r.site.urgent = true
@@ -200,6 +204,7 @@ func (r *Relay) takeBulletin(now time.Time, from uint8, body []byte) error {
 		r.site.rows[i], r.site.written[i] = row, now.Add(-row.Age)
 	}
 	r.site.informed, r.site.leadAlone = now, r.site.rows[r.cfg.Site].Age >= aloneAge
+	r.site.parting.noteOwnRow(now, r.site.rows[r.cfg.Site])
 	r.site.clock.follow(now, bulletin.Clock)
 	copy(r.lead.paces, bulletin.Paces)
 	clear(r.lead.links) // if this relay takes the lead, what it once knew will be out of date
@@ -310,7 +315,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent = r.stats.Link
+	row.Sent, row.Ended = r.stats.Link, r.ended(now)
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -5,9 +5,11 @@ import signal
 import time
 
 import pytest
-from conftest import SITES, eventually
+from conftest import PATIENT, SITES, eventually
 from sites import Trainer, alone, ddp, failed, network, sites  # noqa: F401
 from torch.nn.parallel import DistributedDataParallel
+
+import braid.torch
 
 QUICK = {"patience": 0.5}
 
@@ -55,7 +57,8 @@ def test_an_outage_that_leaves_too_few_sites_is_waited_out(sites):
     assert sites.result() == alone(4)
 
 
-def cut_near_the_end(rank):
+def cut_near_the_end(rank, linger=PATIENT):
+    braid.torch.elastic._LINGER = linger
     trainer = Trainer().join(2, {"patience": 2})
     for attempt in trainer.elastic.attempts(4):
         if attempt.iteration == 2:
@@ -72,6 +75,30 @@ def test_a_site_that_is_left_out_near_the_end_gets_the_model(sites):
     sites.wait("trained")
     sites.lab.undo()
     assert sites.result()
+
+
+def test_a_site_that_comes_back_too_late_is_told_that_the_run_has_ended(sites):
+    sites.launch(cut_near_the_end, linger=0)
+    cut_off(sites, "east")
+    assert sites.result("west", "north")
+    sites.lab.undo()
+    assert failed(sites.ends("east"), "JobEndedError", "finished iteration 4")
+
+
+def dying_at_the_end(rank):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(3, QUICK)
+    for attempt in trainer.elastic.attempts(2):
+        if trainer.take(attempt) and attempt.iteration == 1 and rank.site == "north":
+            rank.stop_once("there")
+    return trainer.weights()
+
+
+def test_a_run_that_is_trained_ends_though_too_few_sites_remain(sites):
+    sites.launch(dying_at_the_end)
+    sites.wait("there")
+    sites.kill("north")
+    assert sites.result("east", "west") == alone(2)
 
 
 def one_run(rank, seed):
@@ -113,6 +140,28 @@ def hanging(rank, amid):
 def test_a_site_that_hangs_is_left_out_at_the_timeout(sites, amid):
     sites.launch(hanging, amid=amid)
     assert sites.result("east", "west") == ["east", "west"]
+
+
+def late_together(rank):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(2)
+    for attempt in trainer.elastic.attempts(4):
+        if attempt.iteration == 2:
+            rank.note(f"there-{rank.site}")
+            if rank.site == "east":
+                rank.wait("there-west"), rank.wait("there-north")
+                trainer.elastic._job.timeout = 2
+            else:
+                rank.wait("awake")
+        trainer.take(attempt)
+    return trainer.weights()
+
+
+def test_sites_that_are_late_together_keep_the_job(sites):
+    sites.launch(late_together)
+    assert failed(sites.ends("east"), "BraidError", "has not committed")
+    sites.note("awake")
+    assert sites.result("west", "north")
 
 
 def on_a_spare(rank, options=None):

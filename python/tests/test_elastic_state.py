@@ -9,6 +9,8 @@ import torch.distributed as dist
 from conftest import SITES
 from sites import Trainer, alone, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
 
+from braid._connection import Connection
+
 
 class Held:
     """A part of the state that is just what it is given."""
@@ -130,6 +132,22 @@ def relaunch_north(sites, script, **arguments):
     sites.launch(script, "north", **arguments)
 
 
+def with_a_schedule_by_epochs(rank, leaves_at):
+    trainer = Trainer()
+    schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
+    trainer.join(3, schedule=schedule)
+    for epoch in range(4):
+        trainer.train(2 * epoch + 2, lambda attempt: rank.site == "north" and attempt.iteration == leaves_at and rank.stop_once("there"))
+        schedule.step()
+    return schedule.last_epoch, trainer.weights()
+
+
+@pytest.mark.parametrize("leaves_at", [4, 5])
+def test_a_site_that_passes_over_epochs_undoes_their_ends(sites, leaves_at):
+    relaunch_north(sites, with_a_schedule_by_epochs, leaves_at=leaves_at)
+    assert sites.result()[0] == 4
+
+
 def in_bfloat16(rank):
     return leaving_once(rank, Trainer(ddp(network().bfloat16()), torch.optim.NAdam).join(3))
 
@@ -202,6 +220,25 @@ def test_a_site_whose_ranks_lie_otherwise_on_its_hosts_cannot_join(sites):
         assert failed(sites.ends("north"), "BraidError", "--node-rank")
     sites.launch(plainly, "north", hosts=(0, 1))
     assert sites.result() == alone(4, ranks=6)
+
+
+def numbered(rank):
+    """Every site of a lab has hosts. So West is taken from the agent's list of those that do, as if it only relayed."""
+    greet = Connection.__init__
+
+    def without_west(connection, path):
+        greet(connection, path)
+        connection.sites.remove("west")
+
+    Connection.__init__ = without_west
+    trainer = Trainer().join(2)
+    trainer.train(1)
+    return trainer.elastic.rank
+
+
+def test_ranks_leave_room_for_a_site_that_has_no_hosts_yet(sites):
+    sites.launch(numbered, "east", "north", hosts=(0, 1))
+    assert sites.ends("east", "north") == [0, 1, 4, 5]
 
 
 def resuming(rank):

@@ -56,23 +56,26 @@ type Engine struct {
 	// Processors returns how many tasks can run at once.
 	Processors func() int
 
-	transport  *transport.Transport
-	names      mesh.Numbering // for errors
-	rand       *rand.Rand
-	transfers  *transfer.Service
-	jobs       []*Job
-	closed     []*Job // the latest last
-	joins      uint64
-	early      int
-	earlyLimit int
-	tasks      tasks
-	worker     *codec.Worker // for RunTasks
-	load       load
+	transport    *transport.Transport
+	names        mesh.Numbering // for errors
+	rand         *rand.Rand
+	transfers    *transfer.Service
+	jobs         []*Job
+	closed       []*Job // the latest last
+	debts        []*debt
+	joins        uint64
+	epoch        time.Time
+	early        int
+	earlyLimit   int
+	leastResults int
+	tasks        tasks
+	worker       *codec.Worker // for RunTasks
+	load         load
 }
 
 // New returns an engine, and makes it t's handler for collectives and commits.
 func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
-	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, Processors: func() int { return 1 }}
+	e := &Engine{transport: t, rand: rand, earlyLimit: maxEarly, leastResults: leastResults, Processors: func() int { return 1 }}
 	copy(e.names[:], siteNames)
 	t.Handle(transport.TypeCollective, e)
 	t.Handle(transport.TypeCommit, commits{e})
@@ -118,6 +121,12 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 	if j == nil {
 		return transport.Repeated // no step can open without this host, so the job has been closed
 	}
+	if m.kind == kindHeard {
+		if j.lacksOutcome(m) {
+			return transport.Refused
+		}
+		return transport.Used
+	}
 	m.frame = f
 	defer j.settle(now)
 	return j.deliver(now, from, m)
@@ -125,6 +134,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 
 // PeerRestarted implements transport.Handler.
 func (e *Engine) PeerRestarted(now time.Time, h mesh.Host) {
+	e.dropDebts(func(d *debt) bool { return d.message.To == h })
 	for _, j := range e.jobs {
 		if j.elastic != nil || j.has(h) {
 			j.ledger.PeerRestarted(now, h)
@@ -139,19 +149,31 @@ type commits struct{ *Engine }
 func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.Frame) transport.Verdict {
 	r := wire.NewReader(payload)
 	id := r.U64()
-	j := c.job(id)
-	if j == nil {
-		if i := slices.IndexFunc(c.closed, func(j *Job) bool { return j.id == id }); i >= 0 {
-			c.closed[i].now = now
-			c.closed[i].ledger.Recall(now, from, r.Rest())
-		} else if answer := commit.Disown(r.Rest(), c.transport.Protocol(from)); answer != nil {
+	j, msg := c.job(id), r.Rest()
+	answered := j != nil
+	for _, old := range slices.Backward(c.closed) {
+		if old.id != id {
+			continue
+		}
+		old.now = now
+		if answered {
+			old.ledger.Remind(now, from, msg)
+		} else {
+			old.ledger.Recall(now, from, msg)
+		}
+		answered = true
+	}
+	if !answered {
+		if answer := commit.Disown(msg, c.transport.Protocol(from)); answer != nil {
 			c.transport.Post(now, from, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 		}
+	}
+	if j == nil {
 		return transport.Used
 	}
 	j.now = now
 	defer j.settle(now)
-	if j.ledger.Receive(now, from, r.Rest()) != nil {
+	if j.ledger.Receive(now, from, msg) != nil {
 		return transport.Invalid
 	}
 	return transport.Used
@@ -162,6 +184,7 @@ func (commits) PeerRestarted(time.Time, mesh.Host) {}
 // Tick does all that is due. Jobs ask the transport for the ticks that they need.
 func (e *Engine) Tick(now time.Time) {
 	e.transfers.Tick(now)
+	e.tickDebts(now)
 	for _, j := range e.jobs {
 		j.tick(now)
 	}
@@ -189,5 +212,16 @@ func (e *Engine) AddWork(w *mesh.Work) {
 // LimitMemory sets the most that Held may reach.
 func (e *Engine) LimitMemory(bytes int) { e.earlyLimit = bytes }
 
+// LimitResults sets how many bytes of them a job with a small state keeps for a site that is catching up.
+func (e *Engine) LimitResults(bytes int) { e.leastResults = bytes }
+
 // Held returns the memory held for operations that this host has not begun.
 func (e *Engine) Held() int { return e.early }
+
+// age orders the slices of all the engine's jobs by one clock. By each step's own, one that had long been open would yield to every newer one.
+func (e *Engine) age(now time.Time) int64 {
+	if e.epoch.IsZero() {
+		e.epoch = now
+	}
+	return int64(now.Sub(e.epoch))
+}

@@ -49,10 +49,18 @@ func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
 // noteAnswer takes in an answer to the present roll call.
 func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 	self := d.host.cfg.Self
+	if i := slices.Index(d.unasked, from); i >= 0 && d.host.Knows() {
+		d.unasked = slices.Delete(d.unasked, i, i+1)
+		if n.record.job != d.host.record.job && d.host.related(from, n) {
+			for _, s := range n.record.seats {
+				d.host.post.meet(s.Hosts[0])
+			}
+		}
+	}
 	if r := &d.roll; r.token == n.read && r.answered != nil {
 		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, self)
 		r.contends[from] = from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
-		runsIt := !d.host.Knows() && d.host.related(&n.record) && !n.leaving && n.failure == healthy
+		runsIt := !d.host.Knows() && d.host.related(from, n) && !n.leaving && n.failure == healthy
 		r.answered[from] = !r.contends[from] && !runsIt
 	}
 }
@@ -63,6 +71,7 @@ func (d *delegate) askedEveryone() bool {
 	silent := d.callRoll(func(h mesh.Host) bool {
 		return !slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == h.Site && slices.Contains(hosts, h) })
 	})
+	d.unasked = silent
 	var sites mesh.SiteSet
 	for _, h := range silent {
 		sites = sites.With(h.Site)
@@ -82,11 +91,26 @@ func (d *delegate) askedEveryone() bool {
 	return all
 }
 
-// related reports whether a job has had a delegate that this host lists, or stands in for.
-func (e *Elastic) related(r *record) bool {
-	return slices.ContainsFunc(r.delegates, func(h mesh.Host) bool {
+// askOn asks one more of the hosts that had not answered when the job was founded. An older
+// founding may never have heard of this host, and the two would then never meet.
+func (d *delegate) askOn() {
+	e, p := d.host, d.host.post
+	if len(d.unasked) == 0 || !e.Knows() || p.claim.seated == 0 || p.leaving || p.now.Sub(d.askedOn) < idleRepeat {
+		return
+	}
+	d.askedOn, p.scratch = p.now, wire.Append(p.scratch[:0], wire.Newest, e.news())
+	d.turns++
+	p.send(inTurn(d.unasked, d.turns), address{asks: true}, p.scratch)
+}
+
+// related reports whether a notice is of this host's job: its sender stands in for a host that this one was
+// told of, or such a host has been one of its delegates.
+func (e *Elastic) related(from mesh.Host, n *notice) bool {
+	toldOf := func(h mesh.Host) bool {
 		return slices.Contains(e.cfg.Replaces, h) || slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0] == h })
-	})
+	}
+	return n.record.exists() && (slices.ContainsFunc(n.record.delegates, toldOf) ||
+		slices.ContainsFunc(n.replaces, func(id uint16) bool { return toldOf(mesh.Host{Site: from.Site, ID: id}) }))
 }
 
 // believes reports whether a delegate that knows of no job is to take this one for it. If the sender's cannot
@@ -106,18 +130,33 @@ func (d *delegate) hesitates() bool {
 	return !d.host.Knows() && d.host.post.now.Sub(d.sightedLast) < quietAfter
 }
 
+// passOnLater gives a notice's sender any later record of its job that this host has heard, though it believes
+// in neither yet. The sender may have been replaced, and be about to decide without this site.
+func (p *post) passOnLater(to mesh.Host, n *notice) {
+	for _, c := range p.contacts() {
+		if c.last != nil && c.last.record.job == n.record.job && c.last.record.round > n.record.round {
+			p.answer(to, address{}, news{record: c.last.record})
+			return
+		}
+	}
+}
+
 // meetFounding takes in a notice of another founding than this host's, and ends this one if that is to go on.
 // An older one that cannot decide is no reason to: it may be all that is left of a job that was given up.
 func (e *Elastic) meetFounding(n *notice) {
 	p := e.post
-	if !n.established || n.leaving || n.failure != healthy {
-		return
-	}
 	alive := func(c *contact) bool {
 		return p.hears(c) && c.latest.established && c.latest.record.job == e.record.job
 	}
-	misled := e.delegate != nil && p.claim.seated == 0 && !slices.ContainsFunc(p.remotes, alive) && p.now.Sub(e.learnt) >= askTime
-	if n.age > p.age() || misled {
+	misled := p.claim.seated == 0 && !slices.ContainsFunc(p.remotes, alive) && p.now.Sub(e.learnt) >= askTime
+	// One of two members can decide as soon as this host, having lost its own job, succeeds the other.
+	seat, ok := n.record.seatOf(e.cfg.Self.Site)
+	viable := n.established || (ok && len(n.record.seats) == 2 && n.standing.seat != 0 && seat.Hosts[0] != e.cfg.Self)
+	switch {
+	case n.leaving || n.failure != healthy:
+	case e.delegate == nil && !p.leftOver(n): // its site has gone over to the other
+		e.failure = second
+	case viable && (n.age > p.age() || misled):
 		e.failure = second
 	}
 }

@@ -26,6 +26,7 @@ type address struct {
 	replaces              []uint16 // the hosts of its site that it was told are dead
 	asks                  bool     // it wants an answer from whoever gets it, and no contact
 	answer                bool
+	contests              bool // it is only for a process that has the same place
 	vacant                bool // an answer from a host that has no such job, or has closed it
 	fenced                bool // an answer to a host whose place has been given to its spare
 	leaving               bool
@@ -39,7 +40,7 @@ type address struct {
 // claim is a process's right to its place, and its job's right to its name.
 type claim struct {
 	seated      uint64 // the round of its last seat; zero if it has had none
-	established bool   // it has a seat, among members that can decide
+	established bool   // it has a seat, among members that are enough to decide
 	age         uint64 // of its founding, in milliseconds
 	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
 }

@@ -52,6 +52,7 @@ type past struct {
 	heardOf     uint64        // commits
 	decided     time.Duration // when a commit or a change of members was last heard of first
 	lost        bool
+	earlier     int                 // foundings
 	replays     map[replayName]bool // whether each committed
 }
 
@@ -109,14 +110,12 @@ func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	cfg := j.cfg
 	sites := max(min(cmp.Or(j.founders, j.listed), len(j.posts)-j.departed), int(m.site)+1)
 	cfg.Hosts, cfg.Weights = slices.Clone(cfg.Hosts[:sites]), cfg.Weights[:sites]
-	for place, h := range cfg.Hosts[m.site] {
-		if j.posts[m.site][place].host() != h {
-			cfg.Replaces = append(cfg.Replaces, h)
-		}
-	}
-	for site := range cfg.Hosts {
+	for site, first := range cfg.Hosts {
 		cfg.Hosts[site] = nil
-		for _, other := range j.posts[site] {
+		for place, other := range j.posts[site] {
+			if other.host() != first[place] {
+				cfg.Replaces = append(cfg.Replaces, first[place])
+			}
 			cfg.Hosts[site] = append(cfg.Hosts[site], other.host())
 		}
 	}
@@ -211,7 +210,7 @@ func (j *elasticJob) joined(t *elasticTrainer) *past {
 		}
 	}
 	j.pasts[id] = &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, steps: map[uint64]*stepStory{},
-		replays: map[replayName]bool{}}
+		replays: map[replayName]bool{}, earlier: len(j.pasts)}
 	return j.pasts[id]
 }
 
@@ -257,6 +256,9 @@ func (j *elasticJob) judgeVotes(p *past, c committedStep, witness *elasticTraine
 			attempts := p.votes[[3]uint64{c.step, uint64(site), uint64(place)}]
 			for _, a := range attempts {
 				proven = min(proven, a.begun)
+			}
+			if !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return j.onDuty(a.trainer) }) {
+				proven = 0 // the vote of a host that has yet to hear of its spare says nothing of the spare
 			}
 			switch {
 			case !slices.ContainsFunc(attempts, func(a *elasticAttempt) bool { return a.step.Sealed() && !a.excluded }):
@@ -312,11 +314,11 @@ type replayName struct {
 }
 
 // witnessReplay checks that a site's hosts agree on whether a replayed step has committed.
-// As promised, that holds while its first host lives: it may die between telling one host and the next.
+// As promised, that holds while its first host lives and keeps its place: it may go between telling one host and the next.
 func (j *elasticJob) witnessReplay(a *elasticAttempt, committed bool) {
 	t := a.trainer
 	name := replayName{t.site, a.team, a.commits}
-	if first, seen := t.past.replays[name]; seen && first != committed && !a.firstHost.dead {
+	if first, seen := t.past.replays[name]; seen && first != committed && !a.firstHost.dead && j.posts[t.site][0] == a.firstHost.machine {
 		j.world.violate("the hosts of site %d disagree on step %d, which they replayed: committed is %v at %v", t.site, a.step.Number(), committed, t.process)
 	}
 	t.past.replays[name] = committed

@@ -40,6 +40,8 @@ func (p *pairing) Candidates() []*machine {
 
 func (p *pairing) Sick(far *machine) bool { return p.Shuns(p.now(), uint8(far.id)) }
 
+func (p *pairing) Promising(far *machine) bool { return p.Outlet.Promising(uint8(far.id)) }
+
 func (p *pairing) Busy() bool { return p.relay.core.Table(p.now()).Busy() }
 
 func (p *pairing) Call(to *machine) partner.Call {
@@ -110,7 +112,7 @@ func (p *process) alone() bool { return !p.dead && !p.paused && p.relay.core.Alo
 
 // fromLane gives a relay a frame that has crossed a link. No lane's checks can see what happens to it here.
 func (p *process) fromLane(from mesh.Site, f *wire.Frame) {
-	if p.world.chance(p.tamper) {
+	if len(f.B) > p.tamperOver && p.world.chance(p.tamper) {
 		p.world.flip(f.B)
 	}
 	p.relay.core.FromLane(p.now(), from, f)

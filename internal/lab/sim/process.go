@@ -25,7 +25,6 @@ type machine struct {
 	id       int
 	process  *process // the latest, which may be dead; nil before the first
 	lives    int
-	moved    bool // it has the number of a host that ran on another
 	scrapped bool // no process starts on it again
 
 	dark           bool // its power is off, so it does not even refuse connections
@@ -33,6 +32,7 @@ type machine struct {
 	estranged      *machine // one of its own site that it cannot reach
 	rack           int      // it reaches only the machines of its site that have the same
 	tamper         float64  // the share of frames that a relay alters
+	tamperOver     int      // of those that are longer than this
 	ill            illness
 	speed          float64 // the bytes a second that its processor can move; 0 for no limit
 }

@@ -103,6 +103,7 @@ func (r *rank) read(arrivals chan<- arrival) error {
 func (r *rank) handle(req arrival) {
 	var answer reply
 	var err error
+	r.agent.ending.note(req.request)
 	switch {
 	case req.Type == "hello":
 		answer, err = r.hello(req.Version)
@@ -136,6 +137,9 @@ func (r *rank) handle(req arrival) {
 	default:
 		r.operate(req.request)
 		return
+	}
+	if r.group != nil && errors.Is(err, braid.ErrJobLost) {
+		err = lostAfter{err, r.job.lib.MembersCommits()}
 	}
 	r.background.Go(func() { r.send(req.ID, answer, err) })
 }

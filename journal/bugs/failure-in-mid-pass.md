@@ -12,7 +12,7 @@ the step of every group, then waits for all, and queues the raising last. A pass
 A signal can still cut a pass. FSDP2's next forward pass then raises until `settle()` has rewound it (`_recovery.py`; `reset_iter_state()` is missing from
 PyTorch 2.11, and drops more than it should). An independent check found five flaws in the first form. A signal at one site, with no step open, sent only
 that site back, so `settle()` now aborts a step if a model is amid an iteration. Ranks that share shards, stopped at different points, went on to gather the wrong
-layers, so their next pass raises. One during the commit spoilt good gradients. One amid gathering left a unit half switched. And one in the stand-in's
+layers, so `settle()` raises there, before it can wait for a neighbour that is stuck. One during the commit spoilt good gradients. One amid gathering left a unit half switched. And one in the stand-in's
 all-reduce came out as a `ValueError`.
 
 **Cost.** After a failure the pass runs to its end, on tensors that lack their results. A signal inside a pass ends a job whose model is sharded within a site.

@@ -215,21 +215,22 @@ def a_failure_before_the_last_backward_pass_is_retried():
 
 def powersgd_forgets_a_failed_pass():
     def train(abort_at):
-        model = DistributedDataParallel(Network())
+        torch.manual_seed(0)
+        model = DistributedDataParallel(nn.Linear(4, 4))
         model.register_comm_hook(powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2, min_compression_rate=1), powerSGD_hook.powerSGD_hook)
         for iteration in range(5):
             inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
             for fails in [True] * (iteration == abort_at) + [False]:
                 model.zero_grad()
-                model(-inputs).square().backward()
-                loss = model(inputs).square()
+                model(inputs + 1).square().sum().backward()
+                loss = model(inputs).square().sum()
                 with at_vote(1, abort, LAST and fails), pytest.raises(braid.AbortedError) if fails else contextlib.nullcontext():
                     loss.backward()
             torch.optim.SGD(model.parameters(), lr=0.001).step()
         return [parameter.grad for parameter in model.parameters()]
 
     want = train(None)
-    for abort_at in (1, 2, 3):
+    for abort_at in (0, 1, 3):
         torch.testing.assert_close(train(abort_at), want)
 
 

@@ -151,7 +151,7 @@ def held_passes_count_once_after_a_failure_in_another_group():
 
 
 def a_zero_grad_before_settle_is_not_trusted():
-    model, optimizer = with_hsdp()
+    model, optimizer = with_hsdp(on=unsharded)
     accumulate(model, HOLDS[0], [0])
     optimizer.zero_grad()
     braid.torch.settle()
@@ -165,10 +165,10 @@ def a_signal_among_shards_is_final():
     model[2].on_forward = interrupt
     with pytest.raises(KeyboardInterrupt):
         loss(model, 0)
+    for call in (braid.torch.settle, lambda: loss(model, 0)):
+        with pytest.raises(braid.BraidError, match="share this model's shards"):
+            call()
     braid.torch.settle()
-    model[2].on_forward = None
-    with pytest.raises(braid.BraidError, match="share this model's shards"):
-        loss(model, 0)
 
 
 def a_signal_at_one_site_sends_every_site_back():
@@ -213,7 +213,7 @@ def held_passes_count_once_if_the_root_is_gathered():
 
 
 def a_held_pass_that_fails_must_be_cleared():
-    model, optimizer = with_hsdp()
+    model, optimizer = with_hsdp(on=unsharded)
     model[2].on_backward = a_call
     for cleared in (True, False):
         with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
@@ -243,7 +243,7 @@ def two_roots_are_one_step():
 
 
 def an_all_reduce_hook_is_refused():
-    model = fully_shard(nn.Linear(4, 1), mesh=mesh)
+    model = fully_shard(new_network(), mesh=unsharded)
     braid.torch.hsdp(model)
     model.set_all_reduce_hook(lambda gradient: gradient.clamp_(-1, 1))
     with pytest.raises(ValueError, match="set_all_reduce_hook"):

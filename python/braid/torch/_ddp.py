@@ -13,7 +13,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _compat
 from ._guard import Named, Watch, digest
-from ._spoilt import spoilt
+from ._spoilt import is_clear, spoilt
 from ._work import Work
 from .sync import Setback, Sync
 
@@ -105,6 +105,8 @@ class _Model:
         if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
             self._watch.compares = False
         self._compressors.states = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
+        if self._compressors.states and all(is_clear(parameter) for _, parameter in self._parameters()):
+            self._compressors.begin_iteration()
         self._in_iteration = True
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
@@ -174,13 +176,18 @@ class _Compressors:
         self.states: list[Any] = []
         self._saved: list[dict[str, Any]] = []
         self._version: int | None = None  # the weights', when they were saved
+        self._is_new = False
         self.sees_updates = False  # one through .data leaves the version as it is
 
+    def begin_iteration(self) -> None:
+        self._is_new = True
+
     def save(self, version: int) -> None:
-        """A pass is about to change them. One that finds the weights unchanged belongs to the same iteration."""
+        """A pass is about to change them. It is an iteration's first if the gradients were cleared, or the weights have changed."""
         self.sees_updates |= self._version not in (None, version)
-        if version != self._version or not self.sees_updates:
-            self._saved, self._version = [self._copy(functools.partial(getattr, state)) for state in self.states], version
+        if self._is_new or version != self._version:
+            self._saved = [self._copy(functools.partial(getattr, state)) for state in self.states]
+            self._version, self._is_new = version, False
 
     def go_back(self, version: int) -> None:
         for state, saved in zip(self.states, self._saved if version == self._version else []):

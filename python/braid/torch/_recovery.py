@@ -101,7 +101,9 @@ class Recovery:
         """Gradients that are held, and were not marked by a failure, may have missed a zero_grad() already."""
         self._interrupted = [unit for unit in self._units if unit in self.holding and unit not in self._marks]
         cut = [unit for unit in self._units if unit.is_in_backward or (unit.is_in_forward and unit not in self._cut_in_forward)]
-        self._out_of_line |= any(unit.has_neighbours for unit in cut)
+        if not self._out_of_line and any(unit.has_neighbours for unit in cut):
+            self._out_of_line = True
+            raise BraidError(_OUT_OF_LINE)  # now, since a step would wait for a neighbour that is waiting for this rank
         return bool(self._interrupted or cut or self._in_iteration)
 
     @torch.no_grad()

@@ -47,7 +47,7 @@ class Setback(NamedTuple):
 
 class Recoverer(Protocol):
     def is_interrupted(self) -> bool:
-        """Whether, if settle() is called now, the iteration cannot be continued, and must be done again."""
+        """Whether, if settle() is called now, the iteration cannot be continued, and must be done again. Raises if it cannot be."""
 
     def recover(self, setback: Setback) -> None: ...
 

@@ -9,6 +9,6 @@ Before one half of the members decides alone, it asks its site's other hosts. Id
 A restarted host passes on any later record that it hears. `model/fence.pml` checks the rule.
 At first one second counted as away. An independent check showed that a relay's restart then stopped the job.
 
-**Cost.** One of two goes on 3 s later if its site has idle hosts, and a spare's word counts after 13 s. If it was away while the other restarted, it waits until an agent runs on each idle host of its site, or they leave the cluster file. [One case is left](spare-beyond-a-split-lan.md).
+**Cost.** One of two goes on 3 s later if its site has idle hosts, and a spare's word counts after 13 s with most of its site's relays. If it was away while the other restarted, it waits until an agent runs on each idle host of its site, or they leave the cluster file. [One case is left](spare-beyond-a-split-lan.md).
 
-**Test.** `TestAHostThatASpareReplacedIsToldSo`, `TestAReplacedHostNeverDecidesAlone`, `TestAHostThatLostMostOfItsRelaysDoesNotDecideAlone`, `TestTheSpareOfAHostThatKeptItsRelayIsHeardOf`; `TestFenceModelNeedsItsRuleAndItsAssumption`; simulator, `TestSuccessionSeeds`.
+**Test.** `TestAHostThatASpareReplacedIsToldSo`, `TestAReplacedHostNeverDecidesAlone`, `TestAHostWithUnderHalfOfItsRelaysDoesNotDecideAlone`, `TestOnlyASpareWithMostOfItsRelaysIsASuccessor`, `TestTheSpareOfAHostThatKeptItsRelayIsHeardOf`; `TestFenceModelNeedsItsRuleAndItsAssumption`; simulator, `TestSuccessionSeeds`.

@@ -1,10 +1,15 @@
 # A replaced host that never hears its spare can decide alone
 
-**Showed.** By the model, with `SPLIT_LAN`, and by an independent check. In a job of two members, a first host is cut off from the other site and from its spare, but keeps half of its relays and is not paused for 10 s. The other site goes on with the spare. Then that site restarts, or is replaced in the same way, and the old host hears so while the spare reaches neither of them. It commits a step whose number has been used.
+**Showed.** By the model, with `SPLIT_LAN`, and by an independent check. In a job of two members, a first host is cut off from the other site and from its spare, but does not know that it is away. The other site goes on with the spare. Then that site restarts, or is replaced in the same way, and the old host hears so while the spare reaches neither of them. It commits a step whose number has been used.
 
-**Cause.** All that the old host sees is what it would see if the other had simply restarted, beside an idle spare. Only its having been away, which it has not, would tell the two apart.
+**Cause.** All that the old host sees is what it would see if the other had simply restarted, beside an idle spare. It relies on having heard any spare's 13 s of calls, and so on a timer.
 
-**Open.** Between hosts with no disk no rule is both safe here and lets one of two go on beside an idle host. Waiting for every host of the site is safe with no timer (`ALL_ANSWER` in the model), but would hang each such job at the other's first restart.
-Counting the loss of most relays as being away took out the likeliest case, a rack that loses its uplink. A record of replacements at most of the site's relays would narrow it to relays that restart too; that was not tried. A job of three or five members never decides by half.
+**Open**, though narrowed. A spare now counts only while it is in touch with most of the site's relays, and a host with under half counts as away. So they share a relay, and no split of the site's network can cause it.
+What is left takes relays that answer both hosts and yet lose every call between them, or a machine whose clock stood still while it was suspended. A job of three or five members never decides by half.
+
+Two ways to do without the timer were weighed, and neither was built:
+
+- Wait for every host of the site. The model shows that this is safe (`ALL_ANSWER`). But spares are idle, so each such job would hang at the other's first restart.
+- Have most relays record a spare, and ask most relays before deciding. That is safe if only relays that have not restarted since are counted. It needs a new frame, and a host to know each relay's incarnation beforehand, so to be attached to most of them. And the restart of a site's only relay would stop the job for good. It is the next thing to try.
 
 **Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`.

@@ -241,6 +241,9 @@ func (d *delegate) suspect() Fault {
 		}
 		return a.suspect()
 	}
+	if inTouch, listed := e.cfg.Cluster.Attached(); 2*inTouch <= listed && len(e.post.rivals) > 0 && e.record.sites().Has(e.cfg.Self.Site) {
+		return hostFault(e.cfg.Self, Silent, "takes another's place only once it is in touch with most of its site's relays")
+	}
 	for _, c := range e.post.contacts() {
 		if !e.post.hears(c) {
 			return absent.fault(c.host)

@@ -30,8 +30,8 @@ type ElasticConfig struct {
 type Cluster interface {
 	// Hosts returns how many each site has. Any may be a spare, or run the job already.
 	Hosts() []int
-	// Attached returns how many of its site's relays answer this host.
-	Attached() int
+	// Attached returns how many of its site's relays are in touch with this host, and how many there are.
+	Attached() (inTouch, listed int)
 	// Reaches reports whether there is a path to a site.
 	Reaches(mesh.Site) bool
 }
@@ -39,7 +39,7 @@ type Cluster interface {
 type noCluster struct{}
 
 func (noCluster) Hosts() []int           { return nil }
-func (noCluster) Attached() int          { return 1 }
+func (noCluster) Attached() (int, int)   { return 1, 1 }
 func (noCluster) Reaches(mesh.Site) bool { return true }
 
 // Elastic is one host's state in a job whose members can change. It is used as a
@@ -144,8 +144,8 @@ func (e *Elastic) Tick(now time.Time) {
 
 func (e *Elastic) setTime(now time.Time) {
 	e.post.now = now
-	if relays := e.cfg.Cluster.Attached(); relays > 0 {
-		e.post.presence.note(now, relays)
+	if inTouch, listed := e.cfg.Cluster.Attached(); inTouch > 0 {
+		e.post.presence.note(now, inTouch, listed)
 	}
 }
 

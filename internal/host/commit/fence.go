@@ -17,11 +17,12 @@ import (
 // That leaves the one decision that needs no majority. Half of the members decide alone if the other half
 // has gone, which is safe unless that half has first done the same, believing this one replaced. So a delegate
 // first asks every other host of its site. If all answer, it knows. But most spares are idle, and never answer.
-// A successor calls for fenceTime before it says that it is one, which a delegate that stays at its site will hear,
-// so that one only gives them askTime. One that has been away waits for them for ever, and says so.
+// A successor calls for fenceTime before it says that it is one, and is meanwhile in touch with most of
+// the site's relays. A delegate that stays in touch with half shares one with it, however the site's network is split,
+// and will hear. So that one only gives them askTime. One that has been away waits for them for ever, and says so.
 
 const (
-	// steadyTime is how long a host must run, and hear at least half of its relays, without a break to be sure of hearing a call.
+	// steadyTime is how long a host must run, and be in touch with its relays, without a break to be sure of hearing a call.
 	steadyTime = 2 * idleRepeat
 	// awayTime is how long it may go without that, and still be sure that it missed no successor.
 	// It outlasts a relay's restart, and most pauses.
@@ -32,40 +33,58 @@ const (
 
 // presence follows whether this host can be reached from within its site.
 type presence struct {
-	last     time.Time // when it last could
-	unbroken time.Time // since when, with no break
-	steady   time.Time // when that had last been for steadyTime
-	back     time.Time // since when, with no absence
-	relays   int       // the most that it has heard since then
-	absences uint64
-	vouched  uint64 // those of them in which it is known not to have been replaced
+	any, half, most spell     // in which it has been in touch with so many of the site's relays
+	back            time.Time // since when it has had no absence
+	absences        uint64
+	vouched         uint64 // those of them in which it is known not to have been replaced
 }
 
-func (p *presence) note(now time.Time, relays int) {
-	if p.last.IsZero() {
-		p.steady, p.back = now, now
+// spell is a time in which something has been true, whenever a running host looked.
+type spell struct {
+	began, last time.Time
+	steady      time.Time // when one had last gone on for steadyTime
+}
+
+// note takes in that it is true now, and reports whether it had not been steady for awayTime.
+func (s *spell) note(now time.Time) (wasAway bool) {
+	wasAway = !s.last.IsZero() && now.Sub(s.steady) >= awayTime
+	if now.Sub(s.last) >= steadyTime {
+		s.began = now
 	}
-	if now.Sub(p.last) >= steadyTime {
-		p.unbroken = now
+	if s.last.IsZero() || wasAway || now.Sub(s.began) >= steadyTime {
+		s.steady = now
 	}
-	if now.Sub(p.steady) >= awayTime {
-		p.steady, p.back, p.relays = now, now, 0
+	s.last = now
+	return wasAway
+}
+
+func (p *presence) note(now time.Time, inTouch, listed int) {
+	wasAway := p.any.note(now)
+	if wasAway || p.back.IsZero() {
+		p.back = now
+	}
+	if 2*inTouch >= listed {
+		wasAway = p.half.note(now) || wasAway
+	}
+	if 2*inTouch > listed {
+		p.most.note(now)
+	}
+	if wasAway {
 		p.absences++
 	}
-	// A host whose rack has lost its uplink may still hear the relays in that rack.
-	p.relays = max(p.relays, relays)
-	if now.Sub(p.unbroken) >= steadyTime && 2*relays >= p.relays {
-		p.steady = now
-	}
-	p.last = now
+}
+
+// away reports whether a successor's calls may have gone unheard, since the host was last vouched for.
+func (p *presence) away() bool {
+	return p.vouched != p.absences || p.any.last.Sub(p.half.steady) >= awayTime
 }
 
 // lasted returns how much time this host has had, since then, in which to hear an answer. Short breaks count, once they are over.
 func (p *presence) lasted(then time.Time) time.Duration {
-	if p.last.IsZero() {
+	if p.back.IsZero() {
 		return 0
 	}
-	return p.steady.Sub(later(p.back, then))
+	return p.any.steady.Sub(later(p.back, then))
 }
 
 func (p *post) meetRival(h mesh.Host) *contact {
@@ -137,7 +156,7 @@ func (e *Elastic) callRivals() {
 	p.claim.succeeds = 0
 	seat, ok := e.record.seatOf(e.cfg.Self.Site)
 	if ok && p.place < len(seat.Hosts) && !slices.Contains(seat.Hosts, e.cfg.Self) && e.failure == healthy && !p.leaving {
-		if c := p.meetRival(seat.Hosts[p.place]); p.presence.lasted(later(c.heard, p.presence.unbroken)) >= fenceTime {
+		if c := p.meetRival(seat.Hosts[p.place]); p.presence.most.last.Sub(later(c.heard, p.presence.most.began)) >= fenceTime {
 			p.claim.succeeds = seat.id
 		}
 	}
@@ -190,7 +209,7 @@ func (d *delegate) reassure(a *assembly) {
 	}
 	seat, _ := e.record.seatOf(e.cfg.Self.Site)
 	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
-	away, waited := p.presence.vouched != p.presence.absences, p.presence.lasted(d.roll.began) >= askTime
+	away, waited := p.presence.away(), p.presence.lasted(d.roll.began) >= askTime
 	d.roll.over = waited
 	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
 		// Its own seat's hosts cannot have its place, and those that it replaces are believed dead.

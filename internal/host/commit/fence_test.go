@@ -7,29 +7,43 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// rack is a cluster whose sites have an idle third host, as one host sees it that hears so many relays.
-type rack struct{ relays int }
+// rack is a cluster of sites with four relays and an idle third host, as one host sees it.
+type rack struct{ inTouch int }
 
 func (*rack) Hosts() []int           { return []int{3, 3} }
-func (r *rack) Attached() int        { return r.relays }
+func (r *rack) Attached() (int, int) { return r.inTouch, 4 }
 func (*rack) Reaches(mesh.Site) bool { return true }
 
-func TestAHostThatLostMostOfItsRelaysDoesNotDecideAlone(t *testing.T) {
-	for kept, members := range map[int]mesh.SiteSet{1: pair, 2: mesh.SetOf(0)} {
-		c, view := newClub(t, 2), &rack{4}
-		e := c.at(0, 0)
-		send := e.cfg.Send
-		e.cfg.Cluster, e.post.cfg.Send = view, func(to mesh.Host, msg []byte) {
-			if c.hosts[to] != nil {
-				send(to, msg)
-			}
+func (c *club) moveToRack(e *Elastic, inTouch int) {
+	send := e.cfg.Send
+	e.cfg.Cluster, e.post.cfg.Send = &rack{inTouch}, func(to mesh.Host, msg []byte) {
+		if c.hosts[to] != nil {
+			send(to, msg)
 		}
-		c.run(time.Second)
-		view.relays, c.cut[c.roster[1][0]] = kept, true
-		c.run(fenceTime)
+	}
+}
+
+// These two rules leave no split of a site's network in which a host and its spare both act.
+
+func TestAHostWithUnderHalfOfItsRelaysDoesNotDecideAlone(t *testing.T) {
+	for inTouch, members := range map[int]mesh.SiteSet{1: pair, 2: mesh.SetOf(0)} {
+		c := newClub(t, 2)
+		c.moveToRack(c.at(0, 0), inTouch)
+		c.run(2 * fenceTime)
 		c.start(1)
-		clear(c.cut)
 		c.run(10 * time.Second)
+		c.wantMembers(members)
+	}
+}
+
+func TestOnlyASpareWithMostOfItsRelaysIsASuccessor(t *testing.T) {
+	for inTouch, members := range map[int]mesh.SiteSet{2: pair, 3: mesh.SetOf(0)} {
+		c := newClub(t, 2)
+		c.cut[c.roster[1][0]] = true
+		c.roster = [][]mesh.Host{c.roster[0], {{Site: 1, ID: 2}, c.roster[1][1]}}
+		c.start(1)
+		c.moveToRack(c.at(1, 0), inTouch)
+		c.run(2 * fenceTime)
 		c.wantMembers(members)
 	}
 }

@@ -86,14 +86,20 @@ func (p *peer) dismiss(incarnation uint64) {
 	p.former = append(p.former[max(len(p.former)+1-maxFormer, 0):], incarnation)
 }
 
-// Attached returns how many relays answer this host.
-func (t *Transport) Attached() (relays int) {
+// Attached returns how many of its site's relays are in touch with this host, and how many there are.
+// It is in touch with those that it is not attached to, if they report to a lead whose bulletins it gets.
+func (t *Transport) Attached() (inTouch, listed int) {
+	attached := false
 	for _, r := range t.Access.Relays() {
-		if r.Alive() {
-			relays++
+		attached = attached || r.Alive()
+		if r.Alive() || r.Presumed() {
+			inTouch++
 		}
 	}
-	return relays
+	if !attached {
+		inTouch = 0
+	}
+	return inTouch, len(t.Access.Relays())
 }
 
 // Reaches reports whether a path to a site is known.

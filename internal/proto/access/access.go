@@ -68,6 +68,9 @@ type Relay struct {
 // Alive reports whether the relay is answering.
 func (r *Relay) Alive() bool { return r.alive }
 
+// Presumed reports whether the relay is outside a host's circle, and the lead says that it is alive.
+func (r *Relay) Presumed() bool { return r.presumed }
+
 // Lane returns what the relay last said of its lane to a site.
 func (r *Relay) Lane(to mesh.Site) wire.LaneStatus { return r.status[to] }
 

@@ -2,16 +2,18 @@
 
 Its job has three kinds of step. Which comes next follows from the state alone, so a site that replays them takes the same.
 
-    the start      gives every site the state of the first
+    the start      gives every site the state of the first, or of the newest checkpoint
     an attempt     reduces the gradients of one iteration
     closing steps  follow the last iteration: they compare the states, and go on while a site may yet fetch one
 """
 
 from __future__ import annotations
 
+import atexit
 import functools
 import math
 import secrets
+import sys
 import time
 from collections import Counter
 from typing import Any, Callable, Iterator, Mapping
@@ -21,7 +23,7 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobEndedError, JobLostError
+from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError
 from ..job import Job, locate
 from . import _compat, _pipeline
 from ._guard import Guard
@@ -37,6 +39,7 @@ _FAILURES = AbortedError, ExcludedError, InDoubtError  # of a step, after which 
 _LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged"), 10
 _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
 _PAUSE = 0.25  # seconds between steps that only wait for a site
+_MOST_SITES = 32
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
@@ -82,8 +85,8 @@ class Elastic:
                 optimizer.step()
 
     Each site is a PyTorch world of its own, so that it can be restarted by itself. The model is DDP's or
-    FSDP2's over that world. The sites that found the job start from the first one's state, and any other
-    from the members'. ``options`` go to braid.join(), as for spares, weights or a timeout.
+    FSDP2's over that world. The sites that found the job start from the first one's state, unless another's
+    ``iteration`` is greater, and any other from the members'. ``options`` go to braid.join(), as for spares, weights or a timeout.
 
     Attributes:
         site: This site's name.
@@ -106,12 +109,13 @@ class Elastic:
         self._state = State(state, self._site, self._replica.teams)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
+        self._best = -_MOST_SITES  # the greatest known iteration and then the least id of a site to start from, as one number
+        self._resumed_at = 0  # by this site's own checkpoint
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
         self._after_epoch: Callable[[], None] | None = None
         self._attempt: Attempt | None = None
         self._behind = job.behind
-        self._other_steps = 0  # the job's commits less its iterations
         self._closed_at = -1  # the last iteration whose closing steps are over
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
         self._token, self._greatest_token = 0, torch.empty(0)
@@ -121,6 +125,8 @@ class Elastic:
         self._members = job.members  # as of the last step
         self._missing_since: dict[str, float] = {}
         self._returning_since: float | None = None
+        self._finished = False  # the last attempts() has ended, with its closing steps
+        atexit.register(self._exit)
 
     def attempts(self, iterations: float = math.inf) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
@@ -129,12 +135,12 @@ class Elastic:
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
+        self._finished = False
         self._check_last_attempt()  # which the loop may have been left amid
         if self._after_epoch:
             self._after_epoch()
         while self._get_ready(iterations):
             self._after_epoch = None
-            self._other_steps = self._job.commits - self.iteration
             self._guard.measure(self._state.named)
             self._replica.begin()
             self._sync.riders[self] = self._ride
@@ -143,6 +149,7 @@ class Elastic:
             if not attempt.ended:
                 raise BraidError(_ONCE)
             self._check_last_attempt()
+        self._finished = self._closed_at == self.iteration and not self.passed_over
 
     @property
     def passed_over(self) -> bool:
@@ -151,7 +158,15 @@ class Elastic:
 
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
+        atexit.unregister(self._exit)
+        if self._finished:
+            self._finished = False
+            self._job.finish()
         self._sync.close()
+
+    def _exit(self) -> None:
+        if self._finished and not hasattr(sys, "last_value"):
+            self.close()
 
     def _check_last_attempt(self) -> None:
         """Raise if a step has committed since it began, and was not counted."""
@@ -171,17 +186,9 @@ class Elastic:
                 if self._loaded and self.iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
-                if not isinstance(error, JobLostError) or error.commits is None:
+                if self._loaded or not isinstance(error, JobLostError) or error.replaced:
                     raise
-                if not self._loaded:
-                    self._join_anew()
-                elif error.commits - self._other_steps >= iterations:
-                    raise JobEndedError(
-                        f"the other sites finished iteration {iterations} and left before {self.site} was back: "
-                        f"its state is that of iteration {self.iteration}, so take the model from one of them"
-                    ) from None
-                else:
-                    raise
+                self._join_anew()
 
     def _join_anew(self) -> None:
         """A site that has nothing of a job that is over, which may have been the last run's, does as if it had come a moment later."""
@@ -190,6 +197,7 @@ class Elastic:
         job = self._job
         job._join_anew()
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
+        self._best = -_MOST_SITES
 
     # Attempts.
 
@@ -219,6 +227,12 @@ class Elastic:
             self._guard.wait = 0  # a site has returned
         if self._greatest_token == self._token:
             self._token = 0
+        if not self._token and self.iteration <= self._resumed_at:  # its script may be in an epoch that the others have yet to reach
+            self.close()
+            raise BraidError(
+                f"the checkpoint of {self.site} is of iteration {self._resumed_at}, but the job began without it and is at "
+                f"{attempt.iteration}: launch this site without the checkpoint, or all sites again"
+            )
 
     def _compare(self) -> None:
         """Naming a difference takes another step. If that fails, the states differ all the same."""
@@ -293,39 +307,54 @@ class Elastic:
             self._first = part.tobytes().decode()
 
     def _start(self, iterations: float) -> None:
-        """Try to give every site the state of the first. If that has been left out, the others wait for it."""
-        job = self._job
-        if self._first not in job.sites:
-            raise BraidError(f"the job is still to start from the state of {self._first}: list that site in BRAID_SITES")
-        root = job.sites.index(self._first)
-        self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
-        part = self._pack(passes_over=iterations <= self._closed_at) if root == job.rank else np.empty(0, np.uint8)
+        """Try to give every site the state of the one that is furthest on, which is the first unless they resume from checkpoints.
+
+        The others wait for the first site, and for one that they have found to be further on, if it has been left out.
+        """
+        job, source, part = self._job, self._first, np.empty(0, np.uint8)
+        if not self._loaded:
+            self.iteration = max(self._site.exchange(self.iteration))
+            self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
+            self._best = max(self._best, self.iteration * _MOST_SITES - job.site_ids[self.site])
         try:
             with job.step() as step:
-                size = step.broadcast(np.array([part.size]), root).wait()[0]
-                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), root).wait()
+                step.broadcast(np.zeros(1), self._root(source))
+                self._best = int(step.all_reduce(np.array([self._best]), "max").wait()[0])
+                source = next((site for site in job.sites if job.site_ids[site] == -self._best % _MOST_SITES), "a site that joined later")
+                if source == self.site:
+                    part = self._pack(passes_over=iterations <= self._closed_at)
+                size = step.broadcast(np.array([part.size]), self._root(source)).wait()[0]
+                part = step.broadcast(part if part.size == size else np.empty(size, np.uint8), self._root(source)).wait()
         except _FAILURES as error:
             job.settle()
             self._behind = job.behind
-            awaited = self._first not in (self.site, *job.members)
-            self._note_failure(BraidError(f"waiting for the state of {self._first}, which has been left out") if awaited else error)
+            awaited = source not in (self.site, *job.members)
+            self._note_failure(BraidError(f"waiting for the state of {source}, which has been left out") if awaited else error)
             time.sleep(_PAUSE)
         if self._site.exchange(job.commits) == {1}:
-            self._load(part, [self._first], first=True)
+            self._load(part, [source], first=True)
             self._failing_since = None
 
+    def _root(self, site: str) -> int:
+        if site not in self._job.sites:
+            raise BraidError(f"the job is still to start, and needs the state of {site}: list that site in BRAID_SITES")
+        return self._job.sites.index(site)
+
     def _pack(self, passes_over: bool = False) -> Bytes:
-        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over))
+        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over, self._replica.with_gradients()))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
+        if not self._loaded:
+            self._resumed_at = self.iteration
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait, passes_over = self._state.load(part, source, first)
+            self.iteration, self._closed_at, self._guard.wait, passes_over, with_gradients = self._state.load(part, source, first)
+            self._replica.reset_gradients(with_gradients)
         except BaseException:
             self.close()
             raise
-        self._loaded, self._other_steps = True, self._job.commits - self.iteration
+        self._loaded = True
         if passes_over:
             self._after_epoch = functools.partial(self._refuse_changes, self._state.digests())
         else:  # the state was packed as its epoch began or later, so it holds all that the script does until then

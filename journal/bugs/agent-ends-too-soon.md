@@ -16,6 +16,9 @@ The agent first clears its command's ranks away, and drains their sockets. It th
 for each host from when that was last heard, so a script that has timed out does not wait twice. It logs whom it waits for, and fails if it gives up.
 The chart and the systemd unit allow it that long, and the Slurm script turns `WaitTime` off.
 
+An independent check found the same loss in tunnels: a forwarder that stopped reset connections whose programs had written and closed. It now sends
+what is in their sockets first, and the endpoint owes that (`test_what_an_agents_command_wrote_last_outlasts_an_outage`).
+
 **Cost.** In an outage a site's machines are held until it ends, or for the timeout. If a site loses every relay just after it has heard the outcome,
 the others cannot know that, wait, and exit with an error. `Close` now also returns an error for an outcome that it could not deliver. A rank's death in an outage is announced for only 30 s, after which the others find it at their timeout.
 One new kind of

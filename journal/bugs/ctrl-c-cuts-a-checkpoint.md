@@ -9,7 +9,10 @@ written. By hand: a relative `--socket` failed once the command changed its fold
 second signal while the program runs. Never passing SIGINT on would have left Slurm's SIGTERM doubled; a process group of its own would too, since
 Slurm signals every process, and would take the terminal from the program. The socket's path is made absolute.
 
-**Cost.** One idle process. A signal that only the agent gets still arrives 3 s late.
+The first witness was this binary. An independent check showed that `kill $(pidof /path/to/braid)` then never reached the program, that a program in a
+group of its own got Slurm's signal twice, and that one report could swallow two signals. There are now two, inside and outside the group. They are
+shells, and each report counts once. Without `/bin/sh` every signal is passed on.
 
-**Test.** `test_the_command_gets_each_signal_once` and `test_a_relative_socket_serves_a_command_that_changes_its_folder` in
-`python/tests/test_last_send.py`.
+**Cost.** Two idle processes. A signal that only the agent gets still arrives 3 s late.
+
+**Test.** `python/tests/test_agent_signals.py`, and `test_a_relative_socket_serves_a_command_that_changes_its_folder` in `test_last_send.py`.

@@ -7,6 +7,9 @@
 
 **Fix.** Every file is written aside, synced, renamed, and its folder synced. `init` refuses another cluster's name.
 
+An independent check found that this let two `braid init` at once spoil the authority. `init` and `cert` now lock the directory
+(`TestSeveralInitsAtOnceMakeOneAuthority`).
+
 **Cost.** Two syncs for each file that changes. A cluster cannot be renamed in place.
 
 **Test.** `TestANewFileIsNeverSeenHalfWritten` and `TestInitRefusesAnotherClustersFile` in `internal/sys/config`. No test cuts the power.

@@ -13,6 +13,10 @@ Two simpler ways were rejected. A host that its row does not list may only be pa
 nothing, since both ends give them up after a short silence. A machine that loses power still cannot be told from one that is paused, and is waited
 for.
 
+An independent check found that this fix had caused a bug: a host that learnt of its relay's revocation closed the lifeline cleanly, was taken for
+dead, and lost a message. Such a close is now a reset (`TestALifelineToARevokedRelayDoesNotEndAsADeadHostsDoes`). It also found [a death that no relay
+sees](death-that-no-relay-saw.md).
+
 **Cost.** A change of protocol: an eighth purpose, and a list in the row, of about 6 bytes for each host that has ended in the last 30 minutes. Two
 idle connections for each host.
 

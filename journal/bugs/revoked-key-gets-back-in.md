@@ -19,6 +19,9 @@ Every connection is guarded from its handshake, in one place, and ends as soon a
 The store merges the lists, certificates and cluster files of the nodes' folders into its own. A serial number begins with a hash of the key, so one
 entry revokes every certificate of that key.
 
+An independent check let a key in through two relays that came back together, each taking the other's word. A hello now says whether its relay is
+still asking, and such an answer does not shorten the wait.
+
 **Cost.** A change of protocol: a field in the hello, the lists after it, and a seventh purpose. One handshake on the LAN for each node every 5 s. A
 starting relay admits nobody for a LAN's round trips; up to 0.8 s after its first answer if a sibling is silent or it has none; and up to 4 s if all
 its peers are silent.

@@ -78,6 +78,11 @@ def last_sends():
     os._exit(0)
 
 
+def signals_in_its_own_group():
+    os.setpgid(0, 0)
+    signals()
+
+
 def signals():
     """Takes longer over its checkpoint than the agent waits before it passes a signal on."""
     got = []

@@ -104,3 +104,40 @@ def test_a_broken_stream_resets_tcp(bare_lab, forwarders, tmp_path, victim, sign
     eventually(lambda: size_of(tmp_path / "copy"))
     os.kill(forwarders[victim], signal)
     assert fetching.wait(PATIENT) == CURL_RECEIVE_ERROR
+
+
+UPLOADER = f"""
+import socket, sys
+client = socket.create_connection(("127.0.0.1", {TUNNEL}))
+print(client.recv(2), flush=True)
+input()
+client.sendall(bytes(int(sys.argv[1])))
+"""
+
+COUNTING_SERVER = f"""
+import socket
+client = socket.create_server(("127.0.0.1", {PORT})).accept()[0]
+client.sendall(b"go")
+print(len(client.makefile("rb").read()))
+"""
+
+
+def test_what_an_agents_command_wrote_last_outlasts_an_outage(bare_lab):
+    lab, size = bare_lab, 100_000
+    server = lab.start("west", 0, [sys.executable, "-c", COUNTING_SERVER], stdout=subprocess.PIPE)
+    await_listener(lab, "west", PORT)
+    forward(lab, "west", "forward", f"--allow=127.0.0.1:{PORT}")
+    config = lab.env("east")["BRAID_CONFIG"]
+    with open(config, "a") as node_file:
+        node_file.write(f'forward:\n  tunnels: [{{listen: "127.0.0.1:{TUNNEL}", via: west/0, to: "127.0.0.1:{PORT}"}}]\n')
+    command = [lab.binary, "agent", "--config", config, "--", sys.executable, "-c", UPLOADER, size]
+    status = [lab.binary, "status", "--json"]
+    eventually(lambda: '"hosts_up":1' in lab.start("east", 0, status, stdout=subprocess.PIPE).communicate()[0], pause=0.2)
+    agent = lab.start("east", 0, command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    assert any(line == "b'go'\n" for line in agent.stdout)
+    lab.fault("isolate", "site/east")
+    print(file=agent.stdin, flush=True)
+    assert any("waiting for other hosts" in line for line in agent.stdout)
+    lab.undo()
+    assert server.communicate(timeout=PATIENT)[0] == f"{size}\n"
+    assert agent.wait(PATIENT) == 0

@@ -4,7 +4,6 @@ import os
 import signal
 import sys
 import time
-from pathlib import Path
 
 import pytest
 from conftest import PATIENT
@@ -37,18 +36,14 @@ def test_a_reader_waits_for_a_paused_sender_and_is_told_of_a_killed_one(bare_lab
     assert "has gone" in run.hear("west has failed")
 
 
-@pytest.mark.parametrize("number, everyone", [(signal.SIGINT, True), (signal.SIGUSR1, False)])
-def test_the_command_gets_each_signal_once(bare_lab, tmp_path, number, everyone):
-    run = Run(bare_lab, tmp_path, "signals", ["east"])
-    run.hear("ready")
-    agent = run.pid("east")
-    if everyone:  # as a terminal or Slurm does
-        children = [int(pid) for file in Path(f"/proc/{agent}/task").glob("*/children") for pid in file.read_text().split()]
-        for pid in children:
-            os.kill(pid, number)
-    os.kill(agent, number)
-    assert run.hear("got") == number.name
-    assert run.statuses() == [0]
+@pytest.mark.xfail(strict=True, reason="known issue: death-that-no-relay-saw")
+def test_a_reader_is_told_of_a_sender_that_died_while_its_relays_were_down(bare_lab, tmp_path):
+    run = Run(bare_lab, tmp_path, "last_sends", ["east", "west"], timeout=15)
+    run.hear("one has come")
+    outage = bare_lab.fault("kill", "relay/east/*")
+    os.killpg(os.getpgid(run.pid("east")), signal.SIGKILL)
+    bare_lab.undo(outage)
+    assert "has gone" in run.hear("west has failed")
 
 
 def test_a_relative_socket_serves_a_command_that_changes_its_folder(bare_lab, tmp_path):

@@ -15,8 +15,8 @@ import (
 const (
 	// leastStay is how long an agent may stay for other hosts, however short its ranks' timeouts, or urgent its operator.
 	leastStay = 5 * time.Second
-	// usualTimeout is the clients' default, for ranks that only send messages and so never name theirs.
-	usualTimeout = 30 * time.Minute
+	// UsualTimeout is PyTorch's default. It is for hosts that only send messages or forward, and so never hear of one.
+	UsualTimeout = 30 * time.Minute
 )
 
 // ErrCommandEnded, as the cause of a context's end, tells [Run] that the ranks are not coming back. Each is then cleared away as
@@ -30,7 +30,6 @@ type ending struct {
 
 	mu      sync.Mutex    // a leaf
 	timeout time.Duration // the longest that a rank has named
-	dialled bool
 }
 
 func (e *ending) track(conn *net.UnixConn) (gone func()) {
@@ -42,35 +41,33 @@ func (e *ending) track(conn *net.UnixConn) (gone func()) {
 	}
 }
 
-func (e *ending) note(req request) {
+func (e *ending) note(timeout time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.dialled = e.dialled || req.Type == "dial"
-	if req.TimeoutMS > 0 {
-		e.timeout = max(e.timeout, req.timeout())
-	}
+	e.timeout = max(e.timeout, timeout)
 }
 
 // stay returns how long other hosts may be waiting for this one.
 func (e *ending) stay() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.timeout == 0 && e.dialled {
-		return usualTimeout
+	if e.timeout == 0 {
+		return UsualTimeout
 	}
 	return max(e.timeout, leastStay)
 }
 
 // Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no
 // longer than its ranks' timeout, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
-func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger) error {
+// It calls finish first, for the endpoint's other users to hand over what they have.
+func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
 	a := &agent{endpoint: endpoint, log: log, jobs: map[string]*job{}}
 	err := a.serve(ctx, ln)
 	stay, earliest := a.ending.stay(), time.Now().Add(leastStay)
 	staying, giveUp := context.WithTimeout(context.Background(), stay)
 	defer giveUp()
 	defer context.AfterFunc(hurry, func() { time.AfterFunc(time.Until(earliest), giveUp) })()
-	return errors.Join(err, a.finishMessages(staying), endpoint.Shutdown(staying, stay))
+	return errors.Join(err, finish(staying), a.finishMessages(staying), endpoint.Shutdown(staying, stay))
 }
 
 // seeRanksOff reads what the ranks of a command that has ended said last, and waits until they have been cleared away.

@@ -103,7 +103,6 @@ func (r *rank) read(arrivals chan<- arrival) error {
 func (r *rank) handle(req arrival) {
 	var answer reply
 	var err error
-	r.agent.ending.note(req.request)
 	switch {
 	case req.Type == "hello":
 		answer, err = r.hello(req.Version)
@@ -210,6 +209,7 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 }
 
 func (r *rank) commit(req request) (reply, error) {
+	r.agent.ending.note(req.timeout())
 	s := r.job.stepOf(r.localRank)
 	if req.Abort != "" {
 		s.abort(r.job.rankName(r.localRank) + ": " + req.Abort)

@@ -109,8 +109,7 @@ func (o agentOptions) serve(ctx context.Context, node *config.Node, ln *net.Unix
 	defer forwarder.Close()
 	slog.Info("agent ready", "host", node.Identity, "socket", ln.Addr())
 	serve := func(ctx, hurry context.Context) error {
-		defer context.AfterFunc(ctx, func() { forwarder.Close() })()
-		return agent.Run(ctx, hurry, ln, endpoint, slog.Default())
+		return agent.Run(ctx, hurry, ln, endpoint, slog.Default(), forwarder.Finish)
 	}
 	if len(argv) == 0 {
 		return serve(ctx, context.Background()) // a second signal kills it

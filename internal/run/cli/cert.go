@@ -62,6 +62,7 @@ func (c *certCommand) subcommand(use, short string, run func(io.Writer, *config.
 		Short:             short,
 		ValidArgsFunction: c.completeNodes,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			defer config.Lock(c.dir)()
 			store, err := config.OpenStore(c.dir)
 			if err != nil {
 				return err

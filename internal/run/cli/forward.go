@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/braid-net/braid/internal/run/agent"
 	"github.com/braid-net/braid/internal/run/forward"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/procs"
@@ -54,7 +56,9 @@ where braid agent runs, use the node file alone, and the agent serves it.`,
 			}
 			defer forwarder.Close()
 			<-cmd.Context().Done()
-			return nil
+			staying, cancel := context.WithTimeout(context.Background(), agent.UsualTimeout) // a second signal kills it
+			defer cancel()
+			return errors.Join(forwarder.Finish(staying), endpoint.Shutdown(staying, agent.UsualTimeout))
 		},
 	}
 	hostFlag(cmd, &nodeFile)

@@ -39,10 +39,6 @@ func subcommands() []*cobra.Command {
 
 // Main runs the command line, with some more subcommands, and returns the process's exit status.
 func Main(more ...*cobra.Command) int {
-	if os.Args[0] == witnessName {
-		bearWitness()
-		return 0
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// The first signal asks for a clean stop; a second one kills.

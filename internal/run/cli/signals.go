@@ -1,83 +1,99 @@
 package cli
 
 import (
+	"bufio"
 	"context"
-	"io"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// The agent's program must get each signal once: a second would cut its clean-up short, checkpoint and all. A terminal,
-// Slurm and systemd signal every process, but kill and Kubernetes only the agent, and a signal does not say which it was.
-// So the agent starts a witness beside the program, and passes on only the signals that the witness did not get too.
+// The agent's program must get each signal once: a second would cut its clean-up short, checkpoint and all. A terminal signals
+// the process group, Slurm and systemd every process, and kill and Kubernetes only the agent. A signal does not say which it was.
+// So the agent starts witnesses, one in its group and one outside it, and passes on only what the one that is placed like the program did not get.
 
-const (
-	// witnessName is the name under which this binary runs as a witness.
-	witnessName = "signal-witness"
-	// signalSpread is how long a scheduler may take to signal all of a job's processes.
-	signalSpread = 3 * time.Second
-)
+// signalSpread is how long a scheduler may take to signal all of a job's processes.
+const signalSpread = 3 * time.Second
 
-// notify catches the signals by which programs are told to stop or to save. One that is ignored, as under nohup, stays so for the program.
-func notify(c chan<- os.Signal) {
-	for _, s := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGUSR1, syscall.SIGUSR2} {
-		if !signal.Ignored(s) {
-			signal.Notify(c, s)
-		}
-	}
+// passed are the signals by which programs are told to stop or to save.
+var passed = []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGUSR1, syscall.SIGUSR2}
+
+// witness is a process that reports its signals. It is a shell, since whoever signals every process of this binary does not reach the program.
+type witness struct {
+	dismiss func()
+
+	mu      sync.Mutex
+	reports []report // that no signal of the agent's has been matched with
 }
 
-// bearWitness writes a zero once it is ready, and then the number of each signal, until its input ends.
-func bearWitness() {
-	caught := make(chan os.Signal, 16)
-	notify(caught)
-	os.Stdout.Write([]byte{0})
+type report struct {
+	signal os.Signal
+	at     time.Time
+}
+
+// startWitness returns once that is ready. If there can be none, it reports nothing.
+func startWitness(ownGroup bool) *witness {
+	var script string
+	for _, s := range passed {
+		script += fmt.Sprintf("trap 'echo %d; hit=1' %[1]d; ", s)
+	}
+	shell := exec.Command("/bin/sh", "-c", script+`echo 0; while hit=; read -r line || [ "$hit" ]; do :; done`, "signal-witness")
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: ownGroup}
+	w := &witness{dismiss: func() {}}
+	_, inErr := shell.StdinPipe() // which ends it if the agent dies
+	out, outErr := shell.StdoutPipe()
+	if inErr != nil || outErr != nil || shell.Start() != nil {
+		return w
+	}
+	w.dismiss = func() {
+		_ = shell.Process.Kill()
+		_ = shell.Wait()
+	}
+	lines := bufio.NewScanner(out)
+	lines.Scan()
 	go func() {
-		for s := range caught {
-			os.Stdout.Write([]byte{byte(s.(syscall.Signal))})
+		for lines.Scan() {
+			number, _ := strconv.Atoi(lines.Text())
+			w.mu.Lock()
+			w.reports = append(w.reports, report{syscall.Signal(number), time.Now()})
+			w.mu.Unlock()
 		}
 	}()
-	_, _ = io.Copy(io.Discard, os.Stdin)
+	return w
+}
+
+// got reports whether the witness had a signal at about the time when the agent did. Each of its reports counts once.
+func (w *witness) got(s os.Signal, came time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reports = slices.DeleteFunc(w.reports, func(r report) bool { return came.Sub(r.at) > signalSpread })
+	i := slices.IndexFunc(w.reports, func(r report) bool { return r.signal == s })
+	if i >= 0 {
+		w.reports = slices.Delete(w.reports, i, i+1)
+	}
+	return i >= 0
 }
 
 // signals are those that the agent gets on behalf of its program.
 type signals struct {
-	caught    chan os.Signal
-	witnessed sync.Map // when the witness last got each
-	dismiss   func()
+	caught          chan os.Signal
+	inside, outside *witness
 }
 
 func catchSignals() *signals {
-	s := &signals{caught: make(chan os.Signal, 16), dismiss: func() {}}
-	s.startWitness()
-	notify(s.caught)
-	return s
-}
-
-// startWitness returns once that is ready. If there can be none, every signal is passed on.
-func (s *signals) startWitness() {
-	witness := &exec.Cmd{Path: "/proc/self/exe", Args: []string{witnessName}}
-	in, inErr := witness.StdinPipe()
-	out, outErr := witness.StdoutPipe()
-	if inErr != nil || outErr != nil || witness.Start() != nil {
-		return
-	}
-	s.dismiss = func() {
-		in.Close()
-		_ = witness.Process.Kill() // it may have been stopped
-		_ = witness.Wait()
-	}
-	number := make([]byte, 1)
-	_, _ = out.Read(number)
-	go func() {
-		for _, err := out.Read(number); err == nil; _, err = out.Read(number) {
-			s.witnessed.Store(syscall.Signal(number[0]), time.Now())
+	s := &signals{caught: make(chan os.Signal, 16), inside: startWitness(false), outside: startWitness(true)}
+	for _, sig := range passed {
+		if !signal.Ignored(sig) { // as under nohup: it then stays so for the program
+			signal.Notify(s.caught, sig)
 		}
-	}()
+	}
+	return s
 }
 
 // passOn gives the program the signals that it has missed, and calls late for those that come when it no longer runs.
@@ -87,11 +103,12 @@ func (s *signals) passOn(running context.Context, program *os.Process, late func
 			late()
 			continue
 		}
-		came := time.Now()
+		came, alike := time.Now(), s.inside
+		if group, _ := syscall.Getpgid(program.Pid); group != syscall.Getpgrp() {
+			alike = s.outside
+		}
 		time.AfterFunc(signalSpread, func() {
-			at, witnessed := s.witnessed.Load(sig)
-			group, _ := syscall.Getpgid(program.Pid) // a program that has left the group misses the terminal's
-			if !witnessed || at.(time.Time).Before(came.Add(-signalSpread)) || group != syscall.Getpgrp() {
+			if !alike.got(sig, came) {
 				_ = program.Signal(sig) // it may have ended
 			}
 		})
@@ -101,5 +118,6 @@ func (s *signals) passOn(running context.Context, program *os.Process, late func
 func (s *signals) stop() {
 	signal.Stop(s.caught)
 	close(s.caught)
-	s.dismiss()
+	s.inside.dismiss()
+	s.outside.dismiss()
 }

@@ -41,15 +41,18 @@ type Forwarder struct {
 	tunnels  []net.Addr
 	log      *slog.Logger
 
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	ctx       context.Context
+	stop      context.CancelFunc
+	finishing context.Context // ends with Finish, or with ctx
+	finish    context.CancelFunc
+	running   sync.WaitGroup
 }
 
 // Start opens every listener that cfg asks for, and serves them until Close.
 func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*Forwarder, error) {
 	f := &Forwarder{endpoint: endpoint, allowed: cfg.Allow, log: log}
 	f.ctx, f.stop = context.WithCancel(context.Background())
+	f.finishing, f.finish = context.WithCancel(f.ctx)
 	// Listen even if nothing is allowed, so that a caller is told why not.
 	streams, err := endpoint.Listen(Port)
 	if err != nil {
@@ -79,9 +82,28 @@ func (f *Forwarder) Close() {
 	f.running.Wait()
 }
 
+// Finish is Close for a process that is about to end. It first gives the endpoint all that programs have written and ended, to
+// deliver as it shuts down. Connections whose programs have not ended are reset. If ctx ends first, so are all, with an error.
+func (f *Forwarder) Finish(ctx context.Context) error {
+	f.finish()
+	reminder := time.AfterFunc(2*lookEvery+stallLimit, func() {
+		f.log.Warn("waiting for other hosts before closing", "owed", "the data of forwarded connections")
+	})
+	defer reminder.Stop()
+	spare := context.AfterFunc(ctx, f.stop)
+	f.running.Wait()
+	if !spare() {
+		return errors.New("gave up on the data of forwarded connections")
+	}
+	return nil
+}
+
 func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 	f.running.Go(func() {
-		<-f.ctx.Done()
+		<-f.finishing.Done()
+		if _, tunnel := ln.(*net.TCPListener); tunnel { // a program may have connected, written and gone in the last instant
+			_ = drive.Sleep(f.ctx, acceptPause)
+		}
 		ln.Close()
 	})
 	slots := make(chan struct{}, maxConnections)
@@ -115,7 +137,7 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	defer cancel()
 	stopLooking := drive.Go(ctx, func(ctx context.Context) {
 		for program := (&socket{TCPConn: tcp}); drive.Sleep(ctx, lookEvery) == nil; {
-			if program.over() { // keep-alives bring that about if it has closed its end
+			if program.over() || (f.finishing.Err() != nil && program.idle()) { // keep-alives find one that has closed its end
 				cancel()
 			}
 		}
@@ -132,19 +154,19 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	}
 	stopLooking()
 	abort()
-	return join(f.ctx, tcp, stream)
+	return join(f.ctx, f.finishing, tcp, stream)
 }
 
 // deliver is the far end.
 func (f *Forwarder) deliver(stream *braid.Conn) error {
-	abort := context.AfterFunc(f.ctx, stream.Abort)
+	abort := context.AfterFunc(f.finishing, stream.Abort)
 	defer abort()
 	to, err := readText(stream)
 	if err != nil {
 		stream.Abort()
 		return fmt.Errorf("read the destination: %w", err)
 	}
-	tcp, err := f.dial(f.ctx, stream.RemoteAddr(), to)
+	tcp, err := f.dial(f.finishing, stream.RemoteAddr(), to)
 	if err != nil {
 		writeText(stream, err.Error()) // the refusal stands whether or not it is heard
 		stream.Close()
@@ -157,7 +179,7 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		return err
 	}
 	abort()
-	return join(f.ctx, tcp, stream)
+	return join(f.ctx, f.finishing, tcp, stream)
 }
 
 func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {

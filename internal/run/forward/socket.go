@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -32,10 +33,42 @@ type socket struct {
 
 	unwritable atomic.Bool
 	unreadable atomic.Bool
+	draining   atomic.Bool
+	drained    int // bytes, since then
+}
+
+// mostDrained is more than the kernel holds for one connection at both its ends.
+const mostDrained = 64 << 20
+
+// drain makes Read fail with errStopping once it has given what the program has written so far, unless a clean end follows that.
+func (s *socket) drain() {
+	s.draining.Store(true)
+	s.SetReadDeadline(time.Now().Add(lookEvery))
+}
+
+func (s *socket) read(p []byte) (int, error) {
+	if s.draining.Load() {
+		s.SetReadDeadline(time.Now().Add(lookEvery))
+	}
+	n, err := s.TCPConn.Read(p)
+	if s.draining.Load() {
+		s.drained += n
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) || s.drained > mostDrained {
+		err = errStopping
+	}
+	return n, err
+}
+
+// idle reports whether the program has neither written anything that is unread, nor ended.
+func (s *socket) idle() bool {
+	var unread int
+	rawio.Control(s.TCPConn, func(fd int) { unread, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	return unread == 0 && rawio.TCPInfo(s.TCPConn).State == unix.BPF_TCP_ESTABLISHED
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	n, err := s.TCPConn.Read(p)
+	n, err := s.read(p)
 	if err == io.EOF {
 		s.writing.Lock()
 		if s.cut != nil {

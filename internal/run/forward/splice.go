@@ -23,6 +23,7 @@ const (
 
 var (
 	errPeerGone = errors.New("the other program's connection is gone")
+	errStopping = errors.New("the forwarder is stopping")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
 
@@ -38,13 +39,15 @@ type splice struct {
 	programEnded atomic.Bool   // it has cleanly ended what it writes
 	received     chan struct{} // closed once nothing more will be written to the program
 
-	ctx  context.Context // ends when the connection breaks, with the first reason
-	fail context.CancelCauseFunc
+	ctx       context.Context // ends when the connection breaks, with the first reason
+	fail      context.CancelCauseFunc
+	finishing context.Context
 }
 
 // join copies both ways until both have ended, or ctx does. It closes both connections.
-func join(ctx context.Context, tcp *net.TCPConn, stream *braid.Conn) error {
-	s := &splice{socket: &socket{TCPConn: tcp}, stream: stream, received: make(chan struct{})}
+// Once finishing ends, it only sends what the program has written already, and its clean end if that follows.
+func join(ctx, finishing context.Context, tcp *net.TCPConn, stream *braid.Conn) error {
+	s := &splice{socket: &socket{TCPConn: tcp}, stream: stream, finishing: finishing, received: make(chan struct{})}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	spare := context.AfterFunc(ctx, func() {
@@ -52,9 +55,15 @@ func join(ctx context.Context, tcp *net.TCPConn, stream *braid.Conn) error {
 		stream.Abort()
 	})
 	defer spare()
+	defer context.AfterFunc(finishing, s.socket.drain)()
 
 	var sending sync.WaitGroup
-	sending.Go(s.send)
+	sending.Go(func() {
+		s.send()
+		if finishing.Err() != nil && !s.socket.dead() && !isClosed(s.received) {
+			s.fail(errStopping) // or a program that does not read would be waited for
+		}
+	})
 	err := s.receive()
 	if s.socket.unwritable.Load() {
 		sending.Wait() // closing the socket would discard what the program wrote before it left
@@ -79,11 +88,16 @@ func (s *splice) send() {
 	} else {
 		s.fail(err)
 	}
+	if errors.Is(err, errStopping) {
+		s.stream.Abort() // nothing is owed for a connection that is cut
+	}
 	// After a half-close no read is waiting to be told of a reset, so look for one.
 	for wait := time.Millisecond; !s.socket.dead(); wait = min(2*wait, lookEvery) {
 		select {
 		case <-s.received:
 			return
+		case <-s.finishing.Done():
+			return // so the stream closes, and a program that still reads is reset
 		case <-time.After(wait):
 		}
 	}
@@ -141,4 +155,13 @@ func (w patientWriter) Write(p []byte) (int, error) {
 		}
 	}
 	return written, errStalled
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }

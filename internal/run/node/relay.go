@@ -93,6 +93,7 @@ func (r *Relay) Run(stop context.Context) {
 		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
 	})()
 	r.informed = make(chan struct{})
+	r.node.Asking.Store(true)
 	r.wg.Go(func() { r.catchUp(ctx) })
 	r.wg.Go(func() { r.connect(ctx) })
 	stopOffering := r.makeOffers(ctx)

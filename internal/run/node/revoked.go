@@ -18,28 +18,37 @@ import (
 // long it keeps a caller waiting. With more, that caller would suspect a black hole.
 const stragglerTime = 800 * time.Millisecond
 
-// catchUp asks every sibling and every far site, and closes r.informed once all have answered or failed.
-// If some peer has answered, it does not wait long for the rest, and if a sibling has, not for far sites.
+// catchUp asks every sibling and every far site, and closes r.informed once all have answered or failed. If one has
+// answered that is informed itself, it does not wait long for the rest, and if that is a sibling, not for far sites.
+// A peer that has just started too may have as old a folder: a whole rack can have been off.
 func (r *Relay) catchUp(ctx context.Context) {
-	inform := sync.OnceFunc(func() { close(r.informed) })
+	inform := sync.OnceFunc(func() {
+		r.node.Asking.Store(false)
+		close(r.informed)
+	})
 	defer inform()
 	ctx, cancel := context.WithTimeout(ctx, secure.HandshakeTime)
 	defer cancel()
-	answered := sync.OnceFunc(func() { time.AfterFunc(stragglerTime, inform) })
+	hurry := sync.OnceFunc(func() { time.AfterFunc(stragglerTime, inform) })
 	var siblings, farSites sync.WaitGroup
 	var heardSibling atomic.Bool
 	for _, sibling := range r.cluster.Load().Site(r.site).Relays {
+		if sibling.ID == r.node.ID {
+			continue
+		}
 		siblings.Go(func() {
-			if sibling.ID != r.node.ID && r.compare(ctx, r.node.Site, sibling.ID, sibling.LAN) {
+			_, informed := r.compare(ctx, r.node.Site, sibling.ID, sibling.LAN)
+			if informed {
 				heardSibling.Store(true)
-				answered()
+				hurry()
 			}
 		})
 	}
 	for _, far := range r.farSites() {
 		farSites.Go(func() {
-			if r.compareWithSite(ctx, far) {
-				answered()
+			_, informed := r.compareWithSite(ctx, far)
+			if informed {
+				hurry()
 			}
 		})
 	}
@@ -62,20 +71,20 @@ func (r *Relay) awaitInformed() bool {
 	}
 }
 
-func (r *Relay) compare(ctx context.Context, site string, id int, addr string) bool {
+func (r *Relay) compare(ctx context.Context, site string, id int, addr string) (answered, informed bool) {
 	return secure.Call{From: r.node, To: pki.Identity{Role: pki.Relay, Site: site, ID: id}, Addr: addr}.CompareRevocations(ctx)
 }
 
 // compareWithSite tries a far site's relays until one answers.
-func (r *Relay) compareWithSite(ctx context.Context, far farSite) bool {
+func (r *Relay) compareWithSite(ctx context.Context, far farSite) (answered, informed bool) {
 	relays := r.cluster.Load().Site(far.to).Relays
 	for i := range relays {
 		next := relays[(r.node.ID+i)%len(relays)]
-		if !next.DialsOut() && r.compare(ctx, far.name, next.ID, next.Addr) {
-			return true
+		if !answered && !next.DialsOut() {
+			answered, informed = r.compare(ctx, far.name, next.ID, next.Addr)
 		}
 	}
-	return false
+	return answered, informed
 }
 
 // spreadRevocations tells a far site of each new one, until ctx ends.
@@ -88,7 +97,11 @@ func (r *Relay) spreadRevocations(ctx context.Context, far farSite) {
 			seen = digest
 			r.offers.discardFrom(far.name)
 		}
-		if digest != told && r.compareWithSite(ctx, far) {
+		if digest == told {
+			return
+		}
+		answered, _ := r.compareWithSite(ctx, far)
+		if answered {
 			told = digest
 		}
 	})()

@@ -81,14 +81,20 @@ func (e *estate) load(name string) *config.Node {
 }
 
 func (e *estate) run(name string) *config.Node {
-	node := e.load(name)
+	node, start := e.bind(name)
+	start()
+	return node
+}
+
+// bind gives a relay its port. Until it is started, its callers wait.
+func (e *estate) bind(name string) (node *config.Node, start func()) {
+	node = e.load(name)
 	relay, _ := node.Cluster.Site(node.SiteID()).Relay(node.ID)
 	node.Listen = relay.LAN
 	e.ports[name]()
 	r, err := NewRelay(node, slog.New(slog.DiscardHandler))
 	e.must(err)
-	e.Cleanup(drive.Go(context.Background(), r.Run))
-	return node
+	return node, func() { e.Cleanup(drive.Go(context.Background(), r.Run)) }
 }
 
 // revoke withdraws a node's key, and gives the list to just one node.
@@ -147,6 +153,50 @@ func TestARelayWithAnOldFolderLearnsOfRevocationsBeforeItAnswers(t *testing.T) {
 				t.Error("the revoked key was let in")
 			}
 		})
+	}
+}
+
+func TestRelaysThatAllHaveOldFoldersDoNotTakeEachOthersWord(t *testing.T) {
+	e := newEstate(t)
+	thief := e.load("host-a-0")
+	e.revoke(thief.Identity, "relay-b-0")
+	_, startFar := e.bind("relay-b-0")
+	defer startFar()
+	relay, start := e.bind("relay-a-0")
+	_, startSibling := e.bind("relay-a-1")
+	began := time.Now()
+	start()
+	startSibling()
+	_, err := e.dial(thief, relay, secure.Attach)
+	if err == nil && time.Since(began) < secure.HandshakeTime {
+		t.Error("the revoked key was let in while a far site had yet to answer")
+	}
+}
+
+func TestALifelineToARevokedRelayDoesNotEndAsADeadHostsDoes(t *testing.T) {
+	e := newEstate(t)
+	host, relay := e.load("host-a-0"), e.load("relay-a-0")
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	e.must(err)
+	defer ln.Close()
+	relay.Listen = ln.Addr().String()
+	accepted := make(chan *secure.Conn, 1)
+	go func() {
+		for raw, err := ln.Accept(); err == nil; raw, err = ln.Accept() {
+			if conn, bad := secure.Accept(t.Context(), relay, raw, func(pki.Identity, secure.Purpose) error { return nil }); bad == nil {
+				accepted <- conn
+				return
+			}
+		}
+	}()
+	_, err = e.connect(host, relay, secure.Lifeline).Write(make([]byte, 4))
+	e.must(err)
+	far := <-accepted
+	defer far.Close()
+	e.revoke(relay.Identity, "host-a-0")
+	e.must(host.Credentials.LearnRevocations(e.load("host-a-0").Credentials.AllRevocations()))
+	if _, ended := lan.AwaitEnd(far); ended {
+		t.Error("the relay takes the host's process to have ended")
 	}
 }
 

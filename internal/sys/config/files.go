@@ -26,6 +26,17 @@ func replaceFile(path string, data []byte) error {
 	return writeWhole(path, data, publicMode)
 }
 
+// Lock waits until no other process is changing a directory, and keeps them out until unlock is called. Init takes it by itself.
+func Lock(dir string) (unlock func()) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return func() {} // so it cannot be changed either
+	}
+	for syscall.Flock(int(folder.Fd()), syscall.LOCK_EX) == syscall.EINTR { // some network file systems have no locks
+	}
+	return func() { folder.Close() }
+}
+
 // createFile writes a file that must not exist yet.
 func createFile(path string, data []byte, mode fs.FileMode) error {
 	if !missing(path) {

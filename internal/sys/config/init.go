@@ -21,6 +21,10 @@ func Init(c *Cluster, dir string) error {
 	if err != nil {
 		return err
 	}
+	if err := makeFolder(dir); err != nil {
+		return err
+	}
+	defer Lock(dir)()
 	if err := checkControllerStays(c, dir); err != nil {
 		return err
 	}
@@ -85,7 +89,7 @@ func createAuthority(cluster, dir string) error {
 	if !missing(filepath.Join(folder, authorityName)) {
 		return nil
 	}
-	entries, _ := os.ReadDir(dir) // dir may not exist yet; makeFolder reports anything worse
+	entries, _ := os.ReadDir(dir) // if it cannot be read, what follows says so
 	for _, entry := range entries {
 		if !missing(filepath.Join(dir, entry.Name(), nodeName)) {
 			return fmt.Errorf("%s has nodes but no %s; restore that folder, or start again in an empty directory", dir, folder)

@@ -46,6 +46,8 @@ type Node struct {
 	Credentials *pki.Credentials
 	Socket      string  // where a host's agent listens for ranks
 	Forward     Forward // the TCP connections that a host carries
+	// Asking is set while a relay that has just started is asking its peers for revocations.
+	Asking atomic.Bool
 
 	folder   string
 	readFile func(path string) ([]byte, error)

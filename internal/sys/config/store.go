@@ -28,7 +28,7 @@ const (
 var errNeverIssued = errors.New("no certificate was ever issued to this node; braid cert show lists those that have one")
 
 // Store is the directory that Init wrote, opened to manage its certificates.
-// Only one goroutine, of one process, may change it at a time.
+// Whoever changes it must hold its Lock from before opening it.
 type Store struct {
 	dir         string
 	authority   *pki.Authority

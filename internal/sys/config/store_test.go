@@ -223,3 +223,19 @@ func TestANewFileIsNeverSeenHalfWritten(t *testing.T) {
 	}
 	wantError(t, createFile(path, nil, secretMode), "exists")
 }
+
+func TestSeveralInitsAtOnceMakeOneAuthority(t *testing.T) {
+	dir, errs := t.TempDir(), make(chan error)
+	for range 8 {
+		go func() { errs <- Init(testCluster(), dir) }()
+	}
+	for range 8 {
+		if err := <-errs; err != nil {
+			t.Error(err)
+		}
+	}
+	for _, id := range testCluster().Nodes() {
+		_, err := LoadNode(NodeFile(dir, id))
+		check(t, err)
+	}
+}

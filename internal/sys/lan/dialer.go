@@ -72,7 +72,11 @@ func (d *dialer) compareRevocations(ctx context.Context) {
 			turn++
 			r := relays[turn%len(relays)]
 			call := secure.Call{From: d.node, To: pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}, Addr: r.LAN, Dialer: d.handler.Dialer}
-			if call.To != d.node.Identity && call.CompareRevocations(ctx) {
+			if call.To == d.node.Identity {
+				continue
+			}
+			answered, _ := call.CompareRevocations(ctx)
+			if answered {
 				break
 			}
 		}

@@ -17,6 +17,7 @@ type hello struct {
 	sites    mesh.Numbering
 	refusal  string // the server's, if it will not go on: the text of its error
 	revoked  string // a digest of the keys that it refuses
+	asking   bool   // see config.Node
 }
 
 // maxHello holds a jumbo frame, and fits one TLS record.
@@ -46,7 +47,7 @@ func (e *FileError) Error() string {
 
 func helloOf(node *config.Node) hello {
 	c := node.Latest()
-	return hello{revision: c.Revision, sites: c.Numbering(), revoked: node.Credentials.RevocationsDigest()}
+	return hello{revision: c.Revision, sites: c.Numbering(), revoked: node.Credentials.RevocationsDigest(), asking: node.Asking.Load()}
 }
 
 // append pads the hello to a whole segment of the connection. So a handshake
@@ -95,6 +96,7 @@ func (c *Conn) greet(node *config.Node) error {
 	if err := ours.contradiction(c.Peer, theirs); err != nil {
 		return err
 	}
+	c.PeerAsking = theirs.asking
 	switch theirs.refusal {
 	case "":
 		if ours.revoked == theirs.revoked {

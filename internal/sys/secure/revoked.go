@@ -33,12 +33,14 @@ func (c *Conn) learnRevocations(creds *pki.Credentials) error {
 	return creds.LearnRevocations(lists)
 }
 
-// CompareRevocations has this node and a relay tell each other of any that the other lacks. It reports whether the relay answered.
-func (c Call) CompareRevocations(ctx context.Context) bool {
+// CompareRevocations has this node and a relay tell each other of any that the other lacks. It reports whether the relay answered,
+// and whether that has itself caught up since it started.
+func (c Call) CompareRevocations(ctx context.Context) (answered, informed bool) {
 	c.Purpose = Compare
 	conn, err := c.Dial(ctx)
-	if err == nil {
-		conn.Close()
+	if err != nil {
+		return false, false
 	}
-	return err == nil
+	conn.Close()
+	return true, !conn.PeerAsking
 }

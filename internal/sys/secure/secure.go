@@ -76,6 +76,8 @@ type Conn struct {
 	Protocol wire.Protocol
 	// Narrowed is the limit on segments, if the first choice of one hung.
 	Narrowed int
+	// PeerAsking says that the peer has just started, and may not know of every revocation yet.
+	PeerAsking bool
 
 	tls     *tls.Conn
 	state   tls.ConnectionState
@@ -113,12 +115,20 @@ func (c *Conn) handshake(ctx context.Context, creds *pki.Credentials, exchange f
 	}
 	if err == nil {
 		c.state = c.tls.ConnectionState()
-		c.release, err = creds.Guard(c.state, end)
+		c.release, err = creds.Guard(c.state, c.reset)
 	}
 	if err != nil {
 		end()
 	}
 	return err
+}
+
+// reset ends the connection in a way that cannot pass for the end of this process, as a lifeline's clean end would.
+func (c *Conn) reset() {
+	if tcp, ok := c.Socket().(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	c.socket.Close()
 }
 
 func (c *Conn) agree(least, most uint8) error {

@@ -1,0 +1,28 @@
+"""The command of braid agent gets each signal once, whoever else it was sent to."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from ending import Run
+
+
+@pytest.mark.parametrize(
+    "case, number, reach",
+    [
+        ("signals", signal.SIGINT, "every process"),  # as Slurm does; to the command, a terminal looks the same
+        ("signals_in_its_own_group", signal.SIGTERM, "every process"),
+        ("signals", signal.SIGUSR1, "every process of the binary"),
+    ],
+)
+def test_the_command_gets_each_signal_once(bare_lab, tmp_path, case, number, reach):
+    run = Run(bare_lab, tmp_path, case, ["east"])
+    run.hear("ready")
+    agent = run.pid("east")
+    children = [int(pid) for file in Path(f"/proc/{agent}/task").glob("*/children") for pid in file.read_text().split()]
+    for pid in [*children, agent]:
+        if reach == "every process" or os.path.samefile(f"/proc/{pid}/exe", f"/proc/{agent}/exe"):
+            os.kill(pid, number)
+    assert run.hear("got") == number.name
+    assert run.statuses() == [0]

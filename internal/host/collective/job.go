@@ -135,7 +135,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
-		Send: j.sender(e.transport.Post),
+		Send: j.sender(e.transport.PostState),
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)

@@ -251,16 +251,17 @@ def loading_badly(rank):
         if rank.site == "north" and attempt.iteration == 2:
             rank.stop_once("there")
         count.value += trainer.take(attempt)
-        if rank.has("enough") and attempt.iteration >= rank.wait("enough"):
+        if rank.site == "east" and rank.has("enough") and not rank.has("last"):
+            rank.note("last", count.value + 3)  # West cannot get there without East
+        if rank.has("last") and count.value == rank.wait("last"):
             return count.value
-        rank.note(f"at-{rank.site}", attempt.iteration)
         time.sleep(0.02)
 
 
 def test_a_site_that_loads_something_else_stops_alone(sites):
     relaunch_north(sites, loading_badly)
     assert failed(sites.ends("north"), "BraidError", "count is not what east, west saved")
-    sites.note("enough", sites.wait("at-east") + 20)
+    sites.note("enough")
     assert sites.result("east", "west")
 
 

@@ -76,6 +76,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 
 **Bugs, and the checks that found them**
+- [bugs/](bugs): a file for each that has been found since 3e9c037, mended or open
+- [limits.md](limits.md): what became of each limit of the promises
 - [bugs-simulator.md](bugs-simulator.md): by the simulator
 - [bugs-chaos.md](bugs-chaos.md): by chaos
 - [bugs-review.md](bugs-review.md): by reading

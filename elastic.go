@@ -186,38 +186,26 @@ func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
-	elastic := j.core.Elastic()
-	wanted := elastic != nil && elastic.StateWanted(g.number)
-	if _, owed := j.wantedAt[g.number]; wanted && !owed {
-		j.wantedAt[g.number] = elastic.Applied()
-	}
-	return wanted
-}
-
-// Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching
-// up. They should take steps until it is false before they all close the job, or that site never gets their state.
-func (j *Job) Returning() bool {
-	j.endpoint.driver.Lock()
-	defer j.endpoint.driver.Unlock()
-	return j.core.Elastic() != nil && j.core.Elastic().Returning()
+	return j.core.Elastic() != nil && j.core.Elastic().StateWanted(g.number)
 }
 
 // ShareState hands over the group's part of the training state, as it is after [Job.Commits]
 // steps: say, its shard of the model and of the optimizer. It should be the same at every
 // site. The job keeps state, which must not be modified again. The call waits for no other site.
 //
-// It may be made in the background. But a state that comes after a later commit than the one
-// at which [Group.StateWanted] asked for it is dropped, and is asked for again.
-func (g *Group) ShareState(state []byte) {
+// It takes the state for the present one. For one that is written while steps go on, call [Group.ShareStateAfter].
+func (g *Group) ShareState(state []byte) { g.ShareStateAfter(g.job.Commits(), state) }
+
+// ShareStateAfter is [Group.ShareState] for the state after so many commits. It reports whether that was in time: if a later
+// step has committed, the state is dropped and will be wanted again, and the next must be shared before another step.
+func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 	j := g.job
 	if elastic := j.core.Elastic(); elastic != nil {
-		commits, blob := j.Commits(), transfer.NewBlob(state)
+		blob := transfer.NewBlob(state)
 		j.endpoint.driver.Do(func(time.Time) {
-			if asked, ok := j.wantedAt[g.number]; ok {
-				commits = asked
-			}
-			delete(j.wantedAt, g.number)
+			inTime = commits == elastic.Applied()
 			elastic.ShareState(g.number, commits, blob)
 		})
 	}
+	return inTime
 }

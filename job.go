@@ -105,12 +105,11 @@ type Job struct {
 	rank     int
 
 	// Guarded by the endpoint's lock.
-	core     *collective.Job
-	groups   []uint32          // that have been opened, ascending
-	doubt    *InDoubtError     // the last that was returned; nil once the state has been fetched anew
-	wantedAt map[uint32]uint64 // by group: the commits when its state was asked for, until it is given
-	changed  broadcast
-	closed   bool
+	core    *collective.Job
+	groups  []uint32      // that have been opened, ascending
+	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
+	changed broadcast
+	closed  bool
 }
 
 // Join enters a job, and waits until all its hosts have. A host that has
@@ -171,7 +170,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank(), wantedAt: map[uint32]uint64{}}
+	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank()}
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}

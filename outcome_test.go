@@ -285,17 +285,18 @@ func TestAStateThatIsSharedLateIsNotTakenForALaterOne(t *testing.T) {
 		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
 		_, _ = late.Group(0)
 		go func() {
-			for saved := ""; jobs[0].endpoint.closed.Err() == nil; time.Sleep(time.Second) {
-				_ = groups[0].AllReduce(s.Context(), nil, nil, I64, Sum)
-				switch {
-				case saved != "" && groups[0].StateWanted(): // it has taken some steps to write
-					groups[0].ShareState([]byte(saved))
-					saved = ""
-				case groups[0].StateWanted() && jobs[0].Commits() < 4:
-					saved = fmt.Sprint(jobs[0].Commits())
-				case groups[0].StateWanted():
-					groups[0].ShareState(fmt.Append(nil, jobs[0].Commits()))
+			for inTime := true; jobs[0].endpoint.closed.Err() == nil; time.Sleep(time.Second) {
+				commits := jobs[0].Commits()
+				if inTime && groups[0].StateWanted() { // it is written while the next steps run
+					for range 3 {
+						_ = groups[0].AllReduce(s.Context(), nil, nil, I64, Sum)
+						time.Sleep(time.Second)
+					}
+					inTime = groups[0].ShareStateAfter(commits, fmt.Append(nil, commits))
+				} else if groups[0].StateWanted() {
+					groups[0].ShareState(fmt.Append(nil, commits))
 				}
+				_ = groups[0].AllReduce(s.Context(), nil, nil, I64, Sum)
 			}
 		}()
 		states, err := late.CatchUp(s.within(time.Minute))

@@ -406,3 +406,68 @@ func TestFoundersThatRestartBehindAPartitionCommitNothing(t *testing.T) {
 		}
 	})
 }
+
+// decideAloneWhileTheSuccessorIsAway has site b's host give way to another, and return once all that knew of it are dead or cut off.
+func decideAloneWhileTheSuccessorIsAway(s *stage, old, successor func() *pupil) {
+	a, b := s.train(0, 0, elasticAt("ab", 1)), old()
+	s.goOn(a, b)
+	plug, next := b.unplug(), successor()
+	s.goOn(a, next)
+	time.Sleep(20 * time.Second)
+	next.unplug()
+	a.kill()
+	before := len(b.past())
+	s.train(0, 0, elasticAt("ab", 1))
+	plug()
+	time.Sleep(time.Minute)
+	if len(b.past()) > before {
+		s.Errorf("it has committed %v, and the job %v", b.past()[:before+1], next.past()[:before+1])
+	}
+}
+
+func TestASpareThatWasAwayWaitsForTheHostThatItReplaced(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		decideAloneWhileTheSuccessorIsAway(s, func() *pupil { return s.train(1, 1, withSpare(cfg, "b", 0, 1)) }, func() *pupil { return s.train(1, 0, cfg) })
+	})
+}
+
+func TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone(t *testing.T) {
+	known.Issue(t, "spare-beyond-a-split-lan", "it has committed")
+	onStage(t, 2, 1, func(s *stage) {
+		start := func() *pupil { return s.train(1, 0, elasticAt("ab", 1)) }
+		decideAloneWhileTheSuccessorIsAway(s, start, start)
+	})
+}
+
+// restartWhileTheOtherIsAway returns b's hosts, of which a third is idle, once a has restarted while the first was away.
+func restartWhileTheOtherIsAway(s *stage) (cfg JobConfig, b []*pupil) {
+	cfg = JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
+	s.train(0, 1, cfg)
+	a, b := s.train(0, 0, cfg), []*pupil{s.train(1, 0, cfg), s.train(1, 1, cfg)}
+	s.goOn(a, b[0])
+	plug := b[0].unplug()
+	a.kill()
+	time.Sleep(20 * time.Second)
+	s.train(0, 0, cfg)
+	plug()
+	return cfg, b
+}
+
+func TestOneOfTwoThatWasAwayGoesOnBesideAnIdleHost(t *testing.T) {
+	known.Issue(t, "one-of-two-waits-for-an-idle-host", "never came true that it goes on alone")
+	onStage(t, 2, 3, func(s *stage) {
+		_, b := restartWhileTheOtherIsAway(s)
+		before := len(b[0].past())
+		s.until("it goes on alone", func() bool { return len(b[0].past()) > before })
+	})
+}
+
+func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
+	onStage(t, 2, 3, func(s *stage) {
+		cfg, b := restartWhileTheOtherIsAway(s)
+		b[1].kill()
+		s.train(1, 1, cfg)
+		s.ends(b[0], ErrJobLost)
+	})
+}

@@ -6,6 +6,6 @@
 
 **Fix.** The codec is kept apart. A neighbour that runs the other kind of job for longer than closing takes is an error at both ends.
 
-**Cost.** That error comes after 6.5 s.
+**Cost.** That error comes after 6.5 s. As with any other setting, it also comes if a neighbour takes longer than that to close an earlier job of the same name.
 
 **Test.** `TestJoinSaysWhatDiffers`.

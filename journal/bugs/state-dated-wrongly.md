@@ -2,10 +2,11 @@
 
 **Showed.** Suspected, and reproduced: a state that was written in the background came to a returning site as that after a later commit.
 
-**Cause.** `ShareState` dated it when it was called.
+**Cause.** `ShareState` takes a state for the present one, and a caller had no way to give another date.
 
-**Fix.** It has the date of the `StateWanted` that it answers, and is dropped if that has passed. The site then asks again.
+**Fix.** `ShareStateAfter` takes the date. It drops a state that comes too late, and says so. `ShareState` still cannot know that it has been given an old one.
+The first try dated a state by the `StateWanted` that it answered. An independent check broke that twice: with two states on their way, and with a caller that passes over some requests. Only the caller knows the date.
 
-**Cost.** A caller that ignores one request loses its next state too.
+**Cost.** One more method.
 
 **Test.** `TestAStateThatIsSharedLateIsNotTakenForALaterOne`.

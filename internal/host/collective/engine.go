@@ -150,14 +150,14 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 	r := wire.NewReader(payload)
 	id := r.U64()
 	j, msg := c.job(id), r.Rest()
-	answered := j != nil
+	answered, reminded := j != nil, false
 	for _, old := range slices.Backward(c.closed) {
 		if old.id != id {
 			continue
 		}
 		old.now = now
 		if answered {
-			old.ledger.Remind(now, from, msg)
+			reminded = old.ledger.Remind(now, from, msg) || reminded
 		} else {
 			old.ledger.Recall(now, from, msg)
 		}
@@ -168,7 +168,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 			c.transport.Post(now, from, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 		}
 	}
-	if j == nil {
+	if j == nil || reminded { // the new job must not call the old one lost while its outcome is on the way
 		return transport.Used
 	}
 	j.now = now

@@ -101,7 +101,7 @@ type protocol interface {
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
-	Remind(now time.Time, from mesh.Host, msg []byte)
+	Remind(now time.Time, from mesh.Host, msg []byte) bool
 	PeerRestarted(now time.Time, h mesh.Host)
 	Tick(now time.Time)
 	Deadline() time.Time

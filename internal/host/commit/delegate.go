@@ -257,7 +257,8 @@ func (d *delegate) suspect() Fault {
 // A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
-	if 2*a.gone.Len() <= a.all.Len() {
+	// One that may not decide alone cannot leave the last members out either, though none has the state.
+	if 2*a.gone.Len() <= a.all.Len() && (len(d.unaccounted) == 0 || a.resigned() != a.all) {
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }

@@ -407,13 +407,15 @@ func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
 	}
 }
 
-// Remind is Recall for one whose host has since joined the job anew, and so has not gone.
-func (e *Elastic) Remind(now time.Time, from mesh.Host, b []byte) {
+// Remind is Recall for one whose host has since joined the job anew, and so has not gone. It reports whether it has answered.
+func (e *Elastic) Remind(now time.Time, from mesh.Host, b []byte) bool {
 	n, err := decodeNotice(b)
-	if err == nil && !n.answer && n.standing.seat != 0 && n.record.job == e.record.job && n.record.round < e.record.round {
+	behind := err == nil && !n.answer && n.failure == healthy && n.standing.seat != 0 && n.record.job == e.record.job && n.record.round < e.record.round
+	if behind {
 		e.post.now = now
 		e.post.answer(from, address{}, e.news())
 	}
+	return behind
 }
 
 // hear takes in a notice that is either current, or about the job that this host knows.

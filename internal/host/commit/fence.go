@@ -63,7 +63,7 @@ func (p *presence) note(now time.Time, inTouch, listed int) {
 	if wasAway || p.back.IsZero() {
 		p.back = now
 	}
-	if 2*inTouch >= listed {
+	if 2*inTouch >= listed || p.half.last.IsZero() { // the time without half counts from the start
 		wasAway = p.half.note(now) || wasAway
 	}
 	if 2*inTouch > listed {
@@ -212,8 +212,8 @@ func (d *delegate) reassure(a *assembly) {
 	away, waited := p.presence.away(), p.presence.lasted(d.roll.began) >= askTime
 	d.roll.over = waited
 	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
-		// Its own seat's hosts cannot have its place, and those that it replaces are believed dead.
-		excused := !away || slices.Contains(seat.Hosts, h) || slices.Contains(p.replaces, h.ID)
+		// Its own seat's hosts cannot have its place. One that it replaces can, once it has been mended.
+		excused := !away || slices.Contains(seat.Hosts, h)
 		return excused && !d.roll.contends[h] && waited
 	})
 	// A successor may also run as this very host. The other sites need a moment to meet both.

@@ -47,3 +47,16 @@ func TestOnlyASpareWithMostOfItsRelaysIsASuccessor(t *testing.T) {
 		c.wantMembers(members)
 	}
 }
+
+func TestAHostThatJoinedWithUnderHalfOfItsRelaysHasBeenAway(t *testing.T) {
+	var p presence
+	now := time.Unix(1, 0)
+	for range 100 {
+		now = now.Add(idleRepeat)
+		p.note(now, 1, 3)
+	}
+	p.note(now, 3, 3)
+	if !p.away() {
+		t.Error("it has forgotten")
+	}
+}

@@ -130,7 +130,7 @@ func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	if err != nil {
 		m.disown(from, b)
 	}
-	if err != nil || !m.hasJoined || !msg.inView() || msg.view.id != m.view.id || msg.answer {
+	if err != nil || !m.ofLastView(msg) {
 		return
 	}
 	m.now = now
@@ -146,10 +146,18 @@ func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 }
 
 // Remind is Recall for one whose host has since joined the job anew, and so must decide nothing more.
-func (m *Member) Remind(now time.Time, from mesh.Host, b []byte) {
-	if msg, err := decode(b); err == nil && msg.ledger.next < m.ledger.next {
+// It reports whether it has answered.
+func (m *Member) Remind(now time.Time, from mesh.Host, b []byte) bool {
+	msg, err := decode(b)
+	behind := err == nil && m.ofLastView(msg) && msg.failure == healthy && msg.ledger.next < m.ledger.next
+	if behind {
 		m.Recall(now, from, b)
 	}
+	return behind
+}
+
+func (m *Member) ofLastView(msg *message) bool {
+	return m.hasJoined && msg.inView() && msg.view.id == m.view.id && !msg.answer
 }
 
 func (m *Member) answer(to mesh.Host, msg *message) {

@@ -189,6 +189,14 @@ func (g *Group) StateWanted() bool {
 	return j.core.Elastic() != nil && j.core.Elastic().StateWanted(g.number)
 }
 
+// Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching
+// up. They should take steps until it is false before they all close the job, or that site never gets their state.
+func (j *Job) Returning() bool {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Elastic() != nil && j.core.Elastic().Returning()
+}
+
 // ShareState hands over the group's part of the training state, as it is after [Job.Commits]
 // steps: say, its shard of the model and of the optimizer. It should be the same at every
 // site. The job keeps state, which must not be modified again. The call waits for no other site.

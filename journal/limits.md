@@ -21,7 +21,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 - **A host in doubt is never told if every other endpoint has ended.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent [stays](bugs/agent-ends-too-soon.md) so that this takes a crash, or its timeout.
 - **A fixed job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
 - **An elastic job is lost if most first hosts restart together.** That majority may have left the survivors out, admitted other sites and committed more. To go on could make two pasts.
-- **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
+- **An old process is believed if every process that knew its successor has died too, or is cut off.** Nothing is left that differs from a run in which there was no successor.
 - **A replayed step may commit at only some of a site's hosts if its first host dies.** It may die between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
 - **Damage to `src` before Braid reads it, or to `dst` after Braid last does.** Braid cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A processor that is wrong in the same way every time that it is asked.** Any check that it makes of itself can be wrong with it. The linear check catches most such errors, since it is other code.

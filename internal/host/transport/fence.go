@@ -16,6 +16,8 @@ import (
 const (
 	// maxFormer is how many of a host's replaced incarnations are remembered. Earlier ones are known by their age.
 	maxFormer = 8
+	// usualDelay is how much younger than it is a process may seem, because its hello has taken time to come.
+	usualDelay = 500 * time.Millisecond
 	// contestTime is how long the believed process has to show itself alive, when another speaks that may be the older.
 	contestTime = 2 * time.Second
 )
@@ -68,13 +70,13 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime)
 	switch {
 	case p.incarnation == 0:
 		return true
-	case its.most < present.least:
+	case its.most+usualDelay < present.least:
 	case p.contest.rival != other:
 		p.contest, p.challenge = contest{rival: other, began: now}, t.cfg.Rand.Uint64()|1
 		return false
 	case !p.contest.defended:
 		return now.Sub(p.contest.began) >= contestTime
-	case its.most >= present.most || its.least >= present.least:
+	case its.most+now.Sub(p.contest.began) >= present.most || its.least >= present.least: // its hello may be that old
 		p.dismiss(other)
 		return false
 	}

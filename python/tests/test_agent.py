@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import SITES, each, eventually
+from conftest import PATIENT, SITES, each, eventually
 
 import braid
 from braid._connection import Connection
@@ -65,6 +65,20 @@ def doubted_sum(job):
     with pytest.raises(braid.InDoubtError) as raised:
         job.all_reduce(np.ones(4))
     return raised.value
+
+
+def test_a_wait_that_times_out_in_an_outage_does_not_blame_its_own_rank(lab, team):
+    _, west, _ = team.join(min_sites=2, patience=PATIENT)
+    cut = lab.fault("isolate", "site/west")
+    west.timeout = 1
+    step = west.step()
+    with pytest.raises(braid.InDoubtError):
+        step.all_reduce(np.ones(4)).wait()
+    lab.undo(cut)
+    assert not west.resolve(PATIENT)
+    with pytest.raises(braid.AbortedError) as raised:
+        step.commit()
+    assert raised.value.cause in ("late", "silent") and raised.value.site != "west"
 
 
 def agents_shared_bytes(lab):

@@ -167,8 +167,11 @@ func (s *step) timeOut() {
 	operations := s.operations
 	j.mu.Unlock()
 	for _, o := range operations {
-		if o.op.Wait(s.patient) != nil {
-			break
+		if o.op.Wait(s.patient) != nil { // the step cannot commit now, and a request of this host's would take the blame
+			j.mu.Lock()
+			defer j.mu.Unlock()
+			closeOnce(s.gathered)
+			return
 		}
 	}
 	s.abort(fmt.Sprintf("%s/%d gave up waiting for one of its ranks", j.self.Site, j.self.Host))

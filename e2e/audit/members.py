@@ -149,7 +149,15 @@ class Rules:
             able = [site for site in work.SITES if not any(self.troubled(e["job"], site, t) for t in times)]
             waited = ": regrouped" in e["why"] or "past the timeout" in e["why"]
             too_few = ": too few sites" in e["why"] and len(able) < work.MIN_SITES[e["job"]]
-            if not (waited and able != work.SITES) and not too_few:
+            # Another rank's timeout ends the step here too, however new it is to this one.
+            named = [site for site in work.SITES for cause in ("late", "silent") if f"because of {site}: {cause}" in e["why"]]
+            timed_out = any(site not in able for site in named) and any(
+                (other["job"], other["iteration"]) == (e["job"], e["iteration"])
+                and other["outcome"] != "committed"
+                and sent[other["nonce"]] + work.PATIENCE <= min(other["t"], e["t"])
+                for other in self.of["got"]
+            )
+            if not (waited and able != work.SITES) and not too_few and not timed_out:
                 yield "no member asked for this abort, and no fault explains it", e
 
     def most_sites_go_on(self):

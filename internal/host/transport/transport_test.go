@@ -151,3 +151,21 @@ func TestALostControlMessageDoesNotWaitForAChunksTimeout(t *testing.T) {
 		t.Error("it has not been sent again")
 	}
 }
+
+func TestOnlyTheLatestStateCrossesASlowLink(t *testing.T) {
+	for capacity, want := range map[float64][2]int{10e3: {2, 5}, 1e6: {100, 100}} {
+		n := tabletop.New(t)
+		in := listen(n.Hosts[1])
+		n.Hosts[0].Access.Table[0].Links[1].Capacity = capacity
+		first := send(n, "first", transport.Message{})
+		n.Until("the two have met", func() bool { return first.acks == 1 })
+		for i := range 100 {
+			n.Hosts[0].PostState(n.Now, far, transport.TypeStream, []byte("state "), fmt.Append(nil, i))
+			n.Step()
+		}
+		n.Wait(time.Second)
+		if got := len(in.order) - 1; got < want[0] || got > want[1] || in.times["state 99"] != 1 {
+			t.Errorf("at %v bytes a second these arrived: %q", capacity, in.order)
+		}
+	}
+}

@@ -1,9 +1,9 @@
 package secure
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -104,8 +104,11 @@ func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) 
 func (c Call) attempt(ctx context.Context, segment int, connected func(net.Conn), hung func()) (*Conn, error) {
 	began := time.Now()
 	raw, err := c.dialer(segment).DialContext(ctx, "tcp", c.Addr)
+	if failed := (*net.OpError)(nil); errors.As(err, &failed) && ctx.Err() != nil {
+		failed.Err = context.Cause(ctx) // that its time ran out, and not just that it was cancelled
+	}
 	if err != nil {
-		return nil, fmt.Errorf("connect to %v: %w", c.To, cmp.Or(context.Cause(ctx), err))
+		return nil, fmt.Errorf("connect to %v: %w", c.To, err)
 	}
 	connected(raw)
 	hanging := time.AfterFunc(hangTime+4*time.Since(began), hung)

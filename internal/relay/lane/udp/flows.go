@@ -30,18 +30,25 @@ type outbound struct {
 	conn  *net.UDPConn
 	to    *net.UDPAddr
 	out   *batchWriter
+	used  time.Duration
 	asked atomic.Int64 // when the first packet went that has had no answer since, on the sender's clock; else 0
 }
 
 // send writes a batch on the next of the first so many flows. What cannot be written is lost, like any other packet.
 func (l *Lane) send(ctx context.Context, now time.Duration, flows int, batch []byte, size int) {
+	for i := flows; i < maxFlows; i++ { // left from a faster spell, or a turn at many ports
+		if f := l.flows[i]; f != nil && now-f.used > portPatience {
+			f.retire()
+			l.flows[i] = nil
+		}
+	}
 	l.turn = (l.turn + 1) % flows
 	if l.from != nil {
 		l.turn = 0 // the far firewall has let in one pair of ports
 	}
 	f, to := l.flows[l.turn], l.to.Load()
 	if f != nil && (f.to != to || (l.from == nil && f.unanswered(now) > portPatience)) {
-		_ = f.conn.SetReadDeadline(time.Now().Add(packetLife)) // its packets may only be stuck in a queue
+		f.retire()
 		f = nil
 	}
 	if f == nil && to != nil {
@@ -50,10 +57,14 @@ func (l *Lane) send(ctx context.Context, now time.Duration, flows int, batch []b
 	l.flows[l.turn] = f
 	f = cmp.Or(f, l.flows[0]) // out of descriptors or ports, so one that is open must do
 	if f != nil {
+		f.used = now
 		f.asked.CompareAndSwap(0, int64(now))
 		f.out.write(batch, size)
 	}
 }
+
+// retire has the flow closed after a while: its packets may only be stuck in a queue.
+func (f *outbound) retire() { _ = f.conn.SetReadDeadline(time.Now().Add(packetLife)) }
 
 func (f *outbound) unanswered(now time.Duration) time.Duration {
 	return now - cmp.Or(time.Duration(f.asked.Load()), now)

@@ -3,6 +3,8 @@ package udp
 import (
 	"context"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -55,5 +57,20 @@ func TestAFastLaneSendsFromSeveralPorts(t *testing.T) {
 			t.Fatalf("a lane of 10 Gbit/s sent from only %d ports: %v", len(ports), err)
 		}
 		ports[from.Port] = true
+	}
+}
+
+func TestPortsThatALaneNoLongerUsesAreClosed(t *testing.T) {
+	l := NewLane(0, 1, wire.Newest, testKeys, fastSource{})
+	l.Aim(netip.MustParseAddrPort("127.0.0.1:9"))
+	ctx, stop := context.WithCancel(t.Context())
+	defer l.readers.Wait()
+	defer stop()
+	for range maxFlows {
+		l.send(ctx, time.Hour, maxFlows, []byte{0}, 1)
+	}
+	l.send(ctx, time.Hour+2*portPatience, 1, []byte{0}, 1)
+	if i := slices.IndexFunc(l.flows[1:], func(f *outbound) bool { return f != nil }); i >= 0 {
+		t.Errorf("flow %d is kept", i+1)
 	}
 }

@@ -22,8 +22,8 @@ type motion struct {
 
 // stallWatch times how long a job has wanted to move, and has not.
 type stallWatch struct {
-	blocked bool // Begin had no step to give
-	last    motion
+	blocked bool            // Begin had no step to give
+	seen    map[motion]bool // in this wait
 	since   time.Time
 	checked time.Time
 }
@@ -52,7 +52,7 @@ func (j *Job) motion() motion {
 // watchForStall raises a diagnosis while the caller has waited long for a step that does not advance.
 // A step that is open but has nothing under way is waiting for the caller, not the other way round.
 func (j *Job) watchForStall(now time.Time) {
-	const period = 250 * time.Millisecond
+	const period, maxSeen = 250 * time.Millisecond, 256
 	w := &j.stall
 	if now.Sub(w.checked) < period {
 		return
@@ -64,10 +64,20 @@ func (j *Job) watchForStall(now time.Time) {
 	_, inView := j.ledger.View()
 	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending > 0)))
 	latest := j.motion()
-	if !waiting || slept || latest != w.last {
+	if !waiting || slept || len(w.seen) >= maxSeen {
+		w.seen = nil
+	}
+	// Only a new figure is progress. A row leaves out a host's bytes whenever its report is late, and so may swing between the same few.
+	if !w.seen[latest] {
 		w.since = now
 	}
-	w.last, w.checked = latest, now
+	if w.seen == nil && waiting {
+		w.seen = map[motion]bool{}
+	}
+	if waiting {
+		w.seen[latest] = true
+	}
+	w.checked = now
 	if waited := now.Sub(w.since); waited >= stallTime {
 		suspect := j.ledger.Suspect(now)
 		j.engine.transport.Access.Findings.RaiseUntil(now, now.Add(4*period), mesh.Diagnosis{Code: diagnosis.JobStalled, Subject: mesh.Subject{Site: suspect.Site},

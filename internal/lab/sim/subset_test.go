@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -86,6 +89,24 @@ func TestOnlyAJobThatDoesNotMoveIsStalled(t *testing.T) {
 	s.expect(slices.Equal(stalled(), []mesh.Site{2}), "after 10 s the sites blamed are %v", stalled())
 	s.resume(s.hostAt[2][0])
 	s.until("the diagnosis ends", func() bool { return stalled() == nil })
+}
+
+func TestAStalledJobIsNamedThoughAnotherRunsAmongTheSameSites(t *testing.T) {
+	known.Issue(t, "stall-hidden-by-another-job", "it is said that site 1")
+	s := begin(t, cluster(2, 1, 2))
+	var jobs []*job
+	for host := range uint16(2) {
+		work := func(uint64, uint32) []collective.Spec {
+			return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 1 << 20}}
+		}
+		cfg := collective.JobConfig{Name: fmt.Sprint("job ", host), Hosts: [][]mesh.Host{{{Site: 0, ID: host}}, {{Site: 1, ID: host}}}}
+		jobs = append(jobs, s.addJob(cfg, training{groups: 1, work: work}, math.MaxUint64))
+	}
+	s.commits(jobs[0], 2)
+	s.pause(s.hostAt[1][1])
+	s.wait(10 * time.Second)
+	said := s.findings(diagnosis.JobStalled, 1)
+	s.expect(strings.Contains(said, "job 1") && !strings.Contains(said, "job 0"), "after 10 s it is said that site 1 %q", said)
 }
 
 // The last plan's routes are for work that has ended, and its trees for links as they once were.

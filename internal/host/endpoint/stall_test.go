@@ -1,0 +1,23 @@
+package endpoint_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/proto/diagnosis"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A relay leaves a host's bytes out of the row whenever its report is a little late.
+func TestFiguresThatComeAndGoAreNoSignOfProgress(t *testing.T) {
+	o := newOverlay(t, 2)
+	_, steps := o.beginJob(collective.JobConfig{Patience: time.Hour})
+	steps[0].Seal(o.now)
+	access := o.sites[0].Access
+	o.until(10*time.Second, "naming the stall", func() bool {
+		access.Table[0].Work.To[1].Tree = 10_000 * uint64(o.now.Unix()%2)
+		return slices.ContainsFunc(access.Findings.Standing(o.now), func(d mesh.Diagnosis) bool { return d.Code == diagnosis.JobStalled })
+	})
+}

@@ -7,7 +7,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 | The limit | Now |
 | --- | --- |
-| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md) |
+| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), but for one known issue |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
@@ -36,4 +36,4 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 ## Still open
 
 The rest are [known issues](../README.md#known-issues): [a ring of one-way links](bugs/ring-of-one-way-links.md), [a second job behind a partition](bugs/second-job-behind-a-partition.md),
-and [every site losing a host at once](bugs/every-site-loses-a-host.md).
+[one of two members that decides alone](bugs/spare-beyond-a-split-lan.md), and [every site losing a host at once](bugs/every-site-loses-a-host.md).

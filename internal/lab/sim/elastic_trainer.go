@@ -177,6 +177,9 @@ func (t *elasticTrainer) begin() {
 	}
 	a := &elasticAttempt{trainer: t, step: s, commits: t.elastic.Applied(), history: t.history, begun: w.now, team: t.elastic.Team(),
 		changes: t.elastic.Changes(), firstHost: t.job.posts[t.site][0].process}
+	if t.place == 0 {
+		a.firstHost = t.process // which may have been replaced already
+	}
 	if t.past.step(s.Number()) == nil {
 		t.past.steps[s.Number()] = &stepStory{begun: w.now, changesFrom: w.now}
 	}

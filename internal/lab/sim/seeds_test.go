@@ -48,6 +48,10 @@ func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
 func TestCircleSeeds(t *testing.T)  { runSeeds(t, RunCircles) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
+	runSomeSeeds(t, *seedCount, run)
+}
+
+func runSomeSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (Result, error)) {
 	if *oneSeed != 0 {
 		if _, err := run(*oneSeed, t.Output()); err != nil {
 			t.Fatal(err)
@@ -55,7 +59,6 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
 		return
 	}
 	const maxFailures = 20
-	count := *seedCount
 	if testing.Short() {
 		count = 20
 	}

@@ -1,19 +1,20 @@
 package sim
 
 import (
-	"io"
+	"flag"
 	"testing"
 )
 
-// These runs are three times as long as the others, so only every third seed is played unless one is asked for.
+// These runs are three times as long as the others, so by default there are a third as many.
 func TestSuccessionSeeds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the other families run the same code")
 	}
-	runSeeds(t, func(seed uint64, log io.Writer) (Result, error) {
-		if seed%3 != 0 && log == nil {
-			return Result{}, nil
+	count := *seedCount / 3
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "seeds" {
+			count = *seedCount
 		}
-		return RunSuccessions(seed, log)
 	})
+	runSomeSeeds(t, count, RunSuccessions)
 }

@@ -55,6 +55,18 @@ func (e *Endpoint) replaced(spares map[string]map[int]int) (dead []mesh.Host) {
 	return dead
 }
 
+// firsts returns the first host of each site of a roster, as it was listed.
+func (e *Endpoint) firsts(roster [][]mesh.Host, listed map[string][]int) (firsts []mesh.Host) {
+	for _, hosts := range roster {
+		first := hostOf(hosts[0].Site, 0)
+		if ids := listed[e.names[first.Site]]; len(ids) > 0 {
+			first = hostOf(first.Site, slices.Min(ids))
+		}
+		firsts = append(firsts, first)
+	}
+	return firsts
+}
+
 // elasticSpec returns an operation as an elastic job runs it.
 func (j *Job) elasticSpec(spec collective.Spec) (collective.Spec, error) {
 	switch spec.Kind {

@@ -92,7 +92,8 @@ type JobConfig struct {
 	ExcludeLate bool
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced gets
-	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job.
+	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job. The README's
+	// known issues say when it can commit before it is told.
 	Spares map[string]map[int]int
 }
 
@@ -123,7 +124,11 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 	if err := j.await(ctx, func(time.Time) bool { return j.core.Joined() }); err != nil {
 		if ctx.Err() != nil {
 			e.driver.Do(func(now time.Time) {
-				err = fmt.Errorf("waiting for %s: %w", e.names[j.core.Ledger().Suspect(now).Site], err)
+				suspect := j.core.Ledger().Suspect(now)
+				if suspect.Cause == commit.Mismatch {
+					err = fmt.Errorf("%s: %w", suspect.Detail, err)
+				}
+				err = fmt.Errorf("waiting for %s: %w", e.names[suspect.Site], err)
 			})
 		}
 		if errors.Is(err, commit.ErrCodec) {
@@ -166,7 +171,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
 		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate,
-		MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares)})
+		MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares), Firsts: e.firsts(hosts, cfg.Hosts)})
 	if err != nil {
 		return nil, err
 	}

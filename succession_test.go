@@ -471,3 +471,77 @@ func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
 		s.ends(b[0], ErrJobLost)
 	})
 }
+
+func TestARunOnAnOldSpareIsAnotherJob(t *testing.T) {
+	for _, seatIsFree := range []bool{false, true} {
+		onStage(t, 3, 2, func(s *stage) {
+			cfg := elasticAt("abc", 2)
+			first := s.trainAll(cfg)
+			for _, host := range []int{1, 0} {
+				first[0].kill()
+				first[0] = s.train(0, host, []JobConfig{cfg, withSpare(cfg, "a", 0, 1)}[host])
+				s.goOn(first...)
+			}
+			if seatIsFree {
+				first[2].kill()
+				first = first[:2]
+			}
+			cfg.Hosts = map[string][]int{"a": {1}, "b": {1}, "c": {1}}
+			second := []*pupil{s.train(0, 1, cfg), s.train(1, 1, cfg), s.train(2, 1, cfg)}
+			s.goOn(second...)
+			s.goOn(first...)
+			if sum := second[2].past()[0]; sum == first[0].past()[0] {
+				s.Errorf("the second run has the first's sum, %s", sum)
+			}
+		})
+	}
+}
+
+func TestAJobOfTheOtherKindMayFollowOneThatClosesLate(t *testing.T) {
+	for minSites := range 2 {
+		onStage(t, 2, 1, func(s *stage) {
+			actors := []*actor{s.boot(0, 0), s.boot(1, 0)}
+			jobs, _ := s.joinAll(elasticAt("ab", minSites), actors...)
+			together(2, func(i int) {
+				time.Sleep(time.Duration(i) * 20 * time.Second)
+				jobs[i].Close()
+				next := elasticAt("ab", 1-minSites)
+				if i == 0 {
+					if _, err := actors[i].Join(s.within(10*time.Second), next); !strings.Contains(fmt.Sprint(err), "runs a job of this name") {
+						s.Errorf("a Join that cannot wait says: %v", err)
+					}
+				}
+				if _, err := actors[i].Join(s.within(time.Minute), next); err != nil {
+					s.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestASpareWithHalfOfItsRelaysGetsIn(t *testing.T) {
+	known.Issue(t, "spare-waits-for-most-relays", "never came true that the spare gets in")
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		s.trainAll(cfg)[1].kill()
+		b := s.boot(1, 1)
+		b.driver.Do(func(time.Time) { b.core.Access.SetRelays([]uint8{0, 1}) })
+		spare := b.train(withSpare(cfg, "b", 0, 1), 0)
+		s.until("the spare gets in", func() bool { return len(spare.past()) > 0 })
+	})
+}
+
+func TestASoleMemberThatWasReplacedCommitsNothing(t *testing.T) {
+	known.Issue(t, "spare-beyond-a-split-lan", "it has committed")
+	onStage(t, 1, 2, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		old.unplug()
+		s.goOn(s.train(0, 1, withSpare(cfg, "a", 0, 1)))
+		before := len(old.past())
+		time.Sleep(time.Minute)
+		if len(old.past()) > before {
+			s.Error("it has committed beside its spare")
+		}
+	})
+}

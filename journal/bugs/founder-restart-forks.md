@@ -4,7 +4,7 @@
 
 **Cause.** Founding waited only for the listed sites. A notice of another founding was dropped, yet counted as a sign of life, and a newcomer believed the first record that it heard.
 
-**Fix.** Founders ask every other host of the cluster, and an endpoint with no such job says so. A record lists every host that has been one of its delegates, so a job that only has the same name is left alone.
+**Fix.** Founders ask every other host of the cluster, and an endpoint with no such job says so. A record lists the first host of every site that it has had, so a job that only has the same name is left alone.
 A process that has read a member's token and is not the seated one proves that seat gone, whatever job it is in. Each founding has an age, and the younger ends (`ErrJobLost`) when it hears an older one that can decide.
 A newcomer waits 3 s before it believes a record whose members cannot decide. A host whose first host has gone over to another founding is told; the simulator's new seeds found that it waited for ever.
 An independent check found two jobs that never met, when a spare had founded the second, and two that never ended, when the older waited to be sure. So founders go on asking the silent, one every 1.5 s, and an older job that only waits still counts.

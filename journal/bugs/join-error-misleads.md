@@ -4,8 +4,9 @@
 
 **Cause.** An elastic job hashed the codec with the rest, and each kind of job dropped the other's messages as malformed.
 
-**Fix.** The codec is kept apart. A neighbour that runs the other kind of job for longer than closing takes is an error at both ends.
+**Fix.** The codec is kept apart. A neighbour that is joining the other kind of job is an error at both ends.
+At first one that was *running* the other kind was too. An independent check showed that this may be an earlier job that is yet to close, so it is waited for, and named if `Join` gives up.
 
-**Cost.** That error comes after 6.5 s. As with any other setting, it also comes if a neighbour takes longer than that to close an earlier job of the same name.
+**Cost.** The error comes after 6.5 s.
 
-**Test.** `TestJoinSaysWhatDiffers`.
+**Test.** `TestJoinSaysWhatDiffers`, `TestAJobOfTheOtherKindMayFollowOneThatClosesLate`.

@@ -7,11 +7,12 @@
 **Open**, though narrowed. A spare now counts only while it is in touch with most of the site's relays, and a host with under half counts as away. So they share a relay, and no split of the site's network can cause it.
 What is left takes relays that answer both hosts and yet lose every call between them, or a machine whose clock stood still while it was suspended.
 An independent check found a third way: the successor runs as the *same* host, and is itself cut off when the old process returns to a restarted peer. There is then no other host to ask, and the old one gives its peer only 3 s to meet both. To wait for ever would stop every job of two at a long pause and a restart.
-A job of three or five members never decides by half.
+The same holds for half of four or six members, if every first host of that half is replaced. Three or five never decide by half.
+And a *sole* member that is replaced while it is cut off goes on committing until it can be told: it needs nobody's word, so nobody can stop it.
 
 Two ways to do without the timer were weighed, and neither was built:
 
 - Wait for every host of the site. The model shows that this is safe (`ALL_ANSWER`). But spares are idle, so each such job would hang at the other's first restart.
 - Have most relays record a spare, and ask most relays before deciding. That is safe if only relays that have not restarted since are counted. It needs a new frame, and a host to know each relay's incarnation beforehand, so to be attached to most of them. And the restart of a site's only relay would stop the job for good. It is the next thing to try.
 
-**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`.
+**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`.

@@ -37,7 +37,7 @@ type membership struct {
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 	ledger := commit.NewElastic(commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
-		Replaces: j.cfg.Replaces, Weight: j.listedWeight(), Cluster: j.engine.transport,
+		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Cluster: j.engine.transport,
 		Knock: j.sender(j.engine.transport.Knock)}, now)
 	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
 }

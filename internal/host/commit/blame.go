@@ -42,6 +42,9 @@ func (s stage) fault(h mesh.Host) Fault {
 // restarted, else one that has not opened the step, else one that has not voted.
 func (m *Member) Suspect(now time.Time) Fault {
 	m.now = now
+	if f, ok := m.clash.suspect(now); ok && !m.hasJoined {
+		return f
+	}
 	switch {
 	case m.delegate && m.inView():
 		return m.suspectInView()

@@ -80,7 +80,7 @@ func (d *delegate) hosts() []*contact { return d.host.post.locals[1:] }
 // presentSeat returns the seat that the site's present processes would have.
 func (d *delegate) presentSeat() Seat {
 	e := d.host
-	s := Seat{Hosts: []mesh.Host{e.cfg.Self}, Weight: e.cfg.Weight, delegate: e.post.incarnation, id: d.presentSeatID()}
+	s := Seat{Hosts: []mesh.Host{e.cfg.Self}, Weight: e.cfg.Weight, listed: e.ownFirst().ID, delegate: e.post.incarnation, id: d.presentSeatID()}
 	for _, c := range d.hosts() {
 		s.Hosts = append(s.Hosts, c.host)
 	}

@@ -21,6 +21,8 @@ type ElasticConfig struct {
 	Weight   int // this site's
 	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
+	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
+	Firsts []mesh.Host
 	// Knock, if set, is Send for a question to a host that may well be idle.
 	Knock   func(to mesh.Host, msg []byte)
 	Cluster Cluster // nil if the job's hosts are all that there is
@@ -107,6 +109,11 @@ const (
 func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	if cfg.Patience <= 0 {
 		cfg.Patience = DefaultElasticPatience
+	}
+	if cfg.Firsts == nil {
+		for _, hosts := range cfg.Hosts {
+			cfg.Firsts = append(cfg.Firsts, hosts[0])
+		}
 	}
 	if cfg.Cluster == nil {
 		cfg.Cluster = noCluster{}
@@ -321,6 +328,9 @@ func (e *Elastic) Settled() bool {
 // Suspect returns whom the job is waiting for.
 func (e *Elastic) Suspect(now time.Time) Fault {
 	e.post.now = now
+	if f, ok := e.clash.suspect(now); ok && !e.Knows() {
+		return f
+	}
 	if e.delegate != nil {
 		return e.delegate.suspect()
 	}
@@ -344,17 +354,22 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 		err = errMalformed
 	}
 	if err != nil {
-		if _, other := decode(b); other != nil {
+		msg, other := decode(b)
+		if other != nil {
 			return fmt.Errorf("from host %v: %w", from, err)
 		}
 		if find(e.post.contacts(), from) != nil {
-			e.clash.note(now)
+			e.clash.note(now, from, msg.hasJoined)
 		}
 		return nil
 	}
 	e.setTime(now)
 	p := e.post
 	if n.contests && n.place != p.place {
+		return nil
+	}
+	if n.record.exists() && n.record.job != e.record.job && !n.answer && !e.related(from, n) {
+		e.cfg.disown(from, b) // it still calls a host that was once its spare
 		return nil
 	}
 	c, current := p.take(from, n)

@@ -65,7 +65,7 @@ func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 		}
 	}
 	if r := &d.roll; r.token == n.read && r.answered != nil {
-		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, self)
+		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, d.host.ownFirst())
 		r.contends[from] = from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
 		runsIt := !d.host.Knows() && d.host.related(from, n) && !n.leaving && n.failure == healthy
 		r.answered[from] = !r.contends[from] && !runsIt
@@ -111,15 +111,17 @@ func (d *delegate) askOn() {
 	p.send(inTurn(d.unasked, d.turns), address{asks: true}, p.scratch)
 }
 
-// related reports whether a notice is of this host's job: its sender stands in for a host that this one was
-// told of, or such a host has been one of its delegates.
+// related reports whether a notice is of this host's job: it is from a host that this one was given,
+// or the two jobs have listed the same host first at some site.
 func (e *Elastic) related(from mesh.Host, n *notice) bool {
-	toldOf := func(h mesh.Host) bool {
-		return slices.Contains(e.cfg.Replaces, h) || slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0] == h })
-	}
-	return n.record.exists() && (slices.ContainsFunc(n.record.delegates, toldOf) ||
-		slices.ContainsFunc(n.replaces, func(id uint16) bool { return toldOf(mesh.Host{Site: from.Site, ID: id}) }))
+	given := slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, from) })
+	shared := slices.ContainsFunc(n.record.delegates, func(h mesh.Host) bool {
+		return slices.Contains(e.cfg.Firsts, h) || slices.Contains(e.record.delegates, h)
+	})
+	return n.record.exists() && (given || shared)
 }
+
+func (e *Elastic) ownFirst() mesh.Host { return e.cfg.Firsts[e.cfg.position()] }
 
 // believes reports whether a delegate that knows of no job is to take this one for it. If the sender's cannot
 // decide, it may be left over from before a later founding, whose members get time to be heard.

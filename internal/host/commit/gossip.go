@@ -111,15 +111,15 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 func (m *Member) meetElastic(now time.Time, from mesh.Host, b []byte) bool {
 	n, err := decodeNotice(b)
 	if err == nil && !n.asks && !n.answer && m.byHost[from] != nil {
-		m.clash.note(now)
+		m.clash.note(now, from, n.record.exists())
 	}
-	m.disown(from, b)
+	m.cfg.disown(from, b)
 	return err == nil
 }
 
-func (m *Member) disown(to mesh.Host, b []byte) {
-	if answer := Disown(b, m.cfg.protocolWith(to)); answer != nil {
-		m.cfg.Send(to, answer)
+func (c *Config) disown(to mesh.Host, b []byte) {
+	if answer := Disown(b, c.protocolWith(to)); answer != nil {
+		c.Send(to, answer)
 	}
 }
 
@@ -128,7 +128,7 @@ func (m *Member) disown(to mesh.Host, b []byte) {
 func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	msg, err := decode(b)
 	if err != nil {
-		m.disown(from, b)
+		m.cfg.disown(from, b)
 	}
 	if err != nil || !m.ofLastView(msg) {
 		return

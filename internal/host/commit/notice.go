@@ -127,7 +127,7 @@ func (s *Seat) Valid() bool {
 	if s.id == 0 {
 		return reflect.ValueOf(s).Elem().IsZero()
 	}
-	return len(s.Hosts) > 0 && s.Weight > 0 && s.Weight <= math.MaxUint16 && max(s.round, s.step) <= maxCounter
+	return len(s.Hosts) > 0 && s.listed < mesh.MaxHosts && s.Weight > 0 && s.Weight <= math.MaxUint16 && max(s.round, s.step) <= maxCounter
 }
 
 // hostList is some of one site's hosts. They travel as runs of numbers, since a site's are mostly one run.

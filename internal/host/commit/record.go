@@ -13,6 +13,7 @@ type Seat struct {
 	Hosts  hostList // by place, the delegate first; never modified
 	Weight int
 
+	listed   uint16 // the host that was listed first: the delegate, or the one that it stands in for
 	delegate uint64 // its incarnation
 	id       uint64 // a hash of all the hosts' incarnations
 	round    uint64 // the first in which it counts
@@ -45,8 +46,8 @@ type record struct {
 	steps ledger
 	seats []Seat `most:"32"` // by ascending site; none once the job has ended
 	exits []exit `most:"32"`
-	// delegates are the hosts that have ever been seated as one. Only a job that shares one with this
-	// is a second founding of it: any other just has the same name.
+	// delegates are the hosts that have ever been listed first for a seat. Only a job that shares one with this
+	// is a second founding of it: any other just has the same name, even if it runs on one of this job's old spares.
 	delegates []mesh.Host `most:"96"`
 	// kept, unless zero, is one more than a number of commits. Members keep the state as
 	// it was after so many, and every result since, for the sites that are catching up.
@@ -116,8 +117,8 @@ func (r record) reseated(leave mesh.SiteSet, enter []Seat) record {
 	for _, s := range enter {
 		s.round, s.step = r.round, r.steps.next
 		seats = append(seats, s)
-		if len(r.delegates) < maxDelegates && !slices.Contains(r.delegates, s.Hosts[0]) {
-			r.delegates = append(slices.Clip(r.delegates), s.Hosts[0])
+		if first := (mesh.Host{Site: s.Site(), ID: s.listed}); len(r.delegates) < maxDelegates && !slices.Contains(r.delegates, first) {
+			r.delegates = append(slices.Clip(r.delegates), first)
 		}
 	}
 	slices.SortFunc(seats, func(a, b Seat) int { return cmp.Compare(a.Site(), b.Site()) })

@@ -111,7 +111,7 @@ func (j *elasticJob) configFor(m *machine) collective.JobConfig {
 	sites := max(min(cmp.Or(j.founders, j.listed), len(j.posts)-j.departed), int(m.site)+1)
 	cfg.Hosts, cfg.Weights = slices.Clone(cfg.Hosts[:sites]), cfg.Weights[:sites]
 	for site, first := range cfg.Hosts {
-		cfg.Hosts[site] = nil
+		cfg.Hosts[site], cfg.Firsts = nil, append(cfg.Firsts, first[0])
 		for place, other := range j.posts[site] {
 			if other.host() != first[place] {
 				cfg.Replaces = append(cfg.Replaces, first[place])

@@ -6,6 +6,7 @@ import json
 import os
 import sys
 import threading
+import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -28,7 +29,7 @@ import braid
 import braid.torch
 from braid import _memory, _undo
 from braid._connection import Connection, Request
-from braid.torch import _guard
+from braid.torch import _guard, _outcomes
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -144,6 +145,15 @@ def a_signal_before_the_backward_pass_sends_every_site_back():
             loss.backward()
     with model.no_sync():
         backward(model)
+    backward(model)
+    check(model)
+
+
+def settle_alone_stops_nobody():
+    model = DistributedDataParallel(Network())
+    if LAST:
+        model(mine())
+        braid.torch.settle()
     backward(model)
     check(model)
 
@@ -445,6 +455,20 @@ def a_neighbour_that_stops_early_is_no_mismatch():
         with pytest.raises(braid.AbortedError) as caught:
             braid.torch.commit()
         assert (caught.value.site, caught.value.cause) == ("north", "requested")
+
+
+def timeouts_between_updates_are_progress():
+    outcomes, optimizer = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60)), torch.optim.SGD([torch.ones(1)])
+    late = mock.Mock(**{"commit.side_effect": braid.AbortedError("late", cause="late")})
+    braid.torch.settle()
+    for updates in (True, False):
+        with contextlib.nullcontext() if updates else pytest.raises(braid.JobLostError):
+            for _ in range(5):
+                outcomes.commit(mock.Mock(), 0, False)
+                with contextlib.suppress(braid.AbortedError):
+                    outcomes.commit(late, time.monotonic() - 60, False)
+                if updates:
+                    optimizer.step()
 
 
 def a_site_that_stays_away_loses_the_job():

@@ -131,8 +131,6 @@ def held_passes_count_once():
         for clear, set_to_none in zip(clears, itertools.cycle([True, False])):
             optimizer.zero_grad(set_to_none)
             accumulate(model, switch, [0, 1])
-            if failure is braid.torch.settle and not clear:
-                continue
             failure()
             if clear:
                 clear(model, optimizer)
@@ -153,8 +151,11 @@ def held_passes_count_once_after_a_failure_in_another_group():
 def a_zero_grad_before_settle_is_not_trusted():
     model, optimizer = with_hsdp(on=unsharded)
     accumulate(model, HOLDS[0], [0])
-    optimizer.zero_grad()
-    braid.torch.settle()
+    try:
+        interrupt()
+    except KeyboardInterrupt:
+        optimizer.zero_grad()
+        braid.torch.settle()
     with pytest.raises(braid.BraidError, match="after any settle"):
         accumulate(model, HOLDS[0], [0])
     braid.torch.settle()
@@ -182,6 +183,19 @@ def a_signal_at_one_site_sends_every_site_back():
         second.backward()
     braid.torch.settle()
     signalled = False
+    optimizer.zero_grad()
+    for batch in (0, 1):
+        loss(model, batch).backward()
+    check(optimizer, [0, 1])
+
+
+def a_signal_between_two_reduced_passes_sends_every_site_back():
+    model, optimizer = with_hsdp()
+    loss(model, 0).backward()
+    if RANK < WORLD - SHARDS:
+        with pytest.raises(braid.AbortedError):
+            loss(model, 1).backward()
+    braid.torch.settle()
     optimizer.zero_grad()
     for batch in (0, 1):
         loss(model, batch).backward()

@@ -28,6 +28,8 @@ CASES = {
         "join_with_a_shrinking_divisor",
         "other_threads_have_steps_of_their_own",
         "a_future_does_not_wait",
+        "settle_alone_stops_nobody",
+        "timeouts_between_updates_are_progress",
         "a_monitored_barrier",
         "a_timeout_of_a_year",
         "every_way_into_ddp_is_guarded",

@@ -10,6 +10,7 @@ CASES = [
     "a_zero_grad_before_settle_is_not_trusted",
     "a_signal_among_shards_is_final",
     "a_signal_at_one_site_sends_every_site_back",
+    "a_signal_between_two_reduced_passes_sends_every_site_back",
     "the_models_zero_grad_reaches_a_gathered_unit",
     "held_passes_count_once_if_the_root_is_gathered",
     "a_held_pass_that_fails_must_be_cleared",

@@ -13,6 +13,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _compat
 from ._guard import Named, Watch, digest
+from ._progress import Gradients
 from ._spoilt import is_clear, spoilt
 from ._work import Work
 from .sync import Setback, Sync
@@ -75,6 +76,7 @@ class _Model:
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
+        self._at_settle: Gradients | None = None  # if there has been one since its last forward pass, and no failure
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
@@ -89,6 +91,10 @@ class _Model:
         sync.recoverers.add(self)
 
     def prepare_forward(self, ddp: DistributedDataParallel) -> None:
+        if self._at_settle is not None and torch.is_grad_enabled():
+            at_settle, self._at_settle = self._at_settle, None
+            if at_settle.were_discarded() or (self._expects_gradients and not ddp.require_backward_grad_sync):
+                _sync_of(ddp).send_back()
         if self._has_failed:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
             ddp.require_forward_param_sync = True
@@ -130,12 +136,13 @@ class _Model:
             _compat.forget_forward_passes(ddp)
             self._expects_gradients = False
 
-    def is_interrupted(self) -> bool:
-        return self._in_iteration  # from its first reduced gradient on, its Watch knows
+    def is_interrupted(self, by_exception: bool) -> bool:
+        return by_exception and self._in_iteration  # from its first reduced gradient on, its Watch knows
 
     def recover(self, setback: Setback) -> None:
         self._has_failed |= setback.failed
-        self._in_iteration &= not setback.failed
+        self._in_iteration &= not setback.own
+        self._at_settle = None if self._has_failed else Gradients(parameter for _, parameter in self._parameters())
         attempt = self._watch.attempt
         failed = attempt is not None and attempt.error is not None
         if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):

@@ -170,7 +170,7 @@ class Watch:
         self._send(attempt)
         self._guard.check()
 
-    def is_interrupted(self) -> bool:
+    def is_interrupted(self, by_exception: bool) -> bool:
         return self.compares and self in self._sync.riders  # its pass was cut short
 
     def recover(self, setback: Setback) -> None:

@@ -15,11 +15,11 @@ import time
 from ..errors import AbortedError, InDoubtError, JobLostError
 from ..job import Job
 from ..step import Step
+from ._progress import updates
 
 log = logging.getLogger("braid")
 
 _LEAST_REPRIEVE = 60.0  # seconds: a short timeout is meant to end a step, and not the job
-_LONGEST_ITERATION = 1000  # steps: aborts that are further apart are taken for progress, however regular
 
 _DIFFERENT_CALLS = "mismatch", "diverged"  # the second, if one site made fewer
 _GONE = "left", "restarted"
@@ -38,6 +38,7 @@ class Outcomes:
         self._job = job
         self._commits = 0  # since the last abort
         self._stride: int | None = None  # how many came between that one and the one before, if there has been one
+        self._updates = 0  # as of then
         self._differed = False  # it was for different calls
         self._wasted = 0.0  # seconds in steps that timed out, at one place in the script
 
@@ -67,10 +68,11 @@ class Outcomes:
     def _why_hopeless(self, abort: AbortedError, seconds: float, differed: bool) -> str:
         # A script that does a whole iteration again commits its first steps again, and then fails after as many as before.
         at_once = self._stride is not None and self._commits == 0
-        same_place = at_once or (self._commits == self._stride and self._commits <= _LONGEST_ITERATION)
+        same_place = at_once or self._commits == self._stride
         out_of_phase = differed and (at_once or (same_place and self._differed))
-        self._wasted = (self._wasted if same_place else 0) + (seconds if abort.cause in _TIMED_OUT else 0)
-        self._commits, self._stride, self._differed = 0, self._commits, differed
+        stuck = at_once or (same_place and self._updates == updates())  # and not just slow at the end of every epoch
+        self._wasted = (self._wasted if stuck else 0) + (seconds if abort.cause in _TIMED_OUT else 0)
+        self._commits, self._stride, self._updates, self._differed = 0, self._commits, updates(), differed
         job = self._job
         if not job.rejoin and abort.cause in _GONE:
             return f"a rank at {abort.site} has died or left, and no other can take its place"

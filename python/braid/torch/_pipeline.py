@@ -178,6 +178,10 @@ class Pipeline:
         attempt.ended = False
         self._receiver.submit(self._resolve, attempt, timeout)
 
+    @property
+    def is_broken(self) -> bool:
+        return self._broken is not None
+
     def stop(self) -> None:
         self._sender.stop(STOP_TIMEOUT)
         self._receiver.stop(STOP_TIMEOUT)
@@ -376,7 +380,7 @@ class Pipeline:
             elif attempt.skipped or not isinstance(attempt.error, InDoubtError):
                 self._restore(attempt)
         except Exception as error:
-            attempt.error = error  # no longer an AbortedError, which would promise that all was put back
+            self._broken = attempt.error = error  # no longer an AbortedError, which would promise that all was put back
         attempt.writers = []
         if not isinstance(attempt.error, InDoubtError):
             attempt.blanks = []  # they would keep the gradients alive

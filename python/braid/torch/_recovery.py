@@ -13,6 +13,7 @@ from ..errors import BraidError
 from . import _compat
 from ._compat import Unit
 from ._pipeline import Attempt
+from ._progress import Gradients
 from ._spoilt import is_clear, local, spoilt
 from .sync import Setback, Sync
 
@@ -75,7 +76,9 @@ class Recovery:
     def __init__(self, units: Sequence[Unit], sync: Sync) -> None:
         self.holding: set[Unit] = set()
         self.takers: dict[Unit, Attempt] = {}
-        self._units = units
+        self._units, self._sync = units, sync
+        self._has_failed = False  # a step has, since the last forward pass
+        self._at_settle: Gradients | None = None  # if there has been one since then, and no failure
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
         self._whole_marks: dict[Unit, _Mark] = {}
         self._interrupted: list[Unit] = []
@@ -97,14 +100,14 @@ class Recovery:
         else:
             self.holding.discard(unit)
 
-    def is_interrupted(self) -> bool:
+    def is_interrupted(self, by_exception: bool) -> bool:
         """Gradients that are held, and were not marked by a failure, may have missed a zero_grad() already."""
-        self._interrupted = [unit for unit in self._units if unit in self.holding and unit not in self._marks]
+        self._interrupted = [unit for unit in self._units if by_exception and unit in self.holding and unit not in self._marks]
         cut = [unit for unit in self._units if unit.is_in_backward or (unit.is_in_forward and unit not in self._cut_in_forward)]
         if not self._out_of_line and any(unit.has_neighbours for unit in cut):
             self._out_of_line = True
             raise BraidError(_OUT_OF_LINE)  # now, since a step would wait for a neighbour that is waiting for this rank
-        return bool(self._interrupted or cut or self._in_iteration)
+        return bool(self._interrupted or cut or (by_exception and self._in_iteration))
 
     @torch.no_grad()
     def recover(self, setback: Setback) -> None:
@@ -117,7 +120,12 @@ class Recovery:
                 del self.takers[unit]
                 spoilt.add(unit.parameters)
         self._interrupted = []
-        self._in_iteration &= not setback.failed
+        self._in_iteration &= not setback.own
+        self._has_failed |= setback.failed
+        if self._has_failed or self._sync.job.elastic:
+            self._at_settle = None
+        else:
+            self._at_settle = Gradients(parameter for unit in self._units for parameter in unit.parameters)
         for unit in cut:
             unit.rewind()
         self._cut_in_forward = [unit for unit in self._units if unit.is_in_forward]
@@ -160,17 +168,26 @@ class Recovery:
                 parameter.grad = _new_gradient(parameter, math.nan)
         spoilt.add(unit.parameters)
 
+    def _begin_forward(self) -> None:
+        if self._at_settle is not None:
+            at_settle, self._at_settle = self._at_settle, None
+            marks = itertools.chain(*self._marks.values())
+            if at_settle.were_discarded() or any(mark.was_cleared() for mark in marks):
+                self._sync.send_back()
+        self._in_iteration, self._has_failed = True, False
+
     def _checker(self, unit: Unit) -> Any:
         def before_forward(module: torch.nn.Module, inputs: Any) -> None:
             if self._out_of_line:
                 raise BraidError(_OUT_OF_LINE)
-            self._in_iteration |= torch.is_grad_enabled() and not _compat.in_backward()
             if unit.is_in_backward and not _compat.in_backward():
                 raise BraidError("an exception has cut the last backward pass short, and FSDP2 would reduce no more gradients: call settle()")
             if self._cut_in_forward and module in unit.forward_roots:  # or else the script has caught the failure inside the pass
                 for cut in [cut for cut in self._cut_in_forward if cut.root is unit.root]:
                     self._cut_in_forward.remove(cut)
                     cut.rewind()
+            if torch.is_grad_enabled() and not _compat.in_backward():
+                self._begin_forward()
 
         return before_forward
 
@@ -183,7 +200,6 @@ class ShardedAcrossSites(Recovery):
 
     def __init__(self, root: torch.nn.Module, sync: Sync) -> None:
         super().__init__([unit for unit in Unit.all_of(root) if not unit.is_taken_over], sync)
-        self._sync = sync
         for unit in self._units:
             unit.take_over(functools.partial(self._post_backward, unit))
 

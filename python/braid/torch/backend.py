@@ -109,7 +109,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._keepers = [keeper]
 
     def _own_sync(self) -> Sync:
-        if self._trainer in (None, threading.current_thread()) or in_backward():
+        if self._trainer in (None, threading.current_thread()) or in_backward() or self.sync.is_own_thread():
             return self.sync
         if len(self._syncs) == 1:
             self._syncs.append(self._join("/beside"))

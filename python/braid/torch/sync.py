@@ -17,12 +17,13 @@ import torch
 
 from .._arrays import Reduction
 from .._threads import Worker, uninterrupted
-from ..errors import AbortedError, BraidError, ExcludedError, InDoubtError, StepError
+from ..errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, StepError
 from ..job import Job
 from . import _collectives
 from ._collectives import Collective
 from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_autograd_node, in_backward
 from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
+from ._progress import count_updates
 from ._site import Site
 from ._staging import Ready
 from ._work import Deferred, Eventual, Future, Work
@@ -38,16 +39,21 @@ class Setback(NamedTuple):
 
     Attributes:
         failed: A step has failed at all the ranks of the recoverer's group. If not, one has at some of them, or settle() is about to return.
+        own: That step was of the recoverer's own group.
         spoilt_pass: The backward pass that failed, if any. Those inside it have greater numbers.
     """
 
-    failed: bool
-    spoilt_pass: int | None
+    failed: bool = False
+    own: bool = False
+    spoilt_pass: int | None = None
 
 
 class Recoverer(Protocol):
-    def is_interrupted(self) -> bool:
-        """Whether, if settle() is called now, the iteration cannot be continued, and must be done again. Raises if it cannot be."""
+    def is_interrupted(self, by_exception: bool) -> bool:
+        """Whether settle() finds an iteration that must be done again. Raises if it cannot be.
+
+        ``by_exception`` says that the script is handling one which is not Braid's. If not, it may only want the count.
+        """
 
     def recover(self, setback: Setback) -> None: ...
 
@@ -103,7 +109,7 @@ class Sync:
         self._doubted: Attempt | None = None
         # The backward passes that have made calls, each with the callback queued for it, which autograd drops if the pass raises.
         self._passes: dict[int, Callable[[], object]] = {}
-        self._setback = Setback(False, None)  # the recoverers have yet to hear of it
+        self._setback = Setback()  # the recoverers have yet to hear of it
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._futures_wait = False
@@ -240,10 +246,12 @@ class Sync:
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._in_forward = None
-        if not self.job.elastic and any([recoverer.is_interrupted() for recoverer in list(self.recoverers)]):  # ask them all
+        by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
+        if not self.job.elastic and any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)]):  # ask them all
             self.begin()  # and abort it, or this site alone would go back
         self._end_open(abort="interrupted")
-        if self._doubted is None:
+        is_news = self._last is not None and self._last.round == self._round
+        if self._doubted is None and (is_news or not self._can_go_on()):
             with suppress(AbortedError, ExcludedError, InDoubtError):
                 self.commit()
         if self._doubted is not None:
@@ -251,6 +259,18 @@ class Sync:
         self._passes.clear()
         self._recover()
         return self.job.commits + self._pipeline.shared
+
+    def send_back(self) -> None:
+        """This rank has begun an iteration again, which nobody else has heard of: abort a step, so that they do too."""
+        explicit = self._explicit
+        self.begin()
+        self.abort("it has begun its iteration again")
+        if explicit:
+            self.commit()  # the caller's own step has gone
+
+    def is_own_thread(self) -> bool:
+        """Whether this is the thread that completes its futures, on which a callback of torch.futures.collect_all() may run."""
+        return self._completer is not None and self._completer.is_current()
 
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
@@ -266,6 +286,10 @@ class Sync:
         if self._of_forward and not hasattr(sys, "last_value"):
             self.close()  # leaving would abort the step, and other ranks may still need its results
         self._stop_threads()  # one left inside PyTorch would crash the exit
+
+    def _can_go_on(self) -> bool:
+        error = self._last and self._last.error
+        return not (self.no_retry or self._pipeline.is_broken or isinstance(error, AgentError))
 
     def _stop_threads(self) -> None:
         self._pipeline.stop()
@@ -361,18 +385,20 @@ class Sync:
     @uninterrupted
     def _note_setback(self) -> None:
         """A step has failed, and with it any backward pass that is still watched."""
-        self._setback = Setback(True, min(self._passes, default=self._setback.spoilt_pass))
+        self._setback = Setback(True, True, min(self._passes, default=self._setback.spoilt_pass))
         if self._passes:
             self.carries_a_model()
         self._passes.clear()
 
     def _recover(self) -> None:
         """A failure may make the script begin its iteration again, so the models of this thread's other groups hear of it too."""
+        if not self.job.elastic:
+            count_updates()
         thread, setback = self._thread if in_backward() else threading.current_thread(), self._setback
         for sync in [sync for sync in list(_syncs) if sync is self or (setback.failed and sync._thread is thread)]:
             for recoverer in list(sync.recoverers):
-                recoverer.recover(setback if sync is self or not self.is_partial else Setback(False, setback.spoilt_pass))
-        self._setback = Setback(False, None)
+                recoverer.recover(setback if sync is self else Setback(not self.is_partial, False, setback.spoilt_pass))
+        self._setback = Setback()
 
     @uninterrupted
     def _next_round(self) -> None:

@@ -7,6 +7,7 @@ machine while its old process lives. Fails unless steps go on after each, and ev
 import argparse
 import os
 import random
+import socket
 import sys
 import tempfile
 import threading
@@ -41,7 +42,7 @@ class Host(threading.Thread):
 
     def run(self):
         try:
-            while not self._socket.exists():
+            while not listens(self._socket):
                 time.sleep(0.05)
             job = braid.join("racks", hosts=dict.fromkeys(self._sites, range(HOSTS)), agent=str(self._socket), timeout=10 * HANG)
             while True:
@@ -59,6 +60,11 @@ class Host(threading.Thread):
         if not np.array_equal(result, self._total + number * len(self._sites)):
             self.wrong.append(number)
         self.commits = job.commits
+
+
+def listens(path):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as caller:
+        return caller.connect_ex(str(path)) == 0
 
 
 def demand_steps(hosts, after):

@@ -108,6 +108,11 @@ func (j *elasticJob) replaceHost() func() {
 		undo = w.giveUp(old)
 	} else {
 		w.kill(old)
+		for _, m := range j.ghosts {
+			if m.host() == old.host() && m.host() != first {
+				w.kill(m)
+			}
+		}
 	}
 	w.fault("%v stands in for %v", next, old)
 	posts[place] = next

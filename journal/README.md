@@ -86,3 +86,4 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [one-writer.md](one-writer.md): a leak of the heap, packet numbers after 15 days, and control frames that starved chunks
 - [final-check.md](final-check.md): the promises checked afresh, and the soak
 - [second-round-check.md](second-round-check.md): an independent check of codecs, weights and elastic jobs
+- [third-round-check.md](third-round-check.md): each promise as held, broken or not checked

@@ -4,6 +4,23 @@ A run counts as [FORMAT.md](../scenarios/FORMAT.md) says, and a limit must hold 
 The first two rounds counted only the narrow shape. [cpu.md](cpu.md) has the figures at full rate, the small step, memory, plan time and
 40 relays; [planner.md](planner.md) has the distance from the optimum.
 
+## What the fixes of bugs cost
+
+`larkspur.json`, wide: six steps with 6 s gaps, each verified. Five runs of each commit, timed alternately on an idle 32-core machine. Some smaller fixes came after 94ae9d4.
+
+| | 3e9c037 | 94ae9d4 |
+| --- | --- | --- |
+| mean sync, s | 2.48, 2.48, 2.50, 2.48, 2.51 | **2.70, 2.63, 2.77, 2.67, 2.74** |
+| the first step, s | 2.47 to 2.69 | **3.41 to 3.78** |
+| the mean of the other five, s | 2.47, 2.48, 2.50, 2.46, 2.47 | 2.48, 2.44, 2.64, 2.52, 2.55 |
+| bytes | 0.979 to 0.982 | 0.972 to 0.982 |
+| relays' CPU in steps, s | 131 to 137 | 140 to 148 |
+| hosts' CPU in steps, s | 41 to 48 | 43 to 48 |
+| start-up, s | 2.3 to 3.4 | 3.1 to 3.6 |
+
+So the mean is 9% slower, and over its limit of 2.6 s. Nearly all of that is a second more in the first step. The other scenarios, Gloo and the real machines were not timed again.
+What each fix costs in availability or protocol is in [its own file](bugs).
+
 ## The third round
 
 Six steps with 6 s gaps, each verified. Bytes are over the least that an uncompressed all-reduce needs. `bench/run.py main kept tenants gloo --earlier BINARY` measures the lab's rows.

@@ -1,6 +1,6 @@
 # The limits of the promises
 
-In several places the documents promised less than [the README](../README.md#what-it-promises) does. Each such limit has now been removed, shown to be
+In several places the documents promised less than [the README](../README.md#what-it-promises) does. Each such limit is to be removed, shown to be
 beyond any fix, or listed as a known issue with its test. The arguments assume what the promises do: any machine may lose its memory and its disk at once, and silence proves nothing.
 
 ## Removed
@@ -18,13 +18,14 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 ## Beyond any fix
 
-- **A host in doubt is never told if every other endpoint has ended.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent [stays](bugs/agent-ends-too-soon.md) so that this takes a crash, or its timeout.
+An independent reader agreed with these, and refuted wider forms of three, which are now known issues.
+
+- **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
 - **A fixed job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
-- **An elastic job is lost if most first hosts restart together.** That majority may have left the survivors out, admitted other sites and committed more. To go on could make two pasts.
-- **An old process is believed if every process that knew its successor has died too, or is cut off.** Nothing is left that differs from a run in which there was no successor.
-- **A replayed step may commit at only some of a site's hosts if its first host dies.** It may die between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Damage to `src` before Braid reads it, or to `dst` after Braid last does.** Braid cannot know what the caller meant to give, nor watch memory that it has handed back.
-- **A processor that is wrong in the same way every time that it is asked.** Any check that it makes of itself can be wrong with it. The linear check catches most such errors, since it is other code.
+- **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
+- **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
+- **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
+- **Damage to `src` before the call, or to `dst` after the commit.** Braid cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
 ## Not a broken promise
@@ -33,7 +34,16 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 - A lossy codec's error within its bound gives a result that is within the bound, and the same everywhere.
 - A returning site may replay steps that it had committed. Its state has first been replaced, so the model is right.
 
-## Still open
+## Known issues
 
-The rest are [known issues](../README.md#known-issues): [a ring of one-way links](bugs/ring-of-one-way-links.md), [a second job behind a partition](bugs/second-job-behind-a-partition.md),
-[one of two members that decides alone](bugs/spare-beyond-a-split-lan.md), and [every site losing a host at once](bugs/every-site-loses-a-host.md).
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md); [a replaced host that decides alone](bugs/spare-beyond-a-split-lan.md);
+[every site losing a host at once](bugs/every-site-loses-a-host.md); [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md); and [what the check of the sum still misses](bugs/faulty-host-unseen.md).
+
+## Not yet settled
+
+Each of these is in the documents, and has yet to be removed, proved or given a test.
+
+- `Fetch` fails for a reduce-scatter, and where every peer has overwritten its `dst`.
+- A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.
+- A site that has restarted is not in the majority, and the reasons for more than six aborts are forgotten.
+- Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

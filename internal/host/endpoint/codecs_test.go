@@ -13,6 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
@@ -31,6 +32,7 @@ type summing struct {
 	steps   []*collective.Step
 	spec    collective.Spec
 	ops     [3]*collective.Op
+	inputs  [3][]byte
 	results [3][]byte
 }
 
@@ -49,7 +51,7 @@ func (s *summing) submit() {
 		if s.spec.Kind == collective.ReduceScatter {
 			s.results[rank] = make([]byte, s.spec.Size/3)
 		}
-		s.ops[rank] = step.Submit(s.now, 0, s.spec, s.results[rank], src, nil)
+		s.inputs[rank], s.ops[rank] = src, step.Submit(s.now, 0, s.spec, s.results[rank], src, nil)
 	}
 }
 
@@ -105,6 +107,16 @@ func TestABitFlippedInAHostAbortsTheStep(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestABitFlippedInSrcAfterTheCallAbortsTheStep(t *testing.T) {
+	known.Issue(t, "faulty-host-unseen", "the damaged input was summed")
+	s := newSumming(t, collective.JobConfig{}, collective.AllReduce, 6<<10)
+	s.submit()
+	s.inputs[2][2] ^= 0x40
+	if s.finish().Committed {
+		t.Error("the damaged input was summed, and committed")
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -22,12 +23,30 @@ func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite(t *testing.T) {
 	known.Issue(t, "every-site-loses-a-host", "the job was lost")
 	s := begin(t, cluster(2, 1, 3))
 	j := s.trainElastic(1, 1000, 10*time.Millisecond)
-	first := j.pasts
+	first := maps.Clone(j.pasts)
 	for _, m := range []*machine{s.hostAt[0][1], s.hostAt[1][2]} {
 		s.kill(m)
 		s.start(m)
 	}
 	s.wait(10 * time.Second)
+	for _, p := range first {
+		s.expect(!p.lost, "the job was lost")
+	}
+	s.commitsAmong(j, s.everySite())
+}
+
+// No step can have committed without the survivor, so its state is the last.
+func TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThem(t *testing.T) {
+	known.Issue(t, "lost-though-nobody-could-go-on", "the job was lost")
+	s := begin(t, cluster(3, 1, 1))
+	j := s.trainElastic(3, 1000, 5*time.Second)
+	s.wait(time.Second) // so that all are computing, and none has voted
+	first := maps.Clone(j.pasts)
+	for _, m := range []*machine{s.hostAt[0][0], s.hostAt[1][0]} {
+		s.kill(m)
+		s.start(m)
+	}
+	s.wait(40 * time.Second)
 	for _, p := range first {
 		s.expect(!p.lost, "the job was lost")
 	}

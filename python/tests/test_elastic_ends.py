@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from conftest import PATIENT, SITES, eventually
+from conftest import SITES, eventually
 from sites import Trainer, alone, ddp, failed, network, sites  # noqa: F401
 from torch.nn.parallel import DistributedDataParallel
 
@@ -57,7 +57,7 @@ def test_an_outage_that_leaves_too_few_sites_is_waited_out(sites):
     assert sites.result() == alone(4)
 
 
-def cut_near_the_end(rank, linger=PATIENT):
+def cut_near_the_end(rank, linger=braid.torch.elastic._LINGER):
     braid.torch.elastic._LINGER = linger
     trainer = Trainer().join(2, {"patience": 2})
     for attempt in trainer.elastic.attempts(4):

@@ -150,6 +150,26 @@ def test_a_site_that_passes_over_epochs_undoes_their_ends(sites, leaves_at):
     assert sites.result()[0] == 4
 
 
+def counting_its_own_epochs(rank):
+    trainer = Trainer()
+    schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
+    trainer.join(3, schedule=schedule)
+    for epoch in range(3):
+        for attempt in trainer.elastic.attempts():
+            if rank.site == "north" and attempt.iteration == 5:
+                rank.stop_once("there")
+            if trainer.take(attempt) and trainer.elastic.iteration >= 4 * epoch + 4:
+                break
+        schedule.step()
+    return schedule.last_epoch
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: epochs-left-with-break")
+def test_a_site_returns_to_epochs_that_are_left_with_break(sites):
+    relaunch_north(sites, counting_its_own_epochs)
+    assert sites.result() == 3
+
+
 def resuming_after_two_epochs(rank, skips, at="east"):
     trainer = Trainer()
     schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)

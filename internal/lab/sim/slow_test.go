@@ -125,9 +125,9 @@ func TestManyRelaysLeaveAVerySlowLinkRoomForChunks(t *testing.T) {
 			f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
 			s.wait(2 * time.Second)
 			s.links[0][1].linkSpec, s.links[1][0].linkSpec = slowLink(capacity), slowLink(capacity)
-			s.wait(10 * time.Second)
-			want := f.ends[1].read + 100e3
-			s.slowly("100 kB more have arrived", func() bool { return f.ends[1].read >= want })
+			s.wait(30 * time.Second)
+			rate := s.rateOf(f, time.Minute)
+			s.expect(rate > capacity/10, "the stream has %.0f bytes a second", rate)
 		})
 	}
 }

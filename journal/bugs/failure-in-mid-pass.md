@@ -15,6 +15,9 @@ that site back, so `settle()` now aborts a step if a model is amid an iteration.
 layers, so `settle()` raises there, before it can wait for a neighbour that is stuck. One during the commit spoilt good gradients. One amid gathering left a unit half switched. And one in the stand-in's
 all-reduce came out as a `ValueError`.
 
+A second check found that this abort stopped healthy scripts that call `settle()` only for its count, and missed a signal between two reduced passes. So `settle()` aborts only for a pass
+that was cut, or while the script handles an exception. Otherwise the next forward pass does, if gradients have been cleared unused (`_progress.py`).
+
 **Cost.** After a failure the pass runs to its end, on tensors that lack their results. A signal inside a pass ends a job whose model is sharded within a site.
 
 **Test.** `ddp_is_retried`, `two_groups_in_any_order`, `a_pass_does_not_join_one_that_was_cut_short` and `a_signal_during_the_commit_spoils_nothing` in `retry_ranks.py`; the cases

@@ -4,7 +4,8 @@
 
 **Cause.** Outside a backward pass nothing else would have completed the future.
 
-**Fix.** A thread completes it. Whoever waits for it, even through `wait_all`, raises the step's failure. [`then()` still waits](then-waits-for-its-call.md).
+**Fix.** A thread completes it. Whoever waits for it, even through `wait_all`, raises the step's failure. A callback of `collect_all()` may run on that thread, and an
+independent check found that its calls went to other steps than the caller's. They now share them. [`then()` still waits](then-waits-for-its-call.md).
 
 **Cost.** One more thread, once a future is asked for.
 

@@ -11,7 +11,8 @@ A failure in any of the thread's groups marks them. After a failed backward pass
 An independent check found that `model.zero_grad()` misses the sharded gradients of a unit that is still gathered, so a pass that had been reduced counted twice too.
 The whole parameter is now marked as well, and its clearing passed on.
 
-**Cost.** `settle()` between two held passes ends the iteration.
+**Cost.** `settle()` in an `except` block, between two held passes, ends the iteration. A unit is marked as soon as it is held, since `zero_grad()` may come before `settle()`. So while it is held, its `.grad`
+shows zeros in place of None, though not to an optimizer, and takes its memory a few passes sooner.
 
 **Test.** The cases `held_passes_count_once...`, `a_held_pass_that_fails_must_be_cleared`, `a_zero_grad_before_settle_is_not_trusted` and
 `the_models_zero_grad_reaches_a_gathered_unit` in `sharded_retry_ranks.py`.

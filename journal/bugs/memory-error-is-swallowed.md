@@ -4,8 +4,9 @@
 
 **Cause.** The sender passed over every `BraidError`, taking it for a sign that the step had failed.
 
-**Fix.** It does so only if the step is sealed. Any other error aborts the step, and is raised.
+**Fix.** It does so only if the step is sealed. Any other error aborts the step, and is raised. An independent check found that an error just after a commit, in reading
+the count of queued calls, could be retried into a wrong sum. It is now final.
 
 **Cost.** None.
 
-**Test.** `a_rank_without_memory_does_not_vote` in `retry_ranks.py`.
+**Test.** `a_rank_without_memory_does_not_vote` and `an_error_after_the_commit_loses_the_job` in `retry_ranks.py`.

@@ -9,11 +9,12 @@ waited 30 minutes for a site that had said goodbye.
 does so too for different calls straight after a failure, and for timeouts that have used up the reprieve. A rank that gives up leaves, which tells the rest.
 The departure travels between agents as a tag in a requested abort's reason: a new cause on the wire would be refused by hosts of the last release,
 and `Restarted` has a meaning of its own in the protocol. The first form forgot all at any commit. An independent check then looped for ever with one lone
-call in each try, so an abort now also counts as a repeat if as many steps came before it as before the last.
+call in each try, so an abort now also counts as a repeat if as many steps came before it as before the last. A second check showed that this ended a run whose checkpoint
+was too slow after every epoch, so timeouts add up only while no optimizer steps. Tries of varying length end after a hundred.
 
 This also ends the suspected case in which one rank alone wraps DDP anew after a signal: its constructor's calls differ from the others', straight after a failure.
 
 **Cost.** Every run of the backend ends with one aborted step. A site that is away for longer than twice the timeout now ends a script that retries. A failed check of a sum
 straight after another failure ends the job too, since it has the same cause as results that differ.
 
-**Test.** `test_final_errors.py`.
+**Test.** `test_final_errors.py`; `timeouts_between_updates_are_progress` in `retry_ranks.py`.

@@ -29,7 +29,7 @@ import braid
 import braid.torch
 from braid import _memory, _undo
 from braid._connection import Connection, Request
-from braid.torch import _guard, _outcomes
+from braid.torch import _guard, _outcomes, _pipeline
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -154,8 +154,12 @@ def settle_alone_stops_nobody():
     if LAST:
         model(mine())
         braid.torch.settle()
-    backward(model)
-    check(model)
+    for _ in range(3):
+        backward(model)
+        check(model)
+        torch.optim.SGD(model.parameters(), lr=0).step()
+        if LAST:
+            braid.torch.settle()
 
 
 def a_model_on_part_of_the_world_is_not_retried():
@@ -224,9 +228,9 @@ def a_failure_before_the_last_backward_pass_is_retried():
 
 
 def powersgd_forgets_a_failed_pass():
-    def train(abort_at):
+    def train(new_network, abort_at):
         torch.manual_seed(0)
-        model = DistributedDataParallel(nn.Linear(4, 4))
+        model = DistributedDataParallel(new_network())
         model.register_comm_hook(powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2, min_compression_rate=1), powerSGD_hook.powerSGD_hook)
         for iteration in range(5):
             inputs = torch.randn(3, 4, generator=torch.Generator().manual_seed(10 * iteration + RANK))
@@ -239,9 +243,10 @@ def powersgd_forgets_a_failed_pass():
             torch.optim.SGD(model.parameters(), lr=0.001).step()
         return [parameter.grad for parameter in model.parameters()]
 
-    want = train(None)
-    for abort_at in (0, 1, 3):
-        torch.testing.assert_close(train(abort_at), want)
+    for new_network in (Network, lambda: nn.Linear(4, 4)):  # the first's gradients are of rank one, and leave no error
+        want = train(new_network, None)
+        for abort_at in range(4):
+            torch.testing.assert_close(train(new_network, abort_at), want)
 
 
 def a_rank_without_memory_does_not_vote():
@@ -299,6 +304,20 @@ def a_future_does_not_wait():
         assert total == WORLD * MEAN
         with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
             wait(dist.all_reduce(total, async_op=True).get_future())
+
+
+def a_callback_on_any_thread_shares_the_callers_steps():
+    model, total, came = DistributedDataParallel(Network()), mine(1), torch.ones(1)
+    if LAST:
+        dist.recv(came, 0)
+    work = dist.all_reduce(mine(), async_op=True)
+    if RANK != 0:
+        work.wait()
+    chained = torch.futures.collect_all([work.get_future()]).then(lambda done: dist.all_reduce(total))
+    if RANK == 0:
+        dist.send(came, WORLD - 1)
+    chained.wait()
+    assert total == WORLD * MEAN and model
 
 
 def a_monitored_barrier():
@@ -469,6 +488,57 @@ def timeouts_between_updates_are_progress():
                     outcomes.commit(late, time.monotonic() - 60, False)
                 if updates:
                     optimizer.step()
+
+
+def tries_of_varying_length_end():
+    outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
+    differs = mock.Mock(**{"commit.side_effect": braid.AbortedError("mismatch", cause="mismatch")})
+    with pytest.raises(braid.JobLostError):
+        for tries in range(200):
+            for _ in range(1 + tries % 2):
+                outcomes.commit(mock.Mock(), 0, False)
+            with contextlib.suppress(braid.AbortedError):
+                outcomes.commit(differs, 0, False)
+
+
+def a_model_on_part_of_the_world_is_retried():
+    group = dist.new_group([0, WORLD - 1])
+    if RANK in (0, WORLD - 1):
+        model = DistributedDataParallel(Network(), process_group=group)
+        with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
+            backward(model)
+        backward(model)
+
+
+def drift_is_found_in_frozen_parameters_and_after_a_join():
+    for frozen in (True, False):
+        network = Network()
+        network.last.bias.requires_grad = not frozen
+        model = DistributedDataParallel(network)
+        with model.join(enable=not frozen):
+            backward(model)
+        model.module.last.bias.data += LAST
+        with contextlib.suppress(braid.DivergedError):
+            backward(model)
+            Path(STORE).with_name(f"unnoticed-{frozen}").touch()
+
+
+def an_error_after_the_commit_loses_the_job():
+    """The other ranks have gone on, so a retry would meet their next call."""
+    finish = _pipeline.Pipeline._finish
+
+    def without_memory(pipeline, attempt):
+        attempt.queued = mock.Mock(**{"wait.side_effect": MemoryError})
+        finish(pipeline, attempt)
+
+    if not LAST:
+        dist.all_reduce(mine())
+        retry_until_lost(lambda: dist.all_reduce(mine()), "north has died or left")
+        return
+    with mock.patch.object(_pipeline.Pipeline, "_finish", without_memory), pytest.raises(MemoryError):
+        dist.all_reduce(mine())
+    with pytest.raises(MemoryError):
+        dist.all_reduce(mine())
 
 
 def a_site_that_stays_away_loses_the_job():

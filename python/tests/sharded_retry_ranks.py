@@ -161,6 +161,39 @@ def a_zero_grad_before_settle_is_not_trusted():
     braid.torch.settle()
 
 
+def a_zero_grad_before_a_later_settle_is_seen():
+    for switch, set_to_none in itertools.product(HOLDS, (True, False)):
+        model, optimizer = with_hsdp()
+        for _ in range(2):
+            optimizer.zero_grad(set_to_none)
+            accumulate(model, switch, [0, 1])
+            optimizer.zero_grad(set_to_none)
+            braid.torch.settle()
+            accumulate(model, switch, [0, 1, 2])
+            check(optimizer, [0, 1, 2])
+
+
+def an_optimizer_finds_no_gradient_while_they_are_held():
+    model, optimizer = with_hsdp()
+    for batch in range(3):
+        optimizer.zero_grad()
+        accumulate(model, HOLDS[0], [batch])
+        optimizer.step()
+        assert (model[0].weight.grad is None) == (batch < 2)
+    check(optimizer, [0, 1, 2])
+
+
+def a_signal_among_shards_is_retried():
+    model, optimizer = with_hsdp()
+    model[2].on_forward = interrupt
+    with pytest.raises(KeyboardInterrupt):
+        loss(model, 0)
+    model[2].on_forward = None
+    braid.torch.settle()
+    loss(model, 0).backward()
+    check(optimizer, [0])
+
+
 def a_signal_among_shards_is_final():
     model, _ = with_hsdp()
     model[2].on_forward = interrupt
@@ -202,6 +235,18 @@ def a_signal_between_two_reduced_passes_sends_every_site_back():
     check(optimizer, [0, 1])
 
 
+def settle_alone_stops_nobody():
+    model, optimizer = with_hsdp()
+    for _ in range(3):
+        optimizer.zero_grad()
+        for batch in (0, 2):
+            accumulate(model, HOLDS[0], [batch])
+            if batch == 2:
+                check(optimizer, [0, 2])
+            if LAST:
+                braid.torch.settle()
+
+
 def the_models_zero_grad_reaches_a_gathered_unit():
     for reshards, set_to_none in itertools.product((True, False), repeat=2):
         model, optimizer = with_hsdp()
@@ -227,9 +272,9 @@ def held_passes_count_once_if_the_root_is_gathered():
 
 
 def a_held_pass_that_fails_must_be_cleared():
-    model, optimizer = with_hsdp(on=unsharded)
-    model[2].on_backward = a_call
-    for cleared in (True, False):
+    for on, cleared in [(mesh, True), (unsharded, True), (unsharded, False)]:  # the refusal cuts a pass short, which is final among shards
+        model, optimizer = with_hsdp(on=on)
+        model[2].on_backward = a_call
         with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
             accumulate(model, HOLDS[0], [0])
         if cleared:

@@ -1,11 +1,12 @@
 """No retry goes on without end, and a launch that comes again is met. See retry_ranks.py."""
 
+import subprocess
 import sys
 
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import PATIENT, PYTHON, SITES, each, run_ranks, seats, together
+from conftest import PATIENT, PYTHON, SITES, each, eventually, run_ranks, seats, together
 from test_guide import block
 
 import braid
@@ -17,6 +18,7 @@ CASES = [
     "a_departure_is_not_hidden_by_another_abort",
     "sites_out_of_phase_lose_the_job",
     "sites_that_differ_in_every_iteration_lose_the_job",
+    "an_error_after_the_commit_loses_the_job",
     "a_site_that_stays_away_loses_the_job",
     "a_rank_that_dies_loses_the_job",
 ]
@@ -74,6 +76,24 @@ def test_a_site_that_is_launched_again_meets_those_that_are_not(lab, tmp_path):
     survivors = [launch(site, 2) for site in SITES[:2]]
     assert [launch("north", 1).wait(PATIENT) for _ in range(2)] == [0, 0]
     assert [survivor.wait(PATIENT) for survivor in survivors] == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="known issue: death-after-the-meeting")
+def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
+    script = tmp_path / "dies.py"
+    script.write_text(
+        "import os, torch.distributed as dist, braid.torch\n"
+        "if os.environ['BRAID_SITE'] == 'north':\n"
+        "    braid.torch._layout.Layout.join = lambda *unused: os._exit(9)\n"
+        "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
+    )
+    env = {"BRAID_JOB": tmp_path.name, "BRAID_SITES": "east,north", "PYTHONPATH": PYTHON}
+    survivor, dead = [lab.start(site, 0, [sys.executable, script], env) for site in ("east", "north")]
+    try:
+        eventually(lambda: dead.poll() == 9)
+        survivor.wait(5)
+    finally:
+        survivor.terminate()
 
 
 def test_the_readme_trains_on_hosts_of_unequal_size(lab, tmp_path):

@@ -30,6 +30,8 @@ CASES = {
         "a_future_does_not_wait",
         "settle_alone_stops_nobody",
         "timeouts_between_updates_are_progress",
+        "a_callback_on_any_thread_shares_the_callers_steps",
+        "tries_of_varying_length_end",
         "a_monitored_barrier",
         "a_timeout_of_a_year",
         "every_way_into_ddp_is_guarded",

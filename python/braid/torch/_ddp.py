@@ -76,7 +76,8 @@ class _Model:
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
-        self._at_settle: Gradients | None = None  # if there has been one since its last forward pass, and no failure
+        self._has_settled = False  # settle() has been called since its last forward pass, and no step has failed
+        self._gradients = Gradients(ddp.module.parameters)
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
@@ -91,9 +92,9 @@ class _Model:
         sync.recoverers.add(self)
 
     def prepare_forward(self, ddp: DistributedDataParallel) -> None:
-        if self._at_settle is not None and torch.is_grad_enabled():
-            at_settle, self._at_settle = self._at_settle, None
-            if at_settle.were_discarded() or (self._expects_gradients and not ddp.require_backward_grad_sync):
+        if self._has_settled and torch.is_grad_enabled():
+            self._has_settled = False
+            if self._gradients.were_discarded() or (self._expects_gradients and not ddp.require_backward_grad_sync):
                 _sync_of(ddp).send_back()
         if self._has_failed:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
@@ -114,6 +115,7 @@ class _Model:
         if self._compressors.states and all(is_clear(parameter) for _, parameter in self._parameters()):
             self._compressors.begin_iteration()
         self._in_iteration = True
+        self._gradients.note_forward()
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
@@ -128,7 +130,7 @@ class _Model:
         self._may_restart = False
         forget = not ddp.require_backward_grad_sync
         cleared = all(parameter.grad is None for _, parameter in self._parameters())
-        if cleared and self._compressors.sees_updates:
+        if cleared and self._compressors.can_tell_iterations_apart():
             self._compressors.go_back(self._version())
         if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
             forget = (forget and self._expects_gradients) or cleared
@@ -142,7 +144,9 @@ class _Model:
     def recover(self, setback: Setback) -> None:
         self._has_failed |= setback.failed
         self._in_iteration &= not setback.own
-        self._at_settle = None if self._has_failed else Gradients(parameter for _, parameter in self._parameters())
+        self._has_settled = not self._has_failed
+        if self._has_settled:
+            self._gradients.note_settle()
         attempt = self._watch.attempt
         failed = attempt is not None and attempt.error is not None
         if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):
@@ -184,14 +188,17 @@ class _Compressors:
         self._saved: list[dict[str, Any]] = []
         self._version: int | None = None  # the weights', when they were saved
         self._is_new = False
-        self.sees_updates = False  # one through .data leaves the version as it is
+        self._sees_updates = False  # one through .data leaves the version as it is
+
+    def can_tell_iterations_apart(self) -> bool:
+        return self._sees_updates or all(saved["iter"] == 0 for saved in self._saved)
 
     def begin_iteration(self) -> None:
         self._is_new = True
 
     def save(self, version: int) -> None:
         """A pass is about to change them. It is an iteration's first if the gradients were cleared, or the weights have changed."""
-        self.sees_updates |= self._version not in (None, version)
+        self._sees_updates |= self._version not in (None, version)
         if self._is_new or version != self._version:
             self._saved = [self._copy(functools.partial(getattr, state)) for state in self.states]
             self._version, self._is_new = version, False

@@ -20,6 +20,7 @@ from ._progress import updates
 log = logging.getLogger("braid")
 
 _LEAST_REPRIEVE = 60.0  # seconds: a short timeout is meant to end a step, and not the job
+_MOST_FRUITLESS = 100  # timeouts and differences with no optimizer's step between them, wherever they fall
 
 _DIFFERENT_CALLS = "mismatch", "diverged"  # the second, if one site made fewer
 _GONE = "left", "restarted"
@@ -39,6 +40,7 @@ class Outcomes:
         self._commits = 0  # since the last abort
         self._stride: int | None = None  # how many came between that one and the one before, if there has been one
         self._updates = 0  # as of then
+        self._fruitless = 0
         self._differed = False  # it was for different calls
         self._wasted = 0.0  # seconds in steps that timed out, at one place in the script
 
@@ -72,6 +74,7 @@ class Outcomes:
         out_of_phase = differed and (at_once or (same_place and self._differed))
         stuck = at_once or (same_place and self._updates == updates())  # and not just slow at the end of every epoch
         self._wasted = (self._wasted if stuck else 0) + (seconds if abort.cause in _TIMED_OUT else 0)
+        self._fruitless = (self._fruitless if self._updates == updates() else 0) + (differed or abort.cause in _TIMED_OUT)
         self._commits, self._stride, self._updates, self._differed = 0, self._commits, updates(), differed
         job = self._job
         if not job.rejoin and abort.cause in _GONE:
@@ -80,6 +83,8 @@ class Outcomes:
             return "the ranks are out of phase, as after a failure they made different calls"
         if not job.rejoin and self._wasted >= job.timeout + reprieve(job.timeout):
             return f"steps have waited {self._wasted:.0f} s for {abort.site} in vain"
+        if not job.rejoin and self._fruitless >= _MOST_FRUITLESS:
+            return f"{self._fruitless} steps have timed out or differed since an optimizer last stepped"
         return ""
 
     def _give_up(self, why: str, error: Exception) -> JobLostError:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from typing import Any, Iterable
+from typing import Any, Callable, Iterable
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
@@ -16,7 +16,7 @@ _updates = [0]
 
 @functools.cache
 def count_updates() -> None:
-    """Call it on the caller's thread, once it matters: a run with no failure has no hook."""
+    """Call it on the caller's thread, since it changes what optimizers iterate over."""
 
     def count(*unused: Any) -> None:
         _updates[0] += 1
@@ -30,12 +30,23 @@ def updates() -> int:
 
 
 class Gradients:
-    """Those that a model has at settle(). A script that clears them unused has begun its iteration again."""
+    """A model's. A script that has them at settle(), and then clears them unused, has begun its iteration again."""
 
-    def __init__(self, parameters: Iterable[torch.Tensor] = ()) -> None:
-        self._versions = [(parameter, _compat.version_of(parameter)) for parameter in parameters if not is_clear(parameter)]
-        self._updates = updates()
+    def __init__(self, parameters: Callable[[], Iterable[torch.Tensor]]) -> None:
+        count_updates()
+        self._parameters = parameters
+        self._weights: tuple[int, int] | None = None  # their stamp at the last forward pass
+        self._at_settle: list[torch.Tensor] = []
+
+    def note_forward(self) -> None:
+        self._weights, self._at_settle = self._stamp(), []
+
+    def note_settle(self) -> None:
+        self._at_settle = self._at_settle or [parameter for parameter in self._parameters() if not is_clear(parameter)]
 
     def were_discarded(self) -> bool:
-        unused = self._updates == updates() and all(_compat.version_of(p) == version for p, version in self._versions)
-        return unused and any(is_clear(parameter) for parameter, _ in self._versions)
+        return any(map(is_clear, self._at_settle)) and self._weights == self._stamp()
+
+    def _stamp(self) -> tuple[int, int]:
+        """Both are needed: weights may be changed by hand, and a foreach optimizer leaves a DTensor's version as it is."""
+        return updates(), sum(_compat.version_of(parameter) for parameter in self._parameters() if parameter.requires_grad)

@@ -5,9 +5,11 @@ from __future__ import annotations
 import functools
 import itertools
 import math
+import weakref
 from typing import Any, NamedTuple, Sequence
 
 import torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from ..errors import BraidError
 from . import _compat
@@ -34,7 +36,7 @@ def _new_gradient(parameter: Tensor, value: float) -> Tensor:
 
 
 class _Mark(NamedTuple):
-    """A gradient at the failure. If it was clear, zero_grad() would leave no trace, so it is made -0.0, which adds as nothing."""
+    """A gradient as it was. On one that is clear, zero_grad() would leave no trace, so its zeros are made -0.0, which adds as nothing."""
 
     parameter: Tensor
     grad: Tensor
@@ -42,21 +44,42 @@ class _Mark(NamedTuple):
     planted: bool
 
     @classmethod
+    @torch.no_grad()
     def on(cls, parameter: Tensor) -> _Mark:
         planted = parameter.grad is None
         if planted:
             parameter.grad = _new_gradient(parameter, 0.0)
-        if is_clear(parameter):
-            local(parameter.grad).fill_(-0.0)
+        shard = local(parameter.grad)
+        shard.masked_fill_(shard == 0, -0.0)
         return cls(parameter, parameter.grad, _compat.version_of(parameter.grad), planted)
 
     def was_cleared(self) -> bool:
-        touched = self.parameter.grad is not self.grad or _compat.version_of(self.grad) != self.version
-        return is_clear(self.parameter) and (touched or not local(self.grad).signbit().all())
+        return is_clear(self.parameter) and (self.was_touched() or not local(self.grad).signbit().all())
+
+    def was_touched(self) -> bool:
+        return self.parameter.grad is not self.grad or _compat.version_of(self.grad) != self.version
 
     def remove(self) -> None:
         if self.planted and self.parameter.grad is self.grad:
             self.parameter.grad = None
+
+
+def _marks_on(unit: Unit) -> list[_Mark]:
+    return [_Mark.on(parameter) for parameter in unit.parameters if parameter.requires_grad]
+
+
+_holders: weakref.WeakSet[Recovery] = weakref.WeakSet()
+
+
+@functools.cache
+def _lift_marks_for_optimizers() -> None:
+    """One that steps while gradients are held must find none, as it would without Braid: it decays a weight whose gradient is zero."""
+
+    def lift(*unused: Any) -> None:
+        for recovery in list(_holders):
+            recovery.lift_early_marks()
+
+    register_optimizer_step_pre_hook(_compat.untraced_hook(lift))
 
 
 class Recovery:
@@ -78,8 +101,10 @@ class Recovery:
         self.takers: dict[Unit, Attempt] = {}
         self._units, self._sync = units, sync
         self._has_failed = False  # a step has, since the last forward pass
-        self._at_settle: Gradients | None = None  # if there has been one since then, and no failure
+        self._has_settled = False  # settle() has been called since then, and no step has failed
+        self._gradients = Gradients(lambda: (parameter for unit in units for parameter in unit.parameters))
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
+        self._early_marks: dict[Unit, list[_Mark]] = {}  # made as it is held, for a zero_grad() that comes before settle()
         self._whole_marks: dict[Unit, _Mark] = {}
         self._interrupted: list[Unit] = []
         self._in_iteration = False  # a forward pass with gradients has begun, and no backward pass since
@@ -95,10 +120,31 @@ class Recovery:
     def note(self, unit: Unit) -> None:
         """A backward pass is done with the unit."""
         self._in_iteration = False
-        if unit.holds_back:
-            self.holding.add(unit)
-        else:
+        if not unit.holds_back:
             self.holding.discard(unit)
+            return
+        self.holding.add(unit)
+        marks = self._early_marks.get(unit)
+        if not self._sync.job.elastic and (marks is None or any(mark.was_touched() for mark in marks)):
+            self._lift(unit)
+            self._early_marks[unit] = _marks_on(unit)
+            _holders.add(self)
+            _lift_marks_for_optimizers()
+
+    def before_adding(self, unit: Unit) -> None:
+        """FSDP2 is about to finish the unit's backward pass."""
+        self.resume()
+        if not unit.holds_back:
+            self._lift(unit)
+        spoilt.look(unit.parameters)
+
+    def lift_early_marks(self) -> None:
+        for unit in list(self._early_marks):
+            self._lift(unit)
+
+    def _lift(self, unit: Unit) -> None:
+        for mark in self._early_marks.pop(unit, []):
+            mark.remove()
 
     def is_interrupted(self, by_exception: bool) -> bool:
         """Gradients that are held, and were not marked by a failure, may have missed a zero_grad() already."""
@@ -122,10 +168,9 @@ class Recovery:
         self._interrupted = []
         self._in_iteration &= not setback.own
         self._has_failed |= setback.failed
-        if self._has_failed or self._sync.job.elastic:
-            self._at_settle = None
-        else:
-            self._at_settle = Gradients(parameter for unit in self._units for parameter in unit.parameters)
+        self._has_settled = not self._has_failed and not self._sync.job.elastic
+        if self._has_settled:
+            self._gradients.note_settle()
         for unit in cut:
             unit.rewind()
         self._cut_in_forward = [unit for unit in self._units if unit.is_in_forward]
@@ -139,7 +184,7 @@ class Recovery:
     def _mark(self) -> None:
         for unit in self._units:
             if unit in self.holding:
-                self._marks[unit] = [_Mark.on(parameter) for parameter in unit.parameters if parameter.requires_grad]
+                self._marks[unit] = self._early_marks.pop(unit, None) or _marks_on(unit)
             if whole := [parameter for parameter in unit.gathered_parameters if parameter.requires_grad]:
                 self._whole_marks[unit] = _Mark.on(min(whole, key=Tensor.numel))
 
@@ -158,6 +203,7 @@ class Recovery:
                 self._drop(unit)
 
     def _drop(self, unit: Unit) -> None:
+        self._lift(unit)
         unit.drop_held_gradients()
         self.holding.discard(unit)
 
@@ -169,11 +215,12 @@ class Recovery:
         spoilt.add(unit.parameters)
 
     def _begin_forward(self) -> None:
-        if self._at_settle is not None:
-            at_settle, self._at_settle = self._at_settle, None
-            marks = itertools.chain(*self._marks.values())
-            if at_settle.were_discarded() or any(mark.was_cleared() for mark in marks):
-                self._sync.send_back()
+        has_settled, self._has_settled = self._has_settled, False
+        marks = itertools.chain(*self._marks.values())
+        if has_settled and (self._gradients.were_discarded() or any(mark.was_cleared() for mark in marks)):
+            self._sync.send_back()
+        if has_settled or not self._in_iteration:  # once, and not for each unit
+            self._gradients.note_forward()
         self._in_iteration, self._has_failed = True, False
 
     def _checker(self, unit: Unit) -> Any:
@@ -210,8 +257,7 @@ class ShardedAcrossSites(Recovery):
         super().recover(setback)
 
     def _post_backward(self, unit: Unit) -> None:
-        self.resume()
-        spoilt.look(unit.parameters)
+        self.before_adding(unit)
         if not _compat.in_backward() and not unit.holds_back:
             self._sync.no_retry = OUTSIDE_BACKWARD
         unit.post_backward(unit.replicas)

@@ -24,7 +24,6 @@ from ._layout import Layout
 from ._pipeline import Attempt
 from ._recovery import OUTSIDE_BACKWARD, Recovery
 from ._site import Channel
-from ._spoilt import spoilt
 from .backend import BraidProcessGroup
 from .sync import Sync
 
@@ -161,8 +160,7 @@ class _Reducer:
             raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")
         if unit.has_all_reduce_hook:
             raise ValueError("set_all_reduce_hook() would see one site's gradient, and not the sum: change .grad after backward()")
-        self._recovery.resume()
-        spoilt.look(params)
+        self._recovery.before_adding(unit)
         earlier = [param.grad for param in params]
         try:
             for param in params:

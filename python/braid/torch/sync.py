@@ -240,8 +240,8 @@ class Sync:
     def settle(self) -> int:
         """End all that is under way, and return how many steps have committed. Each lone call counts as one.
 
-        Call it after any exception, such as a signal's. An open step aborts, and so does one more if a model's
-        iteration must be done again, so that every rank does it. Steps that were already ended run
+        Call it after any exception, such as a signal's. An open step aborts. If none is open, one is aborted all the same
+        when the exception has cut a model's iteration short, so that every rank does it again. Steps that were already ended run
         their course; the first to fail is put back, and none after it is taken.
         In an elastic job it may raise InDoubtError: call it again.
         """

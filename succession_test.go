@@ -545,3 +545,36 @@ func TestASoleMemberThatWasReplacedCommitsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestARunOnAHostThatASpareStandsInForIsAnotherJob(t *testing.T) {
+	known.Issue(t, "runs-merge-through-a-mended-host", "has joined the first")
+	onStage(t, 3, 3, func(s *stage) {
+		cfg := elasticAt("abc", 2)
+		first := s.trainAll(cfg)
+		first[0].kill()
+		first[0] = s.train(0, 1, withSpare(cfg, "a", 0, 1))
+		s.goOn(first...)
+		first[2].kill()
+		cfg.Hosts = map[string][]int{"a": {0}, "b": {2}, "c": {2}}
+		second := s.train(2, 2, cfg)
+		time.Sleep(time.Minute)
+		if len(second.past()) > 0 {
+			s.Error("the second run has joined the first")
+		}
+	})
+}
+
+func TestAnElasticJobMayFollowOneThatClosesLate(t *testing.T) {
+	known.Issue(t, "next-job-joins-one-that-closes-late", "waiting for")
+	onStage(t, 2, 1, func(s *stage) {
+		actors, cfg := []*actor{s.boot(0, 0), s.boot(1, 0)}, elasticAt("ab", 1)
+		jobs, _ := s.joinAll(cfg, actors...)
+		together(2, func(i int) {
+			time.Sleep(time.Duration(i) * 20 * time.Second)
+			jobs[i].Close()
+			if _, err := actors[i].Join(s.within(time.Minute), cfg); err != nil {
+				s.Error(err)
+			}
+		})
+	})
+}

@@ -7,6 +7,6 @@
 **Fix.** The codec is kept apart. A neighbour that is joining the other kind of job is an error at both ends.
 At first one that was *running* the other kind was too. An independent check showed that this may be an earlier job that is yet to close, so it is waited for, and named if `Join` gives up.
 
-**Cost.** The error comes after 6.5 s.
+**Cost.** The error comes after 6.5 s. A host that is started with the wrong kind beside a running job is told only when its `Join` gives up.
 
 **Test.** `TestJoinSaysWhatDiffers`, `TestAJobOfTheOtherKindMayFollowOneThatClosesLate`.

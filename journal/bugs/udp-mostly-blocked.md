@@ -4,8 +4,9 @@
 
 **Cause.** One answered ping brought the UDP lane up, and that ended the TCP lane.
 
-**Fix.** A UDP lane that keeps going down, or loses a tenth of its packets with no queue and delivers under 200 kB/s, is put on probation, and TCP carries meanwhile (`lane/probation.go`).
-Counting only falls passed the case, and failed at 10 or 30 packets a second, and at 65 or 90% of loss, where the lane stays up. All of those now carry 5 MB in 2 to 9 s.
+**Fix.** A UDP lane that keeps going down, or for 3 s loses packets with no queue and delivers only a trickle, is put on probation, and TCP carries meanwhile (`lane/probation.go`).
+Counting only falls passed the case, and failed at 10 or 30 packets a second, and at 65 or 90% of loss, where the lane stays up. Those now get TCP too.
+The first limit, 200 kB/s, also caught a policer of 2 Mbit/s a flow. TCP then carried during the lead's turns at UDP, and the lane stayed on probation where more ports would have served. A turn now counts only its own way.
 
 **Cost.** UDP is tried again after 6 s, and then up to 48 s, and each try costs about 2 s. A slow link that loses much of everything is tried over TCP about once a minute.
 

@@ -8,10 +8,14 @@ import "time"
 const (
 	// It begins at the relapses'th fall in a row.
 	relapses = 3
-	// Or when, in two periods in a row, the lane has lost poorLoss of its packets with
-	// no queue to explain that, and has delivered less than poorRate bytes a second.
+	// Or when, in poorPeriods in a row and with no queue to explain it, the lane has lost poorLoss of its packets and delivered
+	// less than trickle bytes a second, or heavyLoss and less than poorRate. A policer that
+	// lets more through is left to the lead, which also tries more ports: see package rate.
+	poorPeriods = 3
 	poorLoss    = 0.1
-	poorRate    = 200e3
+	trickle     = 64e3
+	heavyLoss   = 0.55
+	poorRate    = 150e3
 	poorPeriod  = time.Second
 	periodBytes = 8 << 10 // a period lasts until it has so many
 	// Each probation is twice as long as the last, until the lane has done well.
@@ -29,7 +33,7 @@ type probation struct {
 
 	since      time.Time // of the period
 	sent, lost float64
-	poor       bool    // the period before was
+	poor       int     // periods in a row
 	rate       float64 // that it delivered
 
 	// Of the second lane, in this probation.
@@ -55,12 +59,16 @@ func (p *probation) notePreferred(now time.Time, s State, fell bool) {
 	switch elapsed := now.Sub(p.since); {
 	case elapsed >= poorPeriod && p.sent >= periodBytes:
 		p.rate = (p.sent - p.lost) / elapsed.Seconds()
-		poor := p.lost > poorLoss*p.sent && p.rate < poorRate && !s.Queued()
-		failing = failing || (poor && p.poor && !now.Before(p.restUntil))
+		starved := (p.lost > poorLoss*p.sent && p.rate < trickle) || (p.lost > heavyLoss*p.sent && p.rate < poorRate)
+		p.poor++
+		if !starved || s.Queued() {
+			p.poor = 0
+		}
+		failing = failing || (p.poor >= poorPeriods && !now.Before(p.restUntil))
 		if p.rate >= poorRate {
 			p.length = 0
 		}
-		p.since, p.sent, p.lost, p.poor = now, 0, 0, poor
+		p.since, p.sent, p.lost = now, 0, 0
 	case elapsed > firstProbation: // it is at rest
 		p.since, p.sent, p.lost = now, 0, 0
 	}

@@ -47,6 +47,7 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 	case w.policed == 0 && w.recent < l.capacity/16: // the end of one step and the start of the next is no pause
 		w.paused = now
 	case l.pulsing(): // beside tenants, the operator's share is the limit
+	case overTCP && w.present != mesh.OverTCP: // lanes have fallen back by themselves, which says nothing of this way
 	case w.policed > 0 && w.present == mesh.OverTCP && !overTCP:
 		w.connecting = true
 	case w.connecting: // hosts offer a link no more than its capacity

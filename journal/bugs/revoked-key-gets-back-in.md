@@ -26,5 +26,8 @@ still asking, and such an answer does not shorten the wait.
 starting relay admits nobody for a LAN's round trips; up to 0.8 s after its first answer if a sibling is silent or it has none; and up to 4 s if all
 its peers are silent.
 
+When a whole cluster starts at once, that wait makes a lab of six sites with four relays each ready about 0.2 s later, and its first step 0.3 s longer
+(2.9 s against 2.6 s: five alternating runs with and without it, at 1/100). The second step is no slower.
+
 **Test.** `internal/run/node/revoked_test.go` and `internal/sys/config/restore_test.go`. `revoked_connections` needed its owner's folder to be given
 the old list, since the owner's handshake now shuts the thief out before the case begins.

@@ -18,7 +18,7 @@ The first two rounds counted only the narrow shape. [cpu.md](cpu.md) has the fig
 | hosts' CPU in steps, s | 41 to 48 | 43 to 48 |
 | start-up, s | 2.3 to 3.4 | 3.1 to 3.6 |
 
-So the mean is 9% slower, and over its limit of 2.6 s. Nearly all of that is a second more in the first step. The other scenarios, Gloo and the real machines were not timed again.
+So the mean is 9% slower, and over its limit of 2.6 s. Nearly all of that is a second more in the first step. In a smaller lab, [a starting relay's wait for revocations](bugs/revoked-key-gets-back-in.md) cost that step 0.3 s; the rest is unexplained. The other scenarios, Gloo and the real machines were not timed again.
 What each fix costs in availability or protocol is in [its own file](bugs).
 
 ## The third round

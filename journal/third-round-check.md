@@ -14,12 +14,14 @@ Four more runs were void, three of them for want of cores.
 
 | Verdict | Promises |
 | --- | --- |
-| **broken** | two runs that merged: P5, P16, P35, P36. [The hang](bugs/one-of-two-waits-for-an-idle-host.md): P30, P41, P42. The wrong blame: P22. [The stall](bugs/stall-hidden-by-another-job.md): P60 |
+| **broken** | [two runs that merged](bugs/runs-merge-through-a-spare.md), since mended in part: P5, P16, P35, P36. [The hang](bugs/one-of-two-waits-for-an-idle-host.md): P30, P41, P42. The wrong blame, since mended: P22. [The stall](bugs/stall-hidden-by-another-job.md): P60 |
 | held | P1 to P4, P7 to P10, P12, P15, P20, P21, P23 to P28, P33, P38 to P40, P47, P54 |
 | held, in the part that was tried | P6, P11, P14, P17 to P19, P29, P31, P32, P37, P43, P44, P46, P48, P50, P55, P57, P59, P61, P62, P64 |
 | not checked | P13, P34, P45, P49, P51 to P53, P56, P58, P63, P65 to P69 |
 
 "Held" speaks only of these runs. The README's known issues break more, P2 and P3 among them.
+
+Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 94ae9d4, and one more once its set-up allowed for revocations being passed on. One is [a known issue](bugs/upgrade-ends-the-run.md), and one needs a GPU.
 
 ## At the user's shape
 

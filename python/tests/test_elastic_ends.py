@@ -101,6 +101,24 @@ def test_a_run_that_is_lost_in_a_later_epoch_is_not_called_finished(sites):
     assert failed(sites.ends("east"), "JobLostError", "")
 
 
+def failing_between_epochs(rank):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(2, {"patience": 2})
+    try:
+        trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}"), rank.wait("cut")))
+        raise OSError("the disk is full")
+    finally:
+        trainer.elastic.close()
+
+
+def test_a_run_that_closes_on_its_way_out_of_a_failure_is_not_called_finished(sites):
+    sites.launch(failing_between_epochs)
+    cut_off(sites, "east")
+    assert failed(sites.ends("west"), "OSError", "") and failed(sites.ends("north"), "OSError", "")
+    sites.lab.undo()
+    assert failed(sites.ends("east"), "JobLostError", "")
+
+
 def dying_at_the_end(rank):
     braid.torch.elastic._LINGER = 0
     trainer = Trainer().join(3, QUICK)

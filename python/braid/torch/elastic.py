@@ -159,8 +159,8 @@ class Elastic:
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
         atexit.unregister(self._exit)
-        if self._finished:
-            self._finished = False
+        finished, self._finished = self._finished, False
+        if finished and sys.exc_info()[1] is None:  # a `finally` may be on its way out of a failure between epochs
             self._job.finish()
         self._sync.close()
 

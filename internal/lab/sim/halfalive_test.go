@@ -285,9 +285,17 @@ func TestAWayThatWasLostIsUsedAgain(t *testing.T) {
 	}
 	s.wait(time.Second)
 	s.setTamper(bad, 1)
-	s.until("chunks leave it, and arrive", func() bool { return delivered() < 10e3 && s.rateOf(f, time.Second) > 500e3 })
+	// A scout whose flipped bit is a harmless one clears the way for a moment. Strikes then end that.
+	within := func(limit time.Duration, what string, done func() bool) {
+		t.Helper()
+		for end := s.now + limit; !done(); {
+			s.expect(s.now < end, "in %v chunks have not %s", limit, what)
+		}
+	}
+	within(6*time.Second, "left it", func() bool { return delivered() < 10e3 })
+	s.expect(s.rateOf(f, time.Second) > 0, "the stream has stopped")
 	bad.tamper = 0
-	s.until("chunks come back to it", func() bool { return delivered() > 500e3 })
+	within(13*time.Second, "come back to it", func() bool { return delivered() > 500e3 }) // a first suspension, and a check
 }
 
 func TestAVeryLossyLaneIsLeft(t *testing.T) {

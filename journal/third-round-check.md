@@ -21,7 +21,7 @@ Four more runs were void, three of them for want of cores.
 
 "Held" speaks only of these runs. The README's known issues break more, P2 and P3 among them.
 
-Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 94ae9d4, and one more once its set-up allowed for revocations being passed on. One is [a known issue](bugs/upgrade-ends-the-run.md), and one needs a GPU.
+Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 94ae9d4, and one more once its set-up allowed for revocations being passed on. One is [a known issue](bugs/upgrade-ends-the-run.md), and `allocator_deadlock` needs a GPU, which could not be had.
 
 ## At the user's shape
 
@@ -30,4 +30,11 @@ Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 9
 ## Attempts to break the fixes
 
 Independent attempts broke the first form of most of the large fixes: fencing, founding, scouts, retries under PyTorch, resuming an elastic run, and the end of an agent. What they found is in [each bug's file](bugs), or is a known issue.
-Many small fixes were only read, and most of the last mends have not been attacked again.
+Many small fixes were only read. The last mends to the PyTorch client's recovery and to the lanes have not been attacked again.
+
+These were seen too, and have neither a fix nor a test yet:
+
+- `braid export` replaces a `node.yaml` that was edited on the node's own machine.
+- A rank that dies during an outage is announced for only 30 s.
+- A script that ignores `Elastic.passed_over` can write a wrong checkpoint, and a stale state that is given to plain `ShareState` is dated wrongly.
+- A site that is launched again after its elastic run is over waits until its timeout.

@@ -554,6 +554,36 @@ def a_site_that_stays_away_loses_the_job():
     done.touch()
 
 
+@contextlib.contextmanager
+def noting_an_invitation_to_retry():
+    try:
+        yield
+    except braid.AbortedError:
+        if RANK == 0:
+            Path(STORE).with_name("invited").touch()
+
+
+def an_abort_inside_a_sharded_optimizers_step():
+    """Each rank has stepped its own shard by then."""
+    from torch.distributed.optim import ZeroRedundancyOptimizer  # its package is slow to load
+
+    model = DistributedDataParallel(Network())
+    optimizer = ZeroRedundancyOptimizer(model.parameters(), torch.optim.SGD, lr=0.1)
+    backward(model)
+    with noting_an_invitation_to_retry(), abort_at_call(1, LAST):
+        optimizer.step()
+
+
+def an_abort_while_a_rank_has_joined():
+    """The first rank has run out of inputs, and hears of it as it leaves the block."""
+    model = DistributedDataParallel(Network())
+    with noting_an_invitation_to_retry(), model.join():
+        backward(model)
+        if RANK > 0:
+            with abort_at_call(1, LAST):
+                backward(model)
+
+
 def a_rank_that_dies_loses_the_job():
     model = DistributedDataParallel(Network())
     backward(model)

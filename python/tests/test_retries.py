@@ -54,6 +54,14 @@ def test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found(lab, tmp_pa
     assert not (tmp_path / "unnoticed").exists()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: abort-where-no-retry-can-work")
+@pytest.mark.parametrize("case", ["an_abort_inside_a_sharded_optimizers_step", "an_abort_while_a_rank_has_joined"])
+def test_no_retry_is_invited_where_none_can_work(lab, tmp_path, case):
+    run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], {"east": [0], "north": [0]})
+    if (tmp_path / "invited").exists():
+        pytest.fail("it raised AbortedError")
+
+
 @pytest.mark.xfail(strict=True, reason="known issue: then-waits-for-its-call")
 def test_a_callback_can_be_added_before_the_other_sites_have_called(team):
     first, *others = syncs = [braid.torch.Sync(job) for job in team.join()]

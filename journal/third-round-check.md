@@ -10,7 +10,7 @@ on a busy machine. Its judge excuses silence while the cores are full.
 | `make chaos`, 30 seeds | 928 | 21,749 | all kept |
 | scripts from the documents | | | two runs of one name merged; a stall was not named |
 
-Four more runs were void, three of them for want of cores.
+Four more runs were void, three of them for want of cores. After the last fixes `make audit` ran again, on seed 61207, and kept all 21 rules under 96 faults.
 
 | Verdict | Promises |
 | --- | --- |

@@ -124,6 +124,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e := &Endpoint{node: node, log: o.log, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
 		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
+	e.core.SetRelaysOfSites(c.RelaysOfSites())
 	e.core.Access.Revision = c.Revision
 	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
 	e.driver = drive.New(e.core, e.core.Flush)
@@ -163,6 +164,7 @@ func (e *Endpoint) connect() {
 		Follow: func(c *config.Cluster) {
 			e.driver.Do(func(time.Time) {
 				e.core.Access.SetRelays(c.RelayIDs(e.node.SiteID()))
+				e.core.SetRelaysOfSites(c.RelaysOfSites())
 				e.core.SetHosts(c.HostCounts())
 				e.names.Learn(c.Numbering())
 				e.core.Collectives.Learn(e.names)

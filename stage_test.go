@@ -16,6 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/notebook"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -30,6 +31,7 @@ type stage struct {
 	actors []*actor // every process so far; a host's traffic goes to the last that is plugged in
 	held   map[[2]mesh.Site]time.Time
 	cut    func(from, to mesh.Host) bool
+	books  [][]*notebook.Book // by site and relay; nil while that is down
 }
 
 // actor is one process of a host.
@@ -45,6 +47,7 @@ func onStage(t *testing.T, sites, hostsPerSite int, play func(*stage)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		s := &stage{T: t, hosts: slices.Repeat([]int{hostsPerSite}, sites)}
+		s.setRelays(1)
 		defer func() {
 			for _, a := range s.actors {
 				a.kill()
@@ -69,6 +72,13 @@ func (s *stage) boot(site mesh.Site, id int) *actor {
 	e.closed, e.stop = context.WithCancel(context.Background())
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, id), Hosts: slices.Clone(s.hosts), Relays: []uint8{0},
 		Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
+	relays := make([][]uint8, len(s.books))
+	for site, books := range s.books {
+		for id := range books {
+			relays[site] = append(relays[site], uint8(id))
+		}
+	}
+	e.core.SetRelaysOfSites(relays)
 	e.core.Access.Attach(0, a)
 	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))
 	e.core.OnReplaced(func(time.Time) { time.AfterFunc(0, func() { a.unplug() }) })
@@ -134,6 +144,9 @@ func (a *actor) Send(f *wire.Frame) bool {
 			})
 		})
 	}
+	if !unplugged && f.Kind() == wire.KindInquiry {
+		a.inquire(f)
+	}
 	if unplugged || f.Kind() != wire.KindPacket {
 		return true
 	}
@@ -155,6 +168,57 @@ func (a *actor) Send(f *wire.Frame) bool {
 		}
 	})
 	return true
+}
+
+// setRelays gives each site so many relays that keep notes, before any process starts. All traffic still goes by one.
+func (s *stage) setRelays(count int) {
+	s.books = make([][]*notebook.Book, len(s.hosts))
+	for site := range s.books {
+		for range count {
+			s.books[site] = append(s.books[site], new(notebook.Book))
+		}
+	}
+}
+
+// stopRelays returns what starts them again, with no notes.
+func (s *stage) stopRelays(site mesh.Site, ids ...int) (start func()) {
+	set := func(book func() *notebook.Book) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, id := range ids {
+			s.books[site][id] = book()
+		}
+	}
+	set(func() *notebook.Book { return nil })
+	return func() { set(func() *notebook.Book { return new(notebook.Book) }) }
+}
+
+// inquire has a site's relays answer. To a cut between sites they are one more host, and one within a site leaves them to both sides.
+func (a *actor) inquire(f *wire.Frame) {
+	s, from, relays := a.stage, a.core.Self(), hostOf(f.Dest().Site, mesh.MaxHosts-1)
+	q, _ := wire.DecodeInquiry(f.Body())
+	delay := time.Millisecond
+	for ; !f.Arrived(); f.Advance() {
+		delay = 15 * time.Millisecond
+	}
+	time.AfterFunc(delay, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for id, book := range s.books[relays.Site] {
+			if book == nil || (s.cut != nil && from.Site != relays.Site && (s.cut(from, relays) || s.cut(relays, from))) {
+				continue
+			}
+			answer := book.Answer(time.Now(), uint8(id), q).Reply(f)
+			time.AfterFunc(delay, func() {
+				s.mu.Lock()
+				unplugged := a.unplugged
+				s.mu.Unlock()
+				if !unplugged {
+					a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, answer) })
+				}
+			})
+		}
+	})
 }
 
 // reach returns a host's processes, the newest connection first.

@@ -1,5 +1,5 @@
-// Package relay is a site's gateway, as a state machine. It holds nothing that
-// matters, and is not safe for concurrent use.
+// Package relay is a site's gateway, as a state machine. It keeps nothing on
+// disk, and is not safe for concurrent use.
 //
 // A frame comes from a client on the LAN (clients.go) or from a lane, and is
 // delivered to a host or queued for the lane to its next site (outlet.go).
@@ -10,7 +10,7 @@
 // Relays also keep the table of links. Each reports to its site's lead, the
 // lowest one alive (site.go), which gossips with other sites' leads (lead.go)
 // and decides when idle links are measured (probe.go). They examine each
-// other, and avoid one that is ill (health.go).
+// other, and avoid one that is ill (health.go). They keep notes for elastic jobs (inquiry.go).
 package relay
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/notebook"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -84,6 +85,7 @@ type Relay struct {
 	scatter  uint32 // a pseudo-random sequence
 	deadline time.Time
 
+	notes  notebook.Book
 	site   siteState
 	lead   leadState
 	health healthState
@@ -204,6 +206,9 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 	}
 	if f.Kind() == wire.KindEcho {
 		r.echo(now, f)
+		return
+	}
+	if f.Kind() == wire.KindInquiry && r.answerInquiry(now, f) {
 		return
 	}
 	host, size := r.hosts[f.Dest().ID], len(f.B)

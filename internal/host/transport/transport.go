@@ -147,6 +147,10 @@ type Transport struct {
 	Access *access.Client
 	// Unqueued, if set, gives the bulk bytes for a site that will follow those queued.
 	Unqueued func(to mesh.Site) int
+	// Answered, if set, takes a relay's answer to Inquire.
+	Answered func(now time.Time, from mesh.Site, answer wire.Inquiry)
+
+	relaysOfSites [][]uint8
 
 	cfg         Config
 	incarnation uint64
@@ -278,6 +282,8 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 		switch f.Kind() {
 		case wire.KindPacket:
 			verdict = t.receive(now, f)
+		case wire.KindInquiry:
+			verdict = t.takeAnswer(now, f)
 		case wire.KindBounce:
 			t.bounced(now, f.Body())
 		case wire.KindStatus:

@@ -71,10 +71,7 @@ func (w *world) start(m *machine) {
 	p := &process{machine: m, world: w, epoch: time.Unix(1.8e9, 0).Add(w.between(0, time.Hour))}
 	m.process, m.dark = p, false
 	m.lives++
-	ids := make([]uint8, w.relays[m.site])
-	for i := range ids {
-		ids[i] = uint8(i)
-	}
+	ids := w.relaysOfSites()[m.site]
 	p.run(func() {
 		switch m.role {
 		case relayRole:
@@ -101,6 +98,16 @@ func (p *process) startRelay(relays []uint8) {
 	}
 }
 
+func (w *world) relaysOfSites() [][]uint8 {
+	relays := make([][]uint8, len(w.relays))
+	for site, count := range w.relays {
+		for id := range count {
+			relays[site] = append(relays[site], uint8(id))
+		}
+	}
+	return relays
+}
+
 func (p *process) startController(relays []uint8) {
 	core := controller.New(controller.Config{Site: p.site, Hosts: p.world.hosts, Relays: relays}, p.now())
 	p.controller = &controllerNode{core}
@@ -116,6 +123,7 @@ func (p *process) startHost(relays []uint8) {
 	}
 	core := endpoint.New(transport.Config{Self: p.machine.host(), Hosts: w.hosts, Relays: relays, Multipath: !w.direct,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}, names, p.now())
+	core.SetRelaysOfSites(w.relaysOfSites())
 	if w.memory > 0 {
 		core.Streams.LimitMemory(w.memory)
 		core.Collectives.LimitMemory(w.memory)

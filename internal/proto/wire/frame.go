@@ -43,6 +43,7 @@ const (
 	KindCheckup                  // relay to sibling or host, and back: a Checkup
 	KindAccused                  // relay to client: the siblings that it finds ill
 	KindHosts                    // relay to sibling: the hosts that are attached to it
+	KindInquiry                  // routed, host to a site's relays, and back: an Inquiry
 )
 
 // Class is a frame's priority in every queue.
@@ -177,10 +178,10 @@ func With(h Header, body []byte) *Frame {
 // A valid route visits no site twice, so no frame can circle.
 func (f *Frame) Validate() error {
 	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
-		f.Kind() < KindPacket || f.Kind() > KindHosts || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
+		f.Kind() < KindPacket || f.Kind() > KindInquiry || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
 	}
-	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan) {
+	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan || f.Kind() == KindInquiry) {
 		return ErrMalformed
 	}
 	var seen mesh.SiteSet

@@ -11,6 +11,15 @@ func (c *Cluster) RelayIDs(site mesh.Site) []uint8 {
 	return ids
 }
 
+// RelaysOfSites returns RelayIDs of each site, by ID.
+func (c *Cluster) RelaysOfSites() [][]uint8 {
+	relays := make([][]uint8, c.Width())
+	for id := range c.AllSites() {
+		relays[id] = c.RelayIDs(id)
+	}
+	return relays
+}
+
 // HostCounts returns how many hosts each site has, by ID.
 func (c *Cluster) HostCounts() []int {
 	counts := make([]int, c.Width())

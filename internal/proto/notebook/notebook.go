@@ -1,0 +1,51 @@
+// Package notebook is the little that a relay remembers for elastic jobs, so that hosts which cannot
+// hear each other do not both go on. Under each key it keeps the first note of the highest round.
+// It is only in memory, and every answer names its life, so a host can tell when it has forgotten.
+package notebook
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// maxNotes is a few megabytes: thousands of jobs. A book that is full begins a new life.
+const maxNotes = 1 << 16
+
+type key struct{ job, key uint64 }
+
+// Book is one relay's notes. The zero value is empty. It is not safe for concurrent use.
+type Book struct {
+	life  uint64
+	notes map[key]wire.Note
+}
+
+// Answer takes in a question's notes, and returns the relay's answer.
+func (b *Book) Answer(now time.Time, relay uint8, q wire.Inquiry) wire.Inquiry {
+	if b.life == 0 || len(b.notes) >= maxNotes {
+		// Askers are drawn at random. The clock is there because one question may come twice.
+		b.life, b.notes = max(q.Asker+q.Number+uint64(now.UnixNano()), 1), map[key]wire.Note{}
+	}
+	answer := wire.Inquiry{Job: q.Job, Asker: q.Asker, Number: q.Number, Relay: relay, Life: b.life}
+	for _, n := range q.Notes {
+		k := key{q.Job, n.Key}
+		kept := b.notes[k]
+		if n.Round > kept.Round || (n.Over && n.Round == kept.Round && n.Process == kept.Process) {
+			kept, b.notes[k] = n, n
+		}
+		kept.Key = n.Key
+		answer.Notes = append(answer.Notes, kept)
+	}
+	return answer
+}
+
+// End marks a process's notes as over.
+func (b *Book) End(p mesh.Ended) {
+	for k, n := range b.notes {
+		if n.Host == p.Host && n.Process == p.Process && n.Sites == 0 {
+			n.Over = true
+			b.notes[k] = n
+		}
+	}
+}

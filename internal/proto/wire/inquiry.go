@@ -1,0 +1,44 @@
+package wire
+
+import "github.com/braid-net/braid/internal/proto/mesh"
+
+// Inquiry is a host's question to every relay of a site, and each one's answer: see package notebook.
+type Inquiry struct {
+	Job           uint64
+	Asker, Number uint64 // the answer repeats them
+	Notes         []Note `most:"128"` // to be kept; in an answer, those that are kept under the same keys
+
+	// Only in an answer.
+	Relay uint8
+	Life  uint64 // changes whenever the relay forgets its notes; never zero
+}
+
+// Note is what a relay keeps for a job under one key. One of round zero only asks what that is.
+type Note struct {
+	Key, Round uint64
+	Sites      mesh.SiteSet // that it speaks for, or
+	Host       uint16       // the host and
+	Process    uint32       // the process, as in mesh.Ended
+	Over       bool         // that has left, or ended
+}
+
+// Valid implements Limited. It leaves room for later rounds.
+func (n Note) Valid() bool { return n.Round < 1<<63 && n.Host < mesh.MaxHosts }
+
+// Frame encodes the inquiry.
+func (q Inquiry) Frame(h Header) *Frame {
+	h.Kind = KindInquiry
+	return With(h, appendSealed(nil, Newest, q))
+}
+
+// Reply encodes the inquiry as the answer to the one that has arrived in f.
+func (q Inquiry) Reply(f *Frame) *Frame {
+	return q.Frame(Header{Flags: Turn(uint8(f.Turn())), Dest: f.Source().ID, Route: f.wayBack()})
+}
+
+// DecodeInquiry decodes a question or an answer.
+func DecodeInquiry(body []byte) (Inquiry, error) {
+	r := NewReader(body)
+	q, _ := readSealed[Inquiry](&r)
+	return q, r.Err()
+}

@@ -92,8 +92,7 @@ type JobConfig struct {
 	ExcludeLate bool
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced gets
-	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job. The README's
-	// known issues say when it can commit before it is told.
+	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job.
 	Spares map[string]map[int]int
 }
 
@@ -125,7 +124,7 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		if ctx.Err() != nil {
 			e.driver.Do(func(now time.Time) {
 				suspect := j.core.Ledger().Suspect(now)
-				if suspect.Cause == commit.Mismatch {
+				if suspect.Detail != "" {
 					err = fmt.Errorf("%s: %w", suspect.Detail, err)
 				}
 				err = fmt.Errorf("waiting for %s: %w", e.names[suspect.Site], err)

@@ -7,7 +7,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 | The limit | Now |
 | --- | --- |
-| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), but for one known issue |
+| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
@@ -28,6 +28,15 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **Damage to `src` before the call, or to `dst` after the commit.** Braid cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
+These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md), and have yet to be read by anyone else. A and B are the first hosts of a job's two members.
+
+- **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
+  Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
+- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
+  Relays that are only silent are waited for.
+- **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
+- **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
+
 ## Not a broken promise
 
 - A relay that loses power costs up to 8 s, and a loss may be said 30 s late. Both only delay.
@@ -36,7 +45,7 @@ An independent reader agreed with these, and refuted wider forms of three, which
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md); [a replaced host that decides alone](bugs/spare-beyond-a-split-lan.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
 [every site losing a host at once](bugs/every-site-loses-a-host.md); [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md); and [what the check of the sum still misses](bugs/faulty-host-unseen.md).
 
 ## Not yet settled

@@ -10,6 +10,6 @@ A newcomer waits 3 s before it believes a record whose members cannot decide. A 
 An independent check found two jobs that never met, when a spare had founded the second, and two that never ended, when the older waited to be sure. So founders go on asking the silent, one every 1.5 s, and an older job that only waits still counts.
 Such questions start no search for other ways, which would have cost 80 frames a second (`TestAskingIdleHostsCostsLittle`).
 
-**Cost.** Founding takes 3 s if the cluster has unlisted hosts that run no endpoint, and 30 s if there is no path to their site. Notices are about 30 bytes longer. [A partition can still hide the job](second-job-behind-a-partition.md).
+**Cost.** Founding takes 3 s if the cluster has unlisted hosts that run no endpoint. Notices are about 30 bytes longer. [Where there is no path to a site, founders wait](second-job-behind-a-partition.md).
 
 **Test.** `TestAFounderThatRestartsFindsItsJob`, `TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet`, `TestAJobThatIsFoundedWhileAMemberIsAwayEnds`, `TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew`; simulator, `TestSuccessionSeeds`.

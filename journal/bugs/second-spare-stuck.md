@@ -4,8 +4,8 @@
 
 **Cause.** A seat counted as gone only if a spare named its host, and spares name only hosts in `Hosts`.
 
-**Fix.** Any first host of the site calls the seated one, and after 13 s of silence says that it succeeds it. [Fencing](replaced-host-returns.md) deals with one that was alive.
+**Fix.** Any first host of the site calls the seated one, and after 3 s of silence says that it succeeds it. [Fencing](replaced-host-returns.md) deals with one that was alive.
 
-**Cost.** 13 s, where the others are no majority without it. It was 1.5 s.
+**Cost.** 3 s, where the others are no majority without it. It was 1.5 s.
 
 **Test.** `TestASpareHasASuccessorInItsTurn`.

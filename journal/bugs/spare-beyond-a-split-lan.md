@@ -1,18 +1,23 @@
-# A replaced host that never hears its spare can decide alone
+# A replaced host that never heard its successor decided alone
 
-**Showed.** By the model, with `SPLIT_LAN`, and by an independent check. In a job of two members, a first host is cut off from the other site and from its spare, but does not know that it is away. The other site goes on with the spare. Then that site restarts, or is replaced in the same way, and the old host hears so while the spare reaches neither of them. It commits a step whose number has been used.
+**Showed.** By the model, and by an independent check. In a job of two members, a first host is cut off, and the other site goes on with its spare, or with a new process of the same number.
+Then that site restarts, and the old host hears so while its successor reaches neither. It committed a step whose number had been used. So could half of four or six members. A sole member that was replaced simply went on.
 
-**Cause.** All that the old host sees is what it would see if the other had simply restarted, beside an idle spare. It relies on having heard any spare's 13 s of calls, and so on a timer.
+**Cause.** All that the old host saw was what it would see if the other had only restarted. It relied on having heard any spare's 13 s of calls, and so on timers.
 
-**Open**, though narrowed. A spare now counts only while it is in touch with most of the site's relays, and a host with under half counts as away. So they share a relay, and no split of the site's network can cause it.
-What is left takes relays that answer both hosts and yet lose every call between them, or a machine whose clock stood still while it was suspended.
-An independent check found a third way: the successor runs as the *same* host, and is itself cut off when the old process returns to a restarted peer. There is then no other host to ask, and the old one gives its peer only 3 s to meet both. To wait for ever would stop every job of two at a long pause and a restart.
-The same holds for half of four or six members, if every first host of that half is replaced. Three or five never decide by half.
-And a *sole* member that is replaced while it is cut off goes on committing until it can be told: it needs nobody's word, so nobody can stop it.
+**Fix.** Relays keep notes, in memory, and name their present life in each answer. The rules of 3, 10 and 13 s are gone: that a member has gone is now only a hint.
 
-Two ways to do without the timer were weighed, and neither was built:
+- A delegate that would decide a round by half leaves a *claim* with half of its own *panel* of relays and most of the other half's, and then asks again. It stops (`ErrReplaced`) if it finds a rival's.
+- The second answers count only from lives that the other half had *vouched* for before it could have claimed. With two members, either site's will do. If there are too few, the job is lost.
+- A panel is the relays that have answered lately, and the other members are told of it. So a relay that has been down for a few seconds is not waited for.
+- Every seated delegate keeps a *mark* at its own relays. A founder that may be taking a live process's place first puts its own at most of them, and a sole member asks half of them before each commit.
 
-- Wait for every host of the site. The model shows that this is safe (`ALL_ANSWER`). But spares are idle, so each such job would hang at the other's first restart.
-- Have most relays record a spare, and ask most relays before deciding. That is safe if only relays that have not restarted since are counted. It needs a new frame, and a host to know each relay's incarnation beforehand, so to be attached to most of them. And the restart of a site's only relay would stop the job for good. It is the next thing to try.
+To have the *successor* recorded, as was first planned, would lose the job whenever the survivor's own relays restarted, and cannot work where the successor joins no job.
+With all listed relays in place of a panel, one seed in a hundred waited for a relay that had died earlier.
+What is assumed is that a relay which has been taken out of the cluster file has stopped.
 
-**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`.
+**Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and in a job of two members the other site's too.
+One of two goes on two round trips after the other's restart, where it took 3 s beside idle hosts, and a spare counts after 3 s, not 13. A sole member's commit takes one more round trip on the LAN.
+It is less available: with too few relays, half of the members, a sole one or a founder [waits, and says for which](spare-waits-for-most-relays.md); and a job of two is lost if one restarts while relays restart at both sites. [Neither can be avoided](../limits.md#beyond-any-fix).
+
+**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`, all of `witness_test.go`; `model/fence.pml`, which has no clocks and no assumption about who has stopped, and `TestFenceModelNeedsEachOfItsRules`.

@@ -1,9 +1,12 @@
 # A spare waits for most of its site's relays
 
-**Showed.** An independent check. In a job of two members, a site loses its first host and half of its relays. Its spare does not get in, and no step ends until more than half are back, or an agent runs on the dead host.
+**Showed.** An independent check. In a job of two members, a site loses its first host and half of its relays. Its spare did not get in until more than half were back.
 
-**Cause.** It is the price of [fencing](replaced-host-returns.md). The old host may be alive beside the other half, and would then not hear its spare.
+**Cause.** The old host may be alive beside the other half.
 
-**Open.** A host needs only half of the relays to decide alone, so its spare must need more. One of the two has to wait, and a spare is the rarer. Jobs whose other members are a majority are not affected.
+**Fix.** Relays that fell silent while the old host still ran [no longer count](spare-beyond-a-split-lan.md). Where half go at the same moment as the host, [one of two cases has to wait](../limits.md#beyond-any-fix), and this is the one whose wait always ends:
+the job names the relays, and goes on once one of them runs again or has left the cluster file. The other case would lose the job when its relay came back with no notes.
 
-**Test.** `TestASpareWithHalfOfItsRelaysGetsIn`.
+**Cost.** That wait now also follows a restart of the same host, which cannot be told from a second machine of that number.
+
+**Test.** `TestASpareWithHalfOfItsRelaysGetsIn`, `TestOneOfTwoNeedsHalfOfItsRelaysAndMostOfTheOthers`.

@@ -81,6 +81,7 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 	t.Handle(transport.TypeCommit, commits{e})
 	e.transfers = transfer.New(t, e.find)
 	t.OnReplaced(e.dismiss)
+	t.Answered = e.answered
 	return e
 }
 
@@ -88,6 +89,15 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 func (e *Engine) dismiss(now time.Time) {
 	for _, j := range e.jobs {
 		j.ledger.Dismiss()
+		j.settle(now)
+	}
+}
+
+// answered passes a relay's answer to the job that asked.
+func (e *Engine) answered(now time.Time, from mesh.Site, answer wire.Inquiry) {
+	if j := e.job(answer.Job); j != nil && j.elastic != nil {
+		j.now = now
+		j.elastic.ledger.Answered(now, from, answer)
 		j.settle(now)
 	}
 }

@@ -26,8 +26,13 @@ type delegate struct {
 	unasked                   []mesh.Host // see askOn
 	askedOn                   time.Time
 	turns                     int
-	sightedFirst, sightedLast time.Time   // see believes
-	unaccounted               []mesh.Host // for whom it waits before it decides by half: see reassure
+	sightedFirst, sightedLast time.Time // see believes
+	succeeds                  bool      // as a founder, it may be taking a live process's place
+
+	witnesses  witnesses
+	bid        bid
+	confirming uint64 // the inquiry that a sole member's commit waits for
+	awaited    Fault  // why it waits for relays, if it does
 
 	// While the site is catching up.
 	offered  bool   // it has asked for a seat
@@ -38,6 +43,8 @@ type delegate struct {
 
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
+	d.confirming = 0
+	d.host.post.forgetVouchers()
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
 	}
@@ -50,6 +57,7 @@ func (d *delegate) beginRound() {
 func (d *delegate) work() (next record, chosen bool) {
 	e := d.host
 	d.sumUpSite()
+	d.awaited = Fault{}
 	if !e.Knows() {
 		return d.found()
 	}
@@ -63,6 +71,7 @@ func (d *delegate) work() (next record, chosen bool) {
 		}
 		d.noteSilence(a)
 		next, chosen = d.agree(a)
+		chosen = chosen && d.mayAdopt(next)
 		d.site.acceptor = d.acceptor
 	}
 	if chosen || !d.hopeless(a) {
@@ -231,18 +240,15 @@ func (d *delegate) localSuspect() Fault {
 
 func (d *delegate) suspect() Fault {
 	e := d.host
+	if d.awaited.exists() {
+		return d.awaited
+	}
 	if e.standing.seat != 0 {
-		if len(d.unaccounted) > 0 {
-			return unsureOf(d.unaccounted[0])
-		}
 		a := d.assembly()
 		if awaited := d.applicants().awaited; awaited != 0 && a.allVoted() {
 			return Fault{awaited.Sites()[0], Late, "the members have paused while it catches up"}
 		}
 		return a.suspect()
-	}
-	if inTouch, listed := e.cfg.Cluster.Attached(); 2*inTouch <= listed && len(e.post.rivals) > 0 && e.record.sites().Has(e.cfg.Self.Site) {
-		return hostFault(e.cfg.Self, Silent, "takes another's place only once it is in touch with most of its site's relays")
 	}
 	for _, c := range e.post.contacts() {
 		if !e.post.hears(c) {
@@ -257,8 +263,7 @@ func (d *delegate) suspect() Fault {
 // A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
-	// One that may not decide alone cannot leave the last members out either, though none has the state.
-	if 2*a.gone.Len() <= a.all.Len() && (len(d.unaccounted) == 0 || a.resigned() != a.all) {
+	if 2*a.gone.Len() <= a.all.Len() && !d.neverSure(a) {
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }
@@ -282,6 +287,7 @@ func (d *delegate) gossip() (busy bool) {
 		e.post.askAround(e.news(), true)
 	}
 	d.askOn()
+	d.inquire()
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
@@ -24,7 +25,9 @@ type ElasticConfig struct {
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
 	Firsts []mesh.Host
 	// Knock, if set, is Send for a question to a host that may well be idle.
-	Knock   func(to mesh.Host, msg []byte)
+	Knock func(to mesh.Host, msg []byte)
+	// Inquire sends a question to a site's relays, with no promise. Answers go to Elastic.Answered.
+	Inquire func(to mesh.Site, q wire.Inquiry)
 	Cluster Cluster // nil if the job's hosts are all that there is
 }
 
@@ -32,17 +35,23 @@ type ElasticConfig struct {
 type Cluster interface {
 	// Hosts returns how many each site has. Any may be a spare, or run the job already.
 	Hosts() []int
-	// Attached returns how many of its site's relays are in touch with this host, and how many there are.
-	Attached() (inTouch, listed int)
+	// RelaysOf lists a site's relays.
+	RelaysOf(mesh.Site) []uint8
+	// Process names this host's process to its relays.
+	Process() uint32
+	// Attached reports whether any of them is in touch with this host.
+	Attached() bool
 	// Reaches reports whether there is a path to a site.
 	Reaches(mesh.Site) bool
 }
 
 type noCluster struct{}
 
-func (noCluster) Hosts() []int           { return nil }
-func (noCluster) Attached() (int, int)   { return 1, 1 }
-func (noCluster) Reaches(mesh.Site) bool { return true }
+func (noCluster) Hosts() []int               { return nil }
+func (noCluster) RelaysOf(mesh.Site) []uint8 { return nil }
+func (noCluster) Process() uint32            { return 1 }
+func (noCluster) Attached() bool             { return true }
+func (noCluster) Reaches(mesh.Site) bool     { return true }
 
 // Elastic is one host's state in a job whose members can change. It is used as a
 // Member is, and the methods that the two share mean the same.
@@ -121,7 +130,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e}
+		e.delegate = &delegate{host: e, witnesses: witnesses{answers: map[relayName]witness{}}}
 	}
 	return e
 }
@@ -151,8 +160,8 @@ func (e *Elastic) Tick(now time.Time) {
 
 func (e *Elastic) setTime(now time.Time) {
 	e.post.now = now
-	if inTouch, listed := e.cfg.Cluster.Attached(); inTouch > 0 {
-		e.post.presence.note(now, inTouch, listed)
+	if e.cfg.Cluster.Attached() {
+		e.post.presence.note(now)
 	}
 }
 

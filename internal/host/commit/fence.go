@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,69 +13,39 @@ import (
 // It has no say in any later round, and stops when it learns of one that seats its site without it.
 // Until then, two processes that want one place call each other, and the one with the weaker claim stops.
 //
-// That leaves the one decision that needs no majority. Half of the members decide alone if the other half
-// has gone, which is safe unless that half has first done the same, believing this one replaced. So a delegate
-// first asks every other host of its site. If all answer, it knows. But most spares are idle, and never answer.
-// A successor calls for fenceTime before it says that it is one, and is meanwhile in touch with most of
-// the site's relays. A delegate that stays in touch with half shares one with it, however the site's network is split,
-// and will hear. So that one only gives them askTime. One that has been away waits for them for ever, and says so.
+// That leaves the decisions that need no majority, for which the relays are witnesses: see alone.go.
 
 const (
-	// steadyTime is how long a host must run, and be in touch with its relays, without a break to be sure of hearing a call.
+	// steadyTime is how long a host must run, and be in touch with a relay, without a break to be sure of hearing an answer.
 	steadyTime = 2 * idleRepeat
-	// awayTime is how long it may go without that, and still be sure that it missed no successor.
+	// awayTime is how long it may go without that before the time that it has given others counts for nothing.
 	// It outlasts a relay's restart, and most pauses.
 	awayTime = 10 * time.Second
-	// fenceTime outlasts that, the time that it takes to notice, and several calls.
-	fenceTime = awayTime + 3*time.Second
 )
 
 // presence follows whether this host can be reached from within its site.
 type presence struct {
-	any, half, most spell     // in which it has been in touch with so many of the site's relays
-	back            time.Time // since when it has had no absence
-	absences        uint64
-	vouched         uint64 // those of them in which it is known not to have been replaced
-}
-
-// spell is a time in which something has been true, whenever a running host looked.
-type spell struct {
-	began, last time.Time
+	began, last time.Time // of the spell in which it has been, whenever it looked
 	steady      time.Time // when one had last gone on for steadyTime
+	back        time.Time // since when it has had no absence
+	absences    uint64
 }
 
-// note takes in that it is true now, and reports whether it had not been steady for awayTime.
-func (s *spell) note(now time.Time) (wasAway bool) {
-	wasAway = !s.last.IsZero() && now.Sub(s.steady) >= awayTime
-	if now.Sub(s.last) >= steadyTime {
-		s.began = now
+// note takes in that it can be reached now.
+func (p *presence) note(now time.Time) {
+	if now.Sub(p.last) >= steadyTime {
+		p.began = now
 	}
-	if s.last.IsZero() || wasAway || now.Sub(s.began) >= steadyTime {
-		s.steady = now
-	}
-	s.last = now
-	return wasAway
-}
-
-func (p *presence) note(now time.Time, inTouch, listed int) {
-	wasAway := p.any.note(now)
-	if wasAway || p.back.IsZero() {
-		p.back = now
-	}
-	if 2*inTouch >= listed || p.half.last.IsZero() { // the time without half counts from the start
-		wasAway = p.half.note(now) || wasAway
-	}
-	if 2*inTouch > listed {
-		p.most.note(now)
-	}
-	if wasAway {
+	switch {
+	case p.last.IsZero():
+		p.back, p.steady = now, now
+	case now.Sub(p.steady) >= awayTime:
+		p.back, p.steady = now, now
 		p.absences++
+	case now.Sub(p.began) >= steadyTime:
+		p.steady = now
 	}
-}
-
-// away reports whether a successor's calls may have gone unheard, since the host was last vouched for.
-func (p *presence) away() bool {
-	return p.vouched != p.absences || p.any.last.Sub(p.half.steady) >= awayTime
+	p.last = now
 }
 
 // lasted returns how much time this host has had, since then, in which to hear an answer. Short breaks count, once they are over.
@@ -84,7 +53,7 @@ func (p *presence) lasted(then time.Time) time.Duration {
 	if p.back.IsZero() {
 		return 0
 	}
-	return p.any.steady.Sub(later(p.back, then))
+	return p.steady.Sub(later(p.back, then))
 }
 
 func (p *post) meetRival(h mesh.Host) *contact {
@@ -156,7 +125,7 @@ func (e *Elastic) callRivals() {
 	p.claim.succeeds = 0
 	seat, ok := e.record.seatOf(e.cfg.Self.Site)
 	if ok && p.place < len(seat.Hosts) && !slices.Contains(seat.Hosts, e.cfg.Self) && e.failure == healthy && !p.leaving {
-		if c := p.meetRival(seat.Hosts[p.place]); p.presence.most.last.Sub(later(c.heard, p.presence.most.began)) >= fenceTime {
+		if c := p.meetRival(seat.Hosts[p.place]); p.presence.lasted(c.heard) >= askTime {
 			p.claim.succeeds = seat.id
 		}
 	}
@@ -191,38 +160,4 @@ func (p *post) noteEnded(from mesh.Host, n *notice) {
 	case n.read == p.token(), n.record.job == p.record.job && n.record.round >= seat.round:
 		c.ended = seat.id
 	}
-}
-
-// reassure finds whether this delegate can be sure that it has not been replaced.
-func (d *delegate) reassure(a *assembly) {
-	e, p := d.host, d.host.post
-	witnesses := a.where(func(m attendee) bool {
-		c := p.remote(m.seat.Hosts[0])
-		return c == nil || (c.latest != nil && c.latest.read == p.token())
-	})
-	if 2*(witnesses&a.audible).Len() > a.all.Len() {
-		p.presence.vouched = p.presence.absences
-	}
-	d.unaccounted = nil
-	if !a.unsure || 2*a.gone.Len() != a.all.Len() {
-		return
-	}
-	seat, _ := e.record.seatOf(e.cfg.Self.Site)
-	silent := d.callRoll(func(h mesh.Host) bool { return h.Site == e.cfg.Self.Site })
-	away, waited := p.presence.away(), p.presence.lasted(d.roll.began) >= askTime
-	d.roll.over = waited
-	d.unaccounted = slices.DeleteFunc(silent, func(h mesh.Host) bool {
-		// Its own seat's hosts cannot have its place. One that it replaces can, once it has been mended.
-		excused := !away || slices.Contains(seat.Hosts, h)
-		return excused && !d.roll.contends[h] && waited
-	})
-	// A successor may also run as this very host. The other sites need a moment to meet both.
-	a.unsure = len(d.unaccounted) > 0 || (away && !waited)
-	// Though it may not decide, its job has a better right to its name than one that was founded meanwhile.
-	p.claim.established = waited && a.audible|a.gone == a.all
-}
-
-func unsureOf(h mesh.Host) Fault {
-	return Fault{h.Site, Silent, fmt.Sprintf("host %d does not answer, and may have replaced the site's first host while that was cut off; "+
-		"start an agent there, or take it out of the cluster file", h.ID)}
 }

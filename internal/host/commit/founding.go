@@ -10,7 +10,8 @@ import (
 
 // A job may have grown beyond the sites that its founders list. So before they found one they ask every other
 // host of the cluster whether it is running. A host that does not answer is most likely not running at all, and
-// cannot be waited for. If it was only cut off there are two jobs, and the younger ends as soon as they meet.
+// cannot be waited for. So its site's relays must answer for it: they have the mark of any that has a seat (witness.go), and that one
+// is waited for. If they have forgotten, and it was only cut off, there are two jobs, and the younger ends as soon as they meet.
 
 // askTime is how long hosts have to answer, once there is a path to their site: several tries on the longest links.
 const askTime = 3 * time.Second
@@ -21,7 +22,6 @@ type roll struct {
 	began, asked, askedAll time.Time
 	over                   bool // the silent have had their time, and are asked less often: there may be hundreds
 	answered               map[mesh.Host]bool
-	contends               map[mesh.Host]bool // those whose last answer was that they have this delegate's place
 	reachable              map[mesh.Site]time.Time
 }
 
@@ -29,7 +29,7 @@ type roll struct {
 func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
 	e, p, r := d.host, d.host.post, &d.roll
 	if r.token != p.token() {
-		*r = roll{token: p.token(), began: p.now, answered: map[mesh.Host]bool{}, contends: map[mesh.Host]bool{}, reachable: map[mesh.Site]time.Time{}}
+		*r = roll{token: p.token(), began: p.now, answered: map[mesh.Host]bool{}, reachable: map[mesh.Site]time.Time{}}
 	}
 	for site, count := range e.cfg.Cluster.Hosts() {
 		for id := range count {
@@ -45,7 +45,7 @@ func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
 			r.askedAll = p.now
 		}
 		for _, h := range silent {
-			if _, running := r.contends[h]; all || running {
+			if _, running := r.answered[h]; all || running {
 				p.send(h, address{asks: true}, p.scratch)
 			}
 		}
@@ -66,9 +66,9 @@ func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 	}
 	if r := &d.roll; r.token == n.read && r.answered != nil {
 		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, d.host.ownFirst())
-		r.contends[from] = from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
+		contends := from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
 		runsIt := !d.host.Knows() && d.host.related(from, n) && !n.leaving && n.failure == healthy
-		r.answered[from] = !r.contends[from] && !runsIt
+		r.answered[from] = !contends && !runsIt
 	}
 }
 
@@ -79,12 +79,8 @@ func (d *delegate) askedEveryone() bool {
 		return !slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == h.Site && slices.Contains(hosts, h) })
 	})
 	d.unasked = silent
-	var sites mesh.SiteSet
-	for _, h := range silent {
-		sites = sites.With(h.Site)
-	}
 	all := true
-	for _, site := range sites.Sites() {
+	for _, site := range sitesOf(silent).Sites() {
 		reachable := d.roll.reachable
 		if !e.cfg.Cluster.Reaches(site) {
 			delete(reachable, site)
@@ -94,9 +90,43 @@ func (d *delegate) askedEveryone() bool {
 		// After an outage, the way to a site may come back well after this host has.
 		since, ok := reachable[site]
 		all = all && ((ok && p.presence.lasted(since) >= askTime) || p.presence.lasted(d.roll.began) >= keepTime)
+		d.awaited = d.awaited.or(d.mayRunAt(site, silent))
 	}
 	d.roll.over = all
-	return all
+	return all && !d.awaited.exists()
+}
+
+// mayRunAt returns why the job may be running at a site, unless another of its hosts speaks for it.
+func (d *delegate) mayRunAt(site mesh.Site, silent []mesh.Host) Fault {
+	e := d.host
+	if d.site.listed.Has(site) || e.post.speaker(site) != nil {
+		return Fault{}
+	}
+	if answers := d.answers(d.mostOf(site)); len(answers) > 0 && !slices.ContainsFunc(answers, witness.answered) {
+		return Fault{site, Silent, "it cannot be reached, and the job may be running there; if it is gone for good, take it out of the cluster file"}
+	}
+	if h, ok := d.marked(site); ok && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
+		return hostFault(h, Silent, "had a seat in a job of this name, and may still run it; start an agent there, take it out of the cluster file, or use another name")
+	}
+	return Fault{}
+}
+
+// takesPlace reports whether this founder can be sure that no earlier process in its place commits alone any more.
+func (d *delegate) takesPlace() bool {
+	e, site := d.host, d.host.cfg.Self.Site
+	_, taken := d.marked(site)
+	d.succeeds = d.succeeds || taken || e.cfg.Self != e.ownFirst()
+	needed := d.halfOfOwn()
+	answered := d.enough(needed, witness.answered)
+	needed.halfWillDo = !d.succeeds
+	if answered && d.succeeds {
+		d.setMark(true, true)
+		answered = d.enough(needed, d.keepsMark)
+	}
+	if !answered {
+		d.awaited = needed.tooFew("a job is founded")
+	}
+	return answered
 }
 
 // askOn asks one more of the hosts that had not answered when the job was founded. An older
@@ -198,6 +228,9 @@ func (d *delegate) found() (first record, chosen bool) {
 			return record{}, false
 		}
 		seats, job = append(seats, offer), mix(job, offer.id)
+	}
+	if !d.takesPlace() {
+		return record{}, false
 	}
 	d.site.founding = max(job, 1)
 	if slices.ContainsFunc(proposals, func(id uint64) bool { return id != d.site.founding }) {

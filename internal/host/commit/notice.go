@@ -34,6 +34,9 @@ type address struct {
 
 	// A notice that has read the recipient's token was written after all that the token stands for: see post.token.
 	token, read uint32
+	// epoch grows when the sender hears of a relay's new life, or changes its panel. acked is the recipient's, as last heard.
+	epoch, acked uint64
+	panel        mesh.HostSet // of relays
 	claim
 }
 
@@ -43,6 +46,8 @@ type claim struct {
 	established bool   // it has a seat, among members that are enough to decide
 	age         uint64 // of its founding, in milliseconds
 	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
+	claimed     uint64 // the last round that it has set out to decide by half
+	stuck       bool   // in that round, by relays that have forgotten
 }
 
 // news is the sender's state. Between delegates, it speaks for the whole site.

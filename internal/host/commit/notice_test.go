@@ -22,7 +22,7 @@ func sampleNotice() *notice {
 	r := record{job: 99, round: 1, kept: 1}.reseated(0, seats).aborted(Fault{2, TooFew, "why"}).reseated(mesh.SetOf(2), nil)
 	return &notice{
 		address{kind: kindNotice, settings: mix(mix(0, 0), 1) << 8, incarnation: 5, echo: 7, generation: 2, sequence: 3, replaces: []uint16{0},
-			token: 11, read: 13, claim: claim{seated: 1, established: true, age: 9000, succeeds: 6}},
+			token: 11, read: 13, epoch: 4, acked: 3, panel: mesh.HostSet{5}, claim: claim{seated: 1, established: true, age: 9000, succeeds: 6, claimed: 1}},
 		news{record: r, standing: standing{seat: 6, health: missingHost, wants: 2, progress: progress{3, 4}, ready: true},
 			team: 1, replayed: progress{2, 3}, outrun: true, stepState: stepState{opened: true, watched: true, voted: true, digest: Digest{1, 2}},
 			offer: seats[1], heads: hosts(2, 0), stage: working, unheard: 5, acceptor: acceptor[record]{33, 33, r.aborted(Fault{0, Late, ""})}},

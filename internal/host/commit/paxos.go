@@ -52,7 +52,7 @@ type voters struct {
 	all     mesh.SiteSet
 	audible mesh.SiteSet // heard lately, this one included
 	gone    mesh.SiteSet // restarted, and so never to speak again in this decree
-	unsure  bool         // those may first have decided alone, believing this one replaced: see fence.go
+	unsure  bool         // those may first have decided alone, believing this one replaced: see alone.go
 }
 
 // quorum reports whether these may decide. More than half may, and so may exactly half

@@ -13,18 +13,21 @@ import (
 // A plain host's one contact is its delegate. A delegate has its site's hosts, and
 // every other delegate that it has been told of or has heard from.
 type post struct {
-	cfg         Config
-	knock       func(mesh.Host, []byte)
-	settings    uint64
-	incarnation uint64
-	place       int
-	replaces    []uint16
-	leaving     bool
-	now         time.Time
-	record      *record // its host's
-	claim       claim   // but for the age, which follows from
-	founded     time.Time
-	presence    presence
+	cfg                Config
+	knock              func(mesh.Host, []byte)
+	settings           uint64
+	incarnation        uint64
+	place              int
+	replaces           []uint16
+	leaving            bool
+	now                time.Time
+	record             *record // its host's
+	claim              claim   // but for the age, which follows from
+	founded            time.Time
+	presence           presence
+	epoch              uint64
+	panel, formerPanel panel
+	vouchers           map[uint64]voucher // by incarnation
 
 	locals  []*contact // by place; a delegate's own is nil
 	remotes []*contact
@@ -60,7 +63,7 @@ type contact struct {
 
 func newPost(cfg ElasticConfig, r *record, now time.Time) *post {
 	p := &post{cfg: cfg.Config, settings: mix(mix(0, cfg.Settings), uint64(cfg.MinSites))<<8 | uint64(cfg.Codec),
-		incarnation: max(cfg.Incarnation, 1), knock: cfg.Knock, record: r, now: now}
+		incarnation: max(cfg.Incarnation, 1), knock: cfg.Knock, record: r, now: now, vouchers: map[uint64]voucher{}}
 	site := cfg.position()
 	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
 	for _, h := range cfg.Replaces {
@@ -166,7 +169,7 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	if c == nil || !c.advance(n.incarnation, n.generation, n.sequence) {
 		return c, false
 	}
-	if c.last != nil && c.last.token != n.token {
+	if c.last != nil && (c.last.token != n.token || c.last.epoch != n.epoch) {
 		c.sent = time.Time{}
 	}
 	c.latest, c.last, c.lastAt, c.replaces = nil, n, p.now, n.replaces
@@ -175,6 +178,7 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	} else if n.standing.wants != 0 {
 		c.wantedAt = p.now
 	}
+	p.noteVoucher(n)
 	if n.echo != p.incarnation {
 		return c, false
 	}
@@ -223,9 +227,9 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 	for _, c := range to {
 		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
 		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
-			c.sent, a.echo, a.read = p.now, c.incarnation, 0
+			c.sent, a.echo, a.read, a.acked = p.now, c.incarnation, 0, 0
 			if c.last != nil {
-				a.read = c.last.token
+				a.read, a.acked = c.last.token, c.last.epoch
 			}
 			p.send(c.host, a, last.news)
 		}
@@ -287,7 +291,7 @@ func (p *post) send(to mesh.Host, a address, news []byte) {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
 	a.kind, a.place, a.replaces, a.leaving = kindNotice, p.place, p.replaces, p.leaving
-	a.token, a.claim = p.token(), p.claim
+	a.token, a.epoch, a.panel, a.claim = p.token(), p.epoch, p.panel.relays, p.claim
 	a.age = p.age()
 	p.wire = append(wire.Append(p.wire[:0], p.cfg.protocolWith(to), a), news...)
 	if a.asks && p.knock != nil {

@@ -88,21 +88,8 @@ func (p *peer) dismiss(incarnation uint64) {
 	p.former = append(p.former[max(len(p.former)+1-maxFormer, 0):], incarnation)
 }
 
-// Attached returns how many of its site's relays are in touch with this host, and how many there are.
-// It is in touch with those that it is not attached to, if they report to a lead whose bulletins it gets.
-func (t *Transport) Attached() (inTouch, listed int) {
-	attached := false
-	for _, r := range t.Access.Relays() {
-		attached = attached || r.Alive()
-		if r.Alive() || r.Presumed() {
-			inTouch++
-		}
-	}
-	if !attached {
-		inTouch = 0
-	}
-	return inTouch, len(t.Access.Relays())
-}
+// Attached reports whether any of its site's relays is in touch with this host.
+func (t *Transport) Attached() bool { return t.Access.Nth(0) != nil }
 
 // Reaches reports whether a path to a site is known.
 func (t *Transport) Reaches(to mesh.Site) bool { return t.Access.PathTo(to) != nil }

@@ -1,0 +1,221 @@
+package commit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Where no majority of members can settle who goes on, relays do, by the notes that they keep (package notebook).
+// A delegate leaves two kinds. Its mark, at its own site, says that it has a seat: a founder finds the job by
+// that (founding.go), and a delegate finds that it has been replaced. Its claim, at every member's site, says
+// that its half of the members means to decide a round alone (alone.go).
+//
+// A process needs half of its own relays, and most of those of a process that it takes over from. So the two share one.
+
+// inquiryRepeat is how often relays are asked while nothing waits for them, so that one which has restarted is soon known again.
+const inquiryRepeat = 2 * idleRepeat
+
+// witness is one relay's latest answer.
+type witness struct {
+	life   uint64
+	epoch  uint64 // the post's, when that life was first heard
+	number uint64
+	notes  []wire.Note
+}
+
+func (w witness) note(key uint64) wire.Note {
+	if i := slices.IndexFunc(w.notes, func(n wire.Note) bool { return n.Key == key }); i >= 0 {
+		return w.notes[i]
+	}
+	return wire.Note{}
+}
+
+type relayName struct {
+	site mesh.Site
+	id   uint8
+}
+
+// witnesses is what a delegate has had from relays.
+type witnesses struct {
+	answers map[relayName]witness
+	number  uint64    // of the last inquiry
+	asked   time.Time // zero when one is due
+	mark    wire.Note // its own, but for the key; of round zero until it has made one
+	rival   uint64    // the highest round of any other's
+}
+
+// askAgain has the relays asked at once, and returns the number of that inquiry.
+func (w *witnesses) askAgain() uint64 {
+	w.asked = time.Time{}
+	return w.number + 1
+}
+
+// markKey is the key of the marks of any job that has listed a host first.
+func markKey(first mesh.Host) uint64 { return uint64(first.Site)<<16 | uint64(first.ID) }
+
+// claimKey is never a mark's.
+func claimKey(job uint64) uint64 { return job | 1<<63 }
+
+// Answered takes in the answer of one of a site's relays.
+func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
+	d, name := e.delegate, relayName{site, answer.Relay}
+	if d == nil || answer.Asker != e.cfg.Incarnation || answer.Number <= d.witnesses.answers[name].number {
+		return
+	}
+	w := &d.witnesses
+	was := w.answers[name]
+	is := witness{answer.Life, was.epoch, answer.Number, answer.Notes}
+	if is.life != was.life {
+		e.post.epoch++
+		is.epoch = e.post.epoch
+	}
+	w.answers[name] = is
+	for _, n := range is.notes {
+		if site == e.cfg.Self.Site && n.Sites == 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round) {
+			w.rival = max(w.rival, n.Round)
+		}
+	}
+	if is.life != was.life || d.awaited.exists() {
+		e.Tick(now)
+	}
+}
+
+// relays is some of one site's, and how many of them are needed.
+type relays struct {
+	site       mesh.Site
+	ids        []uint8
+	halfWillDo bool // otherwise it takes more than half
+}
+
+func (d *delegate) halfOfOwn() relays {
+	site := d.host.cfg.Self.Site
+	return relays{site, d.host.cfg.Cluster.RelaysOf(site), true}
+}
+
+func (d *delegate) mostOf(site mesh.Site) relays {
+	return relays{site, d.host.cfg.Cluster.RelaysOf(site), false}
+}
+
+// answers returns the latest of each. One that has never answered has no life.
+func (d *delegate) answers(r relays) (all []witness) {
+	for _, id := range r.ids {
+		all = append(all, d.witnesses.answers[relayName{r.site, id}])
+	}
+	return all
+}
+
+// enough reports whether something is true of as many as are needed. It is of none at all.
+func (d *delegate) enough(r relays, match func(witness) bool) bool {
+	against := 2 * len(slices.DeleteFunc(d.answers(r), match))
+	return against < len(r.ids) || against == 0 || (against == len(r.ids) && r.halfWillDo)
+}
+
+func (w witness) answered() bool { return w.life != 0 }
+
+func (r relays) tooFew(purpose string) Fault {
+	share := "more than half"
+	if r.halfWillDo {
+		share = "half"
+	}
+	return Fault{r.site, Silent, clip(fmt.Sprintf("%s of its relays must answer before %s; start them, or take them out of the cluster file: %v", share, purpose, r.ids))}
+}
+
+// setMark makes or ends this delegate's mark. Only a new one goes above another's, unless this delegate is known to be current.
+func (d *delegate) setMark(holds, current bool) {
+	w := &d.witnesses
+	switch held := w.mark.Round != 0 && !w.mark.Over; {
+	case holds && (!held || (current && w.rival >= w.mark.Round)):
+		w.mark = wire.Note{Round: max(w.mark.Round, w.rival) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Cluster.Process()}
+		w.askAgain()
+	case held && !holds:
+		w.mark.Over = true
+		w.askAgain()
+	}
+}
+
+func (d *delegate) ownMark() wire.Note {
+	mark := d.witnesses.mark
+	mark.Key = markKey(d.host.ownFirst())
+	return mark
+}
+
+func (d *delegate) keepsMark(w witness) bool { return w.note(d.ownMark().Key) == d.ownMark() }
+
+// superseded reports whether most of the site's relays have a later mark than this delegate's.
+func (d *delegate) superseded() bool {
+	own := d.ownMark()
+	return own.Round != 0 && !d.enough(d.halfOfOwn(), func(w witness) bool {
+		n := w.note(own.Key)
+		return n.Round < own.Round || n.Process == own.Process
+	})
+}
+
+// inquire asks the relays that matter, when that is due.
+func (d *delegate) inquire() {
+	e, w := d.host, &d.witnesses
+	own, repeat := e.cfg.Self.Site, inquiryRepeat
+	if e.failure != healthy || e.post.leaving || (e.Knows() && e.standing.seat == 0) {
+		d.setMark(false, false)
+	}
+	if len(w.answers) == 0 || (d.awaited.exists() && e.Knows()) {
+		repeat = e.post.interval(false)
+	}
+	if e.cfg.Inquire == nil || e.post.now.Sub(w.asked) < repeat {
+		return
+	}
+	d.reviewPanel()
+	w.asked = e.post.now
+	w.number++
+	sites, notes := mesh.SetOf(own), []wire.Note(nil)
+	switch {
+	case !e.Knows():
+		sites, notes = sites|sitesOf(d.unasked), []wire.Note{{Key: markKey(e.ownFirst())}}
+	case d.bid.round == e.record.round:
+		sites, notes = sites|(e.record.sites()&^d.bid.half), []wire.Note{d.claimNote()}
+	case len(e.record.seats) == 2 && e.standing.seat != 0: // then either site's relays may forget
+		sites |= e.record.sites()
+	}
+	for _, site := range sites.Sites() {
+		q := wire.Inquiry{Asker: e.cfg.Incarnation, Number: w.number, Notes: notes}
+		if site == own {
+			q.Notes = append(d.marks(), notes...)
+		}
+		e.cfg.Inquire(site, q)
+	}
+}
+
+// marks returns this delegate's, under the key of every host that might found the job again.
+func (d *delegate) marks() []wire.Note {
+	marks := []wire.Note{d.ownMark()}
+	for _, first := range d.host.record.delegates {
+		if mark := d.witnesses.mark; mark.Round != 0 && first != d.host.ownFirst() {
+			mark.Key = markKey(first)
+			marks = append(marks, mark)
+		}
+	}
+	return marks
+}
+
+// marked returns the host that a site's relays last knew to have a seat in a job of this name and first host, unless it has left.
+func (d *delegate) marked(site mesh.Site) (h mesh.Host, ok bool) {
+	var last wire.Note
+	for _, w := range d.answers(d.mostOf(site)) {
+		n := w.note(markKey(d.host.ownFirst()))
+		if order := cmp.Compare(n.Round, last.Round); order > 0 || (order == 0 && n.Over && n.Process == last.Process) {
+			last = n
+		}
+	}
+	return mesh.Host{Site: site, ID: last.Host}, last.Round != 0 && !last.Over
+}
+
+func sitesOf(hosts []mesh.Host) (sites mesh.SiteSet) {
+	for _, h := range hosts {
+		sites = sites.With(h.Site)
+	}
+	return sites
+}

@@ -1,0 +1,188 @@
+package braid
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// waits fails unless the pupil commits nothing for a minute, and says that it waits for that reason.
+func (s *stage) waits(p *pupil, reason string) {
+	s.Helper()
+	time.Sleep(2 * time.Second)
+	before := len(p.past())
+	time.Sleep(time.Minute)
+	var why string
+	p.driver.Do(func(now time.Time) { why = p.core.Collectives.Jobs()[0].Ledger().Suspect(now).Detail })
+	if len(p.past()) > before || p.err() != nil || !strings.Contains(why, reason) {
+		s.Fatalf("it had %d commits, and says %q: %v", before, why, p)
+	}
+}
+
+func TestOneOfTwoNeedsHalfOfItsRelaysAndMostOfTheOthers(t *testing.T) {
+	for _, c := range []struct {
+		site   mesh.Site
+		down   []int
+		reason string
+	}{{0, []int{0, 1}, ""}, {0, []int{1, 2, 3}, "half of its relays"}, {1, []int{0}, ""}, {1, []int{2, 3}, "more than half of its relays"}} {
+		t.Run(fmt.Sprint(c.site, c.down), func(t *testing.T) {
+			onStage(t, 2, 2, func(s *stage) {
+				s.setRelays(4)
+				cfg := elasticAt("ab", 1)
+				sites := s.trainAll(cfg)
+				start := s.stopRelays(c.site, c.down...)
+				sites[1].kill()
+				spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
+				if c.reason != "" {
+					s.waits(sites[0], c.reason)
+					start()
+				}
+				s.goOn(sites[0], spare)
+			})
+		})
+	}
+}
+
+func TestOneOfTwoGoesOnIfEitherSitesRelaysRemember(t *testing.T) {
+	for site := range mesh.Site(2) {
+		onStage(t, 2, 1, func(s *stage) {
+			cfg := elasticAt("ab", 1)
+			sites := s.trainAll(cfg)
+			s.stopRelays(1-site, 0)() // this one is known again in time
+			time.Sleep(2 * time.Second)
+			sites[1].kill()
+			s.stopRelays(site, 0)()
+			s.goOn(sites[0], s.train(1, 0, cfg))
+		})
+	}
+}
+
+func TestAnOldProcessDecidesNothingWhicheverRelaysHaveForgotten(t *testing.T) {
+	for forgetful, want := range map[mesh.SiteSet]error{mesh.SetOf(0): ErrReplaced, mesh.SetOf(1): ErrReplaced, mesh.SetOf(0, 1): ErrJobLost} {
+		onStage(t, 2, 1, func(s *stage) {
+			cfg := elasticAt("ab", 1)
+			sites := s.trainAll(cfg)
+			plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+			s.goOn(sites[0], successor)
+			sites[0].kill()
+			successor.kill()
+			time.Sleep(time.Second)
+			for _, site := range forgetful.Sites() {
+				s.stopRelays(site, 0)()
+			}
+			before := len(sites[1].past())
+			plug()
+			s.train(0, 0, cfg)
+			s.ends(sites[1], want)
+			if len(sites[1].past()) > before {
+				s.Errorf("it has committed %v, and the job %v", sites[1].past(), successor.past())
+			}
+		})
+	}
+}
+
+func TestHalfOfFourNeverDecidesAfterTheOtherHalfHas(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
+		cfg := elasticAt("abcd", 1)
+		sites := s.trainAll(cfg)
+		plugs := []func(){sites[2].unplug(), sites[3].unplug()}
+		next := []*pupil{sites[0], sites[1], s.train(2, 0, cfg), s.train(3, 0, cfg)}
+		s.goOn(next...)
+		for _, p := range next {
+			p.kill()
+		}
+		time.Sleep(time.Second)
+		before := max(len(sites[2].past()), len(sites[3].past()))
+		for site, plug := range plugs {
+			s.train(mesh.Site(site), 0, cfg)
+			plug()
+		}
+		s.until("one is told", func() bool { return sites[2].err() != nil || sites[3].err() != nil }, sites[2:]...)
+		time.Sleep(time.Minute)
+		if max(len(sites[2].past()), len(sites[3].past())) > before {
+			s.Errorf("they have committed: %v", sites[2:])
+		}
+	})
+}
+
+func TestASoleMemberThatCannotHearItsSuccessorIsToldByTheRelays(t *testing.T) {
+	for _, host := range []int{0, 1} {
+		onStage(t, 1, 2, func(s *stage) {
+			s.setRelays(2)
+			cfg := elasticAt("a", 1)
+			old := s.trainAll(cfg)[0]
+			s.drop(func(_, _ mesh.Host) bool { return true })
+			if host != 0 {
+				cfg = withSpare(cfg, "a", 0, host)
+			}
+			start := s.stopRelays(0, 1)
+			next := s.train(0, host, cfg)
+			s.keepCommitting(old)
+			s.waits(next, "more than half of its relays")
+			start()
+			s.until("the other begins", func() bool { return next.joined() != nil })
+			before := len(old.past())
+			s.ends(old, ErrReplaced)
+			s.keepCommitting(next)
+			if len(old.past()) > before {
+				s.Error("it has committed beside its successor")
+			}
+		})
+	}
+}
+
+func TestASoleMemberOutlivesItsRelays(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		start := s.stopRelays(0, 0)
+		s.waits(sole, "half of its relays")
+		start()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
+	for reason, lose := range map[string]func(*stage, *pupil) func(){
+		"it cannot be reached": func(s *stage, _ *pupil) func() { s.split(1); return func() { s.split() } },
+		"host 0 had a seat":    func(_ *stage, member *pupil) func() { return member.unplug() },
+	} {
+		onStage(t, 2, 2, func(s *stage) {
+			sites := grown(s)
+			mend := lose(s, sites[1])
+			sites[0].kill()
+			s.stopRelays(0, 0)()
+			founder := s.boot(0, 0)
+			if _, err := founder.Join(s.within(time.Minute), elasticAt("a", 1)); !strings.Contains(fmt.Sprint(err), "waiting for b: "+reason) {
+				s.Errorf("its Join ends with %v", err)
+			}
+			mend()
+			s.goOn(sites[1], founder.train(elasticAt("a", 1), 0))
+		})
+	}
+}
+
+func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
+	for name, end := range map[string]func(*stage, *pupil){
+		"it closed": func(_ *stage, p *pupil) { p.joined().Close(); p.kill() },
+		"its relay saw it end": func(s *stage, p *pupil) {
+			p.kill()
+			time.Sleep(time.Second)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.books[1][0].End(mesh.Ended{Process: p.core.Process()})
+		},
+		"it runs again": func(s *stage, p *pupil) { p.kill(); s.boot(1, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 2, 1, func(s *stage) {
+				sites := grown(s)
+				sites[0].kill()
+				end(s, sites[1])
+				s.goOn(s.train(0, 0, elasticAt("a", 1)))
+			})
+		})
+	}
+}

@@ -97,13 +97,8 @@ func TestAReplacedHostNeverDecidesAlone(t *testing.T) {
 		if len(sites[1].past()) > before {
 			s.Fatalf("it has committed %v, and the job %v", sites[1].past(), spare.past())
 		}
-		var why string
-		sites[1].driver.Do(func(now time.Time) { why = sites[1].job.core.Ledger().Suspect(now).Detail })
-		if !strings.Contains(why, "host 1 does not answer") {
-			s.Errorf("it says that it waits because %q", why)
-		}
-		plugSpare()
 		s.ends(sites[1], ErrReplaced)
+		plugSpare()
 		s.until("the other goes on, or is told", func() bool { return len(restarted.past()) > before || restarted.err() != nil }, restarted)
 	})
 }
@@ -170,6 +165,23 @@ func TestALateHelloDoesNotFenceTheOnlyProcessOfAHost(t *testing.T) {
 	})
 }
 
+// hide unplugs members, and has their sites' relays restart. It returns what plugs them in again.
+func (s *stage) hide(members ...*pupil) (plug func()) {
+	var plugs []func()
+	for _, p := range members {
+		plugs = append(plugs, p.unplug())
+	}
+	time.Sleep(time.Second)
+	for _, p := range members {
+		s.stopRelays(p.core.Self().Site, 0)()
+	}
+	return func() {
+		for _, plug := range plugs {
+			plug()
+		}
+	}
+}
+
 func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
@@ -177,7 +189,7 @@ func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 			if host != 0 {
 				cfg = withSpare(cfg, "a", 0, host)
 			}
-			plug := sites[1].unplug()
+			plug := s.hide(sites[1])
 			sites[0].kill()
 			second := s.train(0, host, cfg)
 			time.Sleep(20 * time.Second)
@@ -189,17 +201,15 @@ func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 
 func TestShortBreaksDoNotKeepAJobFromBeingFounded(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
-		a := s.boot(0, 0)
-		a.driver.Do(func(time.Time) { a.status[1].Up = false })
-		founder := a.train(elasticAt("a", 1), 0)
-		for range 5 {
-			time.Sleep(10 * time.Second)
-			plug := a.unplug()
+		founder := s.train(0, 0, elasticAt("a", 1))
+		for range 10 {
+			time.Sleep(2500 * time.Millisecond)
+			plug := founder.unplug()
 			time.Sleep(3 * time.Second)
 			plug()
 		}
 		if founder.joined() == nil {
-			s.Error("it is still waiting for a site to which there is no path")
+			s.Error("it is still waiting for an idle host")
 		}
 	})
 }
@@ -254,11 +264,11 @@ func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
 	for _, count := range []int{2, 3} {
 		onStage(t, count, 1, func(s *stage) {
 			sites := grown(s)
-			s.split(0)
+			plug := s.hide(sites[1:]...)
 			sites[0].kill()
 			second := s.train(0, 0, elasticAt("a", 1))
 			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
-			s.split()
+			plug()
 			time.Sleep(3 * time.Second)
 			if err := second.err(); !errors.Is(err, ErrJobLost) {
 				s.Fatalf("the second job has met the first, and has had %v", err)
@@ -283,13 +293,13 @@ func TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew(t *testing.T) {
 	onStage(t, 4, 1, func(s *stage) {
 		s.far = mesh.SetOf(1)
 		old := s.trainAll(elasticAt("abcd", 2))
-		s.split(2)
+		plug := s.hide(old[2:]...)
 		for _, site := range []int{0, 1, 3} {
 			old[site].kill()
 		}
 		cfg := elasticAt("ab", 2)
 		sites := s.trainAll(cfg)
-		s.split()
+		plug()
 		s.goOn(sites...)
 		sites[0].kill()
 		time.Sleep(10 * time.Second)
@@ -368,7 +378,6 @@ func TestTheSpareOfAHostThatKeptItsRelayIsHeardOf(t *testing.T) {
 }
 
 func TestAHostThatCannotHearItsSpareNeverDecidesAlone(t *testing.T) {
-	known.Issue(t, "spare-beyond-a-split-lan", "it has committed")
 	onStage(t, 2, 2, func(s *stage) { replaceAcrossASplitLAN(s, true) })
 }
 
@@ -394,10 +403,23 @@ func replaceAcrossASplitLAN(s *stage, spareVanishes bool) {
 }
 
 func TestFoundersThatRestartBehindAPartitionCommitNothing(t *testing.T) {
-	known.Issue(t, "second-job-behind-a-partition", "two jobs")
 	onStage(t, 3, 1, func(s *stage) {
 		sites := grown(s)
 		s.split(0)
+		sites[0].kill()
+		second := s.train(0, 0, elasticAt("a", 1))
+		time.Sleep(time.Minute)
+		if len(second.past()) > 0 {
+			s.Error("there are two jobs")
+		}
+	})
+}
+
+func TestFoundersCommitNothingBesideMembersThatTheirRelaysHaveForgotten(t *testing.T) {
+	known.Issue(t, "second-job-behind-a-partition", "two jobs")
+	onStage(t, 2, 1, func(s *stage) {
+		sites := grown(s)
+		s.hide(sites[1])
 		sites[0].kill()
 		second := s.train(0, 0, elasticAt("a", 1))
 		time.Sleep(time.Minute)
@@ -433,7 +455,6 @@ func TestASpareThatWasAwayWaitsForTheHostThatItReplaced(t *testing.T) {
 }
 
 func TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone(t *testing.T) {
-	known.Issue(t, "spare-beyond-a-split-lan", "it has committed")
 	onStage(t, 2, 1, func(s *stage) {
 		start := func() *pupil { return s.train(1, 0, elasticAt("ab", 1)) }
 		decideAloneWhileTheSuccessorIsAway(s, start, start)
@@ -455,7 +476,6 @@ func restartWhileTheOtherIsAway(s *stage) (cfg JobConfig, b []*pupil) {
 }
 
 func TestOneOfTwoThatWasAwayGoesOnBesideAnIdleHost(t *testing.T) {
-	known.Issue(t, "one-of-two-waits-for-an-idle-host", "never came true that it goes on alone")
 	onStage(t, 2, 3, func(s *stage) {
 		_, b := restartWhileTheOtherIsAway(s)
 		before := len(b[0].past())
@@ -520,26 +540,27 @@ func TestAJobOfTheOtherKindMayFollowOneThatClosesLate(t *testing.T) {
 }
 
 func TestASpareWithHalfOfItsRelaysGetsIn(t *testing.T) {
-	known.Issue(t, "spare-waits-for-most-relays", "never came true that the spare gets in")
 	onStage(t, 2, 2, func(s *stage) {
+		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
-		s.trainAll(cfg)[1].kill()
-		b := s.boot(1, 1)
-		b.driver.Do(func(time.Time) { b.core.Access.SetRelays([]uint8{0, 1}) })
-		spare := b.train(withSpare(cfg, "b", 0, 1), 0)
-		s.until("the spare gets in", func() bool { return len(spare.past()) > 0 })
+		sites := s.trainAll(cfg)
+		s.stopRelays(1, 1)
+		time.Sleep(4 * time.Second)
+		sites[1].kill()
+		s.goOn(sites[0], s.train(1, 1, withSpare(cfg, "b", 0, 1)))
 	})
 }
 
 func TestASoleMemberThatWasReplacedCommitsNothing(t *testing.T) {
-	known.Issue(t, "spare-beyond-a-split-lan", "it has committed")
 	onStage(t, 1, 2, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
-		old.unplug()
+		plug := old.unplug()
 		s.goOn(s.train(0, 1, withSpare(cfg, "a", 0, 1)))
 		before := len(old.past())
 		time.Sleep(time.Minute)
+		plug()
+		s.ends(old, ErrReplaced)
 		if len(old.past()) > before {
 			s.Error("it has committed beside its spare")
 		}

@@ -19,13 +19,16 @@ const (
 	aftermath = 5 * time.Second
 	// It lasts longer by unnoticed if a relay has lost power. Its partner gives it up after six seconds, and looks for it again every two.
 	unnoticed = 3 * time.Second
-	never     = time.Duration(math.MinInt64 / 2)
+	// relearnTime is ample for a delegate to hear of a relay's new life, and for the other members to vouch for that.
+	relearnTime = 2 * time.Second
+	never       = time.Duration(math.MinInt64 / 2)
 )
 
 // troubles holds the last moment at which each thing was wrong.
 type troubles struct {
 	sites  []siteTroubles
 	links  [][]time.Duration
+	relays map[*machine]time.Duration
 	epochs map[*process]time.Time
 }
 
@@ -54,7 +57,8 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n), epochs: map[*process]time.Time{}}
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n),
+		relays: map[*machine]time.Duration{}, epochs: map[*process]time.Time{}}
 	for range n {
 		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
 	}
@@ -76,7 +80,12 @@ func (j *elasticJob) inspect(period time.Duration) {
 			return !m.running() || m.process.paused || m.lanCut || m.wanCut || m.estranged != nil || m.tamper > 0 ||
 				m.process.relay.draining || j.troubles.jumped(m.process) > 0
 		}
-		if slices.ContainsFunc(w.relayAt[site], failing) || slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
+		for _, m := range w.relayAt[site] {
+			if failing(m) {
+				s.relays, j.troubles.relays[m] = max(s.relays, w.now), w.now
+			}
+		}
+		if slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
 			s.relays = max(s.relays, w.now)
 		}
 		if slices.ContainsFunc(w.relayAt[site], func(m *machine) bool { return m.dark }) {
@@ -190,6 +199,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 }
 
 // judgeLoss allows a job to be lost if every member has lost a host's state, or most of them their first hosts'.
+// Half will do if the relays that would know whether that half has gone on alone may have forgotten.
 func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	p := t.past
 	if p == nil || p.lost {
@@ -198,21 +208,37 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	p.lost = true
 	j.inspect(0)
 	// A change that only the dead had heard of is forgotten.
-	latest, beheaded := t, 0
+	latest := t
 	for _, m := range slices.Concat(j.posts...) {
 		if other := j.trainers[m]; other != nil && other.past == p && !other.dead && !other.closed && other.elastic.Changes() > latest.elastic.Changes() {
 			latest = other
 		}
 	}
 	members := latest.elastic.Members()
-	for _, site := range members.Sites() {
-		if s := j.troubles.sites[site]; s.beheaded >= p.proven[site] {
-			beheaded++
-		}
+	beheaded := j.beheaded(p, members)
+	if 2*beheaded == members.Len() && j.relaysMayHaveForgotten(p, members) {
+		return
 	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
 		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
 	}
+}
+
+// beheaded counts the members whose first hosts have been without the state.
+func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
+	return len(slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < p.proven[site] }))
+}
+
+// relaysMayHaveForgotten reports whether some relay has failed at the site of every member that still has its first host, and of
+// two members at the other's too, since the job last decided anything or too shortly before that for the members to know it again.
+func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) bool {
+	return !slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool {
+		matters := members.Len() == 2 || j.troubles.sites[site].beheaded < p.proven[site]
+		return matters && !slices.ContainsFunc(j.world.relayAt[site], func(m *machine) bool {
+			last, failed := j.troubles.relays[m]
+			return failed && last+relearnTime >= p.decided
+		})
+	})
 }
 
 // mayYield reports whether a host may be told that another founding goes on. One of the oldest may be only if its site has lost its state.

@@ -1,59 +1,59 @@
 /*
- * One round of an elastic job of two members, whose delegates may be wrongly believed dead (fence.go
+ * One round of an elastic job of two members, whose delegates may be wrongly believed dead (alone.go
  * in the parent package). elastic.pml has the Paxos, and takes it that a delegate which has gone has stopped.
  *
- * Here a spare may be started for a delegate at any time, a delegate may be away from its site and come
- * back, and its host may restart. Either delegate may decide alone once it hears that the other has gone.
+ * Here either delegate may at any time set out to decide alone, rightly or not. Each site has a panel of two relays, and
+ * any of them may restart, and forget, at any time. A question that is lost or late is one that is not yet asked. There are no clocks.
  *
- * Checked: they do not both.
+ * Checked: they do not both decide.
  *
- * There are no clocks. Whether a spare has called for long enough is one choice: it may say that it has succeeded a
- * delegate that is not away only once that has stopped. A spare that has been started never answers a roll call.
- *
- * NO_ABSENCE plants a bug: a delegate that has been away does not mind. SPLIT_LAN drops the assumption that a
- * delegate which is not away hears its spare, and shows the split that then remains. ALL_ANSWER, where
- * nobody is excused from the roll call, shows that with no idle host the assumption is not needed.
+ * Three switches plant bugs. NO_VOUCHING trusts a relay that was first heard of after the other's claim.
+ * ONE_PASS takes the answers to the claim for the second question's. HALF_OF_BOTH needs only half of the other site's relays.
  */
 
-bit alive[2] = 1;
-bit away[2], unsure[2]; /* it is away; and it has been, since the other last vouched for it */
-bit spare[2];           /* one has been started */
-bit gone[2];            /* the other site may believe so */
-bit answered[2];        /* all its site's other hosts have, after it heard that the other had gone */
-bit alone[2];
+/* Sets of relays are bits: 0 and 1 are the first site's, 2 and 3 the second's. */
+byte keeps[2];   /* those that keep a delegate's claim */
+byte trusted[2]; /* those whose present life the other has vouched for */
+byte written[2], read[2];
+bit claimed[2], alone[2];
 
 #define me    _pid
 #define other (1 - _pid)
+#define at(set, site) ((set) >> 2 * (site) & 3)
+#define halfOfOwn(set) (at(set, me) != 0)
 
-#ifdef SPLIT_LAN
-#define unheard true
+#ifdef HALF_OF_BOTH
+#define mostOfOthers(set) (at(set, other) != 0)
 #else
-#define unheard (!alive[me] || away[me])
+#define mostOfOthers(set) (at(set, other) == 3)
 #endif
 
-#if defined(ALL_ANSWER)
-#define sure answered[me]
-#elif defined(NO_ABSENCE)
-#define sure true
+#define recorded (halfOfOwn(written[me]) && mostOfOthers(written[me]))
+
+#ifdef NO_VOUCHING
+#define vouches true
 #else
-#define sure (answered[me] || !unsure[me])
+#define vouches !claimed[other]
 #endif
 
-active [2] proctype site() {
+#ifdef ONE_PASS
+#define second true
+#else
+#define second recorded
+#endif
+
+/* A relay that keeps the other's claim says so, and the delegate that hears that stops. That only takes runs away. */
+#define RELAY(r) \
+	:: d_step { vouches -> trusted[me] = trusted[me] | r } \
+	:: d_step { claimed[me] && !(keeps[other] & r) -> \
+		read[me] = read[me] | (second -> trusted[me] & r : 0); \
+		keeps[me] = keeps[me] | r; written[me] = written[me] | r } \
+	:: d_step { keeps[0] = keeps[0] & ~r; keeps[1] = keeps[1] & ~r; trusted[0] = trusted[0] & ~r; trusted[1] = trusted[1] & ~r }
+
+active [2] proctype delegate() {
 end:	do
-	:: d_step { alive[me] && !away[me] -> away[me] = 1; unsure[me] = 1; answered[me] = 0 }
-	:: d_step { away[me] -> away[me] = 0 }
-	/* The other vouches only while it has not decided: it would pass that on instead. It then hears this one again. */
-	:: d_step { alive[me] && !away[me] && alive[other] && !away[other] && !alone[other] -> unsure[me] = 0; gone[me] = 0 }
-	:: d_step { !spare[me] -> spare[me] = 1 }
-	:: d_step { spare[me] && alive[me] && !away[me] -> alive[me] = 0 } /* it hears its spare, and stops */
-	:: d_step { spare[me] && unheard -> gone[me] = 1 }
-	:: d_step { alive[me] -> alive[me] = 0; gone[me] = 1 } /* its host restarts */
-	/* The last answer and the decision are one event. */
-	:: d_step { alive[me] && !away[me] && gone[other] && !alone[me] ->
-		answered[me] = !spare[me];
-		alone[me] = sure;
-		answered[me] = 0;
-		assert(!(alone[0] && alone[1])) }
+	:: claimed[me] = 1
+	RELAY(1) RELAY(2) RELAY(4) RELAY(8)
+	:: d_step { recorded && (halfOfOwn(read[me]) || mostOfOthers(read[me])) -> alone[me] = 1; assert(!alone[other]) }
 	od
 }

@@ -52,7 +52,7 @@ func TestModelHolds(t *testing.T) {
 		{"elastic.pml", "-DN=3 -DROUNDS=2 -DLED=1 -DFOUNDERS=3"},
 		{"elastic.pml", "-DN=3 -DROUNDS=1 -DLED=2 -DRESTARTS=0"},
 		{"elastic.pml", "-DN=4 -DROUNDS=1 -DLED=1 -DRESTARTS=0"},
-		{"fence.pml", ""}, {"fence.pml", "-DSPLIT_LAN -DALL_ANSWER"},
+		{"fence.pml", ""},
 	} {
 		t.Run(search.model+" "+search.defines, func(t *testing.T) {
 			t.Parallel()
@@ -92,8 +92,8 @@ func TestElasticModelCatchesPlantedBugs(t *testing.T) {
 	}
 }
 
-func TestFenceModelNeedsItsRuleAndItsAssumption(t *testing.T) {
-	for _, without := range []string{"NO_ABSENCE", "SPLIT_LAN"} {
+func TestFenceModelNeedsEachOfItsRules(t *testing.T) {
+	for _, without := range []string{"NO_VOUCHING", "ONE_PASS", "HALF_OF_BOTH"} {
 		t.Run(without, func(t *testing.T) {
 			t.Parallel()
 			if report := verify(t, "fence.pml", "-D"+without); !strings.Contains(report, "assertion violated") {

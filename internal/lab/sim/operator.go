@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// operatorTime is how long a job must have asked for help without a break, before it gets any.
+const operatorTime = 10 * time.Second
+
+// operate plays the operator of an elastic job whose faults have ended. There are things that no job can safely do with
+// one relay of several, or beside a host that may still run it (journal/limits.md). Only there is it given what it asks for.
+func (j *elasticJob) operate() {
+	if j == nil {
+		return
+	}
+	w, since := j.world, map[*elasticTrainer]time.Duration{}
+	var again func()
+	again = func() {
+		for _, posts := range j.remaining() {
+			t := j.trainers[posts[0]]
+			if help := j.helpFor(t); help == nil {
+				delete(since, t)
+			} else if began, asking := since[t]; !asking {
+				since[t] = w.now
+			} else if w.now-began >= operatorTime {
+				delete(since, t)
+				help()
+			}
+		}
+		if !j.ended {
+			w.after(time.Second, again)
+		}
+	}
+	again()
+}
+
+func (j *elasticJob) helpFor(t *elasticTrainer) func() {
+	if t == nil || t.dead || t.closed {
+		return nil
+	}
+	w, f, members := j.world, t.core.Ledger().Suspect(t.now()), t.elastic.Members()
+	founding := t.past == nil
+	byHalf := !founding && members.Has(f.Site) && 2*j.beheaded(t.past, members) == members.Len()
+	switch {
+	case strings.Contains(f.Detail, "relays must answer") && (byHalf || (f.Site == t.site && (founding || members.Len() == 1))):
+		return func() {
+			w.logf("the operator mends the relays of site %d", f.Site)
+			for _, m := range w.relayAt[f.Site] {
+				w.restore(m)
+			}
+		}
+	case strings.Contains(f.Detail, "had a seat") && founding && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running):
+		return func() { // the hosts cannot leave the cluster here, and this has the same effect
+			w.logf("the operator restarts the relays of site %d", f.Site)
+			for _, m := range w.relayAt[f.Site] {
+				w.kill(m)
+				w.restore(m)
+			}
+		}
+	}
+	return nil
+}

@@ -348,6 +348,9 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	if fetch != nil {
 		j.endpoint.driver.Do(func(time.Time) { fetch.Cancel() })
 	}
+	if errors.Is(failure, ErrNoResult) {
+		failure = fmt.Errorf("%w; resume from a checkpoint (a result outlives a host only if the others have it too, and keep it while the next step runs)", failure)
+	}
 	err = errors.Join(err, failure)
 	if err != nil {
 		return fmt.Errorf("fetch operation %d of group %d: %w", index, g.number, err)

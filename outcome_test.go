@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +56,36 @@ func TestNoStepBeginsUntilADoubtIsResolved(t *testing.T) {
 		}
 		if _, err := jobs[1].Begin(s.Context()); err != nil {
 			s.Error(err)
+		}
+	})
+}
+
+func TestAResultThatChangesAfterTheVoteIsNotHandedOver(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		jobs, groups := s.joinAll(JobConfig{}, s.boot(0, 0), s.boot(1, 0))
+		var steps [2]*Step
+		var results [2][]byte
+		for i, job := range jobs {
+			steps[i], _ = job.Begin(s.Context())
+			results[i] = make([]byte, 2<<20)
+			steps[i].AllReduce(s.Context(), groups[i], results[i], make([]byte, 2<<20), U8, Sum)
+		}
+		steps[1].Seal()
+		time.Sleep(20 * time.Second)
+		jobs[1].endpoint.driver.Do(func(time.Time) { results[1][2<<20-1] ^= 1 })
+		if err := steps[0].Commit(s.Context()); err != nil {
+			s.Fatal(err)
+		}
+		if err := steps[1].Commit(s.Context()); !errors.Is(err, net.ErrClosed) || !strings.Contains(err.Error(), "changed in dst") {
+			s.Fatalf("the host whose result was damaged got %v", err)
+		}
+		again, err := jobs[1].endpoint.Join(s.Context(), JobConfig{})
+		if err != nil {
+			s.Fatal(err)
+		}
+		group, _ := again.Group(0)
+		if err := again.Fetch(s.Context(), group, 0, results[1]); err != nil || !slices.Equal(results[0], results[1]) {
+			s.Errorf("it did not get the true result by joining again: %v", err)
 		}
 	})
 }

@@ -1,11 +1,15 @@
 package braid
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"net"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
@@ -92,6 +96,9 @@ type Step struct {
 	doubtAt time.Time
 	loans   loans // guarded likewise
 	told    bool  // some call has returned its outcome; likewise
+
+	lastLook sync.Once
+	damage   error // what that found
 }
 
 // Number returns the step's place in its job, counting those that aborted.
@@ -201,7 +208,8 @@ func (s *Step) Seal() { s.job.endpoint.driver.Do(s.core.Seal) }
 // Commit seals the step, and waits for its outcome.
 // Nil means committed. Otherwise the error is an [*AbortedError], an
 // [*InDoubtError], or [ErrJobLost], [ErrReplaced] or [net.ErrClosed] for a job that has ended.
-// In an elastic job it may be [ErrExcluded].
+// In an elastic job it may be [ErrExcluded]. If a dst has changed since this host voted,
+// the job closes here, and the error says that the step has committed at the others.
 //
 // When ctx ends, Commit asks for an abort and waits up to three seconds more
 // for the decision, before it reports the step as in doubt. They are the step's:
@@ -244,6 +252,36 @@ func (s *Step) Resolve(ctx context.Context) error {
 }
 
 func (s *Step) awaitOutcome(ctx context.Context) error {
+	if err := s.awaitDecision(ctx); err != nil {
+		return err
+	}
+	s.lastLook.Do(s.checkResults)
+	return s.damage
+}
+
+// checkResults closes the job if a result is no longer what committed. It is too late for an abort, and this host must not go on.
+func (s *Step) checkResults() {
+	var checks []func() error
+	s.job.endpoint.driver.Do(func(time.Time) { checks = s.core.LastLook() })
+	failures := make([]error, min(len(checks), runtime.GOMAXPROCS(0)))
+	share := func(worker int) {
+		for i := worker; i < len(checks) && failures[worker] == nil; i += len(failures) {
+			failures[worker] = checks[i]()
+		}
+	}
+	var others sync.WaitGroup
+	for worker := 1; worker < len(failures); worker++ {
+		others.Go(func() { share(worker) })
+	}
+	share(0)
+	others.Wait()
+	if err := cmp.Or(failures...); err != nil {
+		s.damage = fmt.Errorf("step %d of job %q committed, but %w; use none of its results, and join again to fetch them: %w", s.Number(), s.job.name, err, net.ErrClosed)
+		s.job.close(closeTime)
+	}
+}
+
+func (s *Step) awaitDecision(ctx context.Context) error {
 	j := s.job
 	err := j.await(ctx, func(time.Time) bool {
 		_, decided := s.core.Outcome()

@@ -15,6 +15,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
 | The check of the sum misses small errors, errors that cancel, and slices with infinities | [Every reduction is made twice](bugs/adder-errors-that-cancel.md) |
+| Damage to `src` before its slice is added, or to `dst` after the vote, is unseen | [Both are hashed at the ends of the step](bugs/faulty-host-unseen.md) |
 
 ## Beyond any fix
 
@@ -25,25 +26,26 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
 - **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Damage to `src` before the call, or to `dst` after the commit.** Braid cannot know what the caller meant to give, nor watch memory that it has handed back.
+- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back, as it does at a doubt.
+- **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
 ## Not a broken promise
 
 - A relay that loses power costs up to 8 s, and a loss may be said 30 s late. Both only delay.
 - A lossy codec's error within its bound gives a result that is within the bound, and the same everywhere.
+- `Fetch` fails for a reduce-scatter, and where every peer has overwritten its `dst`. No live host then holds that result. It was never offered, and the error says what to do.
 - A returning site may replay steps that it had committed. Its state has first been replaced, so the model is right.
 
 ## Known issues
 
 [A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md); [a replaced host that decides alone](bugs/spare-beyond-a-split-lan.md);
-[every site losing a host at once](bugs/every-site-loses-a-host.md); [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md); and [what the check of the sum still misses](bugs/faulty-host-unseen.md).
+[every site losing a host at once](bugs/every-site-loses-a-host.md); and [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md).
 
 ## Not yet settled
 
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
-- `Fetch` fails for a reduce-scatter, and where every peer has overwritten its `dst`.
 - A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.
 - A site that has restarted is not in the majority, and the reasons for more than six aborts are forgotten.
 - Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

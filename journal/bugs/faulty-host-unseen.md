@@ -1,10 +1,13 @@
-# Some damage inside a host is still unseen
+# Damage to a caller's buffer went unseen while Braid held it
 
-**Showed** when an independent reader checked [the limits](../limits.md). It takes faulty memory or a faulty processor in a training host; no link or relay can cause it.
+**Showed** when an independent reader checked [the limits](../limits.md). It takes faulty memory in a training host, or a caller that writes a buffer which it has lent; no link or relay can cause it.
 
-**Cause.** `src` is first read when its slice is added, and `dst` is last hashed up to 1.4 s before the vote. And [adding twice](adder-errors-that-cancel.md) cannot see
-an adder that makes the same error both times, if that is one which the linear check misses.
+**Cause.** `src` was first read when its slice was added, which may be seconds after the call. `dst` was last hashed before the vote, and a vote may wait as long as the slowest member takes.
 
-**Open.** Nothing was tried yet. Hashing `src` at the call and `dst` at the vote would each put a pass over the whole tensor on a step's critical path. Only another host could check the adder.
+**Fix.** All of `src` is hashed first, in blocks that outlive a change of members, and a slice that no longer matches aborts the step before its chunk leaves.
+`Commit` hashes `dst` once more as its last act. It is then too late to abort, so a change closes the job at that host, with an error; it can join again and fetch.
+What is left is [beyond any fix](../limits.md#beyond-any-fix): damage before the first read or after the last, and a processor that errs alike in the sum and in its checks.
 
-**Test.** `TestABitFlippedInSrcAfterTheCallAbortsTheStep` in `internal/host/endpoint`. `TestWhatTheCheckSeesAndWhatItCannot` shows what the linear check misses.
+**Cost.** Two more passes over `src`, one of them in the cache, and one over `dst`. The first and the last are on a step's critical path, shared among the host's cores.
+
+**Test.** `TestABitFlippedInSrcAfterTheCallAbortsTheStep` and `TestSrcIsGuardedWhileItWaitsForItsTurn` in `internal/host/endpoint`; `TestAResultThatChangesAfterTheVoteIsNotHandedOver`.

@@ -64,14 +64,16 @@ type Job struct {
 	groups  []uint32    // that have been prepared
 	now     time.Time   // for the ledger's sends
 
-	joined  bool
-	next    uint64 // the step that Begin hands out
-	step    *Step  // begun and not decided
-	last    *Step  // the last that committed
-	early   map[opName][]message
-	watched []mesh.Host
-	planned bool // a controller has been alive since the job began
-	stall   stallWatch
+	joined bool
+	next   uint64 // the step that Begin hands out
+	step   *Step  // begun and not decided
+	last   *Step  // the last that committed
+
+	lastLooks lease // see Step.LastLook
+	early     map[opName][]message
+	watched   []mesh.Host
+	planned   bool // a controller has been alive since the job began
+	stall     stallWatch
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -293,6 +295,7 @@ func (j *Job) Close() {
 	if j.step != nil {
 		j.step.Detach()
 	}
+	j.lastLooks.end()
 	j.last = nil
 	clear(j.residuals)
 	if j.elastic != nil {

@@ -21,6 +21,7 @@ type Op struct {
 	asked    Spec // as submitted
 	spec     Spec // as the members run it
 	dst, src []byte
+	input    *input
 	done     func()
 	slices   []slice
 	missing  int              // slices whose result this member needs and lacks
@@ -134,6 +135,6 @@ func (o *Op) detach() {
 	for i := range o.slices {
 		o.slices[i].release()
 	}
-	o.slices, o.src = nil, nil
+	o.slices, o.src, o.input = nil, nil, nil
 	o.end()
 }

@@ -2,6 +2,7 @@ package collective
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -71,12 +72,15 @@ func (s *Step) reviewIsDue() bool {
 // hashAgain leaves in t.review only the slices from the first that has changed.
 func (t *Task) hashAgain(*codec.Worker) {
 	for ; len(t.review) > 0; t.review = t.review[1:] {
-		f := t.review[0]
-		p := f.op.pieces[f.slice]
-		if codec.Hash(f.slice, f.op.dst[p.Offset:][:p.Size]) != p.Hash {
+		if !t.review[0].intact() {
 			return
 		}
 	}
+}
+
+func (f finished) intact() bool {
+	p := f.op.pieces[f.slice]
+	return codec.Hash(f.slice, f.op.dst[p.Offset:][:p.Size]) == p.Hash
 }
 
 func (t *Task) reviewed(now time.Time) {
@@ -85,4 +89,31 @@ func (t *Task) reviewed(now time.Time) {
 	if len(t.review) > 0 {
 		t.review[0].op.damaged(now, s.job.rank, t.review[0].slice, errChanged)
 	}
+}
+
+// LastLook returns checks that a committed step's results are still in dst, for a vote may have waited long for its outcome.
+// They need no lock, and may run side by side. They read nothing once the job has closed,
+// and there are none if the step gave its buffers back while in doubt.
+func (s *Step) LastLook() (checks []func() error) {
+	if !s.lent {
+		return nil
+	}
+	for _, o := range s.ops {
+		for from := 0; from < len(o.pieces); from += reviewBatch {
+			checks = append(checks, func() error { return o.lookAt(from, min(from+reviewBatch, len(o.pieces))) })
+		}
+	}
+	return checks
+}
+
+func (o *Op) lookAt(from, to int) error {
+	l := &o.step.job.lastLooks
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for i := from; i < to && !l.ended; i++ {
+		if o.pieces[i].Size > 0 && !(finished{o, i}).intact() {
+			return fmt.Errorf("slice %d of operation %d of group %d changed in dst after this host had voted", i, o.name.index, o.name.group)
+		}
+	}
+	return nil
 }

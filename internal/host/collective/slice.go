@@ -93,7 +93,7 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	}
 	if o.addedEverywhere() {
 		task := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendToAll)
-		task.sum.Own = o.src[sl.offset:][:sl.size]
+		task.read(sl.offset, sl.size)
 		task.queue()
 	}
 	o.advance(now, i)
@@ -114,7 +114,8 @@ func (o *Op) originate(now time.Time, i int) {
 	offset, result := o.result(i)
 	o.slices[i].finished = true
 	t := o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
-	t.dst, t.sum.Own = result, o.src[offset%max(o.spec.Size, 1):][:len(result)]
+	t.dst = result
+	t.read(offset%max(o.spec.Size, 1), len(result))
 	t.queue()
 }
 
@@ -165,7 +166,8 @@ func (o *Op) sum(now time.Time, i int) {
 		return
 	}
 	t := o.sliceTask(now, i, (*Task).addPartial, (*Task).sendOn)
-	t.ranks, t.sum.Own = ranks, o.src[sl.offset:][:sl.size]
+	t.ranks = ranks
+	t.read(sl.offset, sl.size)
 	t.residual, t.nextResidual = o.residual.of(i)
 	for _, child := range children {
 		t.inputs, t.sum.Partials = append(t.inputs, sl.partials[child]), append(t.sum.Partials, sl.partials[child].body)

@@ -31,6 +31,7 @@ type Step struct {
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
+	lent          bool // it still had its buffers then
 	excluded      bool // the job went on without this site
 	outcome       commit.Outcome
 	request       commit.Fault // the abort that the caller asked for
@@ -113,6 +114,7 @@ func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, d
 func (s *Step) launch(now time.Time, o *Op) {
 	j := s.job
 	o.spec = o.asked
+	o.takeInput()
 	if !j.takesPart() || !o.rankRoot(now) { // the first: it is run again when the cluster file names every member
 		s.pending++ // so that the step never votes
 		return
@@ -238,6 +240,7 @@ func (s *Step) Detach() {
 func (s *Step) end(outcome commit.Outcome) {
 	j := s.job
 	s.decided, s.outcome, j.step = true, outcome, nil
+	s.lent = !s.detached
 	s.Detach()
 	if outcome.Committed {
 		s.advanceResiduals()

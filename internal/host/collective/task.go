@@ -29,6 +29,8 @@ type Task struct {
 	clock  func() time.Time // may be nil
 
 	sum     codec.Sum // how to treat the slice, and its terms if it has any
+	input   *input    // that sum.Own is part of, if it has one
+	offset  int       // of that part
 	divisor int
 	dst     []byte       // the slice's place in the result
 	inputs  []arrival    // the task owns their frames
@@ -64,9 +66,11 @@ func (t *Task) Run(w *codec.Worker) {
 	case t.lease.ended:
 	case t.clock == nil:
 		t.run(t, w)
+		t.checkInput()
 	default:
 		began := t.clock()
 		t.run(t, w)
+		t.checkInput()
 		t.took = t.clock().Sub(began)
 	}
 }
@@ -223,9 +227,13 @@ func (t *Task) sendOn(now time.Time) {
 	}
 }
 
-// sendToAll sends this member's term up the star of every other. A lone term has no check that can fail.
+// sendToAll sends this member's term up the star of every other, unless a check has failed.
 func (t *Task) sendToAll(now time.Time) {
 	o, i := t.op, t.sum.Number
+	if t.err != nil {
+		o.damaged(now, o.step.job.rank, i, t.err)
+		return
+	}
 	j, sl, up := o.step.job, &o.slices[i], o.chunk(kindPartial, i)
 	for rank, site := range j.sites {
 		if rank != j.rank {

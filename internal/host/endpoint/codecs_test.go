@@ -13,7 +13,6 @@ import (
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/host/transport"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/run/bench/gradient"
@@ -111,12 +110,24 @@ func TestABitFlippedInAHostAbortsTheStep(t *testing.T) {
 }
 
 func TestABitFlippedInSrcAfterTheCallAbortsTheStep(t *testing.T) {
-	known.Issue(t, "faulty-host-unseen", "the damaged input was summed")
 	s := newSumming(t, collective.JobConfig{}, collective.AllReduce, 6<<10)
 	s.submit()
 	s.inputs[2][2] ^= 0x40
 	if s.finish().Committed {
 		t.Error("the damaged input was summed, and committed")
+	}
+}
+
+func TestSrcIsGuardedWhileItWaitsForItsTurn(t *testing.T) {
+	for _, kind := range []collective.Kind{collective.AllReduce, collective.ReduceScatter} {
+		s := newSumming(t, collective.JobConfig{}, kind, 3<<20)
+		s.submit()
+		called := s.now
+		s.until(time.Second, "hashing", func() bool { return s.now.After(called) })
+		for at := 2; at < 3<<20; at += 1 << 20 { // in each member's part
+			s.inputs[2][at] ^= 0x40
+		}
+		wantCaught(t, s.finish(), 2, "at host c/0: src changed after the call")
 	}
 }
 

@@ -28,6 +28,13 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **Damage to `src` before the call, or to `dst` after the commit.** Braid cannot know what the caller meant to give, nor watch memory that it has handed back.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
+These two were added later.
+
+- **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
+  begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
+- **A caller that gives `ShareState` other bytes than its present state hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
+  [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
+
 ## Not a broken promise
 
 - A relay that loses power costs up to 8 s, and a loss may be said 30 s late. Both only delay.

@@ -9,7 +9,7 @@
 and a returning site replays them. A site that then exits aborts one more step as `Finished`. The ledger keeps that reason until the next commit, so one that comes
 later still finds it in the job's last record, and gets `ErrJobEnded` or `JobEndedError`. At first that was inferred from the count of commits, but an independent check
 showed that a job which was lost in a later epoch was then called finished. So was one that failed between epochs and closed in a `finally`, which now says nothing.
-A script that calls `sys.exit(1)` there without closing still does, since an exit handler cannot see the status.
+[Nor does `sys.exit()`.](exit-is-called-finished.md)
 One that has had nothing of a job that is over joins the next of that name. Handing over the state in `close()` was considered, but by then a script may have changed its model.
 
 **Cost.** One step and one digest at the end of each `attempts(n)`, and up to 30 s if a site has just been lost. An exit takes one abort. A loop that is left with `break` takes no closing steps, and so does not say that it has finished.

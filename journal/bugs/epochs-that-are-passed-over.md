@@ -9,7 +9,7 @@ epoch stepped the scheduler twice more. Every site then stopped with `DivergedEr
 An independent check then found that a run which resumed at an epoch's end took that epoch's step twice, at every site alike. A checkpoint's epochs now count as closed.
 Loading again is right only for a state that was packed as its epoch began, and a checkpoint may be from before what the script does then, such as setting a learning rate.
 So if the first site itself passes over epochs, and the script changes the state between them, every site raises.
-The check also saw such a site write a checkpoint in an epoch that it passed over. No load can undo that, so `Elastic.passed_over` tells the script, and the document's loop looks at it.
+The check also saw such a site write a checkpoint in an epoch that it passed over. No load can undo that, so `Elastic.passed_over` tells the script, and [one that does not look cannot save](checkpoint-of-a-passed-epoch.md).
 
 **Cost.** One load for each epoch that is passed over.
 

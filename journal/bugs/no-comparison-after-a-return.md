@@ -10,3 +10,4 @@ a site that replays a step is not told it, and must still take the same steps. T
 **Cost.** One more all-reduce of eight bytes in each attempt's step.
 
 **Test.** `test_states_are_compared_after_a_return_that_all_waited_for` and `test_states_are_compared_after_the_last_iteration` in `python/tests/test_elastic_state.py`.
+`test_a_difference_is_raised_though_the_step_that_names_it_fails` is for a site that is lost just after a comparison.

@@ -2,7 +2,10 @@
 
 import os
 import signal
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 from conftest import SITES, eventually
@@ -119,6 +122,46 @@ def test_a_run_that_closes_on_its_way_out_of_a_failure_is_not_called_finished(si
     assert failed(sites.ends("east"), "JobLostError", "")
 
 
+def closing(rank, finishes):
+    braid.torch.elastic._LINGER = 0
+    trainer = Trainer().join(2, {"patience": 2})
+    trainer.train(4, lambda attempt: attempt.iteration == 2 and (rank.note(f"there-{rank.site}"), rank.wait("cut")))
+    if finishes:
+        trainer.elastic.finish()
+    trainer.elastic.close()
+
+
+@pytest.mark.parametrize(("finishes", "error"), [(True, "JobEndedError"), (False, "JobLostError")])
+def test_a_run_that_closes_is_called_finished_only_if_it_says_so(sites, finishes, error):
+    sites.launch(closing, finishes=finishes)
+    cut_off(sites, "east")
+    sites.result("west", "north")
+    sites.lab.undo()
+    assert failed(sites.ends("east"), error, "finished")
+
+
+WHOLE_SCRIPT = """
+import sys, torch.distributed as dist, sites, test_elastic_ends
+folder, site = test_elastic_ends.Path(sys.argv[1]), sys.argv[2]
+dist.init_process_group("gloo", f"file://{folder / site}", world_size=1, rank=0)
+test_elastic_ends.cut_near_the_end(sites.Rank(folder, site), linger=0)
+"""
+
+
+def as_a_process(rank, ending):
+    return subprocess.run([sys.executable, "-c", WHOLE_SCRIPT + ending, rank.folder, rank.site], cwd=Path(__file__).parent).returncode
+
+
+@pytest.mark.parametrize(("ending", "status", "error"), [("", 0, "JobEndedError"), ("sys.exit(1)", 1, "JobLostError")])
+def test_a_run_is_called_finished_only_if_its_script_ran_to_the_end(sites, ending, status, error):
+    sites.launch(cut_near_the_end, "east", linger=0)
+    sites.launch(as_a_process, "west", "north", ending=ending)
+    cut_off(sites, "east")
+    assert sites.result("west", "north") == status
+    sites.lab.undo()
+    assert failed(sites.ends("east"), error, "")
+
+
 def dying_at_the_end(rank):
     braid.torch.elastic._LINGER = 0
     trainer = Trainer().join(3, QUICK)
@@ -224,3 +267,14 @@ def test_a_rank_whose_agent_has_died_raises(sites):
     with sites.host_killed("east", 0):
         sites.note("killed")
         assert failed([sites.end_of("east", 0)], "AgentError", "")
+
+
+def too_late(rank):
+    braid.torch._layout._QUIET_WAIT = 0.1
+    braid.torch._layout.log.warning = lambda text, *values: rank.note("warning", text % values)
+    Trainer().join(2)
+
+
+def test_a_site_that_is_launched_after_the_end_says_why_it_may_wait(sites):
+    sites.launch(too_late, "north")
+    assert "have finished that run" in sites.wait("warning")

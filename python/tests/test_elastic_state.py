@@ -164,7 +164,6 @@ def counting_its_own_epochs(rank):
     return schedule.last_epoch
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: epochs-left-with-break")
 def test_a_site_returns_to_epochs_that_are_left_with_break(sites):
     relaunch_north(sites, counting_its_own_epochs)
     assert sites.result() == 3
@@ -308,6 +307,21 @@ def test_states_are_compared_after_a_return_that_all_waited_for(sites):
 def test_states_are_compared_after_the_last_iteration(sites):
     sites.launch(drifting, returns=False)
     assert failed(sites.ends(), "DivergedError", "north")
+
+
+def lost_as_the_difference_is_named(rank):
+    trainer = Trainer().join(3, {"patience": 0.5})
+    if rank.site == "north":
+        trainer.elastic._guard._find_difference = lambda team: rank.stop_once("there")
+        trainer.optimizer.register_step_post_hook(lambda optimizer, *_: optimizer.param_groups[0].update(lr=1.0))
+    trainer.train(1)
+
+
+def test_a_difference_is_raised_though_the_step_that_names_it_fails(sites):
+    sites.launch(lost_as_the_difference_is_named)
+    sites.wait("there")
+    sites.kill("north")
+    assert failed(sites.ends("east", "west"), "DivergedError", "some tensor")
 
 
 def plainly(rank):

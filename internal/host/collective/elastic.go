@@ -130,6 +130,9 @@ func (e *Elastic) stopCatchingUp() {
 // Withdraw gives up the site's seat, because the caller has lost its state.
 func (e *Elastic) Withdraw(now time.Time) {
 	e.job.now, e.states = now, nil
+	if e.current { // an older state could lead it the same way again
+		e.leastState = max(e.leastState, e.applied)
+	}
 	e.fallBehind(now)
 	e.job.settle(now)
 }

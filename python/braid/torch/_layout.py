@@ -67,10 +67,10 @@ class Run:
             raise BraidError(f"BRAID_SITES is {listed}: list {connection.site}, and only sites of {connection.sites}")
         self.first_hosts = {site: int(hosts[site] or first_host) for site in connection.sites if site in hosts}
 
-    def join(self, name: str, **options: Any) -> Job:
+    def join(self, name: str, remark: str = "", **options: Any) -> Job:
         """Join a job of the run's sites, and say what for if that takes long."""
         hint = "waiting for %s to launch %r; if some are not meant to, list the others in BRAID_SITES"
-        with _reminder(hint, self.first_hosts, self.name):
+        with _reminder(hint + remark, self.first_hosts, self.name):
             return join(name, **options)
 
     def meet(self, message: Any, timeout: float) -> list[Any]:

@@ -10,12 +10,17 @@ Its job has three kinds of step. Which comes next follows from the state alone, 
 from __future__ import annotations
 
 import atexit
+import dis
 import functools
 import math
+import re
 import secrets
 import sys
+import threading
 import time
 from collections import Counter
+from contextlib import suppress
+from types import FrameType
 from typing import Any, Callable, Iterator, Mapping
 
 import numpy as np
@@ -23,10 +28,11 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError
-from ..job import Job, locate
+from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobEndedError, JobLostError
+from ..job import _FINISH_TIMEOUT, Job, locate
 from . import _compat, _pipeline
-from ._guard import Guard
+from ._epochs import Embargo, Epochs, Verdict
+from ._guard import Guard, digest
 from ._layout import Run, log
 from ._replica import Replica
 from ._state import Digests, State, Stateful
@@ -40,6 +46,8 @@ _LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged"), 10
 _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
 _PAUSE = 0.25  # seconds between steps that only wait for a site
 _MOST_SITES = 32
+_OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
+_UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
@@ -65,11 +73,24 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
         "timeout": dist.default_pg_timeout.total_seconds(),
     }
     try:
-        return run.join(run.name, min_sites=min_sites, keep_results=False, **{**settings, **options})
+        return run.join(run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})
     except BraidError as error:
         if "different settings" not in str(error):
             raise
         raise BraidError(f"{error}. This site's are on hosts {hosts}; torchrun's --node-rank sets the order") from None
+
+
+def _script() -> FrameType:
+    """The outermost frame of the main thread."""
+    frame = sys._current_frames()[threading.main_thread().ident or 0]
+    while frame.f_back:
+        frame = frame.f_back
+    return frame
+
+
+def _ran_to_its_end(script: FrameType) -> bool:
+    """An exit handler is told neither the status nor of sys.exit(), but the script's frame still shows whether it returned."""
+    return script is _script() or dis.opname[script.f_code.co_code[script.f_lasti]].startswith("RETURN")
 
 
 class Elastic:
@@ -114,19 +135,22 @@ class Elastic:
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
         self._after_epoch: Callable[[], None] | None = None
+        self._unchanged: Digests | None = None  # the checkpoint's, if the first site passes over epochs too
+        self._epochs, self._parts, self._embargo = Epochs(), list(state.values()), Embargo(())
         self._attempt: Attempt | None = None
         self._behind = job.behind
         self._closed_at = -1  # the last iteration whose closing steps are over
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
-        self._token, self._greatest_token = 0, torch.empty(0)
+        self._token, self._maxima = 0, torch.empty(0)
         self._failing_since: float | None = None
         self._late: set[str] = set()  # the sites that have been waited for in vain since then
         self._aborts = 0  # in a row, of a lasting cause
         self._members = job.members  # as of the last step
         self._missing_since: dict[str, float] = {}
         self._returning_since: float | None = None
+        self._unused = True  # the script has yet to call attempts()
         self._finished = False  # the last attempts() has ended, with its closing steps
-        atexit.register(self._exit)
+        atexit.register(self._exit, _script())
 
     def attempts(self, iterations: float = math.inf) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
@@ -135,13 +159,18 @@ class Elastic:
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
-        self._finished = False
+        self._unused = self._finished = False
         self._check_last_attempt()  # which the loop may have been left amid
+        self._embargo.lift()
         if self._after_epoch:
             self._after_epoch()
+        epochs = self._epochs
+        epochs.begin(self.iteration)
         while self._get_ready(iterations):
             self._after_epoch = None
             self._guard.measure(self._state.named)
+            epochs.stamp(self.iteration, lambda: digest(sorted(self._site.exchange(digest(self._state.digests())))))
+            epochs.in_loop = True
             self._replica.begin()
             self._sync.riders[self] = self._ride
             attempt = self._attempt = Attempt(self)
@@ -149,24 +178,63 @@ class Elastic:
             if not attempt.ended:
                 raise BraidError(_ONCE)
             self._check_last_attempt()
-        self._finished = self._closed_at == self.iteration and not self.passed_over
+            if attempt._ends_the_epoch:
+                return
+        epochs.in_loop = False
+        if self._after_epoch:
+            self._embargo = Embargo(self._parts, functools.partial(self._refuse_to_save, iterations))
+        self._finished = self._closed_at == self.iteration and not self._after_epoch
 
     @property
     def passed_over(self) -> bool:
-        """Whether the last attempts() returned only because the job was further on. The others have ended that epoch: do not end it again."""
+        """Whether the last attempts() returned only because the job was further on. The others have ended that epoch: do not end it again.
+
+        Until a script has looked at this, saving the model or the optimizer in such an epoch raises.
+        """
+        self._embargo.lift()
         return self._after_epoch is not None
+
+    def finish(self) -> None:
+        """Say that the run is finished, and close. A script that runs to its end just after closing steps does so too."""
+        if self._loaded:
+            self._job.finish()
+        self.close()
 
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
         atexit.unregister(self._exit)
-        finished, self._finished = self._finished, False
-        if finished and sys.exc_info()[1] is None:  # a `finally` may be on its way out of a failure between epochs
-            self._job.finish()
+        if self._unused and self.iteration and not self._job.commits and not isinstance(sys.exc_info()[1], Exception):
+            self._tell_of_checkpoint()
+        self._unused = False
         self._sync.close()
 
-    def _exit(self) -> None:
-        if self._finished and not hasattr(sys, "last_value"):
+    def _exit(self, script: FrameType) -> None:
+        if hasattr(sys, "last_value"):
+            return
+        if self._finished and _ran_to_its_end(script):
+            self.finish()
+        elif self._unused:
             self.close()
+
+    def _tell_of_checkpoint(self) -> None:
+        """A script that resumes after its last epoch has nothing to do, but the others must not start from an older state."""
+        words, deadline = _UNSHARED.format(self.iteration), time.monotonic() + _FINISH_TIMEOUT
+        with suppress(BraidError):
+            while time.monotonic() < deadline:
+                step = self._job.step()
+                step._ask(_FINISH_TIMEOUT, abort=words)
+                try:
+                    step.commit()
+                except AbortedError as error:
+                    if words in str(error):  # and not a step that had aborted already
+                        return
+
+    def _refuse_to_save(self, iterations: float) -> None:
+        if self.iteration != iterations or self._unchanged is None or self._state.digests() != self._unchanged:
+            raise BraidError(
+                f"{self.site} has the state of iteration {self.iteration}, and passes over an earlier epoch, so a checkpoint would be wrong: "
+                "put `if elastic.passed_over: continue` after the loop over attempts(), and launch this site again"
+            )
 
     def _check_last_attempt(self) -> None:
         """Raise if a step has committed since it began, and was not counted."""
@@ -180,14 +248,21 @@ class Elastic:
         while True:
             try:
                 self._get_level(iterations)
+                if self._epochs.pass_over(iterations):
+                    return False
                 if self.iteration != iterations or self._closed_at == iterations or self._take_closing_steps():
                     return self.iteration < iterations
             except (JobLostError, InDoubtError, TimeoutError) as error:
                 if self._loaded and self.iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
-                if self._loaded or not isinstance(error, JobLostError) or error.replaced:
+                if not isinstance(error, JobLostError) or error.replaced or (self._loaded and isinstance(error, JobEndedError)):
                     raise
+                if self._loaded:
+                    raise JobLostError(
+                        f"the job is over, and nobody has called it finished. {self.site} is at iteration {self.iteration}: if other sites got "
+                        f"to the end without it, take the model from them, and otherwise resume from a checkpoint ({error})"
+                    ) from None
                 self._join_anew()
 
     def _join_anew(self) -> None:
@@ -204,8 +279,8 @@ class Elastic:
     def _ride(self, step: _pipeline.Attempt) -> None:
         self._replica.send()
         self._guard.send()
-        self._greatest_token = torch.tensor([self._token], device="cpu")
-        self._sync.finish_with_backward(self._sync.all_reduce(self._greatest_token, "max"))
+        self._maxima = torch.tensor([self._token, *self._epochs.claim()], device="cpu")
+        self._sync.finish_with_backward(self._sync.all_reduce(self._maxima, "max"))
         _compat.after_backward(lambda: self._replica.apply() if step.ended and step.error is None else None)
 
     def _conclude(self, attempt: Attempt, commits: int, error: BaseException | None) -> None:
@@ -218,14 +293,19 @@ class Elastic:
             self._replica.put_back()
             self._note_failure(error)
             return
+        token, *claims = self._maxima.tolist()
+        verdict = self._epochs.judge(self.iteration, claims)
+        if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
+            self._discard(attempt, verdict)
+            return
         self._failing_since, self._aborts = None, 0
         self._replica.apply()
         self._compare()
         self._guard.count()
         self.iteration += 1
-        if self._greatest_token:
-            self._guard.wait = 0  # a site has returned
-        if self._greatest_token == self._token:
+        if token or verdict is Verdict.UNEVEN:  # a token shows that a site has returned
+            self._guard.wait = 0
+        if token == self._token:
             self._token = 0
         if not self._token and self.iteration <= self._resumed_at:  # its script may be in an epoch that the others have yet to reach
             self.close()
@@ -233,6 +313,20 @@ class Elastic:
                 f"the checkpoint of {self.site} is of iteration {self._resumed_at}, but the job began without it and is at "
                 f"{attempt.iteration}: launch this site without the checkpoint, or all sites again"
             )
+
+    def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
+        """Make a failed attempt of a step that has committed while some site's script was in another epoch."""
+        attempt.committed, attempt._commits = False, self._job.commits
+        attempt._ends_the_epoch, self._behind = verdict is Verdict.FOLLOW, verdict is Verdict.MISSED
+        self._replica.put_back()
+        if verdict is Verdict.ASTRAY:
+            self.close()
+            raise BraidError(
+                f"{self.site} has left the job, which goes on: its script has ended an epoch with `break`, and at iteration {self.iteration} "
+                "its state is not the members'. Remove any checkpoint that it has just written. Give attempts() each epoch's "
+                "end, as in attempts((epoch + 1) * steps), or launch this site with a checkpoint of this run"
+            )
+        self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch than the members"))
 
     def _compare(self) -> None:
         """Naming a difference takes another step. If that fails, the states differ all the same."""
@@ -328,6 +422,12 @@ class Elastic:
         except _FAILURES as error:
             job.settle()
             self._behind = job.behind
+            unshared = re.search(_UNSHARED.replace("()", "").format(r"(\d+)"), str(error))
+            if unshared and int(unshared[1]) > self.iteration:
+                raise BraidError(
+                    f"{error.site} {unshared[0]}(), so this site cannot get that state: copy the checkpoint "
+                    "here, or have the script go through its last epoch even if that is done"
+                ) from None
             awaited = source not in (self.site, *job.members)
             self._note_failure(BraidError(f"waiting for the state of {source}, which has been left out") if awaited else error)
             time.sleep(_PAUSE)
@@ -341,28 +441,32 @@ class Elastic:
         return self._job.sites.index(site)
 
     def _pack(self, passes_over: bool = False) -> Bytes:
-        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, passes_over, self._replica.with_gradients()))
+        progress = self.iteration, self._closed_at, self._guard.wait, self._epochs.shared, passes_over, self._replica.with_gradients()
+        return self._state.pack(progress)
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
+        epochs = self._epochs
         if not self._loaded:
-            self._resumed_at = self.iteration
+            self._resumed_at = epochs.began = self.iteration
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait, passes_over, with_gradients = self._state.load(part, source, first)
+            self.iteration, self._closed_at, self._guard.wait, epochs.shared, passes_over, with_gradients = self._state.load(part, source, first)
             self._replica.reset_gradients(with_gradients)
         except BaseException:
             self.close()
             raise
         self._loaded = True
+        epochs.since = 0 if first and self.iteration == self._resumed_at else self._job.commits
+        self._unchanged = self._state.digests() if passes_over else None
         if passes_over:
-            self._after_epoch = functools.partial(self._refuse_changes, self._state.digests())
+            self._after_epoch = self._refuse_changes
         else:  # the state was packed as its epoch began or later, so it holds all that the script does until then
             self._after_epoch = functools.partial(self._load, part, source, first)
 
-    def _refuse_changes(self, digests: Digests) -> None:
+    def _refuse_changes(self) -> None:
         """Nothing tells whether a checkpoint was written before or after what the script does between two epochs."""
-        if any(self._site.exchange(int(self._state.digests() != digests))):
+        if any(self._site.exchange(int(self._state.digests() != self._unchanged))):
             self.close()
             raise BraidError(
                 f"the run resumes at iteration {self.iteration}, but the script has changed the state after an epoch that "
@@ -441,6 +545,7 @@ class Attempt:
         self.members: list[str] = []
         self._elastic = elastic
         self._commits = elastic._job.commits
+        self._ends_the_epoch = False
 
     def __enter__(self) -> Attempt:
         if self.ended:

@@ -1,0 +1,205 @@
+"""However a script writes its epochs, a site that returns comes to be in the others', or stops alone. See sites.py."""
+
+import copy
+import itertools
+import time
+
+import pytest
+import torch
+from sites import Trainer, failed, fsdp, network, sites  # noqa: F401
+
+STEPS = 4
+
+
+def scheduled(min_sites=3, model=None):
+    trainer = Trainer(model)
+    trainer.schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
+    return trainer.join(min_sites, schedule=trainer.schedule)
+
+
+def to_its_end(trainer, epoch):
+    yield from trainer.elastic.attempts((epoch + 1) * STEPS)
+
+
+def looking_after(trainer, epoch):
+    for attempt in trainer.elastic.attempts():
+        yield attempt
+        if attempt.committed and trainer.elastic.iteration >= (epoch + 1) * STEPS:
+            break
+
+
+def looking_before(trainer, epoch):
+    yield from itertools.takewhile(lambda attempt: attempt.iteration < (epoch + 1) * STEPS, trainer.elastic.attempts())
+
+
+def counting_commits(trainer, epoch):
+    commits = 0
+    for attempt in trainer.elastic.attempts():
+        yield attempt
+        commits += attempt.committed
+        if commits == STEPS:
+            break
+
+
+def train(rank, trainer, loop, epochs, end_epoch, leaves_at=9):
+    for epoch in epochs:
+        for attempt in loop(trainer, epoch):
+            if rank.site == "north" and attempt.iteration == leaves_at:
+                rank.stop_once(f"there-{trainer.elastic.rank % torch.distributed.get_world_size()}")
+            trainer.take(attempt)
+        end_epoch(epoch)
+
+
+def relaunch_north(sites, script, hosts=(0,), **arguments):
+    sites.launch(script, hosts=hosts, **arguments)
+    for number in range(len(hosts)):
+        sites.wait(f"there-{number}")
+    sites.kill("north")
+    sites.launch(script, "north", hosts=hosts, **arguments)
+
+
+def as_documented(rank, loop, leaves_at):
+    trainer = scheduled(model=fsdp(network()))
+
+    def end_epoch(epoch):
+        if not trainer.elastic.passed_over:
+            trainer.schedule.step()
+            trainer.model.state_dict()
+            assert trainer.schedule.last_epoch == epoch + 1 == trainer.elastic.iteration / STEPS
+
+    train(rank, trainer, loop, range(4), end_epoch, leaves_at)
+    weights = trainer.train(4 * STEPS)
+    return trainer.schedule.last_epoch, weights
+
+
+@pytest.mark.parametrize(("loop", "leaves_at"), [(looking_after, 8), (looking_before, 9), (counting_commits, 9)])
+def test_a_site_that_returns_ends_each_epoch_where_the_others_do(sites, loop, leaves_at):
+    relaunch_north(sites, as_documented, hosts=(0, 1), loop=loop, leaves_at=leaves_at)
+    assert sites.result()[0] == 4
+
+
+def replaying_an_epochs_end(rank):
+    """North loads a state of the first epoch until the others have begun the second."""
+    returned, trainer = rank.has("there-0"), scheduled(2)
+    if returned:
+        rank.note("joined")
+        trainer.optimizer.register_load_state_dict_post_hook(lambda _: rank.wait("second epoch") and None)
+    for epoch in range(3):
+        for attempt in counting_commits(trainer, epoch):
+            if attempt.iteration == 1 and not returned:
+                rank.stop_once("there-0") if rank.site == "north" else rank.wait("joined")
+            if attempt.iteration > STEPS:
+                rank.note("second epoch")
+            time.sleep(0.3 * (rank.site != "north"))  # for North to be heard, and to gain on them
+            trainer.take(attempt)
+        if not trainer.elastic.passed_over:
+            trainer.schedule.step()
+    weights = trainer.train(3 * STEPS)
+    return trainer.schedule.last_epoch, weights
+
+
+def test_a_site_that_has_replayed_past_an_epochs_end_fetches_a_later_state(sites):
+    relaunch_north(sites, replaying_an_epochs_end)
+    assert sites.result()[0] == 3
+
+
+def saving_blindly(rank, loop, save):
+    trainer = scheduled()
+
+    def end_epoch(epoch):
+        trainer.schedule.step()
+        save(trainer)
+        assert trainer.schedule.last_epoch == epoch + 1 == trainer.elastic.iteration / STEPS
+
+    train(rank, trainer, loop, range(3), end_epoch)
+    return trainer.train(3 * STEPS)
+
+
+def save_unwrapped(trainer):
+    trainer.model.module.state_dict()
+
+
+def save_optimizer(trainer):
+    trainer.optimizer.state_dict()
+
+
+def save_a_copy(trainer):
+    copy.deepcopy(trainer.model.module)
+
+
+def looking(rank, loop):
+    trainer = scheduled()
+    train(rank, trainer, loop, range(3), lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
+    return trainer.train(3 * STEPS)
+
+
+@pytest.mark.parametrize("loop", [to_its_end, looking_after])
+def test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over(sites, loop):
+    relaunch_north(sites, saving_blindly, loop=loop, save=save_unwrapped)
+    assert failed(sites.ends("north"), "BraidError", "passed_over")
+    for save in save_optimizer, save_a_copy:
+        sites.launch(saving_blindly, "north", loop=loop, save=save)
+        assert failed(sites.ends("north"), "BraidError", "passed_over")
+    sites.launch(looking, "north", loop=loop)
+    assert sites.result()
+
+
+def resuming_at_the_end(rank):
+    trainer = scheduled()
+    trainer.elastic.iteration = STEPS
+    trainer.train(STEPS)
+    return len(trainer.model.state_dict())
+
+
+def test_a_run_that_resumes_at_its_end_may_save_the_model(sites):
+    sites.launch(resuming_at_the_end)
+    assert sites.result() == 4
+
+
+def with_the_last_checkpoint(rank, at, most):
+    trainer = scheduled(2)
+    trainer.schedule.last_epoch = 2 if rank.site == at else 1
+    trainer.elastic.iteration = STEPS * trainer.schedule.last_epoch
+    epochs = range(min(trainer.schedule.last_epoch, most), 2)
+    train(rank, trainer, to_its_end, epochs, lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
+    return trainer.schedule.last_epoch, trainer.weights()
+
+
+@pytest.mark.parametrize("at", ["east", "north"])
+def test_the_checkpoint_of_the_last_epoch_is_handed_on_or_missed_aloud(sites, at):
+    sites.launch(with_the_last_checkpoint, hosts=(0, 1), at=at, most=2)
+    assert failed(sites.ends(*{"east", "west", "north"} - {at}), "BraidError", f"{at} has a checkpoint of iteration 8")
+    untrained = sites.result(at)
+    sites.job += "-again"
+    sites.launch(with_the_last_checkpoint, at=at, most=1)
+    assert sites.result() == untrained
+
+
+def without_the_checkpoint(rank):
+    """Nothing tells North where the epochs of the run that wrote the checkpoint ended."""
+    trainer = scheduled(2)
+    if rank.site != "north":
+        trainer.schedule.last_epoch, trainer.elastic.iteration = 2, 2 * STEPS
+    train(rank, trainer, looking_after, range(trainer.elastic.iteration // STEPS, 4), lambda epoch: trainer.schedule.step(), leaves_at=None)
+    return trainer.schedule.last_epoch, trainer.elastic.iteration, trainer.weights()
+
+
+def test_a_site_whose_script_is_in_another_epoch_stops_alone(sites):
+    sites.launch(without_the_checkpoint)
+    assert failed(sites.ends("north"), "BraidError", "has ended an epoch with `break`")
+    assert sites.result("east", "west")[:2] == (4, 4 * STEPS)
+
+
+def leaving_the_loop_alone(rank):
+    trainer = scheduled()
+    for attempt in trainer.elastic.attempts(6):
+        if rank.site == "north" and attempt.iteration == 1:
+            rank.stop_once("there-0")
+        if trainer.take(attempt) and attempt.iteration == {"east": 2, "north": 4}.get(rank.site):
+            break
+    return trainer.train(6)
+
+
+def test_one_site_may_leave_the_loop_if_it_changes_nothing(sites):
+    relaunch_north(sites, leaving_the_loop_alone)
+    assert sites.result()

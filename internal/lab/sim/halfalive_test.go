@@ -103,7 +103,7 @@ func TestRacksAtBothSitesCostSeconds(t *testing.T) {
 
 // bootAfter starts a cluster that has had a fault from the first.
 func bootAfter(t *testing.T, cfg config, fault func(*script)) *script {
-	s := &script{newWorld(1, cfg), t}
+	s := &script{newWorld(scriptSeed(), cfg), t}
 	fault(s)
 	s.boot(10 * time.Millisecond)
 	s.wait(time.Second)
@@ -293,7 +293,11 @@ func TestAWayThatWasLostIsUsedAgain(t *testing.T) {
 		}
 	}
 	within(6*time.Second, "left it", func() bool { return delivered() < 10e3 })
-	s.expect(s.rateOf(f, time.Second) > 0, "the stream has stopped")
+	before := bad.process.relay.core.Stats().Delivered
+	rate := s.rateOf(f, time.Second)
+	strayed := bad.process.relay.core.Stats().Delivered - before
+	s.expect(rate > 500e3, "the stream has %.0f bytes a second", rate)
+	s.expect(strayed < 10e3, "%d bytes have gone back to it while it is still lost", strayed)
 	bad.tamper = 0
 	within(13*time.Second, "come back to it", func() bool { return delivered() > 500e3 }) // a first suspension, and a check
 }

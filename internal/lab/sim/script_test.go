@@ -26,10 +26,13 @@ func cluster(sites, relays, hosts int) config {
 		}}
 }
 
+// scriptSeed is 1, unless -seed asks whether a script passes only by luck.
+func scriptSeed() uint64 { return max(*oneSeed, 1) }
+
 // begin starts a cluster, and waits until every host is ready.
 func begin(t *testing.T, cfg config) *script {
 	t.Helper()
-	s := &script{newWorld(1, cfg), t}
+	s := &script{newWorld(scriptSeed(), cfg), t}
 	s.boot(10 * time.Millisecond)
 	s.wait(100 * time.Millisecond)
 	s.until("every host is ready", func() bool {

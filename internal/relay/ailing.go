@@ -29,6 +29,7 @@ func (o *Outlet) Paired(far uint8) {
 	if far != o.partner {
 		o.record = record{blamed: o.record.blamed}
 		o.partner, o.partnerSickAt = far, time.Time{}
+		o.quest.untried = true
 	}
 }
 

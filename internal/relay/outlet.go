@@ -56,6 +56,7 @@ type Outlet struct {
 	comparison    checkup.Lane
 	ailing        bool
 	record        record
+	quest         quest
 	hearing       hearing
 
 	defects  mesh.Defects // of packets from the far site
@@ -115,7 +116,7 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 		}
 	}
 	if f.Has(wire.Elsewhere) {
-		o.blamePartner(now)
+		o.seek(now, f)
 	}
 	switch {
 	case !o.state.Up:
@@ -210,6 +211,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 	o.delivered.bytes += s.Delivered
 	o.keep(now, s.Feedback)
 	o.judge(now, s)
+	o.beginTrial(now)
 	o.state = s
 	if changed {
 		o.relay.lanesChanged(now)

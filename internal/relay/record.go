@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/relay/lane"
+	"github.com/braid-net/braid/internal/relay/partner"
 )
 
 // One answered ping brings a lane up, so one that loses nearly everything is never down for long.
@@ -18,6 +19,8 @@ const (
 	// It is given failingRest, and then another try. The partner is called last for blameTime.
 	failingRest = 20 * time.Second
 	blameTime   = 2 * time.Minute
+	// A lane that has found no better partner in searchTime has none that is not blamed.
+	searchTime = 2 * partner.ReturnEvery
 )
 
 // record is how a lane has done with its present partner.
@@ -51,8 +54,10 @@ func (o *Outlet) judge(now time.Time, s lane.State) {
 
 // blamePartner has the lane look for another.
 func (o *Outlet) blamePartner(now time.Time) {
-	// One that was blamed already has been kept because all the others were too. They get another turn.
-	if o.record.blamed == nil || now.Sub(o.record.blamed[o.partner]) < blameTime {
+	switch since := now.Sub(o.record.blamed[o.partner]); {
+	case since < searchTime: // many may ask at once
+		return
+	case since < blameTime, o.record.blamed == nil: // it has been kept because all the others were blamed too, and they get another turn
 		o.record.blamed = make(map[uint8]time.Time)
 	}
 	o.record.blamed[o.partner] = now

@@ -94,7 +94,6 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 		return r
 	}
 	r.stale, r.shortest, r.planned, r.detours = false, nil, r.planned[:0], r.detours[:0]
-	r.mostRelays = max(r.mostRelays, len(t.Access.Table[to].Relays))
 	if len(r.paths) > maxPaths {
 		r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return p.flights.Len() == 0 && now.Sub(p.used) > time.Minute })
 	}

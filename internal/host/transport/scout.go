@@ -16,7 +16,7 @@ import (
 //  2. If it goes unanswered, the host searches: it sends scouts by every way in turn.
 //  3. A way is lost when the peer has missed its scout and answered one that left no earlier.
 //     So a peer that is dead or paused costs no way its good name.
-//  4. Nothing but scouts takes a lost way, until one of them is answered.
+//  4. Nothing but scouts takes a lost way, until they are answered.
 //  5. A way that passes scouts, and loses much else, is lost for a set time: see strike.go.
 //
 // Every scout also answers the last few from its peer. So when both directions
@@ -37,9 +37,12 @@ const (
 	// neededTime is how long after its last use the ways to a peer are still looked after.
 	neededTime = 5 * time.Second
 	// After so many scoutEvery, a search for a host that is running asks for ways that do not exist yet.
-	// So, later, does one for any host that has no more than fewWays.
+	// So, later, does one for any host, but that attaches to more relays only if it has no more than fewWays.
 	despairAfter = 8
 	fewWays      = 4
+
+	// While another way works, a lost one must pass clearAfter scouts in a row. A relay that damages every frame may well spare one.
+	clearAfter = 3
 
 	maxSightings = 12
 	// A scout's number ends with its trial's place in the list.
@@ -61,6 +64,7 @@ type trial struct {
 	first, last uint64    // the numbers of the oldest scout that is unanswered, or 0; and of the newest
 	since, sent time.Time // when those left
 	lost        bool
+	inRow       int // scouts that have been answered, with none missed
 	conduct
 }
 
@@ -220,12 +224,18 @@ func (t *Transport) sighted(now time.Time, p *peer, number uint64) {
 		s.found, s.batchAt = now, now
 	}
 	tr.arrived++
+	tr.inRow++
 	if number != tr.first {
+		tr.inRow = 1
 		t.strike(now, p, tr)
 	}
 	searched := s.cursor > 0
 	tr.first, s.answered, s.searchAt, s.cursor = 0, now, time.Time{}, 0
 	if now.Before(tr.suspendedUntil) {
+		return
+	}
+	if tr.lost && !searched && tr.inRow < clearAfter {
+		t.scout(now, p, tr.way, 0)
 		return
 	}
 	// Of several that work, the first to answer is likely the shortest.
@@ -323,10 +333,12 @@ func (t *Transport) search(now time.Time, p *peer) {
 		if !running { // unless its site has split, and the table has the row of the other part
 			every *= 4
 		}
-		if (running || len(ways) <= fewWays) && now.Sub(s.despaired) >= every {
+		if now.Sub(s.despaired) >= every {
 			// The peer may be doing the same, and would undo each lucky change if it kept in step.
 			flags, s.despaired = wire.Elsewhere, now.Add(time.Duration(t.cfg.Rand.Int64N(int64(every/2))))
-			t.Access.Doubt(now)
+			if running || len(ways) <= fewWays {
+				t.Access.Doubt(now)
+			}
 		}
 		s.cursor++
 		t.scout(now, p, w, flags)

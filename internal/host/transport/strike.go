@@ -6,7 +6,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Scouts are small, and one answer clears a way. One that loses only long frames, or only most frames, gets strikes
+// Scouts are small, and a few answers clear a way. One that loses only long frames, or only most frames, gets strikes
 // instead: for what it loses while the peer is answering. Enough of them suspend it, whatever scouts then find.
 
 const (

@@ -341,7 +341,7 @@ func (t *Transport) Flush(now time.Time) {
 	if changes := t.Access.Changes(); t.stale || changes != t.changes {
 		t.stale, t.changes, t.dirty = false, changes, true
 		for _, r := range t.routes {
-			r.stale = true
+			r.stale, r.mostRelays = true, max(r.mostRelays, len(t.Access.Table[r.to].Relays))
 		}
 		t.rescue(now)
 	}

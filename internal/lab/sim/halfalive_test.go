@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -175,9 +174,9 @@ func TestEachHalfOfASplitSiteIsReached(t *testing.T) {
 	}
 }
 
-// No part is stranded, since each has a host. Lanes try the far relays one by one, several seconds apart.
+// No part is stranded, since each has a host. Trying the far relays one by one would take minutes.
 func TestTwoSplitSitesMeetWithinAMinute(t *testing.T) {
-	known.Issue(t, "two-split-sites-meet-slowly", "it never came about that .* is delivered")
+	heavy(t)
 	const relays = 32
 	s := begin(t, cluster(2, relays, 2))
 	s.wait(2 * time.Second)

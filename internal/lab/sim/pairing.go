@@ -42,6 +42,8 @@ func (p *pairing) Sick(far *machine) bool { return p.Shuns(p.now(), uint8(far.id
 
 func (p *pairing) Promising(far *machine) bool { return p.Outlet.Promising(uint8(far.id)) }
 
+func (p *pairing) Sought(far *machine) bool { return p.Outlet.Sought(p.now(), uint8(far.id)) }
+
 func (p *pairing) Busy() bool { return p.relay.core.Table(p.now()).Busy() }
 
 func (p *pairing) Call(to *machine) partner.Call {

@@ -61,3 +61,30 @@ func TestJobsThatNeverRestStarveNoOther(t *testing.T) {
 	late := add("late", 64<<10, training{groups: 2, stagger: 5 * time.Second})
 	s.commits(late, 2)
 }
+
+// Now and then the bit that a relay flips in a scout is one that does not matter.
+func TestOneLuckyScoutDoesNotClearALostWay(t *testing.T) {
+	heavy(t)
+	cfg := cluster(2, 2, 1)
+	cfg.laneRate = 1e6
+	s := begin(t, cfg)
+	s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	bad := s.relayAt[1][0]
+	s.wait(time.Second)
+	s.setTamper(bad, 1)
+	s.wait(6 * time.Second)
+	before := bad.process.relay.core.Stats().Delivered
+	s.wait(2 * time.Minute)
+	strayed := bad.process.relay.core.Stats().Delivered - before
+	s.expect(strayed < 50e3, "%d bytes have gone back to it", strayed)
+}
+
+func TestOneHostFillsATrunkOfSlowLanes(t *testing.T) {
+	cfg := cluster(2, 8, 1)
+	cfg.laneRate = 0.3e6
+	s := begin(t, cfg)
+	f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	s.wait(3 * time.Second)
+	rate := s.rateOf(f, 5*time.Second)
+	s.expect(rate > 0.7*2e6, "the stream has %.0f bytes a second", rate)
+}

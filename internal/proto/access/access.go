@@ -53,6 +53,7 @@ type Relay struct {
 	asked    time.Time // of the oldest frame sent since heard; zero if none
 	status   wire.Status
 	sent     [][wire.Classes]uint32 // by next site; the other side of LaneStatus.Released
+	freeAt   []time.Time            // likewise: when a slow lane will have sent this node's last chunk
 
 	accuses []uint8
 	sick    bool
@@ -84,22 +85,32 @@ func (r *Relay) queued(to mesh.Site, class wire.Class) int {
 
 // Send sends f and keeps it. It returns false if f was dropped instead.
 func (r *Relay) Send(now time.Time, f *wire.Frame) bool {
-	var counter *uint32
-	if f.Class() != wire.Control && !f.Arrived() {
-		counter = &r.sent[f.Site(f.Hop()+1)][f.Class()]
+	chunk, class, size := f.Class() != wire.Control && !f.Arrived(), f.Class(), f.Size()
+	var to mesh.Site
+	if chunk {
+		to = f.Site(f.Hop() + 1)
 	}
-	size := uint32(f.Size())
 	if r.port == nil || !r.port.Send(f) {
 		f.Release()
 		return false
 	}
-	if counter != nil {
-		*counter += size
+	if chunk {
+		r.sent[to][class] += uint32(size)
+		r.occupy(now, to, size)
 	}
 	if r.asked.IsZero() {
 		r.asked = now
 	}
 	return true
+}
+
+// occupy notes a chunk that will keep its lane busy for long after it has left the relay's queue.
+// That lane would look as free as an idle one, so the same few would get every chunk and never fill the link.
+func (r *Relay) occupy(now time.Time, to mesh.Site, size int) {
+	if takes := time.Duration(float64(size) / max(r.status[to].Rate, 1) * float64(time.Second)); takes > QueueTime {
+		ahead := min(max(r.freeAt[to].Sub(now), 0), takes)
+		r.freeAt[to] = now.Add(min(ahead+takes, Heartbeat))
+	}
 }
 
 // Set is all the relays of one site.
@@ -128,7 +139,8 @@ func (s *Set) SetRelays(ids []uint8) {
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		r := s.Relay(id)
 		if r == nil {
-			r = &Relay{ID: id, status: make(wire.Status, len(s.widths)), sent: make([][wire.Classes]uint32, len(s.widths))}
+			r = &Relay{ID: id, status: make(wire.Status, len(s.widths)), sent: make([][wire.Classes]uint32, len(s.widths)),
+				freeAt: make([]time.Time, len(s.widths))}
 		}
 		relays = append(relays, r)
 	}
@@ -147,7 +159,7 @@ func (s *Set) Widen(sites int) {
 	}
 	s.widths = mesh.Pad(s.widths, sites)
 	for _, r := range s.relays {
-		r.status, r.sent = mesh.Pad(r.status, sites), mesh.Pad(r.sent, sites)
+		r.status, r.sent, r.freeAt = mesh.Pad(r.status, sites), mesh.Pad(r.sent, sites), mesh.Pad(r.freeAt, sites)
 	}
 	s.changes++
 }

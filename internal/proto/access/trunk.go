@@ -88,6 +88,9 @@ func (s *Set) Pick(to mesh.Site, class wire.Class, avoid func(*Relay) bool) (bes
 		allQueued, allWindows = allQueued+queued, allWindows+Window(l)
 		fits := queued == 0 || queued < Window(l)
 		wait := l.Wait.Seconds()/2 + s.tieBreak(r)*float64(queued+wire.ChunkSize)/max(l.Rate, 1)
+		if r.freeAt[to].After(s.checked) {
+			wait += r.freeAt[to].Sub(s.checked).Seconds()
+		}
 		if best == nil || (fits && !room) || (fits == room && wait < soonest) {
 			best, room, soonest = r, fits, wait
 		}

@@ -88,6 +88,7 @@ type Examiner struct {
 	patients   []*Patient
 	rounds     [keptRounds]round
 	latest     uint32
+	answered   uint32    // the newest round that has been
 	next       time.Time // of a round
 	padded     time.Time // when the last padded one went
 	paddedTook time.Duration
@@ -205,10 +206,10 @@ func (e *Examiner) round(number uint32) *round {
 // HostAnswered takes a host's answer, which serves only as a yardstick.
 func (e *Examiner) HostAnswered(now time.Time, answer wire.Checkup) {
 	r := e.round(answer.Round)
-	if r == nil || !answer.Last || r.answered {
+	if r == nil || !answer.Last || r.answered || e.overtaken(r) {
 		return
 	}
-	r.answered, r.first = true, now.Sub(r.sent)
+	r.answered, r.first, e.answered = true, now.Sub(r.sent), r.number
 	if r.padded {
 		e.paddedTook = r.first
 	}
@@ -217,6 +218,10 @@ func (e *Examiner) HostAnswered(now time.Time, answer wire.Checkup) {
 		e.first += (r.first - e.first) / 4
 	}
 }
+
+// overtaken reports whether a later round was answered first. Nodes answer in order, so this one
+// was put only to slower ones: it has no yardstick, and says nothing of the examiner's own network.
+func (e *Examiner) overtaken(r *round) bool { return !r.answered && int32(e.answered-r.number) > 0 }
 
 // Heard records any frame from a sibling, whose answers may be far behind its other frames.
 func (e *Examiner) Heard(now time.Time, id uint8) {
@@ -235,7 +240,7 @@ func (e *Examiner) RelayAnswered(now time.Time, id uint8, answer wire.Checkup) b
 	p.vitals = answer.Vitals
 	p.owesPadded = p.owesPadded && int32(answer.Round-p.paddedRound) < 0
 	e.peak = max(e.peak, answer.Vitals.Rate)
-	if r == nil {
+	if r == nil || e.overtaken(r) {
 		return false
 	}
 	if !r.padded {
@@ -252,7 +257,7 @@ func (e *Examiner) judgeOverdue(now time.Time, p *Patient) {
 	for p.judged != e.latest {
 		r := e.round(p.judged + 1)
 		switch {
-		case p.Silent(now):
+		case p.Silent(now), r != nil && e.overtaken(r):
 			p.judged++
 		case r == nil: // nobody answered, so the trouble is at this end
 			p.late, p.slow, p.judged = 0, 0, p.judged+1

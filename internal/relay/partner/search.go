@@ -43,6 +43,8 @@ type Site[R comparable] interface {
 	Sick(R) bool
 	// Promising reports whether one seems likelier than others not to be alone.
 	Promising(R) bool
+	// Sought reports whether one may reach a host that others do not. Those come before the own partner.
+	Sought(R) bool
 	// Busy reports whether any site has work.
 	Busy() bool
 	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
@@ -216,7 +218,10 @@ func (s *Search[R]) beginRound(now time.Time) {
 func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 	all := s.site.Candidates()
 	well := slices.DeleteFunc(slices.Clone(all), s.site.Sick)
-	all = slices.Concat(well, slices.DeleteFunc(slices.Clone(all), func(r R) bool { return slices.Contains(well, r) }))
+	others := slices.DeleteFunc(slices.Clone(well), s.site.Sought)
+	sought := without(well, others)
+	well = slices.Concat(sought, others)
+	all = slices.Concat(well, without(all, well))
 	if s.partner == nil {
 		return all, true
 	}
@@ -225,11 +230,17 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 		return s.others(all, i), true
 	case i >= len(well):
 		return well, false
-	case s.awaitsLull(now):
+	case s.awaitsLull(now), i >= 0 && i < len(sought):
+	case len(sought) > 0:
+		return sought, false
 	case i != 0 && len(all) > 0:
 		return all[:1], false
 	}
 	return nil, false
+}
+
+func without[R comparable](all, some []R) []R {
+	return slices.DeleteFunc(slices.Clone(all), func(r R) bool { return slices.Contains(some, r) })
 }
 
 // others returns the relays to call in place of the i'th, which is alone.

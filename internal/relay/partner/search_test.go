@@ -49,6 +49,8 @@ func (s *script) Sick(relay string) bool { return slices.Contains(s.sick, relay)
 
 func (*script) Promising(string) bool { return true }
 
+func (*script) Sought(string) bool { return false }
+
 func (s *script) Busy() bool { return s.busy }
 
 func (s *script) Candidates() []string { return s.relays }

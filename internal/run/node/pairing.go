@@ -91,6 +91,12 @@ func (p *pairing) Promising(far config.Relay) bool {
 	return p.outlet.Promising(uint8(far.ID))
 }
 
+func (p *pairing) Sought(far config.Relay) bool {
+	now := p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Sought(now, uint8(far.ID))
+}
+
 func (p *pairing) Busy() bool {
 	now := p.relay.driver.Lock()
 	defer p.relay.driver.Unlock()

@@ -11,6 +11,8 @@ import (
 const (
 	// The least delay is taken over the last two periods of this length, so that it follows a longer route and drifting clocks.
 	basePeriod = 3 * time.Second
+	// Beside tenants it rises by no more than one part in baseSlope of the time that passes.
+	baseSlope = 16
 	// tripPeriod holds two or three of an idle lane's pings.
 	tripPeriod = time.Second
 	// A delay that grows by stallTime from one packet to the next is no ordinary queue.
@@ -31,7 +33,8 @@ type Meter struct {
 
 	slots []mesh.Slot // not yet reported
 
-	delays, trips window        // for the base
+	delays, trips window // for the base
+	base, baseAt  time.Duration
 	recent        window        // of the round trips
 	roundTrip     time.Duration // smoothed, queues included
 	queue         time.Duration
@@ -151,14 +154,14 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 	if delay-m.delays.min() > trip { // no queue is longer than the round trip, so the far clock has jumped
 		m.delays = window{}
 	}
-	m.delays.add(now, basePeriod, delay)
+	m.followBase(now, delay)
 	// One acknowledgement that waited out a pause must not count for much.
 	m.roundTrip = cmp.Or(m.roundTrip, trip)
 	m.roundTrip += (min(trip, 2*m.roundTrip+stallTime) - m.roundTrip) / 8
 
 	// A far machine that was not running reads all that has waited at once, so each packet is less late
 	// than the one before. On a link that has collapsed each is later, and the second one counts.
-	queue := delay - m.delays.min()
+	queue := delay - m.base
 	if m.stalled {
 		m.stalled = delay < m.delay && queue > m.queue+noQueue
 	} else {
@@ -169,6 +172,18 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 		m.queue = queue
 		early := mesh.SlotTime - (sent+m.clock)%mesh.SlotTime
 		m.slots = mesh.AddSlot(m.slots, mesh.Slot{Number: m.Slot(sent), Timed: true, Queue: queue, Early: early})
+	}
+}
+
+// followBase finds the delay with no queue. Tenants may keep a queue from emptying, and the least delay then
+// jumps as an old period is dropped. The lead would take that for a queue that drained faster than any can.
+func (m *Meter) followBase(now, delay time.Duration) {
+	gradual := m.pace.Shared && m.pace.Capacity > lane.Slow && m.delays.until != 0
+	m.delays.add(now, basePeriod, delay)
+	most := m.base + (now-m.baseAt)/baseSlope
+	m.base, m.baseAt = m.delays.min(), now
+	if gradual {
+		m.base = min(m.base, most)
 	}
 }
 

@@ -33,6 +33,8 @@ const (
 	ownShare     = 0.8
 	// So it is after quietTime with no long queue or overflow: whoever else is there gives way, as another Braid does.
 	quietTime = 2 * time.Second
+	// Tenants that pulses have measured get levelTime. Cubic's window stays level for seconds after it has backed off.
+	levelTime = 6 * time.Second
 )
 
 // pulseOf returns 1 for a high slot and -1 for a low one.
@@ -161,7 +163,7 @@ func (l *Link) conclude() {
 	switch {
 	case h.vacant >= patience:
 		l.become(own)
-	case h.quiet > quietTime, enough && h.delivered > ownShare*l.whole:
+	case h.quiet > levelTime, h.quiet > quietTime && (!enough || l.mode == testing), enough && h.delivered > ownShare*l.whole:
 		l.become(own)
 	// A policer's bucket smooths the pulses, so Braid's own overflow passes for a tenant, however long they go on.
 	// On a slow link that bucket is too few packets to measure, so the sign is that nothing ever waits.

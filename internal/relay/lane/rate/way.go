@@ -48,6 +48,7 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 		w.paused = now
 	case l.pulsing(): // beside tenants, the operator's share is the limit
 	case overTCP && w.present != mesh.OverTCP: // lanes have fallen back by themselves, which says nothing of this way
+		w.recent = 0
 	case w.policed > 0 && w.present == mesh.OverTCP && !overTCP:
 		w.connecting = true
 	case w.connecting: // hosts offer a link no more than its capacity

@@ -88,3 +88,23 @@ func TestAGapBetweenShortStepsIsAPause(t *gotest.T) {
 		}
 	}
 }
+
+// Lanes fall back to TCP by themselves when UDP fails for a while.
+func TestWhatTCPCarriesInAnotherWaysTurnCountsForNothing(t *gotest.T) {
+	l := NewLink(mesh.Link{}, new(Budget))
+	var fellBack time.Duration
+	for ; l.trunk.Clock < time.Minute; l.trunk.Clock += decideTime {
+		l.capacity, l.mode, l.dropping, l.fullAt = 2e6, own, time.Second, l.trunk.Clock
+		overTCP := l.ways.policed > 0 && fellBack < 5*time.Second
+		if overTCP {
+			fellBack, l.capacity = fellBack+decideTime, 10e6
+		}
+		if l.ways.present != mesh.FewPorts {
+			l.capacity, l.dropping = 10e6, 0
+		}
+		l.Compare(l.capacity, overTCP)
+	}
+	if l.ways.best != mesh.ManyPorts {
+		t.Errorf("it chose way %v", l.ways.best)
+	}
+}

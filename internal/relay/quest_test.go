@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// pair gives the lane to site 2 a partner.
+func (r *rig) pair(far uint8) {
+	r.Outlet(2).Paired(far)
+	r.setLane(2, true)
+}
+
+// askElsewhere sends, after a while, the scout of a host that reaches host 2/0 by no way.
+func (r *rig) askElsewhere(after time.Duration) {
+	r.now = r.now.Add(after)
+	r.FromClient(r.now, r.clients[Host], wire.Seal(wire.Header{Flags: wire.Elsewhere, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1}, nil))
+}
+
+func TestManyHostsThatAskAtOnceMoveALaneOnce(t *testing.T) {
+	r := newRig(t)
+	o := r.Outlet(2)
+	for far := range uint8(3) {
+		r.pair(far + 1)
+		r.askElsewhere(time.Second)
+		if o.Shuns(r.now, far+1) {
+			t.Fatalf("relay %d was blamed before any host had tried it", far+1)
+		}
+		r.askElsewhere(trialTime)
+		r.askElsewhere(time.Second)
+	}
+	if !o.Shuns(r.now, 1) || !o.Shuns(r.now, 2) || !o.Shuns(r.now, 3) {
+		t.Error("a partner that has failed is to be tried again before one that has not")
+	}
+}
+
+func TestAHostThatItsRowLacksIsSoughtOnlyAmongTheRelaysThatItLacksToo(t *testing.T) {
+	r := newRig(t)
+	o := r.Outlet(2)
+	r.pair(1)
+	r.site.rows[2].Relays, r.site.written[2] = []uint8{0, 1, 3}, r.now.Add(trialTime)
+	r.askElsewhere(trialTime)
+	if o.Shuns(r.now, 1) || o.Sought(r.now, 0) || !o.Sought(r.now, 2) {
+		t.Fatal("the lane is not to keep its partner until relay 2 answers")
+	}
+	r.pair(2)
+	r.askElsewhere(ledTrialTime / 2)
+	if o.Shuns(r.now, 2) {
+		t.Error("it is left before the lane back can have found its way")
+	}
+}

@@ -166,14 +166,7 @@ func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
 
 func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
 	for name, end := range map[string]func(*stage, *pupil){
-		"it closed": func(_ *stage, p *pupil) { p.joined().Close(); p.kill() },
-		"its relay saw it end": func(s *stage, p *pupil) {
-			p.kill()
-			time.Sleep(time.Second)
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.books[1][0].End(mesh.Ended{Process: p.core.Process()})
-		},
+		"it closed":     func(_ *stage, p *pupil) { p.joined().Close(); p.kill() },
 		"it runs again": func(s *stage, p *pupil) { p.kill(); s.boot(1, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -21,7 +21,6 @@ type ending struct {
 
 // HostEnded records that a host's process has ended, for other hosts to read in the site's row.
 func (r *Relay) HostEnded(now time.Time, process mesh.Ended) {
-	r.notes.End(process)
 	r.site.endings = slices.DeleteFunc(r.site.endings, func(e ending) bool { return e.Host == process.Host })
 	r.site.endings = append(r.site.endings, ending{process, now})
 }

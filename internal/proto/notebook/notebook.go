@@ -6,7 +6,6 @@ package notebook
 import (
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -38,14 +37,4 @@ func (b *Book) Answer(now time.Time, relay uint8, q wire.Inquiry) wire.Inquiry {
 		answer.Notes = append(answer.Notes, kept)
 	}
 	return answer
-}
-
-// End marks a process's notes as over.
-func (b *Book) End(p mesh.Ended) {
-	for k, n := range b.notes {
-		if n.Host == p.Host && n.Process == p.Process && n.Sites == 0 {
-			n.Over = true
-			b.notes[k] = n
-		}
-	}
 }

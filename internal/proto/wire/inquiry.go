@@ -19,7 +19,7 @@ type Note struct {
 	Sites      mesh.SiteSet // that it speaks for, or
 	Host       uint16       // the host and
 	Process    uint32       // the process, as in mesh.Ended
-	Over       bool         // that has left, or ended
+	Over       bool         // that has given up its seat
 }
 
 // Valid implements Limited. It leaves room for later rounds.

@@ -198,7 +198,13 @@ func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
-	return j.core.Elastic() != nil && j.core.Elastic().StateWanted(g.number)
+	elastic := j.core.Elastic()
+	if elastic == nil || !elastic.StateWanted(g.number) {
+		delete(j.wanted, g.number)
+		return false
+	}
+	j.wanted[g.number] = elastic.Applied()
+	return true
 }
 
 // Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching
@@ -213,8 +219,20 @@ func (j *Job) Returning() bool {
 // steps: say, its shard of the model and of the optimizer. It should be the same at every
 // site. The job keeps state, which must not be modified again. The call waits for no other site.
 //
-// It takes the state for the present one. For one that is written while steps go on, call [Group.ShareStateAfter].
-func (g *Group) ShareState(state []byte) { g.ShareStateAfter(g.job.Commits(), state) }
+// If a step has committed since [Group.StateWanted] last said so, it cannot know which state this is. It then drops it, and
+// returns an error. For a state that is written while steps go on, call [Group.ShareStateAfter].
+func (g *Group) ShareState(state []byte) error {
+	j := g.job
+	present := j.Commits()
+	j.endpoint.driver.Lock()
+	wanted, asked := j.wanted[g.number]
+	j.endpoint.driver.Unlock()
+	if asked && wanted != present {
+		return fmt.Errorf("share the state of group %d: it was wanted after %d commits, and there are now %d; ask again, or call ShareStateAfter", g.number, wanted, present)
+	}
+	g.ShareStateAfter(present, state)
+	return nil
+}
 
 // ShareStateAfter is [Group.ShareState] for the state after so many commits. It reports whether that was in time: if a later
 // step has committed, the state is dropped and will be wanted again, and the next must be shared before another step.
@@ -224,6 +242,7 @@ func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 		blob := transfer.NewBlob(state)
 		j.endpoint.driver.Do(func(time.Time) {
 			inTime = commits == elastic.Applied()
+			delete(j.wanted, g.number)
 			elastic.ShareState(g.number, commits, blob)
 		})
 	}

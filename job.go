@@ -106,8 +106,9 @@ type Job struct {
 
 	// Guarded by the endpoint's lock.
 	core    *collective.Job
-	groups  []uint32      // that have been opened, ascending
-	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
+	groups  []uint32          // that have been opened, ascending
+	doubt   *InDoubtError     // the last that was returned; nil once the state has been fetched anew
+	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so, until a state is shared
 	changed broadcast
 	closed  bool
 }
@@ -174,7 +175,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank()}
+	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank(), wanted: map[uint32]uint64{}}
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}

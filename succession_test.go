@@ -568,7 +568,6 @@ func TestASoleMemberThatWasReplacedCommitsNothing(t *testing.T) {
 }
 
 func TestARunOnAHostThatASpareStandsInForIsAnotherJob(t *testing.T) {
-	known.Issue(t, "runs-merge-through-a-mended-host", "has joined the first")
 	onStage(t, 3, 3, func(s *stage) {
 		cfg := elasticAt("abc", 2)
 		first := s.trainAll(cfg)
@@ -586,7 +585,6 @@ func TestARunOnAHostThatASpareStandsInForIsAnotherJob(t *testing.T) {
 }
 
 func TestAnElasticJobMayFollowOneThatClosesLate(t *testing.T) {
-	known.Issue(t, "next-job-joins-one-that-closes-late", "waiting for")
 	onStage(t, 2, 1, func(s *stage) {
 		actors, cfg := []*actor{s.boot(0, 0), s.boot(1, 0)}, elasticAt("ab", 1)
 		jobs, _ := s.joinAll(cfg, actors...)

@@ -39,12 +39,15 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
 - **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
 
-These two were added later.
+These were added later.
 
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
-- **A caller that gives `ShareState` other bytes than its present state hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
+- **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
+- **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
+- **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
+- **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
 
 ## Not a broken promise
 
@@ -55,7 +58,7 @@ These two were added later.
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
 [every site losing a host at once](bugs/every-site-loses-a-host.md); and [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md).
 
 ## Not yet settled
@@ -63,5 +66,4 @@ These two were added later.
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
 - A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.
-- A site that has restarted is not in the majority, and the reasons for more than six aborts are forgotten.
 - Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

@@ -1,9 +1,12 @@
-# The next elastic job joins one that another site closes late
+# The next elastic job joined one that another site closes late
 
 **Showed.** An independent check. Two sites close an elastic job 20 s apart, and each joins that name again at once. The first joins the old job, and gets `ErrJobLost` from its next call once that has ended. Until it closes and joins again, the second's `Join` waits, and names its own site.
 
 **Cause.** A site that joins a running job's name is taken for one that comes back.
 
-**Open.** Nothing was tried. Joining again after `ErrJobLost`, or another name, avoids it.
+**Fix.** An endpoint that has closed a job enters that same founding again only once it has decided a later step, and is not `Finished`. Until then it is ready to found the next.
+If the late site does take another step, [nobody can tell](../limits.md#beyond-any-fix) a return from the next job. The first then gets `ErrJobLost`, as before, and the second's `Join` now names it and says why.
 
-**Test.** `TestAnElasticJobMayFollowOneThatClosesLate`.
+**Cost.** A site that closes and joins again on the same endpoint may get its state one step later.
+
+**Test.** `TestAnElasticJobMayFollowOneThatClosesLate`, `TestASiteThatJoinsAJobWhichThenEndsIsTold`.

@@ -6,6 +6,6 @@
 
 **Fix.** A job is known by the hosts that were *listed* first at its sites, not by the machines that stood in for them. A host believes another job's notice only if it comes from a host that it was given, or the two share such a listed host. To any other it answers that it has no such job.
 
-**Cost.** One byte for each seat. [Runs that share a listed first host still merge](runs-merge-through-a-mended-host.md).
+**Cost.** One byte for each seat. [Runs that share one listed first host were parted later](runs-merge-through-a-mended-host.md).
 
 **Test.** `TestARunOnAnOldSpareIsAnotherJob`.

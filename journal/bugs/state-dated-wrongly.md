@@ -4,9 +4,9 @@
 
 **Cause.** `ShareState` takes a state for the present one, and a caller had no way to give another date.
 
-**Fix.** `ShareStateAfter` takes the date. It drops a state that comes too late, and says so. `ShareState` still cannot know that it has been given an old one.
+**Fix.** `ShareStateAfter` takes the date. It drops a state that comes too late, and says so. `ShareState` drops a state, and returns an error, if a step has committed since `StateWanted` last said so. [It cannot know more](../limits.md#beyond-any-fix).
 The first try dated a state by the `StateWanted` that it answered. An independent check broke that twice: with two states on their way, and with a caller that passes over some requests. Only the caller knows the date.
 
-**Cost.** One more method.
+**Cost.** One more method, and `ShareState` has a result.
 
-**Test.** `TestAStateThatIsSharedLateIsNotTakenForALaterOne`.
+**Test.** `TestAStateThatIsSharedLateIsNotTakenForALaterOne`, `TestAStateThatWasWantedStepsAgoIsRefused`.

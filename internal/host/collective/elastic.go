@@ -37,9 +37,15 @@ type membership struct {
 }
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
-	ledger := commit.NewElastic(commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
+	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
 		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Cluster: j.engine.transport,
-		Knock: j.sender(j.engine.transport.Knock), Inquire: j.inquire}, now)
+		Knock: j.sender(j.engine.transport.Knock), Inquire: j.inquire}
+	for _, old := range j.engine.closed {
+		if old.id == j.id && old.elastic != nil && old.elastic.ledger.Knows() {
+			elastic.Previous.Founding, elastic.Previous.Next = old.elastic.Founding(), old.ledger.Next()
+		}
+	}
+	ledger := commit.NewElastic(elastic, now)
 	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
 }
 

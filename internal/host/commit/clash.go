@@ -6,21 +6,25 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// clash follows a neighbour that has the other kind of job under this one's name, elastic or fixed.
+// clash follows a neighbour that has the other kind of job under this one's name, elastic or fixed, or just another job.
 type clash struct {
 	first, last time.Time // when it was heard to be joining too
-	runner      mesh.Host // one whose job has begun, and may be an earlier one that it has yet to close
+	runner      Fault     // one whose job has begun, and may be an earlier one that it has yet to close
 	running     time.Time
 }
 
 // suspect returns why a host that has not joined is waiting, if it is for that.
 func (c *clash) suspect(now time.Time) (f Fault, ok bool) {
-	return hostFault(c.runner, Mismatch, "runs a job of this name that differs in having MinSites or not"), now.Sub(c.running) < quietAfter
+	return c.runner, now.Sub(c.running) < quietAfter
+}
+
+func (c *clash) noteRunner(now time.Time, h mesh.Host, what string) {
+	c.runner, c.running = hostFault(h, Mismatch, what), now
 }
 
 func (c *clash) note(now time.Time, from mesh.Host, begun bool) {
 	if begun {
-		c.runner, c.running = from, now
+		c.noteRunner(now, from, "runs a job of this name that differs in having MinSites or not")
 		return
 	}
 	if now.Sub(c.last) >= quietAfter && c.last.Sub(c.first) < handover {

@@ -24,6 +24,8 @@ type ElasticConfig struct {
 	Replaces []mesh.Host
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
 	Firsts []mesh.Host
+	// Previous is the last job of this name that the endpoint has closed, if any, and its first undecided step then.
+	Previous struct{ Founding, Next uint64 }
 	// Knock, if set, is Send for a question to a host that may well be idle.
 	Knock func(to mesh.Host, msg []byte)
 	// Inquire sends a question to a site's relays, with no promise. Answers go to Elastic.Answered.
@@ -377,11 +379,18 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	if n.contests && n.place != p.place {
 		return nil
 	}
-	if n.record.exists() && n.record.job != e.record.job && !n.answer && !e.related(from, n) {
-		e.cfg.disown(from, b) // it still calls a host that was once its spare
+	ownSpare := n.contests && slices.Contains(n.replaces, e.cfg.Self.ID)
+	if n.record.exists() && n.record.job != e.record.job && !n.answer && !ownSpare && !e.related(from, n) {
+		e.cfg.disown(from, b) // it may still call a host that was once its spare
+		if e.given(from) {
+			e.clash.noteRunner(now, from, "runs a job of this name that lists other hosts; give the same Hosts, with Spares, or another name")
+		}
 		return nil
 	}
 	c, current := p.take(from, n)
+	if current && n.record.exists() && !e.Knows() && e.given(from) && (n.failure == lost || e.closing(n)) {
+		e.clash.noteRunner(now, from, "is still in an earlier job of this name, and has yet to close it or to take a step")
+	}
 	rival := c != nil && c == find(p.rivals, from)
 	answered := n.answer && n.read == p.token()
 	if answered && n.fenced {

@@ -75,9 +75,7 @@ func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 // askedEveryone reports whether the hosts that this one does not list have answered, or had their time.
 func (d *delegate) askedEveryone() bool {
 	e, p := d.host, d.host.post
-	silent := d.callRoll(func(h mesh.Host) bool {
-		return !slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return hosts[0].Site == h.Site && slices.Contains(hosts, h) })
-	})
+	silent := d.callRoll(func(h mesh.Host) bool { return !e.given(h) })
 	d.unasked = silent
 	all := true
 	for _, site := range sitesOf(silent).Sites() {
@@ -142,13 +140,26 @@ func (d *delegate) askOn() {
 }
 
 // related reports whether a notice is of this host's job: it is from a host that this one was given,
-// or the two jobs have listed the same host first at some site.
+// or the two jobs have listed the same host first at some site; and they have at every site that both list.
 func (e *Elastic) related(from mesh.Host, n *notice) bool {
-	given := slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, from) })
 	shared := slices.ContainsFunc(n.record.delegates, func(h mesh.Host) bool {
 		return slices.Contains(e.cfg.Firsts, h) || slices.Contains(e.record.delegates, h)
 	})
-	return n.record.exists() && (given || shared)
+	differs := slices.ContainsFunc(e.cfg.Firsts, func(h mesh.Host) bool {
+		return sitesOf(n.record.delegates).Has(h.Site) && !slices.Contains(n.record.delegates, h)
+	})
+	return n.record.exists() && (e.given(from) || shared) && !differs
+}
+
+func (e *Elastic) given(h mesh.Host) bool {
+	return slices.ContainsFunc(e.cfg.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, h) })
+}
+
+// closing reports whether a notice is of a job that this host has left, and that has done nothing since but say that it is
+// finished. Its members may be about to close it too, and this host to be the first of the next. They would need a step to take it back.
+func (e *Elastic) closing(n *notice) bool {
+	last, r := e.cfg.Previous, &n.record
+	return r.job == last.Founding && !r.sites().Has(e.cfg.Self.Site) && (r.steps.next <= last.Next || r.steps.finished())
 }
 
 func (e *Elastic) ownFirst() mesh.Host { return e.cfg.Firsts[e.cfg.position()] }
@@ -162,6 +173,10 @@ func (d *delegate) believes(n *notice) bool {
 	}
 	d.sightedLast = p.now
 	seat, _ := n.record.seatOf(d.host.cfg.Self.Site)
+	if n.established && d.host.closing(n) {
+		d.sightedFirst = p.now
+		return false
+	}
 	return n.established || seat.delegate == p.incarnation || p.now.Sub(d.sightedFirst) >= askTime
 }
 

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 var layouts = [][]int{{1}, {3}, {1, 1}, {2, 3}, {2, 1, 3}, {2, 2, 2, 2}, {2, 1, 1, 3, 1, 2}}
@@ -162,6 +164,25 @@ func TestMinorityDoubtsThenLearnsEveryOutcome(t *testing.T) {
 		w.expect(step, time.Second, Requested, 3)
 	}
 	w.commitOne()
+}
+
+func TestAHostThatMissedManyAbortsIsToldTheReasonForEach(t *testing.T) {
+	known.Issue(t, "reasons-for-many-aborts", "too far behind")
+	w := joined(t, 1, 1, 1)
+	w.route = isolating(0)
+	const missed = 2 * maxRuns
+	for step := range uint64(missed) {
+		n := w.at(1+int(step%2), 0)
+		w.run(n, func() { n.Abort(w.now, step, Fault{n.host.Site, Requested, ""}) })
+		w.await("the majority", patience, func(n *node) bool { return n.site == 0 || knows(step)(n) })
+	}
+	w.route = steady
+	w.await("the news", time.Second, knows(missed-1))
+	for step := range uint64(missed) {
+		if o, _ := w.at(0, 0).Outcome(step); o.Fault.Cause != Requested {
+			t.Errorf("step %d ended as %v", step, o.Fault)
+		}
+	}
 }
 
 // A wish to abort makes one of two sites give the other up long before its Patience is over.

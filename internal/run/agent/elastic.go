@@ -139,7 +139,7 @@ func (r *rank) takeState(req request) error {
 func (r *rank) shareState(req request) error {
 	src, _, err := r.resolve(req.Src)
 	if err == nil {
-		r.group.ShareState(bytes.Clone(src))
+		r.group.ShareStateAfter(r.job.lib.Commits(), bytes.Clone(src)) // a rank makes one call at a time, and none in a step
 	}
 	return err
 }

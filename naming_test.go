@@ -1,0 +1,88 @@
+package braid
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestARunThatListsAnotherHostAtOneSiteIsAnotherJob(t *testing.T) {
+	for _, mended := range []bool{false, true} {
+		onStage(t, 2, 3, func(s *stage) {
+			cfg := elasticAt("ab", 1)
+			first := s.trainAll(cfg)
+			if mended {
+				first[0].kill()
+				first[0] = s.train(0, 1, withSpare(cfg, "a", 0, 1))
+				s.goOn(first...)
+			}
+			first[1].joined().Close()
+			second := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0}, "b": {2}}}
+			_, err := s.boot(1, 2).Join(s.within(time.Minute), second)
+			if err == nil || (!mended && !strings.Contains(err.Error(), "lists other hosts")) {
+				s.Errorf("the second run's Join ends with %v", err)
+			}
+			if mended {
+				s.ends(s.train(0, 0, second), ErrReplaced)
+			}
+			s.goOn(first[0], s.train(1, 1, withSpare(cfg, "b", 0, 1)))
+		})
+	}
+}
+
+// The site that closes late takes a step meanwhile.
+func TestASiteThatJoinsAJobWhichThenEndsIsTold(t *testing.T) {
+	for _, finishes := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			a, b, cfg := s.boot(0, 0), s.boot(1, 0), elasticAt("ab", 1)
+			jobs, groups := s.joinAll(cfg, a, b)
+			jobs[0].Close()
+			early := a.train(cfg, 0)
+			time.Sleep(10 * time.Second)
+			if finishes {
+				step, _ := jobs[1].Begin(s.Context())
+				step.Abort(Finished)
+			} else {
+				_ = groups[1].AllReduce(s.Context(), nil, nil, I64, Sum)
+			}
+			time.Sleep(10 * time.Second)
+			jobs[1].Close()
+			if !finishes {
+				s.ends(early, ErrJobLost)
+				if _, err := b.Join(s.within(time.Minute), cfg); !strings.Contains(fmt.Sprint(err), "waiting for a: host 0 is still in an earlier job") {
+					s.Errorf("the other's Join ends with %v", err)
+				}
+				early.joined().Close()
+				early = a.train(cfg, 0)
+			}
+			s.goOn(early, b.train(cfg, 0))
+		})
+	}
+}
+
+func TestAStateThatWasWantedStepsAgoIsRefused(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
+		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
+		_, _ = late.Group(0)
+		var refusal error
+		go func() {
+			for g := groups[0]; jobs[0].endpoint.closed.Err() == nil; time.Sleep(time.Second) {
+				if state := fmt.Append(nil, jobs[0].Commits()); g.StateWanted() {
+					for steps := 0; steps < 3 && refusal == nil; steps++ { // it is written meanwhile
+						_ = g.AllReduce(s.Context(), nil, nil, I64, Sum)
+						time.Sleep(time.Second)
+					}
+					refusal = errors.Join(refusal, g.ShareState(state))
+				}
+				_ = g.AllReduce(s.Context(), nil, nil, I64, Sum)
+			}
+		}()
+		states, err := late.CatchUp(s.within(time.Minute))
+		if want := fmt.Sprint(late.Commits()); err != nil || string(states[0]) != want {
+			s.Errorf("the state after %s commits came as that after %s: %v", states[0], want, err)
+		}
+	})
+}

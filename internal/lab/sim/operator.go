@@ -42,7 +42,7 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	}
 	w, f, members := j.world, t.core.Ledger().Suspect(t.now()), t.elastic.Members()
 	founding := t.past == nil
-	byHalf := !founding && members.Has(f.Site) && 2*j.beheaded(t.past, members) == members.Len()
+	byHalf := !founding && members.Has(f.Site) && 2*j.beheaded(t.past, members) >= members.Len()
 	switch {
 	case strings.Contains(f.Detail, "relays must answer") && (byHalf || (f.Site == t.site && (founding || members.Len() == 1))):
 		return func() {

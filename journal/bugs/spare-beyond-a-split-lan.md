@@ -16,7 +16,7 @@ To have the *successor* recorded, as was first planned, would lose the job whene
 With all listed relays in place of a panel, one seed in a hundred waited for a relay that had died earlier.
 What is assumed is that a relay which has been taken out of the cluster file has stopped.
 
-**Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and in a job of two members the other site's too.
+**Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and in a job of two or three members the others' too.
 One of two goes on two round trips after the other's restart, where it took 3 s beside idle hosts, and a spare counts after 3 s, not 13. A sole member's commit takes one more round trip on the LAN.
 It is less available: with too few relays, half of the members, a sole one or a founder [waits, and says for which](spare-waits-for-most-relays.md); and a job of two is lost if one restarts while relays restart at both sites. [Neither can be avoided](../limits.md#beyond-any-fix).
 

@@ -123,7 +123,7 @@ func (d *delegate) reassure(a *assembly) {
 	}
 	a.unsure = !b.sure || e.failure != healthy
 	// Though it may not decide, its job has a better right to its name than one that was founded meanwhile.
-	p.claim.established = !b.beaten && p.presence.lasted(b.began) >= askTime && a.audible|a.gone == a.all
+	p.claim.established = !b.beaten && !p.claim.stuck && p.presence.lasted(b.began) >= askTime && a.audible|a.gone == a.all
 }
 
 // findRivalClaim reports whether the bid is beaten. The other half claims only once this one has a successor.

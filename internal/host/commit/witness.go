@@ -177,7 +177,7 @@ func (d *delegate) inquire() {
 		sites, notes = sites|sitesOf(d.unasked), []wire.Note{{Key: markKey(e.ownFirst())}}
 	case d.bid.round == e.record.round:
 		sites, notes = sites|(e.record.sites()&^d.bid.half), []wire.Note{d.claimNote()}
-	case len(e.record.seats) == 2 && e.standing.seat != 0: // then either site's relays may forget
+	case len(e.record.seats) <= 3 && e.standing.seat != 0: // of two members, either site's relays may forget; and three may be two at any moment
 		sites |= e.record.sites()
 	}
 	for _, site := range sites.Sites() {

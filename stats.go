@@ -9,6 +9,7 @@ type Stats struct {
 	BufferedBytes    int64 // memory that streams hold, for sending and for reading
 	Queued           int64 // bytes that it knows it must send, and has not
 	Paths            []PathStats
+	Awaited          []Addr // hosts whose process has ended, and whose next one a Dial is waiting for
 
 	Resent     uint64 // messages sent again
 	Duplicates uint64 // messages received again, and dropped
@@ -37,6 +38,9 @@ func (e *Endpoint) Stats() Stats {
 		Streams: e.core.Streams.Streams(), Planned: e.planned(now)}
 	for _, backlog := range e.core.Work().To {
 		s.Queued += int64(backlog.Total())
+	}
+	for _, h := range e.core.Streams.Awaited(now) {
+		s.Awaited = append(s.Awaited, Addr{Site: e.names[h.Site], Host: int(h.ID)})
 	}
 	for _, r := range e.core.Access.Relays() {
 		if r.Alive() {

@@ -258,6 +258,16 @@ func (m *Mux) Tick(now time.Time) {
 	}
 }
 
+// Awaited returns the hosts that are being dialled, though their last process is known to have ended.
+func (m *Mux) Awaited(now time.Time) (hosts []mesh.Host) {
+	for _, s := range m.streams {
+		if s.dialling() && !slices.Contains(hosts, s.peer) && m.transport.Ended(now, s.peer) {
+			hosts = append(hosts, s.peer)
+		}
+	}
+	return hosts
+}
+
 // mourn breaks the streams whose far process has ended. A dial goes on, for the host's next process.
 func (m *Mux) mourn(now time.Time) {
 	var orphans []*Stream

@@ -39,6 +39,10 @@ const (
 	stalledHost
 	forwardingHost
 	lateHost
+	patientHost
+	finishingHost
+	crowdedHost
+	bereftHost
 	absentHost
 	hostsPerSite
 )

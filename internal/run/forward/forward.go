@@ -8,18 +8,23 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
 // Port is the stream port on which a host takes forwarded connections.
@@ -34,6 +39,11 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
+var (
+	errProgramGone = errors.New("the program's connection is gone")
+	errHostEnded   = errors.New("its process has ended")
+)
+
 // A Forwarder serves one host's tunnels and allowed destinations.
 type Forwarder struct {
 	endpoint *braid.Endpoint
@@ -46,6 +56,10 @@ type Forwarder struct {
 	finishing context.Context // ends with Finish, or with ctx
 	finish    context.CancelFunc
 	running   sync.WaitGroup
+
+	// While finishing.
+	awaited atomic.Pointer[[]braid.Addr] // as in braid.Stats
+	lost    atomic.Pointer[error]        // why some program's data was first dropped
 }
 
 // Start opens every listener that cfg asks for, and serves them until Close.
@@ -84,40 +98,58 @@ func (f *Forwarder) Close() {
 
 // Finish is Close for a process that is about to end. It first gives the endpoint all that programs have written and ended, to
 // deliver as it shuts down. Connections whose programs have not ended are reset. If ctx ends first, so are all, with an error.
+// It is an error too if what a program has written cannot be given, as when the far host's process has ended.
 func (f *Forwarder) Finish(ctx context.Context) error {
 	f.finish()
 	reminder := time.AfterFunc(2*lookEvery+stallLimit, func() {
 		f.log.Warn("waiting for other hosts before closing", "owed", "the data of forwarded connections")
 	})
 	defer reminder.Stop()
+	defer drive.Go(ctx, func(ctx context.Context) {
+		for drive.Sleep(ctx, lookEvery) == nil {
+			f.awaited.Store(new(f.endpoint.Stats().Awaited))
+		}
+	})()
 	spare := context.AfterFunc(ctx, f.stop)
 	f.running.Wait()
 	if !spare() {
 		return errors.New("gave up on the data of forwarded connections")
 	}
+	if lost := f.lost.Load(); lost != nil {
+		return fmt.Errorf("gave up on the data of a forwarded connection: %w", *lost)
+	}
 	return nil
 }
 
+// serve accepts until Finish, and then those that were waiting: a program may have connected, written and gone.
 func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
+	tunnel, _ := ln.(*net.TCPListener)
 	f.running.Go(func() {
 		<-f.finishing.Done()
-		if _, tunnel := ln.(*net.TCPListener); tunnel { // a program may have connected, written and gone in the last instant
-			_ = drive.Sleep(f.ctx, acceptPause)
+		if tunnel == nil {
+			ln.Close()
+		} else {
+			tunnel.SetDeadline(time.Now().Add(acceptPause))
 		}
-		ln.Close()
 	})
 	slots := make(chan struct{}, maxConnections)
 	f.running.Go(func() {
-		for {
+		defer ln.Close()
+		for left := math.MaxInt; left > 0 && f.ctx.Err() == nil; {
 			conn, err := ln.Accept()
-			if err != nil {
-				if f.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
-					return
-				}
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case errors.Is(err, os.ErrDeadlineExceeded):
+				left = int(rawio.TCPInfo(tunnel).Unacked) // of a listener, its backlog
+				tunnel.SetDeadline(time.Time{})
+				continue
+			case err != nil:
 				f.log.Warn("accept a connection to forward", "err", err)
 				time.Sleep(acceptPause)
 				continue
 			}
+			left--
 			slots <- struct{}{}
 			f.running.Go(func() {
 				defer func() { <-slots }()
@@ -133,28 +165,69 @@ func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	resetOnClose(tcp)
 	defer tcp.Close()
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
+	program := &socket{TCPConn: tcp}
+	stream, err := f.reach(program, tunnel)
+	if err == nil {
+		return join(f.ctx, f.finishing, program, stream)
+	}
+	// A program that has not ended learns of this by the reset.
+	if f.finishing.Err() != nil && (program.owed() || errors.Is(err, errHostEnded)) {
+		f.lost.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+// reach returns a stream whose far end has connected to the destination, unless the program no longer needs one.
+func (f *Forwarder) reach(program *socket, tunnel config.Tunnel) (*braid.Conn, error) {
+	via, err := braid.ParseAddr(fmt.Sprintf("%s:%d", tunnel.Via, Port))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	defer cancel(nil)
 	stopLooking := drive.Go(ctx, func(ctx context.Context) {
-		for program := (&socket{TCPConn: tcp}); drive.Sleep(ctx, lookEvery) == nil; {
-			if program.over() || (f.finishing.Err() != nil && program.idle()) { // keep-alives find one that has closed its end
-				cancel()
-			}
+		if reason := f.watch(ctx, program, via); reason != nil {
+			cancel(reason)
 		}
 	})
 	defer stopLooking()
-	stream, err := f.endpoint.Dial(ctx, fmt.Sprintf("%s:%d", tunnel.Via, Port))
+	stream, err := f.endpoint.Dial(ctx, via.String())
 	if err != nil {
-		return fmt.Errorf("reach the forwarder at %s: %w", tunnel.Via, err)
+		return nil, fmt.Errorf("reach the forwarder at %s: %w", tunnel.Via, cmp.Or(context.Cause(ctx), err))
 	}
-	abort := context.AfterFunc(ctx, stream.Abort)
-	if err := ask(stream, tunnel.To); err != nil {
-		stream.Abort()
-		return fmt.Errorf("reach %s through %s: %w", tunnel.To, tunnel.Via, err)
-	}
+	spare := context.AfterFunc(ctx, stream.Abort)
+	err = ask(stream, tunnel.To)
 	stopLooking()
-	abort()
-	return join(f.ctx, f.finishing, tcp, stream)
+	spare()
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
+		stream.Abort()
+		return nil, fmt.Errorf("reach %s through %s: %w", tunnel.To, tunnel.Via, err)
+	}
+	return stream, nil
+}
+
+// watch returns a reason to stop waiting for the far end, or nil when ctx ends.
+func (f *Forwarder) watch(ctx context.Context, program *socket, via braid.Addr) error {
+	for hadRoom := false; drive.Sleep(ctx, lookEvery) == nil; {
+		owed := program.owed()
+		if program.over() && !program.owed() { // keep-alives find one that has closed its end
+			return errProgramGone
+		}
+		if f.finishing.Err() == nil {
+			continue
+		}
+		awaited := f.awaited.Load()
+		hostEnded := awaited != nil && slices.Contains(*awaited, braid.Addr{Site: via.Site, Host: via.Host})
+		room := program.readAhead()
+		switch {
+		case room && hadRoom && program.open(), room && hostEnded && !program.owed():
+			return errStopping
+		case hostEnded && (owed || !room):
+			return errHostEnded
+		}
+		hadRoom = room
+	}
+	return nil
 }
 
 // deliver is the far end.
@@ -179,7 +252,7 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		return err
 	}
 	abort()
-	return join(f.ctx, f.finishing, tcp, stream)
+	return join(f.ctx, f.finishing, &socket{TCPConn: tcp}, stream)
 }
 
 func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {

@@ -34,11 +34,20 @@ type socket struct {
 	unwritable atomic.Bool
 	unreadable atomic.Bool
 	draining   atomic.Bool
-	drained    int // bytes, since then
+	drained    int           // bytes, since then
+	starved    time.Duration // and how long reads have waited for them
+
+	// From before the far end had answered.
+	early []byte // has been taken from the kernel, and is read first
+	ended bool   // the program has cleanly ended what it writes
 }
 
-// mostDrained is more than the kernel holds for one connection at both its ends.
-const mostDrained = 64 << 20
+const (
+	// mostDrained is more than the kernel holds for one connection at both its ends.
+	mostDrained = 64 << 20
+	// mostEarly is enough to empty a socket whose program has not filled it.
+	mostEarly = 256 << 10
+)
 
 // drain makes Read fail with errStopping once it has given what the program has written so far, unless a clean end follows that.
 func (s *socket) drain() {
@@ -47,25 +56,73 @@ func (s *socket) drain() {
 }
 
 func (s *socket) read(p []byte) (int, error) {
+	if len(s.early) > 0 {
+		n := copy(p, s.early)
+		s.early = s.early[n:]
+		return n, nil
+	}
+	began, empty := time.Now(), false
 	if s.draining.Load() {
-		s.SetReadDeadline(time.Now().Add(lookEvery))
+		empty = s.unread() == 0 && s.open()
+		s.SetReadDeadline(began.Add(lookEvery))
 	}
 	n, err := s.TCPConn.Read(p)
 	if s.draining.Load() {
 		s.drained += n
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) || s.drained > mostDrained {
+	if empty { // what a program wrote before it ended comes with hardly a gap
+		s.starved += time.Since(began)
+	}
+	late := errors.Is(err, os.ErrDeadlineExceeded)
+	switch {
+	case late && (s.unread() > 0 || !s.open()): // it is this process that was slow
+		return s.read(p)
+	case late, s.drained > mostDrained, s.starved > stallLimit && s.open():
 		err = errStopping
 	}
 	return n, err
 }
 
-// idle reports whether the program has neither written anything that is unread, nor ended.
-func (s *socket) idle() bool {
-	var unread int
-	rawio.Control(s.TCPConn, func(fd int) { unread, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
-	return unread == 0 && rawio.TCPInfo(s.TCPConn).State == unix.BPF_TCP_ESTABLISHED
+func (s *socket) unread() (bytes int) {
+	rawio.Control(s.TCPConn, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	return bytes
 }
+
+// open reports whether neither an end nor a reset has come from the program.
+func (s *socket) open() bool {
+	state := rawio.TCPInfo(s.TCPConn).State
+	return state == unix.BPF_TCP_ESTABLISHED || state == unix.BPF_TCP_FIN_WAIT1 || state == unix.BPF_TCP_FIN_WAIT2
+}
+
+// readAhead reports whether it could take all that has come. Until then the program's end may be waiting behind a full buffer.
+func (s *socket) readAhead() bool {
+	more := s.unread()
+	if len(s.early)+more > mostEarly {
+		return false
+	}
+	part := make([]byte, more)
+	n, _ := io.ReadFull(s.TCPConn, part) // data comes before any error
+	s.early = append(s.early, part[:n]...)
+	return n == more
+}
+
+// hasEnded reports whether the program has cleanly ended what it writes. That stays so when keep-alives later find it gone.
+// It may take the kernel's one report of a reset, so a socket that is over and has not ended must not be read.
+func (s *socket) hasEnded() bool {
+	switch rawio.TCPInfo(s.TCPConn).State {
+	case unix.BPF_TCP_CLOSE_WAIT:
+		s.ended = true
+	case unix.BPF_TCP_CLOSE:
+		rawio.Control(s.TCPConn, func(fd int) {
+			failure, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+			s.ended = s.ended || syscall.Errno(failure) == syscall.EPIPE
+		})
+	}
+	return s.ended
+}
+
+// owed reports whether a program has written something, and ended, before any of it was sent.
+func (s *socket) owed() bool { return s.hasEnded() && len(s.early)+s.unread() > 0 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.read(p)

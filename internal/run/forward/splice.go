@@ -46,8 +46,9 @@ type splice struct {
 
 // join copies both ways until both have ended, or ctx does. It closes both connections.
 // Once finishing ends, it only sends what the program has written already, and its clean end if that follows.
-func join(ctx, finishing context.Context, tcp *net.TCPConn, stream *braid.Conn) error {
-	s := &splice{socket: &socket{TCPConn: tcp}, stream: stream, finishing: finishing, received: make(chan struct{})}
+func join(ctx, finishing context.Context, program *socket, stream *braid.Conn) error {
+	tcp := program.TCPConn
+	s := &splice{socket: program, stream: stream, finishing: finishing, received: make(chan struct{})}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	spare := context.AfterFunc(ctx, func() {

@@ -9,7 +9,6 @@ package rawio
 import (
 	"encoding/binary"
 	"io"
-	"net"
 	"net/netip"
 	"os"
 	"syscall"
@@ -20,7 +19,7 @@ import (
 
 // Control calls do with a connection's descriptor, for options that package net lacks.
 // It does nothing if the connection has none, or has closed.
-func Control(conn net.Conn, do func(fd int)) {
+func Control(conn io.Closer, do func(fd int)) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return
@@ -30,8 +29,8 @@ func Control(conn net.Conn, do func(fd int)) {
 	}
 }
 
-// TCPInfo returns what the kernel says of a connection; zeros if it has closed.
-func TCPInfo(conn net.Conn) (info unix.TCPInfo) {
+// TCPInfo returns what the kernel says of a connection or a listener; zeros if it has closed.
+func TCPInfo(conn io.Closer) (info unix.TCPInfo) {
 	Control(conn, func(fd int) {
 		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			info = *got

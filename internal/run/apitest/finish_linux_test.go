@@ -1,0 +1,162 @@
+package apitest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/run/forward"
+	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/rawio"
+)
+
+// halfTunnel is a tunnel whose far host starts when the test says so.
+type halfTunnel struct {
+	*forward.Forwarder
+	t      *testing.T
+	host   int
+	server *net.TCPListener
+}
+
+func openHalfTunnel(t *testing.T, host int) *halfTunnel {
+	t.Parallel()
+	server, near := must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener), open(0, host)
+	tunnel := config.Tunnel{Listen: "127.0.0.1:0", Via: braid.Addr{Site: siteNames[1], Host: host}.String(), To: server.Addr().String()}
+	u := &halfTunnel{must(forward.Start(near, config.Forward{Tunnels: []config.Tunnel{tunnel}}, quiet)), t, host, server}
+	t.Cleanup(func() {
+		u.Close()
+		near.Close()
+		server.Close()
+	})
+	return u
+}
+
+func (u *halfTunnel) startFarHost() (stop func()) {
+	far := open(1, u.host)
+	exit := must(forward.Start(far, config.Forward{Allow: []config.Destination{{To: u.server.Addr().String()}}}, quiet))
+	stop = func() {
+		exit.Close()
+		far.Close()
+	}
+	u.t.Cleanup(stop)
+	return stop
+}
+
+func (u *halfTunnel) write(data []byte) net.Conn {
+	conn := must(net.Dial("tcp", u.Tunnels()[0].String()))
+	u.t.Cleanup(func() { conn.Close() })
+	must(conn.Write(data))
+	return conn
+}
+
+func (u *halfTunnel) accept() net.Conn {
+	u.server.SetDeadline(time.Now().Add(hang))
+	conn, err := u.server.Accept()
+	if err != nil {
+		u.t.Fatal(err)
+	}
+	conn.SetDeadline(time.Now().Add(hang))
+	return conn
+}
+
+func (u *halfTunnel) wantWhole(want []byte) {
+	conn := u.accept()
+	defer conn.Close()
+	if got, err := io.ReadAll(conn); err != nil || !bytes.Equal(got, want) {
+		u.t.Fatalf("got %d bytes of %d, and then %v", len(got), len(want), err)
+	}
+}
+
+func (u *halfTunnel) finish() <-chan error {
+	done := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), hang)
+		defer cancel()
+		done <- u.Finish(ctx)
+	}()
+	return done
+}
+
+func TestWhatAProgramWroteAndClosedWaitsAfterItsKernelHasForgottenIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a keep-alive")
+	}
+	u, data := openHalfTunnel(t, patientHost), noise(1000)
+	conn := u.write(data)
+	rawio.Control(conn, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_LINGER2, 1) }) // and not a minute
+	conn.Close()
+	time.Sleep(18 * time.Second)
+	u.startFarHost()
+	u.wantWhole(data)
+}
+
+func TestAFinishingForwarderWaitsForNoOpenConnectionToAnAbsentHost(t *testing.T) {
+	u := openHalfTunnel(t, absentHost)
+	u.write([]byte("x"))
+	if err := <-u.finish(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFinishingForwarderWaitsForNoProgramThatKeepsWriting(t *testing.T) {
+	u := openHalfTunnel(t, finishingHost)
+	u.startFarHost()
+	chatty := u.write([]byte("x"))
+	defer u.accept().Close()
+	for done := u.finish(); ; chatty.Write([]byte("x")) {
+		select {
+		case err := <-done:
+			if err != nil {
+				t.Error(err)
+			}
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func TestAFinishingForwarderEmptiesItsBacklog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has too many goroutines for the race detector")
+	}
+	const connections = 4096 + 100
+	u, large := openHalfTunnel(t, crowdedHost), noise(400<<10) // whose end is behind a full buffer
+	for range connections {
+		u.write([]byte("x")).Close()
+	}
+	last := u.write(nil).(*net.TCPConn)
+	last.SetWriteBuffer(len(large))
+	must(last.Write(large[:300<<10]))
+	last.Close()
+	done := u.finish()
+	time.Sleep(2 * time.Second)
+	u.startFarHost()
+	total := 0
+	for range connections + 1 {
+		conn := u.accept()
+		total += len(must(io.ReadAll(conn)))
+		conn.Close()
+	}
+	if err := <-done; err != nil || total != connections+300<<10 {
+		t.Errorf("%d bytes arrived, and Finish returned %v", total, err)
+	}
+}
+
+func TestAFinishingForwarderSaysWhatItCouldNotGiveToAHostThatEnded(t *testing.T) {
+	u := openHalfTunnel(t, bereftHost)
+	stop := u.startFarHost()
+	u.write([]byte("x")).Close()
+	u.wantWhole([]byte("x"))
+	stop()
+	u.write([]byte("y")).Close()
+	if err := <-u.finish(); err == nil || !strings.Contains(err.Error(), "its process has ended") {
+		t.Errorf("Finish returned %v", err)
+	}
+}

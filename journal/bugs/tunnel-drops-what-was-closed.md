@@ -1,0 +1,15 @@
+# A tunnel dropped what a program had written and closed, and waited for what it had not
+
+**Showed.** An independent check of [the end of an agent](agent-ends-too-soon.md). A connection that was opened, written and closed in an outage was dropped after a minute,
+and so were those in a listener's backlog at the end; the agent exited with 0. A forwarder that was told to stop waited half an hour for a connection that kept writing, or that was open to an absent host.
+
+**Cause.** A closed program's kernel forgets the connection, and answers a keep-alive with a reset, which was taken for the program's giving up. The listener closed after a set time.
+Each read of a last connection renewed its patience. `Finish` did not know what its connections had lost.
+
+**Fix.** A clean end is remembered, and such a connection waits with its bytes. The backlog is counted and accepted. Waits for a program that has not ended add up to 3 s.
+What cannot be delivered, as to a host whose process has ended, makes `Finish` fail at once.
+
+**Cost.** A closed connection with bytes holds its place until its far host starts. `Stats` gains `Awaited`.
+A program that has filled every buffer looks as if it may have closed, so in an outage it is waited for.
+
+**Test.** The five in `internal/run/apitest/finish_linux_test.go`.

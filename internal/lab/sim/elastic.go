@@ -62,6 +62,7 @@ type stepStory struct {
 	changesFrom       time.Duration // earlier, if a host began it before it had heard of a change of members
 	asked, roots      mesh.SiteSet
 	expired, observed bool
+	cause             commit.Fault // that has been found true
 }
 
 func (p *past) step(number uint64) *stepStory { return p.steps[number] }
@@ -285,8 +286,11 @@ func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
 	if _, committed := p.find(step); committed {
 		j.world.violate("two memberships or outcomes: step %d aborted at %v, but has committed", step, a.trainer.process)
 	}
-	if !j.abortHasCause(p, step, f) {
+	// A reason that was true when the first host heard it stays so, though the site has been mended since.
+	if story := p.step(step); story.cause != f && !j.abortHasCause(p, step, f) {
 		j.world.violate("step %d aborted at %v for no reason: %v", step, a.trainer.process, f)
+	} else {
+		story.cause = f
 	}
 	p.aborted[step] = true
 	j.tally.Aborts++

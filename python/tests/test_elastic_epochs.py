@@ -175,6 +175,51 @@ def test_the_checkpoint_of_the_last_epoch_is_handed_on_or_missed_aloud(sites, at
     assert sites.result() == untrained
 
 
+def late_with_the_newest_checkpoint(rank):
+    """North's first life ends before the start. Its second comes while the others wait for it, at the end of the epoch that it has saved."""
+    trainer = scheduled(2)
+    if rank.site == "north":
+        rank.stop_once("there-0")
+        trainer.schedule.last_epoch, trainer.elastic.iteration = 1, STEPS
+    for epoch in range(trainer.schedule.last_epoch, 2):
+        trainer.train((epoch + 1) * STEPS, lambda attempt: attempt.iteration == STEPS - 1 and rank.note("closing"))
+        if not trainer.elastic.passed_over:
+            trainer.schedule.step()
+    return trainer.schedule.last_epoch, trainer.weights()
+
+
+def test_a_site_whose_script_is_past_the_epoch_that_the_others_are_closing_gets_in(sites):
+    sites.launch(late_with_the_newest_checkpoint)
+    sites.wait("there-0")
+    sites.kill("north")
+    sites.wait("closing")
+    sites.launch(late_with_the_newest_checkpoint, "north")
+    assert sites.result()[0] == 2
+
+
+def with_a_checkpoint_at_one_host(rank, loop, at_first=False):
+    returned, trainer = rank.has("there-0") or at_first, scheduled(model=fsdp(network()))
+    if returned and rank.site == "north" and torch.distributed.get_rank() == 0:
+        trainer.elastic.iteration = 2 * STEPS
+    train(rank, trainer, loop, range(trainer.elastic.iteration // STEPS, 3), lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
+    return trainer.schedule.last_epoch, trainer.weights()
+
+
+def test_a_host_without_its_sites_checkpoint_passes_over_its_epochs(sites):
+    relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=to_its_end)
+    assert sites.result()[0] == 3
+
+
+def test_hosts_that_have_missed_different_breaks_stop_alone(sites):
+    relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=looking_after)
+    assert failed(sites.ends("north"), "BraidError", "begin at different epochs")
+
+
+def test_no_run_starts_from_shards_of_different_ages(sites):
+    sites.launch(with_a_checkpoint_at_one_host, hosts=(0, 1), loop=to_its_end, at_first=True)
+    assert failed(sites.ends(), "BraidError", "only some ranks of north")
+
+
 def without_the_checkpoint(rank):
     """Nothing tells North where the epochs of the run that wrote the checkpoint ended."""
     trainer = scheduled(2)
@@ -194,12 +239,12 @@ def leaving_the_loop_alone(rank):
     trainer = scheduled()
     for attempt in trainer.elastic.attempts(6):
         if rank.site == "north" and attempt.iteration == 1:
-            rank.stop_once("there-0")
-        if trainer.take(attempt) and attempt.iteration == {"east": 2, "north": 4}.get(rank.site):
-            break
-    return trainer.train(6)
+            rank.stop_once(f"there-{torch.distributed.get_rank()}")
+        if trainer.take(attempt) and attempt.iteration == {"east": 2, "north": 4}.get(rank.site) and torch.distributed.get_rank():
+            return trainer.train(6)
+    return trainer.weights()
 
 
-def test_one_site_may_leave_the_loop_if_it_changes_nothing(sites):
-    relaunch_north(sites, leaving_the_loop_alone)
+def test_one_rank_may_leave_the_loop_if_it_changes_nothing(sites):
+    relaunch_north(sites, leaving_the_loop_alone, hosts=(0, 1))
     assert sites.result()

@@ -55,10 +55,21 @@ class Epochs:
 
     def begin(self, iteration: int) -> None:
         """The script calls attempts()."""
-        if self.in_loop and iteration > self.began and not self._broke_at(iteration):
+        if self.in_loop and iteration > self.began:
+            self.note_break(iteration)
+        self.in_loop = False
+
+    def note_break(self, iteration: int) -> None:
+        self.began = iteration
+        if not self.broke_at(iteration):
             self._breaks.append(iteration)
-        if self.in_loop:
-            self.began, self.in_loop = max(self.began, iteration), False
+
+    def broke_at(self, iteration: int) -> bool:
+        return self._breaks[-1:] == [iteration]
+
+    def missed(self) -> int:
+        """How many epochs the members have left that this script has not."""
+        return sum(end > self.began for end in self._breaks)
 
     def pass_over(self, iterations: float) -> bool:
         """Go to the end of the script's epoch and return True, if the members have left it."""
@@ -70,7 +81,7 @@ class Epochs:
 
     def stamp(self, iteration: int, digest: Callable[[], int]) -> None:
         """An attempt begins."""
-        broke = self._broke_at(iteration)
+        broke = self.broke_at(iteration)
         self._stamp = (digest() << 2 | 2 | broke) & _STAMPS if broke or self._disputed else 0
 
     def claim(self) -> list[int]:
@@ -82,7 +93,7 @@ class Epochs:
         """A site that replays a step has had no part in its maxima."""
         theirs, greatest, void = -maxima[0] & _STAMPS, _STAMPS - (-maxima[1] & _STAMPS), -maxima[2] != maxima[3]
         disputed, self._disputed = self._disputed, void and theirs == greatest
-        if self._broke_at(iteration) and (theirs != greatest or not theirs & _BROKE):
+        if self.broke_at(iteration) and (theirs != greatest or not theirs & _BROKE):
             self._breaks.pop()
         if theirs != greatest:
             return Verdict.UNEVEN
@@ -94,9 +105,6 @@ class Epochs:
             return Verdict.FOLLOW if void and self.began < iteration else Verdict.MISSED
         # A loop that only this site has left, as for an exception, does no harm if the next step finds the states alike.
         return Verdict.VOID if void and not theirs and not disputed else Verdict.ASTRAY
-
-    def _broke_at(self, iteration: int) -> bool:
-        return self._breaks[-1:] == [iteration]
 
 
 class Embargo:

@@ -130,7 +130,7 @@ class Elastic:
         self._state = State(state, self._site, self._replica.teams)
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
-        self._best = -_MOST_SITES  # the greatest known iteration and then the least id of a site to start from, as one number
+        self._best = -_MOST_SITES  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
         self._resumed_at = 0  # by this site's own checkpoint
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
@@ -140,6 +140,7 @@ class Elastic:
         self._attempt: Attempt | None = None
         self._behind = job.behind
         self._closed_at = -1  # the last iteration whose closing steps are over
+        self._cut_short_at = -1  # the last at which another site went on instead
         # A site that has returned sends a token until a step yields it. Those of its steps that it only replays do not.
         self._token, self._maxima = 0, torch.empty(0)
         self._failing_since: float | None = None
@@ -159,12 +160,14 @@ class Elastic:
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
+        epochs = self._epochs
+        if self._unused:
+            epochs.began = self.iteration
         self._unused = self._finished = False
         self._check_last_attempt()  # which the loop may have been left amid
         self._embargo.lift()
         if self._after_epoch:
             self._after_epoch()
-        epochs = self._epochs
         epochs.begin(self.iteration)
         while self._get_ready(iterations):
             self._after_epoch = None
@@ -183,7 +186,7 @@ class Elastic:
         epochs.in_loop = False
         if self._after_epoch:
             self._embargo = Embargo(self._parts, functools.partial(self._refuse_to_save, iterations))
-        self._finished = self._closed_at == self.iteration and not self._after_epoch
+        self._finished = self._closed_at == self.iteration != self._cut_short_at and not self._after_epoch
 
     @property
     def passed_over(self) -> bool:
@@ -245,6 +248,8 @@ class Elastic:
 
     def _get_ready(self, iterations: float) -> bool:
         """Take the steps that come before the next attempt, and return whether there is one."""
+        if not self._loaded and self._lags_its_site(iterations):
+            return False
         while True:
             try:
                 self._get_level(iterations)
@@ -264,6 +269,14 @@ class Elastic:
                         f"to the end without it, take the model from them, and otherwise resume from a checkpoint ({error})"
                     ) from None
                 self._join_anew()
+
+    def _lags_its_site(self, iterations: float) -> bool:
+        """A rank with an older checkpoint than its neighbours', or none, passes over epochs until its script is in theirs."""
+        ends, end = set(), int(min(iterations, sys.maxsize))
+        while len(ends) != 1 and end == max(ends, default=end):
+            ends = self._site.exchange(end)
+        self._after_epoch = None if end == max(ends) else lambda: None
+        return end < max(ends)
 
     def _join_anew(self) -> None:
         """A site that has nothing of a job that is over, which may have been the last run's, does as if it had come a moment later."""
@@ -292,6 +305,8 @@ class Elastic:
         if not attempt.committed:
             self._replica.put_back()
             self._note_failure(error)
+            # If it has only just returned, the others may be ending an epoch that its script is past.
+            self._behind = self._behind or (self._token != 0 and _cause_of(error) == "mismatch")
             return
         token, *claims = self._maxima.tolist()
         verdict = self._epochs.judge(self.iteration, claims)
@@ -376,10 +391,13 @@ class Elastic:
         job = self._job
         while True:
             # Hosts hear of an exclusion at different times, and a site's ranks must load the same state.
-            standings = self._site.exchange(_BEHIND if self._behind else job.commits)
+            told = self._site.exchange(2 * (_BEHIND if self._behind else job.commits) + self._epochs.broke_at(self.iteration))
+            standings = {number // 2 for number in told}
             if len(standings) > 1 or _BEHIND in standings:
                 self._catch_up()
                 continue
+            if len(told) > 1:  # only some of the ranks have left the loop
+                self._epochs.note_break(self.iteration)
             if job.state_wanted:
                 # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
                 job.share_state(self._pack() if job.commits else np.frombuffer(self._first.encode(), np.uint8))
@@ -407,9 +425,10 @@ class Elastic:
         """
         job, source, part = self._job, self._first, np.empty(0, np.uint8)
         if not self._loaded:
-            self.iteration = max(self._site.exchange(self.iteration))
+            checkpoints = self._site.exchange(self._epochs.began)
+            self.iteration = max(checkpoints)
             self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
-            self._best = max(self._best, self.iteration * _MOST_SITES - job.site_ids[self.site])
+            self._best = max(self._best, (2 * self.iteration + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
         try:
             with job.step() as step:
                 step.broadcast(np.zeros(1), self._root(source))
@@ -432,6 +451,8 @@ class Elastic:
             self._note_failure(BraidError(f"waiting for the state of {source}, which has been left out") if awaited else error)
             time.sleep(_PAUSE)
         if self._site.exchange(job.commits) == {1}:
+            if -(-self._best // _MOST_SITES) % 2 == 0:
+                raise BraidError(f"only some ranks of {source} have the newest checkpoint: remove it, or give it to them all")
             self._load(part, [source], first=True)
             self._failing_since = None
 
@@ -448,16 +469,18 @@ class Elastic:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
         epochs = self._epochs
         if not self._loaded:
-            self._resumed_at = epochs.began = self.iteration
+            self._resumed_at = max(self._site.exchange(self.iteration))
         self._loaded = False
         try:
             self.iteration, self._closed_at, self._guard.wait, epochs.shared, passes_over, with_gradients = self._state.load(part, source, first)
             self._replica.reset_gradients(with_gradients)
+            if len(self._site.exchange(epochs.missed())) > 1:
+                raise BraidError(f"the ranks of {self.site} begin at different epochs: launch it with one checkpoint at all its hosts, or at none")
         except BaseException:
             self.close()
             raise
         self._loaded = True
-        epochs.since = 0 if first and self.iteration == self._resumed_at else self._job.commits
+        epochs.since = 0 if self._site.exchange(epochs.began) == {self.iteration} and first else self._job.commits
         self._unchanged = self._state.digests() if passes_over else None
         if passes_over:
             self._after_epoch = self._refuse_changes
@@ -501,6 +524,7 @@ class Elastic:
                     self._closed_at = self.iteration
                     return True
             elif any(self._site.exchange(int(_cause_of(error) == "mismatch"))):  # the others were asked for more iterations
+                self._closed_at = self._cut_short_at = self.iteration
                 return True
             elif any(self._site.exchange(int(self._waits_in_vain(error, began)))):
                 self._warn(f"it ends with no last comparison: {error}")

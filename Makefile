@@ -53,7 +53,7 @@ unit: test-deps ## Run the Go tests, the simulator and the model check among the
 	go test ./...
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
-	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Succession|Circle|Lasting)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Succession|Casualty|Circle|Lasting)?Seeds' -seeds $(SEEDS) -first $(FIRST)
 
 corpus: ## Measure the data path on CORPUS generated networks, in virtual time (a few minutes on 32 cores)
 	go test -count=1 -timeout 0 -v ./internal/lab/sim -run TestCorpus -corpus $(CORPUS) -corpus-first $(CORPUS_FIRST) | grep -v '^ *\(===\|--- PASS\)'

@@ -1,9 +1,15 @@
-# An elastic job is lost when every site loses a host at once
+# An elastic job was lost when every site lost a host at once
 
-**Showed** by reading the promises. If the sites lose different hosts, each part of the state still lives at some site. All get `ErrJobLost` even so, and go back to their checkpoint.
+**Showed** by reading the promises. If the sites lose different hosts, each part of the state still lives at some site. All got `ErrJobLost` even so, and went back to their checkpoint.
 
-**Cause.** A site is a member only while all its hosts hold the state, and only members serve it. With no member left, nobody does.
+**Cause.** A site was left out as soon as it had lost a host, and its other hosts then gave up the state.
 
-**Open.** Nothing was tried yet. Hosts of former members would have to serve their parts, as of one commit, and a caller shares its state only when asked after a step.
+**Fix.** `commit/mending.go`. A site of several hosts is left out only once another member has heard from all its own hosts since that loss, or if no member can be made whole. Until then it keeps its seat, and steps abort
+as *too few sites*, so its callers come round and share their parts. The hosts that lack the state fetch it as a team. Their site then gets a new seat, to which its other hosts move without fetching.
+Voting is as it was. Keeping the old seat was considered, but a replaced process would then still have counted as a member.
+The simulator found one bug in the first form: a site that was left out just as it had been mended was given the seat that it had asked for, though its hosts had given up.
 
-**Test.** Simulator, `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite`.
+**Cost.** One round trip of the LAN before a site of several hosts is left out, and new fields in the notice and the record. Such a job now waits for its hosts, where it used to be lost.
+It is no help under PyTorch, where a site's other ranks end with the one that died.
+
+**Test.** Simulator: `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite`, `TestAnElasticJobIsMendedFromWhatEachSiteHasLeft`, `TestAnElasticJobIsMendedAfterARankHasDiedAtEverySite` and `TestCasualtySeeds`.

@@ -1,9 +1,13 @@
-# An elastic job is lost though a survivor must have the last state
+# An elastic job was lost though a survivor had to have the last state
 
-**Showed** when an independent reader checked [the limits](../limits.md). If most first hosts restart together, all get `ErrJobLost` and go back to their checkpoint.
+**Showed** when an independent reader checked [the limits](../limits.md). If most first hosts restarted together, all got `ErrJobLost` and went back to their checkpoint.
 
-**Cause.** The rule assumes that those sites may have gone on without the survivors. But if they are fewer than `MinSites`, with every site that is not a member, they cannot have.
+**Cause.** The rule assumed that those sites may have gone on without the survivors. But if they are fewer than `MinSites`, with every site that is not a member, they cannot have committed.
 
-**Open.** Nothing was tried yet. A survivor that has not voted could end the open step, as in a fixed job, and take the others back.
+**Fix.** `commit/revival.go`. Where the job would be lost, every site says which members have gone, and whether it has voted. If all agree, some survivor has not voted, and every host of the cluster is accounted for,
+the survivors become the members and the open step aborts. Rounds, views and steps jump past any that were forgotten. A timer decides only when to try: a site that has spoken never votes in the old round, nor believes a lesser record.
+[The limits](../limits.md#beyond-any-fix) say why each condition is needed.
 
-**Test.** Simulator, `TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThem`.
+**Cost.** Two fields in the notice. An elastic job's step numbers can now jump, as a fixed job's do.
+
+**Test.** Simulator: `TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThem`, `TestASurvivorThatHasVotedDoesNotGoOn` and `TestCasualtySeeds`.

@@ -33,6 +33,7 @@ func (d *delegate) applicants() (all applicants) {
 		}
 		all.wants = max(all.wants, n.standing.wants)
 		ended := n.offer.id == c.ended || n.offer.id == c.parted // it would be seated and left out again without end
+		ended = ended || n.offer.mends.seat != 0                 // its hosts have yet to hear that they have lost their seat
 		if !e.post.hears(c) || n.offer.id == 0 || ended || !n.standing.ready || all.awaited.Has(c.host.Site) {
 			continue
 		}
@@ -64,11 +65,13 @@ func (d *delegate) agree(a *assembly) (next record, chosen bool) {
 // pause for it by not committing their open step, which is then run again with it. A caller's deadline ends the pause.
 func (d *delegate) motion(a *assembly) motion[record] {
 	r, applicants := *a.record, d.applicants()
+	d.addMending(a, &applicants)
 	fault := a.complaint()
 	if !fault.exists() {
 		fault = d.stall(a, len(applicants.level))
 	}
 	leave := d.losses(a, len(applicants.level))
+	leave &^= d.spared(a, leave)
 	paused := applicants.awaited != 0 && !fault.exists()
 
 	// Callers look between steps whether their state is wanted, so kept changes only with an outcome.
@@ -84,7 +87,7 @@ func (d *delegate) motion(a *assembly) motion[record] {
 	var next record
 	switch {
 	case m.unanimous:
-		next = keep(m.commit).reseated(a.resigned(), nil)
+		next = keep(m.commit).reseated(a.resigned()&leave, nil)
 	case fault.exists():
 		next, m.needsLeader = keep(r.aborted(fault)).reseated(leave, applicants.level), true
 	case leave != 0, len(applicants.level) > 0:

@@ -29,6 +29,13 @@ type delegate struct {
 	sightedFirst, sightedLast time.Time   // see believes
 	unaccounted               []mesh.Host // for whom it waits before it decides by half: see reassure
 
+	// Of this round: see revival.go.
+	revival revival
+	voted   bool               // the site has, whatever it says now
+	cluster [mesh.MaxSites]int // the most hosts that each site has had
+
+	wounds wounds // what it tells its hosts
+
 	// While the site is catching up.
 	offered  bool   // it has asked for a seat
 	teams    uint64 // that have ended because a host gave up
@@ -38,6 +45,7 @@ type delegate struct {
 
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
+	d.revival, d.voted, d.cluster = revival{}, false, [mesh.MaxSites]int{}
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
 	}
@@ -53,7 +61,9 @@ func (d *delegate) work() (next record, chosen bool) {
 	if !e.Knows() {
 		return d.found()
 	}
+	d.keepWord()
 	a := d.assembly()
+	a.gone = d.knownGone(a)
 	e.post.claim.established = false
 	if e.standing.seat != 0 {
 		d.reassure(a)
@@ -62,6 +72,9 @@ func (d *delegate) work() (next record, chosen bool) {
 			d.openedAt = e.post.now
 		}
 		d.noteSilence(a)
+	}
+	d.sumUpWounds(a)
+	if e.standing.seat != 0 {
 		next, chosen = d.agree(a)
 		d.site.acceptor = d.acceptor
 	}
@@ -70,7 +83,7 @@ func (d *delegate) work() (next record, chosen bool) {
 	} else if d.hopelessAt.IsZero() {
 		d.hopelessAt = a.now
 	} else if a.now.Sub(d.hopelessAt) >= e.cfg.Patience { // news of a later round may have been on its way
-		e.failure = lost
+		return d.revive(a)
 	}
 	return next, chosen
 }
@@ -103,6 +116,7 @@ func (d *delegate) sumUpSite() {
 		d.sumUpOutsider()
 	} else {
 		d.site.standing = e.standing
+		d.sumUpMending()
 		d.sumUpMember()
 	}
 	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.stepState.watched})
@@ -111,13 +125,19 @@ func (d *delegate) sumUpSite() {
 // sumUpOutsider finds how far the site has caught up. It makes an
 // offer if every host is there, and is as new to the job as this one.
 func (d *delegate) sumUpOutsider() {
-	e, sum := d.host, &d.site.standing
-	team, present := d.presentSeatID(), !e.post.leaving
-	all := []standing{e.standing}
 	if d.hesitates() {
 		d.site.stage = absent
 	}
-	for _, c := range d.hosts() {
+	if d.sumUpTeam([]standing{d.host.standing}, d.hosts()) {
+		d.site.offer = d.presentSeat()
+	}
+}
+
+// sumUpTeam does so for some hosts, and for this one if all has its standing.
+func (d *delegate) sumUpTeam(all []standing, hosts []*contact) (present bool) {
+	e, sum := d.host, &d.site.standing
+	team, present := d.presentSeatID(), !e.post.leaving
+	for _, c := range hosts {
 		n := c.latest
 		if n == nil && e.post.now.Sub(c.heard) < keepTime {
 			d.site.stage = absent // it may know of a round that this delegate has forgotten: see hopeless
@@ -151,9 +171,7 @@ func (d *delegate) sumUpOutsider() {
 	} else {
 		d.chase = chase{}
 	}
-	if present {
-		d.site.offer = d.presentSeat()
-	}
+	return present
 }
 
 func (d *delegate) sumUpMember() {
@@ -285,6 +303,7 @@ func (d *delegate) gossip() (busy bool) {
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched
+		n.wounds = d.wounds
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

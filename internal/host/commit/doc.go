@@ -53,5 +53,6 @@
 // gathers what the members say (assembly.go), and works out what to propose (agenda.go).
 // A site is seated only once all its hosts hold the state after every commit. Until then
 // it has no vote, and if it cannot gain on the members it asks them to pause (chase.go).
+// One that has lost a host keeps its seat while no other is whole (mending.go), and survivors may outlive their majority (revival.go).
 // Founders first ask the whole cluster for the job (founding.go), and a host that a spare has replaced is fenced (fence.go).
 package commit

@@ -62,6 +62,7 @@ type Elastic struct {
 	held       uint64    // see Held
 	learnt     time.Time // when it first knew of the job
 	clash      clash
+	outlived   mesh.SiteSet // see wounds
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -205,8 +206,13 @@ func (e *Elastic) Kept() (commits uint64, ok bool) { return e.record.kept - 1, e
 // Next returns the first undecided step.
 func (e *Elastic) Next() uint64 { return e.record.steps.next }
 
-// Skip returns step: an elastic job passes over no numbers.
-func (e *Elastic) Skip(step uint64) uint64 { return step }
+// Skip returns step, or the first after it if a revival has passed over its number.
+func (e *Elastic) Skip(step uint64) uint64 {
+	for e.record.steps.pastSkip(step) != step {
+		step = e.record.steps.pastSkip(step)
+	}
+	return step
+}
 
 // Commits returns how many steps have committed, with this site or without.
 func (e *Elastic) Commits() uint64 { return e.record.steps.commits }
@@ -451,7 +457,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if founded := p.now.Add(-time.Duration(n.age) * time.Millisecond); n.record.exists() && (!e.Knows() || founded.Before(p.founded)) {
 		p.founded = founded
 	}
-	if n.record.round > e.record.round {
+	if n.record.round > e.record.round && n.record.steps.commits >= e.Commits() {
 		e.adopt(n.record)
 	}
 	if n.failure == lost && n.record.round == e.record.round {
@@ -463,6 +469,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if !fromDelegate {
 		return
 	}
+	e.hearWounds(n)
 	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round})
 	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
 		e.sit(seat)
@@ -490,11 +497,16 @@ func (e *Elastic) hearSite(n siteNews) {
 
 // adopt moves on to a later record.
 func (e *Elastic) adopt(next record) {
+	if e.delegate != nil && e.delegate.forswears(&next) {
+		e.failure = lost
+		return
+	}
 	was, voted := e.record.steps, e.own.voted
 	if !e.Knows() {
 		e.learnt, e.post.founded = e.post.now, cmp.Or(e.post.founded, e.post.now)
 	}
 	e.record, e.own, e.site.watched = next, stepState{}, false
+	e.followMend(&next)
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
 	case e.standing.seat == 0:
@@ -550,7 +562,7 @@ func (e *Elastic) news() news { return news{failure: e.failure, record: e.record
 // tellDelegate sends a plain host's state to its delegate.
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
-	n.standing, n.stepState = e.standing, e.own
+	n.standing, n.stepState, n.wounds.outlived = e.standing, e.own, e.outlived
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {

@@ -51,6 +51,7 @@ type news struct {
 	record    record
 	standing  standing
 	stepState stepState // in the record's round
+	wounds    wounds
 
 	// From a delegate to its hosts only.
 	team     uint64 // the id of the seat that its processes have, or would have
@@ -65,6 +66,7 @@ type news struct {
 	stage    stage
 	unheard  mesh.SiteSet // the members that have used up its patience
 	acceptor acceptor[record]
+	revival  revival
 }
 
 // decodeNotice parses a notice. The result does not refer to b.
@@ -98,6 +100,9 @@ func (n *notice) minds() bool { return !n.answer && (n.asks || (n.place == 0 && 
 // possible reports whether the acceptor can be so in the round of the record.
 func (n *news) possible() bool {
 	a, r := &n.acceptor, &n.record
+	if n.revival.gone&^r.sites() != 0 {
+		return false
+	}
 	if a.accepted == 0 {
 		return !a.value.exists()
 	}

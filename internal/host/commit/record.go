@@ -18,6 +18,7 @@ type Seat struct {
 	id       uint64 // a hash of all the hosts' incarnations
 	round    uint64 // the first in which it counts
 	step     uint64 // the first that it takes part in
+	mends    mend
 }
 
 // Site returns whose seat it is.
@@ -29,6 +30,7 @@ type exit struct {
 	hosts         hostList
 	seat, commits uint64
 	round         uint64 // the seat's
+	mends         mend
 }
 
 func (e exit) site() mesh.Site { return e.hosts[0].Site }
@@ -99,17 +101,20 @@ func (r record) undecided() record {
 	return r
 }
 
-// reseated returns r without some sites, and with others.
+// reseated returns r without some sites, and with new seats. A member that gets one loses its old.
 func (r record) reseated(leave mesh.SiteSet, enter []Seat) record {
 	if leave == 0 && len(enter) == 0 {
 		return r
+	}
+	for _, s := range enter {
+		leave |= r.sites() & mesh.SetOf(s.Site())
 	}
 	r.view++
 	r.exits = slices.DeleteFunc(slices.Clone(r.exits), func(e exit) bool { return leave.Has(e.site()) })
 	var seats []Seat
 	for _, s := range r.seats {
 		if leave.Has(s.Site()) {
-			r.exits = append(r.exits, exit{s.Hosts, s.id, r.steps.commits, s.round})
+			r.exits = append(r.exits, exit{s.Hosts, s.id, r.steps.commits, s.round, s.mends})
 		} else {
 			seats = append(seats, s)
 		}

@@ -20,7 +20,6 @@ func TestARingOfOneWayLinksIsAPath(t *testing.T) {
 
 // Every part of the state is still held, by the hosts of its group at other sites.
 func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite(t *testing.T) {
-	known.Issue(t, "every-site-loses-a-host", "the job was lost")
 	s := begin(t, cluster(2, 1, 3))
 	j := s.trainElastic(1, 1000, 10*time.Millisecond)
 	first := maps.Clone(j.pasts)
@@ -37,7 +36,6 @@ func TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite(t *testing.T) {
 
 // No step can have committed without the survivor, so its state is the last.
 func TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThem(t *testing.T) {
-	known.Issue(t, "lost-though-nobody-could-go-on", "the job was lost")
 	s := begin(t, cluster(3, 1, 1))
 	j := s.trainElastic(3, 1000, 5*time.Second)
 	s.wait(time.Second) // so that all are computing, and none has voted

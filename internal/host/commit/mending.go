@@ -1,0 +1,191 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A site that is left out gives up the state at all its hosts. If every member has lost a host, those may be the only
+// ones to hold some parts. So a site of several hosts is left out only once another member has shown that it is whole,
+// or if there is no hope of making one. Until then it keeps its seat, steps abort, and its other hosts serve their parts.
+//
+// Meanwhile the hosts that have lost the state catch up as a team, as those of a site without a seat do. The site is then
+// given a new seat, to which its other hosts move with the state that they have. No rule of voting changes.
+
+// maxDealt is how many groups are looked at, where sites have such different numbers of hosts that the pattern is longer.
+const maxDealt = 4096
+
+// wounds is what a host says of the members' troubles.
+type wounds struct {
+	// outlived has the members that are in trouble. A delegate tells its hosts, who say it back;
+	// it then tells the other sites, which so learn that this one was whole after those troubles began.
+	outlived mesh.SiteSet
+	lacking  hostList // between delegates: the hosts of the site's seat that are known to have lost the state
+	mending  bool     // from a delegate to its hosts: one that has resigned is to catch up without waiting to be left out
+}
+
+// troubled returns the members of several hosts that cannot be heard, or are not fit.
+func (a *assembly) troubled() mesh.SiteSet {
+	silent := a.silent()
+	return a.where(func(m attendee) bool { return len(m.seat.Hosts) > 1 && (!a.isFit(m) || silent.Has(m.seat.Site())) })
+}
+
+func (a *assembly) isFit(m attendee) bool {
+	return (a.audible &^ a.gone).Has(m.seat.Site()) && m.standing.health == fit
+}
+
+// keepsSeat reports whether a host of this site still has a seat, and the state that goes with it.
+func keepsSeat(c *contact, seat uint64) bool {
+	return c.latest != nil && c.latest.failure == healthy && c.latest.standing.seat == seat && c.latest.standing.health != resigned
+}
+
+// sumUpWounds finds what to tell the other sites, and this one's hosts.
+func (d *delegate) sumUpWounds(a *assembly) {
+	e, w := d.host, &d.site.wounds
+	d.wounds = wounds{}
+	seat, seated := e.record.seatOf(a.self)
+	if !seated {
+		return
+	}
+	member := e.standing.seat != 0
+	if !member || e.standing.health == resigned {
+		w.lacking = hostList{seat.Hosts[0]}
+	}
+	w.outlived = a.troubled()
+	for place, c := range d.hosts() {
+		// A delegate that has restarted may yet hear from a host that has not.
+		awaited := !member && c.latest == nil && e.post.now.Sub(c.heard) < keepTime
+		if place+1 < len(seat.Hosts) && !keepsSeat(c, seat.id) && !awaited && (!member || d.site.standing.health != fit) {
+			w.lacking = append(w.lacking, seat.Hosts[place+1])
+		}
+		if c.latest == nil {
+			w.outlived = 0
+		} else {
+			w.outlived &= c.latest.wounds.outlived
+		}
+	}
+	if member {
+		d.wounds = wounds{outlived: a.troubled(), mending: a.where(a.isFit) == 0 && d.mendable(a)}
+	} else {
+		w.outlived = 0
+	}
+}
+
+// mayHold reports whether a member's host in some place may still have the state.
+func (d *delegate) mayHold(a *assembly, m attendee, place int) bool {
+	p, lacking := d.host.post, m.wounds.lacking
+	if site := m.seat.Site(); site == a.self {
+		lacking = d.site.wounds.lacking
+	} else if a.gone.Has(site) {
+		if c := p.speaker(site); c != nil && c.latest.record.job == a.record.job {
+			lacking = c.latest.wounds.lacking
+		} else if c := p.remote(m.seat.Hosts[0]); c == nil || a.now.Sub(c.heard) >= keepTime {
+			return false
+		}
+	}
+	return !slices.Contains(lacking, m.seat.Hosts[place]) && (place != 0 || !a.gone.Has(m.seat.Site()))
+}
+
+// mendable reports whether some member that can be heard still has its first host, and every group may have a host that holds its state.
+func (d *delegate) mendable(a *assembly) bool {
+	if (a.audible&^a.gone)&a.where(func(m attendee) bool { return d.mayHold(a, m, 0) }) == 0 {
+		return false
+	}
+	// Groups are dealt to each site's hosts in turn, until all come round together.
+	for group := 1; group < maxDealt; group++ {
+		if a.where(func(m attendee) bool { return group%len(m.seat.Hosts) != 0 }) == 0 {
+			break
+		}
+		if a.where(func(m attendee) bool { return d.mayHold(a, m, group%len(m.seat.Hosts)) }) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// spared returns the sites that are to keep their seats for now, of those that are lost.
+func (d *delegate) spared(a *assembly, lost mesh.SiteSet) mesh.SiteSet {
+	if lost == 0 {
+		return 0
+	}
+	donors := lost & a.where(func(m attendee) bool {
+		for place := range m.seat.Hosts {
+			if len(m.seat.Hosts) > 1 && d.mayHold(a, m, place) {
+				return true
+			}
+		}
+		return false
+	})
+	whole := a.where(func(m attendee) bool { return a.isFit(m) && donors&^m.wounds.outlived == 0 })
+	if donors == 0 || whole&^lost != 0 || !d.mendable(a) {
+		return 0
+	}
+	return donors
+}
+
+// sumUpMending finds how far the hosts of a member have caught up that have lost the state.
+func (d *delegate) sumUpMending() {
+	e := d.host
+	if e.standing.health == resigned || d.presentSeatID() == e.standing.seat {
+		return
+	}
+	var newcomers []*contact
+	var staying hostList
+	for _, c := range d.hosts() {
+		if keepsSeat(c, e.standing.seat) && e.post.hears(c) {
+			staying = append(staying, c.host)
+		} else if !keepsSeat(c, e.standing.seat) {
+			newcomers = append(newcomers, c)
+		}
+	}
+	if len(newcomers) > 0 && d.sumUpTeam(nil, newcomers) && len(staying)+len(newcomers) == len(d.hosts()) {
+		d.site.offer = d.presentSeat()
+		d.site.offer.mends = mend{e.standing.seat, append(hostList{e.cfg.Self}, staying...)}
+	}
+}
+
+// addMending adds the members that are being mended to those that want a state or a seat.
+func (d *delegate) addMending(a *assembly, all *applicants) {
+	for _, m := range a.members {
+		n := m.news
+		if c := d.host.post.remote(m.seat.Hosts[0]); c != nil && c.latest != nil && c.latest.standing.seat == m.seat.id {
+			all.wants = max(all.wants, c.latest.standing.wants) // even if it has yet to hear of this round
+		}
+		all.wants = max(all.wants, n.standing.wants)
+		if n.offer.mends.seat == m.seat.id && n.standing.ready && n.standing.holds == d.host.Commits()+1 {
+			all.level = append(all.level, n.offer)
+		}
+	}
+}
+
+// mend names the seat that another follows at the same site, and the hosts that move from that one with their state.
+type mend struct {
+	seat    uint64
+	staying hostList
+}
+
+func (m mend) moves(h mesh.Host, from uint64) bool {
+	return from != 0 && m.seat == from && slices.Contains(m.staying, h)
+}
+
+// followMend moves this host to the seat that has followed its own, even if that has been lost since.
+func (e *Elastic) followMend(next *record) {
+	if seat, _ := next.seatOf(e.cfg.Self.Site); seat.mends.moves(e.cfg.Self, e.standing.seat) {
+		e.standing.seat, e.post.claim.seated = seat.id, seat.round
+	}
+	for _, x := range next.exits {
+		if x.mends.moves(e.cfg.Self, e.standing.seat) {
+			e.standing.seat = x.seat
+		}
+	}
+}
+
+// hearWounds takes in the delegate's word.
+func (e *Elastic) hearWounds(n *notice) {
+	e.outlived = n.wounds.outlived
+	if n.wounds.mending && n.record.round == e.record.round && e.standing.seat != 0 && e.standing.health == resigned {
+		e.own = stepState{}
+		e.exclude(e.record.steps, false)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/tensor"
 	"github.com/braid-net/braid/internal/lab/known"
 )
 
@@ -49,4 +51,25 @@ func TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThem(t *testing.T) {
 		s.expect(!p.lost, "the job was lost")
 	}
 	s.commitsAmong(j, s.everySite())
+}
+
+// The spare is at a site that restarts, and its endpoint could say that it knows of no later round.
+func TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost(t *testing.T) {
+	known.Issue(t, "lost-beside-an-idle-host", "the job was lost")
+	cfg := cluster(3, 1, 1)
+	cfg.hosts[0]++
+	s := begin(t, cfg)
+	work := training{groups: 1, compute: 5 * time.Second, work: func(uint64, uint32) []collective.Spec {
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.BF16, Size: 64}}
+	}}
+	hosts := s.everyHost()
+	hosts[0] = hosts[0][:1]
+	j := s.addElasticJob(collective.JobConfig{Name: "elastic", Hosts: hosts, Weights: []int{1, 1, 1}, MinSites: 3}, work, 3, 1000)
+	s.commitsAmong(j, s.everySite())
+	s.wait(time.Second)
+	for _, m := range []*machine{s.hostAt[0][0], s.hostAt[1][0]} {
+		s.kill(m)
+		s.start(m)
+	}
+	s.outlives(j)
 }

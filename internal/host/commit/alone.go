@@ -205,7 +205,7 @@ func (d *delegate) neverSure(a *assembly) bool {
 		}
 		return p.claim.stuck
 	})
-	return d.awaited.exists() && a.unsure && (a.resigned() == a.all || stuck|a.gone == a.all)
+	return d.awaited.exists() && a.unsure && ((a.resigned() == a.all && !d.mendable(a)) || stuck|a.gone == a.all)
 }
 
 // mayAdopt holds back a sole member's commit, or its seating of another, until the relays have said, since that was chosen, that nobody has taken its place.

@@ -14,6 +14,8 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
+| An elastic job is lost if every member loses a host | [It is mended from what is left](bugs/every-site-loses-a-host.md) |
+| An elastic job is lost if most first hosts restart together | [Not if `MinSites` shows that nothing can have committed](bugs/lost-though-nobody-could-go-on.md) |
 | The check of the sum misses small errors, errors that cancel, and slices with infinities | [Every reduction is made twice](bugs/adder-errors-that-cancel.md) |
 | Damage to `src` before its slice is added, or to `dst` after the vote, is unseen | [Both are hashed at the ends of the step](bugs/faulty-host-unseen.md) |
 
@@ -39,8 +41,12 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
 - **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
 
-These two were added later.
+These were added later.
 
+- **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**
+  *Every survivor had voted:* as for a fixed job, above.
+  *A survivor's site has a host that is not in its seat, or has restarted:* while the survivor was cut off, that host may have taken the seat, committed with the others, and died with them. No living process differs from a run in which it did not.
+  *Some host is silent:* it may be the sole member of a later round, with no commit since, and in the other run it is idle. Were the survivors to go on and then restart, it would take their sites back at its older state, as it must where they have not gone on.
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
 - **A caller that gives `ShareState` other bytes than its present state hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
@@ -56,7 +62,7 @@ These two were added later.
 ## Known issues
 
 [A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
-[every site losing a host at once](bugs/every-site-loses-a-host.md); and [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md).
+and [a loss beside an idle host](bugs/lost-beside-an-idle-host.md).
 
 ## Not yet settled
 

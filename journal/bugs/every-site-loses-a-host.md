@@ -7,9 +7,11 @@
 **Fix.** `commit/mending.go`. A site of several hosts is left out only once another member has heard from all its own hosts since that loss, or if no member can be made whole. Until then it keeps its seat, and steps abort
 as *too few sites*, so its callers come round and share their parts. The hosts that lack the state fetch it as a team. Their site then gets a new seat, to which its other hosts move without fetching.
 Voting is as it was. Keeping the old seat was considered, but a replaced process would then still have counted as a member.
-The simulator found one bug in the first form: a site that was left out just as it had been mended was given the seat that it had asked for, though its hosts had given up.
+The simulator found two bugs in the first form. A site that was left out just as it had been mended was given the seat that it had asked for, though its hosts had given up.
+And a host that closed the job after its vote gave up its seat at once, and was told *excluded* of a step that committed.
 
 **Cost.** One round trip of the LAN before a site of several hosts is left out, and new fields in the notice and the record. Such a job now waits for its hosts, where it used to be lost.
 It is no help under PyTorch, where a site's other ranks end with the one that died.
 
-**Test.** Simulator: `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite`, `TestAnElasticJobIsMendedFromWhatEachSiteHasLeft`, `TestAnElasticJobIsMendedAfterARankHasDiedAtEverySite` and `TestCasualtySeeds`.
+**Test.** Simulator: `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite`, `TestAnElasticJobIsMendedFromWhatEachSiteHasLeft`, `TestAnElasticJobIsMendedAfterARankHasDiedAtEverySite`,
+`TestAHostThatHasVotedKeepsItsSeatUntilItKnowsTheOutcome` and `TestCasualtySeeds`.

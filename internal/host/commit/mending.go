@@ -181,10 +181,10 @@ func (e *Elastic) followMend(next *record) {
 	}
 }
 
-// hearWounds takes in the delegate's word.
+// hearWounds takes in the delegate's word. A host that has voted waits for the round's end, which may be a commit.
 func (e *Elastic) hearWounds(n *notice) {
 	e.outlived = n.wounds.outlived
-	if n.wounds.mending && n.record.round == e.record.round && e.standing.seat != 0 && e.standing.health == resigned {
+	if n.wounds.mending && n.record.round == e.record.round && e.standing.seat != 0 && e.standing.health == resigned && !e.own.voted {
 		e.own = stepState{}
 		e.exclude(e.record.steps, false)
 	}

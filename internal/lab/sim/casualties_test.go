@@ -173,3 +173,19 @@ func TestASurvivorThatHasVotedDoesNotGoOn(t *testing.T) {
 		t.Error("no step was cut after its votes")
 	}
 }
+
+// Its delegate hears no member that is whole. But the others may commit the step with its vote.
+func TestAHostThatHasVotedKeepsItsSeatUntilItKnowsTheOutcome(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 200*time.Millisecond; after += 20 * time.Millisecond {
+		s := begin(t, cluster(3, 1, 2))
+		j := s.trainElastic(1, 1000, time.Millisecond)
+		s.wait(after)
+		s.partition(mesh.SetOf(0), true)
+		s.wait(time.Second)
+		j.closeAt(s.hostAt[0][1])
+		s.wait(100 * time.Millisecond)
+		s.partition(mesh.SetOf(0), false)
+		s.end()
+	}
+}

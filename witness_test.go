@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -178,4 +179,54 @@ func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
 			})
 		})
 	}
+}
+
+// All who knew of the successor restart, and it is cut off. MinSites would show that nothing has committed, had there been none.
+func TestAnOldProcessNeverRevivesAnElasticJob(t *testing.T) {
+	for _, forgets := range []bool{false, true} {
+		onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 3), forgets) })
+	}
+}
+
+func TestAnOldProcessNeverRevivesAFixedJob(t *testing.T) {
+	known.Issue(t, "old-process-revives-a-fixed-job", "it had . commits")
+	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), false) })
+}
+
+func returnToRestartedSites(s *stage, cfg JobConfig, relaysForget bool) {
+	sites := s.trainAll(cfg)
+	time.Sleep(500 * time.Millisecond)
+	plug, successor := sites[2].unplug(), s.train(2, 0, cfg)
+	s.keepCommitting(successor, successor) // the first three may have come with its state
+	if relaysForget {
+		s.hide(successor)
+	}
+	successor.unplug()
+	before := len(sites[2].past())
+	for site := range mesh.Site(2) {
+		sites[site].kill()
+		s.train(site, 0, cfg)
+	}
+	plug()
+	time.Sleep(time.Minute)
+	if len(sites[2].past()) > before || sites[2].err() == nil {
+		s.Errorf("it had %d commits: %v", before, sites[2])
+	}
+}
+
+// The successor's mark is of a lower round than the old one's.
+func TestASoleMemberDoesNotDisplaceASuccessorThatFoundNoMark(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		s.trainAll(cfg)[0].kill()
+		old := s.trainAll(cfg)[0]
+		plug := s.hide(old)
+		s.trainAll(cfg)[0].unplug()
+		before := len(old.past())
+		plug()
+		s.ends(old, ErrReplaced)
+		if len(old.past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
 }

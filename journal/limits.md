@@ -64,7 +64,7 @@ These were added later.
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [an old process in a fixed job](bugs/old-process-revives-a-fixed-job.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
 and [a loss beside an idle host](bugs/lost-beside-an-idle-host.md).
 
 ## Not yet settled

@@ -11,6 +11,8 @@ Then that site restarts, and the old host hears so while its successor reaches n
 - The second answers count only from lives that the other half had *vouched* for before it could have claimed. With two members, either site's will do. If there are too few, the job is lost.
 - A panel is the relays that have answered lately, and the other members are told of it. So a relay that has been down for a few seconds is not waited for.
 - Every seated delegate keeps a *mark* at its own relays. A founder that may be taking a live process's place first puts its own at most of them, and a sole member asks half of them before each commit.
+- No site votes until some relay keeps its mark. So a survivor that would [go on without most of the members](lost-though-nobody-could-go-on.md) first asks *all* its relays, in vouched lives; without that, an old process took the job back to its own state.
+- A delegate that may have been replaced writes its mark only where there is no other's, since rounds begin again at a relay that has restarted.
 
 To have the *successor* recorded, as was first planned, would lose the job whenever the survivor's own relays restarted, and cannot work where the successor joins no job.
 With all listed relays in place of a panel, one seed in a hundred waited for a relay that had died earlier.

@@ -223,3 +223,22 @@ func (d *delegate) mayAdopt(next record) bool {
 	d.awaited = d.halfOfOwn().tooFew("a sole member commits")
 	return false
 }
+
+// neverReplaced reports whether no later process of this host has voted. It would have left its mark at some relay, and after the
+// members that have gone last vouched for that one's life. If that cannot be known, the job is lost.
+func (d *delegate) neverReplaced(a *assembly) bool {
+	e, all := d.host, d.halfOfOwn()
+	if d.confirming == 0 {
+		d.confirming = d.witnesses.askAgain()
+	}
+	vouched, answered := e.post.vouched(a.gone), true
+	for _, w := range d.answers(all) {
+		fresh := w.number >= d.confirming
+		if !w.answered() || w.epoch > vouched || (fresh && !d.keepsMark(w)) || (!fresh && a.now.Sub(d.hopelessAt) >= keepTime) {
+			e.failure = lost
+		}
+		answered = answered && fresh
+	}
+	d.awaited = Fault{a.self, Silent, "all its relays must answer before the job goes on without most of its members"}
+	return answered && e.failure == healthy
+}

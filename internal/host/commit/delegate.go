@@ -31,7 +31,7 @@ type delegate struct {
 
 	witnesses  witnesses
 	bid        bid
-	confirming uint64 // the inquiry that a sole member's commit waits for
+	confirming uint64 // the inquiry that a sole member's commit, or a revival, waits for
 	awaited    Fault  // why it waits for relays, if it does
 
 	// Of this round: see revival.go.
@@ -194,6 +194,7 @@ func (d *delegate) sumUpMember() {
 			state.health = max(state.health, c.latest.standing.health)
 		}
 	}
+	sum.voted = sum.voted && d.witnessed()
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
 	}

@@ -11,7 +11,7 @@ import (
 //
 //   - Some survivor has not voted, so this round did not commit.
 //   - The cluster's other sites are fewer than MinSites, and no survivor has a host outside its seat that could
-//     have taken its place. So a later round needed a survivor's vote too.
+//     have taken its place, or a successor of the same number (neverReplaced). So a later round needed a survivor's vote too.
 //   - Every host of the cluster is in the job, and knows of no later round.
 //
 // Each delegate says so of its own site, and from then on neither votes nor believes in a lesser record than the one that
@@ -64,6 +64,9 @@ func (d *delegate) revive(a *assembly) (next record, chosen bool) {
 	survivors := a.all &^ a.gone
 	if 2*a.gone.Len() <= a.all.Len() || survivors == 0 || (sites&^survivors).Len() >= a.minSites || a.all&^sites != 0 || !d.speaksForAllHosts() {
 		e.failure = lost
+		return record{}, false
+	}
+	if e.standing.seat != 0 && d.revival.gone == 0 && !d.neverReplaced(a) {
 		return record{}, false
 	}
 	d.revival = revival{a.gone, e.standing.seat != 0 && !d.voted}

@@ -46,6 +46,9 @@ type witnesses struct {
 	number  uint64    // of the last inquiry
 	asked   time.Time // zero when one is due
 	mark    wire.Note // its own, but for the key; of round zero until it has made one
+	marked  uint64    // the first inquiry that carried it
+	kept    bool      // some relay has kept it
+	meek    bool      // half have, and this delegate may have been replaced since
 	rival   uint64    // the highest round of any other's
 }
 
@@ -80,7 +83,9 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 			w.rival = max(w.rival, n.Round)
 		}
 	}
-	if is.life != was.life || d.awaited.exists() {
+	first := !w.kept && w.mark.Round != 0 && site == e.cfg.Self.Site && d.keepsMark(is)
+	w.kept = w.kept || first
+	if first || is.life != was.life || d.awaited.exists() {
 		e.Tick(now)
 	}
 }
@@ -131,11 +136,13 @@ func (d *delegate) setMark(holds, current bool) {
 	switch held := w.mark.Round != 0 && !w.mark.Over; {
 	case holds && (!held || (current && w.rival >= w.mark.Round)):
 		w.mark = wire.Note{Round: max(w.mark.Round, w.rival) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Cluster.Process()}
-		w.askAgain()
+		w.marked, w.kept, w.meek = w.askAgain(), held && w.kept, false
 	case held && !holds:
 		w.mark.Over = true
 		w.askAgain()
 	}
+	// Rounds begin again at a relay that has forgotten, so an old process's may be the higher.
+	w.meek = !current && (w.meek || d.enough(d.halfOfOwn(), d.keepsMark))
 }
 
 func (d *delegate) ownMark() wire.Note {
@@ -146,14 +153,16 @@ func (d *delegate) ownMark() wire.Note {
 
 func (d *delegate) keepsMark(w witness) bool { return w.note(d.ownMark().Key) == d.ownMark() }
 
-// superseded reports whether most of the site's relays have a later mark than this delegate's.
+// superseded reports whether most of the site's relays keep another's mark in place of this delegate's.
 func (d *delegate) superseded() bool {
 	own := d.ownMark()
 	return own.Round != 0 && !d.enough(d.halfOfOwn(), func(w witness) bool {
-		n := w.note(own.Key)
-		return n.Round < own.Round || n.Process == own.Process
+		return w.number < d.witnesses.marked || w.note(own.Key).Process == own.Process
 	})
 }
+
+// witnessed reports whether this delegate's site may vote: some relay could tell an earlier process of it.
+func (d *delegate) witnessed() bool { return d.witnesses.kept || len(d.halfOfOwn().ids) == 0 }
 
 // inquire asks the relays that matter, when that is due.
 func (d *delegate) inquire() {
@@ -191,9 +200,11 @@ func (d *delegate) inquire() {
 
 // marks returns this delegate's, under the key of every host that might found the job again.
 func (d *delegate) marks() []wire.Note {
-	marks := []wire.Note{d.ownMark()}
+	mark := d.ownMark()
+	mark.Meek = d.witnesses.meek
+	marks := []wire.Note{mark}
 	for _, first := range d.host.record.delegates {
-		if mark := d.witnesses.mark; mark.Round != 0 && first != d.host.ownFirst() {
+		if mark.Round != 0 && first != d.host.ownFirst() {
 			mark.Key = markKey(first)
 			marks = append(marks, mark)
 		}

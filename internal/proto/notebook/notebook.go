@@ -30,7 +30,9 @@ func (b *Book) Answer(now time.Time, relay uint8, q wire.Inquiry) wire.Inquiry {
 	for _, n := range q.Notes {
 		k := key{q.Job, n.Key}
 		kept := b.notes[k]
-		if n.Round > kept.Round || (n.Over && n.Round == kept.Round && n.Process == kept.Process) {
+		own := kept.Round == 0 || n.Process == kept.Process
+		if (n.Round > kept.Round && (own || !n.Meek)) || (n.Over && n.Round == kept.Round && own) {
+			n.Meek = false
 			kept, b.notes[k] = n, n
 		}
 		kept.Key = n.Key

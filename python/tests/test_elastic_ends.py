@@ -255,6 +255,27 @@ def test_a_spare_needs_no_list_of_hosts(sites):
         assert sites.result("north") == sites.result() == alone(4)
 
 
+def outliving_the_others(rank):
+    def wait(attempt):
+        if attempt.iteration == 2 and not rank.has("killed"):
+            rank.note(f"there-{rank.site}-{trainer.elastic.rank % 2}")
+            rank.wait("killed")
+
+    trainer = Trainer().join(3)
+    return trainer.train(4, wait)
+
+
+def test_a_run_that_needs_every_site_outlives_the_first_hosts_of_most(sites):
+    sites.launch(outliving_the_others, hosts=(0, 1))
+    for site in SITES:
+        sites.wait(f"there-{site}-0"), sites.wait(f"there-{site}-1")
+    with sites.host_killed("east", 0), sites.host_killed("west", 0):
+        sites.kill("east"), sites.kill("west")
+    sites.note("killed")
+    sites.launch(outliving_the_others, "east", "west", hosts=(0, 1))
+    assert sites.result() == alone(4, ranks=6)
+
+
 def of_two_sites(rank):
     os.environ["BRAID_SITES"] = "east,west"
     trainer = Trainer().join(1)

@@ -486,6 +486,7 @@ func TestOneOfTwoThatWasAwayGoesOnBesideAnIdleHost(t *testing.T) {
 func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
 	onStage(t, 2, 3, func(s *stage) {
 		cfg, b := restartWhileTheOtherIsAway(s)
+		s.actors[0].kill() // a's second host, which has the only other copy of that part
 		b[1].kill()
 		s.train(1, 1, cfg)
 		s.ends(b[0], ErrJobLost)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func TestARunThatListsAnotherHostAtOneSiteIsAnotherJob(t *testing.T) {
@@ -83,6 +85,32 @@ func TestAStateThatWasWantedStepsAgoIsRefused(t *testing.T) {
 		states, err := late.CatchUp(s.within(time.Minute))
 		if want := fmt.Sprint(late.Commits()); err != nil || string(states[0]) != want {
 			s.Errorf("the state after %s commits came as that after %s: %v", states[0], want, err)
+		}
+	})
+}
+
+// One hears of the end only from the other.
+func TestSitesThatWereCutOffTogetherAreToldThatTheJobIsFinished(t *testing.T) {
+	onStage(t, 5, 1, func(s *stage) {
+		cfg := elasticAt("abcde", 2)
+		late := []*pupil{s.train(0, 0, cfg), s.train(1, 0, cfg)}
+		jobs, groups := s.joinAll(cfg, s.boot(2, 0), s.boot(3, 0), s.boot(4, 0))
+		time.Sleep(time.Second)
+		s.split(0, 1)
+		together(3, func(i int) {
+			_ = groups[i].AllReduce(s.Context(), make([]byte, 8), make([]byte, 8), I64, Sum)
+			step, _ := jobs[i].Begin(s.Context())
+			step.Abort(Finished)
+			_ = step.Commit(s.Context())
+			time.Sleep(time.Duration(i) * time.Second)
+			jobs[i].Close()
+		})
+		s.drop(func(from, to mesh.Host) bool {
+			ways := mesh.SetOf(from.Site, to.Site)
+			return ways != mesh.SetOf(0, 1) && ways != mesh.SetOf(1, 4)
+		})
+		for _, p := range late {
+			s.ends(p, ErrJobEnded)
 		}
 	})
 }

@@ -297,6 +297,9 @@ func (d *delegate) hopeless(a *assembly) bool {
 // gossip tells the other delegates and the site's hosts, and reports whether a round is under way.
 func (d *delegate) gossip() (busy bool) {
 	e := d.host
+	if d.site.record.round != e.record.round { // the record that it has just taken has stopped it
+		d.site = e.news()
+	}
 	d.site.failure = e.failure
 	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})

@@ -28,8 +28,45 @@ const (
 type troubles struct {
 	sites  []siteTroubles
 	links  [][]time.Duration
-	relays map[*machine]time.Duration
+	relays map[*machine]relayTroubles
 	epochs map[*process]time.Time
+}
+
+type relayTroubles struct {
+	lives     int
+	failed    time.Duration
+	restarted bool          // and it has not been well for relearnTime since
+	strange   time.Duration // that was so
+}
+
+func (t *troubles) noteRelay(m *machine, now time.Duration, failing bool) {
+	r, seen := t.relays[m]
+	if !seen {
+		r = relayTroubles{lives: 1, failed: never, strange: never}
+	}
+	if m.lives > r.lives {
+		r.lives, r.restarted, failing = m.lives, true, true
+	}
+	if failing {
+		r.failed = now
+	}
+	r.restarted = r.restarted && now-r.failed < relearnTime
+	if r.restarted {
+		r.strange = now
+	}
+	t.relays[m] = r
+}
+
+// countRelays returns how many of a site's may have had a life that its first host did not know at some time, and how many have been well since.
+func (j *elasticJob) countRelays(site mesh.Site, since time.Duration) (restarted, well int) {
+	for _, m := range j.world.relayAt[site] {
+		if r := j.troubles.relays[m]; r.strange >= since {
+			restarted++
+		} else if r.failed+aftermath < since {
+			well++
+		}
+	}
+	return restarted, well
 }
 
 type siteTroubles struct {
@@ -58,7 +95,7 @@ func (j *elasticJob) patience() time.Duration {
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
 	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n),
-		relays: map[*machine]time.Duration{}, epochs: map[*process]time.Time{}}
+		relays: map[*machine]relayTroubles{}, epochs: map[*process]time.Time{}}
 	for range n {
 		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
 	}
@@ -81,9 +118,11 @@ func (j *elasticJob) inspect(period time.Duration) {
 				m.process.relay.draining || j.troubles.jumped(m.process) > 0
 		}
 		for _, m := range w.relayAt[site] {
-			if failing(m) {
-				s.relays, j.troubles.relays[m] = max(s.relays, w.now), w.now
+			unwell := failing(m)
+			if unwell {
+				s.relays = max(s.relays, w.now)
 			}
+			j.troubles.noteRelay(m, w.now, unwell)
 		}
 		if slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
 			s.relays = max(s.relays, w.now)
@@ -229,16 +268,21 @@ func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
 	return len(slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < p.proven[site] }))
 }
 
-// relaysMayHaveForgotten reports whether some relay has failed at the site of every member that still has its first host, and of
-// two members at the other's too, since the job last decided anything or too shortly before that for the members to know it again.
-func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) bool {
-	return !slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool {
-		matters := members.Len() == 2 || j.troubles.sites[site].beheaded < p.proven[site]
-		return matters && !slices.ContainsFunc(j.world.relayAt[site], func(m *machine) bool {
-			last, failed := j.troubles.relays[m]
-			return failed && last+relearnTime >= p.decided
-		})
-	})
+// relaysMayHaveForgotten reports whether, since the job last decided anything, more relays have restarted than have stayed
+// well at the site of every member that has its first host; and as many at some other member's, unless the way there has failed.
+func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) (far bool) {
+	for _, site := range members.Sites() {
+		restarted, well := j.countRelays(site, p.decided)
+		if j.troubles.sites[site].beheaded < p.proven[site] && restarted <= well {
+			return false
+		}
+		if j.troubles.sites[site].beheaded >= p.proven[site] {
+			far = far || restarted >= max(well, 1) || slices.ContainsFunc(members.Sites(), func(other mesh.Site) bool {
+				return other != site && j.troubles.links[site][other]+aftermath >= p.decided
+			})
+		}
+	}
+	return far
 }
 
 // mayYield reports whether a host may be told that another founding goes on. One of the oldest may be only if its site has lost its state.

@@ -43,8 +43,14 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	w, f, members := j.world, t.core.Ledger().Suspect(t.now()), t.elastic.Members()
 	founding := t.past == nil
 	byHalf := !founding && members.Has(f.Site) && 2*j.beheaded(t.past, members) >= members.Len()
+	since := w.now
+	if byHalf {
+		since = t.past.decided // those that have failed since may be all that the other half counted on
+	}
+	_, well := j.countRelays(f.Site, since)
+	alone := byHalf || (f.Site == t.site && (founding || members.Len() == 1))
 	switch {
-	case strings.Contains(f.Detail, "relays must answer") && (byHalf || (f.Site == t.site && (founding || members.Len() == 1))):
+	case strings.Contains(f.Detail, "relays must answer") && alone && 2*well <= len(w.relayAt[f.Site]):
 		return func() {
 			w.logf("the operator mends the relays of site %d", f.Site)
 			for _, m := range w.relayAt[f.Site] {

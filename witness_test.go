@@ -230,3 +230,143 @@ func TestASoleMemberDoesNotDisplaceASuccessorThatFoundNoMark(t *testing.T) {
 		}
 	})
 }
+
+// list gives a process a cluster file with these relays at each site.
+func (a *actor) list(relays ...[]uint8) {
+	a.driver.Do(func(time.Time) { a.core.SetRelaysOfSites(relays) })
+}
+
+// pauseRelay returns what wakes it, with its notes.
+func (s *stage) pauseRelay(site mesh.Site, id int) (resume func()) {
+	book := s.books[site][id]
+	s.stopRelays(site, id)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.books[site][id] = book
+	}
+}
+
+// soleSpare returns b's spare as the only member, and the host that it replaced, which has been told so.
+func soleSpare(s *stage, cfg JobConfig) (spare, old *pupil) {
+	sites := s.trainAll(cfg)
+	plug := sites[1].unplug()
+	spare = s.train(1, 1, withSpare(cfg, "b", 0, 1))
+	s.goOn(sites[0], spare)
+	plug()
+	s.ends(sites[1], ErrReplaced)
+	sites[0].joined().Close()
+	s.goOn(spare)
+	return spare, sites[1]
+}
+
+func TestAMendedHostFoundsNothingWhileItsSpareIsAway(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		spare, old := soleSpare(s, cfg)
+		old.kill()
+		s.actors[0].kill()
+		plug, a := spare.unplug(), s.train(0, 0, cfg)
+		s.waits(s.train(1, 0, cfg), "host 1 had a seat")
+		plug()
+		s.goOn(spare, a)
+	})
+}
+
+func TestTheMarkOfAHostThatWasToldHarmsNobody(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		spare, _ := soleSpare(s, elasticAt("ab", 1))
+		plug := s.hide(spare)
+		time.Sleep(5 * time.Second)
+		plug()
+		s.goOn(spare)
+	})
+}
+
+func TestARivalsClaimCountsAtARelayThatIsNotListedYet(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("ab", 1)
+		a, b := s.train(0, 0, cfg), s.train(1, 0, cfg)
+		b.list([]uint8{0}, []uint8{0, 1, 2})
+		s.goOn(a, b)
+		plug, successor := b.unplug(), s.train(1, 0, cfg)
+		s.goOn(a, successor)
+		a.kill()
+		s.hide(successor)
+		s.stopRelays(0, 0)()
+		s.stopRelays(1, 1, 2)()
+		before := len(b.past())
+		plug()
+		s.train(0, 0, cfg)
+		s.ends(b, ErrReplaced)
+		if len(b.past()) > before {
+			s.Errorf("it has committed %v, and the job %v", b.past(), successor.past())
+		}
+	})
+}
+
+func TestRelaysThatAreMendedWhileTheOtherSiteIsDownLoseNothing(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		cfg, mend := elasticAt("ab", 1), s.stopRelays(0, 1, 2)
+		a, b := s.train(0, 0, cfg), s.train(1, 0, cfg)
+		a.list([]uint8{0}, []uint8{0, 1, 2})
+		s.goOn(a, b)
+		b.kill()
+		power := s.stopRelays(1, 0, 1, 2)
+		mend()
+		a.list([]uint8{0, 1, 2}, []uint8{0, 1, 2})
+		time.Sleep(time.Minute)
+		power()
+		s.goOn(a, s.train(1, 0, cfg))
+	})
+}
+
+func TestHalfOfSixGoesOnIfTheOtherHalfsRelaysRemember(t *testing.T) {
+	onStage(t, 6, 1, func(s *stage) {
+		cfg := elasticAt("abcdef", 1)
+		sites := s.trainAll(cfg)
+		for site := range mesh.Site(3) {
+			sites[3+site].kill()
+			s.stopRelays(site, 0)()
+		}
+		for site := range mesh.Site(3) {
+			sites[3+site] = s.train(3+site, 0, cfg)
+		}
+		s.goOn(sites...)
+	})
+}
+
+func TestAJobIsLostOnceTheRelaysThatRememberHaveLeftTheCluster(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		sites[1].kill()
+		s.stopRelays(1, 0, 1, 2)()
+		s.stopRelays(0, 1, 2)
+		s.train(1, 0, cfg)
+		s.waits(sites[0], ": [1 2]")
+		sites[0].list([]uint8{0}, []uint8{0, 1, 2})
+		s.ends(sites[0], ErrJobLost)
+	})
+}
+
+func TestASoleMemberDisplacesTheLastRunsMark(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("a", 1)
+		last := s.trainAll(cfg)[0]
+		last.joined().Close()
+		time.Sleep(time.Second)
+		last.kill()
+		s.stopRelays(0, 0)()
+		resume := s.pauseRelay(0, 1)
+		next := s.trainAll(cfg)[0]
+		resume()
+		s.keepCommitting(next)
+		s.stopRelays(0, 0)
+		s.keepCommitting(next)
+	})
+}

@@ -37,7 +37,7 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
   Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
 - **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
-  Relays that are only silent are waited for.
+  Relays that are only silent are waited for. For half of four or six, read every site of A's half, and any one of B's: that one may have been the only one to decide.
 - **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
 - **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
 
@@ -50,6 +50,7 @@ These were added later.
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
 - **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
+  Nor can it be refused because earlier requests went unanswered: a caller that shares only at every tenth step does the same, and must get its state through.
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.

@@ -13,8 +13,8 @@ import (
 //
 // Half of the members decide a round alone if the other half seems to have gone. But that half may live, and think the same of
 // this one. So a delegate first leaves its claim with its own relays and the other half's, and then asks again whether they keep
-// another. Of two that do so, the one that asks last finds the other's, unless the relays have forgotten. So it needs one site's
-// answers to come from lives that it knew before the other half could have claimed: that half has said so, by vouching for them.
+// another. Of two that do so, the one that asks last finds the other's, unless the relays have forgotten. So it needs its own relays'
+// answers, or all the other half's, to come from lives that it knew before the other half could have claimed: that half has said so, by vouching for them.
 // If there are too few of those, the job is lost. model/fence.pml checks this.
 //
 // A sole member asks its site's relays before each commit whether they still keep its mark.
@@ -73,16 +73,22 @@ func (p *post) vouched(members mesh.SiteSet) uint64 {
 	return epoch
 }
 
-// reviewPanel makes the panel of the relays that have answered lately, unless the last change or a claim still rests on it.
+// reviewPanel makes the panel of the relays that have answered lately, but takes on none whose life has yet to be vouched for.
+// It waits while the last change or a claim still rests on the panel, or some member might not hear.
 func (d *delegate) reviewPanel() {
 	p, w, own := d.host.post, &d.witnesses, d.halfOfOwn()
+	vouched := p.vouched(p.record.sites())
 	var live mesh.HostSet
 	for i, answer := range d.answers(own) {
-		if answer.number+missedInquiries > w.number {
-			live.Add(uint16(own.ids[i]))
+		if id := uint16(own.ids[i]); answer.number+missedInquiries > w.number && (answer.epoch <= vouched || p.panel.relays.Has(id)) {
+			live.Add(id)
 		}
 	}
-	settled := p.vouched(p.record.sites()) >= p.panel.epoch && (d.bid.round == 0 || d.bid.round != p.record.round)
+	unheard := slices.ContainsFunc(p.record.seats, func(s Seat) bool {
+		c := p.remote(s.Hosts[0])
+		return c != nil && (!p.hears(c) || c.incarnation != s.delegate)
+	})
+	settled := vouched >= p.panel.epoch && !unheard && (d.bid.round == 0 || d.bid.round != p.record.round)
 	if live != nil && settled && !slices.Equal(live, p.panel.relays) {
 		p.epoch++
 		p.panel, p.formerPanel = panel{live, p.epoch}, p.panel
@@ -118,7 +124,7 @@ func (d *delegate) reassure(a *assembly) {
 		*b = bid{round: e.record.round, half: half, began: p.now, written: d.witnesses.askAgain()}
 		p.claim.claimed = b.round
 	}
-	if !b.sure && !d.findRivalClaim(a) {
+	if !b.sure && !d.findRivalClaim(a.self) {
 		d.pursueBid(a)
 	}
 	a.unsure = !b.sure || e.failure != healthy
@@ -127,15 +133,13 @@ func (d *delegate) reassure(a *assembly) {
 }
 
 // findRivalClaim reports whether the bid is beaten. The other half claims only once this one has a successor.
-func (d *delegate) findRivalClaim(a *assembly) bool {
+func (d *delegate) findRivalClaim(own mesh.Site) bool {
 	b, claim := &d.bid, d.claimNote()
-	for _, site := range a.all.Sites() {
-		for _, w := range d.answers(d.mostOf(site)) {
-			if n := w.note(claim.Key); n.Round >= claim.Round && n != claim {
-				b.beaten = true
-				if !n.Sites.Has(a.self) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
-					d.host.Dismiss()
-				}
+	for _, w := range d.witnesses.answers {
+		if n := w.note(claim.Key); n.Round >= claim.Round && n != claim {
+			b.beaten = true
+			if !n.Sites.Has(own) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
+				d.host.Dismiss()
 			}
 		}
 	}
@@ -149,27 +153,34 @@ func (d *delegate) pursueBid(a *assembly) {
 		vouched = 0 // they may count on a panel that this delegate no longer knows
 	}
 	own, others := d.panels(a, vouched)
-	lacking := func(panels []relays, match func(witness) bool) (f Fault) {
-		if i := slices.IndexFunc(panels, func(r relays) bool { return !d.enough(r, match) }); i >= 0 {
-			f = panels[i].tooFew("half of the members go on alone")
+	lack := func(panels []relays, match func(witness) bool, advice string) (f Fault) {
+		for _, r := range panels {
+			f = f.or(d.lack(r, match, "half of the members go on alone"+advice))
 		}
 		return f
 	}
 	// remembered returns what is lacking to have enough answers, from an inquiry on, of relays that cannot have forgotten.
 	remembered := func(inquiry uint64) Fault {
+		const advice = "; mend the way to those that do not, since the job is lost if they have stopped"
 		match := func(w witness) bool { return w.answered() && w.epoch <= vouched && w.number >= inquiry }
-		if len(a.members) == 2 && len(others[0].ids) > 0 && !lacking(others, match).exists() {
+		near, far := lack(own, match, advice), lack(others, match, advice)
+		if !far.exists() && !slices.ContainsFunc(others, func(r relays) bool { return len(r.ids) == 0 }) {
 			return Fault{}
 		}
-		return lacking(own, match)
+		return near
+	}
+	var listed []relays
+	for _, r := range slices.Concat(own, others) {
+		for _, id := range r.ids {
+			if d.removed(r.site, id) {
+				delete(d.witnesses.answers, relayName{r.site, id}) // it is as good as restarted
+			}
+		}
+		r.ids = slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return d.removed(r.site, id) })
+		listed = append(listed, r)
 	}
 	if b.read == 0 {
-		var listed []relays // nobody asks one that has left the cluster file
-		for _, r := range slices.Concat(own, others) {
-			r.ids = slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return !slices.Contains(d.mostOf(r.site).ids, id) })
-			listed = append(listed, r)
-		}
-		d.awaited = lacking(listed, func(w witness) bool { return w.number >= b.written })
+		d.awaited = lack(listed, func(w witness) bool { return w.number >= b.written }, anyLife)
 		if !d.awaited.exists() {
 			b.read = d.witnesses.askAgain()
 		}
@@ -217,11 +228,8 @@ func (d *delegate) mayAdopt(next record) bool {
 	if d.confirming == 0 {
 		d.confirming = d.witnesses.askAgain()
 	}
-	if d.enough(d.halfOfOwn(), func(w witness) bool { return w.number >= d.confirming && d.keepsMark(w) }) {
-		return true
-	}
-	d.awaited = d.halfOfOwn().tooFew("a sole member commits")
-	return false
+	d.awaited = d.lack(d.halfOfOwn(), func(w witness) bool { return w.number >= d.confirming && d.keepsMark(w) }, "a sole member commits"+anyLife)
+	return !d.awaited.exists()
 }
 
 // neverReplaced reports whether no later process of this host has voted. It would have left its mark at some relay, and after the

@@ -133,7 +133,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, witnesses: witnesses{answers: map[relayName]witness{}}}
+		e.delegate = &delegate{host: e, witnesses: witnesses{answers: map[relayName]witness{}, listed: map[relayName]bool{}}}
 	}
 	return e
 }

@@ -94,13 +94,13 @@ func (d *delegate) askedEveryone() bool {
 	return all && !d.awaited.exists()
 }
 
-// mayRunAt returns why the job may be running at a site, unless another of its hosts speaks for it.
+// mayRunAt returns why the job may be running at a site. Another founder looks at its own.
 func (d *delegate) mayRunAt(site mesh.Site, silent []mesh.Host) Fault {
 	e := d.host
-	if d.site.listed.Has(site) || e.post.speaker(site) != nil {
+	if d.site.listed.Has(site) && site != e.cfg.Self.Site {
 		return Fault{}
 	}
-	if answers := d.answers(d.mostOf(site)); len(answers) > 0 && !slices.ContainsFunc(answers, witness.answered) {
+	if answers := d.answers(d.mostOf(site)); site != e.cfg.Self.Site && len(answers) > 0 && !slices.ContainsFunc(answers, witness.answered) {
 		return Fault{site, Silent, "it cannot be reached, and the job may be running there; if it is gone for good, take it out of the cluster file"}
 	}
 	if h, ok := d.marked(site); ok && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
@@ -114,17 +114,13 @@ func (d *delegate) takesPlace() bool {
 	e, site := d.host, d.host.cfg.Self.Site
 	_, taken := d.marked(site)
 	d.succeeds = d.succeeds || taken || e.cfg.Self != e.ownFirst()
-	needed := d.halfOfOwn()
-	answered := d.enough(needed, witness.answered)
-	needed.halfWillDo = !d.succeeds
-	if answered && d.succeeds {
+	const purpose = "a job is founded" + anyLife
+	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
+	if !d.awaited.exists() && d.succeeds {
 		d.setMark(true, true)
-		answered = d.enough(needed, d.keepsMark)
+		d.awaited = d.lack(d.mostOf(site), d.keepsMark, purpose)
 	}
-	if !answered {
-		d.awaited = needed.tooFew("a job is founded")
-	}
-	return answered
+	return !d.awaited.exists()
 }
 
 // askOn asks one more of the hosts that had not answered when the job was founded. An older

@@ -20,6 +20,9 @@ import (
 // inquiryRepeat is how often relays are asked while nothing waits for them, so that one which has restarted is soon known again.
 const inquiryRepeat = 2 * idleRepeat
 
+// farAnswers is about how many answers another site is to send in that time. One with more relays is asked less often.
+const farAnswers = 8
+
 // witness is one relay's latest answer.
 type witness struct {
 	life   uint64
@@ -43,13 +46,14 @@ type relayName struct {
 // witnesses is what a delegate has had from relays.
 type witnesses struct {
 	answers map[relayName]witness
-	number  uint64    // of the last inquiry
-	asked   time.Time // zero when one is due
-	mark    wire.Note // its own, but for the key; of round zero until it has made one
-	marked  uint64    // the first inquiry that carried it
-	kept    bool      // some relay has kept it
-	meek    bool      // half have, and this delegate may have been replaced since
-	rival   uint64    // the highest round of any other's
+	listed  map[relayName]bool // those that the cluster file has ever had, of the sites that were asked
+	number  uint64             // of the last inquiry
+	asked   time.Time          // zero when one is due
+	mark    wire.Note          // its own, but for the key; of round zero until it has made one
+	marked  uint64             // the first inquiry that carried it
+	kept    bool               // some relay has kept it
+	meek    bool               // half have, and this delegate may have been replaced since
+	rival   uint64             // the highest round of any other's
 }
 
 // askAgain has the relays asked at once, and returns the number of that inquiry.
@@ -122,12 +126,25 @@ func (d *delegate) enough(r relays, match func(witness) bool) bool {
 
 func (w witness) answered() bool { return w.life != 0 }
 
-func (r relays) tooFew(purpose string) Fault {
+// lack returns why enough is false, if it is, and names the relays of which it is not true.
+func (d *delegate) lack(r relays, match func(witness) bool, purpose string) Fault {
+	if d.enough(r, match) {
+		return Fault{}
+	}
 	share := "more than half"
 	if r.halfWillDo {
 		share = "half"
 	}
-	return Fault{r.site, Silent, clip(fmt.Sprintf("%s of its relays must answer before %s; start them, or take them out of the cluster file: %v", share, purpose, r.ids))}
+	lacking := slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return match(d.witnesses.answers[relayName{r.site, id}]) })
+	return Fault{r.site, Silent, clip(fmt.Sprintf("%s of its relays must answer before %s: %v", share, purpose, lacking))}
+}
+
+// anyLife ends the purpose of a wait that a relay's restart or removal can end too.
+const anyLife = "; start those that do not, or take them out of the cluster file"
+
+// removed reports whether a relay has left the cluster file. One that is just not in it may be new.
+func (d *delegate) removed(site mesh.Site, id uint8) bool {
+	return d.witnesses.listed[relayName{site, id}] && !slices.Contains(d.mostOf(site).ids, id)
 }
 
 // setMark makes or ends this delegate's mark. Only a new one goes above another's, unless this delegate is known to be current.
@@ -137,12 +154,22 @@ func (d *delegate) setMark(holds, current bool) {
 	case holds && (!held || (current && w.rival >= w.mark.Round)):
 		w.mark = wire.Note{Round: max(w.mark.Round, w.rival) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Cluster.Process()}
 		w.marked, w.kept, w.meek = w.askAgain(), held && w.kept, false
+	case holds && w.meek && d.missedEnd():
+		w.mark.Round, w.marked = w.rival+1, w.askAgain()
 	case held && !holds:
 		w.mark.Over = true
 		w.askAgain()
 	}
 	// Rounds begin again at a relay that has forgotten, so an old process's may be the higher.
 	w.meek = !current && (w.meek || d.enough(d.halfOfOwn(), d.keepsMark))
+}
+
+// missedEnd reports whether a relay that did not hear of this delegate at first keeps the mark of a process that has left, while enough keep its own.
+func (d *delegate) missedEnd() bool {
+	own := d.ownMark()
+	return d.enough(d.halfOfOwn(), d.keepsMark) && slices.ContainsFunc(d.answers(d.halfOfOwn()), func(w witness) bool {
+		return w.note(own.Key).Over && w.note(own.Key).Round >= own.Round
+	})
 }
 
 func (d *delegate) ownMark() wire.Note {
@@ -186,10 +213,18 @@ func (d *delegate) inquire() {
 		sites, notes = sites|sitesOf(d.unasked), []wire.Note{{Key: markKey(e.ownFirst())}}
 	case d.bid.round == e.record.round:
 		sites, notes = sites|(e.record.sites()&^d.bid.half), []wire.Note{d.claimNote()}
-	case len(e.record.seats) <= 3 && e.standing.seat != 0: // of two members, either site's relays may forget; and three may be two at any moment
-		sites |= e.record.sites()
+	case e.standing.seat != 0: // should its own relays forget, the other members' may do
+		for _, site := range e.record.sites().Sites() {
+			far := d.answers(d.mostOf(site))
+			if (w.number+uint64(site))%uint64(1+len(far)/farAnswers) == 0 || !slices.ContainsFunc(far, witness.answered) {
+				sites = sites.With(site)
+			}
+		}
 	}
 	for _, site := range sites.Sites() {
+		for _, id := range d.mostOf(site).ids {
+			w.listed[relayName{site, id}] = true
+		}
 		q := wire.Inquiry{Asker: e.cfg.Incarnation, Number: w.number, Notes: notes}
 		if site == own {
 			q.Notes = append(d.marks(), notes...)

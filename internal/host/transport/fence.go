@@ -27,6 +27,8 @@ type contest struct {
 	rival    uint64
 	began    time.Time
 	defended bool // the believed one has answered a challenge that was made since
+	// By how much each has seemed older than this host at most, which is by its quickest hello.
+	rivalOlder, believedOlder time.Duration
 }
 
 // lifetime bounds how long a process has been running: it cannot tell its pauses from leaps of its clock.
@@ -67,15 +69,26 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime) bool {
 	own := t.lifetime(now)
 	present := lifetime{own.most + p.older.most, own.least + p.older.least}
+	if p.contest.rival == other {
+		p.contest.rivalOlder = max(p.contest.rivalOlder, its.most-own.most)
+	}
 	switch {
 	case p.incarnation == 0:
 		return true
 	case its.most+usualDelay < present.least:
 	case p.contest.rival != other:
-		p.contest, p.challenge = contest{rival: other, began: now}, t.cfg.Rand.Uint64()|1
+		p.contest, p.challenge = contest{rival: other, began: now, rivalOlder: its.most - own.most, believedOlder: p.older.most}, t.cfg.Rand.Uint64()|1
 		return false
 	case !p.contest.defended:
 		return now.Sub(p.contest.began) >= contestTime
+	case (p.contest.rivalOlder - p.contest.believedOlder).Abs() < usualDelay: // one hello of each cannot tell, and every peer must choose alike
+		if now.Sub(p.contest.began) < contestTime {
+			return false
+		}
+		if p.contest.rivalOlder >= p.contest.believedOlder {
+			p.dismiss(other)
+			return false
+		}
 	case its.most+now.Sub(p.contest.began) >= present.most || its.least >= present.least: // its hello may be that old
 		p.dismiss(other)
 		return false

@@ -138,6 +138,7 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	}
 	if own := t.lifetime(now); alive && pkt.From == p.incarnation {
 		p.older, p.contest.defended = lifetime{life.most - own.most, life.least - own.least}, true
+		p.contest.believedOlder = max(p.contest.believedOlder, p.older.most)
 	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
 	switch {

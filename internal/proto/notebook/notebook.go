@@ -30,8 +30,7 @@ func (b *Book) Answer(now time.Time, relay uint8, q wire.Inquiry) wire.Inquiry {
 	for _, n := range q.Notes {
 		k := key{q.Job, n.Key}
 		kept := b.notes[k]
-		own := kept.Round == 0 || n.Process == kept.Process
-		if (n.Round > kept.Round && (own || !n.Meek)) || (n.Over && n.Round == kept.Round && own) {
+		if displaces(n, kept) {
 			n.Meek = false
 			kept, b.notes[k] = n, n
 		}
@@ -39,4 +38,14 @@ func (b *Book) Answer(now time.Time, relay uint8, q wire.Inquiry) wire.Inquiry {
 		answer.Notes = append(answer.Notes, kept)
 	}
 	return answer
+}
+
+func displaces(n, kept wire.Note) bool {
+	switch {
+	case n.Over: // it only ends its own
+		return kept.Round != 0 && n.Process == kept.Process && n.Round >= kept.Round
+	case n.Meek && kept.Round != 0 && !kept.Over && n.Process != kept.Process:
+		return false
+	}
+	return n.Round > kept.Round
 }

@@ -20,7 +20,7 @@ type Note struct {
 	Host       uint16       // the host and
 	Process    uint32       // the process, as in mesh.Ended
 	Over       bool         // that has given up its seat
-	Meek       bool         // it is never to displace another process's
+	Meek       bool         // it is never to displace another process's that is not over
 }
 
 // Valid implements Limited. It leaves room for later rounds.

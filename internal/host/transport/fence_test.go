@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Both live, and they began less than a hello's delay apart. The first hellos of the one that is not believed yet may be slow.
+func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
+	for apart, slow := range map[time.Duration]time.Duration{-245: 4, -65: 4, 65: 1, 245: 1} {
+		start := time.Unix(1e9, 0)
+		process := func(site mesh.Site, seed uint64, born time.Time) *Transport {
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, born)
+		}
+		judge, first, second := process(0, 1, start), process(1, 2, start), process(1, 3, start.Add(apart*time.Millisecond))
+		p, now := judge.peer(first.Self()), start.Add(10*time.Second)
+		greet := func(from *Transport, delay time.Duration) {
+			sent := now.Add(-delay)
+			judge.awake, from.awake = now.Sub(judge.born), sent.Sub(from.born)
+			hello := from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)
+			judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: hello})
+		}
+		for turn := range 20 {
+			delay := 100 * time.Millisecond
+			greet(first, delay)
+			if turn < 3 {
+				delay *= slow
+			}
+			greet(second, delay)
+			now = now.Add(helloEvery)
+		}
+		if believed := p.incarnation == second.incarnation; believed != (apart > 0) {
+			t.Errorf("the second began %d ms later, and believed is %v", apart, believed)
+		}
+	}
+}

@@ -11,12 +11,14 @@ Then that site restarts, and the old host hears so while its successor reaches n
 - The second answers count only from lives that the other half had *vouched* for before it could have claimed. With two members, either site's will do. If there are too few, the job is lost.
 - A panel is the relays that have answered lately, and the other members are told of it. So a relay that has been down for a few seconds is not waited for.
 - Every seated delegate keeps a *mark* at its own relays. A founder that may be taking a live process's place first puts its own at most of them, and a sole member asks half of them before each commit.
+- No site votes until some relay keeps its mark. So a survivor that would [go on without most of the members](lost-though-nobody-could-go-on.md) first asks *all* its relays, in vouched lives; without that, an old process took the job back to its own state.
+- A delegate that may have been replaced writes its mark only where there is no other's, since rounds begin again at a relay that has restarted.
 
 To have the *successor* recorded, as was first planned, would lose the job whenever the survivor's own relays restarted, and cannot work where the successor joins no job.
 With all listed relays in place of a panel, one seed in a hundred waited for a relay that had died earlier.
 What is assumed is that a relay which has been taken out of the cluster file has stopped.
 
-**Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and in a job of two members the other site's too.
+**Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and in a job of two or three members the others' too.
 One of two goes on two round trips after the other's restart, where it took 3 s beside idle hosts, and a spare counts after 3 s, not 13. A sole member's commit takes one more round trip on the LAN.
 It is less available: with too few relays, half of the members, a sole one or a founder [waits, and says for which](spare-waits-for-most-relays.md); and a job of two is lost if one restarts while relays restart at both sites. [Neither can be avoided](../limits.md#beyond-any-fix).
 

@@ -76,9 +76,6 @@ class Worker:
             raise error
         return value
 
-    def is_current(self) -> bool:
-        return threading.current_thread() is self._thread
-
     def stop(self, timeout: float) -> None:
         """End the thread after the tasks given so far, and wait that long for it."""
         self._tasks.put(None)

@@ -63,12 +63,10 @@ class ExcludedError(BraidError):
 class DivergedError(BraidError):
     """The sites' training states differ, and every rank stops. ``tensor`` is the first that does, at ``site``."""
 
-    def __init__(self, tensor: str, sites: Sequence[str], others: Sequence[str]) -> None:
+    def __init__(self, tensor: str, sites: Sequence[str], others: Sequence[str], advice: str = "") -> None:
         against = f"from that at {', '.join(others)}" if others else "between their own ranks"
-        super().__init__(
-            f"the sites are training different models: {tensor} at {', '.join(sites)} differs {against}. "
-            "Give every site the same start, settings and code, and begin again from a checkpoint"
-        )
+        advice = advice or "Give every site the same start, settings and code, and begin again from a checkpoint"
+        super().__init__(f"the sites are training different models: {tensor} at {', '.join(sites)} differs {against}. {advice}")
         self.tensor = tensor
         self.site = sites[0]
 

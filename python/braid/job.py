@@ -130,6 +130,7 @@ class Job:
     and has their asynchronous forms.
 
     Attributes:
+        name: What join() was given.
         cluster: All the sites that had hosts when it was joined.
         site_ids: By name, a number below 32 that a site of the cluster keeps when others are added or removed.
         sites: The job's sites, in the cluster's order.
@@ -152,7 +153,7 @@ class Job:
 
     def __init__(self, connection: Connection, spec: dict[str, Any], local_rank: int, timeout: float, keep_results: bool) -> None:
         self.elastic, self.rejoin = spec["min_sites"] > 0, not spec["no_rejoin"]
-        self.timeout = timeout
+        self.name, self.timeout = spec["name"], timeout
         self._spec, self._local_rank, self._keep_results = spec, local_rank, keep_results
         self._join(connection)
 

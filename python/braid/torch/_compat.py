@@ -15,7 +15,9 @@ from typing import Any, Callable, Iterator, TypeVar
 
 import torch
 import torch.distributed as dist
+from torch.distributed.algorithms.join import Join
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils._pytree import tree_leaves
 from torch.utils._pytree import tree_map_only as map_leaves  # noqa: F401
 
 T = TypeVar("T")
@@ -81,6 +83,56 @@ def check_on_wait(future: torch.futures.Future[Any], check: Callable[[], Any]) -
     future._set_unwrap_func(lambda value: check())
 
 
+def is_future_done(future: Any) -> bool:
+    return torch._C.Future.done(future)
+
+
+def around_collect_all(replace: Callable[[list[Any], Any], Any]) -> None:
+    """Have collect_all() and wait_all() use the future that ``replace`` makes, of their arguments and PyTorch's own."""
+    collect_all = torch._C._collect_all
+    torch._C._collect_all = lambda futures: replace(futures, collect_all(futures))
+
+
+# State dicts.
+
+
+def around_state_dicts(
+    saved: Callable[[torch.nn.Module], None],
+    loading: Callable[[torch.nn.Module, Any, str], AbstractContextManager[None]],
+    loading_in_place: Callable[[list[Any]], AbstractContextManager[None]],
+) -> None:
+    """Follow each module's part in state_dict() and load_state_dict(), and dcp.load(). None has a hook that is global."""
+    save, load = torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict
+
+    @functools.cache
+    def follow_dcp(loader: Any) -> None:
+        read = loader._load_state_dict
+
+        @functools.wraps(read)
+        def reading(state_dict: Any, *args: Any, **kwargs: Any) -> Any:
+            with loading_in_place(tree_leaves(state_dict)):
+                return read(state_dict, *args, **kwargs)
+
+        loader._load_state_dict = reading
+
+    @functools.wraps(save)
+    def saving(module: Any, *args: Any, **kwargs: Any) -> None:
+        save(module, *args, **kwargs)
+        if torch.compiler.is_compiling():
+            return
+        saved(module)
+        loader = sys.modules.get("torch.distributed.checkpoint.state_dict_loader")  # it is slow to import
+        if hasattr(loader, "_load_state_dict"):
+            follow_dcp(loader)
+
+    @functools.wraps(load)
+    def loads(module: Any, state_dict: Any, prefix: str, *args: Any, **kwargs: Any) -> None:
+        with nullcontext() if torch.compiler.is_compiling() else loading(module, state_dict, prefix):
+            load(module, state_dict, prefix, *args, **kwargs)
+
+    torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict = saving, loads
+
+
 # torch.compile.
 
 
@@ -120,6 +172,17 @@ def native_group(store: Any, rank: int, size: int, timeout: timedelta, nccl: boo
     elif torch.cuda.is_available():
         group._register_backend(torch.device("cuda"), kinds.GLOO, gloo)
     return group
+
+
+def native_groups() -> dict[dist.ProcessGroup, list[int]]:
+    """The ranks of each of this rank's groups whose calls Braid does not see, if it has others."""
+    groups = list(dist.distributed_c10d._world.pg_map)
+    return {group: dist.get_process_group_ranks(group) for group in groups if not isinstance(group, ProcessGroup) and group.size() > 1}
+
+
+def collectives_made(group: dist.ProcessGroup, device: torch.device) -> int:
+    """How many this rank has started on a group of PyTorch's own."""
+    return group._get_backend(device)._get_sequence_number_for_group()
 
 
 def _alias(name: str) -> Callable[..., Any]:
@@ -174,8 +237,10 @@ def allow_monitored_barriers() -> None:
     @functools.wraps(theirs)
     def monitored_barrier(group: Any = None, timeout: Any = None, wait_all_ranks: bool = False) -> None:
         ours = dist.group.WORLD if group is None else group
-        if not isinstance(ours, ProcessGroup):
+        if not isinstance(ours, dist.ProcessGroup) or dist.get_backend(ours) != "braid":
             return theirs(group, timeout, wait_all_ranks)
+        if timeout is None and not isinstance(ours, ProcessGroup):  # one inside a site, which is Gloo's
+            timeout = dist.default_pg_timeout
         return ours.monitored_barrier(timedelta(seconds=timeout) if isinstance(timeout, float) else timeout, wait_all_ranks)
 
     dist.monitored_barrier = dist.distributed_c10d.monitored_barrier = monitored_barrier
@@ -211,19 +276,60 @@ def is_joining(ddp: DistributedDataParallel) -> bool:
     return ddp._join_config.enable
 
 
-@functools.cache
-def before_each_forward(prepare: Callable[[DistributedDataParallel], None]) -> None:
-    """Call ``prepare`` wherever DDP prepares a forward pass. A module's hooks would miss model.forward(), and replicate().
+def around_joins(block: Callable[[list[Any], bool], None]) -> None:
+    """Call ``block`` with a Join's joinables, and True as it is entered or False once it has been left."""
+    enter, leave = Join.__enter__, Join.__exit__
 
-    DDP is the only class that Braid patches.
-    """
-    pre_forward = DistributedDataParallel._pre_forward
+    def entering(join: Any) -> Any:
+        block(join._joinables if join._enable else [], True)
+        return enter(join)
+
+    def leaving(join: Any, *exception: Any) -> Any:
+        try:
+            return leave(join, *exception)
+        finally:
+            block(join._joinables if join._enable else [], False)
+
+    Join.__enter__, Join.__exit__ = entering, leaving
+
+
+def after_each_broadcast(wrapped: Callable[[DistributedDataParallel], None]) -> None:
+    """Call ``wrapped`` at the end of DDP's constructor, unless that has left each rank its own weights."""
+    construct = DistributedDataParallel.__init__
+
+    @functools.wraps(construct)
+    def constructing(ddp: Any, *args: Any, **kwargs: Any) -> None:
+        construct(ddp, *args, **kwargs)
+        if inspect.signature(construct).bind(ddp, *args, **kwargs).arguments.get("init_sync", True):
+            wrapped(ddp)
+
+    DistributedDataParallel.__init__ = constructing
+
+
+def around_each_forward(prepare: Callable[[DistributedDataParallel], None], finish: Callable[[DistributedDataParallel], None]) -> None:
+    """Call them wherever DDP prepares and finishes a forward pass. A module's hooks would miss model.forward(), and replicate()."""
+    pre_forward, post_forward = DistributedDataParallel._pre_forward, DistributedDataParallel._post_forward
 
     def prepared(ddp: Any, *args: Any, **kwargs: Any) -> Any:
         prepare(ddp)
         return pre_forward(ddp, *args, **kwargs)
 
-    DistributedDataParallel._pre_forward = prepared
+    def finished(ddp: Any, *args: Any, **kwargs: Any) -> Any:
+        finish(ddp)
+        return post_forward(ddp, *args, **kwargs)
+
+    DistributedDataParallel._pre_forward, DistributedDataParallel._post_forward = prepared, finished
+
+
+def before_each_reduction(expect: Callable[[Any], None]) -> None:
+    """Call it with any reducer that is told to reduce the next pass. A pipeline's stage tells it so without a forward pass."""
+    prepare = dist.Reducer.prepare_for_backward
+
+    def prepared(reducer: Any, *args: Any) -> None:
+        expect(reducer)
+        prepare(reducer, *args)
+
+    dist.Reducer.prepare_for_backward = prepared
 
 
 def is_counting_active_ranks(ddp: DistributedDataParallel) -> bool:
@@ -269,21 +375,36 @@ def calling_fsdp() -> Any:
 
 
 def calling_fsdp_root() -> torch.nn.Module | None:
-    """The root module whose pass has made that call, if a pass has."""
+    """The root module whose pass has made that call, or else the module that the script has told to unshard()."""
     state = _calling("FSDPState")
     states = state._state_ctx.all_states if state else []
-    return states[0]._modules[0] if states else None
+    return states[0]._modules[0] if states else _calling("FSDPModule")
+
+
+def _callers() -> Iterator[Any]:
+    """Their frames, from the nearest, as far as they are PyTorch's or Braid's."""
+    frame: Any = sys._getframe(1)
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(("braid.", "torch.")):
+        yield frame
+        frame = frame.f_back
+
+
+def unresumable_caller() -> str:
+    """The name of the code of PyTorch's that is making this call, if it can neither be resumed nor begun again."""
+    for frame in _callers():
+        caller, name = frame.f_locals.get("self"), frame.f_code.co_name
+        if (name == "step" and isinstance(caller, torch.optim.Optimizer)) or (name == "__exit__" and isinstance(caller, Join)):
+            return f"{type(caller).__name__}.{name}()"
+    return ""
 
 
 def _calling(class_name: str) -> Any:
-    """The nearest of the callers that is of this class, with only PyTorch's and Braid's code between."""
-    frame: Any = sys._getframe(1)
-    while frame is not None and frame.f_globals.get("__name__", "").startswith(("braid.", "torch.")):
+    """The nearest of the callers that is of this class."""
+    for frame in _callers():
         if "_fully_shard" in frame.f_globals["__name__"]:
             caller = frame.f_locals.get("self")
             if any(cls.__name__ == class_name for cls in type(caller).__mro__):
                 return caller
-        frame = frame.f_back
     return None
 
 
@@ -342,14 +463,20 @@ class Unit:
         return self._group._all_reduce_hook is not None
 
     @property
-    def has_neighbours(self) -> bool:
-        """Whether it is gathered and scattered by collectives that are not Braid's."""
-        return self.shards is not None and self.shards.size() > 1 and not isinstance(self.shards, ProcessGroup)
+    def site_groups(self) -> list[dist.ProcessGroup]:
+        """The groups of PyTorch's own on which its passes make collectives: as for its shards, or tensor parallelism."""
+        groups = [self.shards, *(group for parameter in self.parameters for group in parameter.device_mesh.get_all_groups())]
+        return [group for group in native_groups() if any(group is used for used in groups)]
 
     @property
     def gathered_parameters(self) -> list[Any]:
         """The whole ones, while they stand in the modules in place of the sharded."""
         return [param.unsharded_param for param in self._group.fsdp_params] if self._group.is_unsharded else []
+
+    @property
+    def whole_parameters(self) -> list[Any]:
+        """The same, gathered or not, once they have been. They keep their gradients while they have no memory."""
+        return [param._unsharded_param for param in self._group.fsdp_params if getattr(param, "_unsharded_param", None) is not None]
 
     @property
     def root(self) -> object:

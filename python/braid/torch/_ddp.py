@@ -5,22 +5,29 @@ from __future__ import annotations
 import copy
 import functools
 import weakref
+from contextlib import nullcontext
 from typing import Any, Callable
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.weak import WeakIdKeyDictionary
 
-from . import _compat
+from . import _compat, _guard, _loaded
 from ._guard import Named, Watch, digest
-from ._progress import Gradients
+from ._place import Place
 from ._spoilt import is_clear, spoilt
 from ._work import Work
+from ._written import Written, renormed_in
 from .sync import Setback, Sync
 
 Tensor = torch.Tensor
 
 _HOOKS_THAT_LET_RANKS_DIFFER = {"post_localSGD_hook", "noop_hook"}
+_AFTER_A_JOIN = (
+    "join() leaves ranks that took fewer steps with other states of their optimizers and schedulers: "
+    "give all ranks the same after it, or set BRAID_GUARD=0"
+)
+_starts: weakref.WeakKeyDictionary[DistributedDataParallel, _loaded.Start] = weakref.WeakKeyDictionary()
 _models: weakref.WeakKeyDictionary[DistributedDataParallel, _Model] = weakref.WeakKeyDictionary()
 
 
@@ -31,7 +38,11 @@ def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
 @functools.cache
 def watch_new_models() -> None:
     torch.nn.modules.module.register_module_module_registration_hook(_adopt)
-    _compat.before_each_forward(_prepare_forward)
+    _loaded.follow_loads()
+    _compat.after_each_broadcast(_compare_starts)
+    _compat.around_each_forward(_prepare_forward, _finish_forward)
+    _compat.before_each_reduction(_expect_gradients)
+    _compat.around_joins(_note_join)
     _compat.bracket_joined_passes(_sync_of)
 
 
@@ -40,6 +51,26 @@ def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
         parent.process_group.reserve_for_this_thread()
         parent.register_forward_pre_hook(_enter_forward)
         parent.register_forward_hook(_leave_forward, always_call=True)
+        if _guard.is_on() and isinstance(child, torch.nn.Module):
+            _starts[parent] = _loaded.Start(child)
+
+
+def _compare_starts(ddp: DistributedDataParallel) -> None:
+    """Not of what a forward pass may write, which may differ between the sites' checkpoints of one iteration."""
+    if start := _starts.pop(ddp, None):
+        renormed, named = renormed_in(ddp.module), ddp.module.named_parameters()
+        start.compare(ddp.process_group, [(n, p) for n, p in named if p.requires_grad and id(p) not in renormed and n not in ddp.parameters_to_ignore])
+
+
+def _model_of(ddp: Any) -> _Model | None:
+    if isinstance(ddp, DistributedDataParallel) and _sync_of(ddp) and ddp not in _models:
+        _models[ddp] = _Model(ddp)
+    return _models.get(ddp) if isinstance(ddp, DistributedDataParallel) else None
+
+
+def _note_join(joinables: list[Any], entered: bool) -> None:
+    for model in filter(None, map(_model_of, joinables)):
+        model.note_join(entered)
 
 
 @_compat.untraced_hook
@@ -58,11 +89,21 @@ def _leave_forward(ddp: DistributedDataParallel, inputs: Any, output: Any) -> No
 
 @_compat.untraced_hook
 def _prepare_forward(ddp: DistributedDataParallel) -> None:
-    if not _sync_of(ddp):
-        return
-    if ddp not in _models:
-        _models[ddp] = _Model(ddp)
-    _models[ddp].prepare_forward(ddp)
+    if model := _model_of(ddp):
+        model.prepare_forward(ddp)
+
+
+@_compat.untraced_hook
+def _finish_forward(ddp: DistributedDataParallel) -> None:
+    if model := _model_of(ddp):
+        model.finish_forward()
+
+
+@_compat.untraced_hook
+def _expect_gradients(reducer: Any) -> None:
+    for ddp, model in list(_models.items()):
+        if ddp.reducer is reducer:
+            model.expect_gradients()
 
 
 class _Model:
@@ -77,24 +118,54 @@ class _Model:
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
         self._has_settled = False  # settle() has been called since its last forward pass, and no step has failed
-        self._gradients = Gradients(ddp.module.parameters)
+        self._place = Place(sync, 1, _weakly(self._kept_alike))
+        self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
         self._unhooked = [parameter for _, parameter in self._parameters()]
         self._compressors = _Compressors()
         self._count_of_active_ranks: list[Work] = []
-        # PyTorch lets each rank's forward pass change these in its own way, as it does the buffers.
-        self._renormed = {id(m.weight) for m in ddp.module.modules() if getattr(m, "max_norm", None) is not None and hasattr(m, "weight")}
+        self._in_join = False
+        self._is_guarded, self._written = _guard.is_on(), Written(ddp.module)
+        self._is_thorough = False  # this forward pass's writes are looked for in the values
         self._first_digests = WeakIdKeyDictionary()
         for parameter in self._unhooked if self._watch.compares else []:
             if self._may_differ(parameter):
                 self._first_digests[parameter] = digest(parameter)
         sync.recoverers.add(self)
 
+    def note_join(self, entered: bool) -> None:
+        """Inside one, a rank that has run out of inputs answers only DDP's own calls. At its end all have one rank's weights."""
+        self._in_join = entered
+        if not entered:
+            self._first_digests.clear()
+            self._watch.restart(_AFTER_A_JOIN)
+            self._place.restart()
+
+    def expect_gradients(self) -> None:
+        self._expects_gradients = True
+
+    def finish_forward(self) -> None:
+        if self._is_guarded:
+            with self._watch.guard.timed() if self._is_thorough else nullcontext():
+                self._written.after_forward(torch.is_grad_enabled())
+
+    def _look_for_writes(self, ddp: DistributedDataParallel) -> None:
+        frozen = [parameter for _, parameter in self._parameters() if not parameter.requires_grad]
+        first_or_last = torch.is_grad_enabled() and (ddp.require_backward_grad_sync or not self._in_iteration)
+        self._is_thorough = bool(frozen and first_or_last and self._is_in_step and self._watch.guard.is_due_next())
+        with self._watch.guard.timed() if self._is_thorough else nullcontext():
+            self._written.before_forward(frozen, self._is_thorough)
+
     def prepare_forward(self, ddp: DistributedDataParallel) -> None:
+        hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
+        self._is_in_step = not (self._in_join or hooks & _HOOKS_THAT_LET_RANKS_DIFFER)
+        self._watch.compares = self._is_guarded and self._is_in_step
+        if self._is_guarded:
+            self._look_for_writes(ddp)
         if self._has_settled and torch.is_grad_enabled():
             self._has_settled = False
-            if self._gradients.were_discarded() or (self._expects_gradients and not ddp.require_backward_grad_sync):
+            if self._expects_gradients and not ddp.require_backward_grad_sync:
                 _sync_of(ddp).send_back()
         if self._has_failed:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
@@ -108,17 +179,14 @@ class _Model:
         ddp.process_group.reserve_for_this_thread()
         if self._may_restart:
             self._forget_unfinished_iteration(ddp)
-        hooks = {getattr(hook, "__name__", "") for hook in _compat.comm_hooks(ddp)}
-        if _compat.is_joining(ddp) or hooks & _HOOKS_THAT_LET_RANKS_DIFFER:
-            self._watch.compares = False
         self._compressors.states = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
         if self._compressors.states and all(is_clear(parameter) for _, parameter in self._parameters()):
             self._compressors.begin_iteration()
         self._in_iteration = True
-        self._gradients.note_forward()
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
+                parameter.register_hook(_weakly(self._before_gradient))
                 parameter.register_post_accumulate_grad_hook(_weakly(self._note_gradient))
         self._unhooked = [parameter for parameter in self._unhooked if not parameter.requires_grad]
 
@@ -141,12 +209,16 @@ class _Model:
     def is_interrupted(self, by_exception: bool) -> bool:
         return by_exception and self._in_iteration  # from its first reduced gradient on, its Watch knows
 
+    def has_gone_back(self) -> bool:
+        gone = self._has_settled and not self._has_failed and self._place.were_gradients_discarded()
+        self._has_settled &= not gone
+        return gone
+
     def recover(self, setback: Setback) -> None:
+        self._place.forget_pass()
         self._has_failed |= setback.failed
         self._in_iteration &= not setback.own
-        self._has_settled = not self._has_failed
-        if self._has_settled:
-            self._gradients.note_settle()
+        self._has_settled = not self._has_failed or (self._has_settled and not setback.own)  # each group may need its own abort
         attempt = self._watch.attempt
         failed = attempt is not None and attempt.error is not None
         if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):
@@ -154,6 +226,9 @@ class _Model:
             self._compressors.go_back(self._version())
         if failed:
             self._watch.attempt = None
+
+    def _before_gradient(self, gradient: Tensor) -> None:
+        self._place.look()
 
     def _note_gradient(self, parameter: Tensor) -> None:
         """The model's own backward pass books its comparison. A forward pass may have none, and may be one rank's alone."""
@@ -163,21 +238,28 @@ class _Model:
             if self._compressors.states and (self._watch.attempt is None or self._watch.attempt.ended):
                 self._compressors.save(self._version())
             self._watch.expect_gradients()
+            if self._is_in_step:
+                self._place.expect_gradients(self._watch)
 
     def _parameters(self) -> list[tuple[str, Tensor]]:
         """Not the buffers, which each rank's forward pass changes in its own way."""
         return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
+
+    def _kept_alike(self) -> list[Tensor]:
+        return [parameter for _, parameter in self._parameters() if id(parameter) not in self._written.embeddings]
 
     def _version(self) -> int:
         """It grows when an optimizer changes the weights."""
         return sum(_compat.version_of(parameter) for _, parameter in self._parameters() if not self._may_differ(parameter))
 
     def _may_differ(self, parameter: Tensor) -> bool:
-        return not parameter.requires_grad or id(parameter) in self._renormed
+        return not parameter.requires_grad or id(parameter) in self._written.embeddings
 
     def _compared(self) -> Named:
         """Those that may come to differ must still have been the same before the first forward pass."""
-        return [(name, self._first_digests.get(p) if self._may_differ(p) else p) for name, p in self._parameters()]
+        named = self._parameters()
+        first = [(name, self._first_digests[parameter]) for name, parameter in named if parameter in self._first_digests]
+        return [*first, *((name, self._written.to_compare(parameter)) for name, parameter in named)]
 
 
 class _Compressors:

@@ -51,10 +51,10 @@ class Outcomes:
         try:
             self._wait_out_doubt(step)
         except InDoubtError as doubt:
-            raise self._give_up("this site has been cut off for too long, and cannot know if its last step committed", doubt) from doubt
+            raise self.give_up("this site has been cut off for too long, and cannot know if its last step committed", doubt) from doubt
         except AbortedError as abort:
             if why := self._why_hopeless(abort, time.monotonic() - began, discordant or abort.cause in _DIFFERENT_CALLS):
-                raise self._give_up(why, abort) from abort
+                raise self.give_up(why, abort) from abort
             raise
         self._commits += 1
 
@@ -87,6 +87,6 @@ class Outcomes:
             return f"{self._fruitless} steps have timed out or differed since an optimizer last stepped"
         return ""
 
-    def _give_up(self, why: str, error: Exception) -> JobLostError:
+    def give_up(self, why: str, error: Exception) -> JobLostError:
         self._job.close()  # which tells any site that has not come to the same end
         return JobLostError(f"{why}: launch every site again, from a checkpoint ({error})")

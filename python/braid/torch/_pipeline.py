@@ -178,6 +178,11 @@ class Pipeline:
         attempt.ended = False
         self._receiver.submit(self._resolve, attempt, timeout)
 
+    def give_up(self, why: str, error: Exception) -> JobLostError:
+        """Lose the job, between two steps."""
+        lost = self._broken = self._outcomes.give_up(why, error)
+        return lost
+
     @property
     def is_broken(self) -> bool:
         return self._broken is not None
@@ -243,8 +248,10 @@ class Pipeline:
                 attempt.skipped, attempt.sending, attempt.failing = True, False, True
                 attempt.error = previous.error
                 return
-        if self._broken is not None:
+        if isinstance(self._broken, BraidError):
             raise self._broken
+        if self._broken is not None:  # a script may take such an error, as of too little memory, for one that passes
+            raise JobLostError(f"this rank can take no more steps after {self._broken!r}: launch every site again, from a checkpoint")
         attempt.step, attempt.began = self._job.step(borrow=True), time.monotonic()
 
     def _send(self, operation: Operation) -> None:

@@ -5,17 +5,21 @@ from __future__ import annotations
 import functools
 import itertools
 import math
+import time
 import weakref
+from collections import Counter
 from typing import Any, NamedTuple, Sequence
 
 import torch
+import torch.distributed as dist
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from ..errors import BraidError
 from . import _compat
 from ._compat import Unit
 from ._pipeline import Attempt
-from ._progress import Gradients
+from ._place import Place
+from ._progress import held_by
 from ._spoilt import is_clear, local, spoilt
 from .sync import Setback, Sync
 
@@ -26,9 +30,26 @@ OUTSIDE_BACKWARD = (
     "as each layer and each stage commits by itself"
 )
 _OUT_OF_LINE = (
-    "an exception has cut a pass short, and the ranks that share this model's shards may have stopped at different ones "
+    "an exception has cut a pass short, and the ranks that share this model's shards have not stopped at the same one "
     "of FSDP2's own collectives, which nothing can take back: launch every site again, from a checkpoint"
 )
+_NEIGHBOURS_STOP = 10.0  # seconds in which a signal reaches a site's ranks. One that has gone past this rank waits for it, and never hears
+_stops: Counter[str] = Counter()  # by group
+
+
+def _have_stopped_together(units: Sequence[Unit], job: str) -> bool:
+    """Whether the ranks that share these units have all been cut short, with as many of the site's own collectives started."""
+    store, deadline, wanted = _compat.default_store(), time.monotonic() + _NEIGHBOURS_STOP, {}
+    for group, device in {group: unit.device for unit in units for group in unit.site_groups}.items():
+        _stops[group.group_name] += 1
+        key, made = f"braid/{job}/stop/{group.group_name}/{_stops[group.group_name]}", str(_compat.collectives_made(group, device))
+        store.set(f"{key}/{dist.get_rank()}", made)
+        wanted.update({f"{key}/{rank}": made.encode() for rank in dist.get_process_group_ranks(group)})
+    while wanted and not store.check(list(wanted)):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return all(store.get(key) == made for key, made in wanted.items())
 
 
 def _new_gradient(parameter: Tensor, value: float) -> Tensor:
@@ -68,6 +89,11 @@ def _marks_on(unit: Unit) -> list[_Mark]:
     return [_Mark.on(parameter) for parameter in unit.parameters if parameter.requires_grad]
 
 
+def _mark_on_smallest(parameters: Sequence[Tensor]) -> _Mark | None:
+    trained = [parameter for parameter in parameters if parameter.requires_grad]
+    return _Mark.on(min(trained, key=Tensor.numel)) if trained else None
+
+
 _holders: weakref.WeakSet[Recovery] = weakref.WeakSet()
 
 
@@ -75,9 +101,9 @@ _holders: weakref.WeakSet[Recovery] = weakref.WeakSet()
 def _lift_marks_for_optimizers() -> None:
     """One that steps while gradients are held must find none, as it would without Braid: it decays a weight whose gradient is zero."""
 
-    def lift(*unused: Any) -> None:
+    def lift(optimizer: torch.optim.Optimizer, *unused: Any) -> None:
         for recovery in list(_holders):
-            recovery.lift_early_marks()
+            recovery.lift_early_marks(optimizer)
 
     register_optimizer_step_pre_hook(_compat.untraced_hook(lift))
 
@@ -94,18 +120,20 @@ class Recovery:
     Attributes:
         holding: The units of which FSDP2 has gradients that are not in .grad.
         takers: By unit, the step that took those, and loses them if it fails.
+        place: It is told of every pass, and must be told of those that reduce gradients. Its ``teams`` are the constructor's.
     """
 
-    def __init__(self, units: Sequence[Unit], sync: Sync) -> None:
+    def __init__(self, units: Sequence[Unit], sync: Sync, teams: int = 0) -> None:
+        self.place = Place(sync, teams, lambda: (parameter for unit in units for parameter in unit.parameters))
         self.holding: set[Unit] = set()
         self.takers: dict[Unit, Attempt] = {}
         self._units, self._sync = units, sync
         self._has_failed = False  # a step has, since the last forward pass
         self._has_settled = False  # settle() has been called since then, and no step has failed
-        self._gradients = Gradients(lambda: (parameter for unit in units for parameter in unit.parameters))
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
         self._early_marks: dict[Unit, list[_Mark]] = {}  # made as it is held, for a zero_grad() that comes before settle()
         self._whole_marks: dict[Unit, _Mark] = {}
+        self._early_whole_marks: dict[Unit, _Mark | None] = {}
         self._interrupted: list[Unit] = []
         self._in_iteration = False  # a forward pass with gradients has begun, and no backward pass since
         self._out_of_line = False
@@ -113,7 +141,7 @@ class Recovery:
         sync.recoverers.add(self)
         sync.carries_a_model()
         for unit in units:
-            unit.before_backward(self.resume)
+            unit.before_backward(functools.partial(self._enter_backward, unit))
             for module in unit.modules:
                 module.register_forward_pre_hook(_compat.untraced_hook(self._checker(unit)), prepend=True)
 
@@ -124,8 +152,11 @@ class Recovery:
             self.holding.discard(unit)
             return
         self.holding.add(unit)
+        if self._sync.job.elastic:
+            return
+        self._early_whole_marks[unit] = _mark_on_smallest(unit.whole_parameters)
         marks = self._early_marks.get(unit)
-        if not self._sync.job.elastic and (marks is None or any(mark.was_touched() for mark in marks)):
+        if marks is None or any(mark.was_touched() for mark in marks):
             self._lift(unit)
             self._early_marks[unit] = _marks_on(unit)
             _holders.add(self)
@@ -133,14 +164,24 @@ class Recovery:
 
     def before_adding(self, unit: Unit) -> None:
         """FSDP2 is about to finish the unit's backward pass."""
-        self.resume()
+        self._enter_backward(unit)
         if not unit.holds_back:
             self._lift(unit)
         spoilt.look(unit.parameters)
 
-    def lift_early_marks(self) -> None:
-        for unit in list(self._early_marks):
-            self._lift(unit)
+    def _enter_backward(self, unit: Unit) -> None:
+        self.resume()
+        mark = self._early_whole_marks.pop(unit, None)
+        if mark and not mark.was_touched():
+            mark.remove()
+        if not self._sync.job.elastic:
+            self.place.look(unit.holds_back)
+
+    def lift_early_marks(self, optimizer: torch.optim.Optimizer) -> None:
+        held = held_by(optimizer) if self._early_marks else set()
+        for unit, marks in list(self._early_marks.items()):
+            if any(id(mark.parameter) in held for mark in marks):
+                self._lift(unit)
 
     def _lift(self, unit: Unit) -> None:
         for mark in self._early_marks.pop(unit, []):
@@ -150,13 +191,26 @@ class Recovery:
         """Gradients that are held, and were not marked by a failure, may have missed a zero_grad() already."""
         self._interrupted = [unit for unit in self._units if by_exception and unit in self.holding and unit not in self._marks]
         cut = [unit for unit in self._units if unit.is_in_backward or (unit.is_in_forward and unit not in self._cut_in_forward)]
-        if not self._out_of_line and any(unit.has_neighbours for unit in cut):
-            self._out_of_line = True
-            raise BraidError(_OUT_OF_LINE)  # now, since a step would wait for a neighbour that is waiting for this rank
+        if cut and not self._out_of_line:
+            self._out_of_line = True  # and stays so if another signal comes now
+            if not _have_stopped_together(cut, self._sync.job.name):
+                raise BraidError(_OUT_OF_LINE)  # now, since a step would wait for a neighbour that is waiting for this rank
+            self._out_of_line = False
         return bool(self._interrupted or cut or (by_exception and self._in_iteration))
+
+    def has_gone_back(self) -> bool:
+        if not self._has_settled or self._has_failed:
+            return False
+        gone = self._were_held_passes_discarded() or (not self.holding and self.place.were_gradients_discarded())
+        self._has_settled = not gone
+        return gone
+
+    def _were_held_passes_discarded(self) -> bool:
+        return any(mark.was_cleared() for mark in itertools.chain(*self._marks.values()))
 
     @torch.no_grad()
     def recover(self, setback: Setback) -> None:
+        self.place.forget_pass()
         self.resume()
         cut = [unit for unit in self._units if unit.is_in_backward]
         for unit in self._units:
@@ -169,8 +223,6 @@ class Recovery:
         self._in_iteration &= not setback.own
         self._has_failed |= setback.failed
         self._has_settled = not self._has_failed and not self._sync.job.elastic
-        if self._has_settled:
-            self._gradients.note_settle()
         for unit in cut:
             unit.rewind()
         self._cut_in_forward = [unit for unit in self._units if unit.is_in_forward]
@@ -185,8 +237,8 @@ class Recovery:
         for unit in self._units:
             if unit in self.holding:
                 self._marks[unit] = self._early_marks.pop(unit, None) or _marks_on(unit)
-            if whole := [parameter for parameter in unit.gathered_parameters if parameter.requires_grad]:
-                self._whole_marks[unit] = _Mark.on(min(whole, key=Tensor.numel))
+            if mark := self._early_whole_marks.pop(unit, None) or _mark_on_smallest(unit.gathered_parameters):
+                self._whole_marks[unit] = mark
 
     @torch.no_grad()
     def _follow_zero_grad(self) -> None:
@@ -204,6 +256,7 @@ class Recovery:
 
     def _drop(self, unit: Unit) -> None:
         self._lift(unit)
+        self._early_whole_marks.pop(unit, None)
         unit.drop_held_gradients()
         self.holding.discard(unit)
 
@@ -216,11 +269,8 @@ class Recovery:
 
     def _begin_forward(self) -> None:
         has_settled, self._has_settled = self._has_settled, False
-        marks = itertools.chain(*self._marks.values())
-        if has_settled and (self._gradients.were_discarded() or any(mark.was_cleared() for mark in marks)):
+        if has_settled and self._were_held_passes_discarded():
             self._sync.send_back()
-        if has_settled or not self._in_iteration:  # once, and not for each unit
-            self._gradients.note_forward()
         self._in_iteration, self._has_failed = True, False
 
     def _checker(self, unit: Unit) -> Any:
@@ -264,3 +314,5 @@ class ShardedAcrossSites(Recovery):
         self.note(unit)
         if not unit.holds_back and self._sync.last_attempt is not None:
             self.takers[unit] = self._sync.last_attempt
+            if _compat.in_backward():
+                self.place.expect_gradients()

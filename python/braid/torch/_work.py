@@ -2,98 +2,25 @@
 
 from __future__ import annotations
 
-import threading
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, Callable, Sequence
+from typing import TYPE_CHECKING, Sequence
 
 import torch
 
 from .._mail import Delivery, Mailbox
-from .._threads import Changes
 from . import _compat
+from ._futures import Eventual, Future, completed
 from ._pipeline import Operation
 
 if TYPE_CHECKING:
     from .sync import Sync
 
 Tensor = torch.Tensor
-Future = torch.futures.Future
 
 
 def _seconds(timeout: timedelta | None) -> float | None:
     """PyTorch passes zero for no timeout."""
     return timeout.total_seconds() if timeout and timeout.total_seconds() > 0 else None
-
-
-def _completed(value: Any) -> Future:
-    future = Future()
-    future.set_result(value)
-    return future
-
-
-class Deferred(Future):
-    """A future that the backward pass completes as it ends, or sooner if someone waits for it.
-
-    Another thread could complete it sooner, but then a callback that starts a collective, as
-    PowerSGD's does, would race with the next bucket, and ranks would start them in different orders.
-    """
-
-    def __init__(self, hurry: Callable[[Future], None]) -> None:
-        super().__init__()
-        self._hurry = hurry
-
-    def wait(self) -> Any:
-        self._hurry(self)
-        return super().wait()
-
-    def then(self, callback: Callable[[Future], Any]) -> Future:
-        chained = Deferred(self._hurry)
-
-        def pass_on(_: Future) -> None:
-            try:
-                value = callback(self)
-            except Exception as error:
-                chained.set_exception(error)
-            else:
-                chained.set_result(value)
-
-        self.add_done_callback(pass_on)
-        return chained
-
-
-class Eventual(Future):
-    """A future of a call outside a backward pass, which a thread of Braid's completes.
-
-    Nothing of the caller's runs on that thread, where a collective would race with the caller's own. So
-    whoever adds a callback waits for the call, and a failure is raised by whoever waits for the future.
-    """
-
-    def __init__(self, work: Work) -> None:
-        super().__init__()
-        self._work, self._completing = work, threading.Lock()
-        _compat.check_on_wait(self, work.wait)  # as in torch.futures.wait_all, which passes by this class
-
-    def complete_when_decided(self, changes: Changes) -> None:
-        changes.wait(self._work.is_decided)
-        self._complete()
-
-    def wait(self) -> Any:
-        self._work.wait()  # which a signal can interrupt
-        self._complete()
-        return super().wait()
-
-    def then(self, callback: Callable[[Future], Any]) -> Future:
-        self.wait()
-        return super().then(callback)
-
-    def add_done_callback(self, callback: Callable[[Future], None]) -> None:
-        self.wait()
-        super().add_done_callback(callback)
-
-    def _complete(self) -> None:
-        with self._completing:
-            if not self.done():
-                self.set_result(self._work.outputs)
 
 
 @_compat.untraced
@@ -111,6 +38,11 @@ class Work(_compat.Work):
         self._sync = sync
         self._alone = alone  # it is a step by itself, and has no provisional result to show
         self._future: Future | None = None
+
+    def become(self, started: Work) -> None:
+        """It has stood for a call that was queued, and has now been started."""
+        self._alone = started._alone
+        self.operation = started.operation
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """Wait until the outputs hold the result. The job's timeout aborts the step; this one does not."""
@@ -142,7 +74,7 @@ class Work(_compat.Work):
         future = self._future or self._sync._future_of(self)
         if future is None:
             self.wait()  # raises here, as C++ takes a future's Python exception for a value
-            future = _completed(self.outputs)
+            future = completed(self.outputs)
         if not isinstance(future, Eventual):  # which holds this Work, and the two would outlive their tensors' use
             self._future = future
         return future
@@ -179,7 +111,7 @@ class MessageWork(_compat.Work):
         return self._delivery.error
 
     def get_future(self) -> Future:
-        return _completed(self.result())
+        return completed(self.result())
 
     def result(self) -> list[Tensor]:
         self.wait()

@@ -18,17 +18,19 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
+from .._connection import DEFAULT_SOCKET
 from ..errors import BraidError
-from . import _collectives, _compat, _ddp
+from . import _collectives, _compat, _ddp, _loaded
 from ._calls import Calls, reduction_in
 from ._collectives import check_tensors, flatten
 from ._compat import in_backward
+from ._futures import in_callback
 from ._layout import Layout
 from ._recovery import ShardedAcrossSites
 from ._site import Site, native_group
 from ._staging import Ready, Streams, raw, tensor_of
 from ._work import MessageWork, Work
-from .sync import Sync
+from .sync import Sync, note_message
 
 Tensor = torch.Tensor
 
@@ -77,6 +79,9 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
         self.sync.is_partial = dist.is_initialized() and self.size() < dist.get_world_size()
+        if self.sync.is_partial and isinstance(world := dist.group.WORLD, BraidProcessGroup):
+            cards = set(layout.cards)
+            self.sync.world_ranks = {rank for rank, card in enumerate(world.layout.cards) if card in cards}
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
         self._calls = Calls(layout.rank, places)
         self.set_timeout(timeout)
@@ -109,7 +114,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._keepers = [keeper]
 
     def _own_sync(self) -> Sync:
-        if self._trainer in (None, threading.current_thread()) or in_backward() or self.sync.is_own_thread():
+        if self._trainer in (None, threading.current_thread()) or in_backward() or in_callback():
             return self.sync
         if len(self._syncs) == 1:
             self._syncs.append(self._join("/beside"))
@@ -232,6 +237,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
     def send(self, tensors: Any, peer: int, tag: int = 0) -> MessageWork:
         tensor = _only(tensors)
         check_tensors([tensor], [])
+        note_message()
         data = raw(flatten([tensor]).cpu()).numpy()
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds())
@@ -239,6 +245,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
     def recv(self, tensors: Any, peer: int | None, tag: int = 0) -> MessageWork:
         tensor = _only(tensors)
         check_tensors([], [tensor])
+        note_message()
         ready = Ready.now([tensor])
 
         @torch.inference_mode()
@@ -347,4 +354,6 @@ def settle(group: Any = None) -> int:
 
 
 _compat.allow_monitored_barriers()
+if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
+    _loaded.follow_loads()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

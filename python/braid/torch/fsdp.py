@@ -9,6 +9,7 @@ does not matter, as the division and the cast are the same at every site.
 from __future__ import annotations
 
 import math
+import zlib
 from dataclasses import replace
 from typing import Any, Callable, Sequence
 
@@ -22,6 +23,7 @@ from ._compat import Unit
 from ._guard import Watch
 from ._layout import Layout
 from ._pipeline import Attempt
+from ._place import Place
 from ._recovery import OUTSIDE_BACKWARD, Recovery
 from ._site import Channel
 from .backend import BraidProcessGroup
@@ -52,19 +54,21 @@ def hsdp(model: torch.nn.Module) -> Sync:
     teams = [_count_teams(unit, ranks, group.layout) for unit in units]
     group.reserve_for_this_thread()
     watch = Watch(group.sync, math.lcm(*teams), lambda: [named for unit in units for named in zip(unit.names, unit.parameters)])
-    sent, recovery = _tell(watch, group.sync), Recovery(units, group.sync)
+    recovery = Recovery(units, group.sync, math.lcm(*teams))
+    sent, order = _tell(watch, recovery.place, group.sync), _Order(units, group.sync)
     for unit, count in zip(units, teams):
-        _Reducer(unit, group.sync, count, _NoAllReduce(unit.replicas), recovery, sent)
+        _Reducer(unit, group.sync, count, _NoAllReduce(unit.replicas), recovery, order, sent)
     return group.sync
 
 
-def _tell(watch: Watch, sync: Sync) -> Callable[[Unit, Attempt], None]:
+def _tell(watch: Watch, place: Place, sync: Sync) -> Callable[[Unit, Attempt], None]:
     """What to call when a unit's gradient has set off."""
     outside: set[Unit] = set()  # those of this iteration that set off outside a backward pass
 
     def sent(unit: Unit, attempt: Attempt) -> None:
         if _compat.in_backward():
             watch.expect_gradients()
+            place.expect_gradients(watch)
             return
         sync.no_retry = OUTSIDE_BACKWARD
         if unit in outside or not outside:
@@ -80,7 +84,7 @@ def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[],
 
     ``before`` is called whenever a unit is about to add to its gradients. Returns how many ranks make one replica.
     """
-    counts, recovery = [], Recovery(units, sync)
+    counts, recovery, order = [], Recovery(units, sync), _Order(units, sync)
     for unit in units:
         if unit.is_taken_over:
             raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
@@ -88,7 +92,7 @@ def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[],
         teams = dist.get_world_size() // len(replicas)
         if replicas != list(range(dist.get_rank() % teams, dist.get_world_size(), teams)):
             raise ValueError(f"the mesh's first dimension must be the one that replicates, but its ranks here are {replicas}")
-        _Reducer(unit, sync, teams, None, recovery, lambda unit, attempt: None).before = before
+        _Reducer(unit, sync, teams, None, recovery, order, lambda unit, attempt: None).before = before
         counts.append(teams)
     return math.lcm(*counts)
 
@@ -115,6 +119,35 @@ def _count_teams(unit: Unit, ranks: list[int], layout: Layout) -> int:
             f"are {layout.by_site}: number the ranks site by site, and shard over a number that divides every site's"
         )
     return teams
+
+
+class _Order:
+    """Keeps a pass from adding one layer's gradient to another's of the same size, which a site may have reached in its place.
+
+    Sums are matched by their order and their sizes alone. So a pass that has skipped a parameter, or has not reduced the
+    units from the last to the first, adds calls whose sizes stand for what it did. If the sites' differ, the step aborts.
+    """
+
+    def __init__(self, units: Sequence[Unit], sync: Sync) -> None:
+        self._numbers, self._sync = {unit: number for number, unit in enumerate(units)}, sync
+        self._attempt: Attempt | None = None
+        self._reduced: list[tuple[int, list[int]]] = []  # units and their parameters
+
+    def note(self, unit: Unit, reduced: Sequence[Tensor], attempt: Attempt) -> None:
+        if attempt is not self._attempt:
+            self._attempt, self._reduced = attempt, []
+        ids = set(map(id, reduced))
+        self._reduced.append((self._numbers[unit], [i for i, parameter in enumerate(unit.parameters) if id(parameter) in ids]))
+        if _compat.in_backward():
+            self._sync.riders[self] = self._ride
+
+    def _ride(self, attempt: Attempt) -> None:
+        reduced, self._reduced = self._reduced, []
+        trained = [(number, [i for i, p in enumerate(unit.parameters) if p.requires_grad]) for unit, number in self._numbers.items()]
+        if attempt is self._attempt and reduced != [unit for unit in reversed(trained) if unit[1]]:
+            checksum = zlib.crc32(repr(reduced).encode())
+            for size in checksum & 0xFFF, checksum >> 12 & 0xFFF:
+                self._sync.finish_with_backward(self._sync.all_reduce(torch.zeros(1 + size, dtype=torch.uint8, device="cpu"), "max"))
 
 
 class _ReduceScatter:
@@ -145,8 +178,10 @@ class _Reducer:
     """Takes over the end of one unit's backward pass."""
 
     def __init__(
-        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, sent: Callable[[Unit, Attempt], None]
+        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, order: _Order,
+        sent: Callable[[Unit, Attempt], None],
     ) -> None:
+        self._order = order
         self._unit, self._sync, self._teams, self._stand_in, self._recovery, self._sent = unit, sync, teams, stand_in, recovery, sent
         self.before: Callable[[], None] = lambda: None
         unit.take_over(self._post_backward)
@@ -194,5 +229,6 @@ class _Reducer:
         work = self._sync.start(reduced.in_teams(self._teams, signature))
         if held:
             self._recovery.takers[self._unit] = work.operation.attempt
+        self._order.note(self._unit, params, work.operation.attempt)
         self._sent(self._unit, work.operation.attempt)
         self._sync.finish_with_backward(work)

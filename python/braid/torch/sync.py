@@ -16,22 +16,44 @@ from typing import Any, Callable, Iterator, NamedTuple, NoReturn, Protocol, Sequ
 import torch
 
 from .._arrays import Reduction
-from .._threads import Worker, uninterrupted
+from .._threads import uninterrupted
 from ..errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, StepError
 from ..job import Job
-from . import _collectives
+from . import _collectives, _compat
 from ._collectives import Collective
 from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_autograd_node, in_backward
+from ._futures import Callbacks, Deferred, Eventual, Future, follow_collections, in_callback, is_done
 from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
-from ._progress import count_updates
+from ._progress import count_setback, count_updates, setbacks, updates
 from ._site import Site
 from ._staging import Ready
-from ._work import Deferred, Eventual, Future, Work
+from ._work import Work
 
 _LEFT_OPEN = "a backward pass that raised has left its step open: call settle()"
-_PART_OF_THE_WORLD = "it cannot be tried again, as the ranks outside this group have not failed, and would be an iteration ahead"
+_PART_OF_THE_WORLD = (
+    "it cannot be tried again, as the ranks outside this group have not failed, "
+    "and this one may have talked to them since its optimizer last stepped"
+)
 
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
+_last_message = [-1]  # updates(), when this process last sent or received one
+
+
+def note_message() -> None:
+    _last_message[0] = updates()
+
+
+class _FailedInCallback(BraidError):
+    """Only the caller may go on after a step has failed, or its own later calls would meet a callback's retry at another rank."""
+
+    def __init__(self, sync: Sync, failed: Attempt) -> None:
+        super().__init__(f"{failed.error or 'the step has failed'}; a callback cannot try again: whoever waits for its future is told, and can")
+        self.sync, self.failed = sync, failed
+
+
+def _report_for_callback(error: Exception) -> None:
+    if isinstance(error, _FailedInCallback):
+        error.sync._report(error.failed)
 
 
 class Setback(NamedTuple):
@@ -54,6 +76,9 @@ class Recoverer(Protocol):
 
         ``by_exception`` says that the script is handling one which is not Braid's. If not, it may only want the count.
         """
+
+    def has_gone_back(self) -> bool:
+        """Whether the script has discarded gradients after settle(), and has yet to make a forward pass. It says so once."""
 
     def recover(self, setback: Setback) -> None: ...
 
@@ -78,6 +103,7 @@ class Sync:
         waited: The seconds that its caller has spent waiting for results and commits.
         no_retry: Why a step that fails must not be tried again, if it must not.
         is_partial: Whether some of the world's ranks are not in the job.
+        world_ranks: The numbers in the world of those that are, if they are known.
         follows_backward: If False, a backward pass is no step, and nothing in it raises a step's failure. The
             caller must then call begin() before it, and commit() before it uses a result.
         riders: By owner, what to call once as the next backward pass with a step ends. It may add to that step,
@@ -92,6 +118,7 @@ class Sync:
         self.waited = 0.0
         self.no_retry = ""
         self.is_partial = False
+        self.world_ranks: set[int] = set()
         self.follows_backward = True
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
@@ -113,7 +140,11 @@ class Sync:
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._futures_wait = False
-        self._completer: Worker | None = None  # of futures outside a backward pass
+        self._callbacks = Callbacks(self._pipeline.changes, _report_for_callback)
+        self._will_be_open: bool | None = None  # once what is queued behind them has run, if any of that begins or ends a step
+        self._has_model = False
+        self._last_used = -1  # updates(), as of its last call
+        follow_collections()
         _syncs.add(self)
         atexit.register(self._exit)
 
@@ -139,7 +170,10 @@ class Sync:
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
-        return self._start(collectives, outputs, ready, self._watch_backward())
+        if setbacks() and not in_backward() and self._has_gone_back():
+            self.send_back()  # or this call would meet a later one of the others', long before any pass compares their places
+        self._last_used = updates()
+        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward()), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
         """Have the backward pass wait for the work as it ends. Outside one, wait now."""
@@ -156,12 +190,13 @@ class Sync:
 
     def is_open(self) -> bool:
         """Whether a call made now would join a step, and not be one by itself."""
-        return (self._open is not None and not self._of_forward) or self._in_forward is not None or in_backward()
+        queued = self._will_be_open if self._callbacks.are_ahead() else None
+        is_open = self._open is not None and not self._of_forward if queued is None else queued
+        return is_open or self._in_forward is not None or in_backward()
 
     def carries_a_model(self) -> None:
-        """Any failure may now make the script do a whole iteration again, which all the world must do or none."""
-        if self.is_partial:
-            self.no_retry = self.no_retry or _PART_OF_THE_WORLD
+        """Any failure may now make the script do a whole iteration again."""
+        self._has_model = True
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -178,6 +213,7 @@ class Sync:
 
         If a lone call comes first, or a call of the same model's next forward pass, that step commits before it.
         """
+        self._callbacks.wait()
         if self._forward_has_calls:
             self._forwarded.add(self._in_forward)
         self._in_forward, self._forward_has_calls = model, False
@@ -191,9 +227,12 @@ class Sync:
         finally:
             self._futures_wait = False
 
-    @uninterrupted
     def begin(self) -> None:
         """Put all that follows into one step, until commit() or abort(), or until it fails."""
+        self._in_turn(self._begin, [], opens=True)
+
+    @uninterrupted
+    def _begin(self) -> None:
         if self._open is None:
             self._open_attempt()
         self._explicit, self._of_forward = True, False
@@ -204,10 +243,10 @@ class Sync:
         If no step is open, waits for the last one and repeats its outcome. With ``async_op`` it returns
         at once, and the Work is complete when the step has committed. Leave its tensors alone until then.
         """
-        last = self._last or Attempt(self._round, ended=True)
-        self._end_open()
         if async_op:
-            return Work(self, Operation(last, _collectives.barrier(alone=True), None), [], alone=True)
+            return self._in_turn(lambda: self._work_of(self._end_last(), []), [], opens=False)
+        self._callbacks.wait()
+        last = self._end_last()
         self._wait_for_end(last)
         if last.error is not None:
             self._report(last)
@@ -215,6 +254,7 @@ class Sync:
 
     def abort(self, reason: str) -> None:
         """In place of commit(): abort the open step at every rank, whose commit() raises."""
+        self._callbacks.wait()
         attempt = self._open
         if attempt is None:
             return
@@ -245,6 +285,7 @@ class Sync:
         their course; the first to fail is put back, and none after it is taken.
         In an elastic job it may raise InDoubtError: call it again.
         """
+        self._callbacks.wait()
         self._in_forward = None
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
         if not self.job.elastic and any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)]):  # ask them all
@@ -262,19 +303,18 @@ class Sync:
 
     def send_back(self) -> None:
         """This rank has begun an iteration again, which nobody else has heard of: abort a step, so that they do too."""
+        self._callbacks.wait()
         explicit = self._explicit
         self.begin()
         self.abort("it has begun its iteration again")
         if explicit:
             self.commit()  # the caller's own step has gone
 
-    def is_own_thread(self) -> bool:
-        """Whether this is the thread that completes its futures, on which a callback of torch.futures.collect_all() may run."""
-        return self._completer is not None and self._completer.is_current()
-
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
         atexit.unregister(self._exit)
+        if wait:
+            self._callbacks.wait()
         if wait and self._of_forward:
             self._end_open()
         if wait and self._open is None and self._last is not None:
@@ -287,14 +327,49 @@ class Sync:
             self.close()  # leaving would abort the step, and other ranks may still need its results
         self._stop_threads()  # one left inside PyTorch would crash the exit
 
+    def _has_gone_back(self) -> bool:
+        syncs = [sync for sync in list(_syncs) if sync._thread is self._thread]
+        return any([recoverer.has_gone_back() for sync in syncs for recoverer in list(sync.recoverers)])  # ask them all
+
     def _can_go_on(self) -> bool:
         error = self._last and self._last.error
         return not (self.no_retry or self._pipeline.is_broken or isinstance(error, AgentError))
 
     def _stop_threads(self) -> None:
         self._pipeline.stop()
-        if self._completer is not None:
-            self._completer.stop(STOP_TIMEOUT)
+        self._callbacks.stop(STOP_TIMEOUT)
+
+    def _may_have_talked_to_outsiders(self) -> bool:
+        """If not, an iteration that is done again repeats no call that they would have to answer."""
+        used = [_last_message[0], *(sync._last_used for sync in list(_syncs) if sync is not self and sync._thread is self._thread)]
+        return updates() in used or any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values())
+
+    def _in_turn(self, call: Callable[[], Any], outputs: Sequence[torch.Tensor], opens: bool | None = None) -> Any:
+        """Make a call, which may give a Work, after the callbacks that were added before it. The caller need not wait for them."""
+        if in_backward() or self._in_forward is not None or self.job.elastic:
+            self._callbacks.wait()
+        if not self._callbacks.are_ahead():
+            self._will_be_open = self._will_be_open if in_callback() else None
+            return call()
+        queued = self._work_of(Attempt(-1), outputs)
+
+        def make() -> None:
+            try:
+                queued.become(call() or queued)
+            except Exception as error:
+                queued.become(self._work_of(Attempt(-1, error=error, ended=True), outputs))
+
+        self._callbacks.add(make)
+        self._will_be_open = self._will_be_open if opens is None else opens
+        return queued
+
+    def _work_of(self, attempt: Attempt, outputs: Sequence[torch.Tensor]) -> Work:
+        return Work(self, Operation(attempt, _collectives.barrier(alone=True), None), outputs, alone=True)
+
+    def _end_last(self) -> Attempt:
+        last = self._last or Attempt(self._round, ended=True)
+        self._end_open()
+        return last
 
     @uninterrupted
     def _start(
@@ -371,6 +446,10 @@ class Sync:
 
     def _report(self, failed: Attempt) -> NoReturn:
         """Raise an attempt's failure, once all that was started since has ended too."""
+        if in_callback():
+            self._wait_until(lambda: failed.ended or failed is self._open)
+            raise _FailedInCallback(self, failed) from failed.error
+        self._callbacks.wait()
         if failed.round == self._round:
             self._note_setback()
             self._end_open()
@@ -378,6 +457,8 @@ class Sync:
             self._next_round()
             if self._doubted is None:
                 self._recover()
+            if isinstance(failed.error, AbortedError) and (caller := _compat.unresumable_caller()):
+                raise self._pipeline.give_up(f"a step has aborted inside {caller}, which cannot be tried again", failed.error) from failed.error
         if self.no_retry and isinstance(failed.error, StepError):
             raise BraidError(f"{failed.error}; {self.no_retry}") from failed.error
         raise failed.error
@@ -388,12 +469,15 @@ class Sync:
         self._setback = Setback(True, True, min(self._passes, default=self._setback.spoilt_pass))
         if self._passes:
             self.carries_a_model()
+        if self.is_partial and self._has_model and self._may_have_talked_to_outsiders():
+            self.no_retry = self.no_retry or _PART_OF_THE_WORLD
         self._passes.clear()
 
     def _recover(self) -> None:
         """A failure may make the script begin its iteration again, so the models of this thread's other groups hear of it too."""
         if not self.job.elastic:
             count_updates()
+            count_setback()
         thread, setback = self._thread if in_backward() else threading.current_thread(), self._setback
         for sync in [sync for sync in list(_syncs) if sync is self or (setback.failed and sync._thread is thread)]:
             for recoverer in list(sync.recoverers):
@@ -437,11 +521,11 @@ class Sync:
 
     def _future_of(self, work: Work) -> Future | None:
         """A future that will be completed later, or None if the caller must wait now."""
-        if not in_backward() and self.follows_backward and not self._futures_wait and not work.is_decided():
-            self._watch()
-            self._completer = self._completer or Worker("braid-futures")
-            future = Eventual(work)
-            self._completer.submit(future.complete_when_decided, self._pipeline.changes)
+        if not in_backward() and self.follows_backward and not self._futures_wait:
+            future = Eventual(self._callbacks, work.is_decided, work.result)
+            if not future.done():  # which raises here, as C++ takes a future's Python exception for a value
+                self._watch()
+                self._callbacks.worker("braid-futures").submit(future.complete_when_decided, work.outputs)
             return future
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.
@@ -458,11 +542,11 @@ class Sync:
 
         They complete even on failure, which the pass raises as its last act. Raising any sooner would wedge DDP.
         """
-        while self._futures and not (wanted is not None and wanted.done()):  # a callback may start more collectives
+        while self._futures and not (wanted is not None and is_done(wanted)):  # a callback may start more collectives
             work, future = self._futures.popleft()
             self._wait_until(work.is_decided)
             future.set_result(work.outputs)
-        if wanted is not None and not wanted.done():
+        if wanted is not None and not is_done(wanted):
             raise BraidError("the future's step has ended without it: call settle(), and try the step again")
 
     def _leave_pass(self, current: int) -> None:

@@ -1,0 +1,171 @@
+"""What the ranks had loaded before DDP gave them all the weights of rank 0.
+
+That broadcast would hide a site that resumed from an older checkpoint. But it is also how a script with a seed for each
+rank gets one model, and how one that reads a checkpoint only at rank 0 spreads it. So weights may differ before it, unless:
+
+    ranks have loaded a parameter as often as any has, and not with the value that rank 0 has;
+    of the sites other than rank 0's, some have loaded it more often than others;
+    or those sites differ from each other, though each one's ranks agree, which seeds would not explain.
+"""
+
+from __future__ import annotations
+
+import functools
+import weakref
+from contextlib import contextmanager
+from typing import Any, Iterator, Mapping, NamedTuple, Sequence
+
+import torch
+from torch.utils.weak import WeakIdKeyDictionary
+
+from ..errors import DivergedError
+from . import _compat
+from ._guard import digest
+
+Tensor = torch.Tensor
+Slot = tuple[torch.nn.Module, str]  # of a parameter. A weak reference to the tensor would keep PyTorch from swapping it
+
+_BITS = 48  # of a digest. A count goes above them
+_MASK, _MOST_LOADS = (1 << _BITS) - 1, 1 << 14
+_ADVICE = "DDP was about to overwrite that with the weights of rank 0: resume every site from the same checkpoint, or set BRAID_GUARD=0"
+
+
+class _Load(NamedTuple):
+    """A parameter's last."""
+
+    count: int = 0
+    digest: int = 0
+    seed: int | None = None  # the process's, if the value may be a random one of its own. Otherwise it came from outside
+
+
+_loads = WeakIdKeyDictionary()  # by module, and then by name
+# The storages that state_dict() has handed out, each with its module, its name there, and that module's loads.
+_owners: weakref.WeakKeyDictionary[Any, tuple[weakref.ref[torch.nn.Module], str, dict[str, _Load]]] = weakref.WeakKeyDictionary()
+
+
+@functools.cache
+def follow_loads() -> None:
+    _compat.around_state_dicts(_note_owner, _loading_module, _loading_in_place)
+
+
+def _is_plain(value: Any) -> bool:
+    return type(value) in (Tensor, torch.nn.Parameter) and value.layout == torch.strided and value.device.type in ("cpu", "cuda")
+
+
+def _digest(value: Any) -> int:
+    return digest(value) & _MASK if _is_plain(value) and (value.is_floating_point() or value.is_complex()) else 0
+
+
+def _own(module: torch.nn.Module) -> dict[str, Tensor]:
+    return dict(module.named_parameters(recurse=False, remove_duplicate=False))
+
+
+def _note_owner(module: torch.nn.Module) -> None:
+    for name, parameter in _own(module).items():
+        if _is_plain(parameter):
+            _owners[parameter.untyped_storage()] = weakref.ref(module), name, _loads.setdefault(module, {})
+
+
+@contextmanager
+def _loading_module(module: torch.nn.Module, state: Mapping[str, Any], prefix: str) -> Iterator[None]:
+    """Around the loading of a module's own parameters."""
+    before = {name: _digest(parameter) for name, parameter in _own(module).items()}
+    itself = {name for name, parameter in _own(module).items() if _is_alias(state.get(prefix + name), parameter)}
+    yield
+    for name in _own(module).keys() - itself:
+        if prefix + name in state:
+            _note_load((module, name), before.get(name), state[prefix + name])
+
+
+@contextmanager
+def _loading_in_place(tensors: Sequence[Tensor]) -> Iterator[None]:
+    """Around a checkpoint's reading into what state_dict() gave."""
+    owners = filter(None, (_owners.get(tensor.untyped_storage()) for tensor in tensors if _is_plain(tensor)))
+    before = {(module, name): _digest(_own(module).get(name)) for reference, name, _ in owners if (module := reference()) is not None}
+    yield
+    for slot, old in before.items():
+        _note_load(slot, old, None)
+
+
+def _is_alias(source: Any, parameter: Tensor) -> bool:
+    return _is_plain(source) and _is_plain(parameter) and source.data_ptr() == parameter.data_ptr()
+
+
+def _note_load(slot: Slot, old: int | None, source: Any) -> None:
+    module, name = slot
+    loads, new = _loads.setdefault(module, {}), _digest(_own(module).get(name))
+    origin = loads.get(name, _Load()) if new == old else None  # as when a script lays a pretrained part over its own state
+    if origin is None and _is_plain(source) and source.untyped_storage() in _owners:
+        _, its_name, its_loads = _owners[source.untyped_storage()]
+        origin = its_loads.get(its_name, _Load())
+    from_outside = origin is None or (origin.count and origin.seed is None and origin.digest == new)
+    loads[name] = _Load(min(loads.get(name, _Load()).count + 1, _MOST_LOADS), new, None if from_outside else torch.initial_seed())
+
+
+class _Range(NamedTuple):
+    """What some ranks gave. Only those with the greatest count have a say."""
+
+    count: int
+    digests: frozenset[int]  # the greatest and the least
+
+    @staticmethod
+    def to_send(count: int, number: int) -> list[int]:
+        return [count << _BITS | number, count << _BITS | _MASK - number]
+
+    @classmethod
+    def of(cls, maxima: list[int]) -> _Range:
+        most, least = maxima
+        return cls(most >> _BITS, frozenset({most & _MASK, _MASK - (least & _MASK)} if most >> _BITS else ()))
+
+
+class _Row(NamedTuple):
+    """One parameter at one site."""
+
+    loaded: _Range
+    from_outside: _Range
+    seeds: _Range  # as of the load, if it has one, or else as of the wrapping
+    held: _Range
+
+
+class Start:
+    """A rank's model, as it was before the broadcast."""
+
+    def __init__(self, model: torch.nn.Module) -> None:
+        self._held = {id(parameter): _digest(parameter) for parameter in model.parameters() if parameter.requires_grad}
+        self._loads = {id(_own(module).get(name)): load for module in model.modules() for name, load in _loads.pop(module, {}).items()}
+
+    def compare(self, group: Any, parameters: Sequence[tuple[str, Tensor]]) -> None:
+        """Take a step, and raise DivergedError at every rank if the sites did not start alike."""
+        sites = {site: len(ranks) for site, ranks in group.layout.by_site.items()}  # rank 0's is the first
+        rows = torch.tensor([self._row(parameter) for _, parameter in parameters], dtype=torch.int64, device="cpu").view(-1, 4, 2)
+        table = rows.new_zeros(len(rows), 1 + len(sites), 4, 2)
+        table[:, 1 + list(sites).index(group.sync.job.site)] = rows
+        if group.rank() == 0:
+            table[:, 0] = rows
+        group.sync.all_reduce(table, "max").wait()
+        for (name, _), columns in zip(parameters, table.tolist()):
+            root, *by_site = [_Row(*map(_Range.of, column)) for column in columns]
+            if odd := _odd_sites(root, dict(zip(sites, by_site)), sites):
+                raise DivergedError(name, odd, [site for site in sites if site not in odd], _ADVICE)
+
+    def _row(self, parameter: Tensor) -> list[list[int]]:
+        load = self._loads.get(id(parameter), _Load())
+        seed = digest(torch.initial_seed() if load.seed is None else load.seed) & _MASK
+        given = (load.count, load.digest), (load.count * (load.seed is None), load.digest), (1, seed), (1, self._held.get(id(parameter), 0))
+        return [_Range.to_send(*pair) for pair in given]
+
+
+def _odd_sites(root: _Row, rows: dict[str, _Row], sizes: dict[str, int]) -> list[str]:
+    one_seed = len({seed for row in rows.values() for seed in row.seeds.digests}) == 1
+    most, wanted = max(row.loaded.count for row in rows.values()), root.loaded.digests or root.held.digests
+    loads = {site: row.loaded if one_seed else row.from_outside for site, row in rows.items()}
+    if odd := [site for site, load in loads.items() if load.count == most > 0 and load.digests != wanted]:
+        return odd
+    others = dict(list(rows.items())[1:])
+    if len({row.loaded.count for row in others.values()}) > 1:
+        return [site for site, row in others.items() if row.loaded.count != root.loaded.count]
+    seeded_by_site = not one_seed and all(len(row.seeds.digests) == 1 for row in others.values())
+    agree_inside = all(len(row.held.digests) == 1 for row in others.values()) and any(sizes[site] > 1 for site in others)
+    if agree_inside and not seeded_by_site and len({row.held.digests for row in others.values()}) > 1:
+        return [site for site, row in others.items() if row.held.digests != root.held.digests]
+    return []

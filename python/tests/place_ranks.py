@@ -1,0 +1,443 @@
+"""What each rank of test_places.py runs: place_ranks.py CASES STORE RANK WORLD. It has one rank at each of three sites, unless a case says so."""
+
+import contextlib
+import copy
+import itertools
+import sys
+import threading
+import warnings
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from faults import abort, abort_at_call, at_vote
+from launch import init_at_site
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.pipelining import PipelineStage, ScheduleGPipe
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.checkpoint import checkpoint
+
+import braid
+import braid.torch
+from braid.torch import _guard
+
+CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
+LAST = RANK == WORLD - 1
+
+
+class Preempted(Exception):
+    pass
+
+
+def network(seed=0):
+    torch.manual_seed(seed)
+    return nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4), nn.Linear(4, 4))
+
+
+def wrap(model, kind):
+    if kind == "ddp":
+        return DistributedDataParallel(model)
+    for part in (model[0], model[1], model):
+        fully_shard(part, mesh=meshes[kind])
+    if kind == "hsdp":
+        braid.torch.hsdp(model)
+    return model
+
+
+def loss(model, batch, rank=RANK):
+    return model(torch.randn(3, 4, generator=torch.Generator().manual_seed(100 * batch + rank))).square().mean()
+
+
+def check(optimizer, iterations, passes):
+    alone = network()
+    for iteration in range(iterations):
+        alone.zero_grad()
+        sum(loss(alone, passes * iteration + i, rank) / WORLD for i in range(passes) for rank in range(WORLD)).backward()
+        torch.optim.SGD(alone.parameters(), lr=0.1).step()
+    for got, want in zip(optimizer.param_groups[0]["params"], alone.parameters(), strict=True):
+        torch.testing.assert_close(got.full_tensor() if hasattr(got, "full_tensor") else got, want)
+
+
+# Places.
+
+
+def train_with_a_signal(kind, ways):
+    """It reaches the last rank between the two passes of every iteration but the first."""
+    model, other = wrap(network(), kind), torch.optim.SGD([torch.ones(1)])
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    clear = model.zero_grad if "gathered" in ways else lambda: optimizer.zero_grad("zeros" not in ways)
+    iterations = 5 if "often" in ways else 2
+
+    def iterate(iteration, signalled):
+        for i in range(2):
+            if i and signalled:
+                raise Preempted
+            if i == 0 and not {"late", "first"} & ways:
+                clear()
+            if "count" in ways:
+                dist.all_reduce(count := torch.tensor([i]))
+                assert count == WORLD * i
+            if "held" in ways:
+                model.set_requires_all_reduce(i == 1)
+                model.set_reshard_after_backward(i == 1 or "gathered" not in ways)
+            value = loss(model, 2 * iteration + i)
+            if i == 0 and "late" in ways:
+                clear()
+            value.backward()
+            if "other" in ways:
+                other.step()
+
+    for iteration in range(iterations):
+        for tries in itertools.count():
+            try:
+                iterate(iteration, LAST and iteration > 0 and tries == 0)
+                break
+            except (Preempted, braid.AbortedError):
+                if "first" in ways:
+                    clear()
+            braid.torch.settle()
+        optimizer.step()
+        if "first" in ways:
+            clear()
+    check(optimizer, iterations, 2)
+
+
+def a_rank_that_begins_again_takes_all_back():
+    for kind, way in itertools.product(("ddp", "hsdp", "fsdp"), ("first", "late zeros other", "count")):
+        train_with_a_signal(kind, set(way.split()))
+    train_with_a_signal("ddp", {"often"})
+
+
+def held_passes_count_once_whoever_clears_them():
+    for way in ("other", "gathered"):
+        train_with_a_signal("hsdp", {"held", "first", way})
+
+
+def a_rank_that_repeats_a_committed_iteration_is_found():
+    with mock.patch.object(_guard, "_SHARE", 1e-12):  # so that time alone brings no third comparison
+        model = wrap(network(), "ddp")
+        with pytest.raises(braid.DivergedError):
+            for iteration in range(5):
+                model.zero_grad()
+                with contextlib.suppress(braid.AbortedError):
+                    loss(model, iteration).backward()
+                    if LAST and iteration == 2:
+                        braid.torch.settle()
+                    else:
+                        torch.optim.SGD(model.parameters(), lr=0.1).step()
+
+
+def settle_after_a_skipped_update_stops_nobody():
+    for kind in ("ddp", "hsdp"):
+        model = wrap(network(), kind)
+        for iteration in range(4):
+            model.zero_grad()
+            loss(model, iteration).backward()
+            for parameter in model.parameters() if iteration % 2 else []:
+                parameter.data.sub_(parameter.grad)
+            if LAST:
+                braid.torch.settle()
+
+
+def layers_are_not_added_to_each_other():
+    """The sites skip different ones of one size, or take them in different orders."""
+    for paths in ([[0, 2], [1, 2]], [[0, 1, 2], [1, 0, 2]], [[1, 2], [1, 2]]):
+        model = network()
+        model.forward = lambda x: nn.Sequential(*(model[i] for i in paths[LAST]))(x)
+        wrap(model, "hsdp")
+        with pytest.raises(braid.AbortedError) if paths[0] != paths[1] else contextlib.nullcontext():
+            loss(model, 0).backward()
+        for _ in range(1 + len(paths[0])):  # or the same abort at the same place would lose the job
+            dist.barrier()
+
+
+def reentrant_checkpoints_are_right():
+    for kind in ("hsdp", "fsdp"):
+        model = network()
+        model.forward = lambda x: model[2](checkpoint(model[1], checkpoint(model[0], x.requires_grad_(), use_reentrant=True), use_reentrant=True))
+        optimizer = torch.optim.SGD(wrap(model, kind).parameters(), lr=0.1)
+        for iteration in range(2):
+            with abort_at_call(2, LAST), pytest.raises(braid.AbortedError):
+                loss(model, iteration).backward()
+            optimizer.zero_grad()
+            loss(model, iteration).backward()
+            optimizer.step()
+        check(optimizer, 2, 1)
+
+
+def a_first_gather_by_hand_is_retried():
+    model = wrap(network(), "fsdp")
+    with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
+        model.unshard(async_op=True).wait()
+    model.unshard(async_op=True).wait()
+    model.reshard()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    loss(model, 0).backward()
+    optimizer.step()
+    check(optimizer, 1, 1)
+
+
+def ddp_that_is_not_wrapped_anew_is_right_or_raises():
+    def interrupt(gradient):
+        raise Preempted
+
+    for layer, unused in itertools.product((0, 2), (False, True)):
+        group = dist.new_group()
+        model = DistributedDataParallel(network(), process_group=group, find_unused_parameters=unused, bucket_cap_mb=0.00005)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        for _ in range(2):
+            loss(model, 0).backward()
+        hook = model.module[layer].weight.register_hook(interrupt if LAST else lambda gradient: None)
+        with pytest.raises(Preempted if LAST else braid.AbortedError):
+            loss(model, 0).backward()
+        hook.remove()
+        braid.torch.settle(group)
+        optimizer.zero_grad()
+        try:
+            loss(model, 0).backward()
+        except RuntimeError as error:
+            assert "reduction" in str(error) or isinstance(error, braid.BraidError)
+            dist.destroy_process_group(group)
+            continue
+        optimizer.step()
+        check(optimizer, 1, 1)
+
+
+# The guard.
+
+
+@contextlib.contextmanager
+def comparing_always():
+    with mock.patch.object(_guard, "_SHARE", 1e12):
+        yield
+
+
+def frozen_parameters_differ_only_by_their_forward_pass():
+    def update(module, inputs):
+        module.counted.data += RANK
+        module.replaced.data = module.replaced + RANK
+
+    model = network()
+    model.counted, model.replaced, model.still = (nn.Parameter(torch.zeros(2), requires_grad=False) for _ in range(3))
+    model.register_forward_pre_hook(update)
+    with comparing_always():
+        model = wrap(model, "ddp")
+        for _ in range(4):
+            loss(model, 0).backward()
+        model.module.still.data += LAST
+        with pytest.raises(braid.DivergedError, match="still at north"):
+            loss(model, 0).backward()
+
+
+def embeddings_differ_only_in_the_rows_that_were_scaled():
+    torch.manual_seed(0)
+    with comparing_always():
+        model = DistributedDataParallel(nn.Embedding(WORLD + 2, 4, max_norm=0.1))
+        for iteration in range(4):
+            model.zero_grad()
+            model(torch.tensor([RANK])).sum().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+            if RANK == 0:
+                model.module(torch.tensor([WORLD]))
+        model.module.weight.data[WORLD + 1, 0] += LAST
+        with pytest.raises(braid.DivergedError, match="weight at north"):
+            model(torch.tensor([RANK])).sum().backward()
+
+
+def the_guard_is_back_after_an_uneven_join():
+    for momentum in (0, 0.9):
+        with comparing_always():
+            model = wrap(network(), "ddp")
+            optimizer = torch.optim.SGD(model.parameters(), lr=0.1, momentum=momentum)
+
+            def train(iterations):
+                for iteration in range(iterations):
+                    optimizer.zero_grad()
+                    loss(model, iteration).backward()
+                    optimizer.step()
+
+            for _ in range(2):
+                with model.join():
+                    train(RANK)
+            with pytest.raises(braid.DivergedError, match="optimizers") if momentum else contextlib.nullcontext():
+                train(3)
+
+
+def a_pipeline_of_ddp_is_guarded():
+    alone = [dist.new_group([rank]) for rank in range(WORLD)][RANK]
+    model = wrap(network(), "ddp")
+    schedule = ScheduleGPipe(PipelineStage(model, 0, 1, torch.device("cpu"), group=alone), 2, loss_fn=nn.functional.mse_loss)
+    schedule.step(torch.ones(4, 4), target=torch.ones(4, 4))
+    model.module[0].bias.data += LAST
+    with pytest.raises(RuntimeError) as caught:
+        schedule.step(torch.ones(4, 4), target=torch.ones(4, 4))
+    assert isinstance(caught.value.__cause__ or caught.value, braid.DivergedError), caught.value.__cause__
+
+
+def saved(iteration):
+    """A checkpoint, as it comes from a file."""
+    path = Path(f"{STORE}-{RANK}.pt")
+    with torch.random.fork_rng():
+        torch.save(network(100 + iteration).state_dict(), path)
+    return torch.load(path)
+
+
+def through_dcp(model, iteration):
+    folder = f"{STORE}-{RANK}-{iteration}"
+    dcp.save({"model": saved(iteration)}, checkpoint_id=folder, no_dist=True)
+    dcp.load({"model": model.state_dict()}, checkpoint_id=folder, no_dist=True)
+
+
+def by_hand(model, iteration):
+    for parameter, value in zip(model.parameters(), saved(iteration).values()):
+        parameter.data.copy_(value)
+
+
+def plainly(model, iteration):
+    model.load_state_dict(saved(iteration))
+
+
+def start_from(*loads):
+    """Each rank has a seed of its own."""
+    model = network(RANK)
+    for load in loads:
+        load(model)
+    torch.manual_seed(RANK)
+    return DistributedDataParallel(model)
+
+
+def an_older_checkpoint_is_found_before_the_broadcast():
+    for load in (plainly, through_dcp, lambda model, iteration: model.load_state_dict(saved(iteration), assign=True)):
+        start_from(lambda model: load(model, 1))
+        with pytest.raises(braid.DivergedError, match="0.weight at north"):
+            start_from(lambda model: load(model, 1 - LAST))
+    for without in (0, WORLD - 1):
+        with pytest.raises(braid.DivergedError):
+            start_from(lambda model: RANK == without or plainly(model, 1))
+
+
+def what_the_broadcast_is_for_still_works():
+    def overlay(model, duplicate):
+        model.load_state_dict(duplicate(model.state_dict()) | {"0.weight": saved(0)["0.weight"]})
+
+    def at_first_rank(model):
+        return RANK or plainly(model, 1)
+
+    start_from(lambda model: overlay(model, dict))
+    start_from(lambda model: overlay(model, copy.deepcopy))
+    start_from(lambda model: model.load_state_dict(network(RANK + 10).state_dict()))
+    start_from(at_first_rank)
+    start_from(lambda model: plainly(model, 0), at_first_rank)
+    start_from(lambda model: plainly(model, 0), lambda model: model[2].weight.data.add_(RANK))
+
+
+def a_checkpoint_that_is_copied_by_hand_is_found():
+    """With two ranks at each site."""
+    start_from()
+    start_from(lambda model: RANK > 1 or by_hand(model, 1))
+    DistributedDataParallel(network(RANK // 2))
+    with pytest.raises(braid.DivergedError, match="0.weight at north"):
+        start_from(lambda model: by_hand(model, RANK < 4))
+    dist.monitored_barrier(braid.torch.site_group())
+
+
+# Futures.
+
+
+def ones():
+    return torch.ones(1)
+
+
+def with_the_last_rank_held_back(start):
+    """The first rank must get through start() before the last rank begins it."""
+    if LAST:
+        dist.recv(ones(), 0)
+    started = start()
+    if RANK == 0:
+        dist.send(ones(), WORLD - 1)
+    return started
+
+
+def callbacks_keep_their_place_among_the_calls():
+    first, second, third, fourth = (torch.tensor([10.0**i]) for i in range(4))
+    ran = threading.Event()
+
+    def start():
+        chained = dist.all_reduce(first, async_op=True).get_future().then(lambda done: (dist.all_reduce(second), done.value()[0].item()))
+        chained.add_done_callback(lambda done: ran.set())
+        works = [dist.all_reduce(third, async_op=True)]
+        braid.torch.begin()
+        works += [dist.all_reduce(fourth, async_op=True), dist.barrier(async_op=True), braid.torch.commit(async_op=True)]
+        return chained, works
+
+    chained, works = with_the_last_rank_held_back(start)
+    ran.wait()
+    assert all(work.wait() for work in works) and chained.wait()[1] == WORLD
+    assert [first, second, third, fourth] == [WORLD * 10**i for i in range(4)]
+
+
+def a_failure_reaches_whoever_polls_or_chains():
+    def poll(future):
+        while not future.done():
+            threading.Event().wait(0.002)
+
+    for nth, end in [(1, poll), (1, torch.futures.Future.wait), (2, poll)]:
+        later = ones()
+        with at_vote(nth, abort, LAST), pytest.raises(braid.AbortedError):
+            future = with_the_last_rank_held_back(lambda: dist.all_reduce(ones(), async_op=True).get_future())
+            if nth == 2:
+                future = future.then(lambda done: dist.all_reduce(ones()))
+                dist.all_reduce(later, async_op=True)
+            end(future)
+        braid.torch.settle()
+        assert later == 1, "a call after one that failed is not taken"
+        dist.all_reduce(later)
+
+
+def a_callback_may_wait_and_use_another_group():
+    group, total = dist.new_group(), ones()
+    model = DistributedDataParallel(network(), process_group=group)
+
+    def callback(done):
+        torch.futures.wait_all([dist.all_reduce(total, async_op=True).get_future()])
+        dist.all_reduce(total, group=group)
+
+    def start():
+        work = dist.all_reduce(ones(), async_op=True)
+        assert RANK == 0 or work.wait()
+        return torch.futures.collect_all([work.get_future()]).then(callback)
+
+    with_the_last_rank_held_back(start).wait()
+    assert total == WORLD**2 and model
+
+
+def futures_can_be_collected_or_polled_in_a_pass():
+    def poll(futures):
+        while not all(future.done() for future in futures):
+            pass
+
+    for wait in (torch.futures.wait_all, poll, lambda futures: torch.futures.collect_all(futures).then(lambda done: 0).wait()):
+
+        def hook(gradient):
+            totals = [gradient.clone(), gradient.clone()]
+            wait([dist.all_reduce(total, async_op=True).get_future() for total in totals])
+            return sum(totals)
+
+        weight = ones().requires_grad_()
+        weight.register_hook(hook)
+        (weight * 1).backward()
+        assert weight.grad == 2 * WORLD
+
+
+warnings.simplefilter("ignore")
+init_at_site(STORE)
+meshes = {"hsdp": init_device_mesh("cpu", (WORLD, 1), mesh_dim_names=("copies", "shards")), "fsdp": init_device_mesh("cpu", (WORLD,))}
+for case in CASES.split(","):
+    globals()[case]()
+dist.barrier()
+dist.destroy_process_group()

@@ -164,6 +164,7 @@ def settle_alone_stops_nobody():
 
 def a_model_on_part_of_the_world_is_not_retried():
     group = dist.new_group([0, WORLD - 1])
+    dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
     if RANK in (0, WORLD - 1):
         model = DistributedDataParallel(Network(), process_group=group)
         with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
@@ -537,7 +538,7 @@ def an_error_after_the_commit_loses_the_job():
         return
     with mock.patch.object(_pipeline.Pipeline, "_finish", without_memory), pytest.raises(MemoryError):
         dist.all_reduce(mine())
-    with pytest.raises(MemoryError):
+    with pytest.raises(braid.JobLostError, match="MemoryError"):
         dist.all_reduce(mine())
 
 
@@ -561,6 +562,13 @@ def noting_an_invitation_to_retry():
     except braid.AbortedError:
         if RANK == 0:
             Path(STORE).with_name("invited").touch()
+        else:
+            retry_until_lost(dist.barrier, "east has died or left")
+    except braid.JobLostError as lost:
+        assert RANK > 0 or "cannot be tried again" in str(lost)
+    else:
+        pytest.fail("nothing was raised")
+    dist.destroy_process_group()
 
 
 def an_abort_inside_a_sharded_optimizers_step():

@@ -98,8 +98,8 @@ def an_abort_inside_the_pass_is_retried():
 
 
 def a_signal_inside_the_pass_is_retried_or_refused():
-    for switch, held in [(HOLDS[0], []), *itertools.product(HOLDS, [[0, 1]])]:
-        model, optimizer = with_hsdp(on=unsharded)
+    for on, (switch, held) in itertools.product((mesh, unsharded), [(HOLDS[0], []), *itertools.product(HOLDS, [[0, 1]])]):
+        model, optimizer = with_hsdp(on=on)
         accumulate(model, switch, held)
         model[2].on_backward = interrupt
         with pytest.raises(KeyboardInterrupt):
@@ -149,16 +149,17 @@ def held_passes_count_once_after_a_failure_in_another_group():
 
 
 def a_zero_grad_before_settle_is_not_trusted():
-    model, optimizer = with_hsdp(on=unsharded)
-    accumulate(model, HOLDS[0], [0])
-    try:
-        interrupt()
-    except KeyboardInterrupt:
-        optimizer.zero_grad()
-        braid.torch.settle()
-    with pytest.raises(braid.BraidError, match="after any settle"):
+    for on in (mesh, unsharded):
+        model, optimizer = with_hsdp(on=on)
         accumulate(model, HOLDS[0], [0])
-    braid.torch.settle()
+        try:
+            interrupt()
+        except KeyboardInterrupt:
+            optimizer.zero_grad()
+            braid.torch.settle()
+        with pytest.raises(braid.BraidError, match="after any settle"):
+            accumulate(model, HOLDS[0], [0])
+        braid.torch.settle()
 
 
 def a_zero_grad_before_a_later_settle_is_seen():
@@ -195,13 +196,16 @@ def a_signal_among_shards_is_retried():
 
 
 def a_signal_among_shards_is_final():
+    """Each site's last rank has started one all-gather more than its neighbour."""
     model, _ = with_hsdp()
-    model[2].on_forward = interrupt
+    model[2].on_forward = lambda: (RANK % SHARDS and model[3].unshard(async_op=True), interrupt())
     with pytest.raises(KeyboardInterrupt):
         loss(model, 0)
     for call in (braid.torch.settle, lambda: loss(model, 0)):
         with pytest.raises(braid.BraidError, match="share this model's shards"):
             call()
+    if not RANK % SHARDS:
+        model[3].unshard()  # for the sake of later cases, which use the same group
     braid.torch.settle()
 
 
@@ -228,6 +232,11 @@ def a_signal_between_two_reduced_passes_sends_every_site_back():
     if RANK < WORLD - SHARDS:
         with pytest.raises(braid.AbortedError):
             loss(model, 1).backward()
+    else:
+        braid.torch.settle()
+        optimizer.zero_grad()
+        with pytest.raises(braid.AbortedError):
+            loss(model, 0).backward()
     braid.torch.settle()
     optimizer.zero_grad()
     for batch in (0, 1):
@@ -272,7 +281,7 @@ def held_passes_count_once_if_the_root_is_gathered():
 
 
 def a_held_pass_that_fails_must_be_cleared():
-    for on, cleared in [(mesh, True), (unsharded, True), (unsharded, False)]:  # the refusal cuts a pass short, which is final among shards
+    for on, cleared in itertools.product((mesh, unsharded), (True, False)):
         model, optimizer = with_hsdp(on=on)
         model[2].on_backward = a_call
         with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
@@ -281,9 +290,10 @@ def a_held_pass_that_fails_must_be_cleared():
             optimizer.zero_grad()
             accumulate(model, HOLDS[0], [0, 2])
             check(optimizer, [0, 2])
-    with pytest.raises(braid.BraidError, match="zero_grad"):
-        accumulate(model, HOLDS[0], [2])
-    braid.torch.settle()
+            continue
+        with pytest.raises(braid.BraidError, match="zero_grad"):
+            accumulate(model, HOLDS[0], [2])
+        braid.torch.settle()
 
 
 def two_roots_are_one_step():
@@ -302,11 +312,13 @@ def two_roots_are_one_step():
 
 
 def an_all_reduce_hook_is_refused():
-    model = fully_shard(new_network(), mesh=unsharded)
-    braid.torch.hsdp(model)
-    model.set_all_reduce_hook(lambda gradient: gradient.clamp_(-1, 1))
-    with pytest.raises(ValueError, match="set_all_reduce_hook"):
-        loss(model, 0).backward()
+    for on in (mesh, unsharded):
+        model = fully_shard(new_network(), mesh=on)
+        braid.torch.hsdp(model)
+        model.set_all_reduce_hook(lambda gradient: gradient.clamp_(-1, 1))
+        with pytest.raises(ValueError, match="set_all_reduce_hook"):
+            loss(model, 0).backward()
+        braid.torch.settle()
 
 
 def shards_across_sites_are_retried():

@@ -4,17 +4,14 @@ import pytest
 from conftest import run_ranks, seats
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: retries-that-are-refused")
 def test_a_signal_among_shards_is_retried(lab, tmp_path):
     run_ranks(lab, ["sharded_retry_ranks.py", "a_signal_among_shards_is_retried", 2, tmp_path / "store"], {"east": [0, 1], "north": [0, 1]})
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: retries-that-are-refused")
 def test_a_model_on_part_of_the_world_is_retried(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_model_on_part_of_the_world_is_retried", tmp_path / "store"], seats(1), env=lambda rank: {"BRAID_JOB": "part"})
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: drift-that-the-guard-misses")
 def test_drift_is_found_in_frozen_parameters_and_after_a_join(lab, tmp_path):
     case, layout = "drift_is_found_in_frozen_parameters_and_after_a_join", {"east": [0], "north": [0]}
     run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], layout, env=lambda rank: {"BRAID_JOB": "drift"})

@@ -48,13 +48,11 @@ def test_ddp(lab, tmp_path, cases):
     run_ranks(lab, ["retry_ranks.py", ",".join(cases), tmp_path / "store"], seats(1), patience=300)
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: older-checkpoint-under-ddps-broadcast")
 def test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "an_older_checkpoint_is_found_without_that_state", tmp_path / "store"], {"east": [0], "north": [0]})
     assert not (tmp_path / "unnoticed").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: abort-where-no-retry-can-work")
 @pytest.mark.parametrize("case", ["an_abort_inside_a_sharded_optimizers_step", "an_abort_while_a_rank_has_joined"])
 def test_no_retry_is_invited_where_none_can_work(lab, tmp_path, case):
     run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], {"east": [0], "north": [0]})
@@ -62,7 +60,6 @@ def test_no_retry_is_invited_where_none_can_work(lab, tmp_path, case):
         pytest.fail("it raised AbortedError")
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: then-waits-for-its-call")
 def test_a_callback_can_be_added_before_the_other_sites_have_called(team):
     first, *others = syncs = [braid.torch.Sync(job) for job in team.join()]
     with ThreadPoolExecutor() as pool:

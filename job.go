@@ -92,8 +92,7 @@ type JobConfig struct {
 	ExcludeLate bool
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced gets
-	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job. The README's
-	// known issues say when it can commit before it is told.
+	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job.
 	Spares map[string]map[int]int
 }
 
@@ -107,8 +106,9 @@ type Job struct {
 
 	// Guarded by the endpoint's lock.
 	core    *collective.Job
-	groups  []uint32      // that have been opened, ascending
-	doubt   *InDoubtError // the last that was returned; nil once the state has been fetched anew
+	groups  []uint32          // that have been opened, ascending
+	doubt   *InDoubtError     // the last that was returned; nil once the state has been fetched anew
+	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so, until a state is shared
 	changed broadcast
 	closed  bool
 }
@@ -125,7 +125,7 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		if ctx.Err() != nil {
 			e.driver.Do(func(now time.Time) {
 				suspect := j.core.Ledger().Suspect(now)
-				if suspect.Cause == commit.Mismatch {
+				if suspect.Detail != "" {
 					err = fmt.Errorf("%s: %w", suspect.Detail, err)
 				}
 				err = fmt.Errorf("waiting for %s: %w", e.names[suspect.Site], err)
@@ -175,7 +175,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank()}
+	j := &Job{endpoint: e, name: cfg.Name, core: core, siteIDs: core.Sites(), rank: core.Rank(), wanted: map[uint32]uint64{}}
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}
@@ -347,6 +347,9 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 	})
 	if fetch != nil {
 		j.endpoint.driver.Do(func(time.Time) { fetch.Cancel() })
+	}
+	if errors.Is(failure, ErrNoResult) {
+		failure = fmt.Errorf("%w; resume from a checkpoint (a result outlives a host only if the others have it too, and keep it while the next step runs)", failure)
 	}
 	err = errors.Join(err, failure)
 	if err != nil {

@@ -34,6 +34,9 @@ type address struct {
 
 	// A notice that has read the recipient's token was written after all that the token stands for: see post.token.
 	token, read uint32
+	// epoch grows when the sender hears of a relay's new life, or changes its panel. acked is the recipient's, as last heard.
+	epoch, acked uint64
+	panel        mesh.HostSet // of relays
 	claim
 }
 
@@ -43,6 +46,8 @@ type claim struct {
 	established bool   // it has a seat, among members that are enough to decide
 	age         uint64 // of its founding, in milliseconds
 	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
+	claimed     uint64 // the last round that it has set out to decide by half
+	stuck       bool   // in that round, by relays that have forgotten
 }
 
 // news is the sender's state. Between delegates, it speaks for the whole site.
@@ -51,6 +56,7 @@ type news struct {
 	record    record
 	standing  standing
 	stepState stepState // in the record's round
+	wounds    wounds
 
 	// From a delegate to its hosts only.
 	team     uint64 // the id of the seat that its processes have, or would have
@@ -65,6 +71,7 @@ type news struct {
 	stage    stage
 	unheard  mesh.SiteSet // the members that have used up its patience
 	acceptor acceptor[record]
+	revival  revival
 }
 
 // decodeNotice parses a notice. The result does not refer to b.
@@ -98,6 +105,9 @@ func (n *notice) minds() bool { return !n.answer && (n.asks || (n.place == 0 && 
 // possible reports whether the acceptor can be so in the round of the record.
 func (n *news) possible() bool {
 	a, r := &n.acceptor, &n.record
+	if n.revival.gone&^r.sites() != 0 {
+		return false
+	}
 	if a.accepted == 0 {
 		return !a.value.exists()
 	}

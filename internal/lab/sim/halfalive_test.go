@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -103,7 +102,7 @@ func TestRacksAtBothSitesCostSeconds(t *testing.T) {
 
 // bootAfter starts a cluster that has had a fault from the first.
 func bootAfter(t *testing.T, cfg config, fault func(*script)) *script {
-	s := &script{newWorld(1, cfg), t}
+	s := &script{newWorld(scriptSeed(), cfg), t}
 	fault(s)
 	s.boot(10 * time.Millisecond)
 	s.wait(time.Second)
@@ -175,9 +174,9 @@ func TestEachHalfOfASplitSiteIsReached(t *testing.T) {
 	}
 }
 
-// No part is stranded, since each has a host. Lanes try the far relays one by one, several seconds apart.
+// No part is stranded, since each has a host. Trying the far relays one by one would take minutes.
 func TestTwoSplitSitesMeetWithinAMinute(t *testing.T) {
-	known.Issue(t, "two-split-sites-meet-slowly", "it never came about that .* is delivered")
+	heavy(t)
 	const relays = 32
 	s := begin(t, cluster(2, relays, 2))
 	s.wait(2 * time.Second)
@@ -293,7 +292,11 @@ func TestAWayThatWasLostIsUsedAgain(t *testing.T) {
 		}
 	}
 	within(6*time.Second, "left it", func() bool { return delivered() < 10e3 })
-	s.expect(s.rateOf(f, time.Second) > 0, "the stream has stopped")
+	before := bad.process.relay.core.Stats().Delivered
+	rate := s.rateOf(f, time.Second)
+	strayed := bad.process.relay.core.Stats().Delivered - before
+	s.expect(rate > 500e3, "the stream has %.0f bytes a second", rate)
+	s.expect(strayed < 10e3, "%d bytes have gone back to it while it is still lost", strayed)
 	bad.tamper = 0
 	within(13*time.Second, "come back to it", func() bool { return delivered() > 500e3 }) // a first suspension, and a check
 }

@@ -509,6 +509,18 @@ def a_model_on_part_of_the_world_is_retried():
         with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
             backward(model)
         backward(model)
+        check(model)
+
+
+def a_model_beside_calls_on_the_world_is_retried():
+    group = dist.new_group([0, WORLD - 1])
+    dist.barrier()
+    if RANK in (0, WORLD - 1):
+        model = DistributedDataParallel(Network(), process_group=group)
+        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError) as caught:
+            backward(model)
+        if not isinstance(caught.value, braid.AbortedError):
+            Path(STORE).with_name("refused").touch()
 
 
 def drift_is_found_in_frozen_parameters_and_after_a_join():

@@ -1,6 +1,5 @@
 """No retry goes on without end, and a launch that comes again is met. See retry_ranks.py."""
 
-import subprocess
 import sys
 
 import pytest
@@ -78,11 +77,11 @@ def test_a_site_that_is_launched_again_meets_those_that_are_not(lab, tmp_path):
     assert [survivor.wait(PATIENT) for survivor in survivors] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="known issue: death-after-the-meeting")
 def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
     script = tmp_path / "dies.py"
     script.write_text(
-        "import os, torch.distributed as dist, braid.torch\n"
+        "import os, sys, torch.distributed as dist, braid.torch\n"
+        "sys.excepthook = lambda kind, error, trace: os._exit(7 if kind is braid.JobLostError and 'north' in str(error) else 1)\n"
         "if os.environ['BRAID_SITE'] == 'north':\n"
         "    braid.torch._layout.Layout.join = lambda *unused: os._exit(9)\n"
         "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
@@ -91,7 +90,7 @@ def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
     survivor, dead = [lab.start(site, 0, [sys.executable, script], env) for site in ("east", "north")]
     try:
         eventually(lambda: dead.poll() == 9)
-        survivor.wait(5)
+        assert survivor.wait(5) == 7
     finally:
         survivor.terminate()
 

@@ -1,4 +1,4 @@
-"""What is refused, or left unguarded, because the alternative was worse. See journal/bugs."""
+"""Retries that were once refused, and one that still is. See journal/bugs/retries-that-are-refused.md."""
 
 import pytest
 from conftest import run_ranks, seats
@@ -10,6 +10,13 @@ def test_a_signal_among_shards_is_retried(lab, tmp_path):
 
 def test_a_model_on_part_of_the_world_is_retried(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_model_on_part_of_the_world_is_retried", tmp_path / "store"], seats(1), env=lambda rank: {"BRAID_JOB": "part"})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")
+def test_a_model_beside_calls_on_the_world_is_retried(lab, tmp_path):
+    run_ranks(lab, ["retry_ranks.py", "a_model_beside_calls_on_the_world_is_retried", tmp_path / "store"], seats(1), env=lambda rank: {"BRAID_JOB": "beside"})
+    if (tmp_path / "refused").exists():
+        pytest.fail("it was refused")
 
 
 def test_drift_is_found_in_frozen_parameters_and_after_a_join(lab, tmp_path):

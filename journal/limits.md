@@ -13,6 +13,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
+| Under PyTorch: no reentrant checkpoints, and no `wait_all` in a pass | [Both work](bugs/rules-for-pytorch-scripts.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
 | The check of the sum misses small errors, errors that cancel, and slices with infinities | [Every reduction is made twice](bugs/adder-errors-that-cancel.md) |
 | Damage to `src` before its slice is added, or to `dst` after the vote, is unseen | [Both are hashed at the ends of the step](bugs/faulty-host-unseen.md) |
@@ -49,8 +50,18 @@ These were added later.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
 
+These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
+
+- **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
+  alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
+- **[An older checkpoint is not found before DDP's broadcast](bugs/older-checkpoint-under-ddps-broadcast.md) where the ranks hold just what a right script would have given them.** That is so if rank 0's site has loaded
+  one checkpoint more than all the others, which is how a script spreads one. It is so too if weights were written by hand, and the odd site is rank 0's, or there is only one other, or no other has two ranks: the same writes could have
+  been of each site's own random start. The sites then train one model, from the weights of rank 0.
+
 ## Not a broken promise
 
+- Under PyTorch, a script that leaves out `zero_grad()` after a failure, skips other layers than its peers under FSDP2, or does not wrap DDP anew after a signal [gets an error](bugs/rules-for-pytorch-scripts.md).
+  `full_tensor()` on a GPU crashes inside Gloo, with or without Braid.
 - A relay that loses power costs up to 8 s, and a loss may be said 30 s late. Both only delay.
 - A lossy codec's error within its bound gives a result that is within the bound, and the same everywhere.
 - `Fetch` fails for a reduce-scatter, and where every peer has overwritten its `dst`. No live host then holds that result. It was never offered, and the error says what to do.
@@ -66,4 +77,3 @@ These were added later.
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
 - A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.
-- Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

@@ -16,9 +16,9 @@ layers, so `settle()` raises there, before it can wait for a neighbour that is s
 all-reduce came out as a `ValueError`.
 
 A second check found that this abort stopped healthy scripts that call `settle()` only for its count, and missed a signal between two reduced passes. So `settle()` aborts only for a pass
-that was cut, or while the script handles an exception. Otherwise the next forward pass does, if gradients have been cleared unused (`_progress.py`).
+that was cut, or while the script handles an exception. Otherwise [the ranks compare their places](one-rank-begins-again.md).
 
-**Cost.** After a failure the pass runs to its end, on tensors that lack their results. A signal inside a pass ends a job whose model is sharded within a site.
+**Cost.** After a failure the pass runs to its end, on tensors that lack their results. A signal inside a pass [may end](retries-that-are-refused.md) a job whose model is sharded within a site.
 
 **Test.** `ddp_is_retried`, `two_groups_in_any_order`, `a_pass_does_not_join_one_that_was_cut_short` and `a_signal_during_the_commit_spoils_nothing` in `retry_ranks.py`; the cases
 of signals, aborts and roots in `sharded_retry_ranks.py`. The last two flaws have no test of their own.

@@ -9,7 +9,7 @@
 are compared in a lone step, once an iteration. FSDP2 without `hsdp()` is known by its caller, in a pipeline too, and warns that it is unguarded. Parameters that a
 forward pass may change are compared as they were before the first. The guard also compares in the two steps after any failure.
 
-**Cost.** A Python hook for each of DDP's parameters. Later drift in its frozen ones is not seen.
+**Cost.** A Python hook for each of DDP's parameters. Later drift in its frozen ones [went unseen at first](drift-that-the-guard-misses.md).
 
 **Test.** `pipelines_are_guarded` in `sharded_retry_ranks.py`; `every_way_into_ddp_is_guarded`, `an_extra_forward_pass_books_no_comparison`,
 `what_a_forward_pass_changes_may_differ` and `the_guard_compares_after_a_failure` in `retry_ranks.py`.

@@ -1,12 +1,14 @@
-# An older checkpoint that is loaded before DDP wraps the model can go unnoticed
+# An older checkpoint that was loaded before DDP wrapped the model went unnoticed
 
-**Showed.** It was suspected, and the test below shows it. With an optimizer that has state, the second step raises `DivergedError`; with plain SGD, nothing does.
+**Showed.** It was suspected, and the first test below showed it. With an optimizer that has state, the second step raised `DivergedError`; with plain SGD, nothing did.
 
-**Cause.** DDP's constructor gives every rank the weights of rank 0, as on Gloo. The sites then do train one model, though from different iterations of their data.
+**Cause.** DDP's constructor gives every rank the weights of rank 0, as on Gloo. The sites then did train one model, though from different iterations of their data.
 
-**Open.** Comparing before the broadcast would stop every script that seeds each rank differently. So would comparing only what `load_state_dict()` wrote: a usual way to
-fine-tune is to load the model's own random state, with the pretrained part laid over it. The two cannot be told apart from the weights. Loading after wrapping is caught in the first step.
+**Fix.** Comparing all weights before the broadcast would stop every script that seeds each rank differently. So Braid notes what `load_state_dict()` and `dcp.load()` write (`_loaded.py`), and the constructor compares that.
+A value that the load left as it was, or that came from another live model, may be random, and counts only if all ranks have one seed. A rank that has loaded less often than rank 0 is taken to rely on the broadcast.
+For weights that are copied by hand, sites are compared if each one's ranks agree. [What is left](../limits.md#beyond-any-fix) looks just like a right script.
 
-**Cost.** None.
+**Cost.** One more step in DDP's constructor. On a machine with an agent, every PyTorch program that loads a state dict reads its parameters twice more. Braid patches two methods of `Module`, and one function of DCP's.
 
-**Test.** `test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found`, expected to fail; `an_older_checkpoint_under_the_broadcast_is_found` in `retry_ranks.py`.
+**Test.** `test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found`; `an_older_checkpoint_is_found_before_the_broadcast`, `a_checkpoint_that_is_copied_by_hand_is_found`
+and `what_the_broadcast_is_for_still_works` in `place_ranks.py`.

@@ -1,11 +1,13 @@
-# A future's `then()` waits for the call
+# A future's `then()` waited for the call, and its `done()` hid an abort
 
-**Showed.** What is left of `get_future_blocks`: outside a backward pass, a rank that adds a callback and then sends what the others need before they call deadlocks until the timeout.
+**Showed.** What was left of `get_future_blocks`: outside a backward pass, a rank that added a callback and then sent what the others needed deadlocked until the timeout. Independent checks also found that
+`done()` became true after an abort, with the tensor unreduced; and that a callback of `collect_all()` hung if it waited for a new future, or used another group.
 
-**Cause.** Callbacks run on the caller's thread.
+**Cause.** Callbacks ran on the caller's thread, since on another their collectives would race with the caller's. Those of `collect_all()` ran on the one thread that completes futures.
 
-**Open.** On another thread, a callback's collectives would race with the caller's, and could be summed with the wrong ones. Giving that thread steps of its own has not been tried.
+**Fix.** Callbacks have a thread of their own, and run in the order in which they were added (`_futures.py`). Calls that the caller makes meanwhile return at once, and are started behind them, so the order is
+the one that waiting gave. A callback is told of a failure, but only the caller may go on after it. `done()` raises, as `is_completed()` does. `collect_all()` gives a future of Braid's.
 
-**Cost.** None.
+**Cost.** One more thread. A callback cannot retry its own call.
 
-**Test.** `test_a_callback_can_be_added_before_the_other_sites_have_called`, expected to fail.
+**Test.** `test_a_callback_can_be_added_before_the_other_sites_have_called`; the last four cases of `place_ranks.py`.

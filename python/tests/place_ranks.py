@@ -24,7 +24,7 @@ from torch.utils.checkpoint import checkpoint
 
 import braid
 import braid.torch
-from braid.torch import _guard
+from braid.torch import _compat, _guard, _site
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -270,13 +270,14 @@ def the_guard_is_back_after_an_uneven_join():
 
 def a_pipeline_of_ddp_is_guarded():
     alone = [dist.new_group([rank]) for rank in range(WORLD)][RANK]
-    model = wrap(network(), "ddp")
+    model = DistributedDataParallel(network(), find_unused_parameters=True)  # or else PyTorch fails to reorder its buckets
     schedule = ScheduleGPipe(PipelineStage(model, 0, 1, torch.device("cpu"), group=alone), 2, loss_fn=nn.functional.mse_loss)
-    schedule.step(torch.ones(4, 4), target=torch.ones(4, 4))
+    with comparing_always():
+        schedule.step(torch.ones(4, 4), target=torch.ones(4, 4))
     model.module[0].bias.data += LAST
     with pytest.raises(RuntimeError) as caught:
         schedule.step(torch.ones(4, 4), target=torch.ones(4, 4))
-    assert isinstance(caught.value.__cause__ or caught.value, braid.DivergedError), caught.value.__cause__
+    assert isinstance(caught.value.__cause__ or caught.value, braid.DivergedError)
 
 
 def saved(iteration):
@@ -344,6 +345,21 @@ def a_checkpoint_that_is_copied_by_hand_is_found():
     with pytest.raises(braid.DivergedError, match="0.weight at north"):
         start_from(lambda model: by_hand(model, RANK < 4))
     dist.monitored_barrier(braid.torch.site_group())
+
+
+def only_the_caller_launches_nccl():
+    """With two ranks at each site, whose Gloo groups stand in for NCCL's."""
+    native_group, of_nccl = _compat.native_group, []
+
+    def recorded(store, rank, size, timeout, nccl):
+        group = native_group(store, rank, size, timeout, False)
+        of_nccl.extend([group] * nccl)
+        return group
+
+    with mock.patch.object(_site, "_uses_nccl", lambda: True), mock.patch.object(_compat, "native_group", recorded):
+        sync, own = dist.new_group().sync, braid.torch.site_group()
+    sync.all_reduce(total := ones()).wait()
+    assert total == WORLD and of_nccl == [own] and not sync.site.sending.nccl and not sync.site.receiving.nccl
 
 
 # Futures.

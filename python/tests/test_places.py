@@ -34,5 +34,5 @@ def test_one_rank_at_each_site(lab, tmp_path, cases):
     run_ranks(lab, ["place_ranks.py", ",".join(cases), tmp_path / "store"], seats(1), patience=300)
 
 
-def test_a_checkpoint_that_is_copied_by_hand_is_found(lab, tmp_path):
-    run_ranks(lab, ["place_ranks.py", "a_checkpoint_that_is_copied_by_hand_is_found", tmp_path / "store"], seats(2))
+def test_two_ranks_at_each_site(lab, tmp_path):
+    run_ranks(lab, ["place_ranks.py", "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl", tmp_path / "store"], seats(2))

@@ -7,6 +7,7 @@ knows the whole world, so a subgroup needs no store that spans sites.
 
 from __future__ import annotations
 
+import functools
 import json
 import logging
 import os
@@ -15,21 +16,24 @@ import time
 import uuid
 import zlib
 from collections import Counter
-from contextlib import contextmanager
+from concurrent.futures import Future, wait
+from contextlib import ExitStack, contextmanager
 from datetime import timedelta
-from typing import Any, Iterable, Iterator, NamedTuple, Sequence
+from typing import Any, Callable, Iterable, Iterator, NamedTuple, Sequence
 
 import numpy as np
 
 from .._connection import Connection
 from .._mail import Mailbox
-from ..errors import AbortedError, BraidError
+from ..errors import AbortedError, BraidError, JobLostError
 from ..job import Job, join
 
 log = logging.getLogger("braid")
 
 _QUIET_WAIT = 15.0  # seconds: sites' launches are seldom closer, and after longer a user wonders what hangs
 _POLL = 0.02  # seconds between looks at a store, which cannot say when a key has changed
+_ROUND = 0.5  # seconds between looks at whether every launch still lives, while the world's job is being joined
+_DIED = "a launch has ended since the sites met, and before all had joined: launch every site again"
 _names: Counter[str] = Counter()
 
 
@@ -48,6 +52,35 @@ def _reminder(hint: str, sites: Iterable[str], *more: str) -> Iterator[None]:
         yield
     finally:
         timer.cancel()
+
+
+def _in_background(call: Callable[[], Job]) -> Future[Job]:
+    """On a thread that does not hold up the process's exit, as it may be given up."""
+    future: Future[Job] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(call())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name="braid-join", daemon=True).start()
+    return future
+
+
+def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
+    """A join waits for a rank that has never come, whatever has become of it. The meeting's job knows of a first rank's death."""
+    with meeting:
+        while True:
+            if wait([joining], _ROUND).done:
+                joining.result()
+            try:
+                if meeting.all_reduce(np.array([joining.done()], np.uint8), "min")[0]:
+                    return
+            except BraidError as error:
+                if joining.done():  # the world's job will tell
+                    return
+                raise JobLostError(f"{_DIED} ({error})") from error
 
 
 class Run:
@@ -73,17 +106,19 @@ class Run:
         with _reminder(hint + remark, self.first_hosts, self.name):
             return join(name, **options)
 
-    def meet(self, message: Any, timeout: float) -> list[Any]:
-        """Swap a message with the first rank of every site."""
+    def meet(self, message: Any, timeout: float) -> tuple[list[Any], Job]:
+        """Swap a message with the first rank of every site. The job in which they met is the caller's to close."""
         deadline, own = time.monotonic() + timeout, np.frombuffer(json.dumps(message).encode(), np.uint8)
         hosts = {site: [host] for site, host in self.first_hosts.items()}
-        with self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout) as job:
+        with ExitStack() as stack:
+            job = stack.enter_context(self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout))
             while True:
                 try:
                     with job.step() as step:
                         sizes = step.all_gather(np.array(own.size)).wait()
                         rows = step.all_gather(np.resize(own, sizes.max())).wait()
-                    return [json.loads(row[:size].tobytes()) for row, size in zip(rows, sizes)]
+                    stack.pop_all()
+                    return [json.loads(row[:size].tobytes()) for row, size in zip(rows, sizes)], job
                 except AbortedError:  # a site was launched again meanwhile
                     if time.monotonic() > deadline:
                         raise
@@ -126,6 +161,7 @@ class Layout:
 
     def __init__(self, name: str, cards: Sequence[Card], rank: int, mailbox: Mailbox) -> None:
         self.name, self.cards, self.rank, self.mailbox = name, cards, rank, mailbox
+        self._watch: Callable[[Future[Job]], None] | None = None  # returns when the first join has ended, or raises if it never will
         self.by_site: dict[str, list[int]] = {}
         for r, card in enumerate(cards):
             self.by_site.setdefault(card.site, []).append(r)
@@ -145,10 +181,25 @@ class Layout:
             return self
         key = f"braid/{self.name}/world"
         if self.rank == 0:
-            store.set(key, json.dumps(Run(self.cards[0].host).meet(self.cards, timeout)))
+            launches, meeting = Run(self.cards[0].host).meet(self.cards, timeout)
+            store.set(key, json.dumps(launches))
+
+        def watch(joining: Future[Job]) -> None:
+            while self.rank != 0 and not wait([joining], _ROUND).done:
+                if store.check([f"{key}/lost"]):
+                    raise JobLostError(store.get(f"{key}/lost").decode())
+            try:
+                if self.rank == 0:
+                    _stay_until_all_have_joined(meeting, joining)
+            except JobLostError as lost:
+                store.set(f"{key}/lost", str(lost))
+                raise
+
         store.wait([key], timedelta(seconds=2 * timeout))  # the first rank's error is the one that says why
         cards = [Card(*card) for launch in json.loads(store.get(key)) for card in launch]
-        return Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox)
+        world = Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox)
+        world._watch = watch
+        return world
 
     def part(self, ranks: Sequence[int]) -> Layout:
         """A new group of some of these ranks, this one among them. It borrows the mailbox."""
@@ -162,5 +213,10 @@ class Layout:
         on_this_host = [r for r in self.neighbours if self.cards[r].host == self.cards[self.rank].host]
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
         name, local_rank = self.name + purpose, on_this_host.index(self.rank)
+        call = functools.partial(join, name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
+        watch, self._watch = self._watch, None
         with _reminder("waiting for ranks at %s to make the same process group: every rank must make the same groups and meshes", ranks):
-            return join(name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
+            if watch is None:
+                return call()
+            watch(joining := _in_background(call))
+            return joining.result()

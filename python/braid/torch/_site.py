@@ -31,6 +31,11 @@ def _uses_nccl() -> bool:
     return torch.cuda.is_available() and dist.is_nccl_available() and os.environ.get("BRAID_SITE_BACKEND") != "gloo"
 
 
+def _threads_use_nccl() -> bool:
+    """NCCL is safe only if all ranks launch in one order, on all their communicators. Braid's two threads keep none with the caller's."""
+    return _uses_nccl() and os.environ.get("BRAID_SITE_BACKEND") == "nccl"
+
+
 def _outlasting(timeout: float) -> timedelta:
     """How long a rank waits for its neighbour, given the job's timeout.
 
@@ -43,6 +48,11 @@ def _outlasting(timeout: float) -> timedelta:
 def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
     """A process group of PyTorch's own: Gloo, with NCCL for tensors on a GPU."""
     return _compat.native_group(store, rank, size, timeout, _uses_nccl())
+
+
+def threads_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
+    """The same for a Channel."""
+    return _compat.native_group(store, rank, size, timeout, _threads_use_nccl())
 
 
 class Landing:
@@ -209,7 +219,7 @@ class Site:
                                  f"{rank} of {size} in its site's group: pass that group, and list the ranks in its order")
             shards = max(counts)
             self.groups = list(range(rank, shards, size))
-        nccl = _uses_nccl() if nccl is None else nccl
+        nccl = _threads_use_nccl() if nccl is None else nccl
         self.sending, self.receiving = Channel(sending, nccl, shards), Channel(receiving, nccl, shards)
 
     def set_timeout(self, timeout: float) -> None:
@@ -220,7 +230,7 @@ class Site:
     @classmethod
     def like(cls, job: Job, group: Any) -> Site:
         """The site of a group's ranks. The group itself is left to its owner, whose thread may be using it."""
-        nccl = group is not None and "nccl" in dist.get_backend_config(group)
+        nccl = group is not None and "nccl" in dist.get_backend_config(group) and _threads_use_nccl()
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             if group is None or group.size() == 1:

@@ -27,7 +27,7 @@ from ._compat import in_backward
 from ._futures import in_callback
 from ._layout import Layout
 from ._recovery import ShardedAcrossSites
-from ._site import Site, native_group
+from ._site import Site, native_group, threads_group
 from ._staging import Ready, Streams, raw, tensor_of
 from ._work import MessageWork, Work
 from .sync import Sync, note_message
@@ -62,7 +62,7 @@ def _root(opts: Any) -> int:
 class BraidProcessGroup(_compat.ProcessGroup):
     """A process group that spans sites. init_process_group("braid") makes one.
 
-    Ranks of one site share a Gloo or NCCL group, and Braid carries only what must leave the site.
+    Ranks of one site share a Gloo group, and Braid carries only what must leave the site.
     """
 
     def __init__(self, store: Any, layout: Layout, timeout: timedelta, owns_mailbox: bool = False) -> None:
@@ -97,7 +97,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             store = dist.PrefixStore(f"{self.layout.name}{purpose}/{job.site}/{name}", self._store)
-            return native_group(store, job.site_rank, neighbours, outlasting) if neighbours > 1 else None
+            return threads_group(store, job.site_rank, neighbours, outlasting) if neighbours > 1 else None
 
         return Sync(job, Site(job, new_group))
 

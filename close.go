@@ -2,6 +2,7 @@ package braid
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -30,7 +31,8 @@ func (e *Endpoint) Close() error {
 
 // Shutdown closes the endpoint's jobs and resets its open streams. It then waits until other hosts have all that it owes
 // them, and closes the endpoint. It owes what was written to streams that were closed, and each job's last outcome. So a
-// program that ends with it loses nothing to an outage or a slow reader. A host whose process has ended is owed nothing.
+// program that ends with it loses nothing to an outage or a slow reader. A host whose process has ended is not waited for.
+// But if it ended, at any time, before it had all of a stream that was closed here, the error says so.
 //
 // It gives up when ctx ends, or on a host that has been silent for longer than patience. It then resets the streams that are
 // left, and its error names the hosts. Only the first call of Shutdown or Close does anything, and others wait for it.
@@ -45,7 +47,12 @@ func (e *Endpoint) Shutdown(ctx context.Context, patience time.Duration) (err er
 		})
 		jobs.Wait()
 		err = e.payDebts(ctx, patience)
-		e.driver.Do(e.core.Streams.AbortAll)
+		e.driver.Do(func(now time.Time) {
+			for _, lost := range e.describe("the data of closed streams", e.core.Streams.Lost()) {
+				err = errors.Join(err, fmt.Errorf("close: the far end was gone before it had acknowledged %s", lost))
+			}
+			e.core.Streams.AbortAll(now)
+		})
 		parting, cancel := context.WithTimeout(context.Background(), partingTime)
 		defer cancel()
 		_ = e.poll(parting, e.core.Quiet) // whoever misses a reset hears from its relays that this process has ended

@@ -357,7 +357,7 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 
 // Close leaves the job, aborting a step that is open. It waits a few seconds, at
 // most, until the other hosts know the last outcome. Afterwards the job holds none of the caller's buffers.
-// The endpoint tells any that were cut off when they return, so end it with [Endpoint.Shutdown].
+// The endpoint tells any that were cut off when they return, and of a [Step.Abort] that they missed, so end it with [Endpoint.Shutdown].
 // An elastic job goes on without this site at once, and aborts nothing.
 func (j *Job) Close() error {
 	j.close(closeTime)

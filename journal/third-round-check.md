@@ -34,7 +34,5 @@ Many small fixes were only read. The last mends to the PyTorch client's recovery
 
 These were seen too, and have neither a fix nor a test yet:
 
-- `braid export` replaces a `node.yaml` that was edited on the node's own machine.
-- A rank that dies during an outage is announced for only 30 s.
 - A script that ignores `Elastic.passed_over` can write a wrong checkpoint, and a stale state that is given to plain `ShareState` is dated wrongly.
 - A site that is launched again after its elastic run is over waits until its timeout.

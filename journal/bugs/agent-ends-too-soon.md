@@ -20,7 +20,7 @@ An independent check found the same loss in tunnels: a forwarder that stopped re
 what is in their sockets first, and the endpoint owes that (`test_what_an_agents_command_wrote_last_outlasts_an_outage`).
 
 **Cost.** In an outage a site's machines are held until it ends, or for the timeout. If a site loses every relay just after it has heard the outcome,
-the others cannot know that, wait, and exit with an error. `Close` now also returns an error for an outcome that it could not deliver. A rank's death in an outage is announced for only 30 s, after which the others find it at their timeout.
+the others cannot know that, wait, and exit with an error. `Close` now also returns an error for an outcome that it could not deliver.
 One new kind of
 collective message, and one new call.
 

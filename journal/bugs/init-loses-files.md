@@ -12,4 +12,5 @@ An independent check found that this let two `braid init` at once spoil the auth
 
 **Cost.** Two syncs for each file that changes. A cluster cannot be renamed in place.
 
-**Test.** `TestANewFileIsNeverSeenHalfWritten` and `TestInitRefusesAnotherClustersFile` in `internal/sys/config`. No test cuts the power.
+**Test.** `TestANewFileIsNeverSeenHalfWritten`, `TestInitRefusesAnotherClustersFile` and `TestAllThatInitAndRevokeWriteOutlastsAPowerCut` in `internal/sys/config`.
+The last cuts no power, but follows what has been synced. `TestRevocationsAtOnceAreAllKept` in `internal/run/cli` is for the lock of `cert`.

@@ -59,6 +59,25 @@ def death():
         tell(f"{site} has finished", error)
 
 
+def death_of_an_impatient_rank():
+    """Its agent closes the job after its patience, of a few seconds. The others take no step until the outage is over."""
+    job = join(patience=3)
+    job.all_reduce(np.ones(1, np.float32))
+    tell(f"{site} is ready")
+    if site == "north":
+        hear("go")
+        os.kill(os.getpid(), signal.SIGKILL)
+    hear("it is over")
+    for _ in range(20):
+        try:
+            job.barrier()
+        except braid.AbortedError as error:
+            reason = str(error)
+            if "died" in reason:
+                break
+    tell(f"{site} has finished", reason)
+
+
 def last_sends():
     """East sends one message, and when it is told to, up to so many more, until the agent takes none. West counts them."""
     mailbox, count = Mailbox(timeout), 0

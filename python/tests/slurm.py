@@ -63,7 +63,8 @@ class Slurm:
         keys = subprocess.check_output([lab.binary, "export", site, "host", "--dir", store])
         subprocess.run(["tar", "x", "-C", folder / "keys"], input=keys, check=True)
         for file in folder.glob("keys/*/node.yaml"):  # the lab ties each host's admin address to one machine
-            file.write_text(re.sub("admin: .*", 'admin: ":9400"', file.read_text()))
+            _seal, settings = file.read_text().split("\n", 1)
+            file.write_text(re.sub("admin: .*", 'admin: ":9400"', settings))
 
     def _start_munge(self):
         key, sock = self.folder / "munge.key", self.folder / "munge.sock"

@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from conftest import SITES
+from conftest import SITES, eventually
 from ending import Run
 
 
@@ -48,3 +48,15 @@ def test_the_death_of_the_agents_own_command_is_heard_once_an_outage_ends(bare_l
     bare_lab.undo()
     assert "died" in run.hear("east has finished")
     assert run.statuses() == [0, 0, 128 + signal.SIGKILL]
+
+
+def test_a_death_is_heard_though_the_outage_outlasts_the_dead_ranks_job(bare_lab, tmp_path):
+    run = Run(bare_lab, tmp_path, "death_of_an_impatient_rank", SITES)
+    for site in SITES:
+        run.hear(f"{site} is ready")
+    bare_lab.fault("isolate", "site/north")
+    run.tell("go")
+    eventually(lambda: "closed" in run.log("north") or run.agents["north"].poll() is not None)
+    bare_lab.undo()
+    run.tell("it is over")
+    assert "died" in run.hear("east has finished")

@@ -2,8 +2,10 @@ package collective
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -11,6 +13,9 @@ import (
 
 // A closed job tells its outcomes to whoever asks, but only while its endpoint runs. So the endpoint must know when nobody is left
 // to ask. It sends each host that may be in doubt a reliable message, which that host refuses for as long as it is.
+//
+// If the caller has asked for an abort that is still undecided, the message carries the reason, as the job's last word. The
+// others would otherwise wait for this host until their deadlines, since a job that has closed asks for nothing.
 
 // debt is an outcome that a host may not have heard.
 type debt struct {
@@ -27,13 +32,75 @@ func (j *Job) NoteDebts(now time.Time) {
 	e := j.engine
 	view, _ := j.ledger.View()
 	m := message{kind: kindHeard, job: j.id, opName: opName{view: view, step: j.ledger.Next()}}
-	for _, h := range j.ledger.Untold() {
+	hosts := j.ledger.Untold()
+	if s := j.step; j.elastic == nil && s != nil && s.request.Detail != "" && j.ledger.Err() == nil {
+		m.body, hosts = []byte(s.request.Detail), j.neighbours()
+	}
+	for _, h := range hosts {
 		if e.knows(h) {
 			d := &debt{job: j}
-			d.message = transport.Message{To: h, Type: transport.TypeCollective, Class: wire.Control, Owner: d, Head: m.appendHead(nil, e.transport.Protocol(h))}
+			d.message = transport.Message{To: h, Type: transport.TypeCollective, Class: wire.Control, Owner: d,
+				Head: m.appendHead(nil, e.transport.Protocol(h)), Body: m.body}
 			e.debts = append(e.debts, d)
 			e.transport.Send(now, &d.message)
 		}
+	}
+}
+
+// neighbours returns the hosts that this one talks to about a fixed job's outcomes.
+func (j *Job) neighbours() []mesh.Host {
+	own := j.cfg.Hosts[j.rank]
+	if own[0] != j.engine.transport.Self() {
+		return own[:1]
+	}
+	hosts := slices.Clone(own[1:])
+	for rank, site := range j.cfg.Hosts {
+		if rank != j.rank {
+			hosts = append(hosts, site[0])
+		}
+	}
+	return hosts
+}
+
+// lastWord is the abort that a host had asked for when it closed the job.
+type lastWord struct {
+	view, step uint64 // the first step whose outcome has not been looked at
+	fault      commit.Fault
+	tries      int
+	asked      bool // for that step
+}
+
+// mostTries ends the aborts for a last word that other reasons keep being preferred to.
+const mostTries = 4
+
+func (j *Job) hearLastWord(now time.Time, from mesh.Host, m message) {
+	view, ok := j.ledger.View()
+	if len(m.body) > 0 && j.elastic == nil && j.has(from) && ok && view == m.view && j.word == nil && m.step <= j.ledger.Next()+1 {
+		detail := strings.ToValidUTF8(string(m.body[:min(len(m.body), commit.MaxDetail)]), "")
+		j.word = &lastWord{view: view, step: m.step, fault: commit.Fault{Site: from.Site, Cause: commit.Requested, Detail: detail}}
+		j.settle(now)
+	}
+}
+
+// passOnLastWord asks for aborts in the name of a host that has closed the job, until one gives its reason.
+// No later step of the view could commit without that host.
+func (j *Job) passOnLastWord(now time.Time) {
+	w := j.word
+	if view, ok := j.ledger.View(); w == nil || !ok || view != w.view {
+		j.word = nil
+		return
+	}
+	for ; w.step < j.ledger.Next(); w.step++ {
+		outcome, decided := j.ledger.Outcome(w.step)
+		if !decided || outcome.Fault == w.fault || w.tries == mostTries {
+			j.word = nil
+			return
+		}
+		w.asked = false
+	}
+	if w.step == j.ledger.Next() && !w.asked {
+		w.tries, w.asked = w.tries+1, true
+		j.ledger.Abort(now, w.step, w.fault)
 	}
 }
 

@@ -125,6 +125,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 		if j.lacksOutcome(m) {
 			return transport.Refused
 		}
+		j.hearLastWord(now, from, m)
 		return transport.Used
 	}
 	m.frame = f

@@ -72,6 +72,7 @@ type Job struct {
 	watched []mesh.Host
 	planned bool // a controller has been alive since the job began
 	stall   stallWatch
+	word    *lastWord // of a host that has closed the job
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -279,7 +280,11 @@ func (j *Job) Leave(now time.Time) {
 	switch {
 	case j.step == nil:
 	case j.elastic == nil:
+		asked := j.step.request
 		j.step.Abort(now, "the job was closed")
+		if j.step != nil {
+			j.step.request = asked // only the caller's is a last word
+		}
 	default:
 		j.step.Detach() // the others finish it without this site
 	}
@@ -330,6 +335,7 @@ func (j *Job) settle(now time.Time) {
 	if j.step != nil {
 		j.step.advance(now)
 	}
+	j.passOnLastWord(now)
 	j.endDecidedStep()
 	j.followMembers(now)
 	j.engine.transport.TickBy(j.ledger.Deadline())

@@ -45,3 +45,39 @@ func TestAnOutcomeIsOwedUntilItIsHeardHoweverManyJobsCloseSince(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAbortThatWasAskedForInAnOutageIsHeardAfterTheJobHasClosed(t *testing.T) {
+	for _, missed := range []int{0, 1} { // aborts that the others decide meanwhile
+		o := newOverlay(t, 3)
+		jobs, steps := o.beginJob(collective.JobConfig{Patience: time.Hour})
+		decided := func() bool {
+			_, decided := steps[0].Outcome()
+			return decided
+		}
+		o.cut = mesh.SetOf(2)
+		steps[2].Abort(o.now, "a rank died")
+		jobs[2].Leave(o.now)
+		jobs[2].NoteDebts(o.now)
+		jobs[2].Close()
+		for range missed {
+			steps[0].Expire(o.now)
+			o.until(time.Minute, "a deadline's abort", decided)
+			steps[0] = jobs[0].Begin(o.now)
+		}
+		for range time.Minute / hop {
+			o.step()
+		}
+		o.cut = 0
+		o.until(30*time.Second, "hearing of the death", decided)
+		if outcome, _ := steps[0].Outcome(); outcome.Fault.Site != 2 || outcome.Fault.Detail != "a rank died" {
+			t.Errorf("the outcome is %+v", outcome)
+		}
+		next := jobs[0].Begin(o.now)
+		for range 10 * time.Second / hop {
+			o.step()
+		}
+		if outcome, decided := next.Outcome(); decided || len(o.sites[2].Collectives.Owed()) > 0 {
+			t.Errorf("afterwards, the next step has the outcome %+v, and %v are owed", outcome, o.sites[2].Collectives.Owed())
+		}
+	}
+}

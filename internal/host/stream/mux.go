@@ -36,9 +36,11 @@ const (
 	kindWindow // the offset up to which the receiver may send
 	kindData   // the offset; then the data
 	kindLast   // as kindData, and the stream ends there
-	kindStop   // the sender reads no more, but finishes writing
-	kindReset
+	kindStop   // the sender reads no more, but finishes writing; hasAll if that is because it has read the end
+	kindReset  // if the sender's endpoint is closing, one more than the bytes that it has
 	kindResume // the reader has caught up, so the chunks that were refused are worth sending again
+
+	hasAll = 1
 
 	headSize = wire.MessageOverhead + 17
 )
@@ -63,6 +65,7 @@ type Mux struct {
 	lastID    uint64
 	swept     time.Time
 	mourned   time.Time
+	lost      map[mesh.Host]bool // see Lost
 
 	send    sendPool
 	receive receivePool
@@ -76,7 +79,7 @@ type opening struct {
 // New returns a mux, and makes it t's handler for streams.
 func New(t *transport.Transport) *Mux {
 	m := &Mux{transport: t, streams: make(map[uint64]*Stream), opened: make(map[opening]*Stream),
-		listeners: make(map[uint16]*Listener)}
+		listeners: make(map[uint16]*Listener), lost: make(map[mesh.Host]bool)}
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
 	m.send.borrowedBy = make(map[mesh.Host]int)
 	t.Handle(transport.TypeStream, m)
@@ -236,7 +239,7 @@ func (m *Mux) PeerRestarted(now time.Time, h mesh.Host) {
 		case s.dialling(): // ask the new process
 			s.handshake = m.control(now, h, kindOpen, s.id, uint64(s.port))
 		default:
-			s.fail(ErrReset)
+			s.bereave(0)
 		}
 	}
 }
@@ -253,6 +256,7 @@ func (m *Mux) Tick(now time.Time) {
 	m.swept = now
 	for _, s := range m.all() {
 		if s.abandoned(now) {
+			s.noteLoss(0)
 			s.Abort(now)
 		}
 	}
@@ -269,7 +273,7 @@ func (m *Mux) mourn(now time.Time) {
 	slices.SortFunc(orphans, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
 	for _, s := range orphans {
 		s.control(now, kindReset, 0) // in case something between the host and its relay only feigned that end
-		s.fail(ErrReset)
+		s.bereave(0)
 	}
 }
 
@@ -284,10 +288,13 @@ func (m *Mux) Owed() []mesh.Host {
 	return slices.Collect(maps.Keys(owed))
 }
 
-// AbortAll breaks every stream at both ends, even those that were closed and are still delivering.
+// Lost returns the hosts, in no order, whose endpoint ended before it had all that was written to a stream that has been closed.
+func (m *Mux) Lost() []mesh.Host { return slices.Collect(maps.Keys(m.lost)) }
+
+// AbortAll breaks every stream at both ends, even those that were closed and are still delivering. It is for an endpoint that closes.
 func (m *Mux) AbortAll(now time.Time) {
 	for _, s := range m.all() {
-		s.Abort(now)
+		s.reset(now, 1+s.in.next)
 	}
 }
 
@@ -298,7 +305,7 @@ func (m *Mux) Shutdown(now time.Time) {
 	}
 	for _, s := range m.all() {
 		if !s.closed {
-			s.Abort(now)
+			s.reset(now, 1+s.in.next)
 		}
 	}
 }

@@ -24,6 +24,7 @@ type Stream struct {
 	planned     bool // a controller has been alive since it opened
 	closed      bool // by its user
 	gone        bool // from the mux
+	short       bool // the far endpoint ended without all that was written
 	err         error
 	created     time.Time
 
@@ -76,6 +77,9 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 		return transport.Used
 	case kind == kindAccept || kind == kindRefuse:
 		return transport.Repeated
+	case kind == kindReset && number > 0:
+		s.bereave(number - 1)
+		return transport.Used
 	case kind == kindReset:
 		s.fail(ErrReset)
 		return transport.Used
@@ -92,7 +96,11 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 	case kindResume:
 		s.resume(now)
 	case kindStop:
-		s.stopSending(ErrReset)
+		if number == hasAll && s.out.ended {
+			s.stopSending(nil)
+		} else {
+			s.stopSending(ErrReset)
+		}
 		s.finish()
 	default:
 		return s.receive(now, number, data, kind == kindLast, f)
@@ -127,6 +135,11 @@ func (s *Stream) Close(now time.Time) {
 	s.closed = true
 	if !s.gone && (!s.in.ended || s.in.read < s.in.end) {
 		s.control(now, kindStop, 0)
+	} else if !s.gone && s.in.end > 0 { // its acknowledgements may be lost, and this process may end before it can repeat them
+		s.control(now, kindStop, hasAll)
+	}
+	if s.short {
+		s.mux.lost[s.peer] = true
 	}
 	s.dropReceived()
 	_ = s.CloseWrite(now) // if writing has already failed, the far end knows
@@ -135,12 +148,29 @@ func (s *Stream) Close(now time.Time) {
 }
 
 // Abort breaks the stream at both ends.
-func (s *Stream) Abort(now time.Time) {
+func (s *Stream) Abort(now time.Time) { s.reset(now, 0) }
+
+func (s *Stream) reset(now time.Time, number uint64) {
 	if !s.gone && s.peerID != 0 {
-		s.control(now, kindReset, 0)
+		s.control(now, kindReset, number)
 	}
 	s.closed = true
 	s.fail(net.ErrClosed)
+}
+
+// bereave breaks a stream whose far endpoint has ended, and is known to have had so many bytes.
+func (s *Stream) bereave(had uint64) {
+	s.noteLoss(had)
+	s.fail(ErrReset)
+}
+
+// noteLoss remembers that bytes are about to be dropped, since no call on a closed stream can say so.
+func (s *Stream) noteLoss(had uint64) {
+	o := &s.out
+	s.short = o.chunks.Len() > 0 && max(had, (*o.chunks.At(0)).offset) < o.written
+	if s.short && s.closed {
+		s.mux.lost[s.peer] = true
+	}
 }
 
 // fail breaks the stream here. If all that the far end wrote has arrived, it can still be read.

@@ -135,3 +135,38 @@ func TestDiallingAClosedPortIsRefused(t *testing.T) {
 		t.Error(s.Err())
 	}
 }
+
+func TestBytesThatDieWithTheFarProcessAreReported(t *testing.T) {
+	for _, closes := range []string{"before", "after"} {
+		e := newEnds(t)
+		near, _ := e.connect()
+		near.Write(e.Now, noise(1<<20)) // more than a reader's window
+		if closes == "before" {
+			near.Close(e.Now)
+		}
+		e.Restart(1)
+		e.start(1)
+		e.Until("the stream breaks", func() bool { return near.Err() != nil })
+		near.Close(e.Now)
+		if len(e.muxes[0].Lost()) != 1 {
+			t.Errorf("closed %s its reader died, and no loss is reported", closes)
+		}
+	}
+}
+
+func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
+	for size := range 40 {
+		e := newEnds(t)
+		near, far := e.connect()
+		e.Loss = 0.3
+		e.carry(near, far, noise(1+size<<12), near.Close)
+		far.Close(e.Now)
+		e.Until("nothing is in flight", e.Hosts[1].Transport.Quiet)
+		e.Restart(1)
+		e.start(1)
+		e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
+		if len(e.muxes[0].Lost()) != 0 {
+			t.Fatal("a loss is reported of a stream that was read to its end")
+		}
+	}
+}

@@ -29,10 +29,11 @@ type job struct {
 	joinErr error
 	groups  []int // by local rank
 
-	mu      sync.Mutex // after agent.mu; also guards the job's steps
-	places  []place
-	catchUp *catchUp // while ranks of an elastic job wait for their state
-	ended   bool     // an elastic job can have no more steps, so a rank that joins is one of the next
+	mu       sync.Mutex // after agent.mu; also guards the job's steps
+	places   []place
+	catchUp  *catchUp // while ranks of an elastic job wait for their state
+	lastWord string   // why a place is empty
+	ended    bool     // an elastic job can have no more steps, so a rank that joins is one of the next
 }
 
 func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger) *job {
@@ -72,6 +73,7 @@ func (j *job) run(endpoint *braid.Endpoint) {
 		outcome, final := s.drive(last)
 		if final {
 			j.noteEnd()
+			s.sayLastWord()
 			j.lib.Close() // only now is the library sure to be done with s's memory
 			committed.release()
 			s.decide(outcome, s).release()

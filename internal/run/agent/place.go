@@ -49,6 +49,9 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	}
 	place := &j.places[rank]
 	place.taken = true
+	if j.vacancyLocked() < 0 {
+		j.lastWord = ""
+	}
 	// Steps that aborted while the place was empty are not the newcomer's concern.
 	for isClosed(place.step.decided) && place.step.next != place.step {
 		place.step = place.step.next
@@ -103,20 +106,25 @@ func (j *job) vacate(rank int, died bool) {
 	j.places[rank].clearing = cleared
 	j.mu.Unlock()
 
-	if isClosed(j.joined) && j.joinErr == nil {
-		if j.stepOf(rank).hasVoted(rank) {
-			j.settle(rank)
-		}
+	if isClosed(j.joined) && j.joinErr == nil && j.ctx.Err() == nil { // the ranks of an agent that stops have not gone
 		how := "left"
 		if died {
 			how = "died"
 			j.log.Warn("a rank died", "local_rank", rank)
 		}
+		reason := fmt.Sprintf("%s %s", j.rankName(rank), how)
+		if j.spec.NoRejoin {
+			j.leaveWord(departureTag + reason)
+		} else if died {
+			j.leaveWord(reason)
+		}
+		if j.stepOf(rank).hasVoted(rank) {
+			j.settle(rank)
+		}
 		if j.elastic() { // the others go on without this site, and abort nothing
 			j.abandonCatchUp()
 			j.lib.Withdraw()
 		}
-		reason := fmt.Sprintf("%s %s", j.rankName(rank), how)
 		if j.spec.NoRejoin {
 			j.announceDeparture(rank, reason)
 		} else if s := j.stepOf(rank); died || isClosed(s.wanted) {
@@ -131,6 +139,13 @@ func (j *job) vacate(rank int, died bool) {
 	if !slices.ContainsFunc(j.places, func(s place) bool { return s.taken }) {
 		j.cancel()
 	}
+}
+
+// leaveWord notes what the other sites must be told, should the job close before they can be reached.
+func (j *job) leaveWord(reason string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.lastWord = reason
 }
 
 // announceDeparture aborts steps until the outcome of one says that a rank has gone for good.
@@ -151,7 +166,7 @@ func (j *job) announceDeparture(rank int, reason string) {
 
 // settle waits for the outcome of a departed rank's step. If no rank is left to
 // care, it gives up after the job's patience, so that memory is not held for
-// as long as a partition lasts.
+// as long as a partition lasts. The endpoint then owes the others the job's last word.
 func (j *job) settle(rank int) {
 	s := j.stepOf(rank)
 	patience := time.NewTicker(j.spec.patience())

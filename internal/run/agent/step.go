@@ -73,6 +73,16 @@ func (s *step) drive(last error) (outcome error, final bool) {
 	return err, true
 }
 
+// sayLastWord asks for an abort that the library will go on asking for after the job has closed.
+func (s *step) sayLastWord() {
+	j := s.job
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if s.lib != nil && j.lastWord != "" && !j.elastic() {
+		s.lib.Abort(j.lastWord)
+	}
+}
+
 func (s *step) reportDoubt(err error) {
 	if !isClosed(s.doubted) {
 		s.doubt = err

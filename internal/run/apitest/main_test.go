@@ -39,6 +39,7 @@ const (
 	stalledHost
 	forwardingHost
 	lateHost
+	bereavedHost
 	absentHost
 	hostsPerSite
 )

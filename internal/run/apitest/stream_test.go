@@ -235,3 +235,19 @@ func TestAnEndpointThatEndsDeliversAClosedStreamOrBreaksIt(t *testing.T) {
 		giveUp()
 	}
 }
+
+func TestShutdownSaysThatTheFarEndEndedWithoutItsData(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 1 << 20} { // the second is more than a reader's window
+		e, other := open(0, bereavedHost), open(1, bereavedHost)
+		near, far := connect(t, e, other)
+		must(near.Write(noise(size)))
+		near.Close()
+		must(far.Read(make([]byte, 1)))
+		other.Close()
+		err := e.Shutdown(t.Context(), time.Hour)
+		if told := err != nil && strings.Contains(err.Error(), other.Addr().String()); told != (size > 1) {
+			t.Errorf("of %d bytes, one was read; Shutdown says %v", size, err)
+		}
+	}
+}

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/braid-net/braid/internal/sys/config"
 )
 
 // TestCertificateLifecycle is an operator's script, run in order.
@@ -82,5 +86,32 @@ func TestAListedNodeThatIsRevokedIsNamed(t *testing.T) {
 		if said := run(line); strings.Contains(said, "braid cert issue host-tokyo-1") != named {
 			t.Errorf("braid %s says %q", line, said)
 		}
+	}
+}
+
+func TestRevocationsAtOnceAreAllKept(t *testing.T) {
+	dir, hosts := t.TempDir(), []string{"host-tokyo-0", "host-tokyo-1", "host-tokyo-2", "host-tokyo-3"}
+	cluster, err := config.LoadCluster("../../../examples/cluster.yaml")
+	if err := cmp.Or(err, config.Init(cluster, dir)); err != nil {
+		t.Fatal(err)
+	}
+	var revoking sync.WaitGroup
+	for _, host := range hosts {
+		cmd := newCertCommand()
+		cmd.SetArgs([]string{"revoke", host, "--dir", dir})
+		cmd.SetOut(io.Discard)
+		revoking.Go(func() {
+			if err := cmd.Execute(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	revoking.Wait()
+	store, err := config.OpenStore(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if revoked := store.Keyless(); len(revoked) != len(hosts) {
+		t.Errorf("only %v are revoked", revoked)
 	}
 }

@@ -1,8 +1,11 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
+	"hash/crc32"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -54,7 +57,25 @@ func (s *Store) readFolder(id pki.Identity) (NodeFolder, error) {
 		}
 		folder.Files[name] = data
 	}
+	folder.Files[nodeName] = seal(folder.Files[nodeName])
 	return folder, nil
+}
+
+// An archive cannot leave a file alone, so the next export would undo an edit of the node file that it sent. That copy
+// therefore begins with a checksum of the rest, and no node starts from one that has been edited.
+const sealHeading = "# Do not edit this copy: braid export will replace it. Checksum "
+
+func seal(data []byte) []byte {
+	return fmt.Appendf(nil, "%s%08x\n%s", sealHeading, crc32.ChecksumIEEE(data), data)
+}
+
+func checkSeal(path string, data []byte) error {
+	_, rest, _ := bytes.Cut(data, []byte("\n"))
+	if filepath.Base(path) != nodeName || !bytes.Contains(data, []byte(sealHeading)) || bytes.Equal(seal(rest), data) {
+		return nil
+	}
+	return fmt.Errorf("%s has been edited since braid export sent it, and the next export would undo that; "+
+		"make the change in the directory that braid init wrote and export again, or give this file another name in its folder and start from that", path)
 }
 
 // Keyless lists the nodes of the cluster file that are revoked, and so get no folder until Issue gives them a new key.

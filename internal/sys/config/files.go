@@ -17,6 +17,9 @@ const (
 	folderMode = 0o700
 )
 
+// syncFile is a variable so that a test can see what a power cut would leave.
+var syncFile = (*os.File).Sync
+
 // replaceFile swaps in new contents at once, so that a node that is watching
 // never reads half a file.
 func replaceFile(path string, data []byte) error {
@@ -54,7 +57,7 @@ func writeWhole(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = f.Write(data)
-	err = errors.Join(err, f.Sync(), f.Close())
+	err = errors.Join(err, syncFile(f), f.Close())
 	if err == nil {
 		err = os.Rename(temporary, path)
 	}
@@ -85,7 +88,7 @@ func syncFolder(path string) error {
 		return err
 	}
 	defer folder.Close()
-	err = folder.Sync()
+	err = syncFile(folder)
 	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) { // some network file systems have no such thing
 		return nil
 	}

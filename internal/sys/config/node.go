@@ -97,6 +97,9 @@ func loadNode(path string, readFile func(string) ([]byte, error)) (*Node, error)
 	if err != nil {
 		return nil, fmt.Errorf("read node file: %w; braid init writes one for each node of the cluster file, and braid export sends it to its site. If this host's number is too high, raise the site's hosts first", err)
 	}
+	if err := checkSeal(path, data); err != nil {
+		return nil, err
+	}
 	settings, err := parseNode(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -1,0 +1,14 @@
+# Shutdown returned nil though the far end had died without its data
+
+**Showed.** By reading. A program writes, closes the stream and calls `Endpoint.Shutdown`. The far process ends with some of those bytes undelivered. No call reported it, and the sender exited with 0.
+
+**Cause.** A stream that breaks is forgotten, so nothing was owed any more; and a closed stream has no call left that could fail.
+
+**Fix.** The endpoint remembers each host that died, restarted, closed its endpoint or left the cluster before it had all of a closed stream, and `Shutdown` names them. A reader that closes or aborts
+its own stream has refused the rest, and is no loss.
+
+A lost acknowledgement must not look like lost data. So a closing endpoint's resets say how much it has, and a reader that has read the end says so reliably when it closes.
+
+**Cost.** One more small message for each direction of a stream that carried data. A far process that is killed just as the last bytes arrive is reported, though it had them.
+
+**Test.** `TestShutdownSaysThatTheFarEndEndedWithoutItsData` in `internal/run/apitest`; `TestBytesThatDieWithTheFarProcessAreReported` and `TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss` in `internal/host/stream`.

@@ -200,6 +200,10 @@ func (s *Step) Abort(reason string) {
 	s.job.endpoint.driver.Do(func(now time.Time) { s.core.Abort(now, reason) })
 }
 
+// Label lets the step commit only if every host has given it the same text; otherwise it aborts as [Diverged].
+// Call it at most once, before sealing. It is for a fixed job of two sites or more, and does nothing in another.
+func (s *Step) Label(text string) { s.job.endpoint.driver.Do(func(time.Time) { s.core.Label(text) }) }
+
 // Seal says that this host has no more operations for the step, and returns at once. The
 // step then finishes and commits while the caller computes. [Step.Commit] gives the
 // outcome, and the buffers are borrowed until it has.

@@ -21,7 +21,7 @@ Four more runs were void, three of them for want of cores. After the last fixes 
 
 "Held" speaks only of these runs. The README's known issues break more, P2 and P3 among them.
 
-Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 94ae9d4, and one more once its set-up allowed for revocations being passed on. One is [a known issue](bugs/upgrade-ends-the-run.md), and `allocator_deadlock` needs a GPU, which could not be had.
+Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 94ae9d4, and one more once its set-up allowed for revocations being passed on. One [has been fixed since](bugs/upgrade-ends-the-run.md), and `allocator_deadlock` needs a GPU, which could not be had.
 
 ## At the user's shape
 

@@ -1,21 +1,23 @@
-# Restarting an agent between two steps ends a PyTorch run
+# Restarting an agent ended a PyTorch run
 
 **Showed.** `upgrade_ends_the_run`: one daemon agent is restarted as the steps for an upgrade advise, and every rank at every site raises. Nothing
 wrong is computed.
 
-**Cause.** A rank never connects again, and the other sites take the restart's abort for a rank that has gone for good.
+**Cause.** A rank never connected again, and the other sites took the restart's abort for a rank that had gone for good.
 
-**Open.** No fix has been tried. Reading shows that it needs four things together:
+**Fix.** An agent that is told to stop hands its ranks over to its successor (`internal/run/agent/resume.go`). It aborts a step with a reason that agents keep from their ranks. They start that step's
+operations again once the ranks are back, from the same shared memory. Three things could have gone wrong:
 
-1. The agent that stops tells the other sites that its ranks live. Otherwise they could not tell this from a death, which they must hear of at once.
-2. A rank that finds its agent gone between steps connects and joins again, in each of its groups, and goes on only if the job's commits equal its
-own.
-3. The other agents run the aborted step again from the same shared memory, unless a rank has been given one of its results. A plain script has no
-retry.
-4. A mailbox takes its port again, and fails loudly if a message may have been lost with the old agent.
+- *A rank has seen a result of that step.* Another run may round otherwise. And hosts need nothing from the one that stops, unless they share a group with it, so waiting for a gap between steps is not enough.
+  It therefore first has every host hold its results back, from the first step of which none has shown any. If one has all the same, the step aborts in plain sight.
+- *Hosts disagree on which outcomes their ranks have seen,* and would add up unrelated tensors. So an empty step must commit first, with each host's count folded into its digest. Safety rests on that alone.
+- *A message is inside the agent.* Senders end their streams between two messages and dial again, and a stream carries nothing until its reader has answered. One that breaks is an error, as before.
 
-An agent that simply stayed until its ranks had left would pass the reproduction, and do nothing for a run of weeks.
+Ranks that go while their agent is away are found out by asking its successor. An agent that is killed gives no ticket, and its ranks raise `AgentError` at once, as they did.
+One that simply stayed until its ranks had left would pass the reproduction, and do nothing for a run of weeks.
 
-**Cost.** None yet.
+**Cost.** An agent takes until the end of the step to stop, and at most 2.5 minutes. If it is not started again, the run waits for its timeout. A restart still ends a run that is making a process group just then,
+or whose hosts are several and all at one site; and it drops that host's residuals of error feedback. A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
+New: `Step.Label`, stream port 2, and fields in the agent's protocol.
 
-**Test.** `test_an_agent_may_be_restarted_between_two_steps` in `python/tests/test_upgrade.py`, expected to fail.
+**Test.** `python/tests/test_upgrade.py`.

@@ -10,6 +10,7 @@ import json
 import os
 import socket
 import threading
+import time
 import weakref
 from contextlib import suppress
 from typing import Any, Callable
@@ -19,6 +20,7 @@ from .errors import AgentError, from_reply
 
 VERSION = 2
 DEFAULT_SOCKET = "/run/braid/agent.sock"
+LOOK_EVERY = 0.05  # seconds between looks for an agent that is being restarted
 _MAX_PACKET = 64 << 10
 _HELLO_TIMEOUT = 30.0
 _GOODBYE_TIMEOUT = 1.0  # a live agent hangs up at once
@@ -35,9 +37,54 @@ class Request:
 
     reply: dict[str, Any] | None = None
 
+    def __init__(self, kind: str = "", packet: bytes = b"", fd: int | None = None) -> None:
+        self.kind, self.packet, self.fd = kind, packet, fd
+
     @property
     def failed(self) -> bool:
         return self.reply is not None and "error" in self.reply
+
+
+def connect(path: str) -> socket.socket:
+    agent = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    agent.settimeout(None)
+    try:
+        agent.connect(path)
+    except OSError:
+        agent.close()
+        raise
+    return agent
+
+
+def _reach(path: str) -> socket.socket:
+    """Connect. An agent that this process's other connections expect to be restarted is waited for as they do."""
+    began = time.monotonic()
+    while True:
+        try:
+            return connect(path)
+        except OSError as e:
+            if not any(c.path == path and not c._ended and time.monotonic() - began < c.patience() for c in list(_open)):
+                raise AgentError(
+                    f"cannot reach the Braid agent at {path} ({e.strerror or e}): start "
+                    "`braid agent` as this user, and set BRAID_AGENT to the path of its socket"
+                ) from None
+        time.sleep(LOOK_EVERY)
+
+
+def write(agent: socket.socket, packet: bytes, fd: int | None) -> None:
+    if fd is None:
+        agent.send(packet, socket.MSG_NOSIGNAL)
+    else:
+        socket.send_fds(agent, [packet], [fd], socket.MSG_NOSIGNAL)
+
+
+def read(agent: socket.socket) -> dict[str, Any] | None:
+    """The next packet, or None at the end."""
+    while True:
+        # An agent that hangs up on unread requests is reported before its last packets.
+        with suppress(ConnectionResetError):
+            packet = agent.recv(_MAX_PACKET)
+            return json.loads(packet) if packet else None
 
 
 class Connection:
@@ -45,18 +92,11 @@ class Connection:
 
     def __init__(self, path: str | None) -> None:
         self.path = path or os.environ.get("BRAID_AGENT") or DEFAULT_SOCKET
+        self.on_restart: Callable[[], None] = lambda: None  # called by the thread that reads
+        self.patience: Callable[[], float] = lambda: 0.0  # for the agent's successor
         self._ids = itertools.count(1)
         self._unanswered: dict[int, Request] = {}
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        self._socket.settimeout(None)
-        try:
-            self._socket.connect(self.path)
-        except OSError as e:
-            self._socket.close()
-            raise AgentError(
-                f"cannot reach the Braid agent at {self.path} ({e.strerror or e}): start "
-                "`braid agent` as this user, and set BRAID_AGENT to the path of its socket"
-            ) from None
+        self._socket = _reach(self.path)
         self._changes = Changes()
         self._closed = False  # by this end
         self._ended = False  # no more replies will come
@@ -72,15 +112,16 @@ class Connection:
         """Send a request without waiting for its reply."""
         number = next(self._ids)
         packet = json.dumps({"id": number, "type": kind, **fields}).encode()
-        request = self._unanswered[number] = Request()
+        request = Request(kind, packet, fd)
+        self._post(number, request)
+        return request
+
+    def _post(self, number: int, request: Request) -> None:
+        self._unanswered[number] = request
         try:
-            if fd is None:
-                self._socket.send(packet, socket.MSG_NOSIGNAL)
-            else:
-                socket.send_fds(self._socket, [packet], [fd], socket.MSG_NOSIGNAL)
+            write(self._socket, request.packet, request.fd)
         except OSError as e:
             raise self._lost() from e
-        return request
 
     def wait(self, until: Callable[[], bool], timeout: float) -> bool:
         """Wait for replies that make the condition hold, or return False after the timeout."""
@@ -95,13 +136,16 @@ class Connection:
     def call(self, kind: str, timeout: float, /, fd: int | None = None, **fields: Any) -> dict[str, Any]:
         """Send a request and return its reply, or raise its error."""
         request = self.send(kind, fd, **fields)
-        self.wait(lambda: request.reply is not None, timeout)
+        self._await_reply(request, timeout)
         if request.reply is None:
             self.close(goodbye=False)
             raise TimeoutError(f"no answer to {kind} from the Braid agent in {timeout:g} s")
         if request.failed:
             raise from_reply(request.reply["error"])
         return request.reply
+
+    def _await_reply(self, request: Request, timeout: float) -> None:
+        self.wait(lambda: request.reply is not None, timeout)
 
     def close(self, goodbye: bool = True) -> None:
         """Hang up. Without a goodbye the agent takes the rank for dead."""
@@ -124,13 +168,18 @@ class Connection:
     def _read(self) -> None:
         try:
             with suppress(OSError):
-                for packet in iter(lambda: self._socket.recv(_MAX_PACKET), b""):
-                    reply = json.loads(packet)
-                    self._unanswered.pop(reply["id"]).reply = reply
+                while reply := read(self._socket):
+                    self._hear(reply)
                     self._changes.announce()
         finally:
             self._ended = True
             self._changes.announce()
+
+    def _hear(self, reply: dict[str, Any]) -> None:
+        if reply.get("restarting"):
+            self.on_restart()
+        else:
+            self._unanswered.pop(reply["id"]).reply = reply
 
     def _lost(self) -> AgentError:
         if self._closed:

@@ -1,4 +1,8 @@
-"""Messages from one rank to another, over Braid's streams. They belong to no step."""
+"""Messages from one rank to another, over Braid's streams. They belong to no step.
+
+A stream begins with the names of both mailboxes, and carries nothing more until the receiver has said that it reads it. When the agent
+at either end is being restarted, the sender ends the stream between two messages, and dials again. So no message is in an agent that stops.
+"""
 
 from __future__ import annotations
 
@@ -6,19 +10,24 @@ import math
 import socket
 import struct
 import threading
+import time
 import uuid
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Callable
 
 import numpy as np
 
 from ._arrays import Bytes
-from ._connection import Connection
+from ._connection import LOOK_EVERY, Connection
 from ._threads import Changes, Worker, uninterrupted
-from .errors import BraidError
+from .errors import AgentError, BraidError
 
 _HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, and the number of bytes that follow
+# In place of that number: the sender has begun its stream, whose own number is the tag; or it has ended it, and will dial again.
+_BEGIN, _END = -1, -2
+_NAME = 32  # bytes
+_READING, _UNKNOWN, _MOVING = b"r", b"u", b"m"  # all that a receiver says
 
 
 @dataclass(eq=False)
@@ -41,6 +50,26 @@ class _Message:
     data: Bytes
 
 
+@dataclass(eq=False)
+class _Route:
+    """The way to another mailbox. Only its writer changes it."""
+
+    address: str
+    writer: Worker
+    stream: socket.socket | None = None
+    dialled: int = 0
+    broken: Exception | None = None  # it is then not dialled again, or a message could overtake one that was lost
+
+
+@dataclass(eq=False)
+class _Origin:
+    """Another mailbox that sends to this one."""
+
+    senders: set[tuple[int, int]] = field(default_factory=set)  # groups and ranks
+    ended: int = 0  # how many of its streams have, in good order
+    gone: bool = False
+
+
 class Mailbox:
     """One process's messages, in all its groups. Those with the same group, sender and tag are received in the order sent.
 
@@ -53,22 +82,29 @@ class Mailbox:
         self.site, self.host = self._connection.site, self._connection.host
         # A port can be used again, and a message that was meant for its last mailbox must not land in this one.
         self._name = uuid.uuid4().hex
-        self.address = f"{self._name}@{self._connection.call('listen', timeout)['address']}"
-        self._writers: dict[str, Worker] = {}
-        self._streams: dict[str, socket.socket] = {}  # each is used by its address's writer
-        self._lock = threading.Lock()  # for the next three
+        self._timeout = timeout
+        self._routes: dict[str, _Route] = {}
+        self._sends: set[Delivery] = set()  # that are not done
+        self._origins: dict[bytes, _Origin] = {}
+        self._closed = False
+        self._lock = threading.Lock()  # for the next six, and to give a route its stream
         self._arrived: list[_Message] = []
         self._awaited: list[Delivery] = []
         self._gone: set[tuple[int, int]] = set()  # groups and senders
-        threading.Thread(target=self._accept, name="braid-accept", daemon=True).start()
+        self._reading: set[socket.socket] = set()
+        self._moving = False  # to the next agent
+        self._stranded: Exception | None = None  # why it could not
+        self.address = f"{self._name}@{self._listen(self._connection, 0)}"
 
     @uninterrupted
     def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes) -> Delivery:
         """Start to send. It is done, and the bytes are free again, once the agent has them."""
-        if address not in self._writers:
-            self._writers[address] = Worker("braid-send")
-        delivery = Delivery(group, peer, tag)
-        self._writers[address].submit(self._write, delivery, sender, address, data)
+        with self._lock:
+            if address not in self._routes:
+                self._routes[address] = _Route(address, Worker("braid-send"))
+        delivery, route = Delivery(group, peer, tag), self._routes[address]
+        self._sends.add(delivery)
+        route.writer.submit(self._write, delivery, sender, route, data)
         return delivery
 
     @uninterrupted
@@ -88,10 +124,13 @@ class Mailbox:
 
     def close(self, timeout: float) -> None:
         """Wait that long to hand the agent all that is being sent."""
-        for writer in self._writers.values():
-            writer.stop(timeout)
-        for stream in list(self._streams.values()):
-            stream.close()
+        self.changes.wait(lambda: not self._sends, timeout)
+        self._closed = True
+        self.changes.announce()
+        for route in list(self._routes.values()):
+            route.writer.stop(0)
+            if stream := route.stream:
+                _hang_up(stream)
         self._connection.close()
 
     @uninterrupted
@@ -109,47 +148,147 @@ class Mailbox:
         delivery.done = True
         self.changes.announce()
 
-    def _open(self, kind: str, timeout: float, **fields: str) -> socket.socket:
-        mine, agents = socket.socketpair()
-        with agents:
-            self._connection.call(kind, timeout, agents.fileno(), **fields)
-        mine.settimeout(None)
-        return mine
+    # Sending.
 
-    def _write(self, delivery: Delivery, sender: int, address: str, data: Bytes) -> None:
+    def _write(self, delivery: Delivery, sender: int, route: _Route, data: Bytes) -> None:
+        self._put(route, _HEAD.pack(delivery.group, sender, delivery.tag, data.size), data)
+        self._sends.discard(delivery)
+        self._finish(delivery, route.broken and BraidError(f"cannot send to rank {delivery.peer}: {route.broken}"))
+
+    def _put(self, route: _Route, *parts: bytes | Bytes) -> None:
+        """Write to a route's stream, which is dialled if need be."""
         try:
-            if address not in self._streams:
-                name, port = address.split("@")
-                self._streams[address] = self._open("dial", math.inf, address=port)
-                self._streams[address].sendall(name.encode(), socket.MSG_NOSIGNAL)
-            # A stream that has broken is not dialled again, or a message could overtake one that was lost.
-            self._streams[address].sendall(_HEAD.pack(delivery.group, sender, delivery.tag, data.size), socket.MSG_NOSIGNAL)
-            self._streams[address].sendall(data, socket.MSG_NOSIGNAL)
+            while route.stream is None and not route.broken:
+                self._dial(route)
+            for part in parts:
+                if route.stream and not route.broken:
+                    route.stream.sendall(part, socket.MSG_NOSIGNAL)
         except (OSError, BraidError) as error:
-            self._finish(delivery, BraidError(f"cannot send to rank {delivery.peer}: {error}"))
-        else:
-            self._finish(delivery)
+            route.broken = error
 
-    def _accept(self) -> None:
-        with suppress(BraidError, OSError):  # the mailbox has been closed
-            while True:
-                stream = self._open("accept", math.inf)
-                threading.Thread(target=self._read, args=[stream], name="braid-receive", daemon=True).start()
-
-    def _read(self, stream: socket.socket) -> None:
-        senders = set()
-        with stream, suppress(OSError, EOFError):
-            if _read_exactly(stream, len(self._name)).tobytes() != self._name.encode():
+    def _dial(self, route: _Route) -> None:
+        """Give a route a stream, unless an agent's restart gets in the way."""
+        self.changes.wait(lambda: not self._moving or self._closed)
+        if self._stranded or self._closed:
+            raise self._stranded or AgentError("the mailbox is closed")
+        (name, port), connection = route.address.split("@"), self._connection
+        try:
+            stream = _open(connection, "dial", address=port)
+        except AgentError:
+            if self._moving or connection is not self._connection:
                 return
+            raise
+        answer = b""
+        with suppress(OSError):
+            stream.sendall((name + self._name).encode(), socket.MSG_NOSIGNAL)
+            answer = stream.recv(1)
+        with self._lock:
+            if answer == _READING and not self._moving and connection is self._connection:
+                route.stream = stream
+        if route.stream is None:
+            stream.close()
+            if answer == _UNKNOWN:
+                raise BraidError("it has gone, and another has its port")
+            return time.sleep(LOOK_EVERY)
+        stream.sendall(_HEAD.pack(0, 0, route.dialled, _BEGIN), socket.MSG_NOSIGNAL)
+        route.dialled += 1
+        threading.Thread(target=self._watch, args=[route, stream], name="braid-watch", daemon=True).start()
+
+    def _watch(self, route: _Route, stream: socket.socket) -> None:
+        with suppress(OSError):
+            if stream.recv(1) == _MOVING:
+                route.writer.submit(self._renew, route, stream)
+
+    def _renew(self, route: _Route, stream: socket.socket) -> None:
+        """End a stream, and dial the next at once: only that would tell the receiver of this process's end."""
+        if route.stream is stream:
+            self._put(route, _HEAD.pack(0, 0, 0, _END))
+            _hang_up(stream)
+            route.stream = None
+            self.changes.announce()
+            self._put(route)
+
+    # Moving to the next agent.
+
+    def _listen(self, connection: Connection, port: int) -> str:
+        connection.on_restart = threading.Thread(target=self._move, args=[connection], name="braid-move", daemon=True).start
+        connection.patience = lambda: self._timeout
+        with self._lock:
+            self._connection, self._moving = connection, False
+        address = connection.call("listen", self._timeout, port=port, outlasts_agent=True)["address"]
+        threading.Thread(target=self._accept, args=[connection], name="braid-accept", daemon=True).start()
+        return address
+
+    def _move(self, connection: Connection) -> None:
+        with self._lock:
+            self._moving, routes = True, list(self._routes.values())
+            for stream in self._reading:
+                with suppress(OSError):
+                    stream.send(_MOVING, socket.MSG_NOSIGNAL)
+            for route in routes:
+                if own := route.stream:
+                    route.writer.submit(self._renew, route, own)
+        # If that takes too long the agent breaks the streams, which ends this wait too.
+        self.changes.wait(lambda: self._closed or not (self._reading or any(route.stream for route in routes)))
+        connection.close()
+        while not self._closed:
+            try:
+                successor = Connection(connection.path)
+            except (AgentError, TimeoutError):
+                time.sleep(LOOK_EVERY)
+                continue
+            try:
+                self._listen(successor, int(self.address.rpartition(":")[2]))
+            except (BraidError, TimeoutError) as error:
+                self._stranded = error
+            if self._closed:
+                successor.close()
+            break
+        self.changes.announce()
+
+    # Receiving.
+
+    def _accept(self, connection: Connection) -> None:
+        with suppress(BraidError, OSError):  # the mailbox has been closed, or has moved
             while True:
+                stream = _open(connection, "accept")
+                threading.Thread(target=self._read, args=[stream, connection], name="braid-receive", daemon=True).start()
+
+    def _read(self, stream: socket.socket, connection: Connection) -> None:
+        with stream, suppress(OSError, EOFError):
+            names = _read_exactly(stream, 2 * _NAME).tobytes()
+            if names[:_NAME] != self._name.encode():
+                return stream.sendall(_UNKNOWN, socket.MSG_NOSIGNAL)
+            with self._lock:
+                if self._moving or connection is not self._connection:
+                    return  # the agent breaks the stream when this mailbox leaves it
+                stream.send(_READING, socket.MSG_NOSIGNAL)
+                self._reading.add(stream)
+            try:
+                number = _HEAD.unpack(_read_exactly(stream, _HEAD.size))[2]
+                origin = self._origins.setdefault(names[_NAME:], _Origin())
+                self.changes.wait(lambda: origin.ended == number or origin.gone or self._closed, self._timeout)
+                self._read_messages(stream, origin, number)
+            finally:
+                with self._lock:
+                    self._reading.remove(stream)
+                self.changes.announce()
+
+    def _read_messages(self, stream: socket.socket, origin: _Origin, number: int) -> None:
+        with suppress(OSError, EOFError):
+            while origin.ended == number and not origin.gone:
                 group, sender, tag, size = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
-                senders.add((group, sender))
+                if size == _END:
+                    origin.ended += 1
+                    return
+                origin.senders.add((group, sender))
                 message = _Message(group, sender, tag, _read_exactly(stream, size))
                 with self._lock:
                     self._arrived.append(message)
                     self._match()
         with self._lock:
-            self._gone |= senders
+            origin.gone = True
+            self._gone |= origin.senders
             self._match()
 
     def _match(self) -> None:
@@ -173,6 +312,20 @@ class Mailbox:
             self._finish(delivery, error)
         else:
             self._finish(delivery)
+
+
+def _open(connection: Connection, kind: str, **fields: str) -> socket.socket:
+    mine, agents = socket.socketpair()
+    with agents:
+        connection.call(kind, math.inf, agents.fileno(), **fields)
+    mine.settimeout(None)
+    return mine
+
+
+def _hang_up(stream: socket.socket) -> None:
+    with suppress(OSError):
+        stream.shutdown(socket.SHUT_RDWR)  # closing alone would leave it open for the thread that watches it
+    stream.close()
 
 
 def _read_exactly(stream: socket.socket, size: int) -> Bytes:

@@ -14,6 +14,7 @@ import numpy as np
 from ._arena import Arena, Segments
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
 from ._connection import Connection, milliseconds
+from ._lasting import LastingConnection
 from ._threads import uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
@@ -83,7 +84,8 @@ def join(
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
         rejoin: If False, nobody will take the place of a rank that has gone. So one that leaves aborts the next
-            step, as one that dies does, and the abort's ``cause`` is "left".
+            step, as one that dies does, and the abort's ``cause`` is "left". And the ranks of a fixed job outlast an agent that
+            is stopped and started again, which only delays them.
         patience: Seconds after which a silent host aborts an open step. By default only ``timeout`` does, so
             a shorter outage is only a delay. In an elastic job its site is left out instead (default 1.5).
         timeout: Seconds for which any one call waits.
@@ -98,7 +100,8 @@ def join(
         weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
     if patience is None and not min_sites:
         patience = math.inf
-    connection = Connection(agent)
+    lasting = not rejoin and not min_sites
+    connection = LastingConnection(agent) if lasting else Connection(agent)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
         "name": name,
@@ -112,6 +115,7 @@ def join(
         "error_feedback": os.environ.get("BRAID_ERROR_FEEDBACK") == "1" if error_feedback is None else error_feedback,
         "patience_ms": milliseconds(patience or 0),
         "no_rejoin": not rejoin,
+        "outlasts_agent": lasting,
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
         "layout": layout,
@@ -176,6 +180,8 @@ class Job:
         self.behind: bool = reply.get("behind", False)
         self.state_wanted = self.returning = False
         self._connection = connection
+        if isinstance(connection, LastingConnection):
+            connection.patience = lambda: self.timeout
         self._step: Step | None = None
         self._renew_memory()
         atexit.register(self._exit)

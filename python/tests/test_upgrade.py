@@ -1,12 +1,19 @@
-"""docs/operating.md's upgrade of hosts, under PyTorch."""
+"""docs/operating.md's upgrade of hosts, under PyTorch and under ranks that never rest."""
 
+import itertools
 import os
 import signal
+import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import numpy as np
 import pytest
-from conftest import SITES, eventually, run_ranks, seats
+from conftest import PATIENT, SITES, each, eventually, run_ranks, seats, together
+
+import braid
+from braid._mail import Mailbox
 
 
 @contextmanager
@@ -22,7 +29,6 @@ def stopped(lab, *hosts):
             lab.undo(lab.fault("kill", f"host/{host}"))  # there is nothing to kill, and undoing it starts the node
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: upgrade-ends-the-run")
 def test_an_agent_may_be_restarted_between_two_steps(lab, tmp_path):
     def restart():
         eventually(lambda: len(list(tmp_path.glob("* is between steps"))) == len(SITES))
@@ -33,3 +39,72 @@ def test_an_agent_may_be_restarted_between_two_steps(lab, tmp_path):
     with ThreadPoolExecutor() as pool:
         pool.submit(restart)
         run_ranks(lab, ["upgrade_ranks.py", tmp_path], seats(1))
+
+
+def test_ranks_that_never_rest_see_no_abort_and_lose_no_message(lab):
+    places = [(site, host, local) for site in SITES for host in range(2) for local in range(2)]
+    sockets, name = [lab.env(site, host)["BRAID_AGENT"] for site, host, _ in places], uuid.uuid4().hex
+    mailboxes = [Mailbox(PATIENT, socket) for socket in sockets]
+    steps, last = [0] * len(places), [np.inf]
+
+    def train(rank):
+        mailbox, ahead, behind = mailboxes[rank], (rank + 5) % len(places), (rank - 5) % len(places)
+        with braid.join(name, local_rank=places[rank][2], local_size=2, rejoin=False, timeout=PATIENT, agent=sockets[rank]) as job:
+            for n in itertools.count():
+                sent, got = mailbox.send(0, rank, ahead, mailboxes[ahead].address, 0, np.full(5000, n).view(np.uint8)), []
+                with job.step() as step:
+                    first = step.all_reduce(np.full(1000, n + rank % 4, np.float64)).wait()  # which needs only some of the hosts
+                    time.sleep(0.02 * places[rank][1])
+                    second = step.all_reduce(first + 1)
+                assert (first == 3 * (n + rank % 4)).all() and (second.wait() == 3 * (first + 1)).all() and job.commits == 2 * n + 1
+                mailbox.wait(sent, PATIENT)
+                mailbox.wait(mailbox.receive(0, behind, 0, got.append), PATIENT)
+                assert (got[0].view(int) == n).all()
+                steps[rank] = n
+                if job.all_reduce(np.array(int(n >= last[0])))[()]:
+                    return
+
+    with ThreadPoolExecutor(len(places)) as pool:
+        ranks = [pool.submit(train, rank) for rank in range(len(places))]
+
+        def goes_on():
+            before = max(steps)
+            eventually(lambda: min(steps) > before + 2 or any(rank.done() for rank in ranks))
+
+        try:
+            for hosts in [["north/1"], ["east/0", "east/1", "west/0"], [f"{site}/{host}" for site in SITES for host in range(2)]]:
+                goes_on()
+                with stopped(lab, *hosts):
+                    pass
+            goes_on()
+        finally:
+            last[0] = max(steps) + 20
+        for rank in ranks:
+            rank.result()
+    each(lambda mailbox: mailbox.close(PATIENT), mailboxes)
+
+
+def test_ranks_that_go_while_their_agent_is_away_are_not_waited_for(lab, team):
+    *others, north = team.join(rejoin=False)
+    with stopped(lab, "north/0"):
+        north.close()
+    for error in together(braid.Job.barrier, others):
+        assert isinstance(error, braid.AbortedError) and (error.site, error.cause) == ("north", "restarted"), error
+
+
+def test_ranks_that_come_back_at_another_step_commit_nothing(lab, team):
+    jobs = team.join(rejoin=False)
+    move = jobs[2]._connection._move
+    jobs[2]._connection._move = lambda ticket: move({**ticket, "outcomes": ticket["outcomes"] + 1})
+    with stopped(lab, "north/0"):
+        pass
+    for _ in range(2):
+        for error in together(braid.Job.barrier, jobs):
+            assert isinstance(error, braid.AbortedError) and error.cause == "restarted", error
+
+
+def test_an_agent_that_dies_is_not_waited_for(lab, team):
+    north = team.join(rejoin=False)[2]
+    lab.fault("kill", "host/north/0")
+    with pytest.raises(braid.AgentError, match="gone away"):
+        north.barrier()

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
@@ -127,6 +129,25 @@ func (s *Step) launch(now time.Time, o *Op) {
 	}
 	if j.elastic != nil {
 		j.ledger.Open(now, s.number)
+	}
+}
+
+// Label makes the sites' digests differ unless all hosts give the same text. A site's digest is the sum of its hosts'. So each
+// host but the first adds a hash of the text and its own name, and the first takes away what those would be for its own text.
+func (s *Step) Label(text string) {
+	j := s.job
+	if j.elastic != nil {
+		return
+	}
+	hosts, self := j.cfg.Hosts[j.rank], j.engine.transport.Self()
+	hash := func(h mesh.Host) xxh3.Uint128 { return xxh3.HashString128(fmt.Sprint(h.Site, h.ID, " ", text)) }
+	if self != hosts[0] {
+		addHash(&s.digest, hash(self))
+		return
+	}
+	addHash(&s.digest, xxh3.HashString128(text))
+	for _, h := range hosts[1:] {
+		addHash(&s.digest, xxh3.Uint128{Hi: -hash(h).Hi, Lo: -hash(h).Lo})
 	}
 }
 

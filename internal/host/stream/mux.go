@@ -37,7 +37,7 @@ const (
 	kindData   // the offset; then the data
 	kindLast   // as kindData, and the stream ends there
 	kindStop   // the sender reads no more, but finishes writing; hasAll if that is because it has read the end
-	kindReset  // if the sender's endpoint is closing, one more than the bytes that it has
+	kindReset  // if the sender's endpoint is closing or takes the receiver's for dead, one more than the bytes that it has
 	kindResume // the reader has caught up, so the chunks that were refused are worth sending again
 
 	hasAll = 1
@@ -272,7 +272,7 @@ func (m *Mux) mourn(now time.Time) {
 	}
 	slices.SortFunc(orphans, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
 	for _, s := range orphans {
-		s.control(now, kindReset, 0) // in case something between the host and its relay only feigned that end
+		s.control(now, kindReset, 1+s.in.next) // in case something between the host and its relay only feigned that end
 		s.bereave(0)
 	}
 }

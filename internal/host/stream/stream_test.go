@@ -155,18 +155,24 @@ func TestBytesThatDieWithTheFarProcessAreReported(t *testing.T) {
 }
 
 func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
-	for size := range 40 {
-		e := newEnds(t)
-		near, far := e.connect()
-		e.Loss = 0.3
-		e.carry(near, far, noise(1+size<<12), near.Close)
-		far.Close(e.Now)
-		e.Until("nothing is in flight", e.Hosts[1].Transport.Quiet)
-		e.Restart(1)
-		e.start(1)
-		e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
-		if len(e.muxes[0].Lost()) != 0 {
-			t.Fatal("a loss is reported of a stream that was read to its end")
-		}
+	e := newEnds(t)
+	near, far := e.connect()
+	e.Wait(time.Second)
+	near.Write(e.Now, noise(1000))
+	near.Close(e.Now)
+	e.Until("the reader has it all", func() bool {
+		_, err := far.Read(e.Now, make([]byte, 1000))
+		return err == io.EOF
+	})
+	e.Loss = 1 // for its acknowledgements
+	e.Wait(20 * time.Millisecond)
+	e.Loss = 0
+	far.Close(e.Now)
+	e.Step()
+	e.Restart(1)
+	e.start(1)
+	e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
+	if len(e.muxes[0].Lost()) != 0 {
+		t.Error("a loss is reported of a stream that was read to its end")
 	}
 }

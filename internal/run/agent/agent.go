@@ -12,6 +12,7 @@
 // its places (place.go), and the job (job.go) takes them through one step after
 // another (step.go). Outside steps, ranks can send each other bytes (stream.go).
 // At the end the agent stays until other hosts have what it owes them (end.go).
+// If it is only being restarted, it hands its ranks over to its successor (pause.go, resume.go, ask.go).
 package agent
 
 import (
@@ -23,6 +24,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -71,6 +73,9 @@ type agent struct {
 	ctx      context.Context // ends when the agent stops
 	running  sync.WaitGroup
 	ending   ending
+
+	ports      sync.Map // the rank that listens on each
+	restarting atomic.Bool
 
 	mu   sync.Mutex // before job.mu
 	jobs map[string]*job
@@ -137,6 +142,7 @@ func (a *agent) jobNamed(spec jobSpec) *job {
 		return j
 	}
 	j := newJob(a.ctx, spec, a.endpoint.Addr(), a.log)
+	j.agent = a
 	a.jobs[spec.Name] = j
 	a.running.Go(func() {
 		j.run(a.endpoint)

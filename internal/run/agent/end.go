@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -20,13 +21,14 @@ const (
 )
 
 // ErrCommandEnded, as the cause of a context's end, tells [Run] that the ranks are not coming back. Each is then cleared away as
-// one that has gone, so that the other sites hear of it. Otherwise they are only cut off, and may go on with the host's next agent.
+// one that has gone, so that the other sites hear of it. Otherwise they are handed over or cut off, and may go on with the host's next agent.
 var ErrCommandEnded = errors.New("the agent's command has ended")
 
 // ending is what the agent needs in order to stop with nothing lost.
 type ending struct {
 	ranks, sending  sync.WaitGroup
-	conns, outgoing sync.Map // the ranks' connections; and the socket of each stream that is being sent
+	conns, outgoing sync.Map              // the ranks' connections; and the socket of each stream that is being sent
+	lost            atomic.Pointer[error] // why such a stream broke, with bytes left in its socket
 
 	mu      sync.Mutex    // a leaf
 	timeout time.Duration // the longest that a rank has named
@@ -62,17 +64,27 @@ func (e *ending) stay() time.Duration {
 // It calls finish first, for the endpoint's other users to hand over what they have.
 func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
 	a := &agent{endpoint: endpoint, log: log, jobs: map[string]*job{}}
-	err := a.serve(ctx, ln)
+	questions, err := endpoint.Listen(askPort)
+	if err != nil {
+		return err
+	}
+	go a.answerQuestions(questions)
+	err = a.serve(ctx, ln)
 	stay, earliest := a.ending.stay(), time.Now().Add(leastStay)
 	staying, giveUp := context.WithTimeout(context.Background(), stay)
 	defer giveUp()
 	defer context.AfterFunc(hurry, func() { time.AfterFunc(time.Until(earliest), giveUp) })()
-	return errors.Join(err, finish(staying), a.finishMessages(staying), endpoint.Shutdown(staying, stay))
+	err = errors.Join(err, finish(staying), a.finishMessages(staying), endpoint.Shutdown(staying, stay))
+	if lost := a.ending.lost.Load(); lost != nil && context.Cause(ctx) == ErrCommandEnded {
+		err = errors.Join(err, fmt.Errorf("a message was not delivered: %w", *lost))
+	}
+	return err
 }
 
-// seeRanksOff reads what the ranks of a command that has ended said last, and waits until they have been cleared away.
+// seeRanksOff hands over ranks that live on. It reads what the ranks of a command that has ended said last, and waits until they have been cleared away.
 func (a *agent) seeRanksOff(ended context.Context) {
 	if context.Cause(ended) != ErrCommandEnded {
+		a.handOver()
 		return
 	}
 	for conn := range a.ending.conns.Range {

@@ -15,9 +15,10 @@ import (
 // A job is the local ranks' share of one of the library's jobs. It lives from
 // the arrival of its first rank until its last has been cleared away.
 type job struct {
-	spec jobSpec
-	self braid.Addr
-	log  *slog.Logger
+	agent *agent
+	spec  jobSpec
+	self  braid.Addr
+	log   *slog.Logger
 
 	ctx    context.Context // ends when the job is to close
 	cancel context.CancelFunc
@@ -29,7 +30,9 @@ type job struct {
 	joinErr error
 	groups  []int // by local rank
 
-	mu       sync.Mutex // after agent.mu; also guards the job's steps
+	mu sync.Mutex // after agent.mu; also guards the job's steps
+	resumption
+	current  *step // that the driver is at
 	places   []place
 	catchUp  *catchUp // while ranks of an elastic job wait for their state
 	lastWord string   // why a place is empty
@@ -43,7 +46,15 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 		places: make([]place, spec.LocalSize),
 	}
 	j.ctx, j.cancel = context.WithCancel(ctx)
+	j.holds, j.changed = map[braid.Addr]hold{}, make(chan struct{})
 	first := newStep(j)
+	if t := spec.Ticket; t != nil {
+		first.index, j.commits, j.pauses, j.paused = t.Outcomes, t.Commits, t.Pauses, true
+		if t.Spoilt {
+			first.spoilLocked()
+		}
+	}
+	j.current = first
 	for i := range j.places {
 		j.places[i].step = first
 	}
@@ -57,6 +68,11 @@ func (j *job) run(endpoint *braid.Endpoint) {
 	s := j.places[0].step
 	j.mu.Unlock()
 	j.joinErr = j.join(endpoint)
+	if j.joinErr == nil && j.spec.Ticket == nil {
+		j.mu.Lock()
+		j.commits = j.lib.Commits()
+		j.mu.Unlock()
+	}
 	close(j.joined)
 	if j.joinErr != nil {
 		j.cancel()
@@ -82,6 +98,7 @@ func (j *job) run(endpoint *braid.Endpoint) {
 			return
 		}
 		next := newStep(j)
+		next.index = s.index + 1
 		held := s.decide(outcome, next)
 		if outcome == nil {
 			held, committed = committed, held
@@ -122,7 +139,13 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 			cfg.Layout += fmt.Sprintf(" %d ranks a host", j.spec.LocalSize)
 		}
 	}
-	j.lib, err = endpoint.Join(j.ctx, cfg)
+	ctx := j.ctx
+	if j.spec.Ticket != nil {
+		var stop func()
+		ctx, stop = j.whileAllHaveRanks()
+		defer stop()
+	}
+	j.lib, err = endpoint.Join(ctx, cfg)
 	return err
 }
 

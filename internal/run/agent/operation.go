@@ -26,6 +26,8 @@ func (r *rank) operate(req request) {
 	wait := r.wait
 	if r.job.elastic() {
 		wait = r.waitQuietly
+	} else if r.job.spec.Outlasts {
+		wait = r.waitThroughPauses
 	}
 	r.operations.Add(1)
 	r.background.Go(func() {

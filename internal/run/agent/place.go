@@ -1,14 +1,10 @@
 package agent
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/braid-net/braid"
 )
 
 // departureTag begins the reason for an abort that a rank caused by going for good. The library has one cause for
@@ -19,14 +15,12 @@ const departureTag = "gone for good: "
 // mostAnnouncements ends the tries of an agent whose aborts keep being given a graver cause, such as a restart.
 const mostAnnouncements = 4
 
-func isDeparture(outcome error) bool {
-	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
-	return ok && strings.HasPrefix(aborted.Reason, braid.Requested.String()+": "+departureTag)
-}
+func isDeparture(outcome error) bool { return hasTag(outcome, departureTag) }
 
 // A place is one local rank's part in a job. It outlasts the process that sits in it.
 type place struct {
 	taken    bool
+	rank     *rank         // once it has joined
 	clearing chan struct{} // not nil while its rank is gone but a step is still being settled for it
 	step     *step         // the first whose outcome the rank has not seen
 }
@@ -60,6 +54,19 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 		close(j.full)
 	}
 	return nil, nil
+}
+
+// seat notes who has a place, and how many outcomes it need not be told. It returns the job's commits.
+func (j *job) seat(r *rank) uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := &j.places[r.localRank]
+	p.rank = r
+	r.told.Store(p.step.index)
+	if j.spec.Outlasts {
+		return j.commits
+	}
+	return j.lib.Commits()
 }
 
 // vacancyLocked returns a place that nobody has taken, or -1.
@@ -103,7 +110,7 @@ func (j *job) vacate(rank int, died bool) {
 	cleared := make(chan struct{})
 	defer close(cleared)
 	j.mu.Lock()
-	j.places[rank].clearing = cleared
+	j.places[rank].clearing, j.places[rank].rank = cleared, nil
 	j.mu.Unlock()
 
 	if isClosed(j.joined) && j.joinErr == nil && j.ctx.Err() == nil { // the ranks of an agent that stops have not gone
@@ -146,6 +153,9 @@ func (j *job) leaveWord(reason string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.lastWord = reason
+	if j.call != nil {
+		j.call.Abort(reason)
+	}
 }
 
 // announceDeparture aborts steps until the outcome of one says that a rank has gone for good.

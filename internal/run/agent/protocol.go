@@ -44,7 +44,9 @@ type request struct {
 	Root  int    `json:"root"`
 	Index int    `json:"index"`
 
-	Address string `json:"address"` // dial
+	Address  string `json:"address"` // dial
+	Port     uint16 `json:"port"`    // listen
+	Outlasts bool   `json:"outlasts_agent"`
 
 	Abort     string `json:"abort"` // commit
 	Abstain   bool   `json:"abstain"`
@@ -69,7 +71,9 @@ type jobSpec struct {
 	Spares        map[string]map[int]int `json:"spares"`
 	Layout        string                 `json:"layout"`
 	ExcludeLate   bool                   `json:"exclude_late"`
-	NoRejoin      bool                   `json:"no_rejoin"` // nobody will take the place of a rank that has gone
+	NoRejoin      bool                   `json:"no_rejoin"`      // nobody will take the place of a rank that has gone
+	Outlasts      bool                   `json:"outlasts_agent"` // see resume.go
+	Ticket        *ticket                `json:"ticket"`         // from the host's last agent
 }
 
 // A span is a range of bytes in one of the rank's segments.
@@ -92,6 +96,10 @@ type reply struct {
 	Commits uint64   `json:"commits"`
 
 	SiteIDs map[string]int `json:"site_ids,omitempty"`
+
+	// Of the one packet that answers no request.
+	Restarting bool    `json:"restarting,omitempty"`
+	Ticket     *ticket `json:"ticket,omitempty"`
 
 	// Of an elastic job.
 	Members     []string `json:"members,omitempty"`

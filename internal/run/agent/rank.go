@@ -26,8 +26,11 @@ type rank struct {
 	background sync.WaitGroup // replies, and pages being populated
 	operations sync.WaitGroup // their replies
 	unanswered atomic.Int32
-	writing    sync.Mutex  // so that a rank that does not read has only one reply that is not counted
-	left       atomic.Bool // it said goodbye
+	writing    sync.Mutex    // so that a rank that does not read has only one reply that is not counted
+	left       atomic.Bool   // it said goodbye
+	told       atomic.Uint64 // how many of its job's outcomes have been written to it
+	dismissed  atomic.Bool   // it is answered no more, and goes on with the host's next agent
+	unheard    atomic.Bool   // a reply could not be written
 
 	// Owned by the handling goroutine.
 	greeted   bool
@@ -37,6 +40,7 @@ type rank struct {
 	localRank int
 	group     *braid.Group
 	listener  *braid.Listener
+	outlasts  bool // it will listen again at the next agent; set before its port is listed
 }
 
 // An arrival is a request and the file that came with it.
@@ -68,9 +72,10 @@ func serveRank(a *agent, conn *net.UnixConn) {
 		next.file.Close() // harmless on nil
 	}
 	if r.listener != nil {
+		a.ports.Delete(r.listener.Addr().(braid.Addr).Port)
 		r.listener.Close()
 	}
-	if r.job != nil {
+	if r.job != nil && !r.dismissed.Load() {
 		r.job.vacate(r.localRank, !r.left.Load())
 	}
 	r.background.Wait()
@@ -111,7 +116,7 @@ func (r *rank) handle(req arrival) {
 	case req.Type == "map":
 		err = r.mapSegment(req.file)
 	case req.Type == "listen":
-		answer, err = r.listen()
+		answer, err = r.listen(req.request)
 	case req.Type == "accept" || req.Type == "dial":
 		err = r.openStream(req)
 		if err == nil {
@@ -122,7 +127,8 @@ func (r *rank) handle(req arrival) {
 	case r.group == nil:
 		err = fmt.Errorf("%q needs a job: join one first", req.Type)
 	case req.Type == "commit":
-		answer, err = r.commit(req.request)
+		r.commit(req.request)
+		return
 	case req.Type == "watch":
 		r.job.stepOf(r.localRank).watch()
 	case req.Type == "catch_up":
@@ -146,7 +152,12 @@ func (r *rank) send(id uint64, answer reply, err error) {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	r.unanswered.Add(-1) // first, since the rank may send another request as soon as it has this reply
-	r.conn.Write(packet) // a broken connection is the reader's to notice
+	if r.dismissed.Load() {
+		return
+	}
+	if _, err := r.conn.Write(packet); err != nil { // a broken connection is the reader's to notice
+		r.unheard.Store(true)
+	}
 }
 
 func (r *rank) hello(version int) (reply, error) {
@@ -186,6 +197,9 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if spec.LocalSize < 1 || spec.LocalSize > maxLocalRanks || index < 0 || index >= spec.LocalSize {
 		return reply{}, fmt.Errorf("local rank %d of %d: need 0 <= local_rank < local_size <= %d", index, spec.LocalSize, maxLocalRanks)
 	}
+	if (spec.Outlasts && (!spec.NoRejoin || spec.MinSites > 0)) || (spec.Ticket != nil && !spec.Outlasts) {
+		return reply{}, errors.New("a ticket needs outlasts_agent, which is for a fixed job with no_rejoin")
+	}
 	j, err := r.agent.admit(r.ctx, spec, index)
 	if err != nil {
 		return reply{}, err
@@ -201,11 +215,11 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.lib.Commits(),
+	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.seat(r),
 		Members: j.lib.Members(), Behind: j.lib.Behind()}, nil
 }
 
-func (r *rank) commit(req request) (reply, error) {
+func (r *rank) commit(req request) {
 	r.agent.ending.note(req.timeout())
 	s := r.job.stepOf(r.localRank)
 	if req.Finish {
@@ -220,14 +234,22 @@ func (r *rank) commit(req request) (reply, error) {
 		s.vote(r.localRank, req.Abstain)
 	}
 	decided, err := s.await(r.ctx, req.timeout())
-	if r.job.elastic() {
-		r.operations.Wait() // a rank that is told of doubt stops waiting for results, and the step may yet commit
+	// In an elastic job, a rank that is told of doubt stops waiting for results, and the step may yet commit.
+	// And a rank that outlasts its agent would take an unanswered operation into its next step.
+	if r.job.elastic() || (decided && r.job.spec.Outlasts) {
+		r.operations.Wait()
 	}
-	if !decided {
-		return reply{}, err
+	var answer reply
+	if decided {
+		r.job.advance(r.localRank, s)
+		answer = reply{Commits: s.commits, Members: s.members, StateWanted: r.group.StateWanted(), Returning: r.job.lib.Returning()}
 	}
-	r.job.advance(r.localRank, s)
-	return reply{Commits: s.commits, Members: s.members, StateWanted: r.group.StateWanted(), Returning: r.job.lib.Returning()}, err
+	r.background.Go(func() {
+		r.send(req.ID, answer, err)
+		if decided {
+			r.told.Add(1)
+		}
+	})
 }
 
 func (r *rank) fetch(req request) error {

@@ -13,7 +13,8 @@ import (
 // steps. Steps form a chain, along which each rank moves at its own pace: a
 // slow rank still finds the abort that the others saw long ago.
 type step struct {
-	job *job
+	job   *job
+	index uint64 // how many outcomes the ranks are told before its own
 
 	wanted   chan struct{} // some rank has entered
 	gathered chan struct{} // all ranks voted, or the step is doomed
@@ -34,6 +35,7 @@ type step struct {
 	lib        *braid.Step // nil until begun; the driver sets it, and may read it freely
 	operations []*operation
 	voted      map[int]bool
+	seen       bool   // a rank has been told how an operation ended; kept only if ranks outlast the agent
 	abstained  bool   // some rank has not finished the step, and knows that it will abort
 	reason     string // why this host wants an abort
 	held       holdings
@@ -54,9 +56,33 @@ func newStep(j *job) *step {
 // job can have no more steps. The last step's outcome says whom to suspect.
 func (s *step) drive(last error) (outcome error, final bool) {
 	defer s.expire()
+	var err error
+	for returning := true; ; returning = false { // the job begins paused only at an agent that has been restarted
+		err = s.callRoll(returning)
+		if err != nil {
+			final = true
+			break
+		}
+		err = s.attempt(last)
+		if !s.job.isPause(err) {
+			break
+		}
+		s.takeBack(err)
+	}
+	if _, aborted := errors.AsType[*braid.AbortedError](err); err == nil || aborted || errors.Is(err, braid.ErrExcluded) {
+		return err, final
+	}
+	if !errors.Is(err, braid.ErrJobLost) && !errors.Is(err, braid.ErrReplaced) {
+		err = fmt.Errorf("%w: %v", braid.ErrJobLost, err)
+	}
+	return err, true
+}
+
+// attempt takes one of the library's steps.
+func (s *step) attempt(last error) error {
 	err := s.begin(last)
 	if err == nil {
-		s.gather()
+		s.gather(s.noticePause())
 		s.holdBack()
 		err = s.lib.Commit(s.patient)
 	}
@@ -64,13 +90,7 @@ func (s *step) drive(last error) (outcome error, final bool) {
 		s.reportDoubt(err)
 		err = s.lib.Resolve(s.job.ctx)
 	}
-	if _, aborted := errors.AsType[*braid.AbortedError](err); err == nil || aborted || errors.Is(err, braid.ErrExcluded) {
-		return err, false
-	}
-	if !errors.Is(err, braid.ErrJobLost) && !errors.Is(err, braid.ErrReplaced) {
-		err = fmt.Errorf("%w: %v", braid.ErrJobLost, err)
-	}
-	return err, true
+	return err
 }
 
 // sayLastWord asks for an abort that the library will go on asking for after the job has closed.
@@ -84,6 +104,8 @@ func (s *step) sayLastWord() {
 }
 
 func (s *step) reportDoubt(err error) {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
 	if !isClosed(s.doubted) {
 		s.doubt = err
 		close(s.doubted)
@@ -119,6 +141,7 @@ func (s *step) begin(last error) error {
 	if s.reason != "" {
 		lib.Abort(s.reason)
 	}
+	s.pauseIfDueLocked()
 	if isClosed(s.watched) {
 		lib.Watch()
 	} else if j.elastic() {
@@ -126,20 +149,23 @@ func (s *step) begin(last error) error {
 	}
 	for _, o := range s.operations {
 		o.op = o.launch(lib)
-		close(o.started)
+		closeOnce(o.started)
 	}
+	j.announceLocked()
 	return nil
 }
 
 // gather waits until every rank has voted, or the step is doomed. The agent keeps
 // its host looking alive, so it must itself lose patience with a rank that stays away.
-func (s *step) gather() {
+func (s *step) gather(paused <-chan struct{}) {
 	j := s.job
 	patience := time.NewTicker(j.spec.patience())
 	defer patience.Stop()
 	for {
 		select {
 		case <-s.gathered:
+			return
+		case <-paused:
 			return
 		case <-s.patient.Done():
 			s.timeOut()
@@ -195,7 +221,13 @@ func (s *step) decide(outcome error, next *step) holdings {
 	}
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
-	s.outcome, s.commits, s.members, s.next = outcome, commits, members, next
+	if outcome == nil {
+		s.job.commits++
+	}
+	if s.job.spec.Outlasts { // the library counts roll calls too
+		commits = s.job.commits
+	}
+	s.outcome, s.commits, s.members, s.next, s.job.current = outcome, commits, members, next, next
 	closeOnce(s.gathered)
 	close(s.decided)
 	for _, o := range s.operations {

@@ -1,34 +1,47 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
+	"syscall"
+	"time"
 
 	"github.com/braid-net/braid"
 )
 
-// A rank's streams carry bytes one way, outside any step. The rank makes a pair
+// A rank's streams carry bytes outside any step. The rank makes a pair
 // of sockets and passes one, and the agent copies between that and the stream.
+// Only what the dialler writes is owed to the far end; the other way is for a few bytes of control.
+
+// redialEvery is how often a port is tried while its rank is moving to another agent.
+const redialEvery = 200 * time.Millisecond
 
 // listen opens a port, for as long as the rank is connected.
-func (r *rank) listen() (reply, error) {
+func (r *rank) listen(req request) (reply, error) {
 	if r.listener != nil {
 		return reply{}, errors.New("a connection can listen only once")
 	}
-	listener, err := r.agent.endpoint.Listen(0)
+	// Ports are drawn, so that a newcomer hardly takes that of a rank which is on its way from the last agent.
+	listener, err := r.agent.endpoint.Listen(cmp.Or(req.Port, 1<<15+rand.N[uint16](1<<15)))
+	if err != nil && req.Port == 0 {
+		listener, err = r.agent.endpoint.Listen(0)
+	}
 	if err != nil {
 		return reply{}, err
 	}
-	r.listener = listener
+	r.listener, r.outlasts = listener, req.Outlasts
+	r.agent.ports.Store(listener.Addr().(braid.Addr).Port, r)
 	return reply{Address: listener.Addr().String()}, nil
 }
 
 // openStream answers an accept or a dial once it has a stream, and then joins that to the request's socket.
 func (r *rank) openStream(req arrival) error {
-	open := func() (net.Conn, error) { return r.agent.endpoint.Dial(r.ctx, req.Address) }
+	open := func() (net.Conn, error) { return r.dial(req.Address) }
 	switch {
 	case req.Type == "accept" && r.listener == nil:
 		return errors.New("accept needs a port: listen first")
@@ -57,7 +70,21 @@ func (r *rank) openStream(req arrival) error {
 	return nil
 }
 
-// carryIn copies until the end or until the agent stops. It has written nothing, and so owes the far end no clean end.
+// dial takes a refusal only from an agent which says that the port's rank is not coming back.
+func (r *rank) dial(address string) (*braid.Conn, error) {
+	for {
+		stream, err := r.agent.endpoint.Dial(r.ctx, address)
+		if !errors.Is(err, braid.ErrRefused) && !errors.Is(err, braid.ErrReset) {
+			return stream, err
+		}
+		host, _ := braid.ParseAddr(address) // as Dial has
+		if heard, _ := r.agent.ask(r.ctx, host, question{Port: host.Port}); heard.Gone || !sleep(r.ctx, redialEvery) {
+			return nil, err
+		}
+	}
+}
+
+// carryIn copies until the end or until the agent stops. It owes the far end no clean end.
 func (a *agent) carryIn(socket net.Conn, stream *braid.Conn) {
 	closeBoth := func() {
 		socket.Close()
@@ -65,6 +92,7 @@ func (a *agent) carryIn(socket net.Conn, stream *braid.Conn) {
 	}
 	defer closeBoth()
 	defer context.AfterFunc(a.ctx, closeBoth)()
+	go io.Copy(stream, socket)
 	io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
 }
 
@@ -76,8 +104,17 @@ func (a *agent) carryOut(socket net.Conn, stream *braid.Conn) {
 		defer a.ending.outgoing.Delete(stream)
 		defer socket.Close()
 		defer context.AfterFunc(a.ctx, func() { closeRead(socket) })()
+		go func() {
+			io.Copy(socket, stream)
+			if unix, ok := socket.(*net.UnixConn); ok {
+				unix.CloseWrite()
+			}
+		}()
 		_, err := io.Copy(stream, socket)
-		if err != nil {
+		if errors.Is(err, braid.ErrReset) {
+			a.log.Warn("a message was not delivered", "err", err)
+			a.ending.lost.Store(&err)
+		} else if err != nil && !errors.Is(err, syscall.ECONNRESET) { // which only means that the rank left something unread
 			stream.Abort()
 		}
 		stream.Close()

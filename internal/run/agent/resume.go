@@ -1,0 +1,255 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+// A job whose ranks outlast their agent goes on when one is restarted, and no rank sees an abort:
+//
+//  1. The agent that stops has every host hold back its results, and aborts a step with pauseTag (pause.go).
+//  2. Every agent takes that step back: its ranks go on waiting, and their operations will be started again.
+//  3. The agent that stops gives its ranks a ticket, with which they join its successor.
+//  4. All take an empty step, the roll call, until one commits. Ranks see none of these.
+//  5. The step that was taken back runs again. If a rank had seen any of it, it aborts instead, in plain sight.
+//
+// Steps are matched by their order alone, so hosts that disagreed on what their ranks had seen would add up unrelated
+// tensors. The roll call is therefore labelled with the ticket, and commits only if every host's is the same.
+
+// Tags begin the reasons for aborts that ranks do not see. As with departureTag, no rank can forge one.
+const (
+	pauseTag  = "its agent is being restarted: "
+	returnTag = "its agent has been restarted: "
+)
+
+// Each host is asked whether it still has its ranks, first after soonestAsk, and in the end every latestAsk.
+const soonestAsk, latestAsk = 2 * time.Second, 16 * time.Second
+
+// A ticket says how far a job's ranks have come.
+type ticket struct {
+	Outcomes uint64 `json:"outcomes"` // that they have been told
+	Commits  uint64 `json:"commits"`  // among those
+	Pauses   uint64 `json:"pauses"`   // steps that were taken back
+	Spoilt   bool   `json:"spoilt"`   // their next step must abort
+}
+
+// resumption is a job's part in that. The job's lock guards it.
+type resumption struct {
+	commits, pauses uint64 // as in a ticket
+	paused          bool   // from a step's being taken back until a roll call commits
+	call            *braid.Step
+	holds           map[braid.Addr]hold // by the host that asked
+	changed         chan struct{}       // closed and replaced when any of this changes, or operations start
+
+	// At an agent that stops.
+	stopping bool
+	pauseAt  *uint64 // the first step to abort, once that is known
+	parked   bool    // it is paused, and will vote no more
+}
+
+func (r *resumption) announceLocked() {
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// overLocked reports whether the job can have no more steps.
+func (j *job) overLocked() bool { return isClosed(j.current.decided) }
+
+func hasTag(outcome error, tag string) bool {
+	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
+	return ok && strings.HasPrefix(aborted.Reason, braid.Requested.String()+": "+tag)
+}
+
+func (j *job) isPause(outcome error) bool { return j.spec.Outlasts && hasTag(outcome, pauseTag) }
+
+// noticePause returns a channel that is closed if the library's step ends with a pause.
+func (s *step) noticePause() <-chan struct{} {
+	if !s.job.spec.Outlasts {
+		return nil
+	}
+	paused, lib := make(chan struct{}), s.lib
+	go func() {
+		if s.job.isPause(lib.Resolve(s.job.ctx)) {
+			close(paused)
+		}
+	}()
+	return paused
+}
+
+// takeBack makes the step one that has not begun.
+func (s *step) takeBack(pause error) {
+	j := s.job
+	j.log.Info("paused", "why", pause)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	s.lib, j.paused = nil, true
+	j.pauses++
+	for _, o := range s.operations {
+		o.op = nil
+	}
+	if s.spoiltLocked() {
+		s.spoilLocked()
+	}
+	j.announceLocked()
+}
+
+// spoiltLocked reports whether a rank has seen any of the step, or it has been given up.
+func (s *step) spoiltLocked() bool {
+	return s.seen || s.reason != "" || (isClosed(s.gathered) && len(s.voted) < len(s.job.places))
+}
+
+func (s *step) spoilLocked() {
+	if s.reason == "" {
+		s.reason = "an agent was restarted in the middle of the step"
+	}
+	closeOnce(s.gathered)
+}
+
+// callRoll returns nil at once unless the job is paused, and otherwise when it may go on. After an error it never may.
+func (s *step) callRoll(returning bool) error {
+	j := s.job
+	j.mu.Lock()
+	paused, label := j.paused, fmt.Sprint(s.index, j.commits, j.pauses)
+	j.mu.Unlock()
+	if !paused {
+		return nil
+	}
+	ctx, stop := j.whileAllHaveRanks()
+	defer stop()
+	defer context.AfterFunc(s.patient, func() { s.reportDoubt(&braid.InDoubtError{Step: s.index, Reason: "a host's agent is being restarted"}) })()
+	// No host votes while one is known to be away: if most then restarted, those votes would lose the job.
+	for votes := false; ; returning = false {
+		err := j.takeRoll(ctx, label, returning, votes)
+		aborted, ok := errors.AsType[*braid.AbortedError](err)
+		switch {
+		case err == nil:
+			j.log.Info("resumed")
+			return nil
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !ok || isDeparture(err):
+			return err
+		case aborted.Cause == braid.Diverged || aborted.Cause == braid.Mismatch:
+			return bereft(aborted.Site, "after an agent's restart, the ranks were not all at the same step")
+		}
+		votes = !hasTag(err, pauseTag)
+	}
+}
+
+// takeRoll takes one empty step. A host that has returned aborts its first, so that all know to vote in the next.
+func (j *job) takeRoll(ctx context.Context, label string, returning, votes bool) error {
+	j.parkIfStopping(ctx)
+	call, err := j.lib.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	j.mu.Lock()
+	j.call = call
+	switch {
+	case j.lastWord != "":
+		call.Abort(j.lastWord)
+	case j.stopping:
+		call.Abort(pauseTag + j.self.String())
+	case returning:
+		call.Abort(returnTag + j.self.String())
+	case votes:
+		call.Label(label)
+		call.Seal()
+	}
+	j.mu.Unlock()
+	err = call.Resolve(ctx)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.call, j.paused = nil, err != nil
+	j.announceLocked()
+	return err
+}
+
+// bereft is the last outcome of a job that cannot be resumed.
+func bereft(site, why string) error {
+	return &braid.AbortedError{Site: site, Cause: braid.Restarted, Reason: braid.Restarted.String() + ": " + why}
+}
+
+// whileAllHaveRanks returns a context that ends if some host says that the job's ranks there have gone.
+// Without that, ranks that went while their agent was away would be waited for until the timeout.
+func (j *job) whileAllHaveRanks() (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(j.ctx)
+	for _, host := range j.others() {
+		go func() {
+			for wait := soonestAsk; sleep(ctx, wait); wait = min(2*wait, latestAsk) {
+				if heard, _ := j.agent.ask(ctx, host, question{Job: j.spec.Name}); heard.Gone {
+					cancel(bereft(host.Site, fmt.Sprintf("the ranks of %v went while an agent was being restarted", host)))
+				}
+			}
+		}()
+	}
+	return ctx, func() { cancel(nil) }
+}
+
+// sleep reports whether ctx lasts so long.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitThroughPauses is wait for an operation that may be taken back, and whose result may be held.
+func (r *rank) waitThroughPauses(s *step, o *operation) error {
+	j := s.job
+	for o != nil {
+		j.mu.Lock()
+		op, changed := o.op, j.changed
+		j.mu.Unlock()
+		var done <-chan struct{}
+		if op != nil {
+			done = op.Done()
+		}
+		select {
+		case <-done:
+		case <-s.decided:
+		case <-changed:
+			continue
+		case <-r.ctx.Done():
+			return errStepFailed
+		}
+		if isClosed(s.decided) {
+			if s.outcome != nil {
+				break
+			}
+			return nil
+		}
+		err := op.Wait(j.ctx)
+		if !j.isPause(err) && s.show(o, op, err) {
+			if err == nil {
+				return nil
+			}
+			s.abort(err.Error())
+			break
+		}
+		select {
+		case <-s.decided:
+		case <-changed:
+		case <-r.ctx.Done():
+		}
+	}
+	return errStepFailed
+}
+
+// show reports whether a rank may be told how an operation has ended, and if so notes that it has been.
+func (s *step) show(o *operation, op *braid.Op, failure error) bool {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	if o.op != op || (failure == nil && s.heldLocked()) {
+		return false
+	}
+	s.seen = true
+	return true
+}

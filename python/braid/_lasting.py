@@ -1,0 +1,118 @@
+"""A job's connection that goes on with the next agent, if this one says that it is being restarted."""
+
+from __future__ import annotations
+
+import json
+import logging
+import os
+import socket
+import threading
+import time
+from contextlib import suppress
+from typing import Any
+
+from ._connection import LOOK_EVERY, VERSION, Connection, Request, connect, read, write
+from .errors import AgentError
+
+log = logging.getLogger("braid")
+
+
+class LastingConnection(Connection):
+    """The agent's last packet is a ticket. With it the thread that reads joins the job again, and repeats what was not answered.
+
+    Meanwhile requests only queue, so callers see a delay, which their own timeouts bound. An agent that dies gives no ticket.
+    """
+
+    def __init__(self, path: str | None) -> None:
+        self._sending = threading.Lock()  # for the next one, the socket, and the order of requests
+        self._moving = False
+        self._segments: list[int] = []  # their files
+        self._joined = b"{}"  # the request
+        self._why = ""  # it could not move
+        super().__init__(path)
+
+    def close(self, goodbye: bool = True) -> None:
+        super().close(goodbye and not self._moving)
+        self._drop_segments()
+
+    def disown(self) -> None:
+        self._sending = threading.Lock()
+        super().disown()
+        self._drop_segments()
+
+    def _drop_segments(self) -> None:
+        segments, self._segments = self._segments, []
+        for fd in segments:
+            os.close(fd)
+
+    def _post(self, number: int, request: Request) -> None:
+        if self._ended:
+            raise self._lost()
+        with self._sending:
+            self._unanswered[number] = request
+            if not self._moving:
+                try:
+                    write(self._socket, request.packet, request.fd)
+                except (BrokenPipeError, ConnectionResetError):
+                    pass  # the thread that reads finds either a ticket or the end
+                except OSError as e:
+                    raise self._lost() from e
+
+    def _await_reply(self, request: Request, timeout: float) -> None:
+        super()._await_reply(request, timeout)
+        if request.reply is None and self._joined != b"{}":  # the agent may be away, or only just back
+            super()._await_reply(request, self.patience())
+
+    def _hear(self, reply: dict[str, Any]) -> None:
+        if reply.get("restarting"):
+            return self._move(reply["ticket"])
+        request = self._unanswered[reply["id"]]
+        if "error" not in reply and request.kind == "join":
+            self._joined = request.packet
+        if "error" not in reply and request.fd is not None:
+            self._segments.append(os.dup(request.fd))
+        super()._hear(reply)
+
+    def _move(self, ticket: dict[str, Any]) -> None:
+        log.warning("the Braid agent at %s has stopped; waiting for it to be started again", self.path)
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # wakes a sender that it has stopped reading from
+        with self._sending:
+            self._moving = True
+        join = json.loads(self._joined)
+        join["job"]["ticket"] = ticket
+        while not self._rejoin(join):
+            if self._closed or self._why:
+                self._socket.shutdown(socket.SHUT_RDWR)
+                raise ConnectionAbortedError
+            time.sleep(LOOK_EVERY)
+        with self._sending, suppress(BrokenPipeError, ConnectionResetError):
+            self._moving = False
+            for request in list(self._unanswered.values()):
+                write(self._socket, request.packet, request.fd)
+
+    def _rejoin(self, join: dict[str, Any]) -> bool:
+        hello = {"type": "hello", "version": VERSION}
+        with suppress(OSError):
+            old, self._socket = self._socket, connect(self.path)
+            old.close()
+            for request, fd in [(hello, None), *(({"type": "map"}, fd) for fd in self._segments), (join, None)]:
+                if self._closed:  # perhaps before this socket was there to be shut
+                    return False
+                write(self._socket, json.dumps(request).encode(), fd)
+                reply = read(self._socket)
+                if reply is None:
+                    return False
+                if "error" in reply:
+                    self._why = reply["error"]["message"]
+                    return False
+                if request is hello and (reply["site"], reply["host"]) != (self.site, self.host):
+                    self._why = f"it is now that of {reply['site']}/{reply['host']}"
+                    return False
+            return True
+        return False
+
+    def _lost(self) -> AgentError:
+        if self._why:
+            return AgentError(f"the Braid agent at {self.path} was restarted, and the job cannot go on: {self._why}")
+        return super()._lost()

@@ -34,5 +34,3 @@ Many small fixes were only read. The last mends to the PyTorch client's recovery
 
 These were seen too, and have neither a fix nor a test yet:
 
-- A script that ignores `Elastic.passed_over` can write a wrong checkpoint, and a stale state that is given to plain `ShareState` is dated wrongly.
-- A site that is launched again after its elastic run is over waits until its timeout.

@@ -13,6 +13,9 @@ The first witness was this binary. An independent check showed that `kill $(pido
 group of its own got Slurm's signal twice, and that one report could swallow two signals. There are now two, inside and outside the group. They are
 shells, and each report counts once. Without `/bin/sh` every signal is passed on.
 
+Another check found a second signal under `timeout`, which signals its child and then the group, and under `pkill -f`, which matched the agent and the program but no witness. Two signals of a kind within 0.1 s
+are now one, and a witness has the program's words as its arguments (`test_a_sender_that_reaches_the_command_too_is_not_echoed`).
+
 **Cost.** Two idle processes. A signal that only the agent gets still arrives 3 s late.
 
 **Test.** `python/tests/test_agent_signals.py`, and `test_a_relative_socket_serves_a_command_that_changes_its_folder` in `test_last_send.py`.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -26,3 +27,19 @@ def test_the_command_gets_each_signal_once(bare_lab, tmp_path, case, number, rea
             os.kill(pid, number)
     assert run.hear("got") == number.name
     assert run.statuses() == [0]
+
+
+@pytest.mark.parametrize("sender", ["timeout", "pkill -f"])
+def test_a_sender_that_reaches_the_command_too_is_not_echoed(bare_lab, tmp_path, sender):
+    run = Run(bare_lab, tmp_path, "signals", ["east"])
+    run.hear("ready")
+    agent = run.pid("east")
+    children = [int(pid) for file in Path(f"/proc/{agent}/task").glob("*/children") for pid in file.read_text().split()]
+    os.kill(agent, signal.SIGTERM)
+    if sender == "timeout":  # which signals its child, and then the group
+        time.sleep(0.002)
+        os.kill(agent, signal.SIGTERM)
+    for pid in children:
+        if sender == "timeout" or b"ending_ranks.py" in Path(f"/proc/{pid}/cmdline").read_bytes():
+            os.kill(pid, signal.SIGTERM)
+    assert run.hear("got") == "SIGTERM"

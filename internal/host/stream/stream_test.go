@@ -168,7 +168,7 @@ func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
 	e.Wait(20 * time.Millisecond)
 	e.Loss = 0
 	far.Close(e.Now)
-	e.Step()
+	e.Hosts[1].Flush(e.Now)
 	e.Restart(1)
 	e.start(1)
 	e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })

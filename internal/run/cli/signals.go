@@ -21,10 +21,14 @@ import (
 // signalSpread is how long a scheduler may take to signal all of a job's processes.
 const signalSpread = 3 * time.Second
 
+// echoTime is within which two signals of a kind are one. timeout(1) signals its child, and at once its child's group.
+const echoTime = 100 * time.Millisecond
+
 // passed are the signals by which programs are told to stop or to save.
 var passed = []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGUSR1, syscall.SIGUSR2}
 
 // witness is a process that reports its signals. It is a shell, since whoever signals every process of this binary does not reach the program.
+// Its arguments are the program's words, so that pkill -f finds both or neither.
 type witness struct {
 	dismiss func()
 
@@ -38,12 +42,13 @@ type report struct {
 }
 
 // startWitness returns once that is ready. If there can be none, it reports nothing.
-func startWitness(ownGroup bool) *witness {
+func startWitness(ownGroup bool, argv []string) *witness {
 	var script string
 	for _, s := range passed {
 		script += fmt.Sprintf("trap 'echo %d; hit=1' %[1]d; ", s)
 	}
 	shell := exec.Command("/bin/sh", "-c", script+`echo 0; while hit=; read -r line || [ "$hit" ]; do :; done`, "signal-witness")
+	shell.Args = append(shell.Args, argv...)
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: ownGroup}
 	w := &witness{dismiss: func() {}}
 	_, inErr := shell.StdinPipe() // which ends it if the agent dies
@@ -86,8 +91,8 @@ type signals struct {
 	inside, outside *witness
 }
 
-func catchSignals() *signals {
-	s := &signals{caught: make(chan os.Signal, 16), inside: startWitness(false), outside: startWitness(true)}
+func catchSignals(argv []string) *signals {
+	s := &signals{caught: make(chan os.Signal, 16), inside: startWitness(false, argv), outside: startWitness(true, argv)}
 	for _, sig := range passed {
 		if !signal.Ignored(sig) { // as under nohup: it then stays so for the program
 			signal.Notify(s.caught, sig)
@@ -98,7 +103,12 @@ func catchSignals() *signals {
 
 // passOn gives the program the signals that it has missed, and calls late for those that come when it no longer runs.
 func (s *signals) passOn(running context.Context, program *os.Process, late func()) {
+	last := map[os.Signal]time.Time{}
 	for sig := range s.caught {
+		if time.Since(last[sig]) < echoTime {
+			continue
+		}
+		last[sig] = time.Now()
 		if running.Err() != nil {
 			late()
 			continue

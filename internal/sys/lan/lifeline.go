@@ -15,6 +15,9 @@ import (
 // A host that has ended must be told from one that is paused or cut off, and its usual connections cannot
 // do that: both ends give those up after a short silence. So it also holds a lifeline, on which it says which process it is and then
 // nothing more. It closes that only when its endpoint closes, and the kernel does when the process dies.
+//
+// A proxy that closes looks the same to the relay. So the host also says from which address it calls, and if the relay sees
+// another, it believes only a goodbye. A process that is killed behind a proxy is then waited for, as a silent one is.
 
 const (
 	// lifelines is how many a host holds, so that one relay that is down or paused hides nothing.
@@ -44,10 +47,15 @@ func (h *holder) open(ctx context.Context, call secure.Call) {
 		h.release(call.To)
 		return
 	}
-	_, _ = conn.Write(binary.BigEndian.AppendUint32(nil, h.process)) // if this fails, so does the read
+	from := nameOf(conn.Socket().LocalAddr())
+	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, h.process), from[:]...)) // if this fails, so does the read
 	h.running.Go(func() {
 		defer h.release(call.To)
-		defer conn.CloseWith(h.ctx)()
+		defer conn.Close()
+		defer context.AfterFunc(h.ctx, func() {
+			_, _ = conn.Write([]byte{0}) // the goodbye
+			conn.Close()
+		})()
 		_, _ = conn.ReadByte()
 		if tcp, ok := conn.Socket().(*net.TCPConn); ok {
 			_ = tcp.SetLinger(0) // this host lives on, so the end must not look clean
@@ -76,6 +84,20 @@ func AwaitEnd(conn *secure.Conn) (process uint32, ended bool) {
 	if binary.Read(conn, binary.BigEndian, &process) != nil {
 		return 0, false
 	}
+	var from [addressSize]byte
+	if _, err := io.ReadFull(conn, from[:]); err != nil {
+		return process, err == io.EOF // an earlier build says no more
+	}
 	_, err := conn.ReadByte()
-	return process, err == io.EOF
+	return process, err == nil || (err == io.EOF && from == nameOf(conn.Socket().RemoteAddr()))
+}
+
+const addressSize = 18
+
+func nameOf(addr net.Addr) (name [addressSize]byte) {
+	if tcp, ok := addr.(*net.TCPAddr); ok {
+		copy(name[:], tcp.IP.To16())
+		binary.BigEndian.PutUint16(name[net.IPv6len:], uint16(tcp.Port))
+	}
+	return name
 }

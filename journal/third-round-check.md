@@ -31,6 +31,3 @@ Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 9
 
 Independent attempts broke the first form of most of the large fixes: fencing, founding, scouts, retries under PyTorch, resuming an elastic run, and the end of an agent. What they found is in [each bug's file](bugs), or is a known issue.
 Many small fixes were only read. The last mends to the PyTorch client's recovery and to the lanes have not been attacked again.
-
-These were seen too, and have neither a fix nor a test yet:
-

@@ -202,6 +202,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		work := mesh.JobWork{Sites: j.set}
 		if s := j.step; s != nil && !s.detached {
 			w.Add(s.unsent)
+			w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.stall.chunks})
 			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
 		}
 		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {

@@ -107,6 +107,7 @@ func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 		addHash(&o.digest, hash)
 	}
 	s.missing -= len(result)
+	s.job.stall.chunks++
 	if s.job.rank == 0 && o.spec.Kind == AllReduce {
 		s.outstanding -= len(result)
 	}

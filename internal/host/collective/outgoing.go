@@ -79,6 +79,7 @@ func (out *outgoing) Sending(time.Time) {
 	if s := out.step; out.Class != wire.Control {
 		*s.backlog(out.To.Site, out.Mode) -= uint64(out.size)
 		out.Urgent = s.atTail()
+		s.job.stall.chunks++
 	}
 }
 

@@ -16,14 +16,14 @@ const stallTime = 7 * time.Second
 type motion struct {
 	commits uint64
 	missing int    // bytes of this host's results
-	backlog uint64 // bytes that the job's sites report as without a result
-	unsent  uint64 // and as not yet sent to each other: behind a slow link only these move
+	chunks  uint16 // that the job's sites report: behind a slow link only these move
 }
 
 // stallWatch times how long a job has wanted to move, and has not.
 type stallWatch struct {
 	blocked bool            // Begin had no step to give
 	seen    map[motion]bool // in this wait
+	chunks  uint16          // that this host has sent, and results that it has had
 	since   time.Time
 	checked time.Time
 }
@@ -35,14 +35,9 @@ func (j *Job) motion() motion {
 	}
 	table := j.engine.transport.Access.Table
 	for _, site := range j.sites {
-		for to, b := range table[site].Work.To {
-			if j.set.Has(mesh.Site(to)) {
-				m.unsent += b.Tree + b.Routed
-			}
-		}
-		for _, work := range table[site].Work.Jobs {
-			if work.Sites == j.set {
-				m.backlog += work.Outstanding
+		for _, reported := range table[site].Work.Motions {
+			if reported.Job == uint16(j.id) {
+				m.chunks += reported.Chunks
 			}
 		}
 	}

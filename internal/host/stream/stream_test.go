@@ -161,7 +161,8 @@ func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
 	near.Write(e.Now, noise(1000))
 	near.Close(e.Now)
 	e.Until("the reader has it all", func() bool {
-		_, err := far.Read(e.Now, make([]byte, 1000))
+		far.Read(e.Now, make([]byte, 1000))
+		_, err := far.Read(e.Now, make([]byte, 1))
 		return err == io.EOF
 	})
 	e.Loss = 1 // for its acknowledgements

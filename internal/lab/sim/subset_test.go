@@ -10,7 +10,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -92,7 +91,7 @@ func TestOnlyAJobThatDoesNotMoveIsStalled(t *testing.T) {
 }
 
 func TestAStalledJobIsNamedThoughAnotherRunsAmongTheSameSites(t *testing.T) {
-	known.Issue(t, "stall-hidden-by-another-job", "it is said that site 1")
+	t.Parallel()
 	s := begin(t, cluster(2, 1, 2))
 	var jobs []*job
 	for host := range uint16(2) {

@@ -91,6 +91,9 @@ func (w *Work) Add(other Work) {
 	for _, j := range other.Jobs {
 		w.AddJob(j)
 	}
+	for _, m := range other.Motions {
+		w.AddMotion(m)
+	}
 	w.Lags = MergeLags(w.Lags, other.Lags...)
 	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
 	w.Builds = MergeBuilds(w.Builds, other.Builds)
@@ -99,7 +102,7 @@ func (w *Work) Add(other Work) {
 // AtRest returns w without its bytes. They are soon out of date, but the rest must
 // last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
 func (w Work) AtRest() Work {
-	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds}
+	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions}
 	for _, j := range w.Jobs {
 		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites})
 	}
@@ -119,6 +122,16 @@ func (w *Work) AddJob(j JobWork) {
 	}
 	w.Jobs[i].Unassigned += j.Unassigned
 	w.Jobs[i].Outstanding += j.Outstanding
+}
+
+// AddMotion adds one job's count to w, if there is room.
+func (w *Work) AddMotion(m Motion) {
+	i, found := slices.BinarySearchFunc(w.Motions, m, func(a, b Motion) int { return cmp.Compare(a.Job, b.Job) })
+	if found {
+		w.Motions[i].Chunks += m.Chunks
+	} else if len(w.Motions) < maxMotions {
+		w.Motions = slices.Insert(w.Motions, i, m)
+	}
 }
 
 // Busy reports whether any site that can be heard has work.

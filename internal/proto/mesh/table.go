@@ -99,7 +99,18 @@ type Work struct {
 	Diagnoses []Diagnosis
 	Revision  uint32  // likewise: the newest cluster file that any of them has
 	Builds    []Build // and what each of them runs
+
+	Motions []Motion `most:"64"` // by ascending job
 }
+
+// Motion changes while any host of a job gets anywhere, so that the others can tell a slow job from one that is stalled.
+type Motion struct {
+	Job    uint16 // the low bits of a hash of its name
+	Chunks uint16 // sent and received; it wraps
+}
+
+// maxMotions bounds the jobs that one report counts for.
+const maxMotions = 64
 
 // MaxJobs bounds the distinct sets of sites that one report describes.
 const MaxJobs = 16

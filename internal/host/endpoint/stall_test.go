@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -18,6 +20,7 @@ func TestFiguresThatComeAndGoAreNoSignOfProgress(t *testing.T) {
 	access := o.sites[0].Access
 	o.until(10*time.Second, "naming the stall", func() bool {
 		access.Table[0].Work.To[1].Tree = 10_000 * uint64(o.now.Unix()%2)
+		access.Table[0].Work.Motions = []mesh.Motion{{Job: uint16(xxh3.HashString("job")), Chunks: 7}}[:o.now.Unix()%2]
 		return slices.ContainsFunc(access.Findings.Standing(o.now), func(d mesh.Diagnosis) bool { return d.Code == diagnosis.JobStalled })
 	})
 }

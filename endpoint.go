@@ -158,6 +158,10 @@ func (e *Endpoint) connect() {
 	lan.Run(e.closed, e.node, book, e.log, lan.Handler{
 		Choice:  choice,
 		Process: e.core.Process(),
+		Wills: func() (wills []mesh.Will) {
+			e.driver.Do(func(time.Time) { wills = e.core.Collectives.Wills() })
+			return wills
+		},
 		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },
 		Receive: e.receive,
 		Follow: func(c *config.Cluster) {

@@ -10,6 +10,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), but for one known issue |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
+| A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of a fixed job |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
@@ -53,6 +54,5 @@ These two were added later.
 
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
-- A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.
 - A site that has restarted is not in the majority, and the reasons for more than six aborts are forgotten.
 - Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

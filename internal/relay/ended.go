@@ -12,6 +12,8 @@ const (
 	endedLife = 30 * time.Minute
 	// unlistTime is ample for a host that has ended to leave its site's row. If it is there later, it runs again, and speaks for itself.
 	unlistTime = 10 * time.Second
+	// willLife is far longer than any outage that a caller would wait out.
+	willLife = 7 * 24 * time.Hour
 )
 
 type ending struct {
@@ -36,4 +38,24 @@ func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
 		list = append(list, e.Ended)
 	}
 	return list[:min(len(list), mesh.MaxEnded)]
+}
+
+type bequest struct {
+	mesh.Will
+	at time.Time
+}
+
+// KeepWill records what a host has left, for other hosts to read in the site's row.
+func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
+	others := slices.DeleteFunc(r.site.bequests, func(b bequest) bool { return b.Will == will })
+	r.site.bequests = slices.Insert(others[:min(len(others), mesh.MaxWills-1)], 0, bequest{will, now})
+}
+
+func (r *Relay) wills(now time.Time) (list []mesh.Will) {
+	for _, b := range r.site.bequests {
+		if now.Sub(b.at) < willLife {
+			list = append(list, b.Will)
+		}
+	}
+	return list
 }

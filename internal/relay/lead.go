@@ -200,7 +200,8 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 		if report != nil {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
-			row.Ended = mesh.MergeEnded(row.Ended, report.Row.Ended)
+			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
+			row.Wills = mesh.Merge(row.Wills, report.Row.Wills, mesh.MaxWills)
 			row.Sent.Add(report.Row.Sent)
 		}
 	}

@@ -45,6 +45,7 @@ type siteState struct {
 	parting   parting
 	clock     siteClock
 	endings   []ending
+	bequests  []bequest // the latest first
 	scratch   []byte
 }
 
@@ -315,7 +316,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent, row.Ended = r.stats.Link, r.ended(now)
+	row.Sent, row.Ended, row.Wills = r.stats.Link, r.ended(now), r.wills(now)
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -30,4 +30,5 @@ When a whole cluster starts at once, that wait makes a lab of six sites with fou
 (2.9 s against 2.6 s: five alternating runs with and without it, at 1/100). The second step is no slower.
 
 **Test.** `internal/run/node/revoked_test.go` and `internal/sys/config/restore_test.go`. `revoked_connections` needed its owner's folder to be given
-the old list, since the owner's handshake now shuts the thief out before the case begins.
+the old list, since the owner's handshake now shuts the thief out before the case begins. That was confirmed: the original fails only in its set-up, where it expects the relay to admit the revoked key after the owner, who
+has the new list, has called. Refusing it then is the fix for `old_folder_admits_the_revoked`, so no system could pass both. The copy changes nothing else, and passes.

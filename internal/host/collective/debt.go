@@ -128,6 +128,39 @@ func (e *Engine) Owed() (hosts []mesh.Host) {
 	return hosts
 }
 
+// Wills returns what the relays should keep for those hosts, if this endpoint closes now.
+func (e *Engine) Wills() (wills []mesh.Will) {
+	for _, d := range slices.Backward(e.debts) {
+		if member, fixed := d.job.ledger.(*commit.Member); fixed {
+			wills = mesh.Merge(wills, []mesh.Will{member.Will()}, mesh.MaxWills)
+		}
+	}
+	return wills
+}
+
+// probateTime is how long a will lies unread. A host that still runs would give the same outcomes sooner, and their reasons in full.
+const probateTime = 5 * time.Second
+
+// inherit takes the outcomes that hosts which have ended left with their relays.
+func (j *Job) inherit(now time.Time) {
+	member, fixed := j.ledger.(*commit.Member)
+	table := j.engine.transport.Access.Table
+	for _, site := range j.sites {
+		if !fixed || int(site) >= len(table) {
+			continue
+		}
+		if i := slices.IndexFunc(table[site].Wills, member.IsHeir); i >= 0 {
+			if j.probate.IsZero() {
+				j.probate = now.Add(probateTime)
+			} else if now.After(j.probate) {
+				member.Inherit(now, table[site].Wills[i])
+			}
+			return
+		}
+	}
+	j.probate = time.Time{}
+}
+
 // tickDebts forgets those that are paid, or never can be.
 func (e *Engine) tickDebts(now time.Time) {
 	e.dropDebts(func(d *debt) bool {

@@ -75,6 +75,7 @@ type Job struct {
 	planned   bool // a controller has been alive since the job began
 	stall     stallWatch
 	word      *lastWord // of a host that has closed the job
+	probate   time.Time // when a will that has been seen is to be read
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -326,6 +327,7 @@ func (j *Job) tick(now time.Time) {
 		j.elastic.follow(now)
 		j.elastic.tick(now)
 	}
+	j.inherit(now)
 	j.settle(now)
 	j.watchForStall(now)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -64,20 +65,65 @@ func TestAnAbortThatWasAskedForInAnOutageIsHeardAfterTheJobHasClosed(t *testing.
 			o.until(time.Minute, "a deadline's abort", decided)
 			steps[0] = jobs[0].Begin(o.now)
 		}
-		for range time.Minute / hop {
-			o.step()
-		}
+		o.wait(time.Minute)
 		o.cut = 0
 		o.until(30*time.Second, "hearing of the death", decided)
 		if outcome, _ := steps[0].Outcome(); outcome.Fault.Site != 2 || outcome.Fault.Detail != "a rank died" {
 			t.Errorf("the outcome is %+v", outcome)
 		}
 		next := jobs[0].Begin(o.now)
-		for range 10 * time.Second / hop {
-			o.step()
-		}
+		o.wait(10 * time.Second)
 		if outcome, decided := next.Outcome(); decided || len(o.sites[2].Collectives.Owed()) > 0 {
 			t.Errorf("afterwards, the next step has the outcome %+v, and %v are owed", outcome, o.sites[2].Collectives.Owed())
 		}
+	}
+}
+
+// bequeath has site 2 vote and be cut off, and the others commit and end. It returns its step, and what they left.
+func (o *overlay) bequeath(cfg collective.JobConfig) (*collective.Step, []mesh.Will) {
+	jobs, steps := o.beginJob(cfg)
+	steps[2].Seal(o.now)
+	o.wait(time.Second)
+	o.cut = mesh.SetOf(2)
+	o.commit(steps[:2])
+	for _, j := range jobs[:2] {
+		j.Leave(o.now)
+		j.NoteDebts(o.now)
+		j.Close()
+	}
+	return steps[2], o.sites[0].Collectives.Wills()
+}
+
+func (o *overlay) wait(d time.Duration) {
+	for range d / hop {
+		o.step()
+	}
+}
+
+func TestAWillEndsADoubtUnlessItIsDamaged(t *testing.T) {
+	o := newOverlay(t, 3)
+	step, wills := o.bequeath(collective.JobConfig{Patience: time.Hour})
+	damaged := wills[0]
+	damaged.Commits, damaged.Since = 0, 0
+	o.sites[2].Access.Table[0].Wills = []mesh.Will{damaged}
+	o.wait(10 * time.Second)
+	if outcome, decided := step.Outcome(); decided {
+		t.Fatalf("a damaged will gave the outcome %+v", outcome)
+	}
+	o.sites[2].Access.Table[0].Wills = wills
+	o.wait(10 * time.Second)
+	if outcome, _ := step.Outcome(); !outcome.Committed {
+		t.Errorf("the host is not told of the commit: %+v", outcome)
+	}
+}
+
+func TestAWillEndsADoubtInAnElasticJob(t *testing.T) {
+	known.Issue(t, "elastic-doubt-outlasts-the-endpoints", "not told of the commit")
+	o := newOverlay(t, 3)
+	step, wills := o.bequeath(collective.JobConfig{MinSites: 2, Patience: time.Hour})
+	o.sites[2].Access.Table[0].Wills = wills
+	o.wait(10 * time.Second)
+	if outcome, _ := step.Outcome(); !outcome.Committed {
+		t.Errorf("the host is not told of the commit: %+v", outcome)
 	}
 }

@@ -11,10 +11,21 @@ type Ended struct {
 // MaxEnded bounds a row's list. Whoever waits for a process that is left out waits as if it were only silent.
 const MaxEnded = 256
 
-// MergeEnded adds to list those of more that it lacks, and has room for.
-func MergeEnded(list, more []Ended) []Ended {
+// Will is how far a fixed job had come when one of its hosts closed its endpoint, and gave up telling others. Relays keep it for those.
+type Will struct {
+	Seal                           uint64 // which only a host of the same view can check
+	Next, Commits, Since, ClosedAt uint64 // as in package commit's ledger
+	Site                           Site   // at fault for the aborts since the last commit
+	Cause                          uint8  // of those; 0 if they differ
+}
+
+// MaxWills bounds a row's list, which has the latest.
+const MaxWills = 8
+
+// Merge adds to list those of more that it lacks, until it has the most that it may.
+func Merge[T comparable](list, more []T, most int) []T {
 	for _, e := range more {
-		if len(list) < MaxEnded && !slices.Contains(list, e) {
+		if len(list) < most && !slices.Contains(list, e) {
 			list = append(list, e)
 		}
 	}

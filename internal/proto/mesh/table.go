@@ -20,6 +20,7 @@ type Row struct {
 	Sent   Sent          `wire:"amount"`  // by those relays since they started; only for operators
 	Work   Work          `wire:"message"` // what its endpoints have yet to send
 	Ended  []Ended       `most:"256"`     // the processes of its hosts that have ended lately
+	Wills  []Will        `most:"8"`       // that they have left
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`

@@ -242,7 +242,13 @@ func (r *Relay) serve(conn *secure.Conn) error {
 	}
 	if conn.Purpose == secure.Lifeline {
 		if process, ended := lan.AwaitEnd(conn); ended {
-			r.driver.Do(func(now time.Time) { r.core.HostEnded(now, mesh.Ended{Host: uint16(conn.Peer.ID), Process: process}) })
+			wills := lan.ReadWills(conn)
+			r.driver.Do(func(now time.Time) {
+				r.core.HostEnded(now, mesh.Ended{Host: uint16(conn.Peer.ID), Process: process})
+				for _, will := range wills {
+					r.core.KeepWill(now, will)
+				}
+			})
 		}
 		return nil
 	}

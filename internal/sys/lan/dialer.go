@@ -36,6 +36,7 @@ type Handler struct {
 	Dialer  secure.Dialer                       // may be nil
 	Choice  *Choice                             // nil for every relay
 	Process uint32                              // a host's, as in mesh.Ended; 0 for a node that holds no lifeline
+	Wills   func() []mesh.Will                  // what it leaves on those when it ends; may be nil
 }
 
 // Dialer keeps a node connected to the relays of its site that it has chosen, but never itself.
@@ -50,7 +51,7 @@ type dialer struct {
 // its folder (config.Node.Watch). It returns when every connection has ended, after the context has.
 func Run(ctx context.Context, node *config.Node, book *contact.Book, log *slog.Logger, h Handler) {
 	h.Choice = cmp.Or(h.Choice, new(Choice))
-	d := &dialer{node, h, book, &holder{ctx: ctx, process: h.Process, held: map[pki.Identity]bool{}}}
+	d := &dialer{node, h, book, &holder{ctx: ctx, process: h.Process, wills: h.Wills, held: map[pki.Identity]bool{}}}
 	defer d.lifelines.running.Wait()
 	var connections drive.Crew[config.Relay]
 	defer connections.Stop()

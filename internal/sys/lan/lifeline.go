@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -30,6 +32,7 @@ const (
 type holder struct {
 	ctx     context.Context // ends when the endpoint closes
 	process uint32
+	wills   func() []mesh.Will // may be nil
 	running sync.WaitGroup
 
 	mu   sync.Mutex // a leaf
@@ -53,7 +56,11 @@ func (h *holder) open(ctx context.Context, call secure.Call) {
 		defer h.release(call.To)
 		defer conn.Close()
 		defer context.AfterFunc(h.ctx, func() {
-			_, _ = conn.Write([]byte{0}) // the goodbye
+			var last testament
+			if h.wills != nil {
+				last.wills = h.wills()
+			}
+			_, _ = conn.Write(wire.Append([]byte{0}, conn.Protocol, last)) // the first byte is the goodbye
 			conn.Close()
 		})()
 		_, _ = conn.ReadByte()
@@ -90,6 +97,21 @@ func AwaitEnd(conn *secure.Conn) (process uint32, ended bool) {
 	}
 	_, err := conn.ReadByte()
 	return process, err == nil || (err == io.EOF && from == nameOf(conn.Socket().RemoteAddr()))
+}
+
+// testament follows a goodbye.
+type testament struct {
+	wills []mesh.Will `most:"8"`
+}
+
+// ReadWills returns those that a host has left on a lifeline that has ended.
+func ReadWills(conn *secure.Conn) []mesh.Will {
+	const maxTestament = 1 << 10
+	last, err := wire.Receive[testament](conn, maxTestament)
+	if err != nil {
+		return nil
+	}
+	return last.wills
 }
 
 const addressSize = 18

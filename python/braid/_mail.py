@@ -316,8 +316,12 @@ class Mailbox:
 
 def _open(connection: Connection, kind: str, **fields: str) -> socket.socket:
     mine, agents = socket.socketpair()
-    with agents:
-        connection.call(kind, math.inf, agents.fileno(), **fields)
+    try:
+        with agents:
+            connection.call(kind, math.inf, agents.fileno(), **fields)
+    except BaseException:
+        mine.close()
+        raise
     mine.settimeout(None)
     return mine
 

@@ -7,7 +7,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 | The limit | Now |
 | --- | --- |
-| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), but for one known issue |
+| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
 | A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of a fixed job |
@@ -31,12 +31,24 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
-These two were added later.
+These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md), and have yet to be read by anyone else. A and B are the first hosts of a job's two members.
+
+- **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
+  Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
+- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
+  Relays that are only silent are waited for.
+- **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
+- **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
+
+These were added later.
 
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
-- **A caller that gives `ShareState` other bytes than its present state hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
+- **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
+- **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
+- **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
+- **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
 
 ## Not a broken promise
 
@@ -47,12 +59,11 @@ These two were added later.
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md); [a replaced host that decides alone](bugs/spare-beyond-a-split-lan.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
 [every site losing a host at once](bugs/every-site-loses-a-host.md); and [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md).
 
 ## Not yet settled
 
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
-- A site that has restarted is not in the majority, and the reasons for more than six aborts are forgotten.
 - Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

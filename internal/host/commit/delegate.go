@@ -26,8 +26,20 @@ type delegate struct {
 	unasked                   []mesh.Host // see askOn
 	askedOn                   time.Time
 	turns                     int
-	sightedFirst, sightedLast time.Time   // see believes
-	unaccounted               []mesh.Host // for whom it waits before it decides by half: see reassure
+	sightedFirst, sightedLast time.Time // see believes
+	succeeds                  bool      // as a founder, it may be taking a live process's place
+
+	witnesses  witnesses
+	bid        bid
+	confirming uint64 // the inquiry that a sole member's commit waits for
+	awaited    Fault  // why it waits for relays, if it does
+
+	// Of this round: see revival.go.
+	revival revival
+	voted   bool               // the site has, whatever it says now
+	cluster [mesh.MaxSites]int // the most hosts that each site has had
+
+	wounds wounds // what it tells its hosts
 
 	// While the site is catching up.
 	offered  bool   // it has asked for a seat
@@ -38,6 +50,9 @@ type delegate struct {
 
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
+	d.revival, d.voted, d.cluster = revival{}, false, [mesh.MaxSites]int{}
+	d.confirming = 0
+	d.host.post.forgetVouchers()
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
 	}
@@ -50,10 +65,13 @@ func (d *delegate) beginRound() {
 func (d *delegate) work() (next record, chosen bool) {
 	e := d.host
 	d.sumUpSite()
+	d.awaited = Fault{}
 	if !e.Knows() {
 		return d.found()
 	}
+	d.keepWord()
 	a := d.assembly()
+	a.gone = d.knownGone(a)
 	e.post.claim.established = false
 	if e.standing.seat != 0 {
 		d.reassure(a)
@@ -62,7 +80,11 @@ func (d *delegate) work() (next record, chosen bool) {
 			d.openedAt = e.post.now
 		}
 		d.noteSilence(a)
+	}
+	d.sumUpWounds(a)
+	if e.standing.seat != 0 {
 		next, chosen = d.agree(a)
+		chosen = chosen && d.mayAdopt(next)
 		d.site.acceptor = d.acceptor
 	}
 	if chosen || !d.hopeless(a) {
@@ -70,7 +92,7 @@ func (d *delegate) work() (next record, chosen bool) {
 	} else if d.hopelessAt.IsZero() {
 		d.hopelessAt = a.now
 	} else if a.now.Sub(d.hopelessAt) >= e.cfg.Patience { // news of a later round may have been on its way
-		e.failure = lost
+		return d.revive(a)
 	}
 	return next, chosen
 }
@@ -103,6 +125,7 @@ func (d *delegate) sumUpSite() {
 		d.sumUpOutsider()
 	} else {
 		d.site.standing = e.standing
+		d.sumUpMending()
 		d.sumUpMember()
 	}
 	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.stepState.watched})
@@ -111,13 +134,19 @@ func (d *delegate) sumUpSite() {
 // sumUpOutsider finds how far the site has caught up. It makes an
 // offer if every host is there, and is as new to the job as this one.
 func (d *delegate) sumUpOutsider() {
-	e, sum := d.host, &d.site.standing
-	team, present := d.presentSeatID(), !e.post.leaving
-	all := []standing{e.standing}
 	if d.hesitates() {
 		d.site.stage = absent
 	}
-	for _, c := range d.hosts() {
+	if d.sumUpTeam([]standing{d.host.standing}, d.hosts()) {
+		d.site.offer = d.presentSeat()
+	}
+}
+
+// sumUpTeam does so for some hosts, and for this one if all has its standing.
+func (d *delegate) sumUpTeam(all []standing, hosts []*contact) (present bool) {
+	e, sum := d.host, &d.site.standing
+	team, present := d.presentSeatID(), !e.post.leaving
+	for _, c := range hosts {
 		n := c.latest
 		if n == nil && e.post.now.Sub(c.heard) < keepTime {
 			d.site.stage = absent // it may know of a round that this delegate has forgotten: see hopeless
@@ -151,9 +180,7 @@ func (d *delegate) sumUpOutsider() {
 	} else {
 		d.chase = chase{}
 	}
-	if present {
-		d.site.offer = d.presentSeat()
-	}
+	return present
 }
 
 func (d *delegate) sumUpMember() {
@@ -231,18 +258,15 @@ func (d *delegate) localSuspect() Fault {
 
 func (d *delegate) suspect() Fault {
 	e := d.host
+	if d.awaited.exists() {
+		return d.awaited
+	}
 	if e.standing.seat != 0 {
-		if len(d.unaccounted) > 0 {
-			return unsureOf(d.unaccounted[0])
-		}
 		a := d.assembly()
 		if awaited := d.applicants().awaited; awaited != 0 && a.allVoted() {
 			return Fault{awaited.Sites()[0], Late, "the members have paused while it catches up"}
 		}
 		return a.suspect()
-	}
-	if inTouch, listed := e.cfg.Cluster.Attached(); 2*inTouch <= listed && len(e.post.rivals) > 0 && e.record.sites().Has(e.cfg.Self.Site) {
-		return hostFault(e.cfg.Self, Silent, "takes another's place only once it is in touch with most of its site's relays")
 	}
 	for _, c := range e.post.contacts() {
 		if !e.post.hears(c) {
@@ -257,8 +281,7 @@ func (d *delegate) suspect() Fault {
 // A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
-	// One that may not decide alone cannot leave the last members out either, though none has the state.
-	if 2*a.gone.Len() <= a.all.Len() && (len(d.unaccounted) == 0 || a.resigned() != a.all) {
+	if 2*a.gone.Len() <= a.all.Len() && !d.neverSure(a) {
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }
@@ -282,9 +305,11 @@ func (d *delegate) gossip() (busy bool) {
 		e.post.askAround(e.news(), true)
 	}
 	d.askOn()
+	d.inquire()
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched
+		n.wounds = d.wounds
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

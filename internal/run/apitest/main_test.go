@@ -40,6 +40,10 @@ const (
 	forwardingHost
 	lateHost
 	bereavedHost
+	patientHost
+	finishingHost
+	crowdedHost
+	bereftHost
 	absentHost
 	hostsPerSite
 )

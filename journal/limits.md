@@ -10,6 +10,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
+| A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of a fixed job |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
@@ -82,4 +83,3 @@ and [a loss beside an idle host](bugs/lost-beside-an-idle-host.md).
 
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
-- A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.

@@ -1,14 +1,10 @@
 package agent
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/braid-net/braid"
 )
 
 // departureTag begins the reason for an abort that a rank caused by going for good. The library has one cause for
@@ -19,14 +15,12 @@ const departureTag = "gone for good: "
 // mostAnnouncements ends the tries of an agent whose aborts keep being given a graver cause, such as a restart.
 const mostAnnouncements = 4
 
-func isDeparture(outcome error) bool {
-	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
-	return ok && strings.HasPrefix(aborted.Reason, braid.Requested.String()+": "+departureTag)
-}
+func isDeparture(outcome error) bool { return hasTag(outcome, departureTag) }
 
 // A place is one local rank's part in a job. It outlasts the process that sits in it.
 type place struct {
 	taken    bool
+	rank     *rank         // once it has joined
 	clearing chan struct{} // not nil while its rank is gone but a step is still being settled for it
 	step     *step         // the first whose outcome the rank has not seen
 }
@@ -49,6 +43,9 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	}
 	place := &j.places[rank]
 	place.taken = true
+	if j.vacancyLocked() < 0 {
+		j.lastWord = ""
+	}
 	// Steps that aborted while the place was empty are not the newcomer's concern.
 	for isClosed(place.step.decided) && place.step.next != place.step {
 		place.step = place.step.next
@@ -57,6 +54,19 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 		close(j.full)
 	}
 	return nil, nil
+}
+
+// seat notes who has a place, and how many outcomes it need not be told. It returns the job's commits.
+func (j *job) seat(r *rank) uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := &j.places[r.localRank]
+	p.rank = r
+	r.told.Store(p.step.index)
+	if j.spec.Outlasts {
+		return j.commits
+	}
+	return j.lib.Commits()
 }
 
 // vacancyLocked returns a place that nobody has taken, or -1.
@@ -100,23 +110,28 @@ func (j *job) vacate(rank int, died bool) {
 	cleared := make(chan struct{})
 	defer close(cleared)
 	j.mu.Lock()
-	j.places[rank].clearing = cleared
+	j.places[rank].clearing, j.places[rank].rank = cleared, nil
 	j.mu.Unlock()
 
-	if isClosed(j.joined) && j.joinErr == nil {
-		if j.stepOf(rank).hasVoted(rank) {
-			j.settle(rank)
-		}
+	if isClosed(j.joined) && j.joinErr == nil && j.ctx.Err() == nil { // the ranks of an agent that stops have not gone
 		how := "left"
 		if died {
 			how = "died"
 			j.log.Warn("a rank died", "local_rank", rank)
 		}
+		reason := fmt.Sprintf("%s %s", j.rankName(rank), how)
+		if j.spec.NoRejoin {
+			j.leaveWord(departureTag + reason)
+		} else if died {
+			j.leaveWord(reason)
+		}
+		if j.stepOf(rank).hasVoted(rank) {
+			j.settle(rank)
+		}
 		if j.elastic() { // the others go on without this site, and abort nothing
 			j.abandonCatchUp()
 			j.lib.Withdraw()
 		}
-		reason := fmt.Sprintf("%s %s", j.rankName(rank), how)
 		if j.spec.NoRejoin {
 			j.announceDeparture(rank, reason)
 		} else if s := j.stepOf(rank); died || isClosed(s.wanted) {
@@ -130,6 +145,16 @@ func (j *job) vacate(rank int, died bool) {
 	j.places[rank].taken, j.places[rank].clearing = false, nil
 	if !slices.ContainsFunc(j.places, func(s place) bool { return s.taken }) {
 		j.cancel()
+	}
+}
+
+// leaveWord notes what the other sites must be told, should the job close before they can be reached.
+func (j *job) leaveWord(reason string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.lastWord = reason
+	if j.call != nil {
+		j.call.Abort(reason)
 	}
 }
 
@@ -151,7 +176,7 @@ func (j *job) announceDeparture(rank int, reason string) {
 
 // settle waits for the outcome of a departed rank's step. If no rank is left to
 // care, it gives up after the job's patience, so that memory is not held for
-// as long as a partition lasts.
+// as long as a partition lasts. The endpoint then owes the others the job's last word.
 func (j *job) settle(rank int) {
 	s := j.stepOf(rank)
 	patience := time.NewTicker(j.spec.patience())

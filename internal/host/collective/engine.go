@@ -135,6 +135,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 		if j.lacksOutcome(m) {
 			return transport.Refused
 		}
+		j.hearLastWord(now, from, m)
 		return transport.Used
 	}
 	m.frame = f
@@ -211,6 +212,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		work := mesh.JobWork{Sites: j.set}
 		if s := j.step; s != nil && !s.detached {
 			w.Add(s.unsent)
+			w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.stall.chunks})
 			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
 		}
 		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {

@@ -74,6 +74,8 @@ type Job struct {
 	watched   []mesh.Host
 	planned   bool // a controller has been alive since the job began
 	stall     stallWatch
+	word      *lastWord // of a host that has closed the job
+	probate   time.Time // when a will that has been seen is to be read
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -281,7 +283,11 @@ func (j *Job) Leave(now time.Time) {
 	switch {
 	case j.step == nil:
 	case j.elastic == nil:
+		asked := j.step.request
 		j.step.Abort(now, "the job was closed")
+		if j.step != nil {
+			j.step.request = asked // only the caller's is a last word
+		}
 	default:
 		j.step.Detach() // the others finish it without this site
 	}
@@ -321,6 +327,7 @@ func (j *Job) tick(now time.Time) {
 		j.elastic.follow(now)
 		j.elastic.tick(now)
 	}
+	j.inherit(now)
 	j.settle(now)
 	j.watchForStall(now)
 }
@@ -333,6 +340,7 @@ func (j *Job) settle(now time.Time) {
 	if j.step != nil {
 		j.step.advance(now)
 	}
+	j.passOnLastWord(now)
 	j.endDecidedStep()
 	j.followMembers(now)
 	j.engine.transport.TickBy(j.ledger.Deadline())

@@ -135,3 +135,45 @@ func TestDiallingAClosedPortIsRefused(t *testing.T) {
 		t.Error(s.Err())
 	}
 }
+
+func TestBytesThatDieWithTheFarProcessAreReported(t *testing.T) {
+	for _, closes := range []string{"before", "after"} {
+		e := newEnds(t)
+		near, _ := e.connect()
+		near.Write(e.Now, noise(1<<20)) // more than a reader's window
+		if closes == "before" {
+			near.Close(e.Now)
+		}
+		e.Restart(1)
+		e.start(1)
+		e.Until("the stream breaks", func() bool { return near.Err() != nil })
+		near.Close(e.Now)
+		if len(e.muxes[0].Lost()) != 1 {
+			t.Errorf("closed %s its reader died, and no loss is reported", closes)
+		}
+	}
+}
+
+func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
+	e := newEnds(t)
+	near, far := e.connect()
+	e.Wait(time.Second)
+	near.Write(e.Now, noise(1000))
+	near.Close(e.Now)
+	e.Until("the reader has it all", func() bool {
+		far.Read(e.Now, make([]byte, 1000))
+		_, err := far.Read(e.Now, make([]byte, 1))
+		return err == io.EOF
+	})
+	e.Loss = 1 // for its acknowledgements
+	e.Wait(20 * time.Millisecond)
+	e.Loss = 0
+	far.Close(e.Now)
+	e.Hosts[1].Flush(e.Now)
+	e.Restart(1)
+	e.start(1)
+	e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
+	if len(e.muxes[0].Lost()) != 0 {
+		t.Error("a loss is reported of a stream that was read to its end")
+	}
+}

@@ -300,6 +300,9 @@ func (d *delegate) gossip() (busy bool) {
 	if d.site.record.round != e.record.round { // the record that it has just taken has stopped it
 		d.site = e.news()
 	}
+	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
+		d.site = e.news()
+	}
 	d.site.failure = e.failure
 	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -241,4 +242,29 @@ func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Two sites are cut off while the rest finish. The first of them then hears only the second, which has learnt of the end.
+func TestTheEndOfAJobIsPassedOnWithItsLastRecord(t *testing.T) {
+	c, rest := newClub(t, 5), mesh.SetOf(2, 3, 4)
+	cut := func(sites mesh.SiteSet) {
+		clear(c.cut)
+		c.each(sites, func(e *Elastic) { c.cut[e.cfg.Self] = true })
+	}
+	cut(pair)
+	c.each(rest, func(e *Elastic) { e.Open(c.now, e.Next()) })
+	c.run(5 * time.Second)
+	c.each(rest, func(e *Elastic) { e.Abort(c.now, e.Next(), Fault{2, Requested, Finished}) })
+	c.run(time.Second)
+	c.each(rest, func(e *Elastic) { e.Leave(c.now) })
+	c.run(time.Second)
+	for _, away := range []mesh.SiteSet{mesh.SetOf(0), rest} {
+		cut(away)
+		c.run(time.Second)
+	}
+	c.each(pair, func(e *Elastic) {
+		if !errors.Is(e.Err(), ErrEnded) {
+			t.Errorf("%v was told: %v", e.cfg.Self, e.Err())
+		}
+	})
 }

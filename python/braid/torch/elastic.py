@@ -28,7 +28,7 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Bytes
-from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobEndedError, JobLostError
+from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError
 from ..job import _FINISH_TIMEOUT, Job, locate
 from . import _compat, _pipeline
 from ._epochs import Embargo, Epochs, Verdict
@@ -261,14 +261,17 @@ class Elastic:
                 if self._loaded and self.iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
-                if not isinstance(error, JobLostError) or error.replaced or (self._loaded and isinstance(error, JobEndedError)):
+                if self._loaded or not isinstance(error, JobLostError) or error.replaced:
+                    self._explain(error)
                     raise
-                if self._loaded:
-                    raise JobLostError(
-                        f"the job is over, and nobody has called it finished. {self.site} is at iteration {self.iteration}: if other sites got "
-                        f"to the end without it, take the model from them, and otherwise resume from a checkpoint ({error})"
-                    ) from None
                 self._join_anew()
+
+    def _explain(self, error: BaseException) -> None:
+        if type(error) is JobLostError and not error.replaced:
+            raise JobLostError(
+                f"the job is over, and nobody has called it finished. {self.site} is at iteration {self.iteration}: if other sites got "
+                f"to the end without it, take the model from them, and otherwise resume from a checkpoint ({error})"
+            ) from error
 
     def _lags_its_site(self, iterations: float) -> bool:
         """A rank with an older checkpoint than its neighbours', or none, passes over epochs until its script is in theirs."""
@@ -578,6 +581,7 @@ class Attempt:
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:
         if error is not None and not isinstance(error, (AbortedError, ExcludedError, InDoubtError)):
+            self._elastic._explain(error)
             return False
         self._elastic._conclude(self, self._commits, error)
         self.ended = True

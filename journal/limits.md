@@ -46,7 +46,7 @@ These were added later.
 
 - **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**
   *Every survivor had voted:* as for a fixed job, above.
-  *A survivor's site has a host that is not in its seat, or has restarted:* while the survivor was cut off, that host may have taken the seat, committed with the others, and died with them. No living process differs from a run in which it did not.
+  *A survivor's site has a host that is not in its seat, or a host or relay that has restarted or is silent:* while the survivor was cut off, another process may have taken the seat by way of it, committed with the others, and died with them. No living process differs from a run in which it did not.
   *Some host is silent:* it may be the sole member of a later round, with no commit since, and in the other run it is idle. Were the survivors to go on and then restart, it would take their sites back at its older state, as it must where they have not gone on.
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)

@@ -260,11 +260,10 @@ func TestTheEndOfAJobIsPassedOnWithItsLastRecord(t *testing.T) {
 	c.run(time.Second)
 	for _, away := range []mesh.SiteSet{mesh.SetOf(0), rest} {
 		cut(away)
+		c.cut[c.roster[0][1]] = true // it would ask for the record, and pass that on
 		c.run(time.Second)
 	}
-	c.each(pair, func(e *Elastic) {
-		if !errors.Is(e.Err(), ErrEnded) {
-			t.Errorf("%v was told: %v", e.cfg.Self, e.Err())
-		}
-	})
+	if err := c.at(0, 0).Err(); !errors.Is(err, ErrEnded) {
+		t.Errorf("it was told: %v", err)
+	}
 }

@@ -32,7 +32,7 @@ These were rejected by argument, before any was built.
 | Abort the step, and let the caller try again | In PyTorch that is another forward and backward pass: 22 s at Larkspur, for a sum of 3 s. It remains the answer when the caller has already seen a result. |
 | Keep the slices that were finished | They hold the lost site's input and the rest do not, so the step would have no one set of members. |
 | Decide members in a protocol beside the steps | Two majorities, which a partition can make disagree about one step. |
-| Let a minority go on once the majority is known to have restarted | That majority may have left it out and admitted others first. The job is lost instead, and says so. |
+| Let a minority go on once the majority is known to have restarted | That majority may have left it out and admitted others first. The job is lost instead, and says so, [unless `MinSites` rules that out](bugs/lost-though-nobody-could-go-on.md). |
 
 ## What a loss costs
 

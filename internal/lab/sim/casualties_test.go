@@ -12,10 +12,14 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-func TestCasualtySeeds(t *testing.T) {
+func skipIfShort(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the other families run the same code")
+		t.Skip("shorter tests run the same code")
 	}
+}
+
+func TestCasualtySeeds(t *testing.T) {
+	skipIfShort(t)
 	count := *seedCount
 	if flag.Lookup("seeds").DefValue == fmt.Sprint(count) { // these runs are long
 		count /= 12
@@ -99,6 +103,7 @@ func (s *script) outlives(j *elasticJob) {
 }
 
 func TestAnElasticJobIsMendedFromWhatEachSiteHasLeft(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct {
 		hosts    []int
@@ -151,6 +156,7 @@ func TestAnElasticJobIsLostOnceNoHostHasSomePart(t *testing.T) {
 
 // The two that restart have committed a step, which the third has voted on and never heard the end of.
 func TestASurvivorThatHasVotedDoesNotGoOn(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	lost := 0
 	for after := time.Duration(0); after < 300*time.Millisecond; after += 20 * time.Millisecond {
@@ -176,6 +182,7 @@ func TestASurvivorThatHasVotedDoesNotGoOn(t *testing.T) {
 
 // Its delegate hears no member that is whole. But the others may commit the step with its vote.
 func TestAHostThatHasVotedKeepsItsSeatUntilItKnowsTheOutcome(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for after := time.Duration(0); after < 200*time.Millisecond; after += 20 * time.Millisecond {
 		s := begin(t, cluster(3, 1, 2))

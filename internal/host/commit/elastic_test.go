@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -240,5 +241,29 @@ func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
 				t.Fatalf("step %d ended as %+v", step, o)
 			}
 		}
+	}
+}
+
+// Two sites are cut off while the rest finish. The first of them then hears only the second, which has learnt of the end.
+func TestTheEndOfAJobIsPassedOnWithItsLastRecord(t *testing.T) {
+	c, rest := newClub(t, 5), mesh.SetOf(2, 3, 4)
+	cut := func(sites mesh.SiteSet) {
+		clear(c.cut)
+		c.each(sites, func(e *Elastic) { c.cut[e.cfg.Self] = true })
+	}
+	cut(pair)
+	c.each(rest, func(e *Elastic) { e.Open(c.now, e.Next()) })
+	c.run(5 * time.Second)
+	c.each(rest, func(e *Elastic) { e.Abort(c.now, e.Next(), Fault{2, Requested, Finished}) })
+	c.run(time.Second)
+	c.each(rest, func(e *Elastic) { e.Leave(c.now) })
+	c.run(time.Second)
+	for _, away := range []mesh.SiteSet{mesh.SetOf(0), rest} {
+		cut(away)
+		c.cut[c.roster[0][1]] = true // it would ask for the record, and pass that on
+		c.run(time.Second)
+	}
+	if err := c.at(0, 0).Err(); !errors.Is(err, ErrEnded) {
+		t.Errorf("it was told: %v", err)
 	}
 }

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestTheEndOfAJobIsPassedOnWithItsLastRecord`.
+**Test.** `TestTheEndOfAJobIsPassedOnWithItsLastRecord`, `TestSitesThatWereCutOffTogetherAreToldThatTheJobIsFinished`.

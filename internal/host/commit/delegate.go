@@ -297,9 +297,6 @@ func (d *delegate) hopeless(a *assembly) bool {
 // gossip tells the other delegates and the site's hosts, and reports whether a round is under way.
 func (d *delegate) gossip() (busy bool) {
 	e := d.host
-	if d.site.record.round != e.record.round { // the record that it has just taken has stopped it
-		d.site = e.news()
-	}
 	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
 		d.site = e.news()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // club runs an elastic job's hosts with no data, and no delay but a tick. The simulator has the rest of the stack.
@@ -131,6 +132,30 @@ func TestMembersPauseForASiteThatCannotGainAndSeatItOnlyWhenLevel(t *testing.T) 
 	c.wantMembers(pair | third)
 	if c.vote(pair) != 0 || c.vote(third) != 1 {
 		t.Error("the open step did not wait for the new member, and then commit")
+	}
+}
+
+// Its last notice still asks for the seat. One member alone would give it and take it away without end.
+func TestASeatThatIsKnownToHaveEndedIsNotGivenAgain(t *testing.T) {
+	c, state := returning(t, func(*club) {})
+	c.each(third, func(e *Elastic) { e.Hold(c.now, state+2) })
+	for c.at(0, 0).delegate.applicants().level == nil {
+		c.run(clubTick)
+	}
+	c.cut[c.roster[2][0]] = true
+	for !c.at(0, 0).record.sites().Has(2) || !c.at(1, 0).record.sites().Has(2) {
+		c.run(clubTick)
+	}
+	changes := c.at(0, 0).Changes()
+	for site := range mesh.Site(2) { // its endpoint has restarted, and has no such job
+		e := c.at(site, 0)
+		question := notice{address{kind: kindNotice, incarnation: 1, asks: true, token: e.post.token()}, news{}}
+		_ = e.Receive(c.now, c.roster[2][0], Disown(question.encode(), wire.Newest))
+	}
+	c.run(time.Second)
+	c.wantMembers(pair)
+	if got := c.at(0, 0).Changes() - changes; got != 1 {
+		t.Errorf("the members have changed %d times", got)
 	}
 }
 

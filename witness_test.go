@@ -167,14 +167,19 @@ func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
 
 func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
 	for name, end := range map[string]func(*stage, *pupil){
+		"it closed while its relay was paused": func(s *stage, p *pupil) {
+			time.AfterFunc(3*time.Second, s.pauseRelay(1, 0))
+			p.joined().Close()
+			p.kill()
+		},
 		"it closed":     func(_ *stage, p *pupil) { p.joined().Close(); p.kill() },
 		"it runs again": func(s *stage, p *pupil) { p.kill(); s.boot(1, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, 2, 1, func(s *stage) {
 				sites := grown(s)
-				sites[0].kill()
 				end(s, sites[1])
+				sites[0].kill()
 				s.goOn(s.train(0, 0, elasticAt("a", 1)))
 			})
 		})

@@ -319,6 +319,9 @@ func (e *Elastic) Leave(now time.Time) {
 // Settled reports whether this host can be discarded at no cost to the others:
 // it holds no seat, and all who count on it know so.
 func (e *Elastic) Settled() bool {
+	if e.delegate != nil && e.delegate.endsMark() {
+		return false
+	}
 	if e.failure != healthy {
 		untold := func(c *contact) bool {
 			if !e.post.hears(c) || c.latest.failure != healthy || c.latest.record.job != e.record.job {

@@ -157,8 +157,7 @@ func (d *delegate) setMark(holds, current bool) {
 	case holds && w.meek && d.missedEnd():
 		w.mark.Round, w.marked = w.rival+1, w.askAgain()
 	case held && !holds:
-		w.mark.Over = true
-		w.askAgain()
+		w.mark.Over, w.marked = true, w.askAgain()
 	}
 	// Rounds begin again at a relay that has forgotten, so an old process's may be the higher.
 	w.meek = !current && (w.meek || d.enough(d.halfOfOwn(), d.keepsMark))
@@ -188,6 +187,13 @@ func (d *delegate) superseded() bool {
 	})
 }
 
+// endsMark reports whether this delegate has given up its seat, and no relay has said that it knows. A later founder would wait for it.
+func (d *delegate) endsMark() bool {
+	w := &d.witnesses
+	told := slices.ContainsFunc(d.answers(d.halfOfOwn()), func(a witness) bool { return a.number >= w.marked })
+	return w.mark.Over && !told && len(w.answers) > 0 && d.host.cfg.Cluster.Attached()
+}
+
 // witnessed reports whether this delegate's site may vote: some relay could tell an earlier process of it.
 func (d *delegate) witnessed() bool { return d.witnesses.kept || len(d.halfOfOwn().ids) == 0 }
 
@@ -198,7 +204,7 @@ func (d *delegate) inquire() {
 	if e.failure != healthy || e.post.leaving || (e.Knows() && e.standing.seat == 0) {
 		d.setMark(false, false)
 	}
-	if len(w.answers) == 0 || (d.awaited.exists() && e.Knows()) {
+	if len(w.answers) == 0 || d.endsMark() || (d.awaited.exists() && e.Knows()) {
 		repeat = e.post.interval(false)
 	}
 	if e.cfg.Inquire == nil || e.post.now.Sub(w.asked) < repeat {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -194,7 +193,6 @@ func TestAnOldProcessNeverRevivesAnElasticJob(t *testing.T) {
 }
 
 func TestAnOldProcessNeverRevivesAFixedJob(t *testing.T) {
-	known.Issue(t, "old-process-revives-a-fixed-job", "it had . commits")
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), false) })
 }
 

@@ -54,6 +54,8 @@ These were added later.
 - **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
   Nor can it be refused because earlier requests went unanswered: a caller that shares only at every tenth step does the same, and must get its state through.
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
+- **An old process of a fixed job is also believed if those that knew its successor are only cut off,** every other host has restarted, and the first relay to answer it has restarted too, or never heard of one of the two.
+  It sees what it would with no successor, when one relay of a site must be enough, and its restart must only delay.
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
@@ -77,7 +79,7 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [an old process in a fixed job](bugs/old-process-revives-a-fixed-job.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
 and [a loss beside an idle host](bugs/lost-beside-an-idle-host.md).
 
 ## Not yet settled

@@ -10,7 +10,7 @@
 // Relays also keep the table of links. Each reports to its site's lead, the
 // lowest one alive (site.go), which gossips with other sites' leads (lead.go)
 // and decides when idle links are measured (probe.go). They examine each
-// other, and avoid one that is ill (health.go). They keep notes for elastic jobs (inquiry.go).
+// other, and avoid one that is ill (health.go). They keep notes for jobs (inquiry.go).
 package relay
 
 import (

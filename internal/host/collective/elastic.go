@@ -6,7 +6,6 @@ import (
 
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Elastic is what a job has if its members can change. The job's sites, ranks and
@@ -39,7 +38,7 @@ type membership struct {
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
 		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Cluster: j.engine.transport,
-		Knock: j.sender(j.engine.transport.Knock), Inquire: j.inquire}
+		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {
 		if old.id == j.id && old.elastic != nil && old.elastic.ledger.Knows() {
 			elastic.Previous.Founding, elastic.Previous.Next = old.elastic.Founding(), old.ledger.Next()
@@ -47,11 +46,6 @@ func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
 	}
 	ledger := commit.NewElastic(elastic, now)
 	j.ledger, j.elastic = ledger, &Elastic{job: j, ledger: ledger}
-}
-
-func (j *Job) inquire(to mesh.Site, q wire.Inquiry) {
-	q.Job = j.id
-	j.engine.transport.Inquire(j.now, to, q)
 }
 
 func (j *Job) listedWeight() int {

@@ -95,9 +95,9 @@ func (e *Engine) dismiss(now time.Time) {
 
 // answered passes a relay's answer to the job that asked.
 func (e *Engine) answered(now time.Time, from mesh.Site, answer wire.Inquiry) {
-	if j := e.job(answer.Job); j != nil && j.elastic != nil {
+	if j := e.job(answer.Job); j != nil {
 		j.now = now
-		j.elastic.ledger.Answered(now, from, answer)
+		j.ledger.Answered(now, from, answer)
 		j.settle(now)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // Schedule says how a job's slices get their trees.
@@ -107,6 +108,7 @@ type protocol interface {
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
 	Remind(now time.Time, from mesh.Host, msg []byte) bool
+	Answered(now time.Time, from mesh.Site, answer wire.Inquiry)
 	PeerRestarted(now time.Time, h mesh.Host)
 	Tick(now time.Time)
 	Deadline() time.Time
@@ -140,7 +142,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
-		Send: j.sender(e.transport.PostState),
+		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(),
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)
@@ -154,6 +156,11 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.Prepare(now, uint32(slices.Index(cfg.Hosts[j.rank], self)))
 	j.settle(now)
 	return j, nil
+}
+
+func (j *Job) inquire(to mesh.Site, q wire.Inquiry) {
+	q.Job = j.id
+	j.engine.transport.Inquire(j.now, to, q)
 }
 
 // sender returns what the ledger sends its messages with.

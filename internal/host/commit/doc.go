@@ -14,7 +14,7 @@
 //
 // They rest on one assumption: once a host's new Member has been heard, no message of its old
 // one is passed on, which package transport sees to. One that finds commits which it never
-// voted on has been replaced, and stops alone (ErrReplaced). If more than half of the delegates restart, aborts
+// voted on has been replaced, and stops alone (ErrReplaced), as does one whose relays say so (tenure.go). If more than half of the delegates restart, aborts
 // that only they knew of are forgotten, so a job that goes on skips to numbers
 // that they cannot have used (Member.Skip). A commit is never forgotten so.
 // It also skips when a site aborts alone, for a majority that a restart has spoilt.

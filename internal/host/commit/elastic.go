@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
@@ -27,9 +26,7 @@ type ElasticConfig struct {
 	// Previous is the last job of this name that the endpoint has closed, if any, and its first undecided step then.
 	Previous struct{ Founding, Next uint64 }
 	// Knock, if set, is Send for a question to a host that may well be idle.
-	Knock func(to mesh.Host, msg []byte)
-	// Inquire sends a question to a site's relays, with no promise. Answers go to Elastic.Answered.
-	Inquire func(to mesh.Site, q wire.Inquiry)
+	Knock   func(to mesh.Host, msg []byte)
 	Cluster Cluster // nil if the job's hosts are all that there is
 }
 
@@ -39,8 +36,6 @@ type Cluster interface {
 	Hosts() []int
 	// RelaysOf lists a site's relays.
 	RelaysOf(mesh.Site) []uint8
-	// Process names this host's process to its relays.
-	Process() uint32
 	// Attached reports whether any of them is in touch with this host.
 	Attached() bool
 	// Reaches reports whether there is a path to a site.
@@ -51,7 +46,6 @@ type noCluster struct{}
 
 func (noCluster) Hosts() []int               { return nil }
 func (noCluster) RelaysOf(mesh.Site) []uint8 { return nil }
-func (noCluster) Process() uint32            { return 1 }
 func (noCluster) Attached() bool             { return true }
 func (noCluster) Reaches(mesh.Site) bool     { return true }
 

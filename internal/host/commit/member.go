@@ -25,6 +25,9 @@ type Config struct {
 	// Send may lose, reorder and duplicate messages. It borrows msg, and must
 	// not call the Member.
 	Send func(to mesh.Host, msg []byte)
+	// Inquire, if set, sends a question to a site's relays, with no promise. Their answers go to Answered.
+	Inquire func(to mesh.Site, q wire.Inquiry)
+	Process uint32 // names this host's process to them
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }
@@ -69,6 +72,7 @@ type Member struct {
 	leaving bool
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
+	tenure  tenure
 	offers
 
 	// Neighbours. A delegate has locals and remotes, a plain host its head.
@@ -91,7 +95,7 @@ func New(cfg Config, now time.Time) *Member {
 		cfg.Patience = DefaultPatience
 	}
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
-	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}}
+	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{keepers: map[uint8]uint64{}}}
 	m.calls, m.site = calls{m.act}, cfg.position()
 	m.settings = mix(0, cfg.Settings)
 	for _, hosts := range cfg.Hosts {
@@ -132,6 +136,7 @@ func (m *Member) Tick(now time.Time) {
 	default:
 		m.follow()
 	}
+	m.inquire()
 	m.gossip()
 }
 

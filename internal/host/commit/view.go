@@ -59,7 +59,7 @@ func (m *Member) pooled(peers []*peer) memory {
 	return k
 }
 
-func (m *Member) free() bool { return !m.inView() && !m.leaving && m.failure == healthy }
+func (m *Member) free() bool { return !m.inView() && !m.leaving && m.failure == healthy && m.vetted() }
 
 func (m *Member) siteReady() bool {
 	return m.free() && allReady(m.locals, m.pooled(m.locals).ledger.next)

@@ -152,7 +152,7 @@ func (d *delegate) setMark(holds, current bool) {
 	w := &d.witnesses
 	switch held := w.mark.Round != 0 && !w.mark.Over; {
 	case holds && (!held || (current && w.rival >= w.mark.Round)):
-		w.mark = wire.Note{Round: max(w.mark.Round, w.rival) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Cluster.Process()}
+		w.mark = wire.Note{Round: max(w.mark.Round, w.rival) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Process}
 		w.marked, w.kept, w.meek = w.askAgain(), held && w.kept, false
 	case holds && w.meek && d.missedEnd():
 		w.mark.Round, w.marked = w.rival+1, w.askAgain()

@@ -7,7 +7,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// SetRelaysOfSites takes every site's relays from the cluster file, and keeps the lists. Elastic jobs need them.
+// SetRelaysOfSites takes every site's relays from the cluster file, and keeps the lists. Jobs need them.
 func (t *Transport) SetRelaysOfSites(relays [][]uint8) { t.relaysOfSites = relays }
 
 // RelaysOf returns a site's. The caller must not modify the list.
@@ -20,7 +20,7 @@ func (t *Transport) RelaysOf(site mesh.Site) []uint8 {
 
 // Inquire sends a question to a site's relays, once, and with no promise. Each number takes the next way there.
 func (t *Transport) Inquire(now time.Time, to mesh.Site, q wire.Inquiry) {
-	if t.replaced || int(to) >= len(t.cfg.Hosts) {
+	if t.replaced || int(to) >= len(t.cfg.Hosts) || len(t.RelaysOf(to)) == 0 {
 		return
 	}
 	route := t.Access.PathTo(to)

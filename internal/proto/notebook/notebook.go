@@ -1,4 +1,4 @@
-// Package notebook is the little that a relay remembers for elastic jobs, so that hosts which cannot
+// Package notebook is the little that a relay remembers for jobs, so that hosts which cannot
 // hear each other do not both go on. Under each key it keeps the first note of the highest round.
 // It is only in memory, and every answer names its life, so a host can tell when it has forgotten.
 package notebook

@@ -170,6 +170,19 @@ def reentrant_checkpoints_are_right():
         check(optimizer, 2, 1)
 
 
+def a_shard_that_never_moves_is_retried():
+    torch.manual_seed(0)
+    model = fully_shard(nn.Embedding(WORLD, 4), mesh=meshes["fsdp"])
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    for _ in range(2):
+        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+            dist.barrier()
+        optimizer.zero_grad(set_to_none=False)
+        for _ in range(2):
+            model(torch.tensor([0])).sum().backward()
+        optimizer.step()
+
+
 def a_first_gather_by_hand_is_retried():
     model = wrap(network(), "fsdp")
     with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):

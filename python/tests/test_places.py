@@ -11,6 +11,7 @@ CASES = {
         "settle_after_a_skipped_update_stops_nobody",
         "layers_are_not_added_to_each_other",
         "reentrant_checkpoints_are_right",
+        "a_shard_that_never_moves_is_retried",
         "a_first_gather_by_hand_is_retried",
         "ddp_that_is_not_wrapped_anew_is_right_or_raises",
     ],

@@ -33,7 +33,8 @@ class _Pass:
     attempt: Attempt | None = None
     passes: Counter[int] = field(default_factory=Counter)  # by witness, how many reduced passes its gradient held
     weights: dict[int, Tensor] = field(default_factory=dict)
-    setbacks: int = 0
+    setbacks: int = field(default_factory=_progress.setbacks)
+    updates: int = field(default_factory=_progress.updates)
 
 
 class Place:
@@ -49,7 +50,7 @@ class Place:
 
     def restart(self) -> None:
         """Forget all passes, as every rank must at the same point."""
-        self._committed = self._last = _Pass(setbacks=_progress.setbacks())
+        self._committed = self._last = _Pass()
         self._cleared: dict[int, Tensor | bool] = {}  # by witness, since the last pass that was sent
         self._looked_in = _compat.NO_PASS
         self._has_differed = False  # since the weights last moved
@@ -101,12 +102,15 @@ class Place:
             passes.update(self._last.weights.keys())
         for i in [i for i, cleared in self._cleared.items() if cleared]:
             del passes[i]
-        self._cleared, self._last = {}, _Pass(attempt, passes, self._weights(), _progress.setbacks())
+        self._cleared, self._last = {}, _Pass(attempt, passes, self._weights())
         compared = watch is not None and watch.compares and watch.guard.is_comparing  # and says more of weights that differ
-        moved, is_suspect = _differ(self._committed.weights, self._last.weights), self._last.setbacks != self._committed.setbacks
-        # A rank whose shards are all empty looks as if it had cleared them. It says so only if it may have gone back.
-        is_empty = not self._teams and not any(map(Tensor.numel, self._last.weights.values()))
-        numbers = None if is_empty and not is_suspect else digest(sorted(passes.items())), None if is_empty or compared else int(moved)
+        is_suspect = self._last.setbacks != self._committed.setbacks
+        # A shard of a rank's own may have no gradient but zeros, and never move. Such a rank says only what matters, or what it knows.
+        moved = _progress.has_updated(self._witnesses().values(), self._committed.updates) or _differ(self._committed.weights, self._last.weights)
+        numbers = (
+            digest(sorted(passes.items())) if self._teams or passes or is_suspect else None,
+            int(moved) if not compared and (self._teams or moved or is_suspect) else None,
+        )
         suspect = torch.tensor([self._sync.job.rank if is_suspect else -1], device="cpu")
         self._send(attempt, torch.cat([suspect, *(bounds_by_team(self._sync, self._teams or 1, number) for number in numbers)]))
 

@@ -76,10 +76,11 @@ class Worker:
             raise error
         return value
 
-    def stop(self, timeout: float) -> None:
-        """End the thread after the tasks given so far, and wait that long for it."""
+    def stop(self, timeout: float) -> bool:
+        """End the thread after the tasks given so far, and wait that long for it. Returns whether it has ended."""
         self._tasks.put(None)
         self._thread.join(timeout)
+        return not self._thread.is_alive()
 
     def _run(self) -> None:
         for task in iter(self._tasks.get, None):

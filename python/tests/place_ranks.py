@@ -375,6 +375,24 @@ def only_the_caller_launches_nccl():
     assert total == WORLD and of_nccl == [own] and not sync.site.sending.nccl and not sync.site.receiving.nccl
 
 
+def a_closed_sync_leaves_no_threads():
+    """With two ranks at each site. An elastic run makes one in the same way."""
+    site, closed, threads = braid.torch.site_group(), [], []
+    for number in range(6):
+        closed.append(braid.torch.Sync(braid.join(f"{Path(STORE).parent.name}-{number}"), site))
+        closed[-1].all_reduce(total := ones()).wait()
+        assert total == WORLD
+        closed[-1].close()
+        threads.append(sum("gloo" in name for name in thread_names()))
+    assert threads[-1] < threads[0] + 6, threads
+
+
+def thread_names():
+    for task in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(OSError):
+            yield (task / "comm").read_text()
+
+
 # Futures.
 
 

@@ -36,4 +36,5 @@ def test_one_rank_at_each_site(lab, tmp_path, cases):
 
 
 def test_two_ranks_at_each_site(lab, tmp_path):
-    run_ranks(lab, ["place_ranks.py", "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl", tmp_path / "store"], seats(2))
+    cases = "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl,a_closed_sync_leaves_no_threads"
+    run_ranks(lab, ["place_ranks.py", cases, tmp_path / "store"], seats(2))

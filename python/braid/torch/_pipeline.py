@@ -188,8 +188,8 @@ class Pipeline:
         return self._broken is not None
 
     def stop(self) -> None:
-        self._sender.stop(STOP_TIMEOUT)
-        self._receiver.stop(STOP_TIMEOUT)
+        if all([self._sender.stop(STOP_TIMEOUT), self._receiver.stop(STOP_TIMEOUT)]) and self._broken is None:
+            self._site.close()  # a group with an exchange under way would wait for it
 
     @torch.inference_mode()  # in which a thread may write to any tensor, those made for inference included
     def _guard(self, attempt: Attempt, task: Callable[..., None], *args: Any) -> None:

@@ -8,6 +8,8 @@ A tensor is cut into one shard for each group.
 from __future__ import annotations
 
 import os
+import zlib
+from collections import Counter
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from typing import Any, Callable, Sequence
@@ -16,7 +18,7 @@ import torch
 import torch.distributed as dist
 
 from .._arrays import Reduction
-from ..errors import BraidError
+from ..errors import AgentError, BraidError
 from ..job import Job
 from . import _compat
 from ._fold import fold
@@ -24,6 +26,8 @@ from ._outcomes import reprieve
 from ._staging import raw
 
 Tensor = torch.Tensor
+
+_copies: Counter[str] = Counter()  # by the name of a group, how many have been made like it
 
 
 def _uses_nccl() -> bool:
@@ -53,6 +57,19 @@ def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.P
 def threads_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
     """The same for a Channel."""
     return _compat.native_group(store, rank, size, timeout, _threads_use_nccl())
+
+
+class _Lent:
+    """A process group that can be taken back. Its threads and sockets last as long as anything refers to it."""
+
+    def __init__(self, group: Any) -> None:
+        rank, size = group.rank(), group.size()
+        self.rank, self.size, self.group = lambda: rank, lambda: size, group
+
+    def __getattr__(self, name: str) -> Any:
+        if self.group is None:
+            raise AgentError("the job is closed")
+        return getattr(self.group, name)
 
 
 class Landing:
@@ -222,6 +239,12 @@ class Site:
         nccl = _threads_use_nccl() if nccl is None else nccl
         self.sending, self.receiving = Channel(sending, nccl, shards), Channel(receiving, nccl, shards)
 
+    def close(self) -> None:
+        """Free the groups that like() made. No thread may be using them."""
+        for channel in (self.sending, self.receiving):
+            if isinstance(channel.group, _Lent):
+                channel.group.group = None
+
     def set_timeout(self, timeout: float) -> None:
         for channel in (self.sending, self.receiving):
             if channel.group:
@@ -235,7 +258,10 @@ class Site:
         def new_group(name: str, outlasting: timedelta) -> Any:
             if group is None or group.size() == 1:
                 return None
-            ranks, backend = dist.get_process_group_ranks(group), "cpu:gloo,cuda:nccl" if nccl else "gloo"
-            return dist.new_group(ranks, outlasting, backend, use_local_synchronization=True)
+            # PyTorch would keep a group of new_group()'s for ever, and may give a destroyed one's name to the next.
+            like = f"{group.group_name}/{zlib.crc32(repr(dist.get_process_group_ranks(group)).encode())}"
+            _copies[like] += 1
+            store = dist.PrefixStore(f"braid/like/{like}/{_copies[like]}", _compat.default_store())
+            return _Lent(_compat.native_group(store, group.rank(), group.size(), outlasting, nccl))
 
         return cls(job, new_group, nccl)

@@ -170,6 +170,19 @@ def reentrant_checkpoints_are_right():
         check(optimizer, 2, 1)
 
 
+def a_shard_that_never_moves_is_retried():
+    torch.manual_seed(0)
+    model = fully_shard(nn.Embedding(WORLD, 4), mesh=meshes["fsdp"])
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    for _ in range(2):
+        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+            dist.barrier()
+        optimizer.zero_grad(set_to_none=False)
+        for _ in range(2):
+            model(torch.tensor([0])).sum().backward()
+        optimizer.step()
+
+
 def a_first_gather_by_hand_is_retried():
     model = wrap(network(), "fsdp")
     with abort_at_call(1, LAST), pytest.raises(braid.AbortedError):
@@ -360,6 +373,24 @@ def only_the_caller_launches_nccl():
         sync, own = dist.new_group().sync, braid.torch.site_group()
     sync.all_reduce(total := ones()).wait()
     assert total == WORLD and of_nccl == [own] and not sync.site.sending.nccl and not sync.site.receiving.nccl
+
+
+def a_closed_sync_leaves_no_threads():
+    """With two ranks at each site. An elastic run makes one in the same way."""
+    site, closed, threads = braid.torch.site_group(), [], []
+    for number in range(6):
+        closed.append(braid.torch.Sync(braid.join(f"{Path(STORE).parent.name}-{number}"), site))
+        closed[-1].all_reduce(total := ones()).wait()
+        assert total == WORLD
+        closed[-1].close()
+        threads.append(sum("gloo" in name for name in thread_names()))
+    assert threads[-1] < threads[0] + 6, threads
+
+
+def thread_names():
+    for task in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(OSError):
+            yield (task / "comm").read_text()
 
 
 # Futures.

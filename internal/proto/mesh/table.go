@@ -20,6 +20,7 @@ type Row struct {
 	Sent   Sent          `wire:"amount"`  // by those relays since they started; only for operators
 	Work   Work          `wire:"message"` // what its endpoints have yet to send
 	Ended  []Ended       `most:"256"`     // the processes of its hosts that have ended lately
+	Wills  []Will        `most:"8"`       // that they have left
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
@@ -99,7 +100,18 @@ type Work struct {
 	Diagnoses []Diagnosis
 	Revision  uint32  // likewise: the newest cluster file that any of them has
 	Builds    []Build // and what each of them runs
+
+	Motions []Motion `most:"64"` // by ascending job
 }
+
+// Motion changes while any host of a job gets anywhere, so that the others can tell a slow job from one that is stalled.
+type Motion struct {
+	Job    uint16 // the low bits of a hash of its name
+	Chunks uint16 // sent and received; it wraps
+}
+
+// maxMotions bounds the jobs that one report counts for.
+const maxMotions = 64
 
 // MaxJobs bounds the distinct sets of sites that one report describes.
 const MaxJobs = 16

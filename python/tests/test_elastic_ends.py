@@ -179,7 +179,9 @@ def test_a_run_that_is_trained_ends_though_too_few_sites_remain(sites):
 
 
 def one_run(rank, seed):
-    """East stays in the first run until the others have joined what they take for the second."""
+    """East stays in the first run until the others have joined what they take for the second, or have waited a while to."""
+    braid.torch._layout._QUIET_WAIT = 2
+    braid.torch._layout.log.warning = lambda *words: rank.note(f"joined-{seed}-{rank.site}")
     trainer = Trainer(ddp(network(seed))).join(3)
     rank.note(f"joined-{seed}-{rank.site}")
     weights = trainer.train(2)

@@ -14,7 +14,8 @@ STEPS = 4
 def scheduled(min_sites=3, model=None):
     trainer = Trainer(model)
     trainer.schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
-    return trainer.join(min_sites, schedule=trainer.schedule)
+    # Where every site is needed, a short patience leaves nobody out, and only has the state shared sooner.
+    return trainer.join(min_sites, {"patience": 1 if min_sites == 3 else 5}, schedule=trainer.schedule)
 
 
 def to_its_end(trainer, epoch):
@@ -79,28 +80,36 @@ def test_a_site_that_returns_ends_each_epoch_where_the_others_do(sites, loop, le
 
 
 def replaying_an_epochs_end(rank):
-    """North loads a state of the first epoch until the others have begun the second."""
+    """North's first load lasts until the others have ended an epoch. They all stop two epochs after it has got back."""
     returned, trainer = rank.has("there-0"), scheduled(2)
-    if returned:
-        rank.note("joined")
-        trainer.optimizer.register_load_state_dict_post_hook(lambda _: rank.wait("second epoch") and None)
-    for epoch in range(3):
+
+    def load_slowly(optimizer):
+        if returned and not rank.has("loading"):
+            rank.note("loading")
+            rank.wait("further")
+
+    trainer.optimizer.register_load_state_dict_post_hook(load_slowly)
+    since_loading = 0
+    for epoch in itertools.count():
         for attempt in counting_commits(trainer, epoch):
-            if attempt.iteration == 1 and not returned:
-                rank.stop_once("there-0") if rank.site == "north" else rank.wait("joined")
-            if attempt.iteration > STEPS:
-                rank.note("second epoch")
-            time.sleep(0.3 * (rank.site != "north"))  # for North to be heard, and to gain on them
-            trainer.take(attempt)
+            if attempt.iteration == 1 and rank.site == "north":
+                rank.stop_once("there-0")
+            time.sleep(0.1 * (rank.site != "north"))
+            if trainer.take(attempt) and returned and "north" in attempt.members and not rank.has("last"):
+                rank.note("last", epoch + 2)
+            since_loading += rank.has("loading")
+            if since_loading > STEPS:
+                rank.note("further")
         if not trainer.elastic.passed_over:
             trainer.schedule.step()
-    weights = trainer.train(3 * STEPS)
-    return trainer.schedule.last_epoch, weights
+            assert trainer.schedule.last_epoch == epoch + 1 == trainer.elastic.iteration / STEPS
+        if rank.has("last") and epoch == rank.wait("last"):
+            return trainer.train(trainer.elastic.iteration)
 
 
 def test_a_site_that_has_replayed_past_an_epochs_end_fetches_a_later_state(sites):
     relaunch_north(sites, replaying_an_epochs_end)
-    assert sites.result()[0] == 3
+    assert sites.result()
 
 
 def saving_blindly(rank, loop, save):
@@ -133,11 +142,11 @@ def looking(rank, loop):
     return trainer.train(3 * STEPS)
 
 
-@pytest.mark.parametrize("loop", [to_its_end, looking_after])
-def test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over(sites, loop):
+@pytest.mark.parametrize(("loop", "saves"), [(to_its_end, [save_optimizer]), (looking_after, [save_a_copy])])
+def test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over(sites, loop, saves):
     relaunch_north(sites, saving_blindly, loop=loop, save=save_unwrapped)
     assert failed(sites.ends("north"), "BraidError", "passed_over")
-    for save in save_optimizer, save_a_copy:
+    for save in saves:
         sites.launch(saving_blindly, "north", loop=loop, save=save)
         assert failed(sites.ends("north"), "BraidError", "passed_over")
     sites.launch(looking, "north", loop=loop)

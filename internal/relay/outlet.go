@@ -115,9 +115,7 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 			a.used, c.sending = now, true
 		}
 	}
-	if f.Has(wire.Elsewhere) {
-		o.seek(now, f)
-	}
+	o.noteUse(now, f)
 	switch {
 	case !o.state.Up:
 		r.credit(now, c, o, f)
@@ -221,7 +219,7 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 			o.relay.forward(now, o.pop(now, class))
 		}
 	}
-	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now)}
+	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now), Back: o.back.Capacity}
 	if !o.active {
 		advice.Standby = len(o.relay.cfg.Relays)
 	}
@@ -298,8 +296,13 @@ func (o *Outlet) tick(now time.Time) {
 			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))
 		}
 		for q.Len() > 1 && now.Sub(q.At(0).since) > limit {
+			if class != wire.Control { // the oldest chunk keeps its place, or a slow lane would carry a stream backwards
+				if now.Sub(q.At(1).since) <= limit {
+					break
+				}
+				*q.At(0), *q.At(1) = *q.At(1), *q.At(0)
+			}
 			o.relay.drop(now, o.pop(now, class), Congested)
 		}
 	}
-
 }

@@ -51,3 +51,15 @@ func TestGossipTakesLittleOfASlowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOldestChunkKeepsItsPlaceAtASlowLane(t *testing.T) {
+	r := newRig(t)
+	for number := range uint64(3) {
+		r.FromClient(r.now, r.clients[Host], wire.Seal(wire.Header{Class: wire.Bulk, Dest: uint16(number), Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: 1}, chunkData))
+	}
+	r.now = r.now.Add(2 * maxWait)
+	r.Outlet(2).tick(r.now)
+	if kept := r.Outlet(2).Next(r.now, false); kept.Dest().ID != 0 || r.ports[Host].got[wire.KindBounce] != 2 {
+		t.Errorf("it kept chunk %d, and bounced %d", kept.Dest().ID, r.ports[Host].got[wire.KindBounce])
+	}
+}

@@ -224,6 +224,7 @@ func (r *Relay) publishBulletin(now time.Time, bulletin []byte, to audience) {
 	r.siblings.SetWidths(own)
 	for far, o := range r.outlets {
 		o.checkAiling(now)
+		o.noteRow(now)
 		o.back = r.site.rows[far].Links[r.cfg.Site]
 		o.follow(int(own.Links[far].Width), r.lead.paces[far])
 	}

@@ -1,9 +1,18 @@
-# A link of 10 kB/s whose buffer holds over ten seconds carries almost nothing
+# A link of 10 kB/s whose buffer held seconds carried almost nothing
 
-**Showed.** An independent check let a link fall to 10 kB/s with a buffer of 120 kB each way. With four relays a site, 65 kB arrived in five minutes. With 50 kB it recovers, in up to three minutes.
+**Showed.** An independent check let a link fall to 10 kB/s with a buffer of 120 kB each way. With four relays a site, 65 kB arrived in five minutes. Another found the same with 15 kB/s, 3 s and one direction.
 
-**Cause.** Once that buffer is full, a round trip outlasts a packet's record (10 s), a partner's patience (6 s) and a handshake, so lanes start afresh and fill it again.
+**Cause.** Several.
+- Once the buffer is full, a round trip outlasts the lanes, so no news came and the link was still believed fast. New lanes filled it again, and their pings kept it from draining.
+- The answers to the fast direction's pings filled the slow one.
+- Each lane that still held a chunk sent at the whole link's rate, and went on for minutes repairing copies that had already arrived.
+- Hosts sent chunks again that were half across, and a relay bounced its oldest chunk and kept its newest, so a stream crossed backwards.
 
-**Open.** [Measuring a link by its late news](slow-links-drown.md) mended shallower buffers. Here no news comes. The lead would have to lower the rate of a link whose lanes all keep failing, and lanes would have to outwait the queue.
+**Fix.** A link whose least round trip has grown by a second starts again from the least rate (`rate/flood.go`). A lane that has never been answered pings ever more seldom, and any lane pings by the slower direction.
+Slow lanes that hold a chunk share the rate, and give back what would take over 15 s to repair. Under 28 kB/s a host waits longer for a chunk. The oldest keeps its place.
+Holding on to a slow lane's least delay, and probing it more seldom, gained nothing.
 
-**Test.** `TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks`, which is expected to fail.
+**Cost.** A route that grows a second longer makes its link start again too. UDP that returns after a lane began without it is noticed in up to 2 s.
+Such a link still takes a minute or two to settle, and with 16 relays a stream then has from a tenth to three quarters of it.
+
+**Test.** `TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks`, `TestACollapseOfOneDirectionLeavesChunksRoom`, `TestTheOldestChunkKeepsItsPlaceAtASlowLane`.

@@ -190,6 +190,9 @@ func (t *Transport) rescue(now time.Time) {
 					continue
 				}
 				left := (f.path.shuns(f.relay) && !f.shunned) || (f.message.peer.ways.isLost(f.way) && !f.lost)
+				if p.crawls() && f.message.Class != wire.Control { // scouts are then often only late, and the chunk half across
+					left = false
+				}
 				if !working || !f.relay.Alive() || overtaken || left {
 					t.retry(now, f)
 				}

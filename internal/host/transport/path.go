@@ -99,6 +99,9 @@ func (p *path) clear() bool {
 	return p != nil && p.delay-p.rtt/2+seconds(wire.ChunkSize/p.capacity) <= jamTime
 }
 
+// crawls reports whether one chunk takes the path seconds.
+func (p *path) crawls() bool { return p.capacity < wire.ChunkSize/2 }
+
 // shuns reports whether the path's first lane from a relay is one to avoid.
 func (p *path) shuns(r *access.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
 
@@ -148,6 +151,8 @@ func (p *path) timeout(class wire.Class, size int) time.Duration {
 	ahead := wire.ChunkSize
 	if class == wire.Control {
 		ahead = max(size, controlAhead)
+	} else if p.crawls() { // chunks on several lanes share the link, and a copy would only be one more
+		ahead = min(max(ahead, p.inFlight/2), 3*ahead)
 	}
 	sending := seconds(4 * float64(ahead) / p.capacity)
 	queues := min(p.delay-p.rtt/2, 300*time.Millisecond)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/braid-net/braid/internal/lab/known"
 )
 
 // only keeps some of a cluster's links.
@@ -112,7 +110,7 @@ func TestALinkThatCollapsesBehindADeepBufferIsMeasured(t *testing.T) {
 }
 
 func TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks(t *testing.T) {
-	known.Issue(t, "slow-link-with-a-very-deep-buffer", "it never came about that half a megabyte")
+	heavy(t)
 	s, f := collapse(t, 4, 30*time.Second)
 	s.slowly("half a megabyte has arrived", func() bool { return f.ends[1].read > 500e3 })
 }

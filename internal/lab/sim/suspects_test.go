@@ -88,3 +88,34 @@ func TestOneHostFillsATrunkOfSlowLanes(t *testing.T) {
 	rate := s.rateOf(f, 5*time.Second)
 	s.expect(rate > 0.7*2e6, "the stream has %.0f bytes a second", rate)
 }
+
+// A dead host is missing from its site's row, just as one beyond a cut is.
+func TestTheSearchForADeadHostSeldomTakesALaneThatIsInUse(t *testing.T) {
+	heavy(t)
+	cfg := chain(cluster(2, 8, 3), 400e3)
+	cfg.relays[0] = 1
+	s := begin(t, cfg)
+	f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	s.oneWay(s.hostAt[0][1], s.hostAt[1][1], endless)
+	s.wait(3 * time.Second)
+	s.powerOff(s.hostAt[1][1])
+	s.cutRack(s.relayAt[1][7], s.hostAt[1][2])
+	stalled := 0
+	for range 240 {
+		if s.rateOf(f, time.Second) == 0 {
+			stalled++
+		}
+	}
+	s.expect(stalled < 30, "the stream to a live host stood still for %d s of 240", stalled)
+}
+
+func TestACollapseOfOneDirectionLeavesChunksRoom(t *testing.T) {
+	heavy(t)
+	s := begin(t, cluster(2, 4, 1))
+	f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+	s.wait(3 * time.Second)
+	s.links[0][1].capacity, s.links[0][1].queue = 20e3, 3*time.Second
+	s.wait(2 * time.Minute)
+	rate := s.rateOf(f, 2*time.Minute)
+	s.expect(rate > 0.45*20e3, "the stream has %.0f bytes a second", rate)
+}

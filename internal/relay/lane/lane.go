@@ -44,7 +44,7 @@ type State struct {
 	Trip   time.Duration // the least round trip of the last second or two, queues included; 0 to go by RTT
 	Spread time.Duration // by how much the longest of those was longer
 	Loss   float64       // share of packets lost at random
-	Full   bool          // of a lane that the kernel paces: it has more to send than it can
+	Full   bool          // of a lane that the kernel paces, or a Slow one: it has more to send than it can
 
 	// Since its last report. The slots are borrowed, and Through is 0 if nothing is in flight.
 	Feedback  mesh.Feedback
@@ -74,4 +74,6 @@ type Advice struct {
 	Clock time.Duration // the site's, as the time since 1970
 	// Standby is 0 for a lane that carries its trunk. For one that stands by, it is how many may be doing so.
 	Standby int
+	// Back is the capacity of the other direction, which the answers to pings must fit; 0 if it is not known.
+	Back float64
 }

@@ -259,7 +259,8 @@ func (s *Search[R]) others(all []R, i int) []R {
 func (s *Search[R]) awaitsLull(now time.Time) bool {
 	p := s.partner
 	return p != nil && now.Sub(p.since) < lullPatience && s.site.Busy() && p.call.LaneUp() &&
-		!p.alone && !s.site.Sick(p.relay) && slices.Contains(s.site.Candidates(), p.relay)
+		!p.alone && !s.site.Sick(p.relay) && slices.Contains(s.site.Candidates(), p.relay) &&
+		(s.site.Sought(p.relay) || !slices.ContainsFunc(s.site.Candidates(), s.site.Sought))
 }
 
 func (s *Search[R]) callNext(now time.Time) {

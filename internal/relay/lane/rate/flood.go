@@ -22,6 +22,34 @@ type flood struct {
 	sent, lost    float64
 }
 
+// A deeper buffer outlasts the lanes themselves, and no news comes at all. Their successors are first answered
+// while it drains, and would fill it again. Only their round trip shows that, by being far longer than the link's was.
+
+// bloatTime is how much longer, and for how long. A far relay that was paused is late only once.
+const bloatTime = time.Second
+
+// bloat is what a link's round trip has been.
+type bloat struct {
+	usual time.Duration
+	since time.Duration // when it grew; 0 if it has not
+}
+
+// watchRoundTrip starts a link again from the least rate if its round trip stays that long.
+func (l *Link) watchRoundTrip() {
+	b, t := &l.bloat, l.trunk
+	switch {
+	case t.RTT == 0:
+	case b.usual == 0 || t.RTT < b.usual+bloatTime:
+		*b = bloat{usual: t.RTT}
+	case b.since == 0:
+		b.since = t.Clock
+	case (t.Clock - b.since).Abs() >= bloatTime:
+		*b = bloat{usual: t.RTT}
+		l.setCapacity(leastRate)
+		l.become(own)
+	}
+}
+
 // takeLate takes any slot, whether or not it can still be judged.
 func (l *Link) takeLate(clock time.Duration, s mesh.Slot) {
 	f := &l.flood

@@ -107,6 +107,7 @@ type Link struct {
 
 	loss  loss
 	flood flood
+	bloat bloat
 	share share
 	probe probe
 	ways  ways
@@ -176,12 +177,16 @@ func (l *Link) Learn(t Trunk) {
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)
 	l.judge(t.Through)
+	l.watchRoundTrip()
 	l.considerProbe()
 }
 
 // Pace decides the link's rate, and returns the part of each of so many lanes.
 func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
+	if l.bloat.since != 0 {
+		rate = min(rate, leastRate)
+	}
 	batch := rate * batchTime.Seconds()
 	switch {
 	case l.Probing():

@@ -30,6 +30,7 @@ type Meter struct {
 	clock time.Duration // added to a time, gives the site's clock
 
 	standby int // see lane.Advice
+	back    float64
 
 	slots []mesh.Slot // not yet reported
 
@@ -73,7 +74,7 @@ func NewMeter() Meter {
 
 // Follow takes the relay's latest word.
 func (m *Meter) Follow(now time.Duration, advice lane.Advice) {
-	m.limit, m.clock, m.standby = advice.Cap, advice.Clock-now, advice.Standby
+	m.limit, m.clock, m.standby, m.back = advice.Cap, advice.Clock-now, advice.Standby, advice.Back
 	if advice.Pace.Rate > 0 {
 		m.pace = advice.Pace
 	}
@@ -94,7 +95,7 @@ func (m *Meter) Rate(now time.Duration) float64 {
 	if m.limit > 0 {
 		rate = min(rate, m.limit)
 	}
-	return max(rate, leastRate)
+	return max(rate, leastRate/4)
 }
 
 // Probing reports whether the lane is to send now even if it has no chunks.
@@ -122,11 +123,19 @@ func (m *Meter) TimeFor(bytes int) time.Duration {
 	return seconds(float64(bytes) / m.Capacity())
 }
 
+// TimeEitherWay is TimeFor, but goes by the other direction if that is slow, and slower.
+func (m *Meter) TimeEitherWay(bytes int) time.Duration {
+	if m.back > 0 && m.back < min(lane.Slow, m.Capacity()) {
+		return seconds(float64(bytes) / max(m.back, leastRate))
+	}
+	return m.TimeFor(bytes)
+}
+
 // PingGap returns the least time between the pings of a lane that has nothing to send. Those
 // that stand by would otherwise fill a very slow link between them.
 func (m *Meter) PingGap() time.Duration {
 	const pingBytes, share = 200, 0.1 // with its answer
-	return m.TimeFor(int(float64(m.standby) * pingBytes / share))
+	return m.TimeEitherWay(int(float64(m.standby) * pingBytes / share))
 }
 
 // Window bounds the bytes in flight. It slows a lane whose own way has become worse than the link, or whose lead is silent.

@@ -82,8 +82,11 @@ func (l *Link) probeIsIn() bool {
 // considerProbe orders a probe, if one is due.
 func (l *Link) considerProbe() {
 	p := &l.probe
+	if !l.hasWork() && l.trunk.Clock-l.fullAt > probeEvery && l.capacity < leastPulsing { // the work that the last one held up is over
+		p.next = min(p.next, l.trunk.Clock)
+	}
 	switch {
-	case l.awaitsProbe():
+	case l.awaitsProbe(), l.bloat.since != 0:
 		return
 	case l.mode == starting:
 		p.Probe = l.firstProbe()

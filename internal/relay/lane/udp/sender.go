@@ -44,6 +44,9 @@ const (
 	starvedCatchUp = 100 * time.Millisecond
 )
 
+// birth is when a lane begins. Starting well after zero makes every zero time long ago.
+const birth = time.Hour
+
 // Sender is the sending end of a lane.
 type Sender struct {
 	out, in box
@@ -101,8 +104,7 @@ type shardOf struct {
 
 // NewSender returns the sender of a lane.
 func NewSender(id uint32, p wire.Protocol, keys Keys, source lane.Source, now time.Time) *Sender {
-	// Starting well after zero makes every zero time long ago.
-	epoch := now.Add(-time.Hour)
+	epoch := now.Add(-birth)
 	return &Sender{out: box{id: id, protocol: p, keys: keys}, in: box{id: id, protocol: p, keys: keys, acks: true}, source: source,
 		epoch: epoch, history: history{first: 1}, rate: rate.NewMeter(), mtu: mtuSearch{size: minPacket}}
 }
@@ -215,6 +217,7 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		s.drained, s.unfed = false, s.now
 	}
 	burst := s.burst()
+	s.shed(now)
 	if batch, size := s.batch(buf, &s.repairs, burst); len(batch) > 0 {
 		return batch, size
 	}
@@ -237,6 +240,22 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 		buf = s.filler(buf, shardPadding, size, sentPadding)
 	}
 	return buf, s.mtu.size
+}
+
+// shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.
+// Their repairs would take minutes, and many are copies that their hosts no longer need.
+func (s *Sender) shed(now time.Time) {
+	const leastShards, longest = 100, 15 * time.Second
+	for s.repairs.Len() > leastShards && s.rate.TimeFor(s.repairs.Len()*s.mtu.size) > longest {
+		f := s.repairs.At(0).frame
+		if f.frame != nil && 2*f.count >= f.data {
+			return
+		}
+		s.giveBack(now, f)
+		for s.repairs.Len() > 0 && s.repairs.At(0).frame == f {
+			s.settle(s.repairs.Pop())
+		}
+	}
 }
 
 // pull takes a frame from the source and queues its shards.
@@ -343,9 +362,11 @@ func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
 }
 
 func (s *Sender) pingAt() time.Duration {
-	every := max(busyPing, s.rate.TimeFor(3*minPacket))
+	every := max(busyPing, s.rate.TimeEitherWay(3*minPacket))
 	gap := s.rate.PingGap()
 	switch {
+	case !s.up && s.lastAck == 0: // its pings may be waiting in a queue that they only keep from draining
+		return s.lastPing + max(downPing, min(max(gap, (s.lastPing-birth)*2/3), slowestPing))
 	case !s.up:
 		return s.lastPing + max(downPing, min(gap, slowestPing))
 	case s.awaited > 0 && s.lastPing < s.lastSent && s.drained:
@@ -353,7 +374,7 @@ func (s *Sender) pingAt() time.Duration {
 	case s.awaited > 0:
 		return s.lastSent + every
 	case s.sent.Len() > 0:
-		every = max(every, min(gap, s.rate.TimeFor(silentBytes/4)))
+		every = max(every, min(gap, s.rate.TimeEitherWay(silentBytes/4)))
 		return max(s.lastSent+every, s.sent.At(0).at+s.rate.RTT()+every)
 	case gap > idlePing:
 		return s.lastSent + gap
@@ -368,7 +389,7 @@ func (s *Sender) downAt() time.Duration {
 	}
 	// Whatever was last measured, a lane to a dead relay must go down.
 	trip, queue := min(s.rate.RoundTrip(), packetLife/2), min(s.rate.Queue(), packetLife/2)
-	return max(s.acked, s.sent.At(0).at+trip) + silence + queue + s.rate.TimeFor(silentBytes)
+	return max(s.acked, s.sent.At(0).at+trip) + silence + queue + s.rate.TimeEitherWay(silentBytes)
 }
 
 // fail marks the lane as down, and gives its frames back.
@@ -387,17 +408,22 @@ func (s *Sender) Close(now time.Time) { s.fail(now) }
 func (s *Sender) returnAll(now time.Time) {
 	for s.frames.Len() > 0 {
 		f := s.frames.Pop()
-		if frame := f.frame; frame != nil {
-			s.held -= cap(frame.B)
-			f.frame = nil
-			unbundle(frame, func(each *wire.Frame) { s.source.Return(now, each) })
-		}
+		s.giveBack(now, f)
 		s.unref(f)
 	}
 	for _, q := range []*fifo.Queue[shardOf]{&s.control, &s.repairs, &s.fresh} {
 		for q.Len() > 0 {
 			s.settle(q.Pop())
 		}
+	}
+}
+
+// giveBack returns a frame to the source, unless it has been delivered.
+func (s *Sender) giveBack(now time.Time, f *outgoing) {
+	if frame := f.frame; frame != nil {
+		s.held -= cap(frame.B)
+		f.frame = nil
+		unbundle(frame, func(each *wire.Frame) { s.source.Return(now, each) })
 	}
 }
 
@@ -424,6 +450,7 @@ func (s *Sender) unref(f *outgoing) {
 func (s *Sender) report(now time.Time) {
 	state := s.rate.State()
 	state.Up, state.Sent, state.Delivered = s.up, s.unreported, s.delivered
+	state.Full = s.rate.Capacity() < lane.Slow && s.fresh.Len()+s.repairs.Len() > 0
 	state.Feedback.Payload = float64(s.mtu.size-headerSize-tagSize) / float64(s.mtu.size+ipOverhead)
 	if s.sent.Len() > 0 {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)

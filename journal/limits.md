@@ -7,13 +7,17 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 | The limit | Now |
 | --- | --- |
-| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), but for one known issue |
+| A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
+| A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of a fixed job |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
+| Under PyTorch: no reentrant checkpoints, and no `wait_all` in a pass | [Both work](bugs/rules-for-pytorch-scripts.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
+| An elastic job is lost if every member loses a host | [It is mended from what is left](bugs/every-site-loses-a-host.md) |
+| An elastic job is lost if most first hosts restart together | [Not if `MinSites` shows that nothing can have committed](bugs/lost-though-nobody-could-go-on.md) |
 | The check of the sum misses small errors, errors that cancel, and slices with infinities | [Every reduction is made twice](bugs/adder-errors-that-cancel.md) |
 | Damage to `src` before its slice is added, or to `dst` after the vote, is unseen | [Both are hashed at the ends of the step](bugs/faulty-host-unseen.md) |
 
@@ -30,8 +34,41 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
+These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md), and have yet to be read by anyone else. A and B are the first hosts of a job's two members.
+
+- **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
+  Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
+- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
+  Relays that are only silent are waited for.
+- **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
+- **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
+
+These were added later.
+
+- **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**
+  *Every survivor had voted:* as for a fixed job, above.
+  *A survivor's site has a host that is not in its seat, or has restarted:* while the survivor was cut off, that host may have taken the seat, committed with the others, and died with them. No living process differs from a run in which it did not.
+  *Some host is silent:* it may be the sole member of a later round, with no commit since, and in the other run it is idle. Were the survivors to go on and then restart, it would take their sites back at its older state, as it must where they have not gone on.
+- **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
+  begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
+- **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
+  [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
+- **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
+- **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
+- **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
+
+These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
+
+- **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
+  alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
+- **[An older checkpoint is not found before DDP's broadcast](bugs/older-checkpoint-under-ddps-broadcast.md) where the ranks hold just what a right script would have given them.** That is so if rank 0's site has loaded
+  one checkpoint more than all the others, which is how a script spreads one. It is so too if weights were written by hand, and the odd site is rank 0's, or there is only one other, or no other has two ranks: the same writes could have
+  been of each site's own random start. The sites then train one model, from the weights of rank 0.
+
 ## Not a broken promise
 
+- Under PyTorch, a script that leaves out `zero_grad()` after a failure, skips other layers than its peers under FSDP2, or does not wrap DDP anew after a signal [gets an error](bugs/rules-for-pytorch-scripts.md).
+  `full_tensor()` on a GPU crashes inside Gloo, with or without Braid.
 - A relay that loses power costs up to 8 s, and a loss may be said 30 s late. Both only delay.
 - A lossy codec's error within its bound gives a result that is within the bound, and the same everywhere.
 - `Fetch` fails for a reduce-scatter, and where every peer has overwritten its `dst`. No live host then holds that result. It was never offered, and the error says what to do.
@@ -39,13 +76,10 @@ An independent reader agreed with these, and refuted wider forms of three, which
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md); [a replaced host that decides alone](bugs/spare-beyond-a-split-lan.md);
-[every site losing a host at once](bugs/every-site-loses-a-host.md); and [a loss that `MinSites` makes needless](bugs/lost-though-nobody-could-go-on.md).
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [an old process in a fixed job](bugs/old-process-revives-a-fixed-job.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
+and [a loss beside an idle host](bugs/lost-beside-an-idle-host.md).
 
 ## Not yet settled
 
 Each of these is in the documents, and has yet to be removed, proved or given a test.
 
-- A host in doubt is never told if all the others have closed their endpoints and given up on it. Relays could keep the outcome.
-- A site that has restarted is not in the majority, and the reasons for more than six aborts are forgotten.
-- Under PyTorch: `zero_grad()` after a failure, no skipped layers under FSDP2, wrapping DDP anew after a signal, reentrant checkpoints, `wait_all` in a pass, and `full_tensor()` on Gloo.

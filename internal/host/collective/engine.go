@@ -81,6 +81,7 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 	t.Handle(transport.TypeCommit, commits{e})
 	e.transfers = transfer.New(t, e.find)
 	t.OnReplaced(e.dismiss)
+	t.Answered = e.answered
 	return e
 }
 
@@ -88,6 +89,15 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 func (e *Engine) dismiss(now time.Time) {
 	for _, j := range e.jobs {
 		j.ledger.Dismiss()
+		j.settle(now)
+	}
+}
+
+// answered passes a relay's answer to the job that asked.
+func (e *Engine) answered(now time.Time, from mesh.Site, answer wire.Inquiry) {
+	if j := e.job(answer.Job); j != nil && j.elastic != nil {
+		j.now = now
+		j.elastic.ledger.Answered(now, from, answer)
 		j.settle(now)
 	}
 }
@@ -125,6 +135,7 @@ func (e *Engine) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.
 		if j.lacksOutcome(m) {
 			return transport.Refused
 		}
+		j.hearLastWord(now, from, m)
 		return transport.Used
 	}
 	m.frame = f
@@ -201,6 +212,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		work := mesh.JobWork{Sites: j.set}
 		if s := j.step; s != nil && !s.detached {
 			w.Add(s.unsent)
+			w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.stall.chunks})
 			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
 		}
 		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {

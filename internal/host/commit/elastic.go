@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
@@ -23,8 +24,12 @@ type ElasticConfig struct {
 	Replaces []mesh.Host
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
 	Firsts []mesh.Host
+	// Previous is the last job of this name that the endpoint has closed, if any, and its first undecided step then.
+	Previous struct{ Founding, Next uint64 }
 	// Knock, if set, is Send for a question to a host that may well be idle.
-	Knock   func(to mesh.Host, msg []byte)
+	Knock func(to mesh.Host, msg []byte)
+	// Inquire sends a question to a site's relays, with no promise. Answers go to Elastic.Answered.
+	Inquire func(to mesh.Site, q wire.Inquiry)
 	Cluster Cluster // nil if the job's hosts are all that there is
 }
 
@@ -32,17 +37,23 @@ type ElasticConfig struct {
 type Cluster interface {
 	// Hosts returns how many each site has. Any may be a spare, or run the job already.
 	Hosts() []int
-	// Attached returns how many of its site's relays are in touch with this host, and how many there are.
-	Attached() (inTouch, listed int)
+	// RelaysOf lists a site's relays.
+	RelaysOf(mesh.Site) []uint8
+	// Process names this host's process to its relays.
+	Process() uint32
+	// Attached reports whether any of them is in touch with this host.
+	Attached() bool
 	// Reaches reports whether there is a path to a site.
 	Reaches(mesh.Site) bool
 }
 
 type noCluster struct{}
 
-func (noCluster) Hosts() []int           { return nil }
-func (noCluster) Attached() (int, int)   { return 1, 1 }
-func (noCluster) Reaches(mesh.Site) bool { return true }
+func (noCluster) Hosts() []int               { return nil }
+func (noCluster) RelaysOf(mesh.Site) []uint8 { return nil }
+func (noCluster) Process() uint32            { return 1 }
+func (noCluster) Attached() bool             { return true }
+func (noCluster) Reaches(mesh.Site) bool     { return true }
 
 // Elastic is one host's state in a job whose members can change. It is used as a
 // Member is, and the methods that the two share mean the same.
@@ -62,6 +73,7 @@ type Elastic struct {
 	held       uint64    // see Held
 	learnt     time.Time // when it first knew of the job
 	clash      clash
+	outlived   mesh.SiteSet // see wounds
 
 	post     *post
 	delegate *delegate // nil at a plain host
@@ -121,7 +133,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e}
+		e.delegate = &delegate{host: e, witnesses: witnesses{answers: map[relayName]witness{}}}
 	}
 	return e
 }
@@ -151,8 +163,8 @@ func (e *Elastic) Tick(now time.Time) {
 
 func (e *Elastic) setTime(now time.Time) {
 	e.post.now = now
-	if inTouch, listed := e.cfg.Cluster.Attached(); inTouch > 0 {
-		e.post.presence.note(now, inTouch, listed)
+	if e.cfg.Cluster.Attached() {
+		e.post.presence.note(now)
 	}
 }
 
@@ -205,8 +217,13 @@ func (e *Elastic) Kept() (commits uint64, ok bool) { return e.record.kept - 1, e
 // Next returns the first undecided step.
 func (e *Elastic) Next() uint64 { return e.record.steps.next }
 
-// Skip returns step: an elastic job passes over no numbers.
-func (e *Elastic) Skip(step uint64) uint64 { return step }
+// Skip returns step, or the first after it if a revival has passed over its number.
+func (e *Elastic) Skip(step uint64) uint64 {
+	for e.record.steps.pastSkip(step) != step {
+		step = e.record.steps.pastSkip(step)
+	}
+	return step
+}
 
 // Commits returns how many steps have committed, with this site or without.
 func (e *Elastic) Commits() uint64 { return e.record.steps.commits }
@@ -368,11 +385,18 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	if n.contests && n.place != p.place {
 		return nil
 	}
-	if n.record.exists() && n.record.job != e.record.job && !n.answer && !e.related(from, n) {
-		e.cfg.disown(from, b) // it still calls a host that was once its spare
+	ownSpare := n.contests && slices.Contains(n.replaces, e.cfg.Self.ID)
+	if n.record.exists() && n.record.job != e.record.job && !n.answer && !ownSpare && !e.related(from, n) {
+		e.cfg.disown(from, b) // it may still call a host that was once its spare
+		if e.given(from) {
+			e.clash.noteRunner(now, from, "runs a job of this name that lists other hosts; give the same Hosts, with Spares, or another name")
+		}
 		return nil
 	}
 	c, current := p.take(from, n)
+	if current && n.record.exists() && !e.Knows() && e.given(from) && (n.failure == lost || e.closing(n)) {
+		e.clash.noteRunner(now, from, "is still in an earlier job of this name, and has yet to close it or to take a step")
+	}
 	rival := c != nil && c == find(p.rivals, from)
 	answered := n.answer && n.read == p.token()
 	if answered && n.fenced {
@@ -451,7 +475,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if founded := p.now.Add(-time.Duration(n.age) * time.Millisecond); n.record.exists() && (!e.Knows() || founded.Before(p.founded)) {
 		p.founded = founded
 	}
-	if n.record.round > e.record.round {
+	if n.record.round > e.record.round && n.record.steps.commits >= e.Commits() {
 		e.adopt(n.record)
 	}
 	if n.failure == lost && n.record.round == e.record.round {
@@ -463,6 +487,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if !fromDelegate {
 		return
 	}
+	e.hearWounds(n)
 	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round})
 	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
 		e.sit(seat)
@@ -490,11 +515,16 @@ func (e *Elastic) hearSite(n siteNews) {
 
 // adopt moves on to a later record.
 func (e *Elastic) adopt(next record) {
+	if e.delegate != nil && e.delegate.forswears(&next) {
+		e.failure = lost
+		return
+	}
 	was, voted := e.record.steps, e.own.voted
 	if !e.Knows() {
 		e.learnt, e.post.founded = e.post.now, cmp.Or(e.post.founded, e.post.now)
 	}
 	e.record, e.own, e.site.watched = next, stepState{}, false
+	e.followMend(&next)
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
 	case e.standing.seat == 0:
@@ -550,7 +580,7 @@ func (e *Elastic) news() news { return news{failure: e.failure, record: e.record
 // tellDelegate sends a plain host's state to its delegate.
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
-	n.standing, n.stepState = e.standing, e.own
+	n.standing, n.stepState, n.wounds.outlived = e.standing, e.own, e.outlived
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {

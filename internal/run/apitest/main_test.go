@@ -39,6 +39,11 @@ const (
 	stalledHost
 	forwardingHost
 	lateHost
+	bereavedHost
+	patientHost
+	finishingHost
+	crowdedHost
+	bereftHost
 	absentHost
 	hostsPerSite
 )

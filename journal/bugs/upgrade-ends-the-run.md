@@ -16,8 +16,12 @@ operations again once the ranks are back, from the same shared memory. Three thi
 Ranks that go while their agent is away are found out by asking its successor. An agent that is killed gives no ticket, and its ranks raise `AgentError` at once, as they did.
 One that simply stayed until its ranks had left would pass the reproduction, and do nothing for a run of weeks.
 
+An independent check broke the first form in five ways, each ending in an error or a wait. Jobs were paused one by one, though a backward pass in one group may need steps of another: a job is now let go again while
+another has a step to end. An agent that stopped answered pending joins and dials with errors, where the next agent could have served them. A rank that was paused for 10 s was taken for gone: it now holds a lock that
+shows it alive. And a rank whose sibling had died waited alone.
+
 **Cost.** An agent takes until the end of the step to stop, and at most 2.5 minutes. If it is not started again, the run waits for its timeout. A restart still ends a run that is making a process group just then,
-or whose hosts are several and all at one site; and it drops that host's residuals of error feedback. A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
+or whose hosts are several and all at one site, or whose groups' steps overlap with never a gap; and it drops that host's residuals of error feedback. A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
 New: `Step.Label`, stream port 2, and fields in the agent's protocol.
 
 **Test.** `python/tests/test_upgrade.py`.

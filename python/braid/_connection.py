@@ -5,10 +5,13 @@ A thread reads the replies, so that a signal in the main thread cannot lose one.
 
 from __future__ import annotations
 
+import fcntl
+import hashlib
 import itertools
 import json
 import os
 import socket
+import struct
 import threading
 import time
 import weakref
@@ -94,6 +97,7 @@ class Connection:
         self.path = path or os.environ.get("BRAID_AGENT") or DEFAULT_SOCKET
         self.on_restart: Callable[[], None] = lambda: None  # called by the thread that reads
         self.patience: Callable[[], float] = lambda: 0.0  # for the agent's successor
+        self.sign: int | None = None  # see sign_for
         self._ids = itertools.count(1)
         self._unanswered: dict[int, Request] = {}
         self._socket = _reach(self.path)
@@ -147,8 +151,21 @@ class Connection:
     def _await_reply(self, request: Request, timeout: float) -> None:
         self.wait(lambda: request.reply is not None, timeout)
 
+    def sign_for(self, job: str, number: int) -> None:
+        """Show the agent's successor that this process lives, even if it is paused, and wants a job's local rank or a port."""
+        byte = int.from_bytes(hashlib.sha256(f"{self.site}/{self.host} {job} {number}".encode()).digest()[:7], "big")
+        with suppress(OSError):  # it then has ten seconds in which to come back
+            self.sign = os.open(os.path.dirname(self.path) or ".", os.O_RDONLY)
+            fcntl.fcntl(self.sign, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, os.SEEK_SET, byte, 1, 0))
+
+    def _drop_sign(self) -> None:
+        sign, self.sign = self.sign, None
+        if sign is not None:
+            os.close(sign)
+
     def close(self, goodbye: bool = True) -> None:
         """Hang up. Without a goodbye the agent takes the rank for dead."""
+        self._drop_sign()
         if goodbye:
             with suppress(AgentError):
                 self.send("leave")
@@ -164,6 +181,7 @@ class Connection:
         """In a forked child, let go of the socket without disturbing the parent's use of it."""
         self._closed = self._ended = True
         self._socket.close()
+        self._drop_sign()
 
     def _read(self) -> None:
         try:

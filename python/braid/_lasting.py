@@ -68,7 +68,8 @@ class LastingConnection(Connection):
             return self._move(reply["ticket"])
         request = self._unanswered[reply["id"]]
         if "error" not in reply and request.kind == "join":
-            self._joined = request.packet
+            self._joined, join = request.packet, json.loads(request.packet)
+            self.sign_for(join["job"]["name"], join["local_rank"])
         if "error" not in reply and request.fd is not None:
             self._segments.append(os.dup(request.fd))
         super()._hear(reply)
@@ -83,6 +84,7 @@ class LastingConnection(Connection):
         join["job"]["ticket"] = ticket
         while not self._rejoin(join):
             if self._closed or self._why:
+                self._drop_sign()
                 self._socket.shutdown(socket.SHUT_RDWR)
                 raise ConnectionAbortedError
             time.sleep(LOOK_EVERY)

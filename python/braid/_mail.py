@@ -92,9 +92,12 @@ class Mailbox:
         self._awaited: list[Delivery] = []
         self._gone: set[tuple[int, int]] = set()  # groups and senders
         self._reading: set[socket.socket] = set()
-        self._moving = False  # to the next agent
+        self._moving = True  # to the next agent, or the first
         self._stranded: Exception | None = None  # why it could not
         self.address = f"{self._name}@{self._listen(self._connection, 0)}"
+        self._port = int(self.address.rpartition(":")[2])
+        self._connection.sign_for("", self._port)
+        self._settle_at(self._connection)
 
     @uninterrupted
     def send(self, group: int, sender: int, peer: int, address: str, tag: int, data: Bytes) -> Delivery:
@@ -213,13 +216,16 @@ class Mailbox:
     def _listen(self, connection: Connection, port: int) -> str:
         connection.on_restart = threading.Thread(target=self._move, args=[connection], name="braid-move", daemon=True).start
         connection.patience = lambda: self._timeout
+        return connection.call("listen", self._timeout, port=port, outlasts_agent=True)["address"]
+
+    def _settle_at(self, connection: Connection) -> None:
         with self._lock:
             self._connection, self._moving = connection, False
-        address = connection.call("listen", self._timeout, port=port, outlasts_agent=True)["address"]
+        self.changes.announce()
         threading.Thread(target=self._accept, args=[connection], name="braid-accept", daemon=True).start()
-        return address
 
     def _move(self, connection: Connection) -> None:
+        self.changes.wait(lambda: self._closed or (self._connection is connection and not self._moving))  # the last move's end
         with self._lock:
             self._moving, routes = True, list(self._routes.values())
             for stream in self._reading:
@@ -230,21 +236,28 @@ class Mailbox:
                     route.writer.submit(self._renew, route, own)
         # If that takes too long the agent breaks the streams, which ends this wait too.
         self.changes.wait(lambda: self._closed or not (self._reading or any(route.stream for route in routes)))
+        sign, connection.sign = connection.sign, None
         connection.close()
-        while not self._closed:
+        successor = self._find_successor(connection.path) or connection
+        successor.sign = sign
+        self._settle_at(successor)
+        if self._closed or self._stranded:
+            successor.close()
+
+    def _find_successor(self, path: str) -> Connection | None:
+        while not self._closed and not self._stranded:
+            successor = None
             try:
-                successor = Connection(connection.path)
-            except (AgentError, TimeoutError):
+                successor = Connection(path)
+                self._listen(successor, self._port)
+                return successor
+            except (AgentError, TimeoutError):  # it may have been stopped in its turn
                 time.sleep(LOOK_EVERY)
-                continue
-            try:
-                self._listen(successor, int(self.address.rpartition(":")[2]))
-            except (BraidError, TimeoutError) as error:
+            except BraidError as error:
                 self._stranded = error
-            if self._closed:
+            if successor:
                 successor.close()
-            break
-        self.changes.announce()
+        return None
 
     # Receiving.
 

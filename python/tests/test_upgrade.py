@@ -3,6 +3,7 @@
 import itertools
 import os
 import signal
+import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,7 @@ import pytest
 from conftest import PATIENT, SITES, each, eventually, run_ranks, seats, together
 
 import braid
+from braid._connection import connect
 from braid._mail import Mailbox
 
 
@@ -85,11 +87,13 @@ def test_ranks_that_never_rest_see_no_abort_and_lose_no_message(lab):
 
 
 def test_ranks_that_go_while_their_agent_is_away_are_not_waited_for(lab, team):
-    *others, north = team.join(rejoin=False)
+    *others, sibling, north = team.join(local_size=2, rejoin=False)
     with stopped(lab, "north/0"):
         north.close()
     for error in together(braid.Job.barrier, others):
         assert isinstance(error, braid.AbortedError) and (error.site, error.cause) == ("north", "restarted"), error
+    with pytest.raises(braid.AgentError, match="cannot go on"):
+        sibling.barrier()
 
 
 def test_ranks_that_come_back_at_another_step_commit_nothing(lab, team):
@@ -101,6 +105,43 @@ def test_ranks_that_come_back_at_another_step_commit_nothing(lab, team):
     for _ in range(2):
         for error in together(braid.Job.barrier, jobs):
             assert isinstance(error, braid.AbortedError) and error.cause == "restarted", error
+
+
+def test_a_step_that_needs_another_jobs_steps_is_let_end(lab, team):
+    outer = team.join(rejoin=False)
+    team.name += "/inner"
+    inner, ones = team.join(rejoin=False), np.ones(1)
+    steps = [job.step() for job in outer]
+    each(braid.Handle.wait, [step.all_reduce(ones) for step in steps])
+
+    def restart():
+        with stopped(lab, "north/0"):
+            pass
+
+    with ThreadPoolExecutor() as pool:
+        restarting = pool.submit(restart)
+        eventually(lambda: isinstance(together(lambda path: connect(path).close(), [team.sockets["north"]])[0], OSError))
+        for _ in range(20):
+            each(lambda job: job.all_reduce(ones), inner)
+        each(braid.Step.commit, steps)
+        restarting.result()
+    for jobs in outer, inner:
+        assert each(lambda job: job.all_reduce(ones), jobs) == [3] * 3
+
+
+def test_a_rank_that_is_slow_to_come_back_is_waited_for_and_so_is_a_second_restart(lab, team):
+    jobs, back = team.join(local_size=2, rejoin=False), threading.Event()
+    slow = jobs[-1]._connection
+    move, slow._move = slow._move, lambda ticket: (back.wait(), move(ticket))
+    with stopped(lab, "north/0"):
+        pass
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        steps = [pool.submit(job.barrier) for job in jobs]
+        time.sleep(16)  # in which the others ask after it, once its ten seconds are over
+        with stopped(lab, "north/0"):  # while the other rank there is joining
+            back.set()
+        for step in steps:
+            step.result()
 
 
 def test_an_agent_that_dies_is_not_waited_for(lab, team):

@@ -12,7 +12,7 @@
 // its places (place.go), and the job (job.go) takes them through one step after
 // another (step.go). Outside steps, ranks can send each other bytes (stream.go).
 // At the end the agent stays until other hosts have what it owes them (end.go).
-// If it is only being restarted, it hands its ranks over to its successor (pause.go, resume.go, ask.go).
+// If it is only being restarted, it hands its ranks over to its successor (resume.go).
 package agent
 
 import (
@@ -74,6 +74,7 @@ type agent struct {
 	running  sync.WaitGroup
 	ending   ending
 
+	folder     string   // of its socket
 	ports      sync.Map // the rank that listens on each
 	restarting atomic.Bool
 

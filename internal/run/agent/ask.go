@@ -2,16 +2,22 @@ package agent
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
 )
 
-// Agents ask each other questions, each on a stream of its own. No answer bears on what a step commits.
+// Agents ask each other questions. No answer bears on what a step commits.
 
 const (
 	askPort = 2
@@ -22,9 +28,9 @@ const (
 
 // A question is about a job, or else about a rank's port.
 type question struct {
-	Job  string `json:"job,omitempty"`
-	Hold *hold  `json:"hold,omitempty"`
-	Port uint16 `json:"port,omitempty"`
+	Job  string  `json:"job,omitempty"`
+	Hold *uint64 `json:"hold,omitempty"`
+	Port uint16  `json:"port,omitempty"`
 }
 
 type answer struct {
@@ -32,19 +38,43 @@ type answer struct {
 	Held uint64 `json:"held"` // the first step whose results are held back
 }
 
-func (a *agent) ask(ctx context.Context, host braid.Addr, q question) (heard answer, err error) {
+// A line is a stream between two agents.
+type line struct{ *braid.Conn }
+
+func (a *agent) call(ctx context.Context, host braid.Addr) (*line, error) {
 	host.Port = askPort
 	stream, err := a.endpoint.Dial(ctx, host.String())
 	if err != nil {
-		return heard, err
+		return nil, err
 	}
-	defer stream.Abort()
-	defer context.AfterFunc(ctx, stream.Abort)()
-	if err := json.NewEncoder(stream).Encode(q); err != nil {
-		return heard, err
+	return &line{stream}, nil
+}
+
+// read takes one object. The two ends take turns, so nothing follows it.
+func (l *line) read(v any) error { return json.NewDecoder(io.LimitReader(l, maxQuestion)).Decode(v) }
+
+// ask breaks the line if it fails.
+func (l *line) ask(ctx context.Context, q question, heard *answer) error {
+	defer context.AfterFunc(ctx, l.Abort)()
+	err := json.NewEncoder(l).Encode(q)
+	if err == nil {
+		err = l.read(heard)
 	}
-	err = json.NewDecoder(io.LimitReader(stream, maxQuestion)).Decode(&heard)
-	return heard, err
+	if err != nil {
+		l.Abort()
+	}
+	return err
+}
+
+// isGone reports whether a host says so. One that cannot be asked does not.
+func (a *agent) isGone(ctx context.Context, host braid.Addr, q question) bool {
+	l, err := a.call(ctx, host)
+	if err != nil {
+		return false
+	}
+	defer l.Abort()
+	var heard answer
+	return l.ask(ctx, q, &heard) == nil && heard.Gone
 }
 
 // answerQuestions does so until the endpoint closes.
@@ -55,38 +85,65 @@ func (a *agent) answerQuestions(questions *braid.Listener) {
 		if err != nil {
 			return
 		}
-		go func() {
-			stream := conn.(*braid.Conn)
-			defer stream.Abort()
-			var q question
-			if json.NewDecoder(io.LimitReader(stream, maxQuestion)).Decode(&q) != nil {
-				return
-			}
-			reply := a.answer(stream.RemoteAddr().(braid.Addr), q)
-			reply.Gone = reply.Gone && time.Since(born) > returnTime && !a.restarting.Load()
-			_ = json.NewEncoder(stream).Encode(reply)
-			_, _ = stream.Read(make([]byte, 1)) // until the asker has it
-		}()
+		go a.answer(&line{conn.(*braid.Conn)}, born)
 	}
 }
 
-func (a *agent) answer(from braid.Addr, q question) answer {
+func (a *agent) answer(l *line, born time.Time) {
+	defer l.Abort()
+	var held *job
+	for {
+		var q question
+		if l.read(&q) != nil {
+			break
+		}
+		a.mu.Lock()
+		j := a.jobs[q.Job]
+		a.mu.Unlock()
+		var reply answer
+		if q.Hold == nil {
+			reply.Gone = time.Since(born) > returnTime && !a.restarting.Load() && a.lacks(q, j)
+		} else if j != nil {
+			held, reply.Held = j, j.holdResults(l, *q.Hold)
+		}
+		_ = json.NewEncoder(l).Encode(reply) // if this fails, so does the next read
+	}
+	if held != nil {
+		held.lapse(l)
+	}
+}
+
+// lacks reports whether a rank that the question is about is neither here, nor alive and on its way.
+func (a *agent) lacks(q question, j *job) bool {
 	if q.Job == "" {
 		_, open := a.ports.Load(q.Port)
-		return answer{Gone: !open}
+		return !open && !a.isSignedFor("", int(q.Port))
 	}
-	a.mu.Lock()
-	j := a.jobs[q.Job]
-	a.mu.Unlock()
-	switch {
-	case j == nil:
-		return answer{Gone: true}
-	case q.Hold != nil:
-		return answer{Held: j.holdResults(from, *q.Hold)}
+	if j == nil {
+		return !a.isSignedFor(q.Job, 0)
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return answer{Gone: j.overLocked() || !isClosed(j.full)}
+	for rank, p := range j.places {
+		if !isClosed(j.full) && !p.taken && !a.isSignedFor(q.Job, rank) {
+			return true
+		}
+	}
+	return j.overLocked()
+}
+
+// isSignedFor reports whether a living process holds the sign of a job's local rank, or of a port: a lock on one byte of the
+// socket's folder, which the kernel keeps while that process is paused. Where there are no such locks, a rank has only returnTime.
+func (a *agent) isSignedFor(job string, number int) bool {
+	folder, err := os.Open(a.folder)
+	if err != nil {
+		return false
+	}
+	defer folder.Close()
+	self := a.endpoint.Addr()
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s/%d %s %d", self.Site, self.Host, job, number))
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(binary.BigEndian.Uint64(hash[:]) >> 8), Len: 1}
+	return unix.FcntlFlock(folder.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
 }
 
 // others lists the job's hosts, but for this one.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +64,7 @@ func (e *ending) stay() time.Duration {
 // longer than its ranks' timeout, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
 // It calls finish first, for the endpoint's other users to hand over what they have.
 func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
-	a := &agent{endpoint: endpoint, log: log, jobs: map[string]*job{}}
+	a := &agent{endpoint: endpoint, log: log, folder: filepath.Dir(ln.Addr().String()), jobs: map[string]*job{}}
 	questions, err := endpoint.Listen(askPort)
 	if err != nil {
 		return err

@@ -46,10 +46,10 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 		places: make([]place, spec.LocalSize),
 	}
 	j.ctx, j.cancel = context.WithCancel(ctx)
-	j.holds, j.changed = map[braid.Addr]hold{}, make(chan struct{})
+	j.holds, j.changed = map[*line]hold{}, make(chan struct{})
 	first := newStep(j)
 	if t := spec.Ticket; t != nil {
-		first.index, j.commits, j.pauses, j.paused = t.Outcomes, t.Commits, t.Pauses, true
+		first.index, j.commits, j.paused = t.Outcomes, t.Commits, true
 		if t.Spoilt {
 			first.spoilLocked()
 		}
@@ -111,10 +111,16 @@ func (j *job) run(endpoint *braid.Endpoint) {
 }
 
 func (j *job) join(endpoint *braid.Endpoint) error {
+	ctx := j.ctx
+	if j.spec.Ticket != nil {
+		var stop func()
+		ctx, stop = j.whileAllHaveRanks()
+		defer stop()
+	}
 	select {
 	case <-j.full:
-	case <-j.ctx.Done():
-		return j.ctx.Err()
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Members: j.spec.Members, Weights: j.spec.Weights,
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: j.spec.Spares,
@@ -138,12 +144,6 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 		if j.spec.LocalSize > 1 { // two hosts of two ranks have as many groups as four of one, but deal them otherwise
 			cfg.Layout += fmt.Sprintf(" %d ranks a host", j.spec.LocalSize)
 		}
-	}
-	ctx := j.ctx
-	if j.spec.Ticket != nil {
-		var stop func()
-		ctx, stop = j.whileAllHaveRanks()
-		defer stop()
 	}
 	j.lib, err = endpoint.Join(ctx, cfg)
 	return err

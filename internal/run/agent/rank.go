@@ -152,12 +152,17 @@ func (r *rank) send(id uint64, answer reply, err error) {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	r.unanswered.Add(-1) // first, since the rank may send another request as soon as it has this reply
-	if r.dismissed.Load() {
+	if r.dismissed.Load() || r.isCutOff() {
 		return
 	}
 	if _, err := r.conn.Write(packet); err != nil { // a broken connection is the reader's to notice
 		r.unheard.Store(true)
 	}
+}
+
+// isCutOff reports whether the rank is being hung up on. A request that fails for that alone may yet work at the next agent, so it gets no answer.
+func (r *rank) isCutOff() bool {
+	return r.ctx.Err() != nil || (r.agent != nil && r.agent.ctx.Err() != nil)
 }
 
 func (r *rank) hello(version int) (reply, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // A job whose ranks outlast their agent goes on when one is restarted, and no rank sees an abort:
 //
-//  1. The agent that stops has every host hold back its results, and aborts a step with pauseTag (pause.go).
+//  1. The agent that stops has every host hold back its results, and aborts a step with pauseTag (hold.go, pause.go).
 //  2. Every agent takes that step back: its ranks go on waiting, and their operations will be started again.
 //  3. The agent that stops gives its ranks a ticket, with which they join its successor.
 //  4. All take an empty step, the roll call, until one commits. Ranks see none of these.
@@ -28,28 +29,27 @@ const (
 )
 
 // Each host is asked whether it still has its ranks, first after soonestAsk, and in the end every latestAsk.
-const soonestAsk, latestAsk = 2 * time.Second, 16 * time.Second
+const soonestAsk, latestAsk = 2 * time.Second, 8 * time.Second
 
 // A ticket says how far a job's ranks have come.
 type ticket struct {
 	Outcomes uint64 `json:"outcomes"` // that they have been told
 	Commits  uint64 `json:"commits"`  // among those
-	Pauses   uint64 `json:"pauses"`   // steps that were taken back
 	Spoilt   bool   `json:"spoilt"`   // their next step must abort
 }
 
 // resumption is a job's part in that. The job's lock guards it.
 type resumption struct {
-	commits, pauses uint64 // as in a ticket
-	paused          bool   // from a step's being taken back until a roll call commits
-	call            *braid.Step
-	holds           map[braid.Addr]hold // by the host that asked
-	changed         chan struct{}       // closed and replaced when any of this changes, or operations start
+	commits uint64 // as in a ticket
+	paused  bool   // from a step's being taken back until a roll call commits
+	call    *braid.Step
+	holds   map[*line]hold // by who asked; nil for this agent
+	changed chan struct{}  // closed and replaced when any of this changes, or operations start
 
 	// At an agent that stops.
-	stopping bool
-	pauseAt  *uint64 // the first step to abort, once that is known
-	parked   bool    // it is paused, and will vote no more
+	stopping bool // it takes no part in roll calls
+	parked   bool // it is paused, and has not voted in one
+	pausing  bool // it aborts every step
 }
 
 func (r *resumption) announceLocked() {
@@ -88,7 +88,6 @@ func (s *step) takeBack(pause error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	s.lib, j.paused = nil, true
-	j.pauses++
 	for _, o := range s.operations {
 		o.op = nil
 	}
@@ -114,7 +113,7 @@ func (s *step) spoilLocked() {
 func (s *step) callRoll(returning bool) error {
 	j := s.job
 	j.mu.Lock()
-	paused, label := j.paused, fmt.Sprint(s.index, j.commits, j.pauses)
+	paused, label := j.paused, fmt.Sprint(s.index, j.commits)
 	j.mu.Unlock()
 	if !paused {
 		return nil
@@ -143,7 +142,7 @@ func (s *step) callRoll(returning bool) error {
 
 // takeRoll takes one empty step. A host that has returned aborts its first, so that all know to vote in the next.
 func (j *job) takeRoll(ctx context.Context, label string, returning, votes bool) error {
-	j.parkIfStopping(ctx)
+	j.parkWhileStopping(ctx)
 	call, err := j.lib.Begin(ctx)
 	if err != nil {
 		return err
@@ -166,6 +165,7 @@ func (j *job) takeRoll(ctx context.Context, label string, returning, votes bool)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.call, j.paused = nil, err != nil
+	maps.DeleteFunc(j.holds, func(_ *line, h hold) bool { return h.lapsed && err == nil })
 	j.announceLocked()
 	return err
 }
@@ -182,7 +182,7 @@ func (j *job) whileAllHaveRanks() (_ context.Context, stop func()) {
 	for _, host := range j.others() {
 		go func() {
 			for wait := soonestAsk; sleep(ctx, wait); wait = min(2*wait, latestAsk) {
-				if heard, _ := j.agent.ask(ctx, host, question{Job: j.spec.Name}); heard.Gone {
+				if j.agent.isGone(ctx, host, question{Job: j.spec.Name}) {
 					cancel(bereft(host.Site, fmt.Sprintf("the ranks of %v went while an agent was being restarted", host)))
 				}
 			}

@@ -78,7 +78,7 @@ func (r *rank) dial(address string) (*braid.Conn, error) {
 			return stream, err
 		}
 		host, _ := braid.ParseAddr(address) // as Dial has
-		if heard, _ := r.agent.ask(r.ctx, host, question{Port: host.Port}); heard.Gone || !sleep(r.ctx, redialEvery) {
+		if r.agent.isGone(r.ctx, host, question{Port: host.Port}) || !sleep(r.ctx, redialEvery) {
 			return nil, err
 		}
 	}

@@ -1,0 +1,142 @@
+package agent
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+// A step cannot be taken back once a rank has seen one of its results, and operations among other hosts need nothing from the
+// one that stops. So that one first has every host hold its results back, from a step of which none has shown any.
+
+// nestTime is how long a job stays held while another has a step to finish, which may need it.
+const nestTime = time.Second
+
+// A hold is one host's, on a step and all later ones.
+type hold struct {
+	from   uint64
+	lapsed bool // the host has hung up, so the hold ends with the pause
+}
+
+// holdResults takes a host's hold, from the first step that it is not too late for, and returns that step.
+func (j *job) holdResults(asker *line, from uint64) uint64 {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	from = max(from, j.current.index)
+	if j.current.seen && from == j.current.index {
+		from++
+	}
+	j.holds[asker] = hold{from: from}
+	j.announceLocked()
+	return from
+}
+
+// lapse does not end a hold, since this host may have yet to hear of the pause.
+func (j *job) lapse(asker *line) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.holds[asker] = hold{j.holds[asker].from, true}
+}
+
+func (s *step) heldLocked() bool {
+	for _, h := range s.job.holds {
+		if s.index >= h.from {
+			return true
+		}
+	}
+	return false
+}
+
+// A pauser is the stopping agent's side of one job's holds.
+type pauser struct {
+	*job
+	from uint64 // the step at which the job is held
+
+	linesMu sync.Mutex // a leaf
+	lines   map[braid.Addr]*line
+}
+
+// findCut returns once all the jobs are held at steps that have not been seen, or after stepTime. A step that has been seen
+// must end first, and may need steps of other jobs, as a backward pass does. Those are then let go until it has.
+func findCut(jobs []*pauser) {
+	ctx, cancel := context.WithTimeout(context.Background(), stepTime)
+	defer cancel()
+	for released := jobs; len(released) > 0 && ctx.Err() == nil; {
+		each(released, func(p *pauser) { p.hold(ctx) })
+		released = nil
+		for held := slices.Clone(jobs); ctx.Err() == nil; {
+			round, endRound := context.WithTimeout(ctx, nestTime)
+			each(held, func(p *pauser) { p.poll(round, p.restsLocked) })
+			endRound()
+			resting := slices.DeleteFunc(slices.Clone(held), func(p *pauser) bool { return !p.poll(round, p.restsLocked) })
+			if len(resting) == len(held) {
+				break
+			}
+			each(resting, func(p *pauser) { p.release(ctx) })
+			released = append(released, resting...)
+			held = slices.DeleteFunc(held, func(p *pauser) bool { return slices.Contains(resting, p) })
+		}
+	}
+}
+
+func (p *pauser) restsLocked() bool {
+	return p.parked || (!p.paused && p.current.index >= p.from) || p.hopelessLocked()
+}
+
+// hold needs no answers for a job that another agent has paused, and which that one may therefore not give.
+func (p *pauser) hold(ctx context.Context) {
+	p.setStopping(true)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		p.poll(ctx, func() bool { return p.parked || p.hopelessLocked() })
+		cancel()
+	}()
+	p.from = p.askToHold(ctx, 0, true)
+	p.askToHold(ctx, p.from, true) // which lets the steps before it go on
+}
+
+func (p *pauser) release(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTime)
+	defer cancel()
+	p.askToHold(ctx, math.MaxUint64, false)
+	p.setStopping(false)
+}
+
+// askToHold returns the latest step from which any host holds. If one cannot be asked, a step may abort.
+func (p *pauser) askToHold(ctx context.Context, from uint64, dial bool) uint64 {
+	latest := p.holdResults(nil, from)
+	each(p.others(), func(host braid.Addr) {
+		p.linesMu.Lock()
+		l := p.lines[host]
+		p.linesMu.Unlock()
+		var heard answer
+		q := question{Job: p.spec.Name, Hold: &from}
+		if l != nil && l.ask(ctx, q, &heard) != nil {
+			l = nil
+		}
+		if l == nil && dial {
+			l, _ = p.agent.call(ctx, host)
+			if l != nil && l.ask(ctx, q, &heard) != nil {
+				l = nil
+			}
+		}
+		p.linesMu.Lock()
+		defer p.linesMu.Unlock()
+		p.lines[host], latest = l, max(latest, heard.Held)
+	})
+	return latest
+}
+
+// each calls do for all the items at once.
+func each[T any](items []T, do func(T)) {
+	var running sync.WaitGroup
+	for _, item := range items {
+		running.Go(func() { do(item) })
+	}
+	running.Wait()
+}

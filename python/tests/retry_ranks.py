@@ -164,6 +164,7 @@ def settle_alone_stops_nobody():
 
 def a_model_on_part_of_the_world_is_not_retried():
     group = dist.new_group([0, WORLD - 1])
+    dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
     if RANK in (0, WORLD - 1):
         model = DistributedDataParallel(Network(), process_group=group)
         with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
@@ -508,6 +509,18 @@ def a_model_on_part_of_the_world_is_retried():
         with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
             backward(model)
         backward(model)
+        check(model)
+
+
+def a_model_beside_calls_on_the_world_is_retried():
+    group = dist.new_group([0, WORLD - 1])
+    dist.barrier()
+    if RANK in (0, WORLD - 1):
+        model = DistributedDataParallel(Network(), process_group=group)
+        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError) as caught:
+            backward(model)
+        if not isinstance(caught.value, braid.AbortedError):
+            Path(STORE).with_name("refused").touch()
 
 
 def drift_is_found_in_frozen_parameters_and_after_a_join():
@@ -537,7 +550,7 @@ def an_error_after_the_commit_loses_the_job():
         return
     with mock.patch.object(_pipeline.Pipeline, "_finish", without_memory), pytest.raises(MemoryError):
         dist.all_reduce(mine())
-    with pytest.raises(MemoryError):
+    with pytest.raises(braid.JobLostError, match="MemoryError"):
         dist.all_reduce(mine())
 
 
@@ -561,6 +574,13 @@ def noting_an_invitation_to_retry():
     except braid.AbortedError:
         if RANK == 0:
             Path(STORE).with_name("invited").touch()
+        else:
+            retry_until_lost(dist.barrier, "east has died or left")
+    except braid.JobLostError as lost:
+        assert RANK > 0 or "cannot be tried again" in str(lost)
+    else:
+        pytest.fail("nothing was raised")
+    dist.destroy_process_group()
 
 
 def an_abort_inside_a_sharded_optimizers_step():

@@ -31,7 +31,7 @@ type delegate struct {
 
 	witnesses  witnesses
 	bid        bid
-	confirming uint64 // the inquiry that a sole member's commit waits for
+	confirming uint64 // the inquiry that a sole member's commit, or a revival, waits for
 	awaited    Fault  // why it waits for relays, if it does
 
 	// Of this round: see revival.go.
@@ -194,6 +194,7 @@ func (d *delegate) sumUpMember() {
 			state.health = max(state.health, c.latest.standing.health)
 		}
 	}
+	sum.voted = sum.voted && d.witnessed()
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
 	}
@@ -296,6 +297,9 @@ func (d *delegate) hopeless(a *assembly) bool {
 // gossip tells the other delegates and the site's hosts, and reports whether a round is under way.
 func (d *delegate) gossip() (busy bool) {
 	e := d.host
+	if d.site.record.round != e.record.round { // the record that it has just taken has stopped it
+		d.site = e.news()
+	}
 	d.site.failure = e.failure
 	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})

@@ -14,7 +14,7 @@ group of its own got Slurm's signal twice, and that one report could swallow two
 shells, and each report counts once. Without `/bin/sh` every signal is passed on.
 
 Another check found a second signal under `timeout`, which signals its child and then the group, and under `pkill -f`, which matched the agent and the program but no witness. Two signals of a kind within 0.1 s
-are now one, and a witness has the program's words as its arguments (`test_a_sender_that_reaches_the_command_too_is_not_echoed`).
+are now one, and a third witness has the program's words as its arguments. At first those were the words that it was started with, which swallowed a signal for a script that had since called `exec`; they now follow the program's (`test_a_sender_that_reaches_the_command_too_is_not_echoed`).
 
 **Cost.** Two idle processes. A signal that only the agent gets still arrives 3 s late.
 

@@ -10,17 +10,18 @@ operations again once the ranks are back, from the same shared memory. Three thi
 
 - *A rank has seen a result of that step.* Another run may round otherwise. And hosts need nothing from the one that stops, unless they share a group with it, so waiting for a gap between steps is not enough.
   It therefore first has every host hold its results back, from the first step of which none has shown any. If one has all the same, the step aborts in plain sight.
-- *Hosts disagree on which outcomes their ranks have seen,* and would add up unrelated tensors. So an empty step must commit first, with each host's count folded into its digest. Safety rests on that alone.
+- *Hosts disagree on which outcomes their ranks have seen,* and would add up unrelated tensors. So a step of the agents' own must commit first, with each host's count folded into its digest. Safety rests on that alone.
 - *A message is inside the agent.* Senders end their streams between two messages and dial again, and a stream carries nothing until its reader has answered. One that breaks is an error, as before.
 
 Ranks that go while their agent is away are found out by asking its successor. An agent that is killed gives no ticket, and its ranks raise `AgentError` at once, as they did.
 One that simply stayed until its ranks had left would pass the reproduction, and do nothing for a run of weeks.
 
-An independent check broke the first form in five ways, each ending in an error or a wait. Jobs were paused one by one, though a backward pass in one group may need steps of another: a job is now let go again while
+An independent check broke the first form in ten ways, each ending in an error or a wait. Jobs were paused one by one, though a backward pass in one group may need steps of another: a job is now let go again while
 another has a step to end. An agent that stopped answered pending joins and dials with errors, where the next agent could have served them. A rank that was paused for 10 s was taken for gone: it now holds a lock that
-shows it alive. And a rank whose sibling had died waited alone.
+shows it alive. And a rank whose sibling had died waited alone. A paused step was sealed, and refused a late operation. Hosts voted in the roll call while most were about to leave, which lost the job: they now ask each site's first host before they do. (Barriers were tried, but reach only a host's own groups.)
+A limit of 15 s broke the streams of a paused rank. A sender that died between two streams was never missed. A greeting that nobody answered counted as lost data.
 
-**Cost.** An agent takes until the end of the step to stop, and at most 2.5 minutes. If it is not started again, the run waits for its timeout. A restart still ends a run that is making a process group just then,
+**Cost.** An agent takes until the end of the step to stop, and in an outage as long as its ranks' timeout. If it is not started again, the run waits for its timeout. A restart still ends a run that is making a process group just then,
 or whose hosts are several and all at one site, or whose groups' steps overlap with never a gap; and it drops that host's residuals of error feedback. A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
 New: `Step.Label`, stream port 2, and fields in the agent's protocol.
 

@@ -24,8 +24,10 @@ from ._threads import Changes, Worker, uninterrupted
 from .errors import AgentError, BraidError
 
 _HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, and the number of bytes that follow
-# In place of that number: the sender has begun its stream, whose own number is the tag; or it has ended it, and will dial again.
+# In place of that number: the sender has begun its stream, whose own number is the tag, and so many bytes
+# of its address follow as the group says; or it has ended it, and will dial again.
 _BEGIN, _END = -1, -2
+_PROBE_EVERY = 2.0  # seconds
 _NAME = 32  # bytes
 _READING, _UNKNOWN, _MOVING = b"r", b"u", b"m"  # all that a receiver says
 
@@ -91,7 +93,7 @@ class Mailbox:
         self._arrived: list[_Message] = []
         self._awaited: list[Delivery] = []
         self._gone: set[tuple[int, int]] = set()  # groups and senders
-        self._reading: set[socket.socket] = set()
+        self._reading: dict[socket.socket, bytes] = {}  # with the name of the origin
         self._moving = True  # to the next agent, or the first
         self._stranded: Exception | None = None  # why it could not
         self.address = f"{self._name}@{self._listen(self._connection, 0)}"
@@ -176,7 +178,7 @@ class Mailbox:
             raise self._stranded or AgentError("the mailbox is closed")
         (name, port), connection = route.address.split("@"), self._connection
         try:
-            stream = _open(connection, "dial", address=port)
+            stream = _open(connection, "dial", address=port, greets=True)
         except AgentError:
             if self._moving or connection is not self._connection:
                 return
@@ -193,7 +195,7 @@ class Mailbox:
             if answer == _UNKNOWN:
                 raise BraidError("it has gone, and another has its port")
             return time.sleep(LOOK_EVERY)
-        stream.sendall(_HEAD.pack(0, 0, route.dialled, _BEGIN), socket.MSG_NOSIGNAL)
+        stream.sendall(_HEAD.pack(len(self.address), 0, route.dialled, _BEGIN) + self.address.encode(), socket.MSG_NOSIGNAL)
         route.dialled += 1
         threading.Thread(target=self._watch, args=[route, stream], name="braid-watch", daemon=True).start()
 
@@ -276,16 +278,33 @@ class Mailbox:
                 if self._moving or connection is not self._connection:
                     return  # the agent breaks the stream when this mailbox leaves it
                 stream.send(_READING, socket.MSG_NOSIGNAL)
-                self._reading.add(stream)
+                self._reading[stream] = names[_NAME:]
             try:
-                number = _HEAD.unpack(_read_exactly(stream, _HEAD.size))[2]
+                length, _, number, _ = _HEAD.unpack(_read_exactly(stream, _HEAD.size))
+                address = _read_exactly(stream, length).tobytes().decode()
                 origin = self._origins.setdefault(names[_NAME:], _Origin())
                 self.changes.wait(lambda: origin.ended == number or origin.gone or self._closed, self._timeout)
                 self._read_messages(stream, origin, number)
             finally:
                 with self._lock:
-                    self._reading.remove(stream)
+                    del self._reading[stream]
                 self.changes.announce()
+            stream.close()
+            self._await_next_stream(origin, number + 1, address)
+
+    def _await_next_stream(self, origin: _Origin, number: int, address: str) -> None:
+        """Between two streams, only a dial can show that their sender has gone."""
+        name, port = address.split("@")
+        while not self.changes.wait(lambda: self._closed or origin.gone or origin.ended != number, _PROBE_EVERY):
+            if name.encode() in list(self._reading.values()):
+                continue
+            try:
+                _open(self._connection, "dial", address=port, greets=True).close()
+            except AgentError:
+                pass  # this mailbox is moving
+            except BraidError:
+                if origin.ended == number and name.encode() not in list(self._reading.values()):
+                    self._mourn(origin)
 
     def _read_messages(self, stream: socket.socket, origin: _Origin, number: int) -> None:
         with suppress(OSError, EOFError):
@@ -299,6 +318,9 @@ class Mailbox:
                 with self._lock:
                     self._arrived.append(message)
                     self._match()
+        self._mourn(origin)
+
+    def _mourn(self, origin: _Origin) -> None:
         with self._lock:
             origin.gone = True
             self._gone |= origin.senders
@@ -327,7 +349,7 @@ class Mailbox:
             self._finish(delivery)
 
 
-def _open(connection: Connection, kind: str, **fields: str) -> socket.socket:
+def _open(connection: Connection, kind: str, **fields: object) -> socket.socket:
     mine, agents = socket.socketpair()
     try:
         with agents:

@@ -3,9 +3,11 @@
 import os
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from conftest import eventually
 from ending import Run
 
 
@@ -29,17 +31,27 @@ def test_the_command_gets_each_signal_once(bare_lab, tmp_path, case, number, rea
     assert run.statuses() == [0]
 
 
-@pytest.mark.parametrize("sender", ["timeout", "pkill -f"])
+@pytest.mark.parametrize("sender", ["timeout", "pkill -f ending_ranks.py", "pkill -f exec"])
 def test_a_sender_that_reaches_the_command_too_is_not_echoed(bare_lab, tmp_path, sender):
+    """The command is a shell that has called exec, so the last sender finds the agent, and not the script."""
     run = Run(bare_lab, tmp_path, "signals", ["east"])
     run.hear("ready")
     agent = run.pid("east")
-    children = [int(pid) for file in Path(f"/proc/{agent}/task").glob("*/children") for pid in file.read_text().split()]
+
+    def words():
+        with suppress(OSError):  # a witness has just been replaced
+            children = [pid for file in Path(f"/proc/{agent}/task").glob("*/children") for pid in file.read_text().split()]
+            return {int(pid): Path(f"/proc/{pid}/cmdline").read_text() for pid in children}
+        return {}
+
+    eventually(lambda: sum("ending_ranks.py" in line and "PPID" not in line for line in words().values()) == 2)
+    time.sleep(0.5)  # for the last witness to set its traps
+    children = words()
     os.kill(agent, signal.SIGTERM)
     if sender == "timeout":  # which signals its child, and then the group
         time.sleep(0.002)
         os.kill(agent, signal.SIGTERM)
     for pid in children:
-        if sender == "timeout" or b"ending_ranks.py" in Path(f"/proc/{pid}/cmdline").read_bytes():
+        if sender == "timeout" or sender.split()[-1] in children[pid]:
             os.kill(pid, signal.SIGTERM)
     assert run.hear("got") == "SIGTERM"

@@ -74,6 +74,9 @@ def test_ranks_that_never_rest_see_no_abort_and_lose_no_message(lab):
             eventually(lambda: min(steps) > before + 2 or any(rank.done() for rank in ranks))
 
         try:
+            goes_on()
+            with stopped(lab, "east/0"), stopped(lab, "west/0"), stopped(lab, "north/0"):  # the last with no majority left
+                pass
             for hosts in [["north/1"], ["east/0", "east/1", "west/0"], [f"{site}/{host}" for site in SITES for host in range(2)]]:
                 goes_on()
                 with stopped(lab, *hosts):
@@ -142,6 +145,17 @@ def test_a_rank_that_is_slow_to_come_back_is_waited_for_and_so_is_a_second_resta
             back.set()
         for step in steps:
             step.result()
+
+
+def test_a_sender_that_goes_while_its_receivers_agent_is_away_is_missed(lab):
+    sender, receiver = (Mailbox(PATIENT, lab.env(site)["BRAID_AGENT"]) for site in ("east", "west"))
+    sender.send(0, 0, 1, receiver.address, 0, np.ones(1, np.uint8))
+    receiver.wait(receiver.receive(0, 0, 0, print), PATIENT)
+    with stopped(lab, "west/0"):
+        sender.close(0)
+    with pytest.raises(braid.BraidError, match="has gone"):
+        receiver.wait(receiver.receive(0, 0, 0, print), 60)
+    receiver.close(0)
 
 
 def test_an_agent_that_dies_is_not_waited_for(lab, team):

@@ -143,7 +143,7 @@ func (j *elasticJob) moveHost() func() {
 			w.kill(old)
 		}
 		w.isolate(old, false, false)
-		w.resume(old) // the healing no longer knows this machine
+		w.resume(old)                             // the healing no longer knows this machine
 		j.troubles.sites[old.site].relays = w.now // for a moment it takes the other's traffic
 	})
 	return func() {}

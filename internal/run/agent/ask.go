@@ -30,12 +30,14 @@ const (
 type question struct {
 	Job  string  `json:"job,omitempty"`
 	Hold *uint64 `json:"hold,omitempty"`
+	Call *uint64 `json:"call,omitempty"` // the number of a roll call
 	Port uint16  `json:"port,omitempty"`
 }
 
 type answer struct {
-	Gone bool   `json:"gone"` // no rank has it, and none will come back for it
-	Held uint64 `json:"held"` // the first step whose results are held back
+	Gone    bool   `json:"gone"`    // no rank has it, and none will come back for it
+	Present bool   `json:"present"` // in that roll call
+	Held    uint64 `json:"held"`    // the first step whose results are held back
 }
 
 // A line is a stream between two agents.
@@ -66,15 +68,14 @@ func (l *line) ask(ctx context.Context, q question, heard *answer) error {
 	return err
 }
 
-// isGone reports whether a host says so. One that cannot be asked does not.
-func (a *agent) isGone(ctx context.Context, host braid.Addr, q question) bool {
+// askOnce gives the zero answer for a host that cannot be asked.
+func (a *agent) askOnce(ctx context.Context, host braid.Addr, q question) (heard answer) {
 	l, err := a.call(ctx, host)
-	if err != nil {
-		return false
+	if err == nil {
+		_ = l.ask(ctx, q, &heard)
+		l.Abort()
 	}
-	defer l.Abort()
-	var heard answer
-	return l.ask(ctx, q, &heard) == nil && heard.Gone
+	return heard
 }
 
 // answerQuestions does so until the endpoint closes.
@@ -101,7 +102,9 @@ func (a *agent) answer(l *line, born time.Time) {
 		j := a.jobs[q.Job]
 		a.mu.Unlock()
 		var reply answer
-		if q.Hold == nil {
+		if q.Call != nil {
+			reply.Present = j != nil && j.isInCall(*q.Call)
+		} else if q.Hold == nil {
 			reply.Gone = time.Since(born) > returnTime && !a.restarting.Load() && a.lacks(q, j)
 		} else if j != nil {
 			held, reply.Held = j, j.holdResults(l, *q.Hold)

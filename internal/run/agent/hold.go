@@ -60,10 +60,10 @@ type pauser struct {
 	lines   map[braid.Addr]*line
 }
 
-// findCut returns once all the jobs are held at steps that have not been seen, or after stepTime. A step that has been seen
+// findCut returns once all the jobs are held at steps that have not been seen, or when its patience ends. A step that has been seen
 // must end first, and may need steps of other jobs, as a backward pass does. Those are then let go until it has.
-func findCut(jobs []*pauser) {
-	ctx, cancel := context.WithTimeout(context.Background(), stepTime)
+func findCut(jobs []*pauser, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	for released := jobs; len(released) > 0 && ctx.Err() == nil; {
 		each(released, func(p *pauser) { p.hold(ctx) })
@@ -84,7 +84,7 @@ func findCut(jobs []*pauser) {
 }
 
 func (p *pauser) restsLocked() bool {
-	return p.parked || (!p.paused && p.current.index >= p.from) || p.hopelessLocked()
+	return p.parkedLocked() || (!p.paused && p.current.index >= p.from) || p.hopelessLocked()
 }
 
 // hold needs no answers for a job that another agent has paused, and which that one may therefore not give.
@@ -93,7 +93,7 @@ func (p *pauser) hold(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		p.poll(ctx, func() bool { return p.parked || p.hopelessLocked() })
+		p.poll(ctx, func() bool { return p.parkedLocked() || p.hopelessLocked() })
 		cancel()
 	}()
 	p.from = p.askToHold(ctx, 0, true)
@@ -101,7 +101,7 @@ func (p *pauser) hold(ctx context.Context) {
 }
 
 func (p *pauser) release(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTime)
+	ctx, cancel := context.WithTimeout(ctx, longestPatience)
 	defer cancel()
 	p.askToHold(ctx, math.MaxUint64, false)
 	p.setStopping(false)

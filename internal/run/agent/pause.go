@@ -12,14 +12,11 @@ import (
 
 // This is the part in resume.go of the agent that stops.
 
-const (
-	// stepTime is how long it waits for steps that ranks have seen some of. Those that last longer abort.
-	stepTime = 2 * time.Minute
-	// handoverTime is how much longer it waits for the pause to be decided, and then again for the ranks' streams to end.
-	handoverTime = 15 * time.Second
-)
+// quorumTime is how long a roll call's abort is waited for by a host that has not voted in it. Most sites may be away.
+const quorumTime = 3 * time.Second
 
 // handOver readies the ranks that outlast this agent for its successor. The rest are only cut off.
+// Giving up would end their run, so it waits for each stage as long as they would.
 func (a *agent) handOver() {
 	a.restarting.Store(true)
 	var jobs []*pauser
@@ -32,7 +29,7 @@ func (a *agent) handOver() {
 	a.mu.Unlock()
 	var pausing sync.WaitGroup
 	pausing.Go(func() {
-		findCut(jobs)
+		findCut(jobs, a.ending.stay())
 		each(jobs, func(p *pauser) {
 			if p.pause() {
 				p.giveTickets()
@@ -42,7 +39,7 @@ func (a *agent) handOver() {
 	a.await(context.Background(), &pausing, func() string { return "the end of the steps that are under way" })
 
 	// Streams come last, since a step may have waited for a message.
-	ctx, cancel := context.WithTimeout(context.Background(), handoverTime)
+	ctx, cancel := context.WithTimeout(context.Background(), a.ending.stay())
 	defer cancel()
 	var moving sync.WaitGroup
 	for _, owner := range a.ports.Range {
@@ -54,7 +51,7 @@ func (a *agent) handOver() {
 			})
 		}
 	}
-	moving.Wait()
+	a.await(context.Background(), &moving, func() string { return "the end of the ranks' streams" })
 }
 
 // mayPause is false for a job whose hosts are all at one site, since only sites' labels are compared.
@@ -65,7 +62,7 @@ func (j *job) mayPause() bool {
 // pause aborts the step at which the job is held. It reports whether the job has come to rest, at a step that all this host's ranks have reached.
 func (p *pauser) pause() bool {
 	j := p.job
-	ctx, cancel := context.WithTimeout(j.ctx, handoverTime)
+	ctx, cancel := context.WithTimeout(j.ctx, j.agent.ending.stay())
 	defer cancel()
 	j.setStopping(true)
 	j.mu.Lock()
@@ -74,7 +71,7 @@ func (p *pauser) pause() bool {
 	j.mu.Unlock()
 	var rests bool
 	j.poll(ctx, func() bool {
-		rests = j.parked && !slices.ContainsFunc(j.places, func(p place) bool { return p.rank == nil || p.rank.told.Load() != j.current.index })
+		rests = j.parkedLocked() && !slices.ContainsFunc(j.places, func(p place) bool { return p.rank == nil || p.rank.told.Load() != j.current.index })
 		return rests || j.hopelessLocked()
 	})
 	if !rests {
@@ -108,20 +105,29 @@ func (s *step) pauseIfDueLocked() {
 func (j *job) setStopping(stopping bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if stopping && !j.stopping && j.call != nil {
-		j.call.Abort(pauseTag + j.self.String()) // it may commit all the same
+	switch {
+	case !stopping:
+		j.stopping = time.Time{}
+	case j.stopping.IsZero():
+		j.stopping = time.Now()
+		if j.call != nil {
+			j.call.Abort(pauseTag + j.self.String()) // if this host has voted, it may commit all the same
+		}
 	}
-	j.stopping, j.parked = stopping, stopping && j.parked
 	j.announceLocked()
+}
+
+// parkedLocked reports whether the job is paused, and cannot go on without this host's successor.
+func (j *job) parkedLocked() bool {
+	return j.paused && !j.stopping.IsZero() && !j.voted && (j.call == nil || time.Since(j.stopping) > quorumTime)
 }
 
 func (j *job) parkWhileStopping(ctx context.Context) {
 	for ctx.Err() == nil {
 		j.mu.Lock()
-		j.parked = j.stopping
-		parked, changed := j.parked, j.changed
+		stopping, changed := j.stopping, j.changed
 		j.mu.Unlock()
-		if !parked {
+		if stopping.IsZero() {
 			return
 		}
 		select {
@@ -144,7 +150,7 @@ func (j *job) giveTickets() {
 		return
 	}
 	for _, r := range ranks {
-		r.conn.SetWriteDeadline(time.Now().Add(handoverTime))
+		r.conn.SetWriteDeadline(time.Now().Add(j.agent.ending.stay()))
 		r.writing.Lock()
 		r.dismissed.Store(true)
 		r.writing.Unlock()

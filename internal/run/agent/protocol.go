@@ -45,7 +45,8 @@ type request struct {
 	Index int    `json:"index"`
 
 	Address  string `json:"address"` // dial
-	Port     uint16 `json:"port"`    // listen
+	Greets   bool   `json:"greets"`
+	Port     uint16 `json:"port"` // listen
 	Outlasts bool   `json:"outlasts_agent"`
 
 	Abort     string `json:"abort"` // commit

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/proto/drive"
 )
 
 // A job whose ranks outlast their agent goes on when one is restarted, and no rank sees an abort:
@@ -16,17 +18,14 @@ import (
 //  1. The agent that stops has every host hold back its results, and aborts a step with pauseTag (hold.go, pause.go).
 //  2. Every agent takes that step back: its ranks go on waiting, and their operations will be started again.
 //  3. The agent that stops gives its ranks a ticket, with which they join its successor.
-//  4. All take an empty step, the roll call, until one commits. Ranks see none of these.
+//  4. All take a step of their own, the roll call, until one commits. Ranks see none of these.
 //  5. The step that was taken back runs again. If a rank had seen any of it, it aborts instead, in plain sight.
 //
 // Steps are matched by their order alone, so hosts that disagreed on what their ranks had seen would add up unrelated
 // tensors. The roll call is therefore labelled with the ticket, and commits only if every host's is the same.
 
-// Tags begin the reasons for aborts that ranks do not see. As with departureTag, no rank can forge one.
-const (
-	pauseTag  = "its agent is being restarted: "
-	returnTag = "its agent has been restarted: "
-)
+// pauseTag begins the reason for an abort that ranks do not see. As with departureTag, no rank can forge it.
+const pauseTag = "its agent is being restarted: "
 
 // Each host is asked whether it still has its ranks, first after soonestAsk, and in the end every latestAsk.
 const soonestAsk, latestAsk = 2 * time.Second, 8 * time.Second
@@ -46,10 +45,11 @@ type resumption struct {
 	holds   map[*line]hold // by who asked; nil for this agent
 	changed chan struct{}  // closed and replaced when any of this changes, or operations start
 
+	voted bool // in that call
+
 	// At an agent that stops.
-	stopping bool // it takes no part in roll calls
-	parked   bool // it is paused, and has not voted in one
-	pausing  bool // it aborts every step
+	stopping time.Time // since when it has kept out of roll calls, if it does
+	pausing  bool      // it aborts every step
 }
 
 func (r *resumption) announceLocked() {
@@ -110,7 +110,7 @@ func (s *step) spoilLocked() {
 }
 
 // callRoll returns nil at once unless the job is paused, and otherwise when it may go on. After an error it never may.
-func (s *step) callRoll(returning bool) error {
+func (s *step) callRoll() error {
 	j := s.job
 	j.mu.Lock()
 	paused, label := j.paused, fmt.Sprint(s.index, j.commits)
@@ -121,9 +121,8 @@ func (s *step) callRoll(returning bool) error {
 	ctx, stop := j.whileAllHaveRanks()
 	defer stop()
 	defer context.AfterFunc(s.patient, func() { s.reportDoubt(&braid.InDoubtError{Step: s.index, Reason: "a host's agent is being restarted"}) })()
-	// No host votes while one is known to be away: if most then restarted, those votes would lose the job.
-	for votes := false; ; returning = false {
-		err := j.takeRoll(ctx, label, returning, votes)
+	for {
+		err := j.takeRoll(ctx, label)
 		aborted, ok := errors.AsType[*braid.AbortedError](err)
 		switch {
 		case err == nil:
@@ -136,12 +135,11 @@ func (s *step) callRoll(returning bool) error {
 		case aborted.Cause == braid.Diverged || aborted.Cause == braid.Mismatch:
 			return bereft(aborted.Site, "after an agent's restart, the ranks were not all at the same step")
 		}
-		votes = !hasTag(err, pauseTag)
 	}
 }
 
-// takeRoll takes one empty step. A host that has returned aborts its first, so that all know to vote in the next.
-func (j *job) takeRoll(ctx context.Context, label string, returning, votes bool) error {
+// takeRoll takes one empty step.
+func (j *job) takeRoll(ctx context.Context, label string) error {
 	j.parkWhileStopping(ctx)
 	call, err := j.lib.Begin(ctx)
 	if err != nil {
@@ -149,25 +147,52 @@ func (j *job) takeRoll(ctx context.Context, label string, returning, votes bool)
 	}
 	j.mu.Lock()
 	j.call = call
-	switch {
-	case j.lastWord != "":
+	if j.lastWord != "" {
 		call.Abort(j.lastWord)
-	case j.stopping:
+	} else if !j.stopping.IsZero() {
 		call.Abort(pauseTag + j.self.String())
-	case returning:
-		call.Abort(returnTag + j.self.String())
-	case votes:
-		call.Label(label)
-		call.Seal()
 	}
 	j.mu.Unlock()
+	stop := drive.Go(ctx, func(ctx context.Context) {
+		j.awaitFirstHosts(ctx, call.Number())
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.voted = ctx.Err() == nil && j.stopping.IsZero()
+		if j.voted {
+			call.Label(label)
+			call.Seal()
+		}
+	})
 	err = call.Resolve(ctx)
+	stop()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.call, j.paused = nil, err != nil
+	j.call, j.voted, j.paused = nil, false, err != nil
 	maps.DeleteFunc(j.holds, func(_ *line, h hold) bool { return h.lapsed && err == nil })
 	j.announceLocked()
 	return err
+}
+
+// awaitFirstHosts waits until each other site's first host, and this site's, has said that it is in a roll call, and not stopping.
+// If most of them restarted after the rest of the hosts had voted, the job would be lost.
+func (j *job) awaitFirstHosts(ctx context.Context, call uint64) {
+	firsts := slices.CompactFunc(j.others(), func(a, b braid.Addr) bool { return a.Site == b.Site })
+	each(firsts, func(host braid.Addr) {
+		if host.Site == j.self.Site && host.Host > j.self.Host {
+			return
+		}
+		for wait := 20 * time.Millisecond; !j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Call: &call}).Present; wait = min(2*wait, time.Second) {
+			if !sleep(ctx, wait) {
+				return
+			}
+		}
+	})
+}
+
+func (j *job) isInCall(number uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.call != nil && j.call.Number() == number && j.stopping.IsZero()
 }
 
 // bereft is the last outcome of a job that cannot be resumed.
@@ -182,7 +207,7 @@ func (j *job) whileAllHaveRanks() (_ context.Context, stop func()) {
 	for _, host := range j.others() {
 		go func() {
 			for wait := soonestAsk; sleep(ctx, wait); wait = min(2*wait, latestAsk) {
-				if j.agent.isGone(ctx, host, question{Job: j.spec.Name}) {
+				if j.agent.askOnce(ctx, host, question{Job: j.spec.Name}).Gone {
 					cancel(bereft(host.Site, fmt.Sprintf("the ranks of %v went while an agent was being restarted", host)))
 				}
 			}
@@ -192,14 +217,7 @@ func (j *job) whileAllHaveRanks() (_ context.Context, stop func()) {
 }
 
 // sleep reports whether ctx lasts so long.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
+func sleep(ctx context.Context, d time.Duration) bool { return drive.Sleep(ctx, d) == nil }
 
 // waitThroughPauses is wait for an operation that may be taken back, and whose result may be held.
 func (r *rank) waitThroughPauses(s *step, o *operation) error {

@@ -57,8 +57,8 @@ func newStep(j *job) *step {
 func (s *step) drive(last error) (outcome error, final bool) {
 	defer s.expire()
 	var err error
-	for returning := true; ; returning = false { // the job begins paused only at an agent that has been restarted
-		err = s.callRoll(returning)
+	for {
+		err = s.callRoll()
 		if err != nil {
 			final = true
 			break
@@ -82,7 +82,11 @@ func (s *step) drive(last error) (outcome error, final bool) {
 func (s *step) attempt(last error) error {
 	err := s.begin(last)
 	if err == nil {
-		s.gather(s.noticePause())
+		paused := s.noticePause()
+		s.gather(paused)
+		if isClosed(paused) { // sealing it would refuse the operations that ranks may still add
+			return s.lib.Resolve(s.job.ctx)
+		}
 		s.holdBack()
 		err = s.lib.Commit(s.patient)
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -64,7 +66,7 @@ func (r *rank) openStream(req arrival) error {
 		if req.Type == "accept" {
 			r.agent.running.Go(func() { r.agent.carryIn(socket, stream.(*braid.Conn)) })
 		} else {
-			r.agent.carryOut(socket, stream.(*braid.Conn))
+			r.agent.carryOut(socket, stream.(*braid.Conn), req.Greets)
 		}
 	})
 	return nil
@@ -78,7 +80,7 @@ func (r *rank) dial(address string) (*braid.Conn, error) {
 			return stream, err
 		}
 		host, _ := braid.ParseAddr(address) // as Dial has
-		if r.agent.isGone(r.ctx, host, question{Port: host.Port}) || !sleep(r.ctx, redialEvery) {
+		if r.agent.askOnce(r.ctx, host, question{Port: host.Port}).Gone || !sleep(r.ctx, redialEvery) {
 			return nil, err
 		}
 	}
@@ -98,20 +100,27 @@ func (a *agent) carryIn(socket net.Conn, stream *braid.Conn) {
 
 // carryOut starts to copy all that the rank writes. A send is done once it is in the socket, so the copy
 // goes on after the rank has left. When the agent stops, the socket takes no more, but gives up what it holds.
-func (a *agent) carryOut(socket net.Conn, stream *braid.Conn) {
+// A rank that greets is owed nothing until the far end has answered.
+func (a *agent) carryOut(socket net.Conn, stream *braid.Conn, greets bool) {
 	a.ending.outgoing.Store(stream, socket)
 	a.ending.sending.Go(func() {
 		defer a.ending.outgoing.Delete(stream)
 		defer socket.Close()
 		defer context.AfterFunc(a.ctx, func() { closeRead(socket) })()
+		var answered atomic.Bool
 		go func() {
-			io.Copy(socket, stream)
+			answer := make([]byte, 1)
+			n, _ := stream.Read(answer)
+			answered.Store(n > 0)
+			io.Copy(socket, io.MultiReader(bytes.NewReader(answer[:n]), stream))
 			if unix, ok := socket.(*net.UnixConn); ok {
 				unix.CloseWrite()
 			}
 		}()
 		_, err := io.Copy(stream, socket)
-		if errors.Is(err, braid.ErrReset) {
+		if greets && !answered.Load() {
+			stream.Abort()
+		} else if errors.Is(err, braid.ErrReset) {
 			a.log.Warn("a message was not delivered", "err", err)
 			a.ending.lost.Store(&err)
 		} else if err != nil && !errors.Is(err, syscall.ECONNRESET) { // which only means that the rank left something unread

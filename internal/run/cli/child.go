@@ -23,7 +23,7 @@ func serveWhileRunning(ctx context.Context, serve func(ctx, hurry context.Contex
 	program := exec.Command(argv[0], argv[1:]...)
 	program.Stdin, program.Stdout, program.Stderr = os.Stdin, os.Stdout, os.Stderr
 	program.Env = append(os.Environ(), "BRAID_AGENT="+socket)
-	signals := catchSignals(argv)
+	signals := catchSignals()
 	defer signals.stop()
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -24,11 +25,13 @@ const signalSpread = 3 * time.Second
 // echoTime is within which two signals of a kind are one. timeout(1) signals its child, and at once its child's group.
 const echoTime = 100 * time.Millisecond
 
+// lookEvery is how often the program's words are read.
+const lookEvery = 200 * time.Millisecond
+
 // passed are the signals by which programs are told to stop or to save.
 var passed = []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGUSR1, syscall.SIGUSR2}
 
 // witness is a process that reports its signals. It is a shell, since whoever signals every process of this binary does not reach the program.
-// Its arguments are the program's words, so that pkill -f finds both or neither.
 type witness struct {
 	dismiss func()
 
@@ -89,10 +92,12 @@ func (w *witness) got(s os.Signal, came time.Time) bool {
 type signals struct {
 	caught          chan os.Signal
 	inside, outside *witness
+	twin            *witness // has the words that the program has now, so that pkill -f finds both or neither; passOn owns it
+	words           string
 }
 
-func catchSignals(argv []string) *signals {
-	s := &signals{caught: make(chan os.Signal, 16), inside: startWitness(false, argv), outside: startWitness(true, argv)}
+func catchSignals() *signals {
+	s := &signals{caught: make(chan os.Signal, 16), inside: startWitness(false, nil), outside: startWitness(true, nil)}
 	for _, sig := range passed {
 		if !signal.Ignored(sig) { // as under nohup: it then stays so for the program
 			signal.Notify(s.caught, sig)
@@ -104,7 +109,19 @@ func catchSignals(argv []string) *signals {
 // passOn gives the program the signals that it has missed, and calls late for those that come when it no longer runs.
 func (s *signals) passOn(running context.Context, program *os.Process, late func()) {
 	last := map[os.Signal]time.Time{}
-	for sig := range s.caught {
+	s.twin = &witness{dismiss: func() {}}
+	defer func() { s.twin.dismiss() }()
+	for look := time.Tick(lookEvery); ; {
+		s.follow(program)
+		var sig os.Signal
+		select {
+		case <-look:
+			continue
+		case sig = <-s.caught:
+		}
+		if sig == nil {
+			return
+		}
 		if time.Since(last[sig]) < echoTime {
 			continue
 		}
@@ -113,15 +130,25 @@ func (s *signals) passOn(running context.Context, program *os.Process, late func
 			late()
 			continue
 		}
-		came, alike := time.Now(), s.inside
+		came, alike, twin := time.Now(), s.inside, s.twin
 		if group, _ := syscall.Getpgid(program.Pid); group != syscall.Getpgrp() {
 			alike = s.outside
 		}
 		time.AfterFunc(signalSpread, func() {
-			if !alike.got(sig, came) {
+			byPlace, byWords := alike.got(sig, came), twin.got(sig, came)
+			if !byPlace && !byWords {
 				_ = program.Signal(sig) // it may have ended
 			}
 		})
+	}
+}
+
+// follow starts another twin if the program's words have changed, as they do when it is a script that ends in exec.
+func (s *signals) follow(program *os.Process) {
+	words, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", program.Pid)) // none once it has ended
+	if len(words) > 0 && string(words) != s.words {
+		s.twin.dismiss()
+		s.twin, s.words = startWitness(true, strings.Split(string(words), "\x00")), string(words)
 	}
 }
 

@@ -217,7 +217,6 @@ func returnToRestartedSites(s *stage, cfg JobConfig, relaysForget bool) {
 	}
 }
 
-// The successor's mark is of a lower round than the old one's.
 func TestASoleMemberDoesNotDisplaceASuccessorThatFoundNoMark(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
@@ -371,5 +370,23 @@ func TestASoleMemberDisplacesTheLastRunsMark(t *testing.T) {
 		s.keepCommitting(next)
 		s.stopRelays(0, 0)
 		s.keepCommitting(next)
+	})
+}
+
+func TestAnOldProcessNeverDisplacesASuccessorThatHasLeft(t *testing.T) {
+	onStage(t, 1, 2, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug, spare := old.unplug(), s.train(0, 1, withSpare(cfg, "a", 0, 1))
+		s.goOn(spare)
+		spare.joined().Close()
+		spare.kill()
+		before := len(old.past())
+		plug()
+		s.ends(old, ErrReplaced)
+		if len(old.past()) > before {
+			s.Error("it has committed after its spare")
+		}
 	})
 }

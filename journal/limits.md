@@ -41,7 +41,7 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
   Relays that are only silent are waited for. For half of four or six, read every site of A's half, and any one of B's: that one may have been the only one to decide.
 - **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
-- **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. The two are different foundings, so no step has two outcomes.
+- **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. So it does if that successor never saw its mark, had an earlier clock, and has left. The two are different foundings, so no step has two outcomes.
 
 These were added later.
 

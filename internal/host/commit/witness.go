@@ -152,23 +152,14 @@ func (d *delegate) setMark(holds, current bool) {
 	w := &d.witnesses
 	switch held := w.mark.Round != 0 && !w.mark.Over; {
 	case holds && (!held || (current && w.rival >= w.mark.Round)):
-		w.mark = wire.Note{Round: max(w.mark.Round, w.rival) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Process}
+		// The clock only helps it above an earlier mark at a relay that has not been heard.
+		w.mark = wire.Note{Round: max(w.mark.Round, w.rival, uint64(max(d.host.post.now.Unix(), 0))) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Process}
 		w.marked, w.kept, w.meek = w.askAgain(), held && w.kept, false
-	case holds && w.meek && d.missedEnd():
-		w.mark.Round, w.marked = w.rival+1, w.askAgain()
 	case held && !holds:
 		w.mark.Over, w.marked = true, w.askAgain()
 	}
 	// Rounds begin again at a relay that has forgotten, so an old process's may be the higher.
 	w.meek = !current && (w.meek || d.enough(d.halfOfOwn(), d.keepsMark))
-}
-
-// missedEnd reports whether a relay that did not hear of this delegate at first keeps the mark of a process that has left, while enough keep its own.
-func (d *delegate) missedEnd() bool {
-	own := d.ownMark()
-	return d.enough(d.halfOfOwn(), d.keepsMark) && slices.ContainsFunc(d.answers(d.halfOfOwn()), func(w witness) bool {
-		return w.note(own.Key).Over && w.note(own.Key).Round >= own.Round
-	})
 }
 
 func (d *delegate) ownMark() wire.Note {

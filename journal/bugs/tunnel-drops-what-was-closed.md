@@ -8,8 +8,9 @@ Each read of a last connection renewed its patience. `Finish` did not know what 
 
 **Fix.** A clean end is remembered, and such a connection waits with its bytes. The backlog is counted and accepted. Waits for a program that has not ended add up to 3 s.
 What cannot be delivered, as to a host whose process has ended, makes `Finish` fail at once.
+A second check showed that a kernel also gives up on a closed socket's unsent data, after six minutes. So a forwarder that is finishing and cannot send takes that into memory.
 
 **Cost.** A closed connection with bytes holds its place until its far host starts. `Stats` gains `Awaited`.
-A program that has filled every buffer looks as if it may have closed, so in an outage it is waited for.
+At the end a blocked connection may take up to 64 MiB. Before the end, a closed socket whose data stands still for six minutes is reset, as on a direct connection.
 
-**Test.** The five in `internal/run/apitest/finish_linux_test.go`.
+**Test.** Those in `internal/run/apitest/finish_linux_test.go`.

@@ -3,6 +3,7 @@ package apitest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -158,5 +159,35 @@ func TestAFinishingForwarderSaysWhatItCouldNotGiveToAHostThatEnded(t *testing.T)
 	u.write([]byte("y")).Close()
 	if err := <-u.finish(); err == nil || !strings.Contains(err.Error(), "its process has ended") {
 		t.Errorf("Finish returned %v", err)
+	}
+}
+
+// A kernel gives up on a closed socket whose data has not moved for six minutes; here, for five seconds.
+func TestAFinishingForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
+	t.Parallel()
+	t.Run("behind a late reader", func(t *testing.T) { floodAndFinish(openHalfTunnel(t, floodedHost), true) })
+	t.Run("before the far host runs", func(t *testing.T) { floodAndFinish(openHalfTunnel(t, floodingHost), false) })
+}
+
+func floodAndFinish(u *halfTunnel, connected bool) {
+	p := &program{TCPConn: u.write(nil).(*net.TCPConn)}
+	var accepted net.Conn
+	if connected {
+		u.startFarHost()
+		accepted = u.accept()
+	}
+	p.play(flood)
+	rawio.Control(p, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })
+	p.Close()
+	done := u.finish()
+	time.Sleep(8 * time.Second)
+	if !connected {
+		u.startFarHost()
+		accepted = u.accept()
+	}
+	got, err := io.ReadAll(accepted)
+	accepted.Close()
+	if err := errors.Join(err, <-done); err != nil || !bytes.Equal(got, text()[:p.written]) {
+		u.t.Errorf("got %d bytes of %d, and %v", len(got), p.written, err)
 	}
 }

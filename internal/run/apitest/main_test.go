@@ -44,6 +44,8 @@ const (
 	finishingHost
 	crowdedHost
 	bereftHost
+	floodedHost
+	floodingHost
 	absentHost
 	hostsPerSite
 )

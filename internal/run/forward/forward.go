@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -171,7 +172,7 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 		return join(f.ctx, f.finishing, program, stream)
 	}
 	// A program that has not ended learns of this by the reset.
-	if f.finishing.Err() != nil && (program.owed() || errors.Is(err, errHostEnded)) {
+	if f.finishing.Err() != nil && program.owed() {
 		f.lost.CompareAndSwap(nil, &err)
 	}
 	return err
@@ -208,24 +209,20 @@ func (f *Forwarder) reach(program *socket, tunnel config.Tunnel) (*braid.Conn, e
 
 // watch returns a reason to stop waiting for the far end, or nil when ctx ends.
 func (f *Forwarder) watch(ctx context.Context, program *socket, via braid.Addr) error {
-	for hadRoom := false; drive.Sleep(ctx, lookEvery) == nil; {
-		owed := program.owed()
+	for drive.Sleep(ctx, lookEvery) == nil {
+		program.hasEnded()
 		if program.over() && !program.owed() { // keep-alives find one that has closed its end
 			return errProgramGone
 		}
 		if f.finishing.Err() == nil {
 			continue
 		}
-		awaited := f.awaited.Load()
-		hostEnded := awaited != nil && slices.Contains(*awaited, braid.Addr{Site: via.Site, Host: via.Host})
-		room := program.readAhead()
-		switch {
-		case room && hadRoom && program.open(), room && hostEnded && !program.owed():
-			return errStopping
-		case hostEnded && (owed || !room):
+		if err := program.readAhead(); err != io.EOF {
+			return err
+		}
+		if awaited := f.awaited.Load(); awaited != nil && slices.Contains(*awaited, braid.Addr{Site: via.Site, Host: via.Host}) {
 			return errHostEnded
 		}
-		hadRoom = room
 	}
 	return nil
 }

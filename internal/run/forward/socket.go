@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -37,17 +39,13 @@ type socket struct {
 	drained    int           // bytes, since then
 	starved    time.Duration // and how long reads have waited for them
 
-	// From before the far end had answered.
-	early []byte // has been taken from the kernel, and is read first
-	ended bool   // the program has cleanly ended what it writes
+	early   bytes.Buffer // see readAhead
+	outcome error        // what follows that
+	ended   bool         // see hasEnded
 }
 
-const (
-	// mostDrained is more than the kernel holds for one connection at both its ends.
-	mostDrained = 64 << 20
-	// mostEarly is enough to empty a socket whose program has not filled it.
-	mostEarly = 256 << 10
-)
+// mostDrained is more than the kernel holds for one connection at both its ends.
+const mostDrained = 64 << 20
 
 // drain makes Read fail with errStopping once it has given what the program has written so far, unless a clean end follows that.
 func (s *socket) drain() {
@@ -56,11 +54,16 @@ func (s *socket) drain() {
 }
 
 func (s *socket) read(p []byte) (int, error) {
-	if len(s.early) > 0 {
-		n := copy(p, s.early)
-		s.early = s.early[n:]
-		return n, nil
+	switch {
+	case s.early.Len() > 0:
+		return s.early.Read(p)
+	case s.outcome != nil:
+		return 0, s.outcome
 	}
+	return s.readKernel(p)
+}
+
+func (s *socket) readKernel(p []byte) (int, error) {
 	began, empty := time.Now(), false
 	if s.draining.Load() {
 		empty = s.unread() == 0 && s.open()
@@ -76,16 +79,16 @@ func (s *socket) read(p []byte) (int, error) {
 	late := errors.Is(err, os.ErrDeadlineExceeded)
 	switch {
 	case late && (s.unread() > 0 || !s.open()): // it is this process that was slow
-		return s.read(p)
+		return s.readKernel(p)
 	case late, s.drained > mostDrained, s.starved > stallLimit && s.open():
 		err = errStopping
 	}
 	return n, err
 }
 
-func (s *socket) unread() (bytes int) {
-	rawio.Control(s.TCPConn, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
-	return bytes
+func (s *socket) unread() (count int) {
+	rawio.Control(s.TCPConn, func(fd int) { count, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	return count
 }
 
 // open reports whether neither an end nor a reset has come from the program.
@@ -94,21 +97,27 @@ func (s *socket) open() bool {
 	return state == unix.BPF_TCP_ESTABLISHED || state == unix.BPF_TCP_FIN_WAIT1 || state == unix.BPF_TCP_FIN_WAIT2
 }
 
-// readAhead reports whether it could take all that has come. Until then the program's end may be waiting behind a full buffer.
-func (s *socket) readAhead() bool {
-	more := s.unread()
-	if len(s.early)+more > mostEarly {
-		return false
+// readAhead drains the socket into memory, and returns how its data ends. A program's end may be waiting behind
+// a full buffer, and its kernel keeps a closed socket's data for only some minutes. It is for the goroutine that reads.
+func (s *socket) readAhead() error {
+	if s.outcome == nil {
+		s.drain()
+		_, err := s.early.ReadFrom(readerFunc(s.readKernel))
+		s.outcome = cmp.Or(err, io.EOF)
 	}
-	part := make([]byte, more)
-	n, _ := io.ReadFull(s.TCPConn, part) // data comes before any error
-	s.early = append(s.early, part[:n]...)
-	return n == more
+	return s.outcome
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 // hasEnded reports whether the program has cleanly ended what it writes. That stays so when keep-alives later find it gone.
 // It may take the kernel's one report of a reset, so a socket that is over and has not ended must not be read.
 func (s *socket) hasEnded() bool {
+	if s.outcome != nil {
+		return s.outcome == io.EOF
+	}
 	switch rawio.TCPInfo(s.TCPConn).State {
 	case unix.BPF_TCP_CLOSE_WAIT:
 		s.ended = true
@@ -122,7 +131,7 @@ func (s *socket) hasEnded() bool {
 }
 
 // owed reports whether a program has written something, and ended, before any of it was sent.
-func (s *socket) owed() bool { return s.hasEnded() && len(s.early)+s.unread() > 0 }
+func (s *socket) owed() bool { return s.hasEnded() && s.early.Len()+s.unread() > 0 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.read(p)

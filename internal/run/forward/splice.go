@@ -81,7 +81,7 @@ func join(ctx, finishing context.Context, program *socket, stream *braid.Conn) e
 // send carries what the program writes, and closes the stream once the program can take no more.
 func (s *splice) send() {
 	defer s.stream.Close()
-	stream := patientWriter{s.stream, s.ctx}
+	stream := patientWriter{s.stream, s.ctx, s.whileBlocked}
 	err := sendRecords(stream, s.socket)
 	if err == nil {
 		s.programEnded.Store(true)
@@ -104,9 +104,17 @@ func (s *splice) send() {
 	}
 }
 
+// whileBlocked finds whether the program has ended, once the forwarder is finishing. If not, nothing is owed.
+func (s *splice) whileBlocked() error {
+	if s.finishing.Err() != nil && s.socket.readAhead() == errStopping {
+		return errStopping
+	}
+	return nil
+}
+
 // receive carries what the other program writes, and returns when the stream has no more to say.
 func (s *splice) receive() error {
-	err := receiveRecords(patientWriter{s.socket, s.ctx}, s.stream)
+	err := receiveRecords(patientWriter{s.socket, s.ctx, func() error { return nil }}, s.stream)
 	if err != nil {
 		s.fail(err)
 		close(s.received)
@@ -136,8 +144,9 @@ func (s *splice) flush() {
 
 // patientWriter waits for its reader for ever, unless the connection has broken.
 type patientWriter struct {
-	conn   net.Conn
-	broken context.Context
+	conn    net.Conn
+	broken  context.Context
+	blocked func() error // is called now and then while it waits, and may end that
 }
 
 func (w patientWriter) Write(p []byte) (int, error) {
@@ -153,6 +162,9 @@ func (w patientWriter) Write(p []byte) (int, error) {
 			stalled += lookEvery
 		default:
 			stalled = 0
+		}
+		if err := w.blocked(); err != nil {
+			return written, err
 		}
 	}
 	return written, errStalled

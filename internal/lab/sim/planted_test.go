@@ -57,7 +57,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if bug == plant.StaleInput { // it shows in only one seed of some hundreds
 				seeds, where = "GivesItsNewInput", "input_test.go"
 			}
-			cmd := exec.Command(binary, "-test.run", seeds, "-test.v")
+			cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict)
 			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
 			out, err := cmd.CombinedOutput()
 			found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -16,6 +17,7 @@ var (
 	oneSeed   = flag.Uint64("seed", 0, "replay this seed alone, and tell its story")
 	seedCount = flag.Uint64("seeds", 1350, "how many seeds to run") // a job in four is lossy, which leaves 1,000 seeds of exact ones
 	firstSeed = flag.Uint64("first", 1, "the first of them")
+	sought    = flag.String("sought", "", "go on past any number of failures, until one matches this regular expression")
 )
 
 func TestMain(m *testing.M) {
@@ -64,7 +66,7 @@ func runSomeSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (Resul
 	}
 	var mu sync.Mutex
 	var sum Result
-	runs, failures := 0, 0
+	runs, failures, found := 0, 0, *sought == ""
 	eachSeed(*firstSeed, count, func(seed uint64) bool {
 		r, err := run(seed, nil)
 		mu.Lock()
@@ -72,12 +74,13 @@ func runSomeSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (Resul
 		runs++
 		if err != nil {
 			failures++
+			found = found || regexp.MustCompile(*sought).MatchString(err.Error())
 			t.Errorf("seed %d: %v\nreplay: %s", seed, err, replay(t, seed))
 		}
 		sum = Result{0, sum.Elapsed + r.Elapsed, sum.Faults + r.Faults, sum.Commits + r.Commits, sum.Aborts + r.Aborts,
 			sum.Fetches + r.Fetches, sum.Lost + r.Lost, sum.Streams + r.Streams, sum.Bytes + r.Bytes,
 			sum.Regroupings + r.Regroupings, sum.Exclusions + r.Exclusions, sum.Replays + r.Replays}
-		return failures < maxFailures
+		return failures < maxFailures || !found
 	})
 	t.Logf("%d seeds from %d, %d failed: %+v", runs, *firstSeed, failures, sum)
 }

@@ -390,3 +390,28 @@ func TestAnOldProcessNeverDisplacesASuccessorThatHasLeft(t *testing.T) {
 		}
 	})
 }
+
+// The relay has restarted between the two, so the old one's mark is of the higher round.
+func TestAnOldProcessOfAFixedJobDoesNotDisplaceItsSuccessor(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		restart := func(site mesh.Site) {
+			sites[site].kill()
+			sites[site] = s.train(site, 0, cfg)
+			s.keepCommitting(sites...)
+		}
+		restart(1)
+		old := sites[1]
+		plug := s.hide(old)
+		old.driver.Do(func(now time.Time) { old.core.Collectives.PeerRestarted(now, hostOf(0, 0)) })
+		sites[1] = s.train(1, 0, cfg)
+		s.keepCommitting(sites...)
+		s.drop(func(from, to mesh.Host) bool { return from.Site != to.Site })
+		plug()
+		time.Sleep(25 * time.Second)
+		old.kill()
+		s.split()
+		restart(0)
+	})
+}

@@ -17,6 +17,7 @@ type tenure struct {
 	asked   time.Time
 	highest uint64           // round of any mark that it heard of before it had joined
 	mark    wire.Note        // of round zero until it has
+	first   uint64           // the first inquiry that carried it
 	keepers map[uint8]uint64 // the relays that have kept it, and in which life
 	awaited uint64           // the inquiry whose answer it needs
 	view    uint64           // the last that has ended
@@ -36,6 +37,7 @@ func (m *Member) inquire() {
 		return
 	case m.hasJoined && t.mark.Round == 0:
 		t.mark = wire.Note{Key: tenureKey(m.cfg.Self), Round: t.highest + 1, Host: m.cfg.Self.ID, Process: m.cfg.Process}
+		t.first = t.number + 1
 	case m.hasJoined && !m.inView() && t.view != m.view.id:
 		t.view = m.view.id
 	case t.number == 0:
@@ -54,7 +56,9 @@ func (m *Member) askRelays() {
 	t := &m.tenure
 	t.number, t.asked = t.number+1, m.now
 	m.wakeAt(m.now.Add(m.cfg.heartbeat()))
-	m.cfg.Inquire(m.cfg.Self.Site, wire.Inquiry{Asker: m.cfg.Incarnation, Number: t.number, Notes: []wire.Note{t.mark}})
+	mark := t.mark
+	mark.Meek = t.number > t.first // by then it may have been replaced
+	m.cfg.Inquire(m.cfg.Self.Site, wire.Inquiry{Asker: m.cfg.Incarnation, Number: t.number, Notes: []wire.Note{mark}})
 }
 
 // tenureKey is never that of an elastic job's mark or claim.

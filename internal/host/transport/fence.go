@@ -26,7 +26,8 @@ const (
 type contest struct {
 	rival    uint64
 	began    time.Time
-	defended bool // the believed one has answered a challenge that was made since
+	answered time.Time // when the rival last was
+	defended bool      // the believed one has answered a challenge that was made since
 	// By how much each has seemed older than this host at most, which is by its quickest hello.
 	rivalOlder, believedOlder time.Duration
 }

@@ -142,7 +142,11 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	}
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
 	switch {
+	case pkt.From == p.contest.rival && alive && p.contest.defended && now.Sub(p.contest.answered) < helloEvery: // or each answer would bring two more
 	case pkt.From != p.incarnation && asked:
+		if pkt.From == p.contest.rival {
+			p.contest.answered = now
+		}
 		t.postTo(now, p, wire.Everyone, typeHello, t.writeHello(now, p, challenge, true, 0), nil)
 	case asked || adopted:
 		t.sendHello(now, p, challenge, !settled)

@@ -176,7 +176,9 @@ func floodAndFinish(u *halfTunnel, connected bool) {
 		u.startFarHost()
 		accepted = u.accept()
 	}
-	p.play(flood)
+	for p.written == 0 { // the first may run out of time before it has begun
+		p.play(flood)
+	}
 	rawio.Control(p, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })
 	p.Close()
 	done := u.finish()

@@ -176,7 +176,8 @@ func floodAndFinish(u *halfTunnel, connected bool) {
 		u.startFarHost()
 		accepted = u.accept()
 	}
-	for p.written == 0 { // the first may run out of time before it has begun
+	for before := 0; p.written == 0 || p.written > before; time.Sleep(500 * time.Millisecond) { // buffers on the way grow for a while
+		before = p.written
 		p.play(flood)
 	}
 	rawio.Control(p, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })

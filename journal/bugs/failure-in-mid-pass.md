@@ -21,4 +21,4 @@ that was cut, or while the script handles an exception. Otherwise [the ranks com
 **Cost.** After a failure the pass runs to its end, on tensors that lack their results. A signal inside a pass [may end](retries-that-are-refused.md) a job whose model is sharded within a site.
 
 **Test.** `ddp_is_retried`, `two_groups_in_any_order`, `a_pass_does_not_join_one_that_was_cut_short` and `a_signal_during_the_commit_spoils_nothing` in `retry_ranks.py`; the cases
-of signals, aborts and roots in `sharded_retry_ranks.py`. The last two flaws have no test of their own.
+of signals, aborts and roots in `sharded_retry_ranks.py`. `a_signal_inside_fsdp_is_retried` and `a_signal_sends_back_every_group_of_a_pass` in `place_ranks.py`.

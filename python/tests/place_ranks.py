@@ -6,6 +6,7 @@ import itertools
 import sys
 import threading
 import warnings
+from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -24,7 +25,7 @@ from torch.utils.checkpoint import checkpoint
 
 import braid
 import braid.torch
-from braid.torch import _compat, _guard, _site
+from braid.torch import _compat, _guard, _site, fsdp
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -193,6 +194,49 @@ def a_first_gather_by_hand_is_retried():
     loss(model, 0).backward()
     optimizer.step()
     check(optimizer, 1, 1)
+
+
+def a_signal_inside_fsdp_is_retried():
+    """Between two parameters of a unit that is being gathered, and in the stand-in for the all-reduce."""
+    from torch.distributed.fsdp._fully_shard._fsdp_param import FSDPParam
+
+    for owner, name in [(FSDPParam, "to_unsharded"), (fsdp._NoAllReduce, "allreduce")]:
+        model, method, calls = wrap(network(), "hsdp"), getattr(owner, name), itertools.count()
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+
+        def interrupted(*args):
+            if next(calls) == 1:
+                raise Preempted
+            return method(*args)
+
+        with mock.patch.object(owner, name, interrupted), pytest.raises(Preempted):
+            loss(model, 0).backward()
+        braid.torch.settle()
+        optimizer.zero_grad()
+        loss(model, 0).backward()
+        optimizer.step()
+        check(optimizer, 1, 1)
+
+
+def a_signal_sends_back_every_group_of_a_pass():
+    groups = [dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2)]
+    whole = network()
+    model = nn.Sequential(*(DistributedDataParallel(part, process_group=group) for part, group in zip((whole[:1], whole[1:]), groups)))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    for iteration in range(3):
+        try:
+            value = loss(model, iteration)
+            if LAST and iteration == 2:
+                raise Preempted
+            value.backward()
+        except (Preempted, braid.AbortedError):
+            for group in groups:
+                braid.torch.settle(group)
+            optimizer.zero_grad()
+            loss(model, iteration).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+    check(optimizer, 3, 1)
 
 
 def ddp_that_is_not_wrapped_anew_is_right_or_raises():

@@ -22,6 +22,8 @@ from torch.utils._pytree import tree_map_only as map_leaves  # noqa: F401
 
 T = TypeVar("T")
 
+current_frames = sys._current_frames  # Python's own, and documented
+
 TESTED = (2, 11), (2, 15)  # the oldest and the newest
 
 

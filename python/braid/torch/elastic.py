@@ -82,7 +82,7 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
 
 def _script() -> FrameType:
     """The outermost frame of the main thread."""
-    frame = sys._current_frames()[threading.main_thread().ident or 0]
+    frame = _compat.current_frames()[threading.main_thread().ident or 0]
     while frame.f_back:
         frame = frame.f_back
     return frame

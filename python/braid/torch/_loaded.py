@@ -53,7 +53,9 @@ def _is_plain(value: Any) -> bool:
 
 
 def _digest(value: Any) -> int:
-    return digest(value) & _MASK if _is_plain(value) and (value.is_floating_point() or value.is_complex()) else 0
+    """Zero for what cannot be trained, or has had its memory freed by whatever shards it."""
+    readable = _is_plain(value) and (value.is_floating_point() or value.is_complex()) and value.untyped_storage().nbytes()
+    return digest(value) & _MASK if readable else 0
 
 
 def _own(module: torch.nn.Module) -> dict[str, Tensor]:

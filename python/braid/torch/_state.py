@@ -105,15 +105,19 @@ class State:
         """The parts of all the team."""
         if self._team.size == 1:
             return [part]
-        team = replace(self._team, landing=Landing())  # or it would keep the memory
-        lengths = team.all_gather([torch.tensor([part.size], device="cpu")], [1] * team.size).tolist()
-        return [each.numpy() for each in team.all_gather([torch.from_numpy(part)], lengths).split(lengths)]
+        return _from_each_rank(self._team, part)
 
     def _first_at_any_rank(self, leaves: set[tuple[str, int]]) -> str:
-        names = [min(leaves)[0] if leaves else ""] * self._site.size
+        names = [min(leaves)[0] if leaves else ""]
         if self._site.exchange(len(leaves)) != {0} and self._site.group is not None:
-            dist.all_gather_object(names, names[0], self._site.group)
+            names = [name.tobytes().decode() for name in _from_each_rank(self._site, np.array(bytearray(names[0].encode()), np.uint8))]
         return min(filter(None, names), default="")
+
+
+def _from_each_rank(channel: Channel, part: Bytes) -> list[Bytes]:
+    channel = replace(channel, landing=Landing())  # or it would keep the memory
+    lengths = channel.all_gather([torch.tensor([part.size], device="cpu")], [1] * channel.size).tolist()
+    return [each.numpy() for each in channel.all_gather([torch.from_numpy(part)], lengths).split(lengths)]
 
 
 class _Taken:

@@ -61,7 +61,7 @@ func (l *loss) observe(s sample, longQueue, pressing bool) (overflowed bool) {
 
 func (l *loss) learn(sent, lost float64) {
 	if sent > 0 {
-		l.chance = min(l.chance+(lost-l.chance*sent)/(sent+l.weight), mostChance)
+		l.chance = min(max(l.chance+(lost-l.chance*sent)/(sent+l.weight), 0), mostChance) // rounding can take it below 0
 		l.weight = min(l.weight+sent, mostWeight)
 	}
 }

@@ -35,3 +35,14 @@ func TestTenantsThatHoldBackForSecondsAreStillThere(t *gotest.T) {
 		}
 	}
 }
+
+// Lanes take its root, to tell how many repairs to send.
+func TestRoundingLeavesNoLossBelowZero(t *gotest.T) {
+	for sent := 1000.0; sent < 2000; sent++ {
+		l := loss{chance: firstLoss} // with no weight, as after a pulse whose low half was empty
+		l.learn(sent, 0)
+		if l.chance < 0 {
+			t.Fatalf("after %v bytes it is %v", sent, l.chance)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/host/codec"
 	"github.com/braid-net/braid/internal/host/collective"
 	"github.com/braid-net/braid/internal/host/tensor"
+	"github.com/braid-net/braid/internal/lab/known"
 )
 
 func TestAPartnerThatKeepsRestartingIsLeft(t *testing.T) {
@@ -118,4 +119,29 @@ func TestACollapseOfOneDirectionLeavesChunksRoom(t *testing.T) {
 	s.wait(2 * time.Minute)
 	rate := s.rateOf(f, 2*time.Minute)
 	s.expect(rate > 0.45*20e3, "the stream has %.0f bytes a second", rate)
+}
+
+// Each site's rack has one relay, and so one lane to the other site, which both of that site's parts need.
+func TestEveryPairOfPartsOfTwoSplitSitesKeepsMoving(t *testing.T) {
+	known.Issue(t, "parts-of-split-sites-take-turns", "has stood still for")
+	s := begin(t, chain(cluster(2, 4, 2), 400e3))
+	var flows []*flow
+	for i := range 4 {
+		flows = append(flows, s.oneWay(s.hostAt[0][i/2], s.hostAt[1][i%2], endless))
+	}
+	s.wait(3 * time.Second)
+	s.cutRack(s.relayAt[0][0], s.hostAt[0][1])
+	s.cutRack(s.relayAt[1][3], s.hostAt[1][1])
+	s.wait(time.Minute)
+	const longest = 15 * time.Second
+	for range 8 {
+		var before [4]int
+		for i, f := range flows {
+			before[i] = f.ends[1].read
+		}
+		s.wait(longest)
+		for i, f := range flows {
+			s.expect(f.ends[1].read > before[i], "%v has stood still for %v", f, longest)
+		}
+	}
 }

@@ -235,3 +235,20 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestAHoldEndsWhicheverComesLast(t *testing.T) {
+	for _, lapsesFirst := range []bool{true, false} {
+		j, asker := newJob(t.Context(), jobSpec{LocalSize: 1}, braid.Addr{}, slog.New(slog.DiscardHandler)), new(line)
+		first, last := j.resumeLocked, func() { j.lapse(asker) }
+		if lapsesFirst {
+			first, last = last, first
+		}
+		j.holdResults(asker, 0)
+		first()
+		heldBetween := j.current.heldLocked()
+		last()
+		if !heldBetween || j.current.heldLocked() {
+			t.Errorf("lapsing first: %v; held in between: %v; held in the end: %v", lapsesFirst, heldBetween, j.current.heldLocked())
+		}
+	}
+}

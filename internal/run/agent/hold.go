@@ -18,8 +18,10 @@ const nestTime = time.Second
 
 // A hold is one host's, on a step and all later ones.
 type hold struct {
-	from   uint64
-	lapsed bool // the host has hung up, so the hold ends with the pause
+	from uint64
+	// It ends once both of these are so, in either order.
+	lapsed  bool // the host has hung up
+	resumed bool // a roll call has committed
 }
 
 // holdResults takes a host's hold, from the first step that it is not too late for, and returns that step.
@@ -35,11 +37,29 @@ func (j *job) holdResults(asker *line, from uint64) uint64 {
 	return from
 }
 
-// lapse does not end a hold, since this host may have yet to hear of the pause.
+// lapse alone does not end a hold, since this host may have yet to hear of the pause.
 func (j *job) lapse(asker *line) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.holds[asker] = hold{j.holds[asker].from, true}
+	h := j.holds[asker]
+	h.lapsed = true
+	j.reviseLocked(asker, h)
+}
+
+// resumeLocked is for a roll call that has committed. A host that is still stopping keeps its hold.
+func (j *job) resumeLocked() {
+	for asker, h := range j.holds {
+		h.resumed = true
+		j.reviseLocked(asker, h)
+	}
+}
+
+func (j *job) reviseLocked(asker *line, h hold) {
+	j.holds[asker] = h
+	if h.lapsed && h.resumed {
+		delete(j.holds, asker)
+		j.announceLocked()
+	}
 }
 
 func (s *step) heldLocked() bool {

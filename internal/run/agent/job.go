@@ -26,6 +26,8 @@ type job struct {
 	joined chan struct{} // closed once the next three fields are set
 	closed chan struct{} // closed once the name is free again
 
+	handedOver bool // guarded by agent.mu
+
 	lib     *braid.Job
 	joinErr error
 	groups  []int // by local rank

@@ -18,11 +18,12 @@ const quorumTime = 3 * time.Second
 // handOver readies the ranks that outlast this agent for its successor. The rest are only cut off.
 // Giving up would end their run, so it waits for each stage as long as they would.
 func (a *agent) handOver() {
-	a.restarting.Store(true)
 	var jobs []*pauser
 	a.mu.Lock()
+	a.restarting.Store(true)
 	for _, j := range a.jobs {
 		if j.mayPause() {
+			j.handedOver = true
 			jobs = append(jobs, &pauser{job: j, lines: map[braid.Addr]*line{}})
 		}
 	}
@@ -52,6 +53,13 @@ func (a *agent) handOver() {
 		}
 	}
 	a.await(context.Background(), &moving, func() string { return "the end of the ranks' streams" })
+}
+
+// isTooLateFor reports whether the agent began to stop before a job had been joined. Its ranks still have their last ticket.
+func (a *agent) isTooLateFor(j *job) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return j.spec.Ticket != nil && a.restarting.Load() && !j.handedOver
 }
 
 // mayPause is false for a job whose hosts are all at one site, since only sites' labels are compared.

@@ -210,7 +210,8 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 		return reply{}, err
 	}
 	r.job, r.localRank = j, index
-	if !r.outlives(j.joined) {
+	if !r.outlives(j.joined) || r.agent.isTooLateFor(j) {
+		<-r.ctx.Done()
 		return reply{}, r.ctx.Err()
 	}
 	if j.joinErr != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -168,7 +167,9 @@ func (j *job) takeRoll(ctx context.Context, label string) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.call, j.voted, j.paused = nil, false, err != nil
-	maps.DeleteFunc(j.holds, func(_ *line, h hold) bool { return h.lapsed && err == nil })
+	if err == nil {
+		j.resumeLocked()
+	}
 	j.announceLocked()
 	return err
 }

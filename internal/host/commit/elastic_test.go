@@ -1,11 +1,13 @@
 package commit
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // club runs an elastic job's hosts with no data, and no delay but a tick. The simulator has the rest of the stack.
@@ -133,6 +135,30 @@ func TestMembersPauseForASiteThatCannotGainAndSeatItOnlyWhenLevel(t *testing.T) 
 	}
 }
 
+// Its last notice still asks for the seat. One member alone would give it and take it away without end.
+func TestASeatThatIsKnownToHaveEndedIsNotGivenAgain(t *testing.T) {
+	c, state := returning(t, func(*club) {})
+	c.each(third, func(e *Elastic) { e.Hold(c.now, state+2) })
+	for c.at(0, 0).delegate.applicants().level == nil {
+		c.run(clubTick)
+	}
+	c.cut[c.roster[2][0]] = true
+	for !c.at(0, 0).record.sites().Has(2) || !c.at(1, 0).record.sites().Has(2) {
+		c.run(clubTick)
+	}
+	changes := c.at(0, 0).Changes()
+	for site := range mesh.Site(2) { // its endpoint has restarted, and has no such job
+		e := c.at(site, 0)
+		question := notice{address{kind: kindNotice, incarnation: 1, asks: true, token: e.post.token()}, news{}}
+		_ = e.Receive(c.now, c.roster[2][0], Disown(question.encode(), wire.Newest))
+	}
+	c.run(time.Second)
+	c.wantMembers(pair)
+	if got := c.at(0, 0).Changes() - changes; got != 1 {
+		t.Errorf("the members have changed %d times", got)
+	}
+}
+
 func TestADeadlineEndsAPauseWithACommit(t *testing.T) {
 	c, _ := returning(t, func(*club) {})
 	for c.vote(pair) == 1 {
@@ -240,5 +266,29 @@ func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
 				t.Fatalf("step %d ended as %+v", step, o)
 			}
 		}
+	}
+}
+
+// Two sites are cut off while the rest finish. The first of them then hears only the second, which has learnt of the end.
+func TestTheEndOfAJobIsPassedOnWithItsLastRecord(t *testing.T) {
+	c, rest := newClub(t, 5), mesh.SetOf(2, 3, 4)
+	cut := func(sites mesh.SiteSet) {
+		clear(c.cut)
+		c.each(sites, func(e *Elastic) { c.cut[e.cfg.Self] = true })
+	}
+	cut(pair)
+	c.each(rest, func(e *Elastic) { e.Open(c.now, e.Next()) })
+	c.run(5 * time.Second)
+	c.each(rest, func(e *Elastic) { e.Abort(c.now, e.Next(), Fault{2, Requested, Finished}) })
+	c.run(time.Second)
+	c.each(rest, func(e *Elastic) { e.Leave(c.now) })
+	c.run(time.Second)
+	for _, away := range []mesh.SiteSet{mesh.SetOf(0), rest} {
+		cut(away)
+		c.cut[c.roster[0][1]] = true // it would ask for the record, and pass that on
+		c.run(time.Second)
+	}
+	if err := c.at(0, 0).Err(); !errors.Is(err, ErrEnded) {
+		t.Errorf("it was told: %v", err)
 	}
 }

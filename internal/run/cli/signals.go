@@ -25,7 +25,7 @@ const signalSpread = 3 * time.Second
 // echoTime is within which two signals of a kind are one. timeout(1) signals its child, and at once its child's group.
 const echoTime = 100 * time.Millisecond
 
-// lookEvery is how often the program's words are read.
+// lookEvery is how often the program's words are read, after its first moments.
 const lookEvery = 200 * time.Millisecond
 
 // passed are the signals by which programs are told to stop or to save.
@@ -111,18 +111,17 @@ func (s *signals) passOn(running context.Context, program *os.Process, late func
 	last := map[os.Signal]time.Time{}
 	s.twin = &witness{dismiss: func() {}}
 	defer func() { s.twin.dismiss() }()
-	for look := time.Tick(lookEvery); ; {
-		s.follow(program)
+	for wait := time.Millisecond; ; wait = min(2*wait, lookEvery) {
 		var sig os.Signal
 		select {
-		case <-look:
-			continue
+		case <-time.After(wait):
 		case sig = <-s.caught:
+			if sig == nil {
+				return
+			}
 		}
-		if sig == nil {
-			return
-		}
-		if time.Since(last[sig]) < echoTime {
+		s.follow(program) // for a signal too: a twin with old words may have got what the program did not
+		if sig == nil || time.Since(last[sig]) < echoTime {
 			continue
 		}
 		last[sig] = time.Now()

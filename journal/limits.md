@@ -66,6 +66,11 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
   one checkpoint more than all the others, which is how a script spreads one. It is so too if weights were written by hand, and the odd site is rank 0's, or there is only one other, or no other has two ranks: the same writes could have
   been of each site's own random start. The sites then train one model, from the weights of rank 0.
 
+This one, too, has yet to be read by anyone else.
+
+- **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
+  Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
+
 ## Not a broken promise
 
 - Under PyTorch, a script that leaves out `zero_grad()` after a failure, skips other layers than its peers under FSDP2, or does not wrap DDP anew after a signal [gets an error](bugs/rules-for-pytorch-scripts.md).

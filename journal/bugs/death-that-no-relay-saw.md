@@ -1,14 +1,20 @@
 # A process that dies while its relays are down is never missed
 
 **Showed.** An independent check killed a site's relay, then a forwarder there, and started the relay again. The reader at the far end got nothing. So
-it is when a machine loses power, or both relays that saw an end restart before they have told of it.
+it is when both relays that saw an end restart before they have told of it, and when the process is killed behind a proxy.
 
 **Cause.** Only the end of [a lifeline](killed-forwarder-never-resets.md) shows that a process has ended, and nobody was there to see it.
 
-**Open.** To every other node this looks exactly like a host that is paused or cut off, which must only delay. So it cannot be fixed with what they
-know. It would take a limit on silence that the caller chooses, or a witness on the host's own machine. The stream is broken as soon as that host
-starts again.
+**Open.** One part is fixed. A host went on counting lifelines to relays that had lost power, for the minutes that TCP takes, though the site's other relays were well. It now counts only those to relays
+that it is attached to. A machine that is itself silent [cannot be told from one that is paused](../limits.md#beyond-any-fix).
 
-**Cost.** None.
+What is left is a machine that is up, with no relay watching. The stream is broken as soon as that host starts again. Two ways were weighed, and neither was built:
 
-**Test.** `test_a_reader_is_told_of_a_sender_that_died_while_its_relays_were_down` in `python/tests/test_last_send.py`, expected to fail.
+- *A second process that outlives the first, and tells the relays later.* systemd, Slurm and Kubernetes all end a service's other processes with it, and a library cannot start one. It would serve only launches by hand.
+- *A port on the host, for a relay to try.* The kernel would refuse it for a dead process, and accept for a paused one. But a firewall that rejects looks the same, and so does another machine that has taken the address.
+  A dead process cannot prove anything, and believing as little [has already reset the streams of a live host](killed-forwarder-never-resets.md). It would be sound only where an operator vouches for the network.
+
+**Cost.** A host may hold an idle connection to each relay that it has ever been attached to.
+
+**Test.** `test_a_reader_is_told_of_a_sender_that_died_while_its_relays_were_down` in `python/tests/test_last_send.py`, expected to fail. For the part that is fixed,
+`TestALifelineToARelayThatHasFallenSilentDoesNotCount` in `internal/sys/lan`.

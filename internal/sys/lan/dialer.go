@@ -124,6 +124,7 @@ func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn)
 		})()
 	}
 	if d.handler.Process != 0 {
+		defer d.lifelines.detach(call.To)
 		d.lifelines.open(ctx, call) // first, so that no host hears of a process whose end could go unseen
 		defer drive.Go(ctx, func(ctx context.Context) {
 			for drive.Sleep(ctx, lifelineEvery) == nil {

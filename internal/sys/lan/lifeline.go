@@ -36,7 +36,7 @@ type holder struct {
 	running sync.WaitGroup
 
 	mu   sync.Mutex // a leaf
-	held map[pki.Identity]bool
+	held map[pki.Identity]bool // true while the host is attached to that relay; only those count
 }
 
 // open makes a lifeline to the relay of a call, unless there is one or there are enough.
@@ -73,11 +73,26 @@ func (h *holder) open(ctx context.Context, call secure.Call) {
 func (h *holder) reserve(relay pki.Identity) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.held) >= lifelines || h.held[relay] {
-		return false
+	counted := 0
+	for _, attached := range h.held {
+		if attached {
+			counted++
+		}
 	}
-	h.held[relay] = true
-	return true
+	_, has := h.held[relay]
+	if has || counted < lifelines {
+		h.held[relay] = true
+	}
+	return !has && counted < lifelines
+}
+
+// detach lets another relay have a lifeline too. This one may have lost power, which TCP takes minutes to find, or may only be paused.
+func (h *holder) detach(relay pki.Identity) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.held[relay] {
+		h.held[relay] = false
+	}
 }
 
 func (h *holder) release(relay pki.Identity) {

@@ -1,0 +1,22 @@
+package lan
+
+import (
+	"testing"
+
+	"github.com/braid-net/braid/internal/sys/pki"
+)
+
+func TestALifelineToARelayThatHasFallenSilentDoesNotCount(t *testing.T) {
+	h := &holder{held: map[pki.Identity]bool{}}
+	relay := func(id int) pki.Identity { return pki.Identity{Role: pki.Relay, ID: id} }
+	if !h.reserve(relay(0)) || !h.reserve(relay(1)) || h.reserve(relay(2)) {
+		t.Fatal("a host does not begin with two lifelines")
+	}
+	h.detach(relay(0))
+	if !h.reserve(relay(2)) {
+		t.Error("no relay that can be heard takes the place of the silent one")
+	}
+	if h.reserve(relay(0)) || h.reserve(relay(3)) {
+		t.Error("a host opens more lifelines than it needs")
+	}
+}

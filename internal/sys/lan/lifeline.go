@@ -35,7 +35,7 @@ type holder struct {
 	wills   func() []mesh.Will // may be nil
 	running sync.WaitGroup
 
-	mu   sync.Mutex // a leaf
+	mu   sync.Mutex            // a leaf
 	held map[pki.Identity]bool // true while the host is attached to that relay; only those count
 }
 

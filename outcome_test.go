@@ -212,6 +212,24 @@ func TestAReplayGivesWhatCommittedThoughTheBufferWasReused(t *testing.T) {
 	})
 }
 
+func TestAReplayedResultThatChangesIsNotHandedOver(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		jobs, groups, late := catchingUp(s)
+		ctx, dst := s.Context(), make([]byte, 8)
+		together(2, func(i int) { _ = groups[i].AllReduce(ctx, make([]byte, 8), make([]byte, 8), I64, Sum) })
+		replay, err := late.Begin(s.within(time.Minute))
+		if err != nil || !replay.Replayed() {
+			s.Fatalf("after %d commits there is nothing to replay: %v", jobs[0].Commits(), err)
+		}
+		g, _ := late.Group(1)
+		replay.AllReduce(ctx, g, dst, make([]byte, 8), I64, Sum)
+		dst[0] ^= 1
+		if err := replay.Commit(ctx); !errors.Is(err, net.ErrClosed) {
+			s.Errorf("the damaged replay gave %v", err)
+		}
+	})
+}
+
 // The endpoint is locked while it takes in a commit, and silent for as long as that takes.
 func TestResultsAreNotCopiedAtTheCommit(t *testing.T) {
 	onStage(t, 2, 2, func(s *stage) {

@@ -30,7 +30,7 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
 - **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back, as it does at a doubt.
+- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back. That includes a doubt, after which it has promised not to touch `dst`.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 

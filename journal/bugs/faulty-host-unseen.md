@@ -8,6 +8,7 @@
 `Commit` hashes `dst` once more as its last act. It is then too late to abort, so a change closes the job at that host, with an error; it can join again and fetch.
 What is left is [beyond any fix](../limits.md#beyond-any-fix): damage before the first read or after the last, and a processor that errs alike in the sum and in its checks.
 
-**Cost.** Two more passes over `src`, one of them in the cache, and one over `dst`. The first and the last are on a step's critical path, shared among the host's cores.
+**Cost.** Two more passes over `src`, one of them in the cache, and one over `dst`. The first and the last are on a step's critical path, shared among the host's cores. A replayed step hashes its results with the endpoint locked, as it copies them.
 
-**Test.** `TestABitFlippedInSrcAfterTheCallAbortsTheStep` and `TestSrcIsGuardedWhileItWaitsForItsTurn` in `internal/host/endpoint`; `TestAResultThatChangesAfterTheVoteIsNotHandedOver`.
+**Test.** `TestABitFlippedInSrcAfterTheCallAbortsTheStep` and `TestSrcIsGuardedWhileItWaitsForItsTurn` in `internal/host/endpoint`; `TestAResultThatChangesAfterTheVoteIsNotHandedOver` and `TestAReplayedResultThatChangesIsNotHandedOver`.
+An independent check found no false alarm in 562 drawn steps; a reader found that replays had been left out.

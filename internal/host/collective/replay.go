@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -55,6 +56,7 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 		s.failReplay(now)
 		return
 	}
+	o.pieces = transfer.PiecesOf(rest[:len(o.dst)])
 	s.replay[o.name.group] = rest[copy(o.dst, rest):]
 	o.complete = true
 	o.end()

@@ -43,13 +43,15 @@ func (d *digest) add(size int, hash xxh3.Uint128) {
 }
 
 // NewBlob keeps data. It reads all of it, so call it with no lock held if that is much.
-func NewBlob(data []byte) *Blob {
-	var pieces []Piece
+func NewBlob(data []byte) *Blob { return BlobOf(data, PiecesOf(data)) }
+
+// PiecesOf cuts and hashes data.
+func PiecesOf(data []byte) (pieces []Piece) {
 	for at := 0; at < len(data) || at == 0; at += wire.ChunkSize {
 		part := data[at:min(at+wire.ChunkSize, len(data))]
 		pieces = append(pieces, Piece{at, len(part), codec.Hash(len(pieces), part)})
 	}
-	return BlobOf(data, pieces)
+	return pieces
 }
 
 // BlobOf keeps data that has already been hashed, and its pieces, which are in order.

@@ -30,7 +30,7 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
 - **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back, as it does at a doubt.
+- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back. That includes a doubt, after which it has promised not to touch `dst`.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
@@ -67,6 +67,11 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
 - **[An older checkpoint is not found before DDP's broadcast](bugs/older-checkpoint-under-ddps-broadcast.md) where the ranks hold just what a right script would have given them.** That is so if rank 0's site has loaded
   one checkpoint more than all the others, which is how a script spreads one. It is so too if weights were written by hand, and the odd site is rank 0's, or there is only one other, or no other has two ranks: the same writes could have
   been of each site's own random start. The sites then train one model, from the weights of rank 0.
+
+This one, too, has yet to be read by anyone else.
+
+- **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
+  Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
 
 ## Not a broken promise
 

@@ -14,6 +14,6 @@ Holding on to a slow lane's least delay, and probing it more seldom, gained noth
 
 **Cost.** A route that grows a second longer makes its link start again too. UDP that returns after a lane began without it is noticed in up to 2 s.
 Under 28 kB/s the loss of a relay stops a stream for 25 s, where it took 10.
-A collapsed link still takes one to four minutes to settle, and with 16 relays a stream then has from a tenth to three quarters of it.
+A collapsed link still [takes minutes to settle](collapsed-link-settles-slowly.md), and with 16 relays a stream then has from a tenth to three quarters of it.
 
 **Test.** `TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks`, `TestACollapseOfOneDirectionLeavesChunksRoom`, `TestTheOldestChunkKeepsItsPlaceAtASlowLane`.

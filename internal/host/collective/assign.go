@@ -94,6 +94,20 @@ func (s *Step) assign(now time.Time) {
 	}
 }
 
+// deferral returns how long a slice yields to newer ones. A ring's slices, and a broadcast's, all get their trees at
+// once, and would keep every other job waiting until the last had gone. So they go in stages, which allow for links far slower than they are thought.
+func (o *Op) deferral(now time.Time, size int) time.Duration {
+	const stage, slack = 2 * time.Second, 10
+	s, j := o.step, o.step.job
+	if o.spec.Kind == AllReduce && j.cfg.Schedule != Ring {
+		return 0
+	}
+	rate, _ := j.scheduler.Pace(now)
+	ahead := slack * float64(s.unwindowed) / max(rate, 1)
+	s.unwindowed += size
+	return time.Duration(min(ahead, 1e6) * float64(time.Second)).Truncate(stage)
+}
+
 // atTail reports whether a lost packet's round trip would now delay the step: what is
 // left is no more than the last window, and the time that it takes to cross its trees.
 func (s *Step) atTail() bool {

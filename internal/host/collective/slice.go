@@ -77,7 +77,7 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 // setTrees gives a slice its trees, and counts the chunks that this member now owes.
 func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	s, j, sl := o.step, o.step.job, &o.slices[i]
-	sl.trees, sl.modes, sl.priority = t, how, j.engine.age(now)
+	sl.trees, sl.modes, sl.priority = t, how, j.engine.age(now)+int64(o.deferral(now, sl.size))
 	sl.onward = mesh.Below(len(j.sites)) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
 	if o.spec.reduces() && t.Root != j.rank {

@@ -53,6 +53,7 @@ type Step struct {
 	unready     []*Op // that some member may not have begun
 	ring        []int // its order, once chosen
 	unassigned  int
+	unwindowed  int // bytes of slices that have had trees with no regard to the links' pace
 	outstanding int
 }
 

@@ -145,3 +145,38 @@ func TestEveryPairOfPartsOfTwoSplitSitesKeepsMoving(t *testing.T) {
 		}
 	}
 }
+
+func TestALongStepOfARingStarvesNoOtherJob(t *testing.T) {
+	heavy(t)
+	s := begin(t, chain(cluster(2, 1, 1), 500e3))
+	add := func(name string, size int) *job {
+		work := func(uint64, uint32) []collective.Spec {
+			return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: size}}
+		}
+		cfg := collective.JobConfig{Name: name, Hosts: s.everyHost(), Schedule: collective.Ring, Codec: codec.Raw}
+		return s.addJob(cfg, training{groups: 1, work: work}, math.MaxUint64)
+	}
+	long := add("long", 48<<20)
+	s.wait(5 * time.Second)
+	s.commits(add("short", 64<<10), 5)
+	s.expect(long.commits == 0, "the long step has ended already")
+	s.slowly("the long step commits", func() bool { return long.commits > 0 })
+}
+
+func TestACollapsedLinkCarriesSomethingEveryMinute(t *testing.T) {
+	known.Issue(t, "collapsed-link-settles-slowly", "nothing has arrived for a minute")
+	for seed := range uint64(8) {
+		s := beginFrom(t, seed+1, cluster(2, 16, 1))
+		s.wait(3 * time.Second)
+		for _, l := range []*link{s.links[0][1], s.links[1][0]} {
+			l.capacity, l.queue = 10e3, 30*time.Second
+		}
+		f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+		for moved := s.now; f.ends[1].read < 500e3; {
+			if s.rateOf(f, time.Second) > 0 {
+				moved = s.now
+			}
+			s.expect(s.now-moved < time.Minute, "nothing has arrived for a minute")
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -95,4 +96,25 @@ func TestAPreferredLaneThatKeepsFallingIsPutOnProbation(t *testing.T) {
 			t.Error("the preferred lane has not taken over, though it is well again")
 		}
 	})
+}
+
+func TestASlowLaneThatIsFullGivesTheSecondATry(t *testing.T) {
+	for name, c := range map[string]struct{ secondRate, least, most int }{
+		"UDP is shaped":    {2e6, 250, 300},
+		"the link is slow": {10e3, 1, 7},
+	} {
+		var p probation
+		tried := 0
+		for second := range 300 {
+			now := time.Unix(1e9+int64(second), 0)
+			p.notePreferred(now, State{Up: true, Full: true, Trip: time.Second, Feedback: mesh.Feedback{Slots: []mesh.Slot{{Sent: 10e3}}}}, false)
+			if now.Before(p.until) {
+				tried++
+				p.noteSecond(now, State{Up: true, Full: true, Delivered: c.secondRate}, false)
+			}
+		}
+		if tried < c.least || tried > c.most {
+			t.Errorf("where %s, the second lane carried for %d s of 300", name, tried)
+		}
+	}
 }

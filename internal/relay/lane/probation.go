@@ -18,6 +18,10 @@ const (
 	poorRate    = 150e3
 	poorPeriod  = time.Second
 	periodBytes = 8 << 10 // a period lasts until it has so many
+	// UDP may also be shaped to a trickle, which looks just like a slow link. Only trying tells, so a Slow lane that has
+	// had more than it could send for fullPeriods is put on probation too. Unless the second doubles its rate, that rests for slowRest.
+	fullPeriods = 10
+	slowRest    = 10 * time.Minute
 	// Each probation is twice as long as the last, until the lane has done well.
 	firstProbation = 6 * time.Second
 	mostProbation  = 48 * time.Second
@@ -35,6 +39,11 @@ type probation struct {
 	sent, lost float64
 	poor       int     // periods in a row
 	rate       float64 // that it delivered
+	wasFull    bool    // in this one
+	crawled    int     // periods in a row in which it was
+
+	onlySlow      bool // was the reason for this probation
+	slowRestUntil time.Time
 
 	// Of the second lane, in this probation.
 	running, full bool
@@ -55,7 +64,8 @@ func (p *probation) notePreferred(now time.Time, s State, fell bool) {
 	for _, slot := range s.Feedback.Slots {
 		p.sent, p.lost = p.sent+slot.Sent, p.lost+slot.Lost
 	}
-	failing := p.falls.Note(now, s) >= relapses
+	failing, slow := p.falls.Note(now, s) >= relapses, false
+	p.wasFull = p.wasFull || s.Full
 	switch elapsed := now.Sub(p.since); {
 	case elapsed >= poorPeriod && p.sent >= periodBytes:
 		p.rate = (p.sent - p.lost) / elapsed.Seconds()
@@ -65,17 +75,29 @@ func (p *probation) notePreferred(now time.Time, s State, fell bool) {
 			p.poor = 0
 		}
 		failing = failing || (p.poor >= poorPeriods && !now.Before(p.restUntil))
+		slow = p.crawls(now)
 		if p.rate >= poorRate {
 			p.length = 0
 		}
 		p.since, p.sent, p.lost = now, 0, 0
 	case elapsed > firstProbation: // it is at rest
-		p.since, p.sent, p.lost = now, 0, 0
+		p.since, p.sent, p.lost, p.crawled = now, 0, 0, 0
 	}
-	if failing {
+	if failing || slow {
+		p.onlySlow = !failing
 		p.length = min(max(2*p.length, firstProbation), mostProbation)
 		p.until, p.running, p.full, p.delivered = now.Add(p.length), true, false, 0
 	}
+}
+
+// crawls ends a period, and reports whether the lane has been slow and full for long enough to try the second.
+func (p *probation) crawls(now time.Time) bool {
+	p.crawled++
+	if !p.wasFull || p.rate >= Slow {
+		p.crawled = 0
+	}
+	p.wasFull = false
+	return p.crawled >= fullPeriods && !now.Before(p.slowRestUntil)
 }
 
 // noteSecond takes a report of the second lane, and whether it has just gone down while the preferred one is up.
@@ -93,5 +115,8 @@ func (p *probation) end(now time.Time, tested bool, lasted time.Duration) {
 	p.running, p.since, p.sent, p.lost, p.falls = false, now, 0, 0, Falls{count: relapses - 1}
 	if tested && float64(p.delivered) < p.rate*lasted.Seconds()/2 {
 		p.restUntil, p.length = now.Add(lossRest), 0
+	}
+	if p.onlySlow && (lasted == 0 || (tested && float64(p.delivered) < 2*p.rate*lasted.Seconds())) {
+		p.slowRestUntil, p.length = now.Add(slowRest), 0
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -194,7 +193,6 @@ func TestAnOldProcessNeverRevivesAnElasticJob(t *testing.T) {
 }
 
 func TestAnOldProcessNeverRevivesAFixedJob(t *testing.T) {
-	known.Issue(t, "old-process-revives-a-fixed-job", "it had . commits")
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), false) })
 }
 
@@ -219,7 +217,6 @@ func returnToRestartedSites(s *stage, cfg JobConfig, relaysForget bool) {
 	}
 }
 
-// The successor's mark is of a lower round than the old one's.
 func TestASoleMemberDoesNotDisplaceASuccessorThatFoundNoMark(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
@@ -373,5 +370,48 @@ func TestASoleMemberDisplacesTheLastRunsMark(t *testing.T) {
 		s.keepCommitting(next)
 		s.stopRelays(0, 0)
 		s.keepCommitting(next)
+	})
+}
+
+func TestAnOldProcessNeverDisplacesASuccessorThatHasLeft(t *testing.T) {
+	onStage(t, 1, 2, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug, spare := old.unplug(), s.train(0, 1, withSpare(cfg, "a", 0, 1))
+		s.goOn(spare)
+		spare.joined().Close()
+		spare.kill()
+		before := len(old.past())
+		plug()
+		s.ends(old, ErrReplaced)
+		if len(old.past()) > before {
+			s.Error("it has committed after its spare")
+		}
+	})
+}
+
+// The relay has restarted between the two, so the old one's mark is of the higher round.
+func TestAnOldProcessOfAFixedJobDoesNotDisplaceItsSuccessor(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		restart := func(site mesh.Site) {
+			sites[site].kill()
+			sites[site] = s.train(site, 0, cfg)
+			s.keepCommitting(sites...)
+		}
+		restart(1)
+		old := sites[1]
+		plug := s.hide(old)
+		old.driver.Do(func(now time.Time) { old.core.Collectives.PeerRestarted(now, hostOf(0, 0)) })
+		sites[1] = s.train(1, 0, cfg)
+		s.keepCommitting(sites...)
+		s.drop(func(from, to mesh.Host) bool { return from.Site != to.Site })
+		plug()
+		time.Sleep(25 * time.Second)
+		old.kill()
+		s.split()
+		restart(0)
 	})
 }

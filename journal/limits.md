@@ -16,7 +16,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
 | Under PyTorch: no reentrant checkpoints, and no `wait_all` in a pass | [Both work](bugs/rules-for-pytorch-scripts.md) |
 | A validation pass must not be repeated after a doubt | [A script never sees a doubt](bugs/doubt-sends-a-script-back.md) |
-| An elastic job is lost if every member loses a host | [It is mended from what is left](bugs/every-site-loses-a-host.md) |
+| An elastic job is lost if every member loses a host | [It is mended from what is left](bugs/every-site-loses-a-host.md), but for a known issue under PyTorch |
 | An elastic job is lost if most first hosts restart together | [Not if `MinSites` shows that nothing can have committed](bugs/lost-though-nobody-could-go-on.md) |
 | The check of the sum misses small errors, errors that cancel, and slices with infinities | [Every reduction is made twice](bugs/adder-errors-that-cancel.md) |
 | Damage to `src` before its slice is added, or to `dst` after the vote, is unseen | [Both are hashed at the ends of the step](bugs/faulty-host-unseen.md) |
@@ -47,7 +47,7 @@ These were added later.
 
 - **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**
   *Every survivor had voted:* as for a fixed job, above.
-  *A survivor's site has a host that is not in its seat, or a host or relay that has restarted or is silent:* while the survivor was cut off, another process may have taken the seat by way of it, committed with the others, and died with them. No living process differs from a run in which it did not.
+  *A relay of a survivor's site has restarted:* while the survivor was cut off, another process may have taken its seat by way of that relay, committed with the others, and died with them. No living process differs from a run in which none did.
   *Some host is silent:* it may be the sole member of a later round, with no commit since, and in the other run it is idle. Were the survivors to go on and then restart, it would take their sites back at its older state, as it must where they have not gone on.
 - **A site that is launched after its elastic run is over waits, under the same name, until its timeout.** In one run its launcher has brought it back too late. In another the user
   begins the next run there first, and at the others a minute later. Every process has had the same past in both, even if agents remember that the job was finished, and the second must wait. [It says why.](bugs/launched-after-the-end.md)
@@ -78,7 +78,7 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
 ## Known issues
 
 [A ring of one-way links](bugs/ring-of-one-way-links.md); [an old process in a fixed job](bugs/old-process-revives-a-fixed-job.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
-and [a loss beside an idle host](bugs/lost-beside-an-idle-host.md).
+and a loss [beside an idle host](bugs/lost-beside-an-idle-host.md), or [of a rank at every site](bugs/every-site-loses-a-rank.md).
 
 ## Not yet settled
 

@@ -11,7 +11,7 @@ The simulator found two bugs in the first form. A site that was left out just as
 And a host that closed the job after its vote gave up its seat at once, and was told *excluded* of a step that committed.
 
 **Cost.** One round trip of the LAN before a site of several hosts is left out, and new fields in the notice and the record. Such a job now waits for its hosts, where it used to be lost.
-It is no help under PyTorch, where a site's other ranks end with the one that died.
+[Under PyTorch the bug remains.](every-site-loses-a-rank.md)
 
 **Test.** Simulator: `TestAnElasticJobOutlivesTheLossOfAnotherHostAtEverySite`, `TestAnElasticJobIsMendedFromWhatEachSiteHasLeft`, `TestAnElasticJobIsMendedAfterARankHasDiedAtEverySite`,
 `TestAHostThatHasVotedKeepsItsSeatUntilItKnowsTheOutcome` and `TestCasualtySeeds`.

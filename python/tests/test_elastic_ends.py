@@ -278,6 +278,30 @@ def test_a_run_that_needs_every_site_outlives_the_first_hosts_of_most(sites):
     assert sites.result() == alone(4, ranks=6)
 
 
+def from_wherever_the_job_is(rank):
+    trainer = Trainer().join(2)
+    for attempt in trainer.elastic.attempts():
+        if rank.has("killed"):
+            return attempt.iteration
+        if attempt.iteration == 2:
+            rank.note(f"there-{rank.site}-{trainer.elastic.rank % 2}")
+            rank.wait("killed")
+        trainer.take(attempt)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: every-site-loses-a-rank")
+def test_a_run_outlives_the_loss_of_another_rank_at_every_site(sites):
+    sites.launch(from_wherever_the_job_is, hosts=(0, 1))
+    for site in SITES:
+        sites.wait(f"there-{site}-0"), sites.wait(f"there-{site}-1")
+    for number, site in enumerate(SITES):
+        sites._launches[site][1][number % 2].kill()
+    sites.note("killed")
+    eventually(lambda: all(map(sites.has_ended, SITES)))
+    sites.launch(from_wherever_the_job_is, hosts=(0, 1))
+    assert sites.result() == 2
+
+
 def of_two_sites(rank):
     os.environ["BRAID_SITES"] = "east,west"
     trainer = Trainer().join(1)

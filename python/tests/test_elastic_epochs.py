@@ -244,6 +244,12 @@ def test_a_site_whose_script_is_in_another_epoch_stops_alone(sites):
     assert sites.result("east", "west")[:2] == (4, 4 * STEPS)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: breaks-before-the-checkpoint")
+def test_a_site_without_the_checkpoint_passes_over_epochs_that_were_left_with_break(sites):
+    sites.launch(without_the_checkpoint)
+    assert sites.result()
+
+
 def leaving_the_loop_alone(rank):
     trainer = scheduled()
     for attempt in trainer.elastic.attempts(6):

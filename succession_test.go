@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -182,6 +181,15 @@ func (s *stage) hide(members ...*pupil) (plug func()) {
 	}
 }
 
+// forget is hide, with the restart of every site's relay.
+func (s *stage) forget(members ...*pupil) (plug func()) {
+	plug = s.hide(members...)
+	for site := range mesh.Site(len(s.hosts)) {
+		s.stopRelays(site, 0)()
+	}
+	return plug
+}
+
 func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
@@ -189,8 +197,9 @@ func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 			if host != 0 {
 				cfg = withSpare(cfg, "a", 0, host)
 			}
-			plug := s.hide(sites[1])
+			sites[0].joined().Close() // or the other would need the relays to remember
 			sites[0].kill()
+			plug := s.forget(sites[1])
 			second := s.train(0, host, cfg)
 			time.Sleep(20 * time.Second)
 			plug()
@@ -264,8 +273,11 @@ func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
 	for _, count := range []int{2, 3} {
 		onStage(t, count, 1, func(s *stage) {
 			sites := grown(s)
-			plug := s.hide(sites[1:]...)
+			if count == 2 { // or the other would need the relays to remember
+				sites[0].joined().Close()
+			}
 			sites[0].kill()
+			plug := s.forget(sites[1:]...)
 			second := s.train(0, 0, elasticAt("a", 1))
 			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
 			plug()
@@ -293,10 +305,10 @@ func TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew(t *testing.T) {
 	onStage(t, 4, 1, func(s *stage) {
 		s.far = mesh.SetOf(1)
 		old := s.trainAll(elasticAt("abcd", 2))
-		plug := s.hide(old[2:]...)
 		for _, site := range []int{0, 1, 3} {
 			old[site].kill()
 		}
+		plug := s.forget(old[2])
 		cfg := elasticAt("ab", 2)
 		sites := s.trainAll(cfg)
 		plug()
@@ -416,7 +428,6 @@ func TestFoundersThatRestartBehindAPartitionCommitNothing(t *testing.T) {
 }
 
 func TestFoundersCommitNothingBesideMembersThatTheirRelaysHaveForgotten(t *testing.T) {
-	known.Issue(t, "second-job-behind-a-partition", "two jobs")
 	onStage(t, 2, 1, func(s *stage) {
 		sites := grown(s)
 		s.hide(sites[1])

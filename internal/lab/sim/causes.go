@@ -72,6 +72,7 @@ func (j *elasticJob) countRelays(site mesh.Site, since time.Duration) (restarted
 type siteTroubles struct {
 	lost     time.Duration // a host was without the state, through no fault of the job's
 	beheaded time.Duration // that host was the first
+	cut      time.Duration // one of its links was, or was narrowed to two relays
 	relays   time.Duration // one of them, or the way to them, was failing
 
 	frozen    time.Duration // some host had been stopped for half the job's patience
@@ -94,7 +95,7 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n),
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, cut: never, relays: never, frozen: never}}, n),
 		relays: map[*machine]relayTroubles{}, epochs: map[*process]time.Time{}}
 	for range n {
 		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
@@ -131,6 +132,9 @@ func (j *elasticJob) inspect(period time.Duration) {
 			s.relays = w.now + unnoticed
 		}
 		for to, l := range w.links[site][:len(j.posts)] {
+			if l.cut || l.only[0] != nil {
+				s.cut, j.troubles.sites[to].cut = w.now, w.now
+			}
 			if l.cut || l.only[0] != nil || l.linkSpec != l.usual {
 				j.troubles.links[site][to], j.troubles.links[to][site] = w.now, w.now
 			}
@@ -269,7 +273,7 @@ func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
 }
 
 // relaysMayHaveForgotten reports whether, since the job last decided anything, more relays have restarted than have stayed
-// well at the site of every member that has its first host; and as many at some other member's, unless the way there has failed.
+// well at the site of every member that has its first host; and as many at some other member's, unless a link of that site has been cut.
 func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) (far bool) {
 	for _, site := range members.Sites() {
 		restarted, well := j.countRelays(site, p.decided)
@@ -277,9 +281,7 @@ func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) (far 
 			return false
 		}
 		if j.troubles.sites[site].beheaded >= p.proven[site] {
-			far = far || restarted >= max(well, 1) || slices.ContainsFunc(members.Sites(), func(other mesh.Site) bool {
-				return other != site && j.troubles.links[site][other]+aftermath >= p.decided
-			})
+			far = far || restarted >= max(well, 1) || j.troubles.sites[site].cut+aftermath >= p.decided
 		}
 	}
 	return far

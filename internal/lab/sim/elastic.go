@@ -287,7 +287,7 @@ func (j *elasticJob) witnessAbort(a *elasticAttempt, f commit.Fault) {
 		j.world.violate("two memberships or outcomes: step %d aborted at %v, but has committed", step, a.trainer.process)
 	}
 	// A reason that was true when the first host heard it stays so, though the site has been mended since.
-	if story := p.step(step); story.cause != f && !j.abortHasCause(p, step, f) {
+	if story := p.step(step); (f.Cause == 0 || story.cause != f) && !j.abortHasCause(p, step, f) {
 		j.world.violate("step %d aborted at %v for no reason: %v", step, a.trainer.process, f)
 	} else {
 		story.cause = f

@@ -49,8 +49,9 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	}
 	_, well := j.countRelays(f.Site, since)
 	alone := byHalf || (f.Site == t.site && (founding || members.Len() == 1))
+	tooFew := 2*well < len(w.relayAt[f.Site]) || (2*well == len(w.relayAt[f.Site]) && (byHalf || founding))
 	switch {
-	case strings.Contains(f.Detail, "relays must answer") && alone && 2*well <= len(w.relayAt[f.Site]):
+	case strings.Contains(f.Detail, "relays must answer") && alone && tooFew:
 		return func() {
 			w.logf("the operator mends the relays of site %d", f.Site)
 			for _, m := range w.relayAt[f.Site] {
@@ -58,9 +59,9 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 			}
 		}
 	case strings.Contains(f.Detail, "had a seat") && founding && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running):
-		return func() { // the hosts cannot leave the cluster here, and this has the same effect
-			w.logf("the operator restarts the relays of site %d", f.Site)
-			for _, m := range w.relayAt[f.Site] {
+		return func() { // the job cannot be renamed here, and this has the same effect
+			w.logf("the operator restarts the relays")
+			for _, m := range slices.Concat(w.relayAt...) {
 				w.kill(m)
 				w.restore(m)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -162,6 +163,23 @@ func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
 			s.goOn(sites[1], founder.train(elasticAt("a", 1), 0))
 		})
 	}
+}
+
+func TestAFounderDoesNotWaitForASiteOfARunThatWasFinished(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		a, b := s.boot(0, 0), s.boot(1, 0)
+		jobs, _ := s.joinAll(elasticAt("ab", 1), a, b)
+		together(2, func(i int) {
+			step, _ := jobs[i].Begin(s.Context())
+			step.Abort(Finished)
+			_ = step.Commit(s.Context())
+			jobs[i].Close()
+		})
+		b.kill()
+		time.Sleep(time.Second)
+		s.stopRelays(1, 0)()
+		s.goOn(a.train(elasticAt("a", 1), 0))
+	})
 }
 
 func TestAFounderDoesNotWaitForAHostThatHasLeft(t *testing.T) {
@@ -413,5 +431,81 @@ func TestAnOldProcessOfAFixedJobDoesNotDisplaceItsSuccessor(t *testing.T) {
 		old.kill()
 		s.split()
 		restart(0)
+	})
+}
+
+func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			cfg := elasticAt("ab", 0)
+			sites := s.trainAll(cfg)
+			if early {
+				s.stopRelays(1, 0)()
+			}
+			s.keepCommitting(sites...)
+			plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+			s.keepCommitting(successor)
+			if !early {
+				s.stopRelays(1, 0)()
+			}
+			s.keepCommitting(successor)
+			successor.unplug()
+			sites[0].kill()
+			s.train(0, 0, cfg)
+			plug()
+			s.ends(sites[1], ErrReplaced)
+		})
+	}
+}
+
+func TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "it had . commits")
+	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), true) })
+}
+
+func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 1, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug := old.unplug()
+		s.hide(s.trainAll(cfg)[0])
+		before := len(old.past())
+		plug()
+		time.Sleep(time.Minute)
+		if len(old.past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
+}
+
+func TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers(t *testing.T) {
+	known.Issue(t, "half-is-lost-needlessly", "job is lost")
+	onStage(t, 4, 1, func(s *stage) {
+		cfg := elasticAt("abcd", 1)
+		sites := s.trainAll(cfg)
+		sites[2].kill()
+		sites[3].kill()
+		for site := range mesh.Site(3) {
+			s.stopRelays(site, 0)()
+		}
+		s.goOn(sites[0], sites[1], s.train(2, 0, cfg), s.train(3, 0, cfg))
+	})
+}
+
+// A spare is started by mistake. The other site leaves its claim with its own relay only, and restarts.
+func TestAClaimThatCameToNothingStopsNobody(t *testing.T) {
+	known.Issue(t, "half-is-lost-needlessly", "has taken this one's place")
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		resume, plug := s.pauseRelay(1, 0), sites[1].unplug()
+		spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
+		time.Sleep(10 * time.Second)
+		spare.kill()
+		sites[0].kill()
+		resume()
+		plug()
+		s.goOn(sites[1], s.train(0, 0, cfg))
 	})
 }

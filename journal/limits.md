@@ -34,14 +34,14 @@ An independent reader agreed with these, and refuted wider forms of three, which
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
-These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md), and have yet to be read by anyone else. A and B are the first hosts of a job's two members.
+These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md), and an independent reader agreed with all but the last, which came later. A and B are the first hosts of a job's two members.
 
 - **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
   Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
 - **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
-  Relays that are only silent are waited for. For half of four or six, read every site of A's half, and any one of B's: that one may have been the only one to decide.
+  Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting. Half of four or six [is lost in more cases than this](bugs/half-is-lost-needlessly.md).
 - **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
-- **A replaced sole member commits again if each of the half of its relays that it reaches has restarted since its successor reached it, or never was reached.** It sees just what it would with no successor, when failed relays must only delay it. So it does if that successor never saw its mark, had an earlier clock, and has left. The two are different foundings, so no step has two outcomes.
+- **A founder waits for a silent host that had a seat in a job of its name, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
 
 These were added later.
 
@@ -54,8 +54,8 @@ These were added later.
 - **A caller that gives `ShareState` other bytes than its present state, just after `StateWanted` has asked for that, hands them on.** They are opaque: a stale state in one run is, byte for byte, the present one in another, where the last step changed nothing.
   Nor can it be refused because earlier requests went unanswered: a caller that shares only at every tenth step does the same, and must get its state through.
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
-- **An old process of a fixed job is also believed if those that knew its successor are only cut off,** every other host has restarted, and the first relay to answer it has restarted too, or never heard of one of the two.
-  It sees what it would with no successor, when one relay of a site must be enough, and its restart must only delay.
+- **Founders that restart begin a second job if no process that they can reach knows of the first:** its remaining first hosts are at sites that they do not list, and are cut off or paused, and every relay that answers, at every site, has restarted since it was told of them.
+  All that they see is what they would in a new cluster with idle hosts, where a job must begin. [The younger ends when the two meet](bugs/second-job-behind-a-partition.md).
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
@@ -84,7 +84,7 @@ This one, too, has yet to be read by anyone else.
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md); [a second job behind a partition](bugs/second-job-behind-a-partition.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [a successor that the relays have forgotten](bugs/relays-forget-a-successor.md); [a half that is lost needlessly](bugs/half-is-lost-needlessly.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md);
 and a loss [beside an idle host](bugs/lost-beside-an-idle-host.md), or [of a rank at every site](bugs/every-site-loses-a-rank.md).
 
 ## Not yet settled

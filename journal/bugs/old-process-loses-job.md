@@ -8,7 +8,7 @@
 The simulator showed that an old process which kept its connections heard nothing, and that an age misleads if a clock leaps, so an age is two bounds.
 An independent check broke the first version twice. A late hello made a dead process seem the younger, and the only live one was dismissed: now both must answer a fresh challenge. And a restarted peer met only the newest connection: now relays copy a first hello to all of a host's.
 A member that finds commits without its vote stops only itself.
-Seed 39 then had two processes that began 65 ms apart, less than a hello takes: keeping the believed one then dismissed the younger in seed 102534. Where ages are that close, a peer now listens to both for 2 s, and goes by each one's quickest hello.
+Seed 39 then had two processes that began 65 ms apart, less than a hello takes: keeping the believed one then dismissed the younger in seed 102534. Where ages are that close, a peer now listens to both for 2 s, and goes by each one's quickest hello. It answers them at the pace of hellos: at first each answer brought two more (seed 103).
 
 **Cost.** Hellos are about 14 bytes longer. A restart is believed 2 s late if the ages leave any doubt. The newer process may lose a round trip of traffic. A second process that is started by mistake now ends the first for good.
 

@@ -18,8 +18,8 @@ To have the *successor* recorded, as was first planned, would lose the job whene
 With all listed relays in place of a panel, one seed in a hundred waited for a relay that had died earlier.
 An independent check broke the first version in seven ways, all mended: a rival's claim was overlooked at a relay that the host's file did not list yet; a mended host founded a job over its paused spare; a panel grew by lives that nobody could vouch for;
 half of six never asked the other half's relays; a host waited for ever for relays that had been removed; and two kinds of dead mark stopped a sole member.
-To mend one of those a sole member at first raised its mark above any that was over, and so above a successor's. It now never does, and a new mark's round starts from the clock, on which only progress depends.
-It also showed that a claim which came to nothing can stop the other member, if the claimant restarts in that round. That takes a successor for that member, which was then rightly told that it is replaced.
+To mend one of those a sole member at first raised its mark above any that was over, and so above a successor's. It now never does, and a new mark's round starts from the clock. [A sole member still goes on if the relays have forgotten](relays-forget-a-successor.md).
+[Two needless losses](half-is-lost-needlessly.md) are open.
 What is assumed is that a relay which has been taken out of the cluster file has stopped.
 
 **Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and the other members' for about eight answers a second from each site.

@@ -9,7 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Two kinds of decision need no majority, so the relays are their witnesses (witness.go). No clock has a part in their safety.
+// Two kinds of decision need no majority, so the relays are their witnesses (witness.go). No timer has a part in their safety.
 //
 // Half of the members decide a round alone if the other half seems to have gone. But that half may live, and think the same of
 // this one. So a delegate first leaves its claim with its own relays and the other half's, and then asks again whether they keep
@@ -17,7 +17,7 @@ import (
 // answers, or all the other half's, to come from lives that it knew before the other half could have claimed: that half has said so, by vouching for them.
 // If there are too few of those, the job is lost. model/fence.pml checks this.
 //
-// A sole member asks its site's relays before each commit whether they still keep its mark.
+// A sole member asks its site's relays before each commit whether they still keep its mark. It goes on if they have forgotten all marks.
 
 // panel is the relays of its site that a delegate counts on, and that others must reach to go on without it. One that has
 // fallen silent is dropped. Until the other members are known to have heard so, the delegate needs half of both panels.

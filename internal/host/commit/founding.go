@@ -11,7 +11,8 @@ import (
 // A job may have grown beyond the sites that its founders list. So before they found one they ask every other
 // host of the cluster whether it is running. A host that does not answer is most likely not running at all, and
 // cannot be waited for. So its site's relays must answer for it: they have the mark of any that has a seat (witness.go), and that one
-// is waited for. If they have forgotten, and it was only cut off, there are two jobs, and the younger ends as soon as they meet.
+// is waited for. If they have forgotten, other sites' marks may still name that site. If all have, and it was only cut off,
+// there are two jobs, and the younger ends as soon as they meet.
 
 // askTime is how long hosts have to answer, once there is a path to their site: several tries on the longest links.
 const askTime = 3 * time.Second
@@ -103,8 +104,15 @@ func (d *delegate) mayRunAt(site mesh.Site, silent []mesh.Host) Fault {
 	if answers := d.answers(d.mostOf(site)); site != e.cfg.Self.Site && len(answers) > 0 && !slices.ContainsFunc(answers, witness.answered) {
 		return Fault{site, Silent, "it cannot be reached, and the job may be running there; if it is gone for good, take it out of the cluster file"}
 	}
-	if h, ok := d.marked(site); ok && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
+	last := d.lastMark(site)
+	if h := (mesh.Host{Site: site, ID: last.Host}); last.Round != 0 && !last.Over && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
 		return hostFault(h, Silent, "had a seat in a job of this name, and may still run it; start an agent there, take it out of the cluster file, or use another name")
+	}
+	for other := range mesh.Site(len(e.cfg.Cluster.Hosts())) {
+		if last.Round == 0 && site != e.cfg.Self.Site && d.lastMark(other).Sites.Has(site) {
+			return Fault{site, Silent, "it had a seat in a job of this name, and its relays have forgotten at which host; " +
+				"start an agent on each of its hosts, take them out of the cluster file, or use another name"}
+		}
 	}
 	return Fault{}
 }
@@ -112,8 +120,8 @@ func (d *delegate) mayRunAt(site mesh.Site, silent []mesh.Host) Fault {
 // takesPlace reports whether this founder can be sure that no earlier process in its place commits alone any more.
 func (d *delegate) takesPlace() bool {
 	e, site := d.host, d.host.cfg.Self.Site
-	_, taken := d.marked(site)
-	d.succeeds = d.succeeds || taken || e.cfg.Self != e.ownFirst()
+	last := d.lastMark(site)
+	d.succeeds = d.succeeds || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst()
 	const purpose = "a job is founded" + anyLife
 	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
 	if !d.awaited.exists() && d.succeeds {

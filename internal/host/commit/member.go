@@ -95,7 +95,7 @@ func New(cfg Config, now time.Time) *Member {
 		cfg.Patience = DefaultPatience
 	}
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
-	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{keepers: map[uint8]uint64{}}}
+	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{before: map[uint8]earlier{}}}
 	m.calls, m.site = calls{m.act}, cfg.position()
 	m.settings = mix(0, cfg.Settings)
 	for _, hosts := range cfg.Hosts {

@@ -9,24 +9,33 @@ import (
 
 // A fixed job's past is in its hosts, and those that restart take it from any that has not. That one may have been replaced
 // long ago, by a process that cannot be heard now. So each host leaves a mark at its site's relays when it first enters a view,
-// and asks for it before it helps to form another. It stops if a relay that once kept its mark has put another process's in its place.
+// renews it now and then, and asks for it before it helps to form another. It stops if a relay has taken a later process's since.
 
 // tenure is a member's dealings with its relays.
 type tenure struct {
 	number  uint64 // of the last inquiry
 	asked   time.Time
-	highest uint64           // round of any mark that it heard of before it had joined
-	mark    wire.Note        // of round zero until it has
-	first   uint64           // the first inquiry that carried it
-	keepers map[uint8]uint64 // the relays that have kept it, and in which life
-	awaited uint64           // the inquiry whose answer it needs
-	view    uint64           // the last that has ended
+	highest uint64            // round of any mark that it heard of before it had joined
+	mark    wire.Note         // of round zero until it has
+	first   uint64            // the first inquiry that carried it
+	kept    bool              // by some relay
+	before  map[uint8]earlier // by relay
+	awaited uint64            // the inquiry whose answer it needs
+	view    uint64            // the last that has ended
 }
+
+// earlier is what a relay held when it was first heard, or last kept this member's mark. Whatever it takes after that is new.
+type earlier struct {
+	life, round uint64
+}
+
+// renewers is about how many of a site's hosts renew their marks in each inquiryRepeat.
+const renewers = 4
 
 // vetted reports whether a relay has answered since this member's view ended, or none could have news of a successor.
 func (m *Member) vetted() bool {
 	t := &m.tenure
-	return len(t.keepers) == 0 || (t.view == m.view.id && t.awaited == 0)
+	return !t.kept || (t.view == m.view.id && t.awaited == 0)
 }
 
 // inquire asks the relays, if this member has joined or left a view since they last answered.
@@ -36,14 +45,18 @@ func (m *Member) inquire() {
 	case m.cfg.Inquire == nil || m.failure != healthy || m.leaving:
 		return
 	case m.hasJoined && t.mark.Round == 0:
-		t.mark = wire.Note{Key: tenureKey(m.cfg.Self), Round: t.highest + 1, Host: m.cfg.Self.ID, Process: m.cfg.Process}
+		t.mark = wire.Note{Key: tenureKey(m.cfg.Self), Round: roundAbove(m.now, t.highest), Host: m.cfg.Self.ID, Process: m.cfg.Process}
 		t.first = t.number + 1
 	case m.hasJoined && !m.inView() && t.view != m.view.id:
 		t.view = m.view.id
 	case t.number == 0:
 		t.mark.Key = tenureKey(m.cfg.Self)
 	default:
-		if t.awaited != 0 && m.reachedOrWakeAt(t.asked.Add(m.cfg.heartbeat())) {
+		repeat := m.cfg.heartbeat()
+		if t.awaited == 0 {
+			repeat = inquiryRepeat * time.Duration(1+len(m.cfg.Hosts[m.site])/renewers)
+		}
+		if m.reachedOrWakeAt(t.asked.Add(repeat)) {
 			m.askRelays()
 		}
 		return
@@ -70,12 +83,14 @@ func (m *Member) Answered(now time.Time, _ mesh.Site, answer wire.Inquiry) {
 	if answer.Asker != m.cfg.Incarnation || len(answer.Notes) != 1 {
 		return
 	}
-	switch n := answer.Notes[0]; {
+	n := answer.Notes[0]
+	was, heard := t.before[answer.Relay]
+	switch {
 	case t.mark.Round == 0:
-		t.highest = max(t.highest, n.Round)
-	case n == t.mark:
-		t.keepers[answer.Relay] = answer.Life
-	case t.keepers[answer.Relay] == answer.Life && n.Round > t.mark.Round && n.Process != t.mark.Process:
+		t.highest, t.before[answer.Relay] = max(t.highest, n.Round), earlier{answer.Life, n.Round}
+	case n == t.mark || !heard:
+		t.kept, t.before[answer.Relay] = t.kept || n == t.mark, earlier{answer.Life, n.Round}
+	case was != earlier{answer.Life, n.Round} && n.Round > t.mark.Round && n.Process != t.mark.Process:
 		m.Dismiss()
 	}
 	if t.awaited != 0 && answer.Number >= t.awaited {

@@ -12,7 +12,7 @@ import (
 
 // Where no majority of members can settle who goes on, relays do, by the notes that they keep (package notebook).
 // A delegate leaves two kinds. Its mark, at its own site, says that it has a seat: a founder finds the job by
-// that (founding.go), and a delegate finds that it has been replaced. Its claim, at every member's site, says
+// that (founding.go), and a delegate finds that it has been replaced. Its claim, there and at the other half's sites, says
 // that its half of the members means to decide a round alone (alone.go).
 //
 // A process needs half of its own relays, and most of those of a process that it takes over from. So the two share one.
@@ -53,6 +53,7 @@ type witnesses struct {
 	marked  uint64             // the first inquiry that carried it
 	kept    bool               // some relay has kept it
 	meek    bool               // half have, and this delegate may have been replaced since
+	named   mesh.SiteSet       // by the mark, when it was last sent
 	rival   uint64             // the highest round of any other's
 }
 
@@ -83,7 +84,7 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 	}
 	w.answers[name] = is
 	for _, n := range is.notes {
-		if site == e.cfg.Self.Site && n.Sites == 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round) {
+		if site == e.cfg.Self.Site && n.Process != 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round) {
 			w.rival = max(w.rival, n.Round)
 		}
 	}
@@ -152,8 +153,7 @@ func (d *delegate) setMark(holds, current bool) {
 	w := &d.witnesses
 	switch held := w.mark.Round != 0 && !w.mark.Over; {
 	case holds && (!held || (current && w.rival >= w.mark.Round)):
-		// The clock only helps it above an earlier mark at a relay that has not been heard.
-		w.mark = wire.Note{Round: max(w.mark.Round, w.rival, uint64(max(d.host.post.now.Unix(), 0))) + 1, Host: d.host.cfg.Self.ID, Process: d.host.cfg.Process}
+		w.mark = wire.Note{Round: roundAbove(d.host.post.now, max(w.mark.Round, w.rival)), Host: d.host.cfg.Self.ID, Process: d.host.cfg.Process}
 		w.marked, w.kept, w.meek = w.askAgain(), held && w.kept, false
 	case held && !holds:
 		w.mark.Over, w.marked = true, w.askAgain()
@@ -162,13 +162,28 @@ func (d *delegate) setMark(holds, current bool) {
 	w.meek = !current && (w.meek || d.enough(d.halfOfOwn(), d.keepsMark))
 }
 
+// roundAbove returns a new mark's round. The clock helps it above an earlier mark that has not been seen, or that the relays have forgotten.
+func roundAbove(now time.Time, seen uint64) uint64 { return max(seen, uint64(max(now.Unix(), 0))) + 1 }
+
 func (d *delegate) ownMark() wire.Note {
 	mark := d.witnesses.mark
 	mark.Key = markKey(d.host.ownFirst())
 	return mark
 }
 
-func (d *delegate) keepsMark(w witness) bool { return w.note(d.ownMark().Key) == d.ownMark() }
+func (d *delegate) keepsMark(w witness) bool {
+	n := w.note(d.ownMark().Key)
+	n.Sites = 0
+	return n == d.ownMark()
+}
+
+// members returns the sites that a mark names: those that may still run the job when this one no longer knows of it.
+func (d *delegate) members() mesh.SiteSet {
+	if r := &d.host.record; !d.witnesses.mark.Over || !r.steps.finished() {
+		return r.sites()
+	}
+	return 0
+}
 
 // superseded reports whether most of the site's relays keep another's mark in place of this delegate's.
 func (d *delegate) superseded() bool {
@@ -198,16 +213,19 @@ func (d *delegate) inquire() {
 	if len(w.answers) == 0 || d.endsMark() || (d.awaited.exists() && e.Knows()) {
 		repeat = e.post.interval(false)
 	}
-	if e.cfg.Inquire == nil || e.post.now.Sub(w.asked) < repeat {
+	if e.cfg.Inquire == nil || (e.post.now.Sub(w.asked) < repeat && d.members() == w.named) {
 		return
 	}
 	d.reviewPanel()
-	w.asked = e.post.now
+	w.asked, w.named = e.post.now, d.members()
 	w.number++
 	sites, notes := mesh.SetOf(own), []wire.Note(nil)
 	switch {
 	case !e.Knows():
-		sites, notes = sites|sitesOf(d.unasked), []wire.Note{{Key: markKey(e.ownFirst())}}
+		notes = []wire.Note{{Key: markKey(e.ownFirst())}}
+		if len(d.unasked) > 0 {
+			sites = 1<<len(e.cfg.Cluster.Hosts()) - 1
+		}
 	case d.bid.round == e.record.round:
 		sites, notes = sites|(e.record.sites()&^d.bid.half), []wire.Note{d.claimNote()}
 	case e.standing.seat != 0: // should its own relays forget, the other members' may do
@@ -233,7 +251,7 @@ func (d *delegate) inquire() {
 // marks returns this delegate's, under the key of every host that might found the job again.
 func (d *delegate) marks() []wire.Note {
 	mark := d.ownMark()
-	mark.Meek = d.witnesses.meek
+	mark.Sites, mark.Meek = d.members(), d.witnesses.meek
 	marks := []wire.Note{mark}
 	for _, first := range d.host.record.delegates {
 		if mark.Round != 0 && first != d.host.ownFirst() {
@@ -244,16 +262,15 @@ func (d *delegate) marks() []wire.Note {
 	return marks
 }
 
-// marked returns the host that a site's relays last knew to have a seat in a job of this name and first host, unless it has left.
-func (d *delegate) marked(site mesh.Site) (h mesh.Host, ok bool) {
-	var last wire.Note
+// lastMark returns the latest that a site's relays keep of a job of this name and first host. It is of round zero if they keep none.
+func (d *delegate) lastMark(site mesh.Site) (last wire.Note) {
 	for _, w := range d.answers(d.mostOf(site)) {
 		n := w.note(markKey(d.host.ownFirst()))
 		if order := cmp.Compare(n.Round, last.Round); order > 0 || (order == 0 && n.Over && n.Process == last.Process) {
 			last = n
 		}
 	}
-	return mesh.Host{Site: site, ID: last.Host}, last.Round != 0 && !last.Over
+	return last
 }
 
 func sitesOf(hosts []mesh.Host) (sites mesh.SiteSet) {

@@ -47,5 +47,6 @@ func displaces(n, kept wire.Note) bool {
 	case n.Meek && kept.Round != 0 && !kept.Over && n.Process != kept.Process:
 		return false
 	}
-	return n.Round > kept.Round
+	revises := n.Process != 0 && n.Process == kept.Process && n.Round == kept.Round && !kept.Over
+	return n.Round > kept.Round || revises
 }

@@ -18,6 +18,7 @@ func TestWhichNoteIsKept(t *testing.T) {
 		"another of a higher round":  {wire.Note{Round: 3, Process: 2}, true},
 		"a meek one of a higher":     {wire.Note{Round: 3, Process: 2, Meek: true}, false},
 		"another's end, of a higher": {wire.Note{Round: 3, Process: 2, Over: true}, false},
+		"its own, revised":           {wire.Note{Round: 2, Process: 1, Sites: 3}, true},
 		"its own end":                {wire.Note{Round: 2, Process: 1, Over: true}, true},
 	} {
 		var b Book

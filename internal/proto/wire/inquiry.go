@@ -16,9 +16,9 @@ type Inquiry struct {
 // Note is what a relay keeps for a job under one key. One of round zero only asks what that is.
 type Note struct {
 	Key, Round uint64
-	Sites      mesh.SiteSet // that it speaks for, or
-	Host       uint16       // the host and
-	Process    uint32       // the process, as in mesh.Ended
+	Sites      mesh.SiteSet // that it is about
+	Host       uint16       // a mark's host, and
+	Process    uint32       // its process, as in mesh.Ended
 	Over       bool         // that has given up its seat
 	Meek       bool         // it is never to displace another process's that is not over
 }

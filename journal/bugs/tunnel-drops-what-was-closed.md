@@ -11,6 +11,6 @@ What cannot be delivered, as to a host whose process has ended, makes `Finish` f
 A second check showed that a kernel also gives up on a closed socket's unsent data, after six minutes. So a forwarder that is finishing and cannot send takes that into memory.
 
 **Cost.** A closed connection with bytes holds its place until its far host starts. `Stats` gains `Awaited`.
-At the end a blocked connection may take up to 64 MiB. Before the end, a closed socket whose data stands still for six minutes is reset, as on a direct connection.
+At the end a blocked connection may take up to 64 MiB. [Before the end, that case is open.](closed-socket-outlasts-its-kernel.md)
 
 **Test.** Those in `internal/run/apitest/finish_linux_test.go`.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/run/forward"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -165,11 +166,20 @@ func TestAFinishingForwarderSaysWhatItCouldNotGiveToAHostThatEnded(t *testing.T)
 // A kernel gives up on a closed socket whose data has not moved for six minutes; here, for five seconds.
 func TestAFinishingForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
 	t.Parallel()
-	t.Run("behind a late reader", func(t *testing.T) { floodAndFinish(openHalfTunnel(t, floodedHost), true) })
-	t.Run("before the far host runs", func(t *testing.T) { floodAndFinish(openHalfTunnel(t, floodingHost), false) })
+	t.Run("behind a late reader", func(t *testing.T) { floodAndClose(openHalfTunnel(t, floodedHost), true, (*halfTunnel).finish) })
+	t.Run("before the far host runs", func(t *testing.T) { floodAndClose(openHalfTunnel(t, floodingHost), false, (*halfTunnel).finish) })
 }
 
-func floodAndFinish(u *halfTunnel, connected bool) {
+func TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
+	known.Issue(t, "closed-socket-outlasts-its-kernel", "connection reset by peer")
+	floodAndClose(openHalfTunnel(t, runningHost), false, func(*halfTunnel) <-chan error {
+		done := make(chan error)
+		close(done)
+		return done
+	})
+}
+
+func floodAndClose(u *halfTunnel, connected bool, then func(*halfTunnel) <-chan error) {
 	p := &program{TCPConn: u.write(nil).(*net.TCPConn)}
 	var accepted net.Conn
 	if connected {
@@ -182,7 +192,7 @@ func floodAndFinish(u *halfTunnel, connected bool) {
 	}
 	rawio.Control(p, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })
 	p.Close()
-	done := u.finish()
+	done := then(u)
 	time.Sleep(8 * time.Second)
 	if !connected {
 		u.startFarHost()

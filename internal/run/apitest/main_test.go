@@ -46,6 +46,7 @@ const (
 	bereftHost
 	floodedHost
 	floodingHost
+	runningHost
 	absentHost
 	hostsPerSite
 )

@@ -509,3 +509,54 @@ func TestAClaimThatCameToNothingStopsNobody(t *testing.T) {
 		s.goOn(sites[1], s.train(0, 0, cfg))
 	})
 }
+
+func TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown(t *testing.T) {
+	known.Issue(t, "half-is-lost-needlessly", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		sites[1].kill()
+		power := s.stopRelays(1, 0, 1)
+		for id := range 2 {
+			s.stopRelays(0, id)()
+			time.Sleep(10 * time.Second)
+		}
+		power()
+		s.goOn(sites[0], s.train(1, 0, cfg))
+	})
+}
+
+func TestASoleMemberGoesOnAsItsRelaysDieInTurn(t *testing.T) {
+	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they commit")
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(3)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		for id := range 2 {
+			s.stopRelays(0, id)
+			time.Sleep(10 * time.Second)
+		}
+		s.keepCommitting(sole)
+	})
+}
+
+func TestARunIsFoundedAgainBesideARelayThatIsLongDead(t *testing.T) {
+	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they go on")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		s.stopRelays(1, 0)
+		for range 2 {
+			for _, p := range s.trainAll(elasticAt("ab", 1)) {
+				p.kill()
+			}
+		}
+	})
+}
+
+func TestAJobIsFoundedWhileAnUnlistedSiteIsDown(t *testing.T) {
+	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they go on")
+	onStage(t, 3, 1, func(s *stage) {
+		s.split(2)
+		s.trainAll(elasticAt("ab", 1))
+	})
+}

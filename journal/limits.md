@@ -38,9 +38,9 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 
 - **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
   Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
-- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
+- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives, most of A's at once.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
   Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting. Half of four or six [is lost in more cases than this](bugs/half-is-lost-needlessly.md).
-- **A sole member waits while it has under half of its relays.** They may have died, or have a successor beside them which sees only that the rest have.
+- **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
 - **A founder waits for a silent host that had a seat in a job of its name, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
 
 These were added later.
@@ -84,7 +84,7 @@ This one, too, has yet to be read by anyone else.
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [a successor that the relays have forgotten](bugs/relays-forget-a-successor.md); [a half that is lost needlessly](bugs/half-is-lost-needlessly.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md);
+[A ring of one-way links](bugs/ring-of-one-way-links.md); [a successor that the relays have forgotten](bugs/relays-forget-a-successor.md); [a wait for relays](bugs/elastic-job-waits-for-relays.md); [a half that is lost needlessly](bugs/half-is-lost-needlessly.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md);
 and a loss [beside an idle host](bugs/lost-beside-an-idle-host.md), or [of a rank at every site](bugs/every-site-loses-a-rank.md).
 
 ## Not yet settled

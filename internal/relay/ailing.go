@@ -31,6 +31,7 @@ func (o *Outlet) Paired(far uint8) {
 		o.partner, o.partnerSickAt = far, time.Time{}
 		o.quest.untried = true
 	}
+	o.record.mute, o.record.muteSince = true, time.Time{}
 }
 
 // checkAiling decides whether the lane is ailing.

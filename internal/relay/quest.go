@@ -71,8 +71,14 @@ func (o *Outlet) noteRow(now time.Time) {
 	if now.Sub(q.seenAt) >= seenPeriod {
 		q.seen, q.seenAt = [2]mesh.HostSet{nil, q.seen[0]}, now
 	}
-	if now.Sub(o.relay.site.written[o.to]) < mesh.RowLife {
-		q.seen[0].AddAll(o.relay.site.rows[o.to].Hosts)
+	if now.Sub(o.relay.site.written[o.to]) >= mesh.RowLife {
+		return
+	}
+	row := &o.relay.site.rows[o.to]
+	q.seen[0].AddAll(row.Hosts)
+	beyond := func(far uint8) bool { return !q.sought.has(far) }
+	if now.Before(q.until) && slices.ContainsFunc(row.Relays, q.sought.has) && slices.ContainsFunc(row.Relays, beyond) {
+		q.until = now // the site is whole again
 	}
 }
 

@@ -52,3 +52,28 @@ func TestAHostThatItsRowLacksIsSoughtOnlyAmongTheRelaysThatItLacksToo(t *testing
 		t.Error("it is left before the lane back can have found its way")
 	}
 }
+
+func TestAPartnerThatTakesCallsAndAnswersNoPingIsCalledLast(t *testing.T) {
+	r := newRig(t)
+	r.Outlet(2).Paired(1)
+	r.setLane(2, false)
+	r.now = r.now.Add(6 * time.Second)
+	r.setLane(2, false)
+	if !r.Outlet(2).Shuns(r.now, 1) {
+		t.Error("it is still trusted")
+	}
+}
+
+func TestAQuestEndsWhenTheSiteIsWholeAgain(t *testing.T) {
+	r := newRig(t)
+	o := r.Outlet(2)
+	r.pair(1)
+	r.site.rows[2].Relays, r.site.written[2] = []uint8{1}, r.now.Add(trialTime)
+	r.askElsewhere(trialTime)
+	sought := o.Sought(r.now, 0)
+	r.site.rows[2].Relays = []uint8{0, 1}
+	o.noteRow(r.now)
+	if !sought || o.Sought(r.now, 0) {
+		t.Error("one side is still preferred, so lanes would not return to their own partners")
+	}
+}

@@ -19,6 +19,8 @@ const (
 	// It is given failingRest, and then another try. The partner is called last for blameTime.
 	failingRest = 20 * time.Second
 	blameTime   = 2 * time.Minute
+	// A partner that takes the call, and then answers no ping for muteTime, is blamed too.
+	muteTime = 5 * time.Second
 	// A lane that has found no better partner in searchTime has none that is not blamed.
 	searchTime = 2 * partner.ReturnEvery
 )
@@ -30,6 +32,8 @@ type record struct {
 	lossy        bool    // in the period before
 	falls        lane.Falls
 	failingUntil time.Time
+	mute         bool      // the lane has not been up since it was paired
+	muteSince    time.Time // its first report
 
 	blamed map[uint8]time.Time // when each far relay last was
 }
@@ -45,6 +49,14 @@ func (o *Outlet) judge(now time.Time, s lane.State) {
 		lossy := c.sent >= failingBytes && c.lost > failingLoss*c.sent && !s.Queued()
 		failing = failing || (lossy && c.lossy)
 		c.since, c.sent, c.lost, c.lossy = now, 0, 0, lossy
+	}
+	if c.muteSince.IsZero() {
+		c.muteSince = now
+	}
+	c.mute = c.mute && !s.Up
+	if c.mute && now.Sub(c.muteSince) >= muteTime { // it would be given up, and then be called first again
+		c.mute = false
+		o.blamePartner(now)
 	}
 	if failing {
 		c.failingUntil, c.falls, c.lossy = now.Add(failingRest), lane.Falls{}, false

@@ -4,6 +4,6 @@
 
 **Cause.** The buffer must drain before any lane is answered, which takes most of a minute. Lanes then come up one by one, each takes a chunk, and so each chunk takes several times as long and they arrive out of order.
 
-**Open.** Keeping a host to the trunk's first lane gained little, and would have kept it from leaving a relay that damages chunks.
+**Open.** Keeping a host to the trunk's first lane shortened that, and did not end it.
 
 **Test.** `TestACollapsedLinkCarriesSomethingEveryMinute`, which is expected to fail.

@@ -74,6 +74,13 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 // first returns the relay that should take m along p, and whether it has room. A message
 // avoids the relays that have failed it, but turns to a sick one only when it has failed many times.
 func (t *Transport) first(p *path, m *Message) (*access.Relay, bool) {
+	// Where the link crawls, chunks on other lanes would only share it, and each take that much longer.
+	if p.crawls() && m.Class != wire.Control && m.failures < desperateAfter {
+		relay, room := t.Access.First(p.sites, m.Class, nil)
+		if relay != nil && m.peer.ways.onlyLate(t.Access.TableAt, way{path: p, relay: relay}) {
+			return relay, room
+		}
+	}
 	relay, room := t.open(m.peer, p, m.Class, m.failedBy)
 	if relay == nil && len(m.failedBy) > 1 {
 		m.failedBy = m.failedBy[len(m.failedBy)-1:]

@@ -97,6 +97,13 @@ type scouting struct {
 
 func (s *scouting) isLost(w way) bool { return s.lost > 0 && s.byWay[w] != nil && s.byWay[w].lost }
 
+// onlyLate reports whether all that is against a way may be a slow link's queue.
+func (s *scouting) onlyLate(now time.Time, w way) bool {
+	const longestQueue = 15 * time.Second
+	tr := s.byWay[w]
+	return tr == nil || (!now.Before(tr.suspendedUntil) && (tr.first == 0 || now.Sub(tr.since) < longestQueue))
+}
+
 func (s *scouting) setLost(tr *trial, lost bool) {
 	switch {
 	case lost && !tr.lost:

@@ -216,12 +216,12 @@ func (s *Search[R]) beginRound(now time.Time) {
 // that is alone is left for the next that answers; should all be alone, each gets its turn.
 // A sick one is left for any that is well, and is itself called last.
 func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
-	all := s.site.Candidates()
-	well := slices.DeleteFunc(slices.Clone(all), s.site.Sick)
+	candidates := s.site.Candidates()
+	well := slices.DeleteFunc(slices.Clone(candidates), s.site.Sick)
 	others := slices.DeleteFunc(slices.Clone(well), s.site.Sought)
 	sought := without(well, others)
 	well = slices.Concat(sought, others)
-	all = slices.Concat(well, without(all, well))
+	all := slices.Concat(well, without(candidates, well))
 	if s.partner == nil {
 		return all, true
 	}
@@ -230,8 +230,9 @@ func (s *Search[R]) worthCalling(now time.Time) (relays []R, aloneToo bool) {
 		return s.others(all, i), true
 	case i >= len(well):
 		return well, false
-	case s.awaitsLull(now), i >= 0 && i < len(sought):
-	case len(sought) > 0:
+	case s.awaitsLull(now):
+	case i >= 0 && i < len(sought) && all[0] != candidates[0]: // as good as any but its own partner
+	case len(sought) > 0 && (i < 0 || i >= len(sought)):
 		return sought, false
 	case i != 0 && len(all) > 0:
 		return all[:1], false

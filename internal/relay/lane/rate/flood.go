@@ -32,6 +32,33 @@ const bloatTime = time.Second
 type bloat struct {
 	usual time.Duration
 	since time.Duration // when it grew; 0 if it has not
+	queue time.Duration // that any lane last met
+	worst time.Duration // the same, when the link last had a lane
+}
+
+// The buffer may have drained by the time that a lane is answered. The sign is then that the last news was
+// of a queue of lastQueue or more, and that no lane worked for silentTime after it.
+const (
+	lastQueue  = 500 * time.Millisecond
+	silentTime = 10 * time.Second
+)
+
+// resume is called before each decision. Even with no such news, a probe could only fill a buffer that has just drained.
+func (l *Link) resume(clock time.Duration) {
+	switch {
+	case clock-l.trunk.Clock <= silentTime || l.mode == starting:
+	case l.bloat.worst >= lastQueue:
+		l.startAgain()
+		l.probe.next = clock + silentTime
+	case l.capacity > leastPulsing && l.trunk.Clock != 0:
+		l.probe.next = clock + silentTime
+	}
+	l.bloat.worst = l.bloat.queue
+}
+
+func (l *Link) startAgain() {
+	l.setCapacity(leastRate)
+	l.become(own)
 }
 
 // watchRoundTrip starts a link again from the least rate if its round trip stays that long.
@@ -40,19 +67,21 @@ func (l *Link) watchRoundTrip() {
 	switch {
 	case t.RTT == 0:
 	case b.usual == 0 || t.RTT < b.usual+bloatTime:
-		*b = bloat{usual: t.RTT}
+		b.usual, b.since = t.RTT, 0
 	case b.since == 0:
 		b.since = t.Clock
 	case (t.Clock - b.since).Abs() >= bloatTime:
-		*b = bloat{usual: t.RTT}
-		l.setCapacity(leastRate)
-		l.become(own)
+		b.usual, b.since = t.RTT, 0
+		l.startAgain()
 	}
 }
 
 // takeLate takes any slot, whether or not it can still be judged.
 func (l *Link) takeLate(clock time.Duration, s mesh.Slot) {
 	f := &l.flood
+	if s.Timed {
+		l.bloat.queue = s.Queue
+	}
 	if clock-time.Duration(s.Number)*mesh.SlotTime < floodTime {
 		return
 	}

@@ -173,6 +173,7 @@ func (l *Link) Learn(t Trunk) {
 			*at -= back
 		}
 	}
+	l.resume(t.Clock)
 	l.trunk = t
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)

@@ -40,22 +40,17 @@ func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
 	return list[:min(len(list), mesh.MaxEnded)]
 }
 
-type bequest struct {
-	mesh.Will
-	at time.Time
-}
+func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }
 
 // KeepWill records what a host has left, for other hosts to read in the site's row.
 func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
-	others := slices.DeleteFunc(r.site.bequests, func(b bequest) bool { return b.Will == will })
-	r.site.bequests = slices.Insert(others[:min(len(others), mesh.MaxWills-1)], 0, bequest{will, now})
+	will.Kept = minutes(now)
+	r.site.wills = mesh.LatestWills(r.site.wills, []mesh.Will{will})
 }
 
-func (r *Relay) wills(now time.Time) (list []mesh.Will) {
-	for _, b := range r.site.bequests {
-		if now.Sub(b.at) < willLife {
-			list = append(list, b.Will)
-		}
-	}
-	return list
+// wills returns those to report. Every relay keeps what the row has, so they outlast all but the restart of the whole site at once.
+func (r *Relay) wills(now time.Time) []mesh.Will {
+	s, oldest := &r.site, minutes(now.Add(-willLife))
+	s.wills = slices.DeleteFunc(mesh.LatestWills(s.wills, s.rows[r.cfg.Site].Wills), func(w mesh.Will) bool { return w.Kept < oldest })
+	return s.wills
 }

@@ -201,7 +201,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
 			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
-			row.Wills = mesh.Merge(row.Wills, report.Row.Wills, mesh.MaxWills)
+			row.Wills = mesh.LatestWills(row.Wills, report.Row.Wills)
 			row.Sent.Add(report.Row.Sent)
 		}
 	}

@@ -45,7 +45,7 @@ type siteState struct {
 	parting   parting
 	clock     siteClock
 	endings   []ending
-	bequests  []bequest // the latest first
+	wills     []mesh.Will
 	scratch   []byte
 }
 

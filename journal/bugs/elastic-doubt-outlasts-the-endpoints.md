@@ -6,6 +6,8 @@
 
 **Open.** Not tried. A fixed job's will is five numbers. An elastic host can only adopt a whole record, with its members and exits, which is too large to lie in a row. A will for the one step would end the doubt, and leave the record behind it.
 
+A fixed job's host waits likewise if no site has a will for it: each endpoint closed with its relays out of reach, or those have since restarted all at once, or taken eight newer wills.
+
 **Cost.** None.
 
 **Test.** `TestAWillEndsADoubtInAnElasticJob` in `internal/host/endpoint`, expected to fail.

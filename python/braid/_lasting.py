@@ -65,7 +65,7 @@ class LastingConnection(Connection):
 
     def _hear(self, reply: dict[str, Any]) -> None:
         if reply.get("restarting"):
-            return self._move(reply["ticket"])
+            return self._move(reply.get("ticket"))
         request = self._unanswered[reply["id"]]
         if "error" not in reply and request.kind == "join":
             self._joined, join = request.packet, json.loads(request.packet)
@@ -74,15 +74,17 @@ class LastingConnection(Connection):
             self._segments.append(os.dup(request.fd))
         super()._hear(reply)
 
-    def _move(self, ticket: dict[str, Any]) -> None:
+    def _move(self, ticket: dict[str, Any] | None) -> None:
         log.warning("the Braid agent at %s has stopped; waiting for it to be started again", self.path)
         with suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)  # wakes a sender that it has stopped reading from
         with self._sending:
             self._moving = True
-        join = json.loads(self._joined)
-        join["job"]["ticket"] = ticket
-        while not self._rejoin(join):
+        joins = []  # without a ticket, the first is among the requests that were not answered
+        if ticket is not None:
+            joins.append(json.loads(self._joined))
+            joins[0]["job"]["ticket"] = ticket
+        while not self._rejoin(joins):
             if self._closed or self._why:
                 self._drop_sign()
                 self._socket.shutdown(socket.SHUT_RDWR)
@@ -93,12 +95,12 @@ class LastingConnection(Connection):
             for request in list(self._unanswered.values()):
                 write(self._socket, request.packet, request.fd)
 
-    def _rejoin(self, join: dict[str, Any]) -> bool:
+    def _rejoin(self, joins: list[dict[str, Any]]) -> bool:
         hello = {"type": "hello", "version": VERSION}
         with suppress(OSError):
             old, self._socket = self._socket, connect(self.path)
             old.close()
-            for request, fd in [(hello, None), *(({"type": "map"}, fd) for fd in self._segments), (join, None)]:
+            for request, fd in [(hello, None), *(({"type": "map"}, fd) for fd in self._segments), *((join, None) for join in joins)]:
                 if self._closed:  # perhaps before this socket was there to be shut
                     return False
                 write(self._socket, json.dumps(request).encode(), fd)

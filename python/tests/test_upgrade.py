@@ -14,7 +14,7 @@ import pytest
 from conftest import PATIENT, SITES, each, eventually, run_ranks, seats, together
 
 import braid
-from braid._connection import connect
+from braid._connection import _open, connect
 from braid._mail import Mailbox
 
 
@@ -156,6 +156,32 @@ def test_a_sender_that_goes_while_its_receivers_agent_is_away_is_missed(lab):
     with pytest.raises(braid.BraidError, match="has gone"):
         receiver.wait(receiver.receive(0, 0, 0, print), 60)
     receiver.close(0)
+
+
+def test_a_job_of_one_site_goes_on_only_if_its_hosts_agree(lab):
+    name, sockets = uuid.uuid4().hex, [lab.env("east", host)["BRAID_AGENT"] for host in range(2)]
+    jobs = each(lambda agent: braid.join(name, hosts={"east": [0, 1]}, rejoin=False, timeout=PATIENT, agent=agent), sockets)
+    with stopped(lab, "east/1"):
+        pass
+    each(braid.Job.barrier, jobs)
+    move = jobs[1]._connection._move
+    jobs[1]._connection._move = lambda ticket: move({**ticket, "outcomes": 0})
+    with stopped(lab, "east/1"):
+        pass
+    assert all(isinstance(error, braid.AbortedError) for error in together(braid.Job.barrier, jobs))
+    each(braid.Job.close, jobs)
+
+
+def test_a_join_that_is_waiting_goes_on_at_the_next_agent(lab, team):
+    team.options["rejoin"] = False
+    with ThreadPoolExecutor() as pool:
+        joining = [pool.submit(team.join_one, site) for site in SITES[1:]]
+        eventually(lambda: sum(r.kind == "join" for c in list(_open) for r in list(c._unanswered.values()) if not c._ended) == 2)
+        time.sleep(1)  # for the agent to read it
+        with stopped(lab, "north/0"):
+            pass
+        joining.append(pool.submit(team.join_one, "east"))
+        each(braid.Job.barrier, [job.result() for job in joining])
 
 
 def test_an_agent_that_dies_is_not_waited_for(lab, team):

@@ -17,7 +17,7 @@ import (
 	"github.com/braid-net/braid"
 )
 
-// Agents ask each other questions. No answer bears on what a step commits.
+// Agents ask each other questions.
 
 const (
 	askPort = 2
@@ -35,9 +35,9 @@ type question struct {
 }
 
 type answer struct {
-	Gone    bool   `json:"gone"`    // no rank has it, and none will come back for it
-	Present bool   `json:"present"` // in that roll call
-	Held    uint64 `json:"held"`    // the first step whose results are held back
+	Gone  bool   `json:"gone"`  // no rank has it, and none will come back for it
+	Label string `json:"label"` // in that roll call, if the host takes part
+	Held  uint64 `json:"held"`  // the first step whose results are held back
 }
 
 // A line is a stream between two agents.
@@ -102,11 +102,13 @@ func (a *agent) answer(l *line, born time.Time) {
 		j := a.jobs[q.Job]
 		a.mu.Unlock()
 		var reply answer
-		if q.Call != nil {
-			reply.Present = j != nil && j.isInCall(*q.Call)
-		} else if q.Hold == nil {
+		switch {
+		case q.Call == nil && q.Hold == nil:
 			reply.Gone = time.Since(born) > returnTime && !a.restarting.Load() && a.lacks(q, j)
-		} else if j != nil {
+		case j == nil:
+		case q.Call != nil:
+			reply.Label = j.labelIn(*q.Call)
+		default:
 			held, reply.Held = j, j.holdResults(l, *q.Hold)
 		}
 		_ = json.NewEncoder(l).Encode(reply) // if this fails, so does the next read

@@ -22,7 +22,11 @@ func (a *agent) handOver() {
 	a.mu.Lock()
 	a.restarting.Store(true)
 	for _, j := range a.jobs {
-		if j.mayPause() {
+		switch {
+		case !j.spec.Outlasts:
+		case !isClosed(j.joined) || j.joinErr != nil:
+			j.cancel() // before the other hosts can count on this one
+		default:
 			j.handedOver = true
 			jobs = append(jobs, &pauser{job: j, lines: map[braid.Addr]*line{}})
 		}
@@ -55,16 +59,20 @@ func (a *agent) handOver() {
 	a.await(context.Background(), &moving, func() string { return "the end of the ranks' streams" })
 }
 
-// isTooLateFor reports whether the agent began to stop before a job had been joined. Its ranks still have their last ticket.
-func (a *agent) isTooLateFor(j *job) bool {
+// isTooLateFor reports whether the agent began to stop before a job, which is nil if it has yet to be made, had been joined.
+func (a *agent) isTooLateFor(spec jobSpec, j *job) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return j.spec.Ticket != nil && a.restarting.Load() && !j.handedOver
+	return spec.Outlasts && a.restarting.Load() && (j == nil || !j.handedOver)
 }
 
-// mayPause is false for a job whose hosts are all at one site, since only sites' labels are compared.
-func (j *job) mayPause() bool {
-	return j.spec.Outlasts && isClosed(j.joined) && j.joinErr == nil && (len(j.lib.Sites()) > 1 || len(j.others()) == 0)
+// deferJoin leaves a join for the agent's successor to answer. A rank that has a ticket already tries that by itself.
+func (r *rank) deferJoin(spec jobSpec) (reply, error) {
+	if spec.Ticket == nil {
+		r.notify(nil)
+	}
+	<-r.ctx.Done()
+	return reply{}, r.ctx.Err()
 }
 
 // pause aborts the step at which the job is held. It reports whether the job has come to rest, at a step that all this host's ranks have reached.

@@ -205,14 +205,19 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if (spec.Outlasts && (!spec.NoRejoin || spec.MinSites > 0)) || (spec.Ticket != nil && !spec.Outlasts) {
 		return reply{}, errors.New("a ticket needs outlasts_agent, which is for a fixed job with no_rejoin")
 	}
+	if r.agent.isTooLateFor(spec, nil) {
+		return r.deferJoin(spec)
+	}
 	j, err := r.agent.admit(r.ctx, spec, index)
 	if err != nil {
 		return reply{}, err
 	}
 	r.job, r.localRank = j, index
-	if !r.outlives(j.joined) || r.agent.isTooLateFor(j) {
-		<-r.ctx.Done()
+	if !r.outlives(j.joined) {
 		return reply{}, r.ctx.Err()
+	}
+	if r.agent.isTooLateFor(spec, j) {
+		return r.deferJoin(spec)
 	}
 	if j.joinErr != nil {
 		return reply{}, j.joinErr

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -26,6 +27,9 @@ import (
 // pauseTag begins the reason for an abort that ranks do not see. As with departureTag, no rank can forge it.
 const pauseTag = "its agent is being restarted: "
 
+// differTag is the reason for which a roll call aborts, if a host hears another label than its own.
+const differTag = "the hosts' tickets differ"
+
 // Each host is asked whether it still has its ranks, first after soonestAsk, and in the end every latestAsk.
 const soonestAsk, latestAsk = 2 * time.Second, 8 * time.Second
 
@@ -44,7 +48,8 @@ type resumption struct {
 	holds   map[*line]hold // by who asked; nil for this agent
 	changed chan struct{}  // closed and replaced when any of this changes, or operations start
 
-	voted bool // in that call
+	voted bool   // in that call
+	label string // of that call
 
 	// At an agent that stops.
 	stopping time.Time // since when it has kept out of roll calls, if it does
@@ -131,7 +136,7 @@ func (s *step) callRoll() error {
 			return context.Cause(ctx)
 		case !ok || isDeparture(err):
 			return err
-		case aborted.Cause == braid.Diverged || aborted.Cause == braid.Mismatch:
+		case aborted.Cause == braid.Diverged || aborted.Cause == braid.Mismatch || hasTag(err, differTag):
 			return bereft(aborted.Site, "after an agent's restart, the ranks were not all at the same step")
 		}
 	}
@@ -145,7 +150,7 @@ func (j *job) takeRoll(ctx context.Context, label string) error {
 		return err
 	}
 	j.mu.Lock()
-	j.call = call
+	j.call, j.label = call, label
 	if j.lastWord != "" {
 		call.Abort(j.lastWord)
 	} else if !j.stopping.IsZero() {
@@ -153,7 +158,9 @@ func (j *job) takeRoll(ctx context.Context, label string) error {
 	}
 	j.mu.Unlock()
 	stop := drive.Go(ctx, func(ctx context.Context) {
-		j.awaitFirstHosts(ctx, call.Number())
+		if !j.confer(ctx, call.Number(), label) {
+			call.Abort(differTag)
+		}
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.voted = ctx.Err() == nil && j.stopping.IsZero()
@@ -174,26 +181,36 @@ func (j *job) takeRoll(ctx context.Context, label string) error {
 	return err
 }
 
-// awaitFirstHosts waits until each other site's first host, and this site's, has said that it is in a roll call, and not stopping.
-// If most of them restarted after the rest of the hosts had voted, the job would be lost.
-func (j *job) awaitFirstHosts(ctx context.Context, call uint64) {
-	firsts := slices.CompactFunc(j.others(), func(a, b braid.Addr) bool { return a.Site == b.Site })
-	each(firsts, func(host braid.Addr) {
-		if host.Site == j.self.Site && host.Host > j.self.Host {
-			return
-		}
-		for wait := 20 * time.Millisecond; !j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Call: &call}).Present; wait = min(2*wait, time.Second) {
-			if !sleep(ctx, wait) {
+// confer waits until each site's first host has said that it is in a roll call, and not stopping. If most of them restarted after the
+// other hosts had voted, the job would be lost. The library compares only sites' labels, so in a job of one site every host is asked.
+// It reports false if one has given another label.
+func (j *job) confer(ctx context.Context, call uint64, label string) bool {
+	hosts := j.others()
+	if len(j.lib.Sites()) > 1 {
+		hosts = slices.CompactFunc(hosts, func(a, b braid.Addr) bool { return a.Site == b.Site })
+		hosts = slices.DeleteFunc(hosts, func(h braid.Addr) bool { return h.Site == j.self.Site && h.Host > j.self.Host })
+	}
+	var differs atomic.Bool
+	each(hosts, func(host braid.Addr) {
+		for wait := 20 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+			heard := j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Call: &call}).Label
+			differs.CompareAndSwap(false, heard != "" && heard != label)
+			if heard != "" || !sleep(ctx, wait) {
 				return
 			}
 		}
 	})
+	return !differs.Load()
 }
 
-func (j *job) isInCall(number uint64) bool {
+// labelIn returns this host's label in a roll call, or "" if it takes no part in that.
+func (j *job) labelIn(number uint64) string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	return j.call != nil && j.call.Number() == number && j.stopping.IsZero()
+	if j.call == nil || j.call.Number() != number || !j.stopping.IsZero() {
+		return ""
+	}
+	return j.label
 }
 
 // bereft is the last outcome of a job that cannot be resumed.

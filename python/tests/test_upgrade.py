@@ -184,6 +184,28 @@ def test_a_join_that_is_waiting_goes_on_at_the_next_agent(lab, team):
         each(braid.Job.barrier, [job.result() for job in joining])
 
 
+def test_an_abort_that_is_asked_for_during_the_handover_keeps_its_reason(lab, team):
+    """The job is paused for west, so that only north's ticket can carry the abort."""
+    jobs = team.join(rejoin=False)
+    with stopped(lab, "west/0"):
+        step = jobs[2].step()
+        step.request_abort("its own reason")
+        with stopped(lab, "north/0"):
+            pass
+    for error in together(lambda end: end(), [jobs[0].barrier, jobs[1].barrier, step.commit]):
+        assert isinstance(error, braid.AbortedError) and "its own reason" in str(error), error
+
+
+@pytest.mark.xfail(strict=True, raises=braid.AgentError, reason="known issue: elastic-ranks-end-with-their-agent")
+def test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent(lab, team):
+    north = team.join(min_sites=2)[2]
+    with stopped(lab, "north/0"):
+        pass
+    eventually(lambda: isinstance(together(braid.locate, [team.sockets["north"]])[0], tuple))
+    with pytest.raises(braid.ExcludedError):
+        north.barrier()
+
+
 def test_an_agent_that_dies_is_not_waited_for(lab, team):
     north = team.join(rejoin=False)[2]
     lab.fault("kill", "host/north/0")

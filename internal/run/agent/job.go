@@ -52,7 +52,8 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 	first := newStep(j)
 	if t := spec.Ticket; t != nil {
 		first.index, j.commits, j.paused = t.Outcomes, t.Commits, true
-		if t.Spoilt {
+		if t.Abort != "" {
+			first.reason = t.Abort
 			first.spoilLocked()
 		}
 	}

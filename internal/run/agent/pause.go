@@ -172,7 +172,10 @@ func (j *job) giveTickets() {
 		r.writing.Unlock()
 	}
 	j.mu.Lock()
-	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Spoilt: s.spoiltLocked()}, j.overLocked()
+	if s.spoiltLocked() {
+		s.spoilLocked()
+	}
+	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason}, j.overLocked()
 	j.mu.Unlock()
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {

@@ -37,7 +37,7 @@ const soonestAsk, latestAsk = 2 * time.Second, 8 * time.Second
 type ticket struct {
 	Outcomes uint64 `json:"outcomes"` // that they have been told
 	Commits  uint64 `json:"commits"`  // among those
-	Spoilt   bool   `json:"spoilt"`   // their next step must abort
+	Abort    string `json:"abort"`    // why their next step must, if it must
 }
 
 // resumption is a job's part in that. The job's lock guards it.

@@ -520,7 +520,9 @@ def a_model_beside_calls_on_the_world_is_retried():
         with at_vote(1, abort, LAST), pytest.raises(braid.BraidError) as caught:
             backward(model)
         if not isinstance(caught.value, braid.AbortedError):
-            Path(STORE).with_name("refused").touch()
+            return Path(STORE).with_name("refused").touch()
+        backward(model)
+        check(model)
 
 
 def drift_is_found_in_frozen_parameters_and_after_a_join():

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import sys
 import warnings
+from unittest import mock
 
 import pytest
 import torch
@@ -207,6 +208,20 @@ def a_signal_among_shards_is_final():
     if not RANK % SHARDS:
         model[3].unshard()  # for the sake of later cases, which use the same group
     braid.torch.settle()
+
+
+def a_signal_at_one_of_two_shards_is_final():
+    """Its neighbour goes on, and waits for it in the next all-gather. Ranks that have differed so stay apart, so this case is the last."""
+    model, _ = with_hsdp()
+    if RANK % SHARDS:
+        with torch.no_grad(), mock.patch.object(Tap, "forward", lambda tap, x: x):
+            return loss(model, 0)
+    model[2].on_forward = interrupt
+    with pytest.raises(KeyboardInterrupt):
+        loss(model, 0)
+    with mock.patch("braid.torch._recovery._NEIGHBOURS_STOP", 0.5), pytest.raises(braid.BraidError, match="share this model's shards"):
+        braid.torch.settle()
+    model[3].unshard()
 
 
 def a_signal_at_one_site_sends_every_site_back():

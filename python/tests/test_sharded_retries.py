@@ -21,6 +21,7 @@ CASES = [
     "an_all_reduce_hook_is_refused",
     "shards_across_sites_are_retried",
     "pipelines_are_guarded",
+    "a_signal_at_one_of_two_shards_is_final",
 ]
 
 

@@ -65,13 +65,18 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
 - **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
   alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
 - **[An older checkpoint is not found before DDP's broadcast](bugs/older-checkpoint-under-ddps-broadcast.md) where the ranks hold just what a right script would have given them.** That is so if rank 0's site has loaded
-  one checkpoint more than all the others, which is how a script spreads one. It is so too if weights were written by hand, and the odd site is rank 0's, or there is only one other, or no other has two ranks: the same writes could have
-  been of each site's own random start. The sites then train one model, from the weights of rank 0.
+  one checkpoint more than all the others, which is how a script spreads one. It is so too for weights that PyTorch was not seen to read, unless they were loaded under one seed, or some ranks share them;
+  and for weights that were copied by hand, if the odd site is rank 0's or there is only one other. The same writes could have been of each site's own start. The sites then train one model, from the weights of rank 0.
 
 This one, too, has yet to be read by anyone else.
 
 - **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
+
+And this is of [a signal at one rank](bugs/one-rank-begins-again.md).
+
+- **A lone call that a script repeats while it still has its gradients, after a `settle()` outside its handler, is summed with the others' next.** In another run there was no signal, the script wanted only the count, and this is its next call, with
+  other values. Every rank has made the same calls in both, and the second must commit. The count says that the earlier call had committed, and the next reduced pass aborts.
 
 ## Not a broken promise
 

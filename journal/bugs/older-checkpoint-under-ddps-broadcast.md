@@ -5,10 +5,10 @@
 **Cause.** DDP's constructor gives every rank the weights of rank 0, as on Gloo. The sites then did train one model, though from different iterations of their data.
 
 **Fix.** Comparing all weights before the broadcast would stop every script that seeds each rank differently. So Braid notes what `load_state_dict()` and `dcp.load()` write (`_loaded.py`), and the constructor compares that.
-A value that the load left as it was, or that came from another live model, may be random, and counts only if all ranks have one seed. A rank that has loaded less often than rank 0 is taken to rely on the broadcast.
-For weights that are copied by hand, sites are compared if each one's ranks agree. [What is left](../limits.md#beyond-any-fix) looks just like a right script.
+A value that is not known to come from a file may be random, and counts only if the ranks have one seed, or some of them share it. A rank that has loaded less often than rank 0 is taken to rely on the broadcast.
+Weights that are copied by hand count in the same way, if `torch.load()` has read them, which a sample of their values shows. The first form took every copy for a checkpoint, and compared sites that had read nothing: an independent check found healthy scripts that it stopped. [What is left](../limits.md#beyond-any-fix) looks just like a right script.
 
-**Cost.** One more step in DDP's constructor. On a machine with an agent, every PyTorch program that loads a state dict reads its parameters twice more. Braid patches two methods of `Module`, and one function of DCP's.
+**Cost.** One more step in DDP's constructor. On a machine with an agent, every PyTorch program that loads a state dict reads its parameters twice more. Braid patches two methods of `Module`, one function of DCP's, and two of `torch.load()`'s.
 
 **Test.** `test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found`; `an_older_checkpoint_is_found_before_the_broadcast`, `a_checkpoint_that_is_copied_by_hand_is_found`
 and `what_the_broadcast_is_for_still_works` in `place_ranks.py`.

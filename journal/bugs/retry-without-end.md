@@ -10,7 +10,7 @@ does so too for different calls straight after a failure, and for timeouts that 
 The departure travels between agents as a tag in a requested abort's reason: a new cause on the wire would be refused by hosts of the last release,
 and `Restarted` has a meaning of its own in the protocol. The first form forgot all at any commit. An independent check then looped for ever with one lone
 call in each try, so an abort now also counts as a repeat if as many steps came before it as before the last. A second check showed that this ended a run whose checkpoint
-was too slow after every epoch, so timeouts add up only while no optimizer steps. Tries of varying length end after a hundred.
+was too slow after every epoch, so timeouts add up only while no optimizer steps. Tries of varying length end after a hundred, even if an optimizer steps in each and they differ.
 
 This also ends the suspected case in which one rank alone wraps DDP anew after a signal: its constructor's calls differ from the others', straight after a failure.
 

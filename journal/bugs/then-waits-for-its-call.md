@@ -8,6 +8,11 @@
 **Fix.** Callbacks have a thread of their own, and run in the order in which they were added (`_futures.py`). Calls that the caller makes meanwhile return at once, and are started behind them, so the order is
 the one that waiting gave. A callback is told of a failure, but only the caller may go on after it. `done()` raises, as `is_completed()` does. `collect_all()` gives a future of Braid's.
 
+An independent check broke the first form, which had one queue for each group. A callback's call on another group raced with the caller's, and another thread's callback took the trainer's steps: both gave wrong sums. So there is one
+queue for each calling thread. A callback that ran after an abort spoilt the retry, so one that does not look at its future forbids that. Leaving it out hung whoever waited for it. One that waits for a future of the script's own has no turn, and can make no call. One whose message has been overtaken raises.
+
+**Open.** So a call on another group also waits for the callback. Letting it pass would be right only if the callback makes no call there, which cannot be known before it has run.
+
 **Cost.** One more thread. A callback cannot retry its own call.
 
-**Test.** `test_a_callback_can_be_added_before_the_other_sites_have_called`; the last four cases of `place_ranks.py`.
+**Test.** `test_a_callback_can_be_added_before_the_other_sites_have_called`; the last seven cases of `place_ranks.py`; `test_a_callback_does_not_hold_up_another_group`, expected to fail.

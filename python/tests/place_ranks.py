@@ -6,6 +6,7 @@ import itertools
 import sys
 import threading
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from unittest import mock
@@ -101,6 +102,8 @@ def train_with_a_signal(kind, ways):
             except (Preempted, braid.AbortedError):
                 if "first" in ways:
                     clear()
+                if "in hand" in ways:
+                    braid.torch.settle()
             braid.torch.settle()
         optimizer.step()
         if "first" in ways:
@@ -112,6 +115,66 @@ def a_rank_that_begins_again_takes_all_back():
     for kind, way in itertools.product(("ddp", "hsdp", "fsdp"), ("first", "late zeros other", "count")):
         train_with_a_signal(kind, set(way.split()))
     train_with_a_signal("ddp", {"often"})
+    train_with_a_signal("ddp", {"often", "count"})
+    for kind in ("ddp", "hsdp"):
+        train_with_a_signal(kind, {"count", "late", "in hand"})
+
+
+def a_rank_that_begins_again_is_found_whatever_its_gradients():
+    """Most may be zero, or be cleared between the passes anyway; and inside a join no pass compares places."""
+    for way in ("zeros", "cleared", "join"):
+        model = DistributedDataParallel(nn.Sequential(*network(), *(nn.Linear(4, 4) for _ in range(6))) if way == "zeros" else network())
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        if way == "zeros":
+            nn.init.zeros_(model.module[-1].weight)
+            model.module[-1].register_forward_pre_hook(lambda module, inputs: inputs[0] * 0)
+        told = contextlib.nullcontext() if LAST and way == "join" else pytest.raises((braid.AbortedError, braid.DivergedError))
+        with model.join(enable=way == "join"):
+            with told:
+                for i in range(1 + (way != "join") + (way == "cleared") if LAST else 3):
+                    if LAST and i == 1:
+                        braid.torch.settle()
+                    if way == "cleared" or (LAST and i == 1):
+                        optimizer.zero_grad()
+                    loss(model, i).backward()
+                    if i == 1 and not LAST:
+                        optimizer.step()
+            braid.torch.settle()
+            optimizer.zero_grad()
+            if way == "join":
+                loss(model, 0).backward()
+        for _ in range(1 + len(way)):  # or the same abort at the same place would lose the job
+            dist.barrier()
+
+
+def a_lone_call_is_repeated_where_gradients_are_always_cleared():
+    model = wrap(network(), "ddp")
+    for _ in range(2):
+        loss(model, 0).backward()
+        model.zero_grad()
+    if LAST:
+        braid.torch.settle()  # after its handler has ended; and it begins again, while the others make their second call
+    with contextlib.suppress(braid.AbortedError):
+        dist.all_reduce(torch.tensor([1 if LAST else 2]))
+        return Path(STORE).with_name("summed").touch()
+    dist.all_reduce(torch.tensor([1]))
+
+
+def a_signal_during_the_last_commit_leaves_the_update():
+    model = wrap(network(), "ddp")
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    for iteration in range(2):
+        optimizer.zero_grad()
+        try:
+            with mock.patch.object(braid.torch.Sync, "commit", side_effect=Preempted) if LAST and iteration == 0 else contextlib.nullcontext():
+                loss(model, iteration).backward()
+        except Preempted:
+            braid.torch.settle()
+        except braid.AbortedError:
+            optimizer.zero_grad()
+            loss(model, iteration).backward()
+        optimizer.step()
+    check(optimizer, 2, 1)
 
 
 def held_passes_count_once_whoever_clears_them():
@@ -143,6 +206,12 @@ def settle_after_a_skipped_update_stops_nobody():
                 parameter.data.sub_(parameter.grad)
             if LAST:
                 braid.torch.settle()
+        model.zero_grad()
+        loss(model, 0).backward()
+        model.zero_grad()
+        if LAST:
+            braid.torch.settle()
+        dist.barrier()
 
 
 def layers_are_not_added_to_each_other():
@@ -277,15 +346,18 @@ def comparing_always():
 def frozen_parameters_differ_only_by_their_forward_pass():
     def update(module, inputs):
         module.counted.data += RANK
+        module.seldom.data += RANK * (next(passes) == 6)
         module.replaced.data = module.replaced + RANK
 
-    model = network()
-    model.counted, model.replaced, model.still = (nn.Parameter(torch.zeros(2), requires_grad=False) for _ in range(3))
+    model, passes = network(), itertools.count()
+    model.counted, model.replaced, model.seldom, model.still = (nn.Parameter(torch.zeros(2), requires_grad=False) for _ in range(4))
     model.register_forward_pre_hook(update)
     with comparing_always():
         model = wrap(model, "ddp")
         for _ in range(4):
             loss(model, 0).backward()
+            with torch.no_grad():
+                loss(model, 0), loss(model, 0), loss(model, 0)
         model.module.still.data += LAST
         with pytest.raises(braid.DivergedError, match="still at north"):
             loss(model, 0).backward()
@@ -294,10 +366,13 @@ def frozen_parameters_differ_only_by_their_forward_pass():
 def embeddings_differ_only_in_the_rows_that_were_scaled():
     torch.manual_seed(0)
     with comparing_always():
-        model = DistributedDataParallel(nn.Embedding(WORLD + 2, 4, max_norm=0.1))
+        model = DistributedDataParallel(nn.Embedding(2 * WORLD + 2, 4, max_norm=0.1))
         for iteration in range(4):
             model.zero_grad()
             model(torch.tensor([RANK])).sum().backward()
+            with torch.no_grad():
+                model(torch.tensor([WORLD + 2 + RANK]))
+            model.module.weight.grad[WORLD + 2 :] = 1  # as momentum would move them
             torch.optim.SGD(model.parameters(), lr=0.1).step()
             if RANK == 0:
                 model.module(torch.tensor([WORLD]))
@@ -370,10 +445,17 @@ def start_from(*loads):
 
 
 def an_older_checkpoint_is_found_before_the_broadcast():
-    for load in (plainly, through_dcp, lambda model, iteration: model.load_state_dict(saved(iteration), assign=True)):
+    def cast(model, iteration):
+        model.load_state_dict({name: value.double() for name, value in saved(iteration).items()})
+
+    for load in (plainly, through_dcp, cast, lambda model, iteration: model.load_state_dict(saved(iteration), assign=True)):
         start_from(lambda model: load(model, 1))
         with pytest.raises(braid.DivergedError, match="0.weight at north"):
             start_from(lambda model: load(model, 1 - LAST))
+        with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
+            start_from(lambda model: load(model, RANK))
+    with pytest.raises(braid.DivergedError, match="0.weight at north"):
+        start_from(lambda model: by_hand(model, 1 - LAST))
     for without in (0, WORLD - 1):
         with pytest.raises(braid.DivergedError):
             start_from(lambda model: RANK == without or plainly(model, 1))
@@ -389,6 +471,9 @@ def what_the_broadcast_is_for_still_works():
     start_from(lambda model: overlay(model, dict))
     start_from(lambda model: overlay(model, copy.deepcopy))
     start_from(lambda model: model.load_state_dict(network(RANK + 10).state_dict()))
+    start_from(lambda model: model[1].load_state_dict(copy.deepcopy(model[0].state_dict())))
+    start_from(lambda model: plainly(model, 0), lambda model: LAST and plainly(model, 0))
+    start_from(lambda model: setattr(model[0], "named_parameters", lambda prefix="", recurse=True: iter(())), lambda model: plainly(model, 0))
     start_from(at_first_rank)
     start_from(lambda model: plainly(model, 0), at_first_rank)
     start_from(lambda model: plainly(model, 0), lambda model: model[2].weight.data.add_(RANK))
@@ -399,6 +484,10 @@ def a_checkpoint_that_is_copied_by_hand_is_found():
     start_from()
     start_from(lambda model: RANK > 1 or by_hand(model, 1))
     DistributedDataParallel(network(RANK // 2))
+    torch.manual_seed(0)
+    unread = nn.Linear(3, 5)
+    unread.bias.data += RANK // 2  # as from each site's own data
+    DistributedDataParallel(unread)
     with pytest.raises(braid.DivergedError, match="0.weight at north"):
         start_from(lambda model: by_hand(model, RANK < 4))
     dist.monitored_barrier(braid.torch.site_group())
@@ -505,6 +594,59 @@ def a_callback_may_wait_and_use_another_group():
 
     with_the_last_rank_held_back(start).wait()
     assert total == WORLD**2 and model
+
+
+def a_callback_keeps_to_its_thread_and_its_turn():
+    group, model, first, second = dist.new_group(), wrap(network(), "ddp"), ones(), 100 * ones()
+
+    def start():
+        chained = dist.all_reduce(ones(), async_op=True).get_future().then(lambda done: dist.all_reduce(first, group=group))
+        assert not LAST or chained.wait() is None
+        return chained, dist.all_reduce(second, group=group, async_op=True)
+
+    for started in with_the_last_rank_held_back(start):
+        started.wait()
+    assert (first, second) == (WORLD, 100 * WORLD) and model
+    before = braid.torch.settle()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(lambda: dist.all_reduce(ones(), async_op=True).get_future().then(lambda done: dist.barrier()).wait()).result()
+    assert braid.torch.settle() == before, "another thread's callback has that thread's steps"
+    own = torch.futures.Future()
+    both = torch.futures.collect_all([dist.all_reduce(ones(), async_op=True).get_future(), own])
+    plain, calling = both.then(lambda done: 1), both.then(lambda done: dist.barrier())
+    dist.barrier()
+    own.set_result(None)
+    assert plain.wait() == 1
+    with pytest.raises(braid.BraidError, match="no place among"):
+        calling.wait()
+
+
+def a_callbacks_message_is_not_overtaken_in_silence():
+    def start():
+        return dist.all_reduce(ones(), async_op=True).get_future().then(lambda done: RANK or dist.send(ones(), WORLD - 1))
+
+    with pytest.raises(braid.BraidError, match="overtaken") if RANK == 0 else contextlib.nullcontext():
+        with_the_last_rank_held_back(start).wait()
+
+
+def a_callback_does_not_spoil_a_retry():
+    """It hears of the failure. If it does not look, it may have worked on what was put back."""
+    for add, looks in itertools.product(("then", "add_done_callback"), (True, False)):
+        total, group, ran = ones(), dist.new_group(), threading.Event()
+
+        def callback(done):
+            ran.set()
+            (done.value()[0] if looks else total).div_(WORLD)
+
+        def start():
+            future = dist.all_reduce(total, group=group, async_op=True).get_future()
+            if RANK == 0:
+                getattr(future, add)(callback)
+            return future
+
+        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError) as caught:
+            with_the_last_rank_held_back(start).wait()
+        assert isinstance(caught.value, braid.AbortedError) == (looks or RANK > 0) == (total == 1) and ran.is_set() == (RANK == 0)
 
 
 def futures_can_be_collected_or_polled_in_a_pass():

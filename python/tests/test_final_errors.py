@@ -1,5 +1,6 @@
 """No retry goes on without end, and a launch that comes again is met. See retry_ranks.py."""
 
+import subprocess
 import sys
 
 import pytest
@@ -91,6 +92,23 @@ def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
     try:
         eventually(lambda: dead.poll() == 9)
         assert survivor.wait(5) == 7
+    finally:
+        survivor.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="known issue: death-before-a-new-group")
+def test_a_death_before_a_new_group_is_told(lab, tmp_path):
+    script = tmp_path / "dies.py"
+    script.write_text(
+        "import os, torch.distributed as dist, braid.torch\n"
+        "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
+        "os._exit(9) if os.environ['BRAID_SITE'] == 'north' else dist.new_group()\n"
+    )
+    env = {"BRAID_JOB": tmp_path.name, "BRAID_SITES": "east,north", "PYTHONPATH": PYTHON}
+    survivor, dead = [lab.start(site, 0, [sys.executable, script], env) for site in ("east", "north")]
+    try:
+        eventually(lambda: dead.poll() == 9)
+        survivor.wait(5)
     finally:
         survivor.terminate()
 

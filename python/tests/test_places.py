@@ -1,17 +1,21 @@
 """Ranks stay at one place in their script, with one model, whatever one of them does alone. See place_ranks.py."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
 
 import pytest
 import torch
-from conftest import run_ranks, seats
+from conftest import Team, each, run_ranks, seats
 
 import braid
-from braid.torch import _collectives, _pipeline
+import braid.torch
+from braid.torch import _collectives, _outcomes, _pipeline
 
 CASES = {
     "places": [
         "a_rank_that_begins_again_takes_all_back",
+        "a_rank_that_begins_again_is_found_whatever_its_gradients",
+        "a_signal_during_the_last_commit_leaves_the_update",
         "held_passes_count_once_whoever_clears_them",
         "a_rank_that_repeats_a_committed_iteration_is_found",
         "settle_after_a_skipped_update_stops_nobody",
@@ -33,6 +37,9 @@ CASES = {
         "callbacks_keep_their_place_among_the_calls",
         "a_failure_reaches_whoever_polls_or_chains",
         "a_callback_may_wait_and_use_another_group",
+        "a_callback_keeps_to_its_thread_and_its_turn",
+        "a_callbacks_message_is_not_overtaken_in_silence",
+        "a_callback_does_not_spoil_a_retry",
         "futures_can_be_collected_or_polled_in_a_pass",
     ],
 }
@@ -58,3 +65,37 @@ def test_a_rank_whose_agent_has_gone_waits_for_no_neighbour():
         pipeline.start(_pipeline.Operation(attempt, _collectives.all_reduce([torch.ones(1)], "sum"), None))
         pipeline.stop()
     assert isinstance(attempt.error, braid.AgentError) and not site.receiving.exchange.called
+
+
+def test_tries_that_differ_end_though_an_optimizer_steps_in_each(monkeypatch):
+    outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
+    differs = mock.Mock(**{"commit.side_effect": braid.AbortedError("mismatch", cause="mismatch")})
+    with pytest.raises(braid.JobLostError):
+        for tries in range(200):
+            monkeypatch.setattr(_outcomes, "updates", lambda: tries)
+            for _ in range(1 + tries % 2):
+                outcomes.commit(mock.Mock(), 0, False)
+            with pytest.raises(braid.AbortedError):
+                outcomes.commit(differs, 0, False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: then-waits-for-its-call")
+def test_a_callback_does_not_hold_up_another_group(lab, team):
+    (first, *others), (second, *peers) = groups = [[braid.torch.Sync(job) for job in each_team.join()] for each_team in (team, Team(lab))]
+    chained = first.all_reduce(torch.ones(1)).get_future().then(lambda done: None)
+    second.all_reduce(torch.ones(1))
+    with ThreadPoolExecutor() as pool:
+        ended = wait([pool.submit(lambda sync: sync.all_reduce(torch.ones(1)).wait(), sync) for sync in peers], 2).done
+        each(lambda sync: sync.all_reduce(torch.ones(1)).wait(), others)
+    chained.wait()
+    for syncs in groups:
+        each(braid.torch.Sync.close, syncs)
+    if not ended:
+        pytest.fail("the second group's call waited for the first's")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: one-rank-begins-again")
+def test_a_lone_call_that_is_repeated_after_a_late_settle_aborts(lab, tmp_path):
+    run_ranks(lab, ["place_ranks.py", "a_lone_call_is_repeated_where_gradients_are_always_cleared", tmp_path / "store"], {"east": [0], "north": [0]})
+    if (tmp_path / "summed").exists():
+        pytest.fail("two different calls were summed")

@@ -9,7 +9,7 @@ import functools
 import inspect
 import sys
 import warnings
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from datetime import timedelta
 from typing import Any, Callable, Iterator, TypeVar
 
@@ -96,6 +96,27 @@ def around_collect_all(replace: Callable[[list[Any], Any], Any]) -> None:
 
 
 # State dicts.
+
+
+def own_parameters(module: torch.nn.Module) -> dict[str, Any]:
+    """By name. A module may override named_parameters()."""
+    return {name: parameter for name, parameter in module._parameters.items() if parameter is not None}
+
+
+def after_each_file(read: Callable[[list[Any]], None]) -> None:
+    """Call it with all that torch.load() has read, however the script has imported that."""
+
+    def followed(load: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(load)
+        def loads(*args: Any, **kwargs: Any) -> Any:
+            content = load(*args, **kwargs)
+            with suppress(Exception):  # as when it contains itself
+                read(tree_leaves(content))
+            return content
+
+        return loads
+
+    torch.serialization._load, torch.serialization._legacy_load = map(followed, (torch.serialization._load, torch.serialization._legacy_load))
 
 
 def around_state_dicts(

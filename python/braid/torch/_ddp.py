@@ -117,6 +117,7 @@ class _Model:
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
+        self._is_told = False  # a step of its own group has failed since its last pass
         self._has_settled = False  # settle() has been called since its last forward pass, and no step has failed
         self._place = Place(sync, 1, _weakly(self._kept_alike))
         self._is_in_step = True  # every rank makes the same reduced passes
@@ -148,7 +149,7 @@ class _Model:
     def finish_forward(self) -> None:
         if self._is_guarded:
             with self._watch.guard.timed() if self._is_thorough else nullcontext():
-                self._written.after_forward(torch.is_grad_enabled())
+                self._written.after_forward()
 
     def _look_for_writes(self, ddp: DistributedDataParallel) -> None:
         frozen = [parameter for _, parameter in self._parameters() if not parameter.requires_grad]
@@ -165,7 +166,8 @@ class _Model:
             self._look_for_writes(ddp)
         if self._has_settled and torch.is_grad_enabled():
             self._has_settled = False
-            if self._expects_gradients and not ddp.require_backward_grad_sync:
+            unseen = not self._is_in_step and self._place.were_gradients_discarded()  # no pass will compare the places
+            if unseen or (self._expects_gradients and not ddp.require_backward_grad_sync):
                 _sync_of(ddp).send_back()
         if self._has_failed:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
@@ -207,7 +209,9 @@ class _Model:
             self._expects_gradients = False
 
     def is_interrupted(self, by_exception: bool) -> bool:
-        return by_exception and self._in_iteration  # from its first reduced gradient on, its Watch knows
+        """From its first reduced gradient on, its Watch knows of a pass that was cut short."""
+        may_be_unseen = by_exception or self._in_join  # where no pass compares the places
+        return (by_exception and self._in_iteration) or (may_be_unseen and not self._is_told and self._place.may_go_back())
 
     def has_gone_back(self) -> bool:
         gone = self._has_settled and not self._has_failed and self._place.were_gradients_discarded()
@@ -215,9 +219,10 @@ class _Model:
         return gone
 
     def recover(self, setback: Setback) -> None:
-        self._place.forget_pass()
+        self._place.forget_pass(setback.failed)
         self._has_failed |= setback.failed
         self._in_iteration &= not setback.own
+        self._is_told |= setback.own
         self._has_settled = not self._has_failed or (self._has_settled and not setback.own)  # each group may need its own abort
         attempt = self._watch.attempt
         failed = attempt is not None and attempt.error is not None
@@ -228,6 +233,7 @@ class _Model:
             self._watch.attempt = None
 
     def _before_gradient(self, gradient: Tensor) -> None:
+        self._is_told = False
         self._place.look()
 
     def _note_gradient(self, parameter: Tensor) -> None:

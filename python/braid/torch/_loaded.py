@@ -5,7 +5,9 @@ rank gets one model, and how one that reads a checkpoint only at rank 0 spreads 
 
     ranks have loaded a parameter as often as any has, and not with the value that rank 0 has;
     of the sites other than rank 0's, some have loaded it more often than others;
-    or those sites differ from each other, though each one's ranks agree, which seeds would not explain.
+    or those sites differ from each other in one that the script may have copied from a file by hand.
+
+A value that is not known to come from a file may be random, so it counts only where seeds would not explain the difference.
 """
 
 from __future__ import annotations
@@ -20,6 +22,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from ..errors import DivergedError
 from . import _compat
+from ._compat import own_parameters
 from ._guard import digest
 
 Tensor = torch.Tensor
@@ -27,6 +30,7 @@ Slot = tuple[torch.nn.Module, str]  # of a parameter. A weak reference to the te
 
 _BITS = 48  # of a digest. A count goes above them
 _MASK, _MOST_LOADS = (1 << _BITS) - 1, 1 << 14
+_SAMPLE, _MOST_SAMPLES = 16, 1 << 16  # elements of a tensor, and tensors: a data set may be read in the same way
 _ADVICE = "DDP was about to overwrite that with the weights of rank 0: resume every site from the same checkpoint, or set BRAID_GUARD=0"
 
 
@@ -35,21 +39,24 @@ class _Load(NamedTuple):
 
     count: int = 0
     digest: int = 0
-    seed: int | None = None  # the process's, if the value may be a random one of its own. Otherwise it came from outside
+    seed: int | None = None  # the process's, if the value may be a random one of its own. Otherwise it came from a file
 
 
 _loads = WeakIdKeyDictionary()  # by module, and then by name
 # The storages that state_dict() has handed out, each with its module, its name there, and that module's loads.
 _owners: weakref.WeakKeyDictionary[Any, tuple[weakref.ref[torch.nn.Module], str, dict[str, _Load]]] = weakref.WeakKeyDictionary()
+_from_files: weakref.WeakSet[Any] = weakref.WeakSet()  # storages
+_samples_read: set[int | None] = set()
 
 
 @functools.cache
 def follow_loads() -> None:
+    _compat.after_each_file(_note_file)
     _compat.around_state_dicts(_note_owner, _loading_module, _loading_in_place)
 
 
 def _is_plain(value: Any) -> bool:
-    return type(value) in (Tensor, torch.nn.Parameter) and value.layout == torch.strided and value.device.type in ("cpu", "cuda")
+    return type(value) in (Tensor, torch.nn.Parameter) and value.layout == torch.strided and not value.is_nested and value.device.type in ("cpu", "cuda")
 
 
 def _digest(value: Any) -> int:
@@ -58,12 +65,31 @@ def _digest(value: Any) -> int:
     return digest(value) & _MASK if readable else 0
 
 
-def _own(module: torch.nn.Module) -> dict[str, Tensor]:
-    return dict(module.named_parameters(recurse=False, remove_duplicate=False))
+def _note_file(content: list[Any]) -> None:
+    for tensor in filter(_is_plain, content):
+        _from_files.add(tensor.untyped_storage())
+        if len(_samples_read) < _MOST_SAMPLES:
+            _samples_read.update({_sample(tensor)} - {None})
+
+
+def _sample(tensor: Tensor) -> int | None:
+    """What a copy or a cast leaves as it is."""
+    if not tensor.is_floating_point() or not tensor.numel() or not tensor.untyped_storage().nbytes():
+        return None
+    picked = tensor.detach().flatten()[:: -(-tensor.numel() // _SAMPLE)]
+    return hash((tensor.shape, *picked.bfloat16().tolist()))
+
+
+def _is_from_a_file(value: Any) -> bool:
+    """Other readers than torch.load(), such as safetensors, lend PyTorch memory of their own."""
+    if not _is_plain(value):
+        return False
+    storage = value.untyped_storage()
+    return storage in _from_files or not storage.resizable() or (bool(_samples_read) and _sample(value) in _samples_read)
 
 
 def _note_owner(module: torch.nn.Module) -> None:
-    for name, parameter in _own(module).items():
+    for name, parameter in own_parameters(module).items():
         if _is_plain(parameter):
             _owners[parameter.untyped_storage()] = weakref.ref(module), name, _loads.setdefault(module, {})
 
@@ -71,10 +97,10 @@ def _note_owner(module: torch.nn.Module) -> None:
 @contextmanager
 def _loading_module(module: torch.nn.Module, state: Mapping[str, Any], prefix: str) -> Iterator[None]:
     """Around the loading of a module's own parameters."""
-    before = {name: _digest(parameter) for name, parameter in _own(module).items()}
-    itself = {name for name, parameter in _own(module).items() if _is_alias(state.get(prefix + name), parameter)}
+    before = {name: _digest(parameter) for name, parameter in own_parameters(module).items()}
+    itself = {name for name, parameter in own_parameters(module).items() if _is_alias(state.get(prefix + name), parameter)}
     yield
-    for name in _own(module).keys() - itself:
+    for name in own_parameters(module).keys() - itself:
         if prefix + name in state:
             _note_load((module, name), before.get(name), state[prefix + name])
 
@@ -83,7 +109,7 @@ def _loading_module(module: torch.nn.Module, state: Mapping[str, Any], prefix: s
 def _loading_in_place(tensors: Sequence[Tensor]) -> Iterator[None]:
     """Around a checkpoint's reading into what state_dict() gave."""
     owners = filter(None, (_owners.get(tensor.untyped_storage()) for tensor in tensors if _is_plain(tensor)))
-    before = {(module, name): _digest(_own(module).get(name)) for reference, name, _ in owners if (module := reference()) is not None}
+    before = {(module, name): _digest(own_parameters(module).get(name)) for reference, name, _ in owners if (module := reference()) is not None}
     yield
     for slot, old in before.items():
         _note_load(slot, old, None)
@@ -95,13 +121,16 @@ def _is_alias(source: Any, parameter: Tensor) -> bool:
 
 def _note_load(slot: Slot, old: int | None, source: Any) -> None:
     module, name = slot
-    loads, new = _loads.setdefault(module, {}), _digest(_own(module).get(name))
-    origin = loads.get(name, _Load()) if new == old else None  # as when a script lays a pretrained part over its own state
-    if origin is None and _is_plain(source) and source.untyped_storage() in _owners:
+    loads, new = _loads.setdefault(module, {}), _digest(own_parameters(module).get(name))
+    last = origin = loads.get(name, _Load())
+    is_live = _is_plain(source) and source.untyped_storage() in _owners
+    if is_live:
         _, its_name, its_loads = _owners[source.untyped_storage()]
         origin = its_loads.get(its_name, _Load())
-    from_outside = origin is None or (origin.count and origin.seed is None and origin.digest == new)
-    loads[name] = _Load(min(loads.get(name, _Load()).count + 1, _MOST_LOADS), new, None if from_outside else torch.initial_seed())
+    # A checkpoint that is read in place, with no source, may leave a part as it was.
+    is_read = new != old if source is None else not is_live and _is_from_a_file(source)
+    is_read = is_read or (origin.count and origin.seed is None and origin.digest == new)
+    loads[name] = _Load(min(last.count + 1, _MOST_LOADS), new, None if is_read else torch.initial_seed())
 
 
 class _Range(NamedTuple):
@@ -124,9 +153,13 @@ class _Row(NamedTuple):
     """One parameter at one site."""
 
     loaded: _Range
-    from_outside: _Range
+    from_files: _Range
     seeds: _Range  # as of the load, if it has one, or else as of the wrapping
     held: _Range
+    may_be_read: _Range  # only its count
+
+
+_FIELDS = len(_Row.__annotations__)
 
 
 class Start:
@@ -134,13 +167,14 @@ class Start:
 
     def __init__(self, model: torch.nn.Module) -> None:
         self._held = {id(parameter): _digest(parameter) for parameter in model.parameters() if parameter.requires_grad}
-        self._loads = {id(_own(module).get(name)): load for module in model.modules() for name, load in _loads.pop(module, {}).items()}
+        self._read = {id(parameter) for parameter in model.parameters() if parameter.requires_grad and _is_from_a_file(parameter)}
+        self._loads = {id(own_parameters(module).get(name)): load for module in model.modules() for name, load in _loads.pop(module, {}).items()}
 
     def compare(self, group: Any, parameters: Sequence[tuple[str, Tensor]]) -> None:
         """Take a step, and raise DivergedError at every rank if the sites did not start alike."""
         sites = {site: len(ranks) for site, ranks in group.layout.by_site.items()}  # rank 0's is the first
-        rows = torch.tensor([self._row(parameter) for _, parameter in parameters], dtype=torch.int64, device="cpu").view(-1, 4, 2)
-        table = rows.new_zeros(len(rows), 1 + len(sites), 4, 2)
+        rows = torch.tensor([self._row(parameter) for _, parameter in parameters], dtype=torch.int64, device="cpu").view(-1, _FIELDS, 2)
+        table = rows.new_zeros(len(rows), 1 + len(sites), _FIELDS, 2)
         table[:, 1 + list(sites).index(group.sync.job.site)] = rows
         if group.rank() == 0:
             table[:, 0] = rows
@@ -154,20 +188,28 @@ class Start:
         load = self._loads.get(id(parameter), _Load())
         seed = digest(torch.initial_seed() if load.seed is None else load.seed) & _MASK
         given = (load.count, load.digest), (load.count * (load.seed is None), load.digest), (1, seed), (1, self._held.get(id(parameter), 0))
-        return [_Range.to_send(*pair) for pair in given]
+        return [_Range.to_send(*pair) for pair in (*given, (int(id(parameter) in self._read), 0))]
 
 
 def _odd_sites(root: _Row, rows: dict[str, _Row], sizes: dict[str, int]) -> list[str]:
     one_seed = len({seed for row in rows.values() for seed in row.seeds.digests}) == 1
+    seeded_by_site = not one_seed and all(len(row.seeds.digests) == 1 for row in rows.values())
+
+    def is_no_chance(by_site: dict[str, _Range]) -> bool:
+        """Whether each site has one value, and two ranks that have drawn their own would not share it."""
+        values = [given.digests for given in by_site.values()]
+        shared = len(set(values)) < len(values) or (not seeded_by_site and any(sizes.get(site, 1) > 1 for site in by_site))
+        return shared and all(len(value) == 1 for value in values)
+
     most, wanted = max(row.loaded.count for row in rows.values()), root.loaded.digests or root.held.digests
-    loads = {site: row.loaded if one_seed else row.from_outside for site, row in rows.items()}
+    loads = {site: row.loaded for site, row in rows.items()}
+    if not one_seed and not is_no_chance(loads):
+        loads = {site: row.from_files for site, row in rows.items()}
     if odd := [site for site, load in loads.items() if load.count == most > 0 and load.digests != wanted]:
         return odd
     others = dict(list(rows.items())[1:])
+    unlike = [site for site, row in others.items() if row.held.digests != root.held.digests]
     if len({row.loaded.count for row in others.values()}) > 1:
-        return [site for site, row in others.items() if row.loaded.count != root.loaded.count]
-    seeded_by_site = not one_seed and all(len(row.seeds.digests) == 1 for row in others.values())
-    agree_inside = all(len(row.held.digests) == 1 for row in others.values()) and any(sizes[site] > 1 for site in others)
-    if agree_inside and not seeded_by_site and len({row.held.digests for row in others.values()}) > 1:
-        return [site for site, row in others.items() if row.held.digests != root.held.digests]
-    return []
+        return [site for site in unlike if others[site].loaded.count != root.loaded.count]
+    by_hand = any(row.may_be_read.count for row in rows.values()) and len({row.held.digests for row in others.values()}) > 1
+    return unlike if by_hand and is_no_chance({"": root.held} | {site: row.held for site, row in others.items()}) else []

@@ -21,6 +21,7 @@ log = logging.getLogger("braid")
 
 _LEAST_REPRIEVE = 60.0  # seconds: a short timeout is meant to end a step, and not the job
 _MOST_FRUITLESS = 100  # timeouts and differences with no optimizer's step between them, wherever they fall
+_CALM = 1000  # commits in a row, after which earlier differences no longer count though optimizers stepped between them
 
 _DIFFERENT_CALLS = "mismatch", "diverged"  # the second, if one site made fewer
 _GONE = "left", "restarted"
@@ -40,7 +41,7 @@ class Outcomes:
         self._commits = 0  # since the last abort
         self._stride: int | None = None  # how many came between that one and the one before, if there has been one
         self._updates = 0  # as of then
-        self._fruitless = 0
+        self._fruitless = self._differences = 0
         self._differed = False  # it was for different calls
         self._wasted = 0.0  # seconds in steps that timed out, at one place in the script
 
@@ -75,6 +76,7 @@ class Outcomes:
         stuck = at_once or (same_place and self._updates == updates())  # and not just slow at the end of every epoch
         self._wasted = (self._wasted if stuck else 0) + (seconds if abort.cause in _TIMED_OUT else 0)
         self._fruitless = (self._fruitless if self._updates == updates() else 0) + (differed or abort.cause in _TIMED_OUT)
+        self._differences = self._differences + 1 if differed and self._commits < _CALM else 0
         self._commits, self._stride, self._updates, self._differed = 0, self._commits, updates(), differed
         job = self._job
         if not job.rejoin and abort.cause in _GONE:
@@ -85,6 +87,8 @@ class Outcomes:
             return f"steps have waited {self._wasted:.0f} s for {abort.site} in vain"
         if not job.rejoin and self._fruitless >= _MOST_FRUITLESS:
             return f"{self._fruitless} steps have timed out or differed since an optimizer last stepped"
+        if not job.rejoin and self._differences >= _MOST_FRUITLESS:
+            return f"the ranks have made different calls in each of the last {self._differences} tries"
         return ""
 
     def give_up(self, why: str, error: Exception) -> JobLostError:

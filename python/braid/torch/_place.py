@@ -8,7 +8,7 @@ its weights have stood still while theirs moved. That aborts the step, so that a
 from __future__ import annotations
 
 import functools
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from typing import Callable, Iterable
 
@@ -24,6 +24,8 @@ from .sync import Sync
 Tensor = torch.Tensor
 
 _WITNESSES, _SAMPLE = 16, 256  # about so many parameters are looked at, and so many elements of each one's weights
+_WHOLE = -1  # all the parameters as one more witness, since every other's gradient may be zero
+_HABITS = 4  # a script may clear its gradients at several points of an iteration, as a GAN does
 
 
 @dataclass
@@ -33,6 +35,7 @@ class _Pass:
     attempt: Attempt | None = None
     passes: Counter[int] = field(default_factory=Counter)  # by witness, how many reduced passes its gradient held
     weights: dict[int, Tensor] = field(default_factory=dict)
+    moved: bool = False  # the weights had, since the pass before
     setbacks: int = field(default_factory=_progress.setbacks)
     updates: int = field(default_factory=_progress.updates)
 
@@ -51,38 +54,58 @@ class Place:
     def restart(self) -> None:
         """Forget all passes, as every rank must at the same point."""
         self._committed = self._last = _Pass()
-        self._cleared: dict[int, Tensor | bool] = {}  # by witness, since the last pass that was sent
+        self._trusted = _progress.setbacks()  # as of the last iteration that all ranks were seen to begin together
+        self._cleared: set[int] = set()  # witnesses, since the last pass that was sent
         self._looked_in = _compat.NO_PASS
         self._has_differed = False  # since the weights last moved
-        self._used: tuple[int, dict[int, Tensor]] | None = None  # the updates and the weights, when .grad was last added to
+        self._used: tuple[int, dict[int, Tensor]] | None = None  # the updates and the weights, at this rank's last pass
+        self._depth = 0  # how many of its passes the gradients hold
+        self._habits: deque[int] = deque(maxlen=_HABITS)  # and held, when they were last cleared with no failure for a reason
+        self._has_failed = False  # a step has, since then
 
     @torch.no_grad()
     def look(self, holds_back: bool = False) -> None:
-        """Note which gradients are clear, without waiting for a GPU."""
+        """Note which gradients are clear."""
         if self._looked_in == _compat.backward_pass():
             return
-        self._looked_in, witnesses = _compat.backward_pass(), self._witnesses()
-        zeros = {i: ~local(p.grad).any() for i, p in witnesses.items() if p.grad is not None}
-        if zeros and not self._teams:  # one shard may be all zeros, or empty, where another rank's is not
-            zeros = dict.fromkeys(zeros, torch.stack([zero.cpu() for zero in zeros.values()]).all())
-        for i in witnesses:
-            self._cleared[i] = zeros.get(i, True) | self._cleared.get(i, False)
-        if not holds_back:
-            self._used = _progress.updates(), self._weights()
+        self._looked_in = _compat.backward_pass()
+        # A shard of a rank's own may be all zeros, or empty, where another rank's is not.
+        self._cleared |= {i for i, p in self._witnesses().items() if p.grad is None or (self._teams and is_clear(p))}
+        if self._are_all_clear():
+            self._cleared.add(_WHOLE)
+            if self._depth and not self._has_failed and any(local(parameter).numel() for parameter in self._parameters()):
+                self._habits.append(self._depth)
+            self._depth, self._has_failed = 0, False
+        self._depth += not holds_back
+        self._used = _progress.updates(), self._weights()
 
     def expect_gradients(self, watch: Watch | None = None) -> None:
         """Tell the model's Watch first."""
         self._sync.riders[self] = functools.partial(self._ride, watch)
 
-    def forget_pass(self) -> None:
+    def forget_pass(self, failed: bool) -> None:
+        self._has_failed |= failed
         self._sync.riders.pop(self, None)
 
+    def may_go_back(self) -> bool:
+        """Whether a script that is handling an exception may begin its iteration again. In a part of the world an abort may be final."""
+        return not self._sync.is_partial and self._is_amid_iteration()
+
+    def _is_amid_iteration(self) -> bool:
+        """Whether the weights have stood still since this rank's last pass, which may have been the iteration's last."""
+        return self._used is not None and not self._have_moved(*self._used)
+
     def were_gradients_discarded(self) -> bool:
-        """Whether the last pass's have been cleared, and never used."""
-        if self._used is None:
-            return False
-        witnesses, (updates, weights) = self._witnesses().values(), self._used
-        return all(map(is_clear, witnesses)) and not _progress.has_updated(witnesses, updates) and not _differ(weights, self._weights())
+        """Whether they have been cleared unused, and not where the script always clears them."""
+        return self._depth not in (0, *self._habits) and self._are_all_clear() and self._is_amid_iteration()
+
+    def _are_all_clear(self) -> bool:
+        return all(is_clear(parameter) for parameter in reversed(list(self._parameters())) if parameter.requires_grad)
+
+    def _have_moved(self, updates: int, before: dict[int, Tensor]) -> bool:
+        if _progress.has_updated(self._parameters(), updates):
+            return True
+        return any(not torch.equal(before[i].to(sample), sample) for i, sample in self._weights().items() if i in before)
 
     def _witnesses(self) -> dict[int, Tensor]:
         trained = [(i, parameter) for i, parameter in enumerate(self._parameters()) if parameter.requires_grad]
@@ -97,18 +120,19 @@ class Place:
         # Ranks leave a failed step at different points, so only those that committed can be counted.
         passes = self._last.passes.copy()
         if self._last.attempt is not None and self._sync.has_committed(self._last.attempt):
-            self._has_differed &= not _differ(self._committed.weights, self._last.weights)
             self._committed = self._last
-            passes.update(self._last.weights.keys())
-        for i in [i for i, cleared in self._cleared.items() if cleared]:
+            passes.update([_WHOLE, *self._last.weights])
+            if self._last.moved:
+                self._has_differed, self._trusted = False, self._last.setbacks
+        for i in self._cleared:
             del passes[i]
-        self._cleared, self._last = {}, _Pass(attempt, passes, self._weights())
+        moved = self._have_moved(self._committed.updates, self._committed.weights)
+        self._cleared, self._last = set(), _Pass(attempt, passes, self._weights(), moved)
         compared = watch is not None and watch.compares and watch.guard.is_comparing  # and says more of weights that differ
-        is_suspect = self._last.setbacks != self._committed.setbacks
+        is_suspect, is_first_since = self._last.setbacks != self._trusted, self._last.setbacks != self._committed.setbacks
         # A shard of a rank's own may have no gradient but zeros, and never move. Such a rank says only what matters, or what it knows.
-        moved = _progress.has_updated(self._witnesses().values(), self._committed.updates) or _differ(self._committed.weights, self._last.weights)
         numbers = (
-            digest(sorted(passes.items())) if self._teams or passes or is_suspect else None,
+            digest(sorted(passes.items())) if self._teams else passes[_WHOLE] or (0 if is_first_since else None),
             int(moved) if not compared and (self._teams or moved or is_suspect) else None,
         )
         suspect = torch.tensor([self._sync.job.rank if is_suspect else -1], device="cpu")
@@ -126,7 +150,3 @@ class Place:
             return []
 
         self._sync.finish_with_backward(self._sync.start(_collectives.all_reduce([summary], "max").then("place", [], check)))
-
-
-def _differ(before: dict[int, Tensor], after: dict[int, Tensor]) -> bool:
-    return any(not torch.equal(before[i].to(sample), sample) for i, sample in after.items() if i in before)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import functools
-import weakref
 from typing import Any, Iterable
 
 import torch
@@ -12,7 +11,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from . import _compat
 
 _counts = {"updates": 0, "setbacks": 0}
-_last_updates: weakref.WeakKeyDictionary[torch.optim.Optimizer, int] = weakref.WeakKeyDictionary()
+_last_updates: dict[int, int] = {}  # by the id of a parameter
 
 
 @functools.cache
@@ -20,7 +19,8 @@ def count_updates() -> None:
     """Call it on the caller's thread, since it changes what optimizers iterate over."""
 
     def count(optimizer: torch.optim.Optimizer, *unused: Any) -> None:
-        _last_updates[optimizer] = _counts["updates"] = updates() + 1
+        _counts["updates"] += 1
+        _last_updates.update(dict.fromkeys(held_by(optimizer), updates()))
 
     register_optimizer_step_post_hook(_compat.untraced_hook(count))
 
@@ -37,8 +37,7 @@ def held_by(optimizer: torch.optim.Optimizer) -> set[int]:
 
 def has_updated(parameters: Iterable[torch.Tensor], since: int) -> bool:
     """Whether an optimizer of any of these has stepped since updates() gave that number."""
-    ids = set(map(id, parameters))
-    return any(last > since and ids & held_by(optimizer) for optimizer, last in list(_last_updates.items()))
+    return any(_last_updates.get(id(parameter), 0) > since for parameter in parameters)
 
 
 def count_setback() -> None:

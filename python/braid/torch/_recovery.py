@@ -129,6 +129,7 @@ class Recovery:
         self.takers: dict[Unit, Attempt] = {}
         self._units, self._sync = units, sync
         self._has_failed = False  # a step has, since the last forward pass
+        self._is_told = False  # a step of its own group has failed since its last pass
         self._has_settled = False  # settle() has been called since then, and no step has failed
         self._marks: dict[Unit, list[_Mark]] = {}  # on the sharded parameters
         self._early_marks: dict[Unit, list[_Mark]] = {}  # made as it is held, for a zero_grad() that comes before settle()
@@ -174,6 +175,7 @@ class Recovery:
         mark = self._early_whole_marks.pop(unit, None)
         if mark and not mark.was_touched():
             mark.remove()
+        self._is_told = False
         if not self._sync.job.elastic:
             self.place.look(unit.holds_back)
 
@@ -196,7 +198,8 @@ class Recovery:
             if not _have_stopped_together(cut, self._sync.job.name):
                 raise BraidError(_OUT_OF_LINE)  # now, since a step would wait for a neighbour that is waiting for this rank
             self._out_of_line = False
-        return bool(self._interrupted or cut or (by_exception and self._in_iteration))
+        between_passes = by_exception and not self._is_told and self.place.may_go_back()
+        return bool(self._interrupted or cut or between_passes or (by_exception and self._in_iteration))
 
     def has_gone_back(self) -> bool:
         if not self._has_settled or self._has_failed:
@@ -210,7 +213,7 @@ class Recovery:
 
     @torch.no_grad()
     def recover(self, setback: Setback) -> None:
-        self.place.forget_pass()
+        self.place.forget_pass(setback.failed)
         self.resume()
         cut = [unit for unit in self._units if unit.is_in_backward]
         for unit in self._units:
@@ -221,6 +224,7 @@ class Recovery:
                 spoilt.add(unit.parameters)
         self._interrupted = []
         self._in_iteration &= not setback.own
+        self._is_told |= setback.own
         self._has_failed |= setback.failed
         self._has_settled = not self._has_failed and not self._sync.job.elastic
         for unit in cut:

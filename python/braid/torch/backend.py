@@ -24,7 +24,7 @@ from . import _collectives, _compat, _ddp, _loaded
 from ._calls import Calls, reduction_in
 from ._collectives import check_tensors, flatten
 from ._compat import in_backward
-from ._futures import in_callback
+from ._futures import Callbacks, caller
 from ._layout import Layout
 from ._recovery import ShardedAcrossSites
 from ._site import Site, native_group, threads_group
@@ -107,14 +107,14 @@ class BraidProcessGroup(_compat.ProcessGroup):
         On Gloo, HSDP's gradients use the mesh's groups, which leaves the world's free for a thread that saves a
         checkpoint, and on GPUs DDP's use another backend. Here they share the world's steps, and that thread's calls would fall among them differently at each rank.
         """
-        self._trainer = threading.current_thread()
+        self._trainer = caller()
 
     def keep_next_all_reduce(self, keeper: list[Work]) -> None:
         """Add its Work to the list. PyTorch's C++ can wait for one only while Python holds it too."""
         self._keepers = [keeper]
 
     def _own_sync(self) -> Sync:
-        if self._trainer in (None, threading.current_thread()) or in_backward() or in_callback():
+        if self._trainer in (None, caller()) or in_backward():
             return self.sync
         if len(self._syncs) == 1:
             self._syncs.append(self._join("/beside"))
@@ -237,7 +237,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
     def send(self, tensors: Any, peer: int, tag: int = 0) -> MessageWork:
         tensor = _only(tensors)
         check_tensors([tensor], [])
-        note_message()
+        self._note_message("send", peer, tag)
         data = raw(flatten([tensor]).cpu()).numpy()
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds())
@@ -245,7 +245,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
     def recv(self, tensors: Any, peer: int | None, tag: int = 0) -> MessageWork:
         tensor = _only(tensors)
         check_tensors([], [tensor])
-        note_message()
+        self._note_message("recv", peer, tag)
         ready = Ready.now([tensor])
 
         @torch.inference_mode()
@@ -256,6 +256,10 @@ class BraidProcessGroup(_compat.ProcessGroup):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
         return MessageWork(self._mailbox, self._mailbox.receive(self._number, peer, tag, take), tensor, self.timeout.total_seconds())
+
+    def _note_message(self, *kind: object) -> None:
+        note_message()
+        Callbacks.of(caller()).note_message((self._number, *kind))
 
     def recv_anysource(self, tensors: Any, tag: int = 0) -> MessageWork:
         return self.recv(tensors, None, tag)

@@ -16,13 +16,13 @@ from typing import Any, Callable, Iterator, NamedTuple, NoReturn, Protocol, Sequ
 import torch
 
 from .._arrays import Reduction
-from .._threads import uninterrupted
+from .._threads import Worker, uninterrupted
 from ..errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, StepError
 from ..job import Job
-from . import _collectives, _compat
+from . import _collectives, _compat, _futures
 from ._collectives import Collective
 from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_autograd_node, in_backward
-from ._futures import Callbacks, Deferred, Eventual, Future, follow_collections, in_callback, is_done
+from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
 from ._progress import count_setback, count_updates, setbacks, updates
 from ._site import Site
@@ -41,19 +41,6 @@ _last_message = [-1]  # updates(), when this process last sent or received one
 
 def note_message() -> None:
     _last_message[0] = updates()
-
-
-class _FailedInCallback(BraidError):
-    """Only the caller may go on after a step has failed, or its own later calls would meet a callback's retry at another rank."""
-
-    def __init__(self, sync: Sync, failed: Attempt) -> None:
-        super().__init__(f"{failed.error or 'the step has failed'}; a callback cannot try again: whoever waits for its future is told, and can")
-        self.sync, self.failed = sync, failed
-
-
-def _report_for_callback(error: Exception) -> None:
-    if isinstance(error, _FailedInCallback):
-        error.sync._report(error.failed)
 
 
 class Setback(NamedTuple):
@@ -123,7 +110,7 @@ class Sync:
         self.riders: dict[object, Callable[[Attempt], None]] = {}
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
         self._pipeline = Pipeline(job, site)
-        self._thread = threading.current_thread()
+        self._thread = caller()
         self._round = self._failures = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
@@ -140,11 +127,11 @@ class Sync:
         self._futures: deque[tuple[Work, Future]] = deque()  # to complete as the backward pass ends
         self._awaited: Work | None = None  # it, and so all before it, must be in place when the backward pass ends
         self._futures_wait = False
-        self._callbacks = Callbacks(self._pipeline.changes, _report_for_callback)
-        self._will_be_open: bool | None = None  # once what is queued behind them has run, if any of that begins or ends a step
+        self._completer: Worker | None = None  # of futures outside a backward pass
+        self._turns: deque[bool | None] = deque()  # for each call that is queued behind callbacks, whether it begins a step or ends one
         self._has_model = False
         self._last_used = -1  # updates(), as of its last call
-        follow_collections()
+        _futures.follow_collections()
         _syncs.add(self)
         atexit.register(self._exit)
 
@@ -190,8 +177,8 @@ class Sync:
 
     def is_open(self) -> bool:
         """Whether a call made now would join a step, and not be one by itself."""
-        queued = self._will_be_open if self._callbacks.are_ahead() else None
-        is_open = self._open is not None and not self._of_forward if queued is None else queued
+        queued = [] if in_callback() else [opens for opens in list(self._turns) if opens is not None]
+        is_open = queued[-1] if queued else self._open is not None and not self._of_forward
         return is_open or self._in_forward is not None or in_backward()
 
     def carries_a_model(self) -> None:
@@ -213,7 +200,7 @@ class Sync:
 
         If a lone call comes first, or a call of the same model's next forward pass, that step commits before it.
         """
-        self._callbacks.wait()
+        self._callbacks().wait()
         if self._forward_has_calls:
             self._forwarded.add(self._in_forward)
         self._in_forward, self._forward_has_calls = model, False
@@ -245,7 +232,7 @@ class Sync:
         """
         if async_op:
             return self._in_turn(lambda: self._work_of(self._end_last(), []), [], opens=False)
-        self._callbacks.wait()
+        self._callbacks().wait()
         last = self._end_last()
         self._wait_for_end(last)
         if last.error is not None:
@@ -254,7 +241,7 @@ class Sync:
 
     def abort(self, reason: str) -> None:
         """In place of commit(): abort the open step at every rank, whose commit() raises."""
-        self._callbacks.wait()
+        self._callbacks().wait()
         attempt = self._open
         if attempt is None:
             return
@@ -281,12 +268,14 @@ class Sync:
         """End all that is under way, and return how many steps have committed. Each lone call counts as one.
 
         Call it after any exception, such as a signal's. An open step aborts. If none is open, one is aborted all the same
-        when the exception has cut a model's iteration short, so that every rank does it again. Steps that were already ended run
+        when the exception has come between a model's forward pass and its update, so that every rank does it again. Steps that were already ended run
         their course; the first to fail is put back, and none after it is taken.
         In an elastic job it may raise InDoubtError: call it again.
         """
-        self._callbacks.wait()
+        self._callbacks().wait()
         self._in_forward = None
+        if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
+            self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
         if not self.job.elastic and any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)]):  # ask them all
             self.begin()  # and abort it, or this site alone would go back
@@ -303,7 +292,7 @@ class Sync:
 
     def send_back(self) -> None:
         """This rank has begun an iteration again, which nobody else has heard of: abort a step, so that they do too."""
-        self._callbacks.wait()
+        self._callbacks().wait()
         explicit = self._explicit
         self.begin()
         self.abort("it has begun its iteration again")
@@ -314,7 +303,7 @@ class Sync:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
         atexit.unregister(self._exit)
         if wait:
-            self._callbacks.wait()
+            self._callbacks().wait()
         if wait and self._of_forward:
             self._end_open()
         if wait and self._open is None and self._last is not None:
@@ -337,19 +326,23 @@ class Sync:
 
     def _stop_threads(self) -> None:
         self._pipeline.stop()
-        self._callbacks.stop(STOP_TIMEOUT)
+        if self._completer is not None:
+            self._completer.stop(STOP_TIMEOUT)
 
     def _may_have_talked_to_outsiders(self) -> bool:
         """If not, an iteration that is done again repeats no call that they would have to answer."""
         used = [_last_message[0], *(sync._last_used for sync in list(_syncs) if sync is not self and sync._thread is self._thread)]
         return updates() in used or any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values())
 
+    def _callbacks(self) -> Callbacks:
+        return Callbacks.of(self._thread if in_backward() else caller())
+
     def _in_turn(self, call: Callable[[], Any], outputs: Sequence[torch.Tensor], opens: bool | None = None) -> Any:
         """Make a call, which may give a Work, after the callbacks that were added before it. The caller need not wait for them."""
+        _futures.require_turn()
         if in_backward() or self._in_forward is not None or self.job.elastic:
-            self._callbacks.wait()
-        if not self._callbacks.are_ahead():
-            self._will_be_open = self._will_be_open if in_callback() else None
+            self._callbacks().wait()
+        if not self._callbacks().are_ahead():
             return call()
         queued = self._work_of(Attempt(-1), outputs)
 
@@ -358,10 +351,15 @@ class Sync:
                 queued.become(call() or queued)
             except Exception as error:
                 queued.become(self._work_of(Attempt(-1, error=error, ended=True), outputs))
+            self._turns.popleft()
+            self._pipeline.changes.announce()
 
-        self._callbacks.add(make)
-        self._will_be_open = self._will_be_open if opens is None else opens
+        self._queue(make, opens)
         return queued
+
+    def _queue(self, make: Callable[[], None], opens: bool | None) -> None:
+        callbacks, task = self._callbacks(), _futures.as_callback(make)
+        uninterrupted(lambda: (self._turns.append(opens), callbacks.append(task)))()
 
     def _work_of(self, attempt: Attempt, outputs: Sequence[torch.Tensor]) -> Work:
         return Work(self, Operation(attempt, _collectives.barrier(alone=True), None), outputs, alone=True)
@@ -448,8 +446,9 @@ class Sync:
         """Raise an attempt's failure, once all that was started since has ended too."""
         if in_callback():
             self._wait_until(lambda: failed.ended or failed is self._open)
-            raise _FailedInCallback(self, failed) from failed.error
-        self._callbacks.wait()
+            forbid_retry = functools.partial(setattr, self, "no_retry")
+            raise FailedInCallback(failed.error, functools.partial(self._report, failed), forbid_retry) from failed.error
+        self._callbacks().wait()
         if failed.round == self._round:
             self._note_setback()
             self._end_open()
@@ -457,8 +456,8 @@ class Sync:
             self._next_round()
             if self._doubted is None:
                 self._recover()
-            if isinstance(failed.error, AbortedError) and (caller := _compat.unresumable_caller()):
-                raise self._pipeline.give_up(f"a step has aborted inside {caller}, which cannot be tried again", failed.error) from failed.error
+            if isinstance(failed.error, AbortedError) and (code := _compat.unresumable_caller()):
+                raise self._pipeline.give_up(f"a step has aborted inside {code}, which cannot be tried again", failed.error) from failed.error
         if self.no_retry and isinstance(failed.error, StepError):
             raise BraidError(f"{failed.error}; {self.no_retry}") from failed.error
         raise failed.error
@@ -522,10 +521,11 @@ class Sync:
     def _future_of(self, work: Work) -> Future | None:
         """A future that will be completed later, or None if the caller must wait now."""
         if not in_backward() and self.follows_backward and not self._futures_wait:
-            future = Eventual(self._callbacks, work.is_decided, work.result)
+            future = Eventual(work.is_decided, work.result)
             if not future.done():  # which raises here, as C++ takes a future's Python exception for a value
                 self._watch()
-                self._callbacks.worker("braid-futures").submit(future.complete_when_decided, work.outputs)
+                self._completer = self._completer or Worker("braid-futures")
+                self._completer.submit(lambda: self._pipeline.changes.wait(work.is_decided) and future.complete(work.outputs))
             return future
         # With no node running, the pass is in its last callbacks, and this one may wait for the future
         # before ours gets its turn. DDP does so in the first pass over a static graph.

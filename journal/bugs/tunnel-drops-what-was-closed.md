@@ -9,6 +9,8 @@ Each read of a last connection renewed its patience. `Finish` did not know what 
 **Fix.** A clean end is remembered, and such a connection waits with its bytes. The backlog is counted and accepted. Waits for a program that has not ended add up to 3 s.
 What cannot be delivered, as to a host whose process has ended, makes `Finish` fail at once.
 A second check showed that a kernel also gives up on a closed socket's unsent data, after six minutes. So a forwarder that is finishing and cannot send takes that into memory.
+A third found the same loss at the far end, whose forwarder dropped a finished upload that its program was slow to read. It now looks ahead for the clean end, and waits if that is there.
+Otherwise it leaves the reset to its endpoint, so that a sender with bytes under way reports them lost.
 
 **Cost.** A closed connection with bytes holds its place until its far host starts. `Stats` gains `Awaited`.
 At the end a blocked connection may take up to 64 MiB. [Before the end, that case is open.](closed-socket-outlasts-its-kernel.md)

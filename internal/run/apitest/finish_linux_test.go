@@ -25,13 +25,15 @@ type halfTunnel struct {
 	t      *testing.T
 	host   int
 	server *net.TCPListener
+	near   *braid.Endpoint
+	exit   *forward.Forwarder
 }
 
 func openHalfTunnel(t *testing.T, host int) *halfTunnel {
 	t.Parallel()
 	server, near := must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener), open(0, host)
 	tunnel := config.Tunnel{Listen: "127.0.0.1:0", Via: braid.Addr{Site: siteNames[1], Host: host}.String(), To: server.Addr().String()}
-	u := &halfTunnel{must(forward.Start(near, config.Forward{Tunnels: []config.Tunnel{tunnel}}, quiet)), t, host, server}
+	u := &halfTunnel{must(forward.Start(near, config.Forward{Tunnels: []config.Tunnel{tunnel}}, quiet)), t, host, server, near, nil}
 	t.Cleanup(func() {
 		u.Close()
 		near.Close()
@@ -43,6 +45,7 @@ func openHalfTunnel(t *testing.T, host int) *halfTunnel {
 func (u *halfTunnel) startFarHost() (stop func()) {
 	far := open(1, u.host)
 	exit := must(forward.Start(far, config.Forward{Allow: []config.Destination{{To: u.server.Addr().String()}}}, quiet))
+	u.exit = exit
 	stop = func() {
 		exit.Close()
 		far.Close()
@@ -202,5 +205,33 @@ func floodAndClose(u *halfTunnel, connected bool, then func(*halfTunnel) <-chan 
 	accepted.Close()
 	if err := errors.Join(err, <-done); err != nil || !bytes.Equal(got, text()[:p.written]) {
 		u.t.Errorf("got %d bytes of %d, and %v", len(got), p.written, err)
+	}
+}
+
+func TestAFinishingForwarderWaitsForTheSlowReaderOfAnUploadThatHasEnded(t *testing.T) {
+	u := openHalfTunnel(t, storingHost)
+	u.startFarHost()
+	sizes := []int{1 << 20, 6 << 20} // the first fits in the kernel's buffers
+	var stores []net.Conn
+	for _, size := range sizes {
+		upload := u.write(nil)
+		stores = append(stores, u.accept())
+		must(upload.Write(text()[:size]))
+		upload.Close()
+	}
+	if err := errors.Join(<-u.finish(), u.near.Shutdown(t.Context(), hang)); err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan error, 1)
+	go func() { done <- u.exit.Finish(t.Context()) }()
+	time.Sleep(6 * time.Second)
+	for i, store := range stores {
+		if got, err := io.ReadAll(store); err != nil || !bytes.Equal(got, text()[:sizes[i]]) {
+			t.Errorf("the store got %d bytes of %d, and then %v", len(got), sizes[i], err)
+		}
+		defer store.Close()
+	}
+	if err := <-done; err != nil {
+		t.Error(err)
 	}
 }

@@ -47,6 +47,7 @@ const (
 	floodedHost
 	floodingHost
 	runningHost
+	storingHost
 	absentHost
 	hostsPerSite
 )

@@ -35,6 +35,7 @@ var (
 type splice struct {
 	socket *socket
 	stream *braid.Conn
+	inbox  *inbox
 
 	programEnded atomic.Bool   // it has cleanly ended what it writes
 	received     chan struct{} // closed once nothing more will be written to the program
@@ -45,10 +46,11 @@ type splice struct {
 }
 
 // join copies both ways until both have ended, or ctx does. It closes both connections.
-// Once finishing ends, it only sends what the program has written already, and its clean end if that follows.
+// Once finishing ends, it only carries what either program has written already, if its clean end follows.
 func join(ctx, finishing context.Context, program *socket, stream *braid.Conn) error {
 	tcp := program.TCPConn
 	s := &splice{socket: program, stream: stream, finishing: finishing, received: make(chan struct{})}
+	s.inbox = &inbox{stream: stream, finishing: finishing, looked: make(chan struct{})}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	spare := context.AfterFunc(ctx, func() {
@@ -57,14 +59,10 @@ func join(ctx, finishing context.Context, program *socket, stream *braid.Conn) e
 	})
 	defer spare()
 	defer context.AfterFunc(finishing, s.socket.drain)()
+	defer context.AfterFunc(finishing, s.inbox.wake)()
 
 	var sending sync.WaitGroup
-	sending.Go(func() {
-		s.send()
-		if finishing.Err() != nil && !s.socket.dead() && !isClosed(s.received) {
-			s.fail(errStopping) // or a program that does not read would be waited for
-		}
-	})
+	sending.Go(s.send)
 	err := s.receive()
 	if s.socket.unwritable.Load() {
 		sending.Wait() // closing the socket would discard what the program wrote before it left
@@ -80,17 +78,23 @@ func join(ctx, finishing context.Context, program *socket, stream *braid.Conn) e
 
 // send carries what the program writes, and closes the stream once the program can take no more.
 func (s *splice) send() {
-	defer s.stream.Close()
 	stream := patientWriter{s.stream, s.ctx, s.whileBlocked}
 	err := sendRecords(stream, s.socket)
+	if errors.Is(err, errStopping) {
+		s.stopReceiving()
+		// The endpoint resets it as it closes, and a far end that has bytes under way then reports them lost.
+		s.inbox.abandoned.Store(s.ctx.Err() != nil)
+		if s.ctx.Err() == nil {
+			s.stream.Abort() // nothing is owed for a direction that is cut
+		}
+		return
+	}
+	defer s.stream.Close()
 	if err == nil {
 		s.programEnded.Store(true)
 		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good
 	} else {
 		s.fail(err)
-	}
-	if errors.Is(err, errStopping) {
-		s.stream.Abort() // nothing is owed for a connection that is cut
 	}
 	// After a half-close no read is waiting to be told of a reset, so look for one.
 	for wait := time.Millisecond; !s.socket.dead(); wait = min(2*wait, lookEvery) {
@@ -98,8 +102,21 @@ func (s *splice) send() {
 		case <-s.received:
 			return
 		case <-s.finishing.Done():
+			s.stopReceiving()
 			return // so the stream closes, and a program that still reads is reset
 		case <-time.After(wait):
+		}
+	}
+}
+
+// stopReceiving breaks the connection, unless the other program has ended. Otherwise one that does not read would be waited for.
+func (s *splice) stopReceiving() {
+	select {
+	case <-s.received:
+	case <-s.ctx.Done():
+	case <-s.inbox.looked:
+		if !s.inbox.owed && !isClosed(s.received) {
+			s.fail(errStopping)
 		}
 	}
 }
@@ -114,7 +131,11 @@ func (s *splice) whileBlocked() error {
 
 // receive carries what the other program writes, and returns when the stream has no more to say.
 func (s *splice) receive() error {
-	err := receiveRecords(patientWriter{s.socket, s.ctx, func() error { return nil }}, s.stream)
+	lookAhead := func() error {
+		s.inbox.lookAhead()
+		return nil
+	}
+	err := receiveRecords(patientWriter{s.socket, s.ctx, lookAhead}, s.inbox)
 	if err != nil {
 		s.fail(err)
 		close(s.received)
@@ -122,7 +143,7 @@ func (s *splice) receive() error {
 	}
 	_ = s.socket.CloseWrite() // if this program is gone, send finds out how it went
 	close(s.received)
-	_, _ = s.stream.Read(make([]byte, 1)) // until either end closes it
+	_, _ = s.inbox.Read(make([]byte, 1)) // until either end closes it
 	return context.Cause(s.ctx)
 }
 

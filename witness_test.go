@@ -8,6 +8,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // waits fails unless the pupil commits nothing for a minute, and says that it waits for that reason.
@@ -439,14 +440,21 @@ func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", 0)
 			sites := s.trainAll(cfg)
-			if early {
+			restart := func(p *pupil) {
 				s.stopRelays(1, 0)()
+				p.driver.Do(func(now time.Time) {
+					p.core.Access.Attach(0, p.actor)
+					p.core.FromRelay(now, 0, p.status.Frame(wire.Newest))
+				})
+			}
+			if early {
+				restart(sites[1])
 			}
 			s.keepCommitting(sites...)
 			plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
 			s.keepCommitting(successor)
 			if !early {
-				s.stopRelays(1, 0)()
+				restart(successor)
 			}
 			s.keepCommitting(successor)
 			successor.unplug()

@@ -142,7 +142,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
-		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(),
+		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(), Connections: e.transport.Access.Connections,
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)

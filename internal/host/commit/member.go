@@ -28,6 +28,8 @@ type Config struct {
 	// Inquire, if set, sends a question to a site's relays, with no promise. Their answers go to Answered.
 	Inquire func(to mesh.Site, q wire.Inquiry)
 	Process uint32 // names this host's process to them
+	// Connections, if Inquire is set, counts those that this host has made to its relays.
+	Connections func() uint64
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }

@@ -9,19 +9,21 @@ import (
 
 // A fixed job's past is in its hosts, and those that restart take it from any that has not. That one may have been replaced
 // long ago, by a process that cannot be heard now. So each host leaves a mark at its site's relays when it first enters a view,
-// renews it now and then, and asks for it before it helps to form another. It stops if a relay has taken a later process's since.
+// renews it when a relay may have restarted, and asks for it before it helps to form another. It stops if a relay has taken a later process's since.
 
 // tenure is a member's dealings with its relays.
 type tenure struct {
-	number  uint64 // of the last inquiry
-	asked   time.Time
-	highest uint64            // round of any mark that it heard of before it had joined
-	mark    wire.Note         // of round zero until it has
-	first   uint64            // the first inquiry that carried it
-	kept    bool              // by some relay
-	before  map[uint8]earlier // by relay
-	awaited uint64            // the inquiry whose answer it needs
-	view    uint64            // the last that has ended
+	number      uint64 // of the last inquiry
+	asked       time.Time
+	highest     uint64            // round of any mark that it heard of before it had joined
+	mark        wire.Note         // of round zero until it has
+	first       uint64            // the first inquiry that carried it
+	kept        bool              // by some relay
+	before      map[uint8]earlier // by relay
+	connections uint64            // as last seen
+	renewed     int               // times since
+	awaited     uint64            // the inquiry whose answer it needs
+	view        uint64            // the last that has ended
 }
 
 // earlier is what a relay held when it was first heard, or last kept this member's mark. Whatever it takes after that is new.
@@ -29,8 +31,12 @@ type earlier struct {
 	life, round uint64
 }
 
-// renewers is about how many of a site's hosts renew their marks in each inquiryRepeat.
-const renewers = 4
+const (
+	// renewers is about how many of a site's hosts renew their marks in each inquiryRepeat.
+	renewers = 4
+	// renewals is how often each does after a new connection: a relay that has just started may not hear its siblings yet.
+	renewals = 2
+)
 
 // vetted reports whether a relay has answered since this member's view ended, or none could have news of a successor.
 func (m *Member) vetted() bool {
@@ -52,17 +58,26 @@ func (m *Member) inquire() {
 	case t.number == 0:
 		t.mark.Key = tenureKey(m.cfg.Self)
 	default:
-		repeat := m.cfg.heartbeat()
-		if t.awaited == 0 {
-			repeat = inquiryRepeat * time.Duration(1+len(m.cfg.Hosts[m.site])/renewers)
-		}
-		if m.reachedOrWakeAt(t.asked.Add(repeat)) {
-			m.askRelays()
-		}
+		m.renew()
 		return
 	}
 	t.awaited = t.number + 1
 	m.askRelays()
+}
+
+// renew repeats an inquiry that has had no answer, or one that a relay may have forgotten.
+func (m *Member) renew() {
+	t, repeat := &m.tenure, m.cfg.heartbeat()
+	if connections := m.cfg.Connections(); connections != t.connections {
+		t.connections, t.renewed = connections, 0
+	}
+	if t.awaited == 0 {
+		repeat = inquiryRepeat * time.Duration(1+len(m.cfg.Hosts[m.site])/renewers)
+	}
+	if (t.awaited != 0 || t.renewed < renewals) && m.reachedOrWakeAt(t.asked.Add(repeat)) {
+		t.renewed++
+		m.askRelays()
+	}
 }
 
 func (m *Member) askRelays() {

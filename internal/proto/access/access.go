@@ -115,12 +115,13 @@ func (r *Relay) occupy(now time.Time, to mesh.Site, size int) {
 
 // Set is all the relays of one site.
 type Set struct {
-	site    mesh.Site
-	relays  []*Relay // ascending, alive or not
-	self    *Relay   // nil unless this node is one of them
-	widths  []int    // by far site
-	salt    uint32   // see tieBreak
-	changes uint64
+	site        mesh.Site
+	relays      []*Relay // ascending, alive or not
+	self        *Relay   // nil unless this node is one of them
+	widths      []int    // by far site
+	salt        uint32   // see tieBreak
+	changes     uint64
+	connections uint64
 	// reported is those that the lead calls sick, for a host that does not hear every accuser.
 	reported []uint8
 	checked  time.Time
@@ -189,12 +190,16 @@ func (s *Set) Relay(id uint8) *Relay {
 // Changes grows whenever a relay or one of its lanes comes, goes, falls ill or recovers.
 func (s *Set) Changes() uint64 { return s.changes }
 
+// Connections counts those that have been made. A relay that restarts takes a new one.
+func (s *Set) Connections() uint64 { return s.connections }
+
 // Attach records a new connection to a relay, or with a nil port its end.
 func (s *Set) Attach(id uint8, port Port) {
 	if r := s.Relay(id); r != nil {
 		r.port, r.asked, r.hosts = port, time.Time{}, nil
 		if port != nil {
 			r.protocol = port.Protocol()
+			s.connections++
 		}
 		clear(r.status)
 		clear(r.sent)

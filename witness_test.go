@@ -568,3 +568,16 @@ func TestAJobIsFoundedWhileAnUnlistedSiteIsDown(t *testing.T) {
 		s.trainAll(elasticAt("ab", 1))
 	})
 }
+
+func TestARunOnFewerSitesFollowsOneThatClosed(t *testing.T) {
+	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they go on")
+	onStage(t, 2, 1, func(s *stage) {
+		for _, p := range s.trainAll(elasticAt("ab", 1)) {
+			p.joined().Close()
+			p.kill()
+		}
+		time.Sleep(time.Second)
+		s.stopRelays(1, 0)()
+		s.trainAll(elasticAt("a", 1))
+	})
+}

@@ -212,7 +212,7 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 		return
 	}
 	host, size := r.hosts[f.Dest().ID], len(f.B)
-	if f.ForEveryone() {
+	if f.ForEveryone() || f.Kind() == wire.KindInquiry { // the process that asked may not have the newest connection
 		r.tellTwins(host, f)
 	}
 	switch {

@@ -39,3 +39,12 @@ func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 		t.Error("twins went unnoticed")
 	}
 }
+
+func TestAnInquiryIsAnsweredThoughAnOldProcessHasTheNewerConnection(t *testing.T) {
+	r := newRig(t)
+	r.Attach(r.now, Host, 0, &port{t: t})
+	r.FromClient(r.now, r.clients[Host], wire.Inquiry{Number: 1}.Frame(wire.Header{Route: []mesh.Site{here}}))
+	if got := r.ports[Host].got[wire.KindInquiry]; got != 1 {
+		t.Errorf("the one that asked has had %d answers", got)
+	}
+}

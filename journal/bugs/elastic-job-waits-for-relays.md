@@ -5,6 +5,7 @@
 - A sole member with under half of its site's relays commits nothing, and takes no site back. One of two becomes such a member whenever the other restarts.
 - No job is founded at a site with under half of its relays; nor with just half, by a spare or after a crash of the last run of that name.
 - No job is founded while a site of the cluster is down, though the job does not list it.
+- Nor without an idle site whose relays have restarted since it was in a run of that name which closed without `Finished` (`fewer`). The others' marks cannot say that it closed too. Another name avoids this.
 
 The job, or `Join`'s error, names the relays or the site. Starting them ends the wait, and so does taking them out of the cluster file. While a job waits to be founded, `braid status` shows only what is down.
 
@@ -12,4 +13,4 @@ The job, or `Join`'s error, names the relays or the site. Starting them ends the
 
 **Open.** Where they all fall silent at once, [there is no way round](../limits.md#beyond-any-fix). But sole members and founders count every listed relay, and could use a panel that shrinks as relays die one by one, if marks carried it. That was not tried.
 
-**Test.** `TestASoleMemberGoesOnAsItsRelaysDieInTurn`, `TestARunIsFoundedAgainBesideARelayThatIsLongDead`, `TestAJobIsFoundedWhileAnUnlistedSiteIsDown`.
+**Test.** `TestASoleMemberGoesOnAsItsRelaysDieInTurn`, `TestARunIsFoundedAgainBesideARelayThatIsLongDead`, `TestARunOnFewerSitesFollowsOneThatClosed`, `TestAJobIsFoundedWhileAnUnlistedSiteIsDown`.

@@ -18,6 +18,7 @@ To have the *successor* recorded, as was first planned, would lose the job whene
 With all listed relays in place of a panel, one seed in a hundred waited for a relay that had died earlier.
 An independent check broke the first version in seven ways, all mended: a rival's claim was overlooked at a relay that the host's file did not list yet; a mended host founded a job over its paused spare; a panel grew by lives that nobody could vouch for;
 half of six never asked the other half's relays; a host waited for ever for relays that had been removed; and two kinds of dead mark stopped a sole member.
+On real processes (`old_sole`), an old process that woke took its successor's answers, which then committed nothing: relays now give them to every process of that host.
 To mend one of those a sole member at first raised its mark above any that was over, and so above a successor's. It now never does, and a new mark's round starts from the clock. [A sole member still goes on if the relays have forgotten](relays-forget-a-successor.md).
 [Two needless losses](half-is-lost-needlessly.md) are open.
 What is assumed is that a relay which has been taken out of the cluster file has stopped.
@@ -26,4 +27,4 @@ What is assumed is that a relay which has been taken out of the cluster file has
 One of two goes on two round trips after the other's restart, where it took 3 s beside idle hosts, and a spare counts after 3 s, not 13. A sole member's commit takes one more round trip on the LAN.
 It is less available: with too few relays, half of the members, a sole one or a founder [waits, and says for which](spare-waits-for-most-relays.md); and a job of two is lost if one restarts while relays restart at both sites. [Neither can be avoided](../limits.md#beyond-any-fix).
 
-**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`, all of `witness_test.go`; `model/fence.pml`, which has no clocks and no assumption about who has stopped, and `TestFenceModelNeedsEachOfItsRules`.
+**Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`, all of `witness_test.go`, `TestAnInquiryIsAnsweredThoughAnOldProcessHasTheNewerConnection`; `model/fence.pml`, which has no clocks and no assumption about who has stopped, and `TestFenceModelNeedsEachOfItsRules`.

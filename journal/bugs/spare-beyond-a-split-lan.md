@@ -26,5 +26,6 @@ What is assumed is that a relay which has been taken out of the cluster file has
 **Cost.** A new frame, and about 12 more bytes in a notice. A first host asks its site's relays once a second, and the other members' for about eight answers a second from each site.
 One of two goes on two round trips after the other's restart, where it took 3 s beside idle hosts, and a spare counts after 3 s, not 13. A sole member's commit takes one more round trip on the LAN.
 It is less available: with too few relays, half of the members, a sole one or a founder [waits, and says for which](spare-waits-for-most-relays.md); and a job of two is lost if one restarts while relays restart at both sites. [Neither can be avoided](../limits.md#beyond-any-fix).
+Elastic seed 205626 is such a loss, and the simulator's judge does not see its cause, since it dates the relays' restarts from the job's last decision and not from the host's death.
 
 **Test.** `TestAHostThatCannotHearItsSpareNeverDecidesAlone`, `TestAnOldProcessWhoseSuccessorIsAwayNeverDecidesAlone`, `TestASoleMemberThatWasReplacedCommitsNothing`, all of `witness_test.go`, `TestAnInquiryIsAnsweredThoughAnOldProcessHasTheNewerConnection`; `model/fence.pml`, which has no clocks and no assumption about who has stopped, and `TestFenceModelNeedsEachOfItsRules`.

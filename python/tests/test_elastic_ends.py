@@ -302,6 +302,22 @@ def test_a_run_outlives_the_loss_of_another_rank_at_every_site(sites):
     assert sites.result() == 2
 
 
+def finishing_early(rank):
+    trainer = Trainer().join(3, {"patience": 1})
+    trainer.train(2)
+    if rank.site == "north" and not rank.has("finished"):
+        rank.note("finished")
+        return trainer.elastic.finish()
+    return trainer.train(4)
+
+
+def test_a_site_that_has_called_the_run_finished_returns_to_others_that_wait_for_it(sites):
+    sites.launch(finishing_early)
+    sites.ends("north")
+    sites.launch(finishing_early, "north")
+    assert sites.result() == alone(4)
+
+
 def of_two_sites(rank):
     os.environ["BRAID_SITES"] = "east,west"
     trainer = Trainer().join(1)

@@ -1,12 +1,16 @@
 """However a script writes its epochs, a site that returns comes to be in the others', or stops alone. See sites.py."""
 
+import contextlib
 import copy
 import itertools
+import math
 import time
 
 import pytest
 import torch
-from sites import Trainer, failed, fsdp, network, sites  # noqa: F401
+from sites import Trainer, alone, failed, fsdp, network, sites  # noqa: F401
+
+import braid.torch
 
 STEPS = 4
 
@@ -42,6 +46,17 @@ def counting_commits(trainer, epoch):
             break
 
 
+def by_remainder(trainer, epoch, end=math.inf):
+    for attempt in trainer.elastic.attempts(end):
+        yield attempt
+        if attempt.committed and trainer.elastic.iteration % STEPS == 0:
+            break
+
+
+def by_remainder_of_one_end(trainer, epoch):
+    return by_remainder(trainer, epoch, 100)
+
+
 def train(rank, trainer, loop, epochs, end_epoch, leaves_at=9):
     for epoch in epochs:
         for attempt in loop(trainer, epoch):
@@ -73,7 +88,7 @@ def as_documented(rank, loop, leaves_at):
     return trainer.schedule.last_epoch, weights
 
 
-@pytest.mark.parametrize(("loop", "leaves_at"), [(looking_after, 8), (looking_before, 9), (counting_commits, 9)])
+@pytest.mark.parametrize(("loop", "leaves_at"), [(looking_after, 8), (looking_before, 9), (counting_commits, 9), (counting_commits, 13), (by_remainder_of_one_end, 9)])
 def test_a_site_that_returns_ends_each_epoch_where_the_others_do(sites, loop, leaves_at):
     relaunch_north(sites, as_documented, hosts=(0, 1), loop=loop, leaves_at=leaves_at)
     assert sites.result()[0] == 4
@@ -110,6 +125,70 @@ def replaying_an_epochs_end(rank):
 def test_a_site_that_has_replayed_past_an_epochs_end_fetches_a_later_state(sites):
     relaunch_north(sites, replaying_an_epochs_end)
     assert sites.result()
+
+
+def counting_batches(rank):
+    """An attempt that fails uses up a batch, so one that ends North's loop leaves it out of step again."""
+    returned, trainer = rank.has("there-0"), scheduled(2)
+    for epoch in itertools.count():
+        for _, attempt in zip(range(STEPS), trainer.elastic.attempts()):
+            if attempt.iteration == 1 and rank.site == "north":
+                rank.stop_once("there-0")
+            time.sleep(0.1 * (rank.site != "north"))
+            if trainer.take(attempt) and returned and "north" in attempt.members and not rank.has("last"):
+                rank.note("last", epoch + 3)
+        if not trainer.elastic.passed_over:
+            trainer.schedule.step()
+        if rank.has("last") and epoch == rank.wait("last"):
+            return trainer.train(trainer.elastic.iteration)
+
+
+def test_a_site_that_counts_batches_follows_the_others_at_every_epochs_end(sites):
+    relaunch_north(sites, counting_batches)
+    assert sites.result()
+
+
+def going_on_with_one_loop(rank, every):
+    """Every site leaves its loop now and then, as for an exception, and comes back to it."""
+    trainer = scheduled()
+    while True:
+        with contextlib.suppress(OSError):
+            for attempt in trainer.elastic.attempts(8):
+                if rank.site == "north" and attempt.iteration == 5:
+                    rank.stop_once("there-0")
+                if trainer.take(attempt) and trainer.elastic.iteration % every == 0:
+                    raise OSError
+            return trainer.weights()
+
+
+@pytest.mark.parametrize("every", [1, 3])
+def test_a_loop_that_is_taken_up_again_is_not_passed_over(sites, every):
+    relaunch_north(sites, going_on_with_one_loop, every=every)
+    assert sites.result() == alone(8)
+
+
+def the_oldest_site_leaves_alone(rank, end):
+    """West and North have both been launched again, so only East has never fetched the state."""
+    trainer, left = scheduled(), False
+    for _ in range(2):
+        for attempt in trainer.elastic.attempts(end):
+            if attempt.iteration == {"west": 1, "north": 2}.get(rank.site):
+                rank.stop_once(f"there-{rank.site}")
+            if trainer.take(attempt) and (trainer.elastic.iteration == 8 or (rank.site == "east" and attempt.iteration == 4)):
+                break
+        if rank.site != "east" or left:
+            return trainer.weights()
+        left = True
+
+
+@pytest.mark.parametrize("end", [8, math.inf])
+def test_no_site_follows_one_that_has_left_its_loop_and_changed_nothing(sites, end):
+    sites.launch(the_oldest_site_leaves_alone, end=end)
+    for site in "west", "north":
+        sites.wait(f"there-{site}")
+        sites.kill(site)
+        sites.launch(the_oldest_site_leaves_alone, site, end=end)
+    assert sites.result() == alone(8)
 
 
 def saving_blindly(rank, loop, save):
@@ -219,6 +298,17 @@ def test_a_host_without_its_sites_checkpoint_passes_over_its_epochs(sites):
     assert sites.result()[0] == 3
 
 
+def after_a_barrier(trainer, epoch):
+    braid.torch.elastic._PASSING_TIME = 1
+    torch.distributed.barrier()
+    return to_its_end(trainer, epoch)
+
+
+def test_hosts_that_wait_for_each_other_in_different_epochs_stop(sites):
+    relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=after_a_barrier)
+    assert failed([sites.end_of("north", 0)], "BraidError", "begin at different epochs")
+
+
 def test_hosts_that_have_missed_different_breaks_stop_alone(sites):
     relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=looking_after)
     assert failed(sites.ends("north"), "BraidError", "begin at different epochs")
@@ -248,6 +338,43 @@ def test_a_site_whose_script_is_in_another_epoch_stops_alone(sites):
 def test_a_site_without_the_checkpoint_passes_over_epochs_that_were_left_with_break(sites):
     sites.launch(without_the_checkpoint)
     assert sites.result()
+
+
+def with_older_checkpoints(rank, loop):
+    trainer = scheduled(2)
+    trainer.schedule.last_epoch = 2 if rank.site == "east" else 1
+    trainer.elastic.iteration = STEPS * trainer.schedule.last_epoch
+
+    def end_epoch(epoch):
+        if not trainer.elastic.passed_over:
+            trainer.schedule.step()
+            save_optimizer(trainer)
+            assert trainer.schedule.last_epoch == trainer.elastic.iteration / STEPS
+
+    train(rank, trainer, loop, range(trainer.schedule.last_epoch, 4), end_epoch, leaves_at=None)
+    weights = trainer.train(4 * STEPS)
+    return trainer.elastic.iteration, trainer.schedule.last_epoch, weights
+
+
+def test_a_site_with_an_older_checkpoint_saves_nothing_after_a_break_that_is_not_the_others(sites):
+    sites.launch(with_older_checkpoints, loop=looking_after)
+    assert failed(sites.ends("west", "north"), "BraidError", "a checkpoint could be wrong")
+
+
+def test_sites_with_an_older_checkpoint_pass_over_the_epochs_that_they_have_left_at_the_end(sites):
+    sites.launch(with_older_checkpoints, loop=by_remainder)
+    assert sites.result()[:2] == (4 * STEPS, 4)
+
+
+def past_the_end(rank):
+    trainer = scheduled()
+    train(rank, trainer, by_remainder, range(1), lambda epoch: None)
+    trainer.train(STEPS - 1)
+
+
+def test_a_site_that_has_gone_past_its_end_is_told(sites):
+    sites.launch(past_the_end)
+    assert failed(sites.ends(), "BraidError", "for longer than it was meant to")
 
 
 def leaving_the_loop_alone(rank):

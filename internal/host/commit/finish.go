@@ -10,5 +10,7 @@ const Finished = "the job is finished"
 var ErrEnded error = &caseOf{ErrLost, "the members have finished the job, and left"}
 
 func (l ledger) finished() bool {
-	return slices.ContainsFunc(l.runs, func(r run) bool { return r.fault.Cause == Requested && r.fault.Detail == Finished })
+	return slices.ContainsFunc(l.runs, func(r run) bool { return r.fault.finishes() })
 }
+
+func (f Fault) finishes() bool { return f.Cause == Requested && f.Detail == Finished }

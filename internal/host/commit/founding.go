@@ -155,7 +155,7 @@ func (e *Elastic) given(h mesh.Host) bool {
 // finished. Its members may be about to close it too, and this host to be the first of the next. They would need a step to take it back.
 func (e *Elastic) closing(n *notice) bool {
 	last, r := e.cfg.Previous, &n.record
-	return r.job == last.Founding && !r.sites().Has(e.cfg.Self.Site) && (r.steps.next <= last.Next || r.steps.finished())
+	return r.job == last.Founding && !r.sites().Has(e.cfg.Self.Site) && (r.steps.next <= last.Next || r.steps.lastFault(0).finishes())
 }
 
 func (e *Elastic) ownFirst() mesh.Host { return e.cfg.Firsts[e.cfg.position()] }

@@ -9,13 +9,13 @@ that has fetched its state is the odd one.
 from __future__ import annotations
 
 import enum
+import math
 from typing import Any, Callable, Iterable
 
 import torch
 
 _STAMP_BITS = 31
 _STAMPS = (1 << _STAMP_BITS) - 1
-_BROKE = 1  # a stamp's last bit
 
 
 class Verdict(enum.Enum):
@@ -33,31 +33,60 @@ class Epochs:
     """Where the job's epochs have ended, and how far this site's script has come.
 
     Attributes:
-        shared: Part of the job's state: the iterations at which loops were left, and whether the last step was void.
+        shared: Part of the job's state.
         in_loop: The script's last call of attempts() has yielded, and not returned.
+        end: What that call was given.
         began: The iteration with which the script's present epoch began.
-        since: The commit at which this site fetched a state, or 0 if it has ended an epoch with the others since.
+        since: The commit at which this site last fetched a state, or 0 if it has only had its own.
+        blind: It has missed epochs that nothing counts, and its script has yet to show that it is in the present one.
+        in_doubt: The next step is to compare the states, as after one that was void.
     """
 
     def __init__(self) -> None:
-        self.in_loop = False
+        self.in_loop = self.blind = self.in_doubt = False
+        self.end = math.inf
         self.began = self.since = self._stamp = 0
-        self._breaks: list[int] = []
-        self._disputed = False
+        self._broke = False  # before the present attempt
+        self._left_with: int | None = None  # the state's digest as the script left its loop
+        self._breaks: list[int] = []  # the iterations at which the members ended epochs with one
+        self._counted_from = 0  # there may have been others until then
+        self._opened = 0  # the iteration of their last call of attempts()
 
     @property
-    def shared(self) -> tuple[list[int], bool]:
-        return self._breaks, self._disputed
+    def shared(self) -> tuple[list[int], int, int, bool]:
+        return self._breaks, self._counted_from, self._opened, self.in_doubt
 
-    @shared.setter
-    def shared(self, value: tuple[list[int], bool]) -> None:
-        self._breaks, self._disputed = value
+    def load(self, shared: tuple[list[int], int, int, bool], first: bool) -> None:
+        """Take in the members' word, for the ``first`` time or again."""
+        self._breaks, self._counted_from, self._opened, self.in_doubt = shared
+        self.blind = self.blind or (first and self.began < self._counted_from)
 
-    def begin(self, iteration: int) -> None:
-        """The script calls attempts()."""
+    def start(self, iteration: int) -> None:
+        """The job may start from this site's checkpoint."""
+        self._counted_from = self._opened = iteration
+
+    def leave(self, iteration: int, digest: Callable[[], int]) -> None:
+        """The script has just left its loop, with `break` or for an exception."""
+        self._left_with = digest() if self.end < math.inf and iteration > self._opened + 1 else None
+
+    def begin(self, iteration: int, end: float, digest: Callable[[], int]) -> None:
+        """The script calls attempts(), and has not passed over the last call.
+
+        If it gives the same number again after one iteration, or with the state as it left it, it only goes on with its loop.
+        """
         if self.in_loop and iteration > self.began:
-            self.note_break(iteration)
-        self.in_loop = False
+            if end != self.end or end == math.inf:
+                self.note_break(iteration)
+            elif iteration > self._opened + 1:
+                if self._left_with is not None and self._left_with == digest():
+                    self._counted_from, self.in_doubt = iteration, True  # Python may have told of the leaving late
+                else:
+                    self.note_break(iteration)
+        self.in_loop, self._left_with, self._opened = False, None, iteration
+
+    def may_straggle(self) -> bool:
+        """Whether this site's script could still be in a loop that the others have left."""
+        return self.since != 0 and (self.end == math.inf or bool(self._breaks))
 
     def note_break(self, iteration: int) -> None:
         self.began = iteration
@@ -81,30 +110,32 @@ class Epochs:
 
     def stamp(self, iteration: int, digest: Callable[[], int]) -> None:
         """An attempt begins."""
-        broke = self.broke_at(iteration)
-        self._stamp = (digest() << 2 | 2 | broke) & _STAMPS if broke or self._disputed else 0
+        self._broke = self.broke_at(iteration)
+        self._stamp = (digest() | 1) & _STAMPS if self._broke or self.in_doubt else 0
 
     def claim(self) -> list[int]:
-        """Numbers whose maxima give the least and greatest stamp of the sites that have had the state longest, and then of all."""
-        since = min(self.since, _STAMPS) << _STAMP_BITS
-        return [-(since | self._stamp), -(since | _STAMPS - self._stamp), -self._stamp, self._stamp]
+        """Numbers whose maxima tell of the sites that have had the state longest, and then of all: the least and greatest stamp, and who has left its loop."""
+        since, stamp, broke = min(self.since, _STAMPS) << _STAMP_BITS, self._stamp, int(self._broke)
+        return [-(since | stamp), -(since | _STAMPS - stamp), -(since | broke), -stamp, stamp, -broke, broke]
 
     def judge(self, iteration: int, maxima: list[int]) -> Verdict:
         """A site that replays a step has had no part in its maxima."""
-        theirs, greatest, void = -maxima[0] & _STAMPS, _STAMPS - (-maxima[1] & _STAMPS), -maxima[2] != maxima[3]
-        disputed, self._disputed = self._disputed, void and theirs == greatest
-        if self.broke_at(iteration) and (theirs != greatest or not theirs & _BROKE):
-            self._breaks.pop()
-        if theirs != greatest:
-            return Verdict.UNEVEN
-        if theirs == self._stamp:
-            if theirs & _BROKE:
-                self.since = 0
-            return Verdict.VOID if void else Verdict.AGREED
-        if theirs & _BROKE and not self._stamp & _BROKE:
+        theirs, greatest, they_broke = -maxima[0] & _STAMPS, _STAMPS - (-maxima[1] & _STAMPS), -maxima[2] & _STAMPS
+        void, all_broke, some_broke = -maxima[3] != maxima[4] and theirs == greatest, maxima[5] != 0, maxima[6] != 0
+        self.in_doubt = void
+        if void and (self._stamp == theirs or 0 in (self._stamp, theirs)):
+            return Verdict.VOID  # in the next step every site gives its digest
+        if theirs == greatest and self._stamp != theirs:
+            if self._broke or (void and not (they_broke and (self.end == math.inf or self._breaks))):
+                return Verdict.ASTRAY
             return Verdict.FOLLOW if void and self.began < iteration else Verdict.MISSED
-        # A loop that only this site has left, as for an exception, does no harm if the next step finds the states alike.
-        return Verdict.VOID if void and not theirs and not disputed else Verdict.ASTRAY
+        if all_broke:
+            self.note_break(iteration)
+        elif self._broke:  # it was not the end of an epoch
+            self._breaks.pop()
+        if some_broke and not all_broke:
+            self._counted_from = iteration
+        return Verdict.AGREED if theirs == greatest else Verdict.UNEVEN
 
 
 class Embargo:

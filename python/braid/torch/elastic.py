@@ -20,6 +20,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import suppress
+from datetime import timedelta
 from types import FrameType
 from typing import Any, Callable, Iterator, Mapping
 
@@ -45,9 +46,12 @@ _FAILURES = AbortedError, ExcludedError, InDoubtError  # of a step, after which 
 _LASTING, _MOST_ABORTS = ("mismatch", "requested", "diverged"), 10
 _LINGER = 30.0  # seconds after a site is lost for which closing steps wait for it: enough for a route to mend or a relay to restart
 _PAUSE = 0.25  # seconds between steps that only wait for a site
+_PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its neighbours have never been in
 _MOST_SITES = 32
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
 _UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
+_ANCHOR = "Give attempts() each epoch's end, as in attempts((epoch + 1) * steps), or launch this site with the newest checkpoint"
+_MOST_STRAGGLES = 3  # mismatches for which closing steps go on after a break: each sends the sites that are still in their loops for the state
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
@@ -135,6 +139,7 @@ class Elastic:
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
         self._after_epoch: Callable[[], None] | None = None
+        self._no_epoch_is_left = False  # the members packed the state in closing steps that followed a break
         self._unchanged: Digests | None = None  # the checkpoint's, if the first site passes over epochs too
         self._epochs, self._parts, self._embargo = Epochs(), list(state.values()), Embargo(())
         self._attempt: Attempt | None = None
@@ -168,21 +173,30 @@ class Elastic:
         self._embargo.lift()
         if self._after_epoch:
             self._after_epoch()
-        epochs.begin(self.iteration)
+            epochs.in_loop = False
+        else:
+            epochs.begin(self.iteration, iterations, self._digest)
+            self._check_not_past(iterations)
+        epochs.end = iterations
         while self._get_ready(iterations):
             self._after_epoch = None
             self._guard.measure(self._state.named)
-            epochs.stamp(self.iteration, lambda: digest(sorted(self._site.exchange(digest(self._state.digests())))))
+            epochs.stamp(self.iteration, lambda: digest(sorted(self._site.exchange(self._digest()))))
             epochs.in_loop = True
             self._replica.begin()
             self._sync.riders[self] = self._ride
             attempt = self._attempt = Attempt(self)
-            yield attempt
+            try:
+                yield attempt
+            except GeneratorExit:
+                self._leave_loop(attempt)
+                raise
             if not attempt.ended:
                 raise BraidError(_ONCE)
             self._check_last_attempt()
             if attempt._ends_the_epoch:
                 return
+            epochs.blind = epochs.blind and not attempt.committed
         epochs.in_loop = False
         if self._after_epoch:
             self._embargo = Embargo(self._parts, functools.partial(self._refuse_to_save, iterations))
@@ -194,7 +208,8 @@ class Elastic:
 
         Until a script has looked at this, saving the model or the optimizer in such an epoch raises.
         """
-        self._embargo.lift()
+        if self._after_epoch:
+            self._embargo.lift()
         return self._after_epoch is not None
 
     def finish(self) -> None:
@@ -232,6 +247,32 @@ class Elastic:
                     if words in str(error):  # and not a step that had aborted already
                         return
 
+    def _digest(self) -> int:
+        return digest(self._state.digests())
+
+    def _check_not_past(self, iterations: float) -> None:
+        if self._loaded and self.iteration > iterations:
+            self.close()
+            raise BraidError(f"attempts({iterations}) comes after {self.iteration} iterations, so {self.site} has trained for longer than it was meant to")
+
+    def _leave_loop(self, attempt: Attempt) -> None:
+        """Python closes a generator as soon as its loop is left, unless the script has kept it."""
+        if attempt is not self._attempt or sys.is_finalizing():
+            return
+        if attempt._entered and not attempt.ended:  # an exception, and the site's other ranks may be waiting for this one
+            self._epochs.in_loop = False
+            return
+        self._epochs.leave(self.iteration, self._digest)
+        if self._epochs.blind:  # a script that is epochs behind leaves its loop at the first chance
+            self._embargo = Embargo(self._parts, functools.partial(self._refuse_a_changed_state, self._digest()))
+
+    def _refuse_a_changed_state(self, left_with: int) -> None:
+        if self._digest() != left_with:
+            raise BraidError(
+                f"{self.site} has ended an epoch with `break` just after it fetched the state, and nothing tells whether the others have, "
+                f"so a checkpoint could be wrong. {_ANCHOR}"
+            )
+
     def _refuse_to_save(self, iterations: float) -> None:
         if self.iteration != iterations or self._unchanged is None or self._state.digests() != self._unchanged:
             raise BraidError(
@@ -253,7 +294,7 @@ class Elastic:
         while True:
             try:
                 self._get_level(iterations)
-                if self._epochs.pass_over(iterations):
+                if self._epochs.pass_over(iterations) or (self._after_epoch and self._no_epoch_is_left and iterations == math.inf):
                     return False
                 if self.iteration != iterations or self._closed_at == iterations or self._take_closing_steps():
                     return self.iteration < iterations
@@ -275,9 +316,18 @@ class Elastic:
 
     def _lags_its_site(self, iterations: float) -> bool:
         """A rank with an older checkpoint than its neighbours', or none, passes over epochs until its script is in theirs."""
-        ends, end = set(), int(min(iterations, sys.maxsize))
-        while len(ends) != 1 and end == max(ends, default=end):
-            ends = self._site.exchange(end)
+        end = int(min(iterations, sys.maxsize))
+        ends = self._site.exchange(end)
+        while len(ends) > 1 and end == max(ends):
+            self._site.group.set_timeout(timedelta(seconds=_PASSING_TIME))
+            try:
+                ends = self._site.exchange(end)
+            except RuntimeError as error:
+                raise BraidError(
+                    f"the ranks of {self.site} begin at different epochs, and those that are behind have not come back to attempts(), "
+                    "perhaps for a collective between epochs: launch it with one checkpoint at all its hosts, or at none"
+                ) from error
+            self._sync.site.set_timeout(self._job.timeout)
         self._after_epoch = None if end == max(ends) else lambda: None
         return end < max(ends)
 
@@ -308,8 +358,8 @@ class Elastic:
         if not attempt.committed:
             self._replica.put_back()
             self._note_failure(error)
-            # If it has only just returned, the others may be ending an epoch that its script is past.
-            self._behind = self._behind or (self._token != 0 and _cause_of(error) == "mismatch")
+            # The others may be in the closing steps of an epoch that its script is past, or has not left.
+            self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
             return
         token, *claims = self._maxima.tolist()
         verdict = self._epochs.judge(self.iteration, claims)
@@ -341,8 +391,7 @@ class Elastic:
             self.close()
             raise BraidError(
                 f"{self.site} has left the job, which goes on: its script has ended an epoch with `break`, and at iteration {self.iteration} "
-                "its state is not the members'. Remove any checkpoint that it has just written. Give attempts() each epoch's "
-                "end, as in attempts((epoch + 1) * steps), or launch this site with a checkpoint of this run"
+                f"its state is not the members'. Remove any checkpoint that it has just written. {_ANCHOR}"
             )
         self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch than the members"))
 
@@ -394,13 +443,15 @@ class Elastic:
         job = self._job
         while True:
             # Hosts hear of an exclusion at different times, and a site's ranks must load the same state.
-            told = self._site.exchange(2 * (_BEHIND if self._behind else job.commits) + self._epochs.broke_at(self.iteration))
-            standings = {number // 2 for number in told}
+            epochs = self._epochs
+            told = self._site.exchange(4 * (_BEHIND if self._behind else job.commits) + 2 * epochs.in_doubt + epochs.broke_at(self.iteration))
+            standings = {number // 4 for number in told}
             if len(standings) > 1 or _BEHIND in standings:
                 self._catch_up()
                 continue
-            if len(told) > 1:  # only some of the ranks have left the loop
-                self._epochs.note_break(self.iteration)
+            epochs.in_doubt = any(number & 2 for number in told)
+            if len({number & 1 for number in told}) > 1:  # only some of the ranks have left the loop
+                epochs.note_break(self.iteration)
             if job.state_wanted:
                 # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
                 job.share_state(self._pack() if job.commits else np.frombuffer(self._first.encode(), np.uint8))
@@ -430,6 +481,7 @@ class Elastic:
         if not self._loaded:
             checkpoints = self._site.exchange(self._epochs.began)
             self.iteration = max(checkpoints)
+            self._epochs.start(self.iteration)
             self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
             self._best = max(self._best, (2 * self.iteration + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
         try:
@@ -464,18 +516,21 @@ class Elastic:
             raise BraidError(f"the job is still to start, and needs the state of {site}: list that site in BRAID_SITES")
         return self._job.sites.index(site)
 
-    def _pack(self, passes_over: bool = False) -> Bytes:
-        progress = self.iteration, self._closed_at, self._guard.wait, self._epochs.shared, passes_over, self._replica.with_gradients()
-        return self._state.pack(progress)
+    def _pack(self, passes_over: bool = False, closing: bool = False) -> Bytes:
+        epochs = self._epochs.shared, passes_over, closing and self._epochs.broke_at(self.iteration)
+        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, epochs, self._replica.with_gradients()))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
         epochs = self._epochs
-        if not self._loaded:
+        new = not self._loaded
+        if new:
             self._resumed_at = max(self._site.exchange(self.iteration))
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait, epochs.shared, passes_over, with_gradients = self._state.load(part, source, first)
+            self.iteration, self._closed_at, self._guard.wait, of_epochs, with_gradients = self._state.load(part, source, first)
+            shared, passes_over, self._no_epoch_is_left = of_epochs
+            epochs.load(shared, new)
             self._replica.reset_gradients(with_gradients)
             if len(self._site.exchange(epochs.missed())) > 1:
                 raise BraidError(f"the ranks of {self.site} begin at different epochs: launch it with one checkpoint at all its hosts, or at none")
@@ -504,9 +559,11 @@ class Elastic:
     def _take_closing_steps(self) -> bool:
         """Return True once they are over, or False if the site has fallen behind."""
         job, digests, began, self._after_epoch = self._job, self._state.digests(), time.monotonic(), None
+        straggles, error = _MOST_STRAGGLES * self._epochs.broke_at(self.iteration), None
         while True:
+            # After a mismatch, the next step is the first to show that a site has gone for the state.
+            more = torch.tensor([int(self._expects_a_site(began) or _cause_of(error) == "mismatch")], device="cpu")
             commits, error, wait = job.commits, None, self._guard.wait
-            more = torch.tensor([int(self._expects_a_site(began))], device="cpu")
             self._guard.wait = 0
             self._guard.measure(lambda: digests)
             self._guard.wait = wait
@@ -527,8 +584,10 @@ class Elastic:
                     self._closed_at = self.iteration
                     return True
             elif any(self._site.exchange(int(_cause_of(error) == "mismatch"))):  # the others were asked for more iterations
-                self._closed_at = self._cut_short_at = self.iteration
-                return True
+                straggles -= 1
+                if straggles < 0:
+                    self._closed_at = self._cut_short_at = self.iteration
+                    return True
             elif any(self._site.exchange(int(self._waits_in_vain(error, began)))):
                 self._warn(f"it ends with no last comparison: {error}")
                 self._closed_at, self._failing_since = self.iteration, None
@@ -536,7 +595,7 @@ class Elastic:
             else:
                 self._note_failure(error)
             if job.state_wanted:
-                job.share_state(self._pack())
+                job.share_state(self._pack(closing=True))
             if self.site in job.members:  # and not while it replays
                 time.sleep(_PAUSE)
 
@@ -572,11 +631,12 @@ class Attempt:
         self.members: list[str] = []
         self._elastic = elastic
         self._commits = elastic._job.commits
-        self._ends_the_epoch = False
+        self._entered = self._ends_the_epoch = False
 
     def __enter__(self) -> Attempt:
         if self.ended:
             raise BraidError(_ONCE)
+        self._entered = True
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: object) -> bool:

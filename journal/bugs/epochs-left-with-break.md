@@ -10,8 +10,9 @@ after its gradients had been in a step or two.
 compares the states, and counts at no site if one that has fetched its state is the odd one. If that site has only not come to its own `break`, its loop is ended for it, or it fetches a later state.
 Otherwise it stops alone. Fetching again at every `break` was considered, but the site would first have written a wrong checkpoint.
 
-An independent check broke the first form in four ways.
-- A site that counted batches and returned in the last epoch, or had more epochs left than the others, trained on past the end (`count_last_epoch_two`, `modulo_resume`). Closing steps after a `break` now outlast a mismatch,
+An independent check broke the first form in five ways.
+- A site that lacked the run's checkpoint went on with the wrong number of the epoch (`modulo_resume`). It now [stops](breaks-before-the-checkpoint.md) after its first `break`.
+- A site that counted batches and returned in the last epoch trained on past the end (`count_last_epoch_two`). Closing steps after a `break` now outlast a mismatch,
   such a site fetches the state and passes over what is left, and `attempts(n)` raises at one that has passed `n`.
 - A site with an older checkpoint saved a wrong one before it was found out (`after_resume_older`). If it has missed epochs that nothing counts, and leaves its loop at the first chance, it cannot save a state that it has changed since.
 - A loop that was left for an exception, or after every step, was taken for an epoch and passed over (`retry`). With the same number given again, only a change of the state makes it one.

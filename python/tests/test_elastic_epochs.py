@@ -356,14 +356,23 @@ def with_older_checkpoints(rank, loop):
     return trainer.elastic.iteration, trainer.schedule.last_epoch, weights
 
 
-def test_a_site_with_an_older_checkpoint_saves_nothing_after_a_break_that_is_not_the_others(sites):
-    sites.launch(with_older_checkpoints, loop=looking_after)
+def keeping_the_generator(trainer, epoch):
+    trainer.kept = looking_after(trainer, epoch)
+    for attempt in trainer.kept:
+        yield attempt
+        if attempt.committed and trainer.elastic.iteration >= (epoch + 1) * STEPS:
+            break
+
+
+@pytest.mark.parametrize("loop", [looking_after, keeping_the_generator])
+def test_a_site_with_an_older_checkpoint_saves_nothing_after_a_break_that_is_not_the_others(sites, loop):
+    sites.launch(with_older_checkpoints, loop=loop)
     assert failed(sites.ends("west", "north"), "BraidError", "a checkpoint could be wrong")
 
 
-def test_sites_with_an_older_checkpoint_pass_over_the_epochs_that_they_have_left_at_the_end(sites):
+def test_sites_with_an_older_checkpoint_do_not_go_on_with_the_wrong_number_of_the_epoch(sites):
     sites.launch(with_older_checkpoints, loop=by_remainder)
-    assert sites.result()[:2] == (4 * STEPS, 4)
+    assert failed(sites.ends("west", "north"), "BraidError", "how many came before")
 
 
 def past_the_end(rank):
@@ -375,6 +384,20 @@ def past_the_end(rank):
 def test_a_site_that_has_gone_past_its_end_is_told(sites):
     sites.launch(past_the_end)
     assert failed(sites.ends(), "BraidError", "for longer than it was meant to")
+
+
+def miscounting(rank):
+    """North comes back with a script that begins an epoch too early."""
+    returned, trainer = rank.has("there-0"), scheduled()
+    train(rank, trainer, looking_after, range(-returned, 3), lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
+
+
+def test_a_site_whose_state_differs_after_its_own_break_stops_alone(sites):
+    relaunch_north(sites, miscounting)
+    assert failed(sites.ends("north"), "BraidError", "is not the members'")
+    sites.launch(looking, "north", loop=looking_after)
+    sites.ends("east", "west")
+    assert sites.result("east", "west") is None
 
 
 def leaving_the_loop_alone(rank):

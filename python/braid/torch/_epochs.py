@@ -39,31 +39,34 @@ class Epochs:
         began: The iteration with which the script's present epoch began.
         since: The commit at which this site last fetched a state, or 0 if it has only had its own.
         blind: It has missed epochs that nothing counts, and its script has yet to show that it is in the present one.
+        uncounted: It has missed epochs from before the run's checkpoint, so its script's number of the epoch may be wrong for good.
         in_doubt: The next step is to compare the states, as after one that was void.
     """
 
     def __init__(self) -> None:
-        self.in_loop = self.blind = self.in_doubt = False
+        self.in_loop = self.blind = self.in_doubt = self.uncounted = False
         self.end = math.inf
         self.began = self.since = self._stamp = 0
         self._broke = False  # before the present attempt
         self._left_with: int | None = None  # the state's digest as the script left its loop
         self._breaks: list[int] = []  # the iterations at which the members ended epochs with one
         self._counted_from = 0  # there may have been others until then
+        self._started = 0  # the iteration of the checkpoint that the job began with
         self._opened = 0  # the iteration of their last call of attempts()
 
     @property
-    def shared(self) -> tuple[list[int], int, int, bool]:
-        return self._breaks, self._counted_from, self._opened, self.in_doubt
+    def shared(self) -> tuple[list[int], int, int, int, bool]:
+        return self._breaks, self._started, self._counted_from, self._opened, self.in_doubt
 
-    def load(self, shared: tuple[list[int], int, int, bool], first: bool) -> None:
+    def load(self, shared: tuple[list[int], int, int, int, bool], first: bool) -> None:
         """Take in the members' word, for the ``first`` time or again."""
-        self._breaks, self._counted_from, self._opened, self.in_doubt = shared
-        self.blind = self.blind or (first and self.began < self._counted_from)
+        self._breaks, self._started, self._counted_from, self._opened, self.in_doubt = shared
+        if first:
+            self.blind, self.uncounted = self.began < self._counted_from, self.began < self._started
 
     def start(self, iteration: int) -> None:
         """The job may start from this site's checkpoint."""
-        self._counted_from = self._opened = iteration
+        self._started = self._counted_from = self._opened = iteration
 
     def leave(self, iteration: int, digest: Callable[[], int]) -> None:
         """The script has just left its loop, with `break` or for an exception."""

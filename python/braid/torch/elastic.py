@@ -176,7 +176,7 @@ class Elastic:
             epochs.in_loop = False
         else:
             epochs.begin(self.iteration, iterations, self._digest)
-            self._check_not_past(iterations)
+            self._check_epoch(iterations)
         epochs.end = iterations
         while self._get_ready(iterations):
             self._after_epoch = None
@@ -191,6 +191,7 @@ class Elastic:
             except GeneratorExit:
                 self._leave_loop(attempt)
                 raise
+            self._embargo.lift()
             if not attempt.ended:
                 raise BraidError(_ONCE)
             self._check_last_attempt()
@@ -210,6 +211,8 @@ class Elastic:
         """
         if self._after_epoch:
             self._embargo.lift()
+        elif self._epochs.blind and self._attempt and self._attempt.ended:  # the script may have kept the generator
+            self._leave_loop(self._attempt)
         return self._after_epoch is not None
 
     def finish(self) -> None:
@@ -250,18 +253,25 @@ class Elastic:
     def _digest(self) -> int:
         return digest(self._state.digests())
 
-    def _check_not_past(self, iterations: float) -> None:
+    def _check_epoch(self, iterations: float) -> None:
+        if self._epochs.uncounted and self._epochs.broke_at(self.iteration) and iterations > self.iteration:
+            self.close()
+            raise BraidError(
+                f"{self.site} has left the job: its script has ended an epoch with `break`, but nothing tells it how many came before "
+                f"the checkpoint that the run resumed from. Remove any checkpoint that it has just written. {_ANCHOR}"
+            )
         if self._loaded and self.iteration > iterations:
             self.close()
             raise BraidError(f"attempts({iterations}) comes after {self.iteration} iterations, so {self.site} has trained for longer than it was meant to")
 
     def _leave_loop(self, attempt: Attempt) -> None:
         """Python closes a generator as soon as its loop is left, unless the script has kept it."""
-        if attempt is not self._attempt or sys.is_finalizing():
+        if attempt is not self._attempt or attempt._left or sys.is_finalizing():
             return
         if attempt._entered and not attempt.ended:  # an exception, and the site's other ranks may be waiting for this one
             self._epochs.in_loop = False
             return
+        attempt._left = True
         self._epochs.leave(self.iteration, self._digest)
         if self._epochs.blind:  # a script that is epochs behind leaves its loop at the first chance
             self._embargo = Embargo(self._parts, functools.partial(self._refuse_a_changed_state, self._digest()))
@@ -631,7 +641,7 @@ class Attempt:
         self.members: list[str] = []
         self._elastic = elastic
         self._commits = elastic._job.commits
-        self._entered = self._ends_the_epoch = False
+        self._entered = self._left = self._ends_the_epoch = False
 
     def __enter__(self) -> Attempt:
         if self.ended:

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/run/forward"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -24,13 +25,15 @@ type halfTunnel struct {
 	t      *testing.T
 	host   int
 	server *net.TCPListener
+	near   *braid.Endpoint
+	exit   *forward.Forwarder
 }
 
 func openHalfTunnel(t *testing.T, host int) *halfTunnel {
 	t.Parallel()
 	server, near := must(net.Listen("tcp", "127.0.0.1:0")).(*net.TCPListener), open(0, host)
 	tunnel := config.Tunnel{Listen: "127.0.0.1:0", Via: braid.Addr{Site: siteNames[1], Host: host}.String(), To: server.Addr().String()}
-	u := &halfTunnel{must(forward.Start(near, config.Forward{Tunnels: []config.Tunnel{tunnel}}, quiet)), t, host, server}
+	u := &halfTunnel{must(forward.Start(near, config.Forward{Tunnels: []config.Tunnel{tunnel}}, quiet)), t, host, server, near, nil}
 	t.Cleanup(func() {
 		u.Close()
 		near.Close()
@@ -42,6 +45,7 @@ func openHalfTunnel(t *testing.T, host int) *halfTunnel {
 func (u *halfTunnel) startFarHost() (stop func()) {
 	far := open(1, u.host)
 	exit := must(forward.Start(far, config.Forward{Allow: []config.Destination{{To: u.server.Addr().String()}}}, quiet))
+	u.exit = exit
 	stop = func() {
 		exit.Close()
 		far.Close()
@@ -165,11 +169,20 @@ func TestAFinishingForwarderSaysWhatItCouldNotGiveToAHostThatEnded(t *testing.T)
 // A kernel gives up on a closed socket whose data has not moved for six minutes; here, for five seconds.
 func TestAFinishingForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
 	t.Parallel()
-	t.Run("behind a late reader", func(t *testing.T) { floodAndFinish(openHalfTunnel(t, floodedHost), true) })
-	t.Run("before the far host runs", func(t *testing.T) { floodAndFinish(openHalfTunnel(t, floodingHost), false) })
+	t.Run("behind a late reader", func(t *testing.T) { floodAndClose(openHalfTunnel(t, floodedHost), true, (*halfTunnel).finish) })
+	t.Run("before the far host runs", func(t *testing.T) { floodAndClose(openHalfTunnel(t, floodingHost), false, (*halfTunnel).finish) })
 }
 
-func floodAndFinish(u *halfTunnel, connected bool) {
+func TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
+	known.Issue(t, "closed-socket-outlasts-its-kernel", "connection reset by peer")
+	floodAndClose(openHalfTunnel(t, runningHost), false, func(*halfTunnel) <-chan error {
+		done := make(chan error)
+		close(done)
+		return done
+	})
+}
+
+func floodAndClose(u *halfTunnel, connected bool, then func(*halfTunnel) <-chan error) {
 	p := &program{TCPConn: u.write(nil).(*net.TCPConn)}
 	var accepted net.Conn
 	if connected {
@@ -182,7 +195,7 @@ func floodAndFinish(u *halfTunnel, connected bool) {
 	}
 	rawio.Control(p, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })
 	p.Close()
-	done := u.finish()
+	done := then(u)
 	time.Sleep(8 * time.Second)
 	if !connected {
 		u.startFarHost()
@@ -192,5 +205,33 @@ func floodAndFinish(u *halfTunnel, connected bool) {
 	accepted.Close()
 	if err := errors.Join(err, <-done); err != nil || !bytes.Equal(got, text()[:p.written]) {
 		u.t.Errorf("got %d bytes of %d, and %v", len(got), p.written, err)
+	}
+}
+
+func TestAFinishingForwarderWaitsForTheSlowReaderOfAnUploadThatHasEnded(t *testing.T) {
+	u := openHalfTunnel(t, storingHost)
+	u.startFarHost()
+	sizes := []int{1 << 20, 6 << 20} // the first fits in the kernel's buffers
+	var stores []net.Conn
+	for _, size := range sizes {
+		upload := u.write(nil)
+		stores = append(stores, u.accept())
+		must(upload.Write(text()[:size]))
+		upload.Close()
+	}
+	if err := errors.Join(<-u.finish(), u.near.Shutdown(t.Context(), hang)); err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan error, 1)
+	go func() { done <- u.exit.Finish(t.Context()) }()
+	time.Sleep(6 * time.Second)
+	for i, store := range stores {
+		if got, err := io.ReadAll(store); err != nil || !bytes.Equal(got, text()[:sizes[i]]) {
+			t.Errorf("the store got %d bytes of %d, and then %v", len(got), sizes[i], err)
+		}
+		defer store.Close()
+	}
+	if err := <-done; err != nil {
+		t.Error(err)
 	}
 }

@@ -46,6 +46,8 @@ const (
 	bereftHost
 	floodedHost
 	floodingHost
+	runningHost
+	storingHost
 	absentHost
 	hostsPerSite
 )

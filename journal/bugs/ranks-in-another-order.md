@@ -6,6 +6,8 @@
 
 **Fix.** The order of the ranks on the hosts, and the ranks a host, are among the job's settings (`JobConfig.Layout`). A site that differs cannot join, and is told how to set the order.
 Dealing shards otherwise would not serve FSDP2, whose shards are fixed by the mesh.
+Only a site's first host is refused by the others, so one that joined a moment later waited until its timeout, and the test hung once. A refused rank now joins again until its neighbours have been refused too
+(`test_a_host_that_joins_after_its_site_was_refused_is_refused_too`).
 
 **Cost.** The agent's `join` has a new field. An agent from before cannot join an elastic job that has several ranks a host.
 

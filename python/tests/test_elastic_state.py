@@ -10,6 +10,7 @@ import torch.distributed as dist
 from conftest import SITES
 from sites import Trainer, alone, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
 
+import braid.torch
 from braid._connection import Connection
 
 
@@ -337,6 +338,29 @@ def test_a_site_whose_ranks_lie_otherwise_on_its_hosts_cannot_join(sites):
         assert failed(sites.ends("north"), "BraidError", "--node-rank")
     sites.launch(plainly, "north", hosts=(0, 1))
     assert sites.result() == alone(4, ranks=6)
+
+
+def joining_one_by_one(rank):
+    join = braid.torch._layout.Run.join
+
+    def once_the_first_host_is_refused(run, *words, **options):
+        if braid.locate()[1] == 1:
+            rank.wait("refused")
+        try:
+            return join(run, *words, **options)
+        finally:
+            rank.note("refused")
+
+    braid.torch._layout.Run.join = once_the_first_host_is_refused
+    Trainer().join(3)
+
+
+def test_a_host_that_joins_after_its_site_was_refused_is_refused_too(sites):
+    sites.launch(plainly, hosts=(0, 1))
+    sites.wait("there")
+    sites.kill("north")
+    sites.launch(joining_one_by_one, "north", hosts=(1, 0))
+    assert failed(sites.ends("north"), "BraidError", "--node-rank")
 
 
 def numbered(rank):

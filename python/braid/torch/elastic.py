@@ -76,11 +76,18 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
         "exclude_late": True,
         "timeout": dist.default_pg_timeout.total_seconds(),
     }
+    join = functools.partial(run.join, run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})
     try:
-        return run.join(run.name, _OVER, min_sites=min_sites, keep_results=False, **{**settings, **options})
+        return join()
     except BraidError as error:
         if "different settings" not in str(error):
             raise
+        # Only the first host is refused by the other sites. It must be there to tell a host of its own that joins later.
+        all_refused, deadline = dist.barrier(async_op=True), time.monotonic() + _PASSING_TIME
+        while not all_refused.is_completed() and time.monotonic() < deadline:
+            time.sleep(_PAUSE)
+            with suppress(BraidError, TimeoutError):
+                join(timeout=_FINISH_TIMEOUT).close()
         raise BraidError(f"{error}. This site's are on hosts {hosts}; torchrun's --node-rank sets the order") from None
 
 

@@ -28,6 +28,8 @@ type Config struct {
 	// Inquire, if set, sends a question to a site's relays, with no promise. Their answers go to Answered.
 	Inquire func(to mesh.Site, q wire.Inquiry)
 	Process uint32 // names this host's process to them
+	// Connections, if Inquire is set, counts those that this host has made to its relays.
+	Connections func() uint64
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }
@@ -95,7 +97,7 @@ func New(cfg Config, now time.Time) *Member {
 		cfg.Patience = DefaultPatience
 	}
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
-	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{keepers: map[uint8]uint64{}}}
+	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{before: map[uint8]earlier{}}}
 	m.calls, m.site = calls{m.act}, cfg.position()
 	m.settings = mix(0, cfg.Settings)
 	for _, hosts := range cfg.Hosts {

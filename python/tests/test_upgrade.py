@@ -125,7 +125,9 @@ def test_a_step_that_needs_another_jobs_steps_is_let_end(lab, team):
         restarting = pool.submit(restart)
         eventually(lambda: isinstance(together(lambda path: connect(path).close(), [team.sockets["north"]])[0], OSError))
         for _ in range(20):
-            each(lambda job: job.all_reduce(ones), inner)
+            nested = [job.step() for job in inner]
+            each(braid.Handle.wait, [step.all_reduce(ones) for step in nested])
+            each(braid.Step.commit, nested)
         each(braid.Step.commit, steps)
         restarting.result()
     for jobs in outer, inner:

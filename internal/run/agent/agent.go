@@ -74,8 +74,9 @@ type agent struct {
 	running  sync.WaitGroup
 	ending   ending
 
-	folder     string   // of its socket
-	ports      sync.Map // the rank that listens on each
+	folder     string       // of its socket
+	ports      sync.Map     // the rank that listens on each
+	joining    atomic.Int32 // ranks that outlast the agent, and have neither an answer nor word of its restart
 	restarting atomic.Bool
 
 	mu   sync.Mutex // before job.mu

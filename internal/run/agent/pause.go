@@ -41,6 +41,11 @@ func (a *agent) handOver() {
 			}
 		})
 	})
+	pausing.Go(func() {
+		for end := time.Now().Add(longestPatience); a.joining.Load() > 0 && time.Now().Before(end); { // each has been cut short, and has only to tell its rank
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
 	a.await(context.Background(), &pausing, func() string { return "the end of the steps that are under way" })
 
 	// Streams come last, since a step may have waited for a message.
@@ -67,10 +72,12 @@ func (a *agent) isTooLateFor(spec jobSpec, j *job) bool {
 }
 
 // deferJoin leaves a join for the agent's successor to answer. A rank that has a ticket already tries that by itself.
-func (r *rank) deferJoin(spec jobSpec) (reply, error) {
+func (r *rank) deferJoin(spec jobSpec, told func()) (reply, error) {
 	if spec.Ticket == nil {
+		r.conn.SetWriteDeadline(time.Now().Add(leastStay))
 		r.notify(nil)
 	}
+	told()
 	<-r.ctx.Done()
 	return reply{}, r.ctx.Err()
 }

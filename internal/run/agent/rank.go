@@ -205,19 +205,28 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if (spec.Outlasts && (!spec.NoRejoin || spec.MinSites > 0)) || (spec.Ticket != nil && !spec.Outlasts) {
 		return reply{}, errors.New("a ticket needs outlasts_agent, which is for a fixed job with no_rejoin")
 	}
+	done := func() {}
+	if spec.Outlasts {
+		r.agent.joining.Add(1)
+		done = sync.OnceFunc(func() { r.agent.joining.Add(-1) })
+	}
+	defer done()
 	if r.agent.isTooLateFor(spec, nil) {
-		return r.deferJoin(spec)
+		return r.deferJoin(spec, done)
 	}
 	j, err := r.agent.admit(r.ctx, spec, index)
 	if err != nil {
 		return reply{}, err
 	}
 	r.job, r.localRank = j, index
+	if r.agent.isTooLateFor(spec, j) {
+		j.cancel() // it may have been made since the others were cut short
+	}
 	if !r.outlives(j.joined) {
 		return reply{}, r.ctx.Err()
 	}
 	if r.agent.isTooLateFor(spec, j) {
-		return r.deferJoin(spec)
+		return r.deferJoin(spec, done)
 	}
 	if j.joinErr != nil {
 		return reply{}, j.joinErr

@@ -146,6 +146,9 @@ func (c *Conn) Close() error {
 // Abort breaks the stream: the far end gets [ErrReset] in place of whatever it has yet to receive.
 func (c *Conn) Abort() { c.end(c.stream.Abort) }
 
+// Abandon is [Conn.Abort], but a far end that has closed the stream with bytes under way reports them lost as it shuts down.
+func (c *Conn) Abandon() { c.end(c.stream.Abandon) }
+
 func (c *Conn) end(how func(now time.Time)) {
 	c.endpoint.driver.Do(func(now time.Time) {
 		how(now)

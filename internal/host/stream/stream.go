@@ -150,6 +150,9 @@ func (s *Stream) Close(now time.Time) {
 // Abort breaks the stream at both ends.
 func (s *Stream) Abort(now time.Time) { s.reset(now, 0) }
 
+// Abandon is Abort, as by an endpoint that closes.
+func (s *Stream) Abandon(now time.Time) { s.reset(now, 1+s.in.next) }
+
 func (s *Stream) reset(now time.Time, number uint64) {
 	if !s.gone && s.peerID != 0 {
 		s.control(now, kindReset, number)

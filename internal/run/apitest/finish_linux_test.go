@@ -235,3 +235,39 @@ func TestAFinishingForwarderWaitsForTheSlowReaderOfAnUploadThatHasEnded(t *testi
 		t.Error(err)
 	}
 }
+
+// The near forwarder goes on running, so it keeps the streams open, as for programs that have only half-closed.
+func TestAFinishingForwarderWaitsForJustTheUploadsThatHaveEnded(t *testing.T) {
+	u := openHalfTunnel(t, busyHost)
+	u.startFarHost()
+	upload := func(data []byte) (*net.TCPConn, net.Conn) {
+		writer := u.write(nil).(*net.TCPConn)
+		store := u.accept()
+		t.Cleanup(func() { store.Close() })
+		must(writer.Write(data))
+		return writer, store
+	}
+	ended, store := upload(text()[:6<<20])
+	ended.Close()
+	cut, _ := upload(make([]byte, 6<<20)) // whose last bytes look like a clean end
+	idle, _ := upload(nil)
+	eventually(func() bool { return (&program{TCPConn: cut}).view().sent })
+	cut.SetLinger(0)
+	cut.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), hang)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- u.exit.Finish(ctx) }()
+	if err := (&program{TCPConn: idle}).readRest(); errno(err) != unix.ECONNRESET {
+		t.Errorf("a writer whose store has been cut off gets %v", err)
+	}
+	time.Sleep(6 * time.Second)
+	store.SetDeadline(time.Now().Add(hang))
+	if got, err := io.ReadAll(store); err != nil || !bytes.Equal(got, text()[:6<<20]) {
+		t.Errorf("the store got %d bytes, and then %v", len(got), err)
+	}
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}

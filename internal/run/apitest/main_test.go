@@ -48,6 +48,7 @@ const (
 	floodingHost
 	runningHost
 	storingHost
+	busyHost
 	absentHost
 	hostsPerSite
 )

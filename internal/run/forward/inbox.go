@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -17,32 +15,29 @@ import (
 type inbox struct {
 	stream    *braid.Conn
 	finishing context.Context
-	abandoned atomic.Bool // makes Read fail, and leaves the stream as it is
 
-	early  bytes.Buffer
-	looked chan struct{} // closed once owed is known
-	owed   bool          // early has the rest of the stream, and its clean end
+	records framing // of all that was taken from the stream
+	early   bytes.Buffer
+	looked  chan struct{} // closed once owed is known
+	owed    bool          // the clean end has been taken from the stream
 }
 
 // wake makes a Read that is waiting look ahead.
 func (in *inbox) wake() { in.stream.SetReadDeadline(time.Now().Add(lookEvery)) }
 
 func (in *inbox) Read(p []byte) (int, error) {
-	for !in.abandoned.Load() {
+	for {
 		in.lookAhead()
 		switch {
 		case in.early.Len() > 0:
 			return in.early.Read(p)
-		case in.owed:
-			return 0, io.EOF
 		case in.finishing.Err() != nil:
 			in.wake()
 		}
-		if n, err := in.stream.Read(p); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if n, err := in.take(p); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
 	}
-	return 0, errStopping
 }
 
 // lookAhead takes what the stream gives with hardly a gap, once.
@@ -52,12 +47,18 @@ func (in *inbox) lookAhead() {
 	}
 	defer close(in.looked)
 	end := time.Now().Add(stallLimit)
-	_, err := in.early.ReadFrom(readerFunc(func(p []byte) (int, error) {
-		if in.early.Len() > mostDrained || time.Now().After(end) {
+	_, _ = in.early.ReadFrom(readerFunc(func(p []byte) (int, error) { // the stream repeats its failure
+		if in.records.ended || in.early.Len() > mostDrained || time.Now().After(end) {
 			return 0, errStopping
 		}
 		in.wake()
-		return in.stream.Read(p)
+		return in.take(p)
 	}))
-	in.owed = err == nil && bytes.HasSuffix(in.early.Bytes(), make([]byte, lengthSize))
+	in.owed = in.records.ended
+}
+
+func (in *inbox) take(p []byte) (int, error) {
+	n, err := in.stream.Read(p)
+	in.records.follow(p[:n])
+	return n, err
 }

@@ -61,3 +61,24 @@ func receiveRecords(dst io.Writer, stream io.Reader) error {
 		}
 	}
 }
+
+// framing follows a series of records, to find its clean end.
+type framing struct {
+	length []byte // what has come of the next length
+	left   int    // bytes of the current record
+	ended  bool
+}
+
+func (f *framing) follow(p []byte) {
+	for len(p) > 0 && !f.ended {
+		if skip := min(f.left, len(p)); skip > 0 {
+			f.left, p = f.left-skip, p[skip:]
+			continue
+		}
+		f.length, p = append(f.length, p[0]), p[1:]
+		if len(f.length) == lengthSize {
+			f.left, f.length = int(binary.BigEndian.Uint32(f.length)), f.length[:0]
+			f.ended = f.left == 0
+		}
+	}
+}

@@ -82,11 +82,7 @@ func (s *splice) send() {
 	err := sendRecords(stream, s.socket)
 	if errors.Is(err, errStopping) {
 		s.stopReceiving()
-		// The endpoint resets it as it closes, and a far end that has bytes under way then reports them lost.
-		s.inbox.abandoned.Store(s.ctx.Err() != nil)
-		if s.ctx.Err() == nil {
-			s.stream.Abort() // nothing is owed for a direction that is cut
-		}
+		s.stream.Abandon() // at once, or the endpoint would go on acknowledging what no one will read
 		return
 	}
 	defer s.stream.Close()

@@ -19,6 +19,7 @@ An independent check broke the first form in five ways.
 - The others' loops were ended when the oldest site alone left its own (`retry_alone`). A site now follows only if its state differs.
 
 **Cost.** One or two digests of the state after each `break`, and 56 bytes in each step. A site that counts batches costs every site two attempts, once or at each epoch's end.
+A site that lacks the checkpoint of a resumed run always stops after its first `break`, even if its script takes the epoch from `elastic.iteration`, which used to work.
 A host that withdraws no longer takes a state that is older than its own.
 
 **Test.** `test_a_site_returns_to_epochs_that_are_left_with_break` in `python/tests/test_elastic_state.py`, and `python/tests/test_elastic_epochs.py`.

@@ -30,4 +30,26 @@ Of the 116 reproductions of the bugs that were known at 3e9c037, 113 passed on 9
 ## Attempts to break the fixes
 
 Independent attempts broke the first form of most of the large fixes: fencing, founding, scouts, retries under PyTorch, resuming an elastic run, and the end of an agent. What they found is in [each bug's file](bugs), or is a known issue.
-Many small fixes were only read. The last mends to the PyTorch client's recovery and to the lanes have not been attacked again.
+Many small fixes were then only read. Most of those on PyTorch, paths and operating have been attacked since, which found 21 more bugs.
+
+## The second time
+
+The same check, after relays had become witnesses and agents had learnt to hand their ranks over. Each lab had three cores of its own, and no run was void.
+It ran on 982b182, and two of its runs on e5346a3. **Later commits have not had a full run.**
+
+| What ran | Faults | Commits | Result |
+| --- | --- | --- | --- |
+| its own clusters: seeds 72001 to 72008, over UDP and TCP, with all 30 kinds of bout | 593 | 26,730 | all kept |
+| two more, in which hosts restart while relays restart or drain | 93 | 4,038 | all kept |
+| `make audit`, seed 72101 | 96 | 2,636 | all 21 rules kept |
+| `make chaos`, 30 seeds | 928 | 19,200 | all kept |
+| scripts from the documents | | | eight bugs; none a wrong sum |
+
+| Verdict | Promises |
+| --- | --- |
+| **broken** | [A tunnel lost an upload](bugs/tunnel-drops-what-was-closed.md), since mended: P7, P14. A sole member's successor hung, since mended: P5, P41. [Four waits of elastic jobs](bugs/elastic-job-waits-for-relays.md): P3, P30, P41, P42. [A needless loss](bugs/half-is-lost-needlessly.md): P5, P7, P42. [An agent's restart](bugs/elastic-ranks-end-with-their-agent.md): P58 |
+| held | P1, P2, P4, P8 to P10, P15, P16, P20 to P28, P33, P35, P36, P38 to P40, P47, P54 |
+| held, in the part that was tried | P6, P11, P12, P17 to P19, P29, P31, P32, P37, P43 to P46, P48, P50 to P52, P55, P57, P59 to P61, P64, P65, P67 to P69 |
+| not checked | P13, P34, P49, P53, P56, P62, P63, P66 |
+
+The four waits and the loss are new: they are what it cost to take timers out of an elastic job's safety.

@@ -218,7 +218,7 @@ class Elastic:
         """
         if self._after_epoch:
             self._embargo.lift()
-        elif self._epochs.blind and self._attempt and self._attempt.ended:  # the script may have kept the generator
+        elif self._attempt and self._attempt.ended:  # the script may have kept the generator
             self._leave_loop(self._attempt)
         return self._after_epoch is not None
 

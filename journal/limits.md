@@ -23,14 +23,14 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 
 ## Beyond any fix
 
-An independent reader agreed with these, and refuted wider forms of three, which are now known issues.
+Independent readers agreed with these, unless it says otherwise. Wider forms that they refuted have been fixed, or are known issues.
 
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
 - **A fixed job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
 - **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
-- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back. That includes a doubt, after which it has promised not to touch `dst`.
+- **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back. That `dst` is handed back at a doubt, unchecked, is by design and not of necessity.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
 - **A revoked key gets in where no node that can be reached has the newer list.** Those nodes are just as they would be had nothing been revoked.
 
@@ -43,7 +43,7 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
 - **A founder waits for a silent host that had a seat in a job of its name, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
 
-These were added later.
+These were added later. The one on founders that restart has yet to be read by anyone else.
 
 - **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**
   *Every survivor had voted:* as for a fixed job, above.
@@ -60,7 +60,7 @@ These were added later.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
 
-These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
+These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The second was narrowed after a reader had refuted it, and has not been read since.
 
 - **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
   alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
@@ -68,12 +68,12 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP.
   one checkpoint more than all the others, which is how a script spreads one. It is so too for weights that PyTorch was not seen to read, unless they were loaded under one seed, or some ranks share them;
   and for weights that were copied by hand, if the odd site is rank 0's or there is only one other. The same writes could have been of each site's own start. The sites then train one model, from the weights of rank 0.
 
-This one, too, has yet to be read by anyone else.
+This one is of streams.
 
 - **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
 
-And this is of [a signal at one rank](bugs/one-rank-begins-again.md).
+And this is of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read it.
 
 - **A lone call that a script repeats while it still has its gradients, after a `settle()` outside its handler, is summed with the others' next.** In another run there was no signal, the script wanted only the count, and this is its next call, with
   other values. Every rank has made the same calls in both, and the second must commit. The count says that the earlier call had committed, and the next reduced pass aborts.
@@ -89,10 +89,4 @@ And this is of [a signal at one rank](bugs/one-rank-begins-again.md).
 
 ## Known issues
 
-[A ring of one-way links](bugs/ring-of-one-way-links.md); [a successor that the relays have forgotten](bugs/relays-forget-a-successor.md); [a wait for relays](bugs/elastic-job-waits-for-relays.md); [a half that is lost needlessly](bugs/half-is-lost-needlessly.md); [the reasons for many aborts](bugs/reasons-for-many-aborts.md);
-and a loss [beside an idle host](bugs/lost-beside-an-idle-host.md), or [of a rank at every site](bugs/every-site-loses-a-rank.md).
-
-## Not yet settled
-
-Each of these is in the documents, and has yet to be removed, proved or given a test.
-
+All the other limits are in [the README](../README.md#known-issues), each with its test.

@@ -53,3 +53,8 @@ It ran on 982b182, and two of its runs on e5346a3. **Later commits have not had 
 | not checked | P13, P34, P49, P53, P56, P62, P63, P66 |
 
 The four waits and the loss are new: they are what it cost to take timers out of an elastic job's safety.
+
+On fc3a294, 113 of the 116 reproductions passed. `revoked_connections` still fails in its set-up, and `allocator_deadlock` still lacks a GPU.
+`torchrun_restart_never_meets` could not tell on a busy machine, and passed when it was run again alone.
+An independent trial of elastic training did not pass: one of its four drawn runs lost a rank with no traceback after a pause, which is unexplained and has no test.
+The long campaigns of 100,000 seeds and 2,000 loops have not been run.

@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -204,6 +205,45 @@ func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			plug()
 			s.ends(second, ErrJobLost)
+		})
+	}
+}
+
+// The older has lost its other member, and cannot know that it may go on alone. One of the two must still end.
+func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
+	for _, host := range []int{0, 1} {
+		onStage(t, 2, 2, func(s *stage) {
+			sites, cfg := grown(s), elasticAt("a", 1)
+			if host != 0 {
+				cfg = withSpare(cfg, "a", 0, host)
+			}
+			sites[0].kill()
+			plug := s.forget(sites[1])
+			second := s.train(0, host, cfg)
+			s.keepCommitting(second)
+			before := len(sites[1].past())
+			plug()
+			s.until("one ends", func() bool { return errors.Is(cmp.Or(second.err(), sites[1].err()), ErrJobLost) }, second, sites[1])
+			if second.err() == nil && len(sites[1].past()) > before {
+				s.Errorf("the older has committed beside the one that goes on: %v", sites[1])
+			}
+		})
+	}
+}
+
+func TestAFounderThatWasKilledFindsAMemberThatWasAway(t *testing.T) {
+	for _, host := range []int{0, 1} {
+		onStage(t, 2, 2, func(s *stage) {
+			sites, cfg := grown(s), elasticAt("a", 1)
+			if host != 0 {
+				cfg = withSpare(cfg, "a", 0, host)
+			}
+			plug := sites[1].unplug()
+			sites[0].kill()
+			second := s.train(0, host, cfg)
+			s.waits(second, "had a seat")
+			plug()
+			s.goOn(sites[1], second)
 		})
 	}
 }

@@ -28,6 +28,8 @@ const (
 type troubles struct {
 	sites  []siteTroubles
 	links  [][]time.Duration
+	cuts   [][]time.Duration // the link was cut, or narrowed to two relays
+	spoke  [][]time.Duration // unlike the others: all had been well between two members' first hosts for relearnTime
 	relays map[*machine]relayTroubles
 	epochs map[*process]time.Time
 }
@@ -72,7 +74,10 @@ func (j *elasticJob) countRelays(site mesh.Site, since time.Duration) (restarted
 type siteTroubles struct {
 	lost     time.Duration // a host was without the state, through no fault of the job's
 	beheaded time.Duration // that host was the first
-	cut      time.Duration // one of its links was, or was narrowed to two relays
+	decided  time.Duration // when the job had last decided anything, as that began
+	away     time.Duration // its first host was no member, or was stopped or cut off
+	halved   time.Duration // that, or half of its relays were failing or strange at once
+	blind    time.Duration // that, or all were
 	relays   time.Duration // one of them, or the way to them, was failing
 
 	frozen    time.Duration // some host had been stopped for half the job's patience
@@ -95,10 +100,12 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, cut: never, relays: never, frozen: never}}, n),
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n),
 		relays: map[*machine]relayTroubles{}, epochs: map[*process]time.Time{}}
 	for range n {
-		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
+		for _, table := range []*[][]time.Duration{&j.troubles.links, &j.troubles.cuts, &j.troubles.spoke} {
+			*table = append(*table, slices.Repeat([]time.Duration{never}, n))
+		}
 	}
 	var again func()
 	again = func() {
@@ -118,12 +125,22 @@ func (j *elasticJob) inspect(period time.Duration) {
 			return !m.running() || m.process.paused || m.lanCut || m.wanCut || m.estranged != nil || m.tamper > 0 ||
 				m.process.relay.draining || j.troubles.jumped(m.process) > 0
 		}
+		doubtful := 0
 		for _, m := range w.relayAt[site] {
 			unwell := failing(m)
 			if unwell {
 				s.relays = max(s.relays, w.now)
 			}
 			j.troubles.noteRelay(m, w.now, unwell)
+			if w.now-j.troubles.relays[m].failed < relearnTime {
+				doubtful++
+			}
+		}
+		if s.away == w.now || 2*doubtful >= len(w.relayAt[site]) {
+			s.halved = w.now
+		}
+		if s.away == w.now || doubtful == len(w.relayAt[site]) {
+			s.blind = w.now
 		}
 		if slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
 			s.relays = max(s.relays, w.now)
@@ -133,10 +150,18 @@ func (j *elasticJob) inspect(period time.Duration) {
 		}
 		for to, l := range w.links[site][:len(j.posts)] {
 			if l.cut || l.only[0] != nil {
-				s.cut, j.troubles.sites[to].cut = w.now, w.now
+				j.troubles.cuts[site][to], j.troubles.cuts[to][site] = w.now, w.now
 			}
 			if l.cut || l.only[0] != nil || l.linkSpec != l.usual {
 				j.troubles.links[site][to], j.troubles.links[to][site] = w.now, w.now
+			}
+		}
+	}
+	for a, spoke := range j.troubles.spoke {
+		for b := range spoke {
+			since := w.now - relearnTime
+			if max(j.troubles.sites[a].away, j.troubles.sites[b].away) < since && !j.wayFailed(mesh.Site(a), mesh.Site(b), since) {
+				spoke[b] = w.now
 			}
 		}
 	}
@@ -148,9 +173,14 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 		if t := j.trainers[m]; t == nil || t.dead || t.leaving || t.past == nil {
 			s.lost = now
 			if place == 0 {
-				s.beheaded = now
+				if t != nil && t.past != nil && s.beheaded < t.past.proven[t.site] {
+					s.decided = t.past.decided
+				}
+				s.beheaded, s.away = now, now
 			}
 			continue
+		} else if place == 0 && (m.process.paused || m.lanCut || t.elastic.Behind()) {
+			s.away = now
 		}
 		stopped = max(stopped, j.troubles.jumped(m.process))
 		if m.process.paused {
@@ -272,19 +302,42 @@ func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
 	return len(slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < p.proven[site] }))
 }
 
-// relaysMayHaveForgotten reports whether, since the job last decided anything, more relays have restarted than have stayed
-// well at the site of every member that has its first host; and as many at some other member's, unless a link of that site has been cut.
-func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) (far bool) {
-	for _, site := range members.Sites() {
-		restarted, well := j.countRelays(site, p.decided)
-		if j.troubles.sites[site].beheaded < p.proven[site] && restarted <= well {
+// relaysMayHaveForgotten reports whether no site's relays can tell the members that have their first hosts what the others have done.
+func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) bool {
+	t := &j.troubles
+	gone := slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return t.sites[site].beheaded < p.proven[site] })
+	for _, survivor := range (members &^ mesh.SetOf(gone...)).Sites() {
+		since := j.lastVouched(p, survivor, gone)
+		if restarted, well := j.countRelays(survivor, since); restarted <= well || t.sites[survivor].halved < since {
 			return false
 		}
-		if j.troubles.sites[site].beheaded >= p.proven[site] {
-			far = far || restarted >= max(well, 1) || j.troubles.sites[site].cut+aftermath >= p.decided
+		for _, site := range gone {
+			if restarted, well := j.countRelays(site, since); restarted < max(well, 1) && !j.neverMet(survivor, site, since) {
+				return false
+			}
 		}
 	}
-	return far
+	return true
+}
+
+// lastVouched returns when a survivor was last sure to be in touch with all the first hosts that have gone since.
+func (j *elasticJob) lastVouched(p *past, survivor mesh.Site, gone []mesh.Site) time.Duration {
+	since := j.world.now
+	for _, site := range gone {
+		since = min(since, max(min(j.troubles.sites[site].decided, p.decided), j.troubles.spoke[survivor][site]))
+	}
+	return since
+}
+
+// neverMet reports whether the way to a site was cut, and has not been well for long enough since one of its relays started.
+func (j *elasticJob) neverMet(from, site mesh.Site, since time.Duration) bool {
+	t := &j.troubles
+	cut := t.cuts[from][site]
+	if j.world.links[from][site].usual.capacity == 0 { // the way is through other sites
+		cut = slices.Max(slices.Concat(t.cuts...))
+	}
+	restarted, _ := j.countRelays(site, t.spoke[from][site])
+	return cut+aftermath >= since && restarted > 0
 }
 
 // mayYield reports whether a host may be told that another founding goes on. One of the oldest may be only if its site has lost its state.

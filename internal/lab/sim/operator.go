@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -54,16 +55,20 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	case strings.Contains(f.Detail, "relays must answer") && alone && tooFew:
 		return func() {
 			w.logf("the operator mends the relays of site %d", f.Site)
+			_, named, _ := strings.Cut(strings.TrimSuffix(f.Detail, "]"), "[")
 			for _, m := range w.relayAt[f.Site] {
-				w.restore(m)
+				if slices.Contains(strings.Fields(named), fmt.Sprint(m.id)) {
+					w.restore(m)
+				}
 			}
 		}
 	case strings.Contains(f.Detail, "had a seat") && founding && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running):
-		return func() { // the job cannot be renamed here, and this has the same effect
-			w.logf("the operator restarts the relays")
-			for _, m := range slices.Concat(w.relayAt...) {
-				w.kill(m)
-				w.restore(m)
+		return func() {
+			w.logf("the operator takes the hosts of site %d out of the cluster file", f.Site)
+			w.hosts = slices.Clone(w.hosts)
+			w.hosts[f.Site] = 0
+			for _, p := range w.live(hostRole) {
+				p.run(func() { p.host.core.SetHosts(slices.Clone(w.hosts)) })
 			}
 		}
 	}

@@ -272,7 +272,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 }
 
 // judgeLoss allows a job to be lost if every member has lost a host's state, or most of them their first hosts'.
-// Half will do if the relays that would know whether that half has gone on alone may have forgotten.
+// Half will do if the relays that would know whether that half has gone on alone may have forgotten. So will none, if a sole member's all have.
 func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	p := t.past
 	if p == nil || p.lost {
@@ -290,6 +290,9 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	members := latest.elastic.Members()
 	beheaded := j.beheaded(p, members)
 	if 2*beheaded == members.Len() && j.relaysMayHaveForgotten(p, members) {
+		return
+	}
+	if members.Len() == 1 && j.lostEveryRelay(p, members.Sites()[0]) {
 		return
 	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
@@ -318,6 +321,12 @@ func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) bool 
 		}
 	}
 	return true
+}
+
+// lostEveryRelay reports whether, since the job last decided anything, a site's several relays have all failed at once, and some has restarted.
+func (j *elasticJob) lostEveryRelay(p *past, site mesh.Site) bool {
+	restarted, well := j.countRelays(site, p.decided)
+	return len(j.world.relayAt[site]) > 1 && restarted > 0 && well == 0 && j.troubles.sites[site].blind >= p.decided
 }
 
 // lastVouched returns when a survivor was last sure to be in touch with all the first hosts that have gone since.

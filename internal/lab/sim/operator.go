@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // operatorTime is how long a job must have asked for help without a break, before it gets any.
@@ -52,6 +54,12 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	alone := byHalf || (f.Site == t.site && (founding || members.Len() == 1))
 	tooFew := 2*well < len(w.relayAt[f.Site]) || (2*well == len(w.relayAt[f.Site]) && (byHalf || founding))
 	switch {
+	case strings.Contains(f.Detail, "a sole member is replaced"):
+		tooFew = well < len(w.relayAt[f.Site]) && j.hasBeenSole(f.Site)
+	case strings.HasPrefix(f.Detail, "one of its relays"):
+		tooFew = !founding && j.lostEveryRelay(t.past, f.Site)
+	}
+	switch {
 	case strings.Contains(f.Detail, "relays must answer") && alone && tooFew:
 		return func() {
 			w.logf("the operator mends the relays of site %d", f.Site)
@@ -73,4 +81,14 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 		}
 	}
 	return nil
+}
+
+// hasBeenSole reports whether a site has been the only member of any founding.
+func (j *elasticJob) hasBeenSole(site mesh.Site) bool {
+	for _, p := range j.pasts {
+		if slices.ContainsFunc(p.memberships, func(m membership) bool { return m.sites == mesh.SetOf(site) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -193,6 +193,21 @@ func (s *stage) stopRelays(site mesh.Site, ids ...int) (start func()) {
 	return func() { set(func() *notebook.Book { return new(notebook.Book) }) }
 }
 
+// passRows tells every relay what each site's know of its seats, as real ones do all the time.
+func (s *stage) passRows() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for site, books := range s.books {
+		var seats mesh.JobSet
+		for _, book := range books {
+			seats |= book.Seats()
+		}
+		for _, book := range slices.Concat(s.books...) {
+			book.Heard(mesh.Site(site), seats)
+		}
+	}
+}
+
 // inquire has a site's relays answer. To a cut between sites they are one more host, and one within a site leaves them to both sides.
 func (a *actor) inquire(f *wire.Frame) {
 	s, from, relays := a.stage, a.core.Self(), hostOf(f.Dest().Site, mesh.MaxHosts-1)

@@ -467,11 +467,10 @@ func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
 }
 
 func TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "it had . commits")
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), true) })
 }
 
-func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
+func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
 	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
@@ -488,7 +487,6 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 }
 
 func TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers(t *testing.T) {
-	known.Issue(t, "half-is-lost-needlessly", "job is lost")
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 1)
 		sites := s.trainAll(cfg)
@@ -503,7 +501,6 @@ func TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers(t *testing.T) {
 
 // A spare is started by mistake. The other site leaves its claim with its own relay only, and restarts.
 func TestAClaimThatCameToNothingStopsNobody(t *testing.T) {
-	known.Issue(t, "half-is-lost-needlessly", "has taken this one's place")
 	onStage(t, 2, 2, func(s *stage) {
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
@@ -519,7 +516,6 @@ func TestAClaimThatCameToNothingStopsNobody(t *testing.T) {
 }
 
 func TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown(t *testing.T) {
-	known.Issue(t, "half-is-lost-needlessly", "job is lost")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
@@ -562,15 +558,14 @@ func TestARunIsFoundedAgainBesideARelayThatIsLongDead(t *testing.T) {
 }
 
 func TestAJobIsFoundedWhileAnUnlistedSiteIsDown(t *testing.T) {
-	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they go on")
 	onStage(t, 3, 1, func(s *stage) {
+		s.passRows()
 		s.split(2)
 		s.trainAll(elasticAt("ab", 1))
 	})
 }
 
 func TestARunOnFewerSitesFollowsOneThatClosed(t *testing.T) {
-	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they go on")
 	onStage(t, 2, 1, func(s *stage) {
 		for _, p := range s.trainAll(elasticAt("ab", 1)) {
 			p.joined().Close()

@@ -202,6 +202,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Hosts.AddAll(report.Row.Hosts)
 			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
 			row.Wills = mesh.LatestWills(row.Wills, report.Row.Wills)
+			row.Seats |= report.Row.Seats
 			row.Sent.Add(report.Row.Sent)
 		}
 	}

@@ -226,6 +226,9 @@ func (r *Relay) publishBulletin(now time.Time, bulletin []byte, to audience) {
 	for far, o := range r.outlets {
 		o.checkAiling(now)
 		o.noteRow(now)
+		if written := r.site.written[far]; written.After(r.site.started) && now.Sub(written) < mesh.RowLife {
+			r.notes.Heard(mesh.Site(far), r.site.rows[far].Seats)
+		}
 		o.back = r.site.rows[far].Links[r.cfg.Site]
 		o.follow(int(own.Links[far].Width), r.lead.paces[far])
 	}
@@ -317,7 +320,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent, row.Ended, row.Wills = r.stats.Link, r.ended(now), r.wills(now)
+	row.Sent, row.Ended, row.Wills, row.Seats = r.stats.Link, r.ended(now), r.wills(now), r.notes.Seats()
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -12,12 +12,12 @@ import (
 // Two kinds of decision need no majority, so the relays are their witnesses (witness.go). No timer has a part in their safety.
 //
 // Half of the members decide a round alone if the other half seems to have gone. But that half may live, and think the same of
-// this one. So a delegate first leaves its claim with its own relays and the other half's, and then asks again whether they keep
-// another. Of two that do so, the one that asks last finds the other's, unless the relays have forgotten. So it needs its own relays'
-// answers, or all the other half's, to come from lives that it knew before the other half could have claimed: that half has said so, by vouching for them.
-// If there are too few of those, the job is lost. model/fence.pml checks this.
+// this one. So each of its delegates first leaves their claim with its own relays and the other half's, and once all have, asks again whether
+// they keep another. Of two halves that do so, the one that asks last finds the other's, unless the relays have forgotten. So it needs one site's
+// answers to come from lives that it knew before the other half could have claimed. That half has said so, by vouching for them; or half
+// of its own relays have, by keeping no such claim. If there are too few of those, the job is lost. model/fence.pml checks this.
 //
-// A sole member asks its site's relays before each commit whether they still keep its mark. It goes on if they have forgotten all marks.
+// For a sole member, see sole.go.
 
 // panel is the relays of its site that a delegate counts on, and that others must reach to go on without it. One that has
 // fallen silent is dropped. Until the other members are known to have heard so, the delegate needs half of both panels.
@@ -78,9 +78,14 @@ func (p *post) vouched(members mesh.SiteSet) uint64 {
 func (d *delegate) reviewPanel() {
 	p, w, own := d.host.post, &d.witnesses, d.halfOfOwn()
 	vouched := p.vouched(p.record.sites())
+	if d.isSole() {
+		vouched = d.reign.vouched
+	}
 	var live mesh.HostSet
 	for i, answer := range d.answers(own) {
-		if id := uint16(own.ids[i]); answer.number+missedInquiries > w.number && (answer.epoch <= vouched || p.panel.relays.Has(id)) {
+		// A sole member may ask very often, and is lost with the last relay of its panel.
+		lately := answer.number+missedInquiries > w.number || (d.isSole() && p.now.Sub(answer.heard) < awayTime)
+		if id := uint16(own.ids[i]); lately && (answer.epoch <= vouched || p.panel.relays.Has(id)) {
 			live.Add(id)
 		}
 	}
@@ -97,34 +102,78 @@ func (d *delegate) reviewPanel() {
 
 // bid is a delegate's attempt to decide a round by half.
 type bid struct {
-	round         uint64
-	half          mesh.SiteSet
-	began         time.Time
-	written, read uint64 // the first inquiry that carried its claim, and the first after enough relays had that
-	sure, beaten  bool
+	round        uint64
+	half         mesh.SiteSet
+	began        time.Time
+	read         uint64 // the first inquiry after all of its half had left their claim with enough relays
+	sure, beaten bool
 }
 
 func (d *delegate) claimNote() wire.Note {
-	return wire.Note{Key: claimKey(d.host.record.job), Round: d.bid.round, Sites: d.bid.half}
+	r := &d.host.record
+	key := claimKeys(r.job)[0]
+	if d.bid.half.Has(r.seats[0].Site()) {
+		key = claimKeys(r.job)[1]
+	}
+	return wire.Note{Key: key, Round: d.bid.round, Sites: d.bid.half}
+}
+
+func (d *delegate) claimQuestions() []wire.Note {
+	keys := claimKeys(d.host.record.job)
+	return []wire.Note{{Key: keys[0]}, {Key: keys[1]}}
+}
+
+// rivalClaims returns those that a relay keeps for this round or a later, other than this delegate's.
+func (d *delegate) rivalClaims(w witness) (rivals []wire.Note) {
+	r := &d.host.record
+	for _, key := range claimKeys(r.job) {
+		if n := w.note(key); n.Round >= r.round && (d.bid.round != r.round || n != d.claimNote()) {
+			rivals = append(rivals, n)
+		}
+	}
+	return rivals
+}
+
+// unrivalled reports whether a relay has been asked for claims, and keeps no rival's.
+func (d *delegate) unrivalled(w witness) bool {
+	return w.index(claimKeys(d.host.record.job)[1]) >= 0 && len(d.rivalClaims(w)) == 0
+}
+
+// vouchAgainstClaims lets the site's relays vouch for each other, as they restart in turn while the other members are away. A claim counts
+// from a moment at which most of them kept it. If half, in lives from before then, keep none, that moment came after they were asked.
+func (d *delegate) vouchAgainstClaims() {
+	p, w := d.host.post, &d.witnesses
+	vouched := p.vouched(p.record.sites())
+	if vouched < p.formerPanel.epoch || d.unclaimed == w.epoch {
+		return
+	}
+	clear := func(a witness) bool {
+		return a.number == w.number && a.epoch <= max(vouched, d.unclaimed) && d.unrivalled(a) && !d.displaced(a)
+	}
+	if !slices.ContainsFunc(d.ownPanels(vouched), func(r relays) bool { return !d.enough(r, clear) }) {
+		d.unclaimed = w.epoch
+	}
 }
 
 // reassure finds whether this delegate may decide with no majority, and stops it if it has been replaced.
 func (d *delegate) reassure(a *assembly) {
 	e, p, b := d.host, d.host.post, &d.bid
 	d.setMark(!p.leaving, a.all.Len() > 1 && 2*a.audible.Len() > a.all.Len())
-	byHalf := a.unsure && 2*a.gone.Len() == a.all.Len()
-	if (byHalf || a.all.Len() == 1) && d.superseded() {
+	halved := a.unsure && 2*a.gone.Len() == a.all.Len()
+	if (halved || a.all.Len() == 1) && d.superseded() {
 		e.Dismiss()
 	}
+	d.reviewReign()
 	p.claim.stuck = false
-	if !byHalf {
+	if !halved {
 		return
 	}
-	if half := a.all &^ a.gone; b.round != e.record.round || b.half != half {
-		*b = bid{round: e.record.round, half: half, began: p.now, written: d.witnesses.askAgain()}
-		p.claim.claimed = b.round
+	if rest := a.all &^ a.gone; b.round != e.record.round || b.half != rest {
+		*b = bid{round: e.record.round, half: rest, began: p.now}
+		p.claim.claimed, p.claim.recorded = b.round, 0
+		d.witnesses.askAgain()
 	}
-	if !b.sure && !d.findRivalClaim(a.self) {
+	if !b.sure && !d.findRivalClaim(a.self, false) {
 		d.pursueBid(a)
 	}
 	a.unsure = !b.sure || e.failure != healthy
@@ -133,10 +182,14 @@ func (d *delegate) reassure(a *assembly) {
 }
 
 // findRivalClaim reports whether the bid is beaten. The other half claims only once this one has a successor.
-func (d *delegate) findRivalClaim(own mesh.Site) bool {
-	b, claim := &d.bid, d.claimNote()
-	for _, w := range d.witnesses.answers {
-		if n := w.note(claim.Key); n.Round >= claim.Round && n != claim {
+// A claim of this round that only other sites keep may have come to nothing, which this site's relays can show unless they have forgotten.
+func (d *delegate) findRivalClaim(own mesh.Site, forgotten bool) bool {
+	b := &d.bid
+	for name, w := range d.witnesses.answers {
+		for _, n := range d.rivalClaims(w) {
+			if name.site != own && !forgotten && n.Round == b.round && n.Sites&b.half == 0 {
+				continue
+			}
 			b.beaten = true
 			if !n.Sites.Has(own) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
 				d.host.Dismiss()
@@ -146,65 +199,111 @@ func (d *delegate) findRivalClaim(own mesh.Site) bool {
 	return b.beaten
 }
 
+const byHalf = "half of the members go on alone"
+
 func (d *delegate) pursueBid(a *assembly) {
 	p, b := d.host.post, &d.bid
-	vouched := p.vouched(a.gone)
+	vouched, ownVouched := p.vouched(a.gone), max(p.vouched(a.gone), d.unclaimed)
 	if vouched < p.formerPanel.epoch {
-		vouched = 0 // they may count on a panel that this delegate no longer knows
+		vouched, ownVouched = 0, 0 // they may count on a panel that this delegate no longer knows
 	}
-	own, others := d.panels(a, vouched)
-	lack := func(panels []relays, match func(witness) bool, advice string) (f Fault) {
-		for _, r := range panels {
-			f = f.or(d.lack(r, match, "half of the members go on alone"+advice))
+	own, others := d.ownPanels(vouched), d.panelsOfTheGone(a)
+	listed := d.withoutRemoved(slices.Concat(own, others))
+	// near returns what is lacking to have enough answers, from an inquiry on, of this site's relays that cannot have forgotten.
+	near := func(inquiry uint64) (f Fault) {
+		for _, r := range own {
+			f = f.or(d.lack(r, func(w witness) bool {
+				return w.answered() && w.epoch <= ownVouched && w.number >= inquiry && !d.displaced(w)
+			}, byHalf+sameLife))
 		}
 		return f
 	}
-	// remembered returns what is lacking to have enough answers, from an inquiry on, of relays that cannot have forgotten.
-	remembered := func(inquiry uint64) Fault {
-		const advice = "; mend the way to those that do not, since the job is lost if they have stopped"
-		match := func(w witness) bool { return w.answered() && w.epoch <= vouched && w.number >= inquiry }
-		near, far := lack(own, match, advice), lack(others, match, advice)
-		if !far.exists() && !slices.ContainsFunc(others, func(r relays) bool { return len(r.ids) == 0 }) {
-			return Fault{}
-		}
-		return near
+	// far reports whether there are enough of another site's. They may know that their site has since been in another founding.
+	far := func(inquiry uint64) bool {
+		return slices.ContainsFunc(others, func(r relays) bool {
+			return len(r.ids) > 0 && d.enough(r, func(w witness) bool {
+				return w.answered() && w.epoch <= vouched && w.number >= inquiry && len(d.rivalClaims(w)) == 0 && !d.ofAnotherFounding(w)
+			})
+		})
 	}
-	var listed []relays
-	for _, r := range slices.Concat(own, others) {
+	forgotten := near(0).exists()
+	if d.findRivalClaim(a.self, forgotten) {
+		return
+	}
+	if b.read == 0 {
+		d.awaited = d.recordClaim(a, listed)
+	}
+	if b.read != 0 {
+		if !far(b.read) {
+			d.awaited = near(b.read)
+		}
+		b.sure = !d.awaited.exists()
+	}
+	if b.sure {
+		d.reign.vouched = p.epoch
+	}
+	p.claim.stuck = forgotten && !far(0)
+}
+
+// recordClaim asks for the relays to be read, once all of this half have left their claim. Until then it returns what is lacking.
+func (d *delegate) recordClaim(a *assembly, panels []relays) (f Fault) {
+	p, b, claim := d.host.post, &d.bid, d.claimNote()
+	if p.claim.recorded == 0 {
+		for _, r := range panels {
+			f = f.or(d.lackAtOnce(r, claim.Key, func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife))
+		}
+		if f.exists() {
+			return f
+		}
+		p.claim.recorded = b.half
+		for _, c := range p.remotes {
+			c.sent = time.Time{}
+		}
+	}
+	for _, m := range a.members {
+		c := p.remote(m.seat.Hosts[0])
+		if c == nil || !b.half.Has(c.host.Site) {
+			continue
+		}
+		if n := c.latest; n == nil || c.incarnation != m.seat.delegate || n.claimed != b.round || n.recorded != b.half {
+			return Fault{c.host.Site, Silent, "it must reach half of its relays, and most of the other half's, before " + byHalf}
+		}
+	}
+	b.read = d.witnesses.askAgain()
+	return Fault{}
+}
+
+// withoutRemoved leaves out the relays that have left the cluster file. They are as good as restarted.
+func (d *delegate) withoutRemoved(panels []relays) (listed []relays) {
+	for _, r := range panels {
 		for _, id := range r.ids {
 			if d.removed(r.site, id) {
-				delete(d.witnesses.answers, relayName{r.site, id}) // it is as good as restarted
+				delete(d.witnesses.answers, relayName{r.site, id})
 			}
 		}
 		r.ids = slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return d.removed(r.site, id) })
 		listed = append(listed, r)
 	}
-	if b.read == 0 {
-		d.awaited = lack(listed, func(w witness) bool { return w.number >= b.written }, anyLife)
-		if !d.awaited.exists() {
-			b.read = d.witnesses.askAgain()
-		}
-	}
-	if b.read != 0 {
-		d.awaited = remembered(b.read)
-		b.sure = !d.awaited.exists()
-	}
-	p.claim.stuck = remembered(0).exists()
+	return listed
 }
 
-// panels returns those that the other half may take this delegate to have, and that half's own.
-func (d *delegate) panels(a *assembly, vouched uint64) (own, others []relays) {
-	p := d.host.post
-	own = append(own, relays{a.self, p.panel.ids(), true})
+// ownPanels returns those that others, who have vouched for an epoch, may take this delegate to have.
+func (d *delegate) ownPanels(vouched uint64) []relays {
+	p, site := d.host.post, d.host.cfg.Self.Site
+	own := []relays{{site, p.panel.ids(), half}}
 	if vouched < p.panel.epoch {
-		own = append(own, relays{a.self, p.formerPanel.ids(), true})
+		own = append(own, relays{site, p.formerPanel.ids(), half})
 	}
+	return own
+}
+
+func (d *delegate) panelsOfTheGone(a *assembly) (others []relays) {
 	for _, m := range a.members {
 		if a.gone.Has(m.seat.Site()) {
-			others = append(others, relays{m.seat.Site(), p.vouchers[m.seat.delegate].panel.ids(), false})
+			others = append(others, relays{m.seat.Site(), d.host.post.vouchers[m.seat.delegate].panel.ids(), most})
 		}
 	}
-	return own, others
+	return others
 }
 
 // neverSure reports whether this delegate's half waits to decide alone, and nothing can come of that.
@@ -217,19 +316,6 @@ func (d *delegate) neverSure(a *assembly) bool {
 		return p.claim.stuck
 	})
 	return d.awaited.exists() && a.unsure && ((a.resigned() == a.all && !d.mendable(a)) || stuck|a.gone == a.all)
-}
-
-// mayAdopt holds back a sole member's commit, or its seating of another, until the relays have said, since that was chosen, that nobody has taken its place.
-func (d *delegate) mayAdopt(next record) bool {
-	e := d.host
-	if len(e.record.seats) > 1 || (next.steps.commits == e.Commits() && next.sites()&^e.record.sites() == 0) {
-		return true
-	}
-	if d.confirming == 0 {
-		d.confirming = d.witnesses.askAgain()
-	}
-	d.awaited = d.lack(d.halfOfOwn(), func(w witness) bool { return w.number >= d.confirming && d.keepsMark(w) }, "a sole member commits"+anyLife)
-	return !d.awaited.exists()
 }
 
 // neverReplaced reports whether no later process of this host has voted. It would have left its mark at some relay, and after the

@@ -31,6 +31,8 @@ type delegate struct {
 
 	witnesses  witnesses
 	bid        bid
+	unclaimed  uint64 // the last epoch that its own relays have vouched for: see vouchAgainstClaims
+	reign      reign
 	confirming uint64 // the inquiry that a sole member's commit, or a revival, waits for
 	awaited    Fault  // why it waits for relays, if it does
 
@@ -66,6 +68,9 @@ func (d *delegate) work() (next record, chosen bool) {
 	e := d.host
 	d.sumUpSite()
 	d.awaited = Fault{}
+	if e.standing.seat == 0 {
+		d.reign = reign{vouched: e.post.epoch}
+	}
 	if !e.Knows() {
 		return d.found()
 	}

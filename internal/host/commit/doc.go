@@ -55,5 +55,5 @@
 // it has no vote, and if it cannot gain on the members it asks them to pause (chase.go).
 // One that has lost a host keeps its seat while no other is whole (mending.go), and survivors may outlive their majority (revival.go).
 // Founders first ask the whole cluster for the job (founding.go), and a host that a spare has replaced is fenced (fence.go).
-// Half of the members, or a sole one, decide only with their relays as witnesses (alone.go, witness.go).
+// Half of the members, or a sole one, decide only with their relays as witnesses (alone.go, sole.go, witness.go).
 package commit

@@ -102,31 +102,71 @@ func (d *delegate) mayRunAt(site mesh.Site, silent []mesh.Host) Fault {
 		return Fault{}
 	}
 	if answers := d.answers(d.mostOf(site)); site != e.cfg.Self.Site && len(answers) > 0 && !slices.ContainsFunc(answers, witness.answered) {
-		return Fault{site, Silent, "it cannot be reached, and the job may be running there; if it is gone for good, take it out of the cluster file"}
+		return d.mayRunOutOfReach(site)
 	}
 	last := d.lastMark(site)
 	if h := (mesh.Host{Site: site, ID: last.Host}); last.Round != 0 && !last.Over && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
 		return hostFault(h, Silent, "had a seat in a job of this name, and may still run it; start an agent there, take it out of the cluster file, or use another name")
 	}
-	for other := range mesh.Site(len(e.cfg.Cluster.Hosts())) {
-		if last.Round == 0 && site != e.cfg.Self.Site && d.lastMark(other).Sites.Has(site) {
-			return Fault{site, Silent, "it had a seat in a job of this name, and its relays have forgotten at which host; " +
-				"start an agent on each of its hosts, take them out of the cluster file, or use another name"}
-		}
+	if last.Round == 0 && site != e.cfg.Self.Site && d.named().Has(site) {
+		return Fault{site, Silent, "it had a seat in a job of this name, and its relays have forgotten at which host; " +
+			"start an agent on each of its hosts, take them out of the cluster file, or use another name"}
 	}
 	return Fault{}
+}
+
+// mayRunOutOfReach is mayRunAt for a site whose relays are silent too. The job can have got there only from this site, by way of members that
+// named the next in their marks. So it has not, if that trail is whole and leads elsewhere; or if this site's relays have run since that one had no seat.
+func (d *delegate) mayRunOutOfReach(site mesh.Site) Fault {
+	named := d.named()
+	if named.Has(site) {
+		return Fault{site, Silent, "it cannot be reached, and had a seat in a job of this name; take it out of the cluster file, or use another name"}
+	}
+	trail := named.With(d.host.cfg.Self.Site)
+	whole := !slices.ContainsFunc(trail.Sites(), func(s mesh.Site) bool { return d.lastMark(s).Round == 0 })
+	if whole || d.enough(d.halfOfOwn(), func(w witness) bool { return w.without.Has(site) }) {
+		return Fault{}
+	}
+	return Fault{site, Silent, "it cannot be reached, and the job may be running there; if it is gone for good, take it out of the cluster file"}
+}
+
+// named returns the sites that any site's last mark names, unless its founding is known to have ended.
+func (d *delegate) named() (sites mesh.SiteSet) {
+	for site := range mesh.Site(len(d.host.cfg.Cluster.Hosts())) {
+		last := d.lastMark(site)
+		end := endOf(last.Founding)
+		if !slices.ContainsFunc(d.answers(d.mostOf(site)), func(w witness) bool { return w.note(end.Key) == end }) {
+			sites |= last.Sites
+		}
+	}
+	return sites
+}
+
+// foundersQuestions asks for the marks in this founder's place, and whether the foundings that those are of have ended.
+func (d *delegate) foundersQuestions() []wire.Note {
+	notes := []wire.Note{{Key: d.ownMark().Key}}
+	for site := range mesh.Site(len(d.host.cfg.Cluster.Hosts())) {
+		if job := d.lastMark(site).Founding; job != 0 && !slices.Contains(notes, wire.Note{Key: endOf(job).Key}) {
+			notes = append(notes, wire.Note{Key: endOf(job).Key})
+		}
+	}
+	return notes
 }
 
 // takesPlace reports whether this founder can be sure that no earlier process in its place commits alone any more.
 func (d *delegate) takesPlace() bool {
 	e, site := d.host, d.host.cfg.Self.Site
 	last := d.lastMark(site)
-	d.succeeds = d.succeeds || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst()
+	panel := d.panelOfTheLast()
+	d.succeeds = d.succeeds || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst() || len(panel.ids) > 0
 	const purpose = "a job is founded" + anyLife
 	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
 	if !d.awaited.exists() && d.succeeds {
 		d.setMark(true, true)
-		d.awaited = d.lack(d.mostOf(site), d.keepsMark, purpose)
+		d.awaited = d.lackAtOnce(d.mostOf(site), d.ownMark().Key, d.keepsMark, purpose)
+	}
+	if !d.awaited.exists() {
+		d.awaited = d.lackAtOnce(panel, d.ownMark().Key, d.keepsMark, "a sole member is replaced; start these, take them out of the cluster file, or use another name")
 	}
 	return !d.awaited.exists()
 }

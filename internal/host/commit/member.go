@@ -30,6 +30,8 @@ type Config struct {
 	Process uint32 // names this host's process to them
 	// Connections, if Inquire is set, counts those that this host has made to its relays.
 	Connections func() uint64
+	// Witnessed, if Inquire is set, reports whether the site has any relays to ask.
+	Witnessed func() bool
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }
@@ -75,6 +77,7 @@ type Member struct {
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
 	tenure  tenure
+	lineage lineage
 	offers
 
 	// Neighbours. A delegate has locals and remotes, a plain host its head.
@@ -249,6 +252,7 @@ func (m *Member) lead() bool {
 	if !m.inView() {
 		m.judgeLoss()
 		m.judgeOffers()
+		m.judgeInheritance()
 		return m.formView()
 	}
 	if f := m.stranded(); f.exists() {

@@ -23,7 +23,7 @@ func largest() *message {
 	for i := range 2 * maxRuns {
 		l = l.aborted(Fault{mesh.Site(i), f.Cause, f.Detail}, true)
 	}
-	v := view{4, big, slices.Repeat([]entry{{5, 6}}, mesh.MaxSites)}
+	v := view{4, big, big, slices.Repeat([]entry{{5, 6}}, mesh.MaxSites)}
 	return &message{
 		envelope{kindMessage, 1, 2, 3, 1<<64 - 1, big, true, true, f},
 		report{

@@ -42,12 +42,13 @@ type address struct {
 
 // claim is a process's right to its place, and its job's right to its name.
 type claim struct {
-	seated      uint64 // the round of its last seat; zero if it has had none
-	established bool   // it has a seat, among members that are enough to decide
-	age         uint64 // of its founding, in milliseconds
-	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
-	claimed     uint64 // the last round that it has set out to decide by half
-	stuck       bool   // in that round, by relays that have forgotten
+	seated      uint64       // the round of its last seat; zero if it has had none
+	established bool         // it has a seat, among members that are enough to decide
+	age         uint64       // of its founding, in milliseconds
+	succeeds    uint64       // the seat of its site whose delegate it has called in vain, if any
+	claimed     uint64       // the last round that it has set out to decide by half
+	recorded    mesh.SiteSet // in that round: its half, once enough relays have kept the claim
+	stuck       bool         // in that round, by relays that have forgotten
 }
 
 // news is the sender's state. Between delegates, it speaks for the whole site.

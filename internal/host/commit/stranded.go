@@ -77,7 +77,7 @@ func (m *Member) strand(f Fault) {
 	case !m.delegate && f.Cause != Restarted:
 		// Its delegate will tell it of later aborts. In case that restarts first, it keeps the view as it would an offer.
 		m.adopt(m.ledger.aborted(f, true))
-		m.noteOffer(view{m.view.id, m.ledger.next, m.view.entries})
+		m.noteOffer(view{m.view.id, m.ledger.next, m.view.origin, m.view.entries})
 	default:
 		m.adopt(m.ledger.abandoned(f))
 	}

@@ -10,6 +10,7 @@ import (
 // A fixed job's past is in its hosts, and those that restart take it from any that has not. That one may have been replaced
 // long ago, by a process that cannot be heard now. So each host leaves a mark at its site's relays when it first enters a view,
 // renews it when a relay may have restarted, and asks for it before it helps to form another. It stops if a relay has taken a later process's since.
+// Its own relays may have forgotten that, so the other sites' are witnesses too: see lineage.go.
 
 // tenure is a member's dealings with its relays.
 type tenure struct {
@@ -53,8 +54,10 @@ func (m *Member) inquire() {
 	case m.hasJoined && t.mark.Round == 0:
 		t.mark = wire.Note{Key: tenureKey(m.cfg.Self), Round: roundAbove(m.now, t.highest), Host: m.cfg.Self.ID, Process: m.cfg.Process}
 		t.first = t.number + 1
+		m.extendLineage()
 	case m.hasJoined && !m.inView() && t.view != m.view.id:
 		t.view = m.view.id
+	case m.extendLineage():
 	case t.number == 0:
 		t.mark.Key = tenureKey(m.cfg.Self)
 	default:
@@ -70,6 +73,9 @@ func (m *Member) renew() {
 	t, repeat := &m.tenure, m.cfg.heartbeat()
 	if connections := m.cfg.Connections(); connections != t.connections {
 		t.connections, t.renewed = connections, 0
+		if !m.hasJoined && t.awaited != 0 {
+			t.asked = time.Time{}
+		}
 	}
 	if t.awaited == 0 {
 		repeat = inquiryRepeat * time.Duration(1+len(m.cfg.Hosts[m.site])/renewers)
@@ -86,7 +92,11 @@ func (m *Member) askRelays() {
 	m.wakeAt(m.now.Add(m.cfg.heartbeat()))
 	mark := t.mark
 	mark.Meek = t.number > t.first // by then it may have been replaced
-	m.cfg.Inquire(m.cfg.Self.Site, wire.Inquiry{Asker: m.cfg.Incarnation, Number: t.number, Notes: []wire.Note{mark}})
+	notes := []wire.Note{mark}
+	if m.delegate {
+		notes = append(notes, m.lineageNote())
+	}
+	m.cfg.Inquire(m.cfg.Self.Site, wire.Inquiry{Asker: m.cfg.Incarnation, Number: t.number, Notes: notes})
 }
 
 // tenureKey is never that of an elastic job's mark or claim.
@@ -95,8 +105,11 @@ func tenureKey(h mesh.Host) uint64 { return markKey(h) | 1<<32 }
 // Answered takes in the answer of one of this site's relays.
 func (m *Member) Answered(now time.Time, _ mesh.Site, answer wire.Inquiry) {
 	t := &m.tenure
-	if answer.Asker != m.cfg.Incarnation || len(answer.Notes) != 1 {
+	if answer.Asker != m.cfg.Incarnation || len(answer.Notes) == 0 {
 		return
+	}
+	if len(answer.Notes) > 1 {
+		m.lineage.hear(answer.Notes[1])
 	}
 	n := answer.Notes[0]
 	was, heard := t.before[answer.Relay]

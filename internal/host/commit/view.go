@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -20,6 +21,7 @@ import (
 type view struct {
 	id      uint64
 	first   uint64
+	origin  uint64  // the id of the job's first view
 	entries []entry // by position; never modified
 }
 
@@ -84,8 +86,9 @@ func (m *Member) candidate() view {
 	if !m.free() {
 		return view{}
 	}
-	v := view{first: max(m.pooled(m.neighbours).ledger.next, m.leastStep)}
-	if !allReady(m.neighbours, v.first) {
+	past := m.pooled(m.neighbours)
+	v := view{first: max(past.ledger.next, m.leastStep)}
+	if !allReady(m.neighbours, v.first) || !m.mayInherit(past) {
 		return view{}
 	}
 	v.id = mix(m.settings, v.first)
@@ -98,6 +101,7 @@ func (m *Member) candidate() view {
 		v.id = mix(mix(v.id, s.delegate), s.roster)
 	}
 	v.id = max(v.id, 1)
+	v.origin = cmp.Or(past.view.origin, v.id)
 	return v
 }
 

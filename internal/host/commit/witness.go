@@ -16,6 +16,7 @@ import (
 // that its half of the members means to decide a round alone (alone.go).
 //
 // A process needs half of its own relays, and most of those of a process that it takes over from. So the two share one.
+// That one may have restarted, so lives are counted only once they have been vouched for: see alone.go and sole.go.
 
 // inquiryRepeat is how often relays are asked while nothing waits for them, so that one which has restarted is soon known again.
 const inquiryRepeat = 2 * idleRepeat
@@ -28,11 +29,25 @@ type witness struct {
 	life   uint64
 	epoch  uint64 // the post's, when that life was first heard
 	number uint64
+	heard  time.Time
 	notes  []wire.Note
+	// since has, for each note, the last inquiry that had been sent when this life first showed it.
+	since   []uint64
+	without mesh.SiteSet
+}
+
+// keptAt reports whether the relay kept its present note under a key at the moment when an inquiry was sent.
+func (w witness) keptAt(key, inquiry uint64) bool {
+	i := w.index(key)
+	return i >= 0 && w.since[i] < inquiry && inquiry <= w.number
+}
+
+func (w witness) index(key uint64) int {
+	return slices.IndexFunc(w.notes, func(n wire.Note) bool { return n.Key == key })
 }
 
 func (w witness) note(key uint64) wire.Note {
-	if i := slices.IndexFunc(w.notes, func(n wire.Note) bool { return n.Key == key }); i >= 0 {
+	if i := w.index(key); i >= 0 {
 		return w.notes[i]
 	}
 	return wire.Note{}
@@ -49,6 +64,7 @@ type witnesses struct {
 	listed  map[relayName]bool // those that the cluster file has ever had, of the sites that were asked
 	number  uint64             // of the last inquiry
 	asked   time.Time          // zero when one is due
+	epoch   uint64             // the post's, when that was sent
 	mark    wire.Note          // its own, but for the key; of round zero until it has made one
 	marked  uint64             // the first inquiry that carried it
 	kept    bool               // some relay has kept it
@@ -66,8 +82,11 @@ func (w *witnesses) askAgain() uint64 {
 // markKey is the key of the marks of any job that has listed a host first.
 func markKey(first mesh.Host) uint64 { return uint64(first.Site)<<16 | uint64(first.ID) }
 
-// claimKey is never a mark's.
-func claimKey(job uint64) uint64 { return job | 1<<63 }
+// claimKeys are never a mark's. Each of two halves has one, so that a relay keeps both their claims.
+func claimKeys(job uint64) [2]uint64 { return [2]uint64{job<<1 | 1<<63, job<<1 | 1<<63 | 1} }
+
+// endOf returns the note which says that a founding has no members left: a claim that no round can pass.
+func endOf(job uint64) wire.Note { return wire.Note{Key: claimKeys(job)[0], Round: maxCounter + 1} }
 
 // Answered takes in the answer of one of a site's relays.
 func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
@@ -77,15 +96,27 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 	}
 	w := &d.witnesses
 	was := w.answers[name]
-	is := witness{answer.Life, was.epoch, answer.Number, answer.Notes}
+	is := witness{answer.Life, was.epoch, answer.Number, now, answer.Notes, nil, answer.Without}
 	if is.life != was.life {
 		e.post.epoch++
 		is.epoch = e.post.epoch
 	}
-	w.answers[name] = is
 	for _, n := range is.notes {
+		since := w.number
+		if i := was.index(n.Key); i >= 0 && is.life == was.life && was.notes[i].Round == n.Round && was.notes[i].Process == n.Process {
+			since = was.since[i]
+		}
+		is.since = append(is.since, since)
 		if site == e.cfg.Self.Site && n.Process != 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round) {
 			w.rival = max(w.rival, n.Round)
+		}
+	}
+	w.answers[name] = is
+	if site == e.cfg.Self.Site && e.standing.seat != 0 {
+		d.vouchAgainstClaims()
+		d.vouchAgainstFounders(was, is)
+		if is.life != was.life { // the next may be about to restart
+			w.askAgain()
 		}
 	}
 	first := !w.kept && w.mark.Round != 0 && site == e.cfg.Self.Site && d.keepsMark(is)
@@ -97,18 +128,34 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 
 // relays is some of one site's, and how many of them are needed.
 type relays struct {
-	site       mesh.Site
-	ids        []uint8
-	halfWillDo bool // otherwise it takes more than half
+	site mesh.Site
+	ids  []uint8
+	need share
 }
+
+// share is how many of some relays are enough.
+type share uint8
+
+const (
+	anyOne share = iota
+	half
+	most
+	every
+)
+
+func (s share) of(count int) int {
+	return min([...]int{1, (count + 1) / 2, count/2 + 1, count}[s], count)
+}
+
+func (s share) String() string { return [...]string{"one", "half", "more than half", "each"}[s] }
 
 func (d *delegate) halfOfOwn() relays {
 	site := d.host.cfg.Self.Site
-	return relays{site, d.host.cfg.Cluster.RelaysOf(site), true}
+	return relays{site, d.host.cfg.Cluster.RelaysOf(site), half}
 }
 
 func (d *delegate) mostOf(site mesh.Site) relays {
-	return relays{site, d.host.cfg.Cluster.RelaysOf(site), false}
+	return relays{site, d.host.cfg.Cluster.RelaysOf(site), most}
 }
 
 // answers returns the latest of each. One that has never answered has no life.
@@ -121,8 +168,26 @@ func (d *delegate) answers(r relays) (all []witness) {
 
 // enough reports whether something is true of as many as are needed. It is of none at all.
 func (d *delegate) enough(r relays, match func(witness) bool) bool {
-	against := 2 * len(slices.DeleteFunc(d.answers(r), match))
-	return against < len(r.ids) || against == 0 || (against == len(r.ids) && r.halfWillDo)
+	return len(r.ids)-len(slices.DeleteFunc(d.answers(r), match)) >= r.need.of(len(r.ids))
+}
+
+// lackAtOnce is lack, for relays that must all have kept a note at one moment. Otherwise each could forget
+// it in turn, and have its new life vouched for by one that had yet to get it.
+func (d *delegate) lackAtOnce(r relays, key uint64, keeps func(witness) bool, purpose string) Fault {
+	if f := d.lack(r, keeps, purpose); f.exists() {
+		return f
+	}
+	w := &d.witnesses
+	at := func(inquiry uint64) func(witness) bool {
+		return func(a witness) bool { return keeps(a) && a.keptAt(key, inquiry) }
+	}
+	if slices.ContainsFunc(d.answers(r), func(a witness) bool { return d.enough(r, at(a.number)) }) {
+		return Fault{}
+	}
+	if !d.enough(r, func(a witness) bool { return keeps(a) && a.since[a.index(key)] < w.number }) {
+		w.askAgain()
+	}
+	return d.lack(r, at(w.number), purpose)
 }
 
 func (w witness) answered() bool { return w.life != 0 }
@@ -132,16 +197,15 @@ func (d *delegate) lack(r relays, match func(witness) bool, purpose string) Faul
 	if d.enough(r, match) {
 		return Fault{}
 	}
-	share := "more than half"
-	if r.halfWillDo {
-		share = "half"
-	}
 	lacking := slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return match(d.witnesses.answers[relayName{r.site, id}]) })
-	return Fault{r.site, Silent, clip(fmt.Sprintf("%s of its relays must answer before %s: %v", share, purpose, lacking))}
+	return Fault{r.site, Silent, clip(fmt.Sprintf("%s of its relays must answer before %s: %v", r.need, purpose, lacking))}
 }
 
 // anyLife ends the purpose of a wait that a relay's restart or removal can end too.
 const anyLife = "; start those that do not, or take them out of the cluster file"
+
+// sameLife ends that of a wait for relays that remember.
+const sameLife = "; mend the way to those that do not, since the job is lost if they have stopped"
 
 // removed reports whether a relay has left the cluster file. One that is just not in it may be new.
 func (d *delegate) removed(site mesh.Site, id uint8) bool {
@@ -173,14 +237,21 @@ func (d *delegate) ownMark() wire.Note {
 
 func (d *delegate) keepsMark(w witness) bool {
 	n := w.note(d.ownMark().Key)
-	n.Sites = 0
-	return n == d.ownMark()
+	n.Sites, n.Founding, n.Panel = 0, 0, ""
+	return n.Round != 0 && n == d.ownMark()
+}
+
+// displaced reports whether one of this site's relays has refused this delegate's mark for a later one.
+func (d *delegate) displaced(w witness) bool {
+	own := d.ownMark()
+	n := w.note(own.Key)
+	return w.number >= d.witnesses.marked && n.Process != own.Process && n.Round >= own.Round
 }
 
 // members returns the sites that a mark names: those that may still run the job when this one no longer knows of it.
 func (d *delegate) members() mesh.SiteSet {
 	if r := &d.host.record; !d.witnesses.mark.Over || !r.steps.finished() {
-		return r.sites()
+		return r.sites() | d.acceptor.value.sites()
 	}
 	return 0
 }
@@ -217,18 +288,22 @@ func (d *delegate) inquire() {
 		return
 	}
 	d.reviewPanel()
-	w.asked, w.named = e.post.now, d.members()
+	w.asked, w.named, w.epoch = e.post.now, d.members(), e.post.epoch
 	w.number++
 	sites, notes := mesh.SetOf(own), []wire.Note(nil)
 	switch {
 	case !e.Knows():
-		notes = []wire.Note{{Key: markKey(e.ownFirst())}}
+		notes = d.foundersQuestions()
 		if len(d.unasked) > 0 {
 			sites = 1<<len(e.cfg.Cluster.Hosts()) - 1
 		}
+	case len(e.record.seats) == 0:
+		sites, notes = sites|sitesOf(e.record.delegates), []wire.Note{endOf(e.record.job)}
 	case d.bid.round == e.record.round:
-		sites, notes = sites|(e.record.sites()&^d.bid.half), []wire.Note{d.claimNote()}
+		sites, notes = sites|(e.record.sites()&^d.bid.half), append(d.claimQuestions(), wire.Note{Key: d.ownMark().Key})
+		notes[slices.IndexFunc(notes, func(n wire.Note) bool { return n.Key == d.claimNote().Key })] = d.claimNote()
 	case e.standing.seat != 0: // should its own relays forget, the other members' may do
+		notes = d.claimQuestions()
 		for _, site := range e.record.sites().Sites() {
 			far := d.answers(d.mostOf(site))
 			if (w.number+uint64(site))%uint64(1+len(far)/farAnswers) == 0 || !slices.ContainsFunc(far, witness.answered) {
@@ -243,6 +318,8 @@ func (d *delegate) inquire() {
 		q := wire.Inquiry{Asker: e.cfg.Incarnation, Number: w.number, Notes: notes}
 		if site == own {
 			q.Notes = append(d.marks(), notes...)
+		} else if e.standing.seat != 0 && d.bid.round != e.record.round {
+			q.Notes = nil // only their lives matter
 		}
 		e.cfg.Inquire(site, q)
 	}
@@ -252,7 +329,11 @@ func (d *delegate) inquire() {
 func (d *delegate) marks() []wire.Note {
 	mark := d.ownMark()
 	mark.Sites, mark.Meek = d.members(), d.witnesses.meek
+	if d.host.post.claim.seated != 0 {
+		mark.Founding = d.host.record.job
+	}
 	marks := []wire.Note{mark}
+	marks[0].Panel = d.declaredPanel()
 	for _, first := range d.host.record.delegates {
 		if mark.Round != 0 && first != d.host.ownFirst() {
 			mark.Key = markKey(first)
@@ -266,7 +347,10 @@ func (d *delegate) marks() []wire.Note {
 func (d *delegate) lastMark(site mesh.Site) (last wire.Note) {
 	for _, w := range d.answers(d.mostOf(site)) {
 		n := w.note(markKey(d.host.ownFirst()))
-		if order := cmp.Compare(n.Round, last.Round); order > 0 || (order == 0 && n.Over && n.Process == last.Process) {
+		switch revised := n.Round == last.Round && n.Process == last.Process; {
+		case revised && n.Over == last.Over: // there is no telling which is the later
+			last.Sites, last.Founding = last.Sites|n.Sites, cmp.Or(last.Founding, n.Founding)
+		case n.Round > last.Round, revised && n.Over:
 			last = n
 		}
 	}

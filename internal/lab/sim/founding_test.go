@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/relay"
 )
 
@@ -33,4 +35,32 @@ func TestAskingIdleHostsCostsLittle(t *testing.T) {
 	before := undelivered()
 	s.wait(time.Minute)
 	s.expect(undelivered()-before < 300, "in a minute, %d frames went to idle hosts", undelivered()-before)
+}
+
+func TestAJobIsFoundedWithoutASiteThatHasLostPower(t *testing.T) {
+	t.Parallel()
+	skipIfShort(t)
+	s := begin(t, cluster(3, 2, 1))
+	s.wait(2 * time.Second)
+	for _, m := range slices.Concat(s.hostAt[2], s.relayAt[2]) {
+		s.powerOff(m)
+	}
+	cfg := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1, 1}, MinSites: 1}
+	j := s.addElasticJob(cfg, training{groups: 1, compute: time.Second, work: func(uint64, uint32) []collective.Spec { return nil }}, 2, 100)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+}
+
+func TestRelaysKnowWhichSitesHaveSeats(t *testing.T) {
+	t.Parallel()
+	skipIfShort(t)
+	s := begin(t, cluster(3, 2, 1))
+	cfg := collective.JobConfig{Name: "elastic", Hosts: s.everyHost(), Weights: []int{1, 1, 1}, MinSites: 1}
+	s.kill(s.hostAt[2][0])
+	j := s.addElasticJob(cfg, training{groups: 1, compute: time.Second, work: func(uint64, uint32) []collective.Spec { return nil }}, 2, 100)
+	s.commitsAmong(j, mesh.SetOf(0, 1))
+	s.kill(s.hostAt[1][0])
+	s.wait(2 * time.Second)
+	for site, row := range s.relayAt[0][1].process.relay.core.Table(s.relayAt[0][1].process.now()) {
+		s.expect((row.Seats != 0) == (site < 2), "site %d's row has the seats %x", site, row.Seats)
+	}
 }

@@ -21,6 +21,7 @@ type Row struct {
 	Work   Work          `wire:"message"` // what its endpoints have yet to send
 	Ended  []Ended       `most:"256"`     // the processes of its hosts that have ended lately
 	Wills  []Will        `most:"8"`       // that they have left
+	Seats  JobSet        // the elastic jobs in which its relays know it to have a seat
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
@@ -30,6 +31,15 @@ type Row struct {
 func (r *Row) Valid() bool {
 	return len(r.Links) <= MaxSites && max(len(r.Relays), len(r.Sick)) <= MaxRelays
 }
+
+// JobSet is a Bloom filter of jobs' ids. It may seem to have some that were never added.
+type JobSet uint64
+
+// SetOfJob returns the set with just that one.
+func SetOfJob(job uint64) JobSet { return 1<<(job%64) | 1<<(job/64%64) }
+
+// MayHave is true of every job that is in the set.
+func (s JobSet) MayHave(job uint64) bool { return s&SetOfJob(job) == SetOfJob(job) }
 
 // NeverHeard is the age of a row that no one has written.
 const NeverHeard = time.Hour

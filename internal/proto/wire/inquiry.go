@@ -11,6 +11,8 @@ type Inquiry struct {
 	// Only in an answer.
 	Relay uint8
 	Life  uint64 // changes whenever the relay forgets its notes; never zero
+	// Without has the sites that the relay has heard from in this life, and that had no seat in the job when it last did.
+	Without mesh.SiteSet
 }
 
 // Note is what a relay keeps for a job under one key. One of round zero only asks what that is.
@@ -21,6 +23,10 @@ type Note struct {
 	Process    uint32       // its process, as in mesh.Ended
 	Over       bool         // that has given up its seat
 	Meek       bool         // it is never to displace another process's that is not over
+
+	Founding uint64 // in which the process has had a seat; zero if it has had none
+	Panel    string `wire:"exact"` // a sole member's, as the bytes of a mesh.HostSet
+	Commits  uint64 // that a job of fixed members has had, at least
 }
 
 // Valid implements Limited. It leaves room for later rounds.

@@ -72,7 +72,7 @@ func TestFrozenFrames(t *testing.T) {
 			func(f *Frame) error { return errorOf(DecodeBulletin(f.Body(), 1)) }},
 		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),
 			func(f *Frame) error { return errorOf(Decode[Checkup](f.Body())) }},
-		"inquiry": {Inquiry{1, 2, 3, []Note{{4, 5, 6, 7, 8, true, true}}, 9, 10}.Frame(Header{Dest: 3, Route: route}), func(f *Frame) error { return errorOf(DecodeInquiry(f.Body())) }},
+		"inquiry": {Inquiry{1, 2, 3, []Note{{4, 5, 6, 7, 8, true, true, 11, "\x05", 12}}, 9, 10, 13}.Frame(Header{Dest: 3, Route: route}), func(f *Frame) error { return errorOf(DecodeInquiry(f.Body())) }},
 		"accused": {Telling(KindAccused, Newest, []uint8{4, 7}), func(f *Frame) error { return errorOf(Decode[[]uint8](f.Body())) }},
 	} {
 		frozen.Check(t, name, Oldest, Newest, c.frame.B, func(b []byte) error {

@@ -1,0 +1,212 @@
+package braid
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// staysOut plugs an old process in, and fails unless it ends with that error and commits nothing.
+func (s *stage) staysOut(old *pupil, plug func(), want error) {
+	s.Helper()
+	before := len(old.past())
+	plug()
+	s.ends(old, want)
+	if len(old.past()) > before {
+		s.Errorf("it had %d commits: %v", before, old)
+	}
+}
+
+func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
+	for _, c := range []struct {
+		relays    int
+		restarted []int
+		want      error
+	}{{2, []int{0}, ErrReplaced}, {2, []int{0, 1}, ErrJobLost}, {3, []int{0, 2}, ErrReplaced}, {3, []int{0, 1, 2}, ErrJobLost}} {
+		t.Run(fmt.Sprint(c.relays, c.restarted), func(t *testing.T) {
+			onStage(t, 1, 1, func(s *stage) {
+				s.setRelays(c.relays)
+				cfg := elasticAt("a", 1)
+				old := s.trainAll(cfg)[0]
+				plug := old.unplug()
+				s.trainAll(cfg)[0].kill()
+				s.stopRelays(0, c.restarted...)()
+				s.staysOut(old, plug, c.want)
+			})
+		})
+	}
+}
+
+func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
+	for _, relays := range []int{2, 5} {
+		onStage(t, 1, 1, func(s *stage) {
+			s.setRelays(relays)
+			sole := s.trainAll(elasticAt("a", 1))[0]
+			for _, down := range []time.Duration{0, 4 * time.Second, time.Minute} {
+				for id := range relays {
+					start := s.stopRelays(0, id)
+					time.Sleep(down)
+					start()
+					time.Sleep(3 * time.Second)
+				}
+			}
+			s.keepCommitting(sole)
+		})
+	}
+}
+
+func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(5)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		start := s.stopRelays(0, 0, 1, 3, 4)
+		s.waits(sole, "half of its relays")
+		start()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestAFounderNeedsEveryRelayThatASoleMemberCountedOn(t *testing.T) {
+	for _, longDead := range []bool{false, true} {
+		onStage(t, 1, 1, func(s *stage) {
+			s.setRelays(3)
+			cfg := elasticAt("a", 1)
+			old := s.trainAll(cfg)[0]
+			resume := s.pauseRelay(0, 2)
+			if longDead {
+				time.Sleep(15 * time.Second)
+			}
+			plug := old.unplug()
+			if !longDead {
+				first := s.train(0, 0, cfg)
+				s.waits(first, "use another name: [2]")
+				first.kill() // and the next finds only its mark
+			}
+			next := s.train(0, 0, cfg)
+			if !longDead {
+				s.waits(next, "use another name: [2]")
+				resume()
+			}
+			s.keepCommitting(next)
+			next.kill()
+			s.stopRelays(0, 0, 1)()
+			if longDead {
+				resume()
+				s.staysOut(old, plug, ErrJobLost)
+			} else {
+				s.staysOut(old, plug, ErrReplaced)
+			}
+		})
+	}
+}
+
+func TestOneOfTwoNeverGoesOnAfterAnotherFoundingThatOnlyTheFarRelaysKnowOf(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		plug := sites[0].unplug()
+		sites[1].kill()
+		for _, p := range s.trainAll(cfg) {
+			p.kill()
+		}
+		s.stopRelays(0, 0, 1)()
+		s.train(1, 0, cfg)
+		s.staysOut(sites[0], plug, ErrJobLost)
+	})
+}
+
+func TestAnOldProcessOfAFixedJobIsFoundOutByAnotherSitesRelays(t *testing.T) {
+	for _, relaunched := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			s.setRelays(2)
+			cfg := elasticAt("ab", 0)
+			sites := s.trainAll(cfg)
+			time.Sleep(500 * time.Millisecond)
+			plug := sites[1].unplug()
+			if relaunched {
+				sites[0].kill()
+				sites[0] = s.train(0, 0, cfg)
+			}
+			successor := s.train(1, 0, cfg)
+			s.keepCommitting(successor)
+			successor.kill()
+			sites[0].kill()
+			s.stopRelays(1, 0, 1)()
+			s.stopRelays(0, 0)()
+			s.train(0, 0, cfg)
+			s.staysOut(sites[1], plug, ErrJobLost)
+		})
+	}
+}
+
+func TestAFixedJobOutlivesARestartBesideARelayThatKnowsOnlyTheLastRun(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 0)
+		for _, p := range s.trainAll(cfg) {
+			p.kill()
+		}
+		stale := s.pauseRelay(0, 0)
+		sites := s.trainAll(cfg)
+		sites[0].kill()
+		stale()
+		time.AfterFunc(2*time.Second, s.pauseRelay(0, 1))
+		s.keepCommitting(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		sites := s.trainAll(elasticAt("abc", 2))
+		s.passRows()
+		s.split(2)
+		s.goOn(sites[:2]...)
+		for _, p := range sites[:2] {
+			p.kill()
+		}
+		s.trainAll(elasticAt("ab", 2))
+	})
+}
+
+func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
+	for name, forget := range map[string]func(*stage){
+		"the marks name it":                      func(*stage) {},
+		"a mark names a site that has forgotten": func(s *stage) { s.stopRelays(1, 0)() },
+		"the relays restarted after it went":     func(s *stage) { s.stopRelays(0, 0)(); s.stopRelays(1, 0)() },
+		"they restarted before, while its host was away": func(s *stage) {
+			s.stopRelays(0, 0)()
+			s.stopRelays(1, 0)()
+			s.passRows()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 3, 1, func(s *stage) {
+				a, b := s.train(0, 0, elasticAt("ab", 1)), s.train(1, 0, elasticAt("ab", 1))
+				s.goOn(a, b)
+				a.joined().Close()
+				a.kill()
+				c := s.train(2, 0, elasticAt("abc", 1))
+				s.goOn(b, c)
+				s.passRows()
+				b.joined().Close()
+				b.kill()
+				c.unplug()
+				forget(s)
+				s.split(2)
+				for site := range mesh.Site(2) {
+					founder := s.boot(site, 0)
+					go func() {
+						if _, err := founder.Join(s.within(time.Minute), elasticAt("ab", 1)); !strings.Contains(fmt.Sprint(err), "c: it cannot be reached") {
+							s.Errorf("its Join ends with %v", err)
+						}
+					}()
+				}
+				time.Sleep(2 * time.Minute)
+			})
+		})
+	}
+}

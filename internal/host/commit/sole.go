@@ -1,0 +1,126 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A sole member has nobody to tell it that a founder has taken its place, so it asks its site's relays before each commit.
+// Half of them must keep its mark. But those may have restarted, and forgotten the founder's. So its mark names its panel, and a
+// founder must have its own kept by every relay of that, at one moment. The member then needs just one of them, in a life from before
+// that moment. Each such answer vouches for the lives that it had heard of when it asked, so relays may restart in turn.
+// If the whole panel restarts at once, the job is lost. The founder bears the stricter rule because it has no state to lose.
+//
+// A site's only relay is believed in any life, or its every restart would end the job. model/sole.pml checks the rest.
+
+// reign is what a delegate needs to be a sole member.
+type reign struct {
+	vouched uint64 // the last epoch that is known to have begun before any founder took its place
+	// declared is set once half of its panel have kept a mark that names it. Until then a founder needs only most relays.
+	declared bool
+}
+
+func (d *delegate) isSole() bool { return d.host.standing.seat != 0 && len(d.host.record.seats) == 1 }
+
+// counted returns the relays that can vouch for a sole member: its panel, or the former until that has kept a mark that names the new.
+func (d *delegate) counted() relays {
+	panels := d.ownPanels(d.reign.vouched)
+	r := panels[len(panels)-1]
+	if d.reign.declared {
+		r.need = anyOne
+	}
+	return r
+}
+
+// declaredPanel returns what a founder must reach. It is empty unless this is a sole member.
+func (d *delegate) declaredPanel() string {
+	var all mesh.HostSet
+	if d.isSole() && !d.witnesses.mark.Over {
+		for _, r := range d.ownPanels(d.reign.vouched) {
+			for _, id := range r.ids {
+				all.Add(uint16(id))
+			}
+		}
+	}
+	return string(all)
+}
+
+// vouches reports whether a relay shows that no founder had taken this member's place when an inquiry was sent.
+func (d *delegate) vouches(inquiry uint64) func(witness) bool {
+	return func(w witness) bool {
+		return w.number >= inquiry && w.epoch <= d.reign.vouched && d.keepsMark(w) && w.note(d.ownMark().Key).Panel != ""
+	}
+}
+
+// ofAnotherFounding reports whether a relay keeps the mark of a seat in one.
+func (d *delegate) ofAnotherFounding(w witness) bool {
+	n := w.note(d.ownMark().Key)
+	return n.Founding != 0 && n.Founding != d.host.record.job
+}
+
+// vouchAgainstFounders takes in the change in what one of this site's relays has said.
+func (d *delegate) vouchAgainstFounders(was, is witness) {
+	if !d.isSole() {
+		return
+	}
+	w, own := &d.witnesses, d.ownMark()
+	if n := is.note(own.Key); d.ofAnotherFounding(is) && n.Round > own.Round && was.answered() && was.note(own.Key).Founding != n.Founding {
+		d.host.Dismiss()
+	} else if d.enough(d.counted(), d.vouches(w.number)) {
+		d.reign = reign{max(d.reign.vouched, w.epoch), true}
+	}
+}
+
+// reviewReign takes in what the other members vouch for, and ends a sole member's job if no relay can vouch for it any more.
+func (d *delegate) reviewReign() {
+	e, p := d.host, d.host.post
+	if !d.isSole() {
+		d.reign.declared = false
+		for _, s := range p.record.seats { // no job is founded beside a member that answers
+			d.reign.vouched = max(d.reign.vouched, p.vouchers[s.delegate].acked)
+		}
+		return
+	}
+	if len(d.halfOfOwn().ids) <= 1 {
+		d.reign.vouched = p.epoch
+		return
+	}
+	r := d.counted()
+	d.withoutRemoved([]relays{r})
+	mayVouch := func(w witness) bool { return w.answered() && w.epoch <= d.reign.vouched && !d.displaced(w) }
+	switch {
+	case p.leaving || d.enough(r, mayVouch):
+	case slices.ContainsFunc(d.answers(r), d.displaced):
+		e.Dismiss()
+	default:
+		e.failure = lost
+	}
+}
+
+// mayAdopt holds back a sole member's commit, or its seating of another, until the relays have said, since that was chosen, that nobody has taken its place.
+func (d *delegate) mayAdopt(next record) bool {
+	e := d.host
+	if len(e.record.seats) > 1 || (next.steps.commits == e.Commits() && next.sites()&^e.record.sites() == 0) {
+		return true
+	}
+	if d.confirming == 0 {
+		d.confirming = d.witnesses.askAgain()
+	}
+	const purpose = "a sole member commits"
+	d.awaited = d.lack(d.halfOfOwn(), func(w witness) bool { return w.number >= d.confirming && d.keepsMark(w) }, purpose+anyLife)
+	if !d.awaited.exists() && len(d.halfOfOwn().ids) > 1 {
+		d.awaited = d.lack(d.counted(), d.vouches(d.confirming), purpose+sameLife)
+	}
+	return !d.awaited.exists() && e.failure == healthy
+}
+
+// panelOfTheLast returns the relays, still in the cluster file, that an earlier sole member in this founder's place may count on.
+func (d *delegate) panelOfTheLast() relays {
+	r := d.halfOfOwn()
+	var all mesh.HostSet
+	for _, w := range d.answers(r) {
+		all.AddAll(mesh.HostSet(w.note(d.ownMark().Key).Panel))
+	}
+	return relays{r.site, slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return !all.Has(uint16(id)) }), every}
+}

@@ -87,8 +87,8 @@ type JobConfig struct {
 	Groups int
 	// Layout is likewise only compared. It says, in any form, which part of the work each group has.
 	Layout string
-	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late] before the host has
-	// sealed or watched it, and enough sites remain. Without it, a caller that hangs stops every site.
+	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late], naming that site, before the host has
+	// sealed it, watched it or waited for one of its results, and enough sites remain. Without it, a caller that hangs stops every site.
 	ExcludeLate bool
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced gets

@@ -324,7 +324,7 @@ type Op struct {
 // if Done or [Op.Wait] has shown a result by then, the step aborts, since that result is void.
 func (o *Op) Done() <-chan struct{} {
 	if j := o.step.job; o.core != nil && j.core.Elastic() != nil {
-		j.endpoint.driver.Do(func(time.Time) { o.core.Observe() })
+		j.endpoint.driver.Do(o.core.Await)
 	}
 	return o.done
 }

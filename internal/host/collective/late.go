@@ -1,22 +1,32 @@
 package collective
 
-import "github.com/braid-net/braid/internal/host/commit"
+import (
+	"time"
 
-// overdue reports whether the others would do better without this site: a deadline has ended the
-// step, and this host's caller had not even come to wait for it. Each host judges only itself, since
-// from outside a caller that hangs amid a step looks the same as those that wait for its data.
+	"github.com/braid-net/braid/internal/host/commit"
+)
+
+// overdue reports whether the others would do better without this site: a deadline has ended the step, the abort names
+// the site, and this host's caller had not even come to wait. Only that one site goes, or too few might keep the state.
 func (e *Elastic) overdue(step uint64) bool {
 	j := e.job
 	if !j.cfg.ExcludeLate || !e.seen.member || e.Members().Len() <= j.cfg.MinSites {
 		return false
 	}
 	outcome, decided := e.ledger.Outcome(step)
-	if !decided || outcome.Fault.Cause != commit.Late {
+	if !decided || outcome.Fault.Cause != commit.Late || outcome.Fault.Site != j.engine.transport.Self().Site {
 		return false
 	}
-	if s := j.step; s != nil && s.number == step {
-		return !s.sealed && !s.watched
+	return j.step == nil || j.step.number != step || !j.step.callerWaits()
+}
+
+func (s *Step) callerWaits() bool { return s.sealed || s.watched || s.awaited }
+
+// Await is Observe for a caller that may now wait for the result. It is then not the one that is late.
+func (o *Op) Await(now time.Time) {
+	o.Observe()
+	if s := o.step; s.job.cfg.ExcludeLate && !o.complete && !s.awaited {
+		s.awaited = true
+		s.job.settle(now)
 	}
-	// Of several sites that have not begun, only the one that is named goes. Were all to, too few might keep the state.
-	return outcome.Fault.Site == j.engine.transport.Self().Site
 }

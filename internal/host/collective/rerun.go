@@ -70,7 +70,7 @@ func (s *Step) resume(now time.Time, view uint64, again []Op) {
 		return
 	}
 	fresh := newStep(j, view, s.number, now)
-	fresh.groups, fresh.ops, fresh.sealed, fresh.watched = s.groups, s.ops, s.sealed, s.watched
+	fresh.groups, fresh.ops, fresh.sealed, fresh.watched, fresh.awaited = s.groups, s.ops, s.sealed, s.watched, s.awaited
 	*s = *fresh
 	for _, o := range s.ops {
 		o.name.view = view

@@ -30,6 +30,7 @@ type Step struct {
 
 	sealed, voted bool
 	watched       bool // this host's caller waits for a result before the commit
+	awaited       bool // or has asked for one that was not there
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
@@ -232,6 +233,8 @@ func (s *Step) advance(now time.Time) {
 	if s.sealed && s.pending == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
 		s.voted = true
 		s.job.ledger.Vote(now, s.number, s.digest)
+	} else if e := s.job.elastic; e != nil && s.job.cfg.ExcludeLate && s.callerWaits() {
+		e.ledger.Await(now, s.number)
 	}
 }
 

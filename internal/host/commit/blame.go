@@ -18,13 +18,14 @@ const (
 	absent         // silent or restarted
 	working
 	finished
+	waiting // only in an elastic job: it has not finished, but its caller is not what it waits for
 )
 
 // suspicion orders the stages from the most to blame.
-var suspicion = [...]int{absent: 3, unopened: 2, working: 1, finished: 0}
+var suspicion = [...]int{absent: 4, unopened: 3, working: 2, waiting: 1, finished: 0}
 
 // Valid implements wire.Limited.
-func (s stage) Valid() bool { return s <= finished }
+func (s stage) Valid() bool { return s <= waiting }
 
 func (s stage) fault(h mesh.Host) Fault {
 	switch s {
@@ -32,7 +33,7 @@ func (s stage) fault(h mesh.Host) Fault {
 		return hostFault(h, Silent, "cannot be heard")
 	case unopened:
 		return hostFault(h, Late, "has not begun the step")
-	case working:
+	case working, waiting:
 		return hostFault(h, Late, "has not finished the step")
 	}
 	return Fault{h.Site, Late, "the sites have not agreed yet"}

@@ -199,7 +199,7 @@ func (d *delegate) sumUpMember() {
 			state.health = max(state.health, c.latest.standing.health)
 		}
 	}
-	sum.voted = sum.voted && d.witnessed()
+	sum.voted, sum.waiting = sum.voted && d.witnessed(), false // the stage tells of that
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
 	}

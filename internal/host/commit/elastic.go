@@ -246,6 +246,11 @@ func (e *Elastic) Watch(now time.Time, step uint64) {
 	e.act(now, step, func(s *stepState) { s.watched = true })
 }
 
+// Await says that this host's caller has come to wait for the step, so that a deadline is put down to one that has not.
+func (e *Elastic) Await(now time.Time, step uint64) {
+	e.act(now, step, func(s *stepState) { s.waiting = true })
+}
+
 // Watched reports whether any host of this site has said so of the open step.
 func (e *Elastic) Watched() bool { return e.site.watched }
 

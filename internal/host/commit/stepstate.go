@@ -9,7 +9,7 @@ import (
 // stepState is what a host, or a whole site, has done in the open step. Both kinds of job have it.
 type stepState struct {
 	opened, voted, expired bool
-	watched                bool // only in an elastic job
+	watched, waiting       bool // only in an elastic job
 	digest                 Digest
 	complaint              Fault
 }
@@ -29,6 +29,8 @@ func (s stepState) progress() stage {
 	switch {
 	case s.voted:
 		return finished
+	case s.waiting:
+		return waiting
 	case s.opened:
 		return working
 	}

@@ -1,0 +1,53 @@
+package braid
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+func TestOneMissedDeadlineCostsOnlyOneLateSite(t *testing.T) {
+	for name, c := range map[string]struct {
+		late  []int // by site and host
+		waits bool
+	}{
+		"the others wait for a result": {[]int{4}, true},
+		"the others commit":            {[]int{4}, false},
+		"a host is late at every site": {[]int{1, 3, 5}, false},
+		"two sites of three are late":  {[]int{2, 4}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 3, 2, func(s *stage) {
+				var actors []*actor
+				for i := range 6 {
+					actors = append(actors, s.boot(mesh.Site(i/2), i%2))
+				}
+				jobs, groups := s.joinAll(JobConfig{MinSites: 2, ExcludeLate: true}, actors...)
+				together(6, func(i int) {
+					step, _ := jobs[i].Begin(s.Context())
+					if slices.Contains(c.late, i) {
+						time.Sleep(5 * time.Second)
+					} else if op := AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum); c.waits {
+						_ = op.Wait(s.within(2 * time.Second))
+					}
+					if err := step.Commit(s.within(2 * time.Second)); err == nil || errors.Is(err, ErrJobLost) {
+						s.Errorf("host %d's step ends with %v", i, err)
+					}
+				})
+				time.Sleep(5 * time.Second)
+				var left []int
+				for i := 0; i < 6; i += 2 {
+					if jobs[i].Behind() {
+						left = append(left, i)
+					}
+				}
+				if len(left) != 1 || !(slices.Contains(c.late, left[0]) || slices.Contains(c.late, left[0]+1)) {
+					s.Errorf("the hosts %v were late, and the sites of %v have left", c.late, left)
+				}
+			})
+		})
+	}
+}

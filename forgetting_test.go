@@ -40,6 +40,27 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 	}
 }
 
+func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug := old.unplug()
+		s.hide(s.trainAll(cfg)[0])
+		s.split(1)
+		time.AfterFunc(5*time.Second, func() { s.split() }) // a relay that has restarted has no lanes at first
+		s.staysOut(old, plug, ErrReplaced)
+	})
+}
+
+func TestASoleMemberOutlivesItsOnlyRelayWhileAnotherSiteIsDown(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.split(1)
+		s.stopRelays(0, 0)()
+		s.keepCommitting(sole)
+	})
+}
+
 func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
 	for _, relays := range []int{2, 5} {
 		onStage(t, 1, 1, func(s *stage) {

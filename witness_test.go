@@ -470,22 +470,6 @@ func TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing(t *testin
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), true) })
 }
 
-func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
-	onStage(t, 1, 1, func(s *stage) {
-		cfg := elasticAt("a", 1)
-		old := s.trainAll(cfg)[0]
-		plug := old.unplug()
-		s.hide(s.trainAll(cfg)[0])
-		before := len(old.past())
-		plug()
-		time.Sleep(time.Minute)
-		if len(old.past()) > before {
-			s.Error("it has committed after its successor")
-		}
-	})
-}
-
 func TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers(t *testing.T) {
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 1)

@@ -2,8 +2,10 @@ package commit
 
 import (
 	"slices"
+	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // A sole member has nobody to tell it that a founder has taken its place, so it asks its site's relays before each commit.
@@ -12,13 +14,20 @@ import (
 // that moment. Each such answer vouches for the lives that it had heard of when it asked, so relays may restart in turn.
 // If the whole panel restarts at once, the job is lost. The founder bears the stricter rule because it has no state to lose.
 //
-// A site's only relay is believed in any life, or its every restart would end the job. model/sole.pml checks the rest.
+// model/sole.pml checks this.
+//
+// A site's only relay is believed in any life, or its every restart would end the job. Such a site leaves a trace of its
+// founding with the other sites' relays instead, and after that relay's restart the member first asks those that it can reach.
 
 // reign is what a delegate needs to be a sole member.
 type reign struct {
 	vouched uint64 // the last epoch that is known to have begun before any founder took its place
 	// declared is set once half of its panel have kept a mark that names it. Until then a founder needs only most relays.
 	declared bool
+
+	// When the site's only relay last began a new life, and the first inquiry since. That is zero once the other sites have been heard.
+	forgot time.Time
+	asking uint64
 }
 
 func (d *delegate) isSole() bool { return d.host.standing.seat != 0 && len(d.host.record.seats) == 1 }
@@ -64,12 +73,56 @@ func (d *delegate) vouchAgainstFounders(was, is witness) {
 	if !d.isSole() {
 		return
 	}
-	w, own := &d.witnesses, d.ownMark()
-	if n := is.note(own.Key); d.ofAnotherFounding(is) && n.Round > own.Round && was.answered() && was.note(own.Key).Founding != n.Founding {
+	w := &d.witnesses
+	if d.overtaken(d.ownMark(), was, is) {
 		d.host.Dismiss()
 	} else if d.enough(d.counted(), d.vouches(w.number)) {
-		d.reign = reign{max(d.reign.vouched, w.epoch), true}
+		d.reign.vouched, d.reign.declared = max(d.reign.vouched, w.epoch), true
 	}
+}
+
+func (d *delegate) hasOneRelay() bool { return len(d.halfOfOwn().ids) == 1 }
+
+// trace returns the note that a site of one relay leaves with the others'.
+func (d *delegate) trace() wire.Note {
+	mark := d.ownMark()
+	return wire.Note{Key: mark.Key | 1<<33 | uint64(d.host.cfg.Self.Site)<<40, Round: mark.Round, Founding: d.host.record.job}
+}
+
+// followTraces takes in the change in what any relay has said.
+func (d *delegate) followTraces(site mesh.Site, was, is witness) {
+	if site == d.host.cfg.Self.Site && is.life != was.life && was.answered() {
+		d.reign.forgot, d.reign.asking = is.heard, d.witnesses.askAgain()
+	}
+	if d.isSole() && d.overtaken(d.trace(), was, is) {
+		d.host.Dismiss()
+	}
+}
+
+// overtaken reports whether a relay has just come to keep a later founding's note in place of one of this delegate's.
+// One that it had when it was first heard may be an earlier founding's, whose clock was ahead.
+func (d *delegate) overtaken(own wire.Note, was, is witness) bool {
+	n := is.note(own.Key)
+	return n.Founding != 0 && n.Founding != d.host.record.job && n.Round > own.Round && was.answered() && was.note(own.Key).Founding != n.Founding
+}
+
+// leavesTrace reports whether a site's relays are to be sent it at once.
+func (d *delegate) leavesTrace(site mesh.Site) bool {
+	return !slices.ContainsFunc(d.answers(d.mostOf(site)), func(w witness) bool { return w.note(d.trace().Key).Round >= d.trace().Round })
+}
+
+// unheardSite returns one whose relays have yet to say that they know of no successor, since this site's only one restarted.
+func (d *delegate) unheardSite() Fault {
+	e, r := d.host, &d.reign
+	for site := range mesh.Site(len(e.cfg.Cluster.Hosts())) {
+		far := d.mostOf(site)
+		far.need = anyOne
+		if r.asking != 0 && e.post.presence.lasted(r.forgot) < awayTime && !d.enough(far, func(w witness) bool { return w.number >= r.asking }) {
+			return Fault{site, Silent, "its relays get a few seconds to answer, since the sole member's only one has restarted"}
+		}
+	}
+	r.asking = 0
+	return Fault{}
 }
 
 // reviewReign takes in what the other members vouch for, and ends a sole member's job if no relay can vouch for it any more.
@@ -109,7 +162,11 @@ func (d *delegate) mayAdopt(next record) bool {
 	}
 	const purpose = "a sole member commits"
 	d.awaited = d.lack(d.halfOfOwn(), func(w witness) bool { return w.number >= d.confirming && d.keepsMark(w) }, purpose+anyLife)
-	if !d.awaited.exists() && len(d.halfOfOwn().ids) > 1 {
+	switch {
+	case d.awaited.exists():
+	case d.hasOneRelay():
+		d.awaited = d.unheardSite()
+	case len(d.halfOfOwn().ids) > 1:
 		d.awaited = d.lack(d.counted(), d.vouches(d.confirming), purpose+sameLife)
 	}
 	return !d.awaited.exists() && e.failure == healthy

@@ -119,6 +119,9 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 			w.askAgain()
 		}
 	}
+	if e.standing.seat != 0 && d.hasOneRelay() {
+		d.followTraces(site, was, is)
+	}
 	first := !w.kept && w.mark.Round != 0 && site == e.cfg.Self.Site && d.keepsMark(is)
 	w.kept = w.kept || first
 	if first || is.life != was.life || d.awaited.exists() {
@@ -304,25 +307,40 @@ func (d *delegate) inquire() {
 		notes[slices.IndexFunc(notes, func(n wire.Note) bool { return n.Key == d.claimNote().Key })] = d.claimNote()
 	case e.standing.seat != 0: // should its own relays forget, the other members' may do
 		notes = d.claimQuestions()
-		for _, site := range e.record.sites().Sites() {
-			far := d.answers(d.mostOf(site))
-			if (w.number+uint64(site))%uint64(1+len(far)/farAnswers) == 0 || !slices.ContainsFunc(far, witness.answered) {
-				sites = sites.With(site)
-			}
-		}
+		sites |= d.farSitesDue()
 	}
 	for _, site := range sites.Sites() {
 		for _, id := range d.mostOf(site).ids {
 			w.listed[relayName{site, id}] = true
 		}
 		q := wire.Inquiry{Asker: e.cfg.Incarnation, Number: w.number, Notes: notes}
-		if site == own {
+		switch {
+		case site == own:
 			q.Notes = append(d.marks(), notes...)
-		} else if e.standing.seat != 0 && d.bid.round != e.record.round {
+		case e.standing.seat == 0 || d.bid.round == e.record.round:
+		case d.hasOneRelay():
+			q.Notes = []wire.Note{d.trace()}
+		default:
 			q.Notes = nil // only their lives matter
 		}
 		e.cfg.Inquire(site, q)
 	}
+}
+
+// farSitesDue returns the other sites whose relays a member is to ask this time.
+func (d *delegate) farSitesDue() (due mesh.SiteSet) {
+	sites, traces := d.host.record.sites(), d.hasOneRelay()
+	if traces {
+		sites |= 1<<len(d.host.cfg.Cluster.Hosts()) - 1
+	}
+	for _, site := range sites.Sites() {
+		far := d.answers(d.mostOf(site))
+		inTurn := (d.witnesses.number+uint64(site))%uint64(1+len(far)/farAnswers) == 0
+		if inTurn || !slices.ContainsFunc(far, witness.answered) || (traces && (d.leavesTrace(site) || (d.isSole() && d.reign.asking != 0))) {
+			due = due.With(site)
+		}
+	}
+	return due
 }
 
 // marks returns this delegate's, under the key of every host that might found the job again.

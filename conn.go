@@ -136,6 +136,10 @@ func (c *Conn) CloseWrite() error {
 	})
 }
 
+// CloseRead takes nothing more from the far end. Read gives what has arrived, and never waits again. The far end's writes
+// fail, and if it has closed the stream with bytes under way, it reports them lost as it shuts down. Writing goes on.
+func (c *Conn) CloseRead() { c.endpoint.driver.Do(c.stream.CloseRead) }
+
 // Close ends both directions, and returns at once. What was written is still
 // delivered, for as long as the endpoint is open.
 func (c *Conn) Close() error {

@@ -1,10 +1,14 @@
-# A closed connection with full buffers is reset after six minutes
+# A closed connection with full buffers was reset after six minutes
 
-**Showed.** An independent check. A program fills a tunnel's buffers and closes, and nothing moves for six minutes, because of an outage or a late reader. The far program gets part of the data and a reset. The writer has gone, and is not told.
+**Showed.** A program fills a tunnel's buffers and closes, and nothing moves for six minutes, because of an outage or a late reader. The far program got part of the data and a reset. The writer had gone, and was not told.
 
-**Cause.** Its own kernel gives up on a closed socket's data, as it would on a direct connection. The clean end is behind that data, so the forwarder cannot see that the program has closed.
+**Found by** an independent attempt to break [the fix for a tunnel's end](tunnel-drops-what-was-closed.md).
 
-**Open.** [A forwarder that is finishing](tunnel-drops-what-was-closed.md) takes the rest into memory. One that runs would have to do so for every connection that is blocked, open ones too, and again each time that they filled.
-Reading a little every minute should keep the kernel from giving up, but lets a stalled reader cost memory without a bound. That has not been tried.
+**Cause.** Its own kernel gives up on a closed socket's data, as it would on a direct connection. The clean end is behind that data, so nothing on the connection shows that the program has closed.
 
-**Test.** `TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp`, which is expected to fail.
+**Fix.** While a connection is blocked, the forwarder asks the kernel about the program's own socket. If no process holds that any more, it takes the rest into memory.
+Reading a little every minute was not tried, since a stalled reader would then cost memory without a bound.
+
+**Cost.** One netlink question every half second for each blocked connection, and up to 1 GiB in all. The agent's unit allows `AF_NETLINK`. [A program on another machine cannot be helped.](../limits.md#beyond-any-fix)
+
+**Test.** `TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp`.

@@ -10,10 +10,10 @@ Each read of a last connection renewed its patience. `Finish` did not know what 
 What cannot be delivered, as to a host whose process has ended, makes `Finish` fail at once.
 A second check showed that a kernel also gives up on a closed socket's unsent data, after six minutes. So a forwarder that is finishing and cannot send takes that into memory.
 A third found the same loss at the far end, whose forwarder dropped a finished upload that its program was slow to read. It now looks ahead for the clean end, and waits if that is there.
-Otherwise it resets the stream so that a sender with bytes under way reports them lost. The first form of this took the stream's end for the clean one, and left the reset to the endpoint; a fourth check broke both, and wrote their mends, which nobody else has attacked.
-It suspects that a close which is acknowledged between the last look and the reset could still be lost in silence.
+Otherwise it resets the stream so that a sender with bytes under way reports them lost. The first form of this took the stream's end for the clean one, and left the reset to the endpoint; a fourth check broke both, and wrote their mends.
+A fifth found that [what was acknowledged after the look was still lost](acknowledged-and-then-dropped.md).
 
 **Cost.** A closed connection with bytes holds its place until its far host starts. `Stats` gains `Awaited`, and `Conn` gains `Abandon`.
-At the end a blocked connection may take up to 64 MiB. [Before the end, that case is open.](closed-socket-outlasts-its-kernel.md)
+At the end a blocked connection may take up to 64 MiB. [Before the end, that case has a fix of its own.](closed-socket-outlasts-its-kernel.md)
 
 **Test.** Those in `internal/run/apitest/finish_linux_test.go`.

@@ -36,11 +36,12 @@ const (
 	kindWindow // the offset up to which the receiver may send
 	kindData   // the offset; then the data
 	kindLast   // as kindData, and the stream ends there
-	kindStop   // the sender reads no more, but finishes writing; hasAll if that is because it has read the end
+	kindStop   // the sender reads no more, but finishes writing; hasAll if that is because it has read the end, or see hasOnly
 	kindReset  // if the sender's endpoint is closing or takes the receiver's for dead, one more than the bytes that it has
 	kindResume // the reader has caught up, so the chunks that were refused are worth sending again
 
-	hasAll = 1
+	hasAll  = 1
+	hasOnly = 2 // plus the bytes that it has: it wanted the rest, which is lost
 
 	headSize = wire.MessageOverhead + 17
 )
@@ -197,9 +198,18 @@ func (m *Mux) Deliver(now time.Time, from mesh.Host, payload []byte, f *wire.Fra
 			m.turnAway(now, from, kindReset, number)
 			return transport.Refused // so that it comes again if the answer is lost
 		}
-		return transport.Repeated
+		return turnDown(r.Rest())
 	}
 	return s.deliver(now, kind, number, r.Rest(), f)
+}
+
+// turnDown is the verdict on what nobody will read. Its sender would take an acknowledgement
+// for delivery, if that overtook the stop or reset that says how much has arrived.
+func turnDown(data []byte) transport.Verdict {
+	if len(data) > 0 {
+		return transport.Refused
+	}
+	return transport.Repeated
 }
 
 func (m *Mux) open(now time.Time, name opening, port uint16) transport.Verdict {

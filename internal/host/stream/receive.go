@@ -40,6 +40,7 @@ type receiver struct {
 	update  *transport.Message
 	end     uint64
 	ended   bool // end is known
+	shut    bool // see CloseRead
 	taken   meter
 	memory  int  // its part of the pool
 	refused bool // a chunk, since the last resume
@@ -63,8 +64,8 @@ func (in *receiver) hasRoom(now time.Time, offset uint64, pool *receivePool) boo
 func (s *Stream) receive(now time.Time, offset uint64, data []byte, last bool, f *wire.Frame) transport.Verdict {
 	in, pool := &s.in, &s.mux.receive
 	end := offset + uint64(len(data))
-	if s.closed {
-		return transport.Repeated
+	if s.closed || in.shut {
+		return turnDown(data)
 	}
 	if offset > in.limit || end > in.limit || (in.ended && (end > in.end || (last && end != in.end))) ||
 		(offset < in.next && end > in.next) || (last && end < in.next) {
@@ -133,6 +134,8 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 		return 0, io.EOF
 	case s.err != nil && in.ready.Len() == 0:
 		return 0, s.err
+	case in.shut && in.ready.Len() == 0:
+		return 0, net.ErrClosed
 	}
 	n := 0
 	for n < len(p) && in.ready.Len() > 0 {
@@ -148,11 +151,20 @@ func (s *Stream) Read(now time.Time, p []byte) (int, error) {
 		in.taken.add(now, n)
 		s.grant(now)
 	}
-	if n > 0 && in.refused && in.ready.Len() == 0 && !s.gone {
+	if n > 0 && in.refused && in.ready.Len() == 0 && !s.gone && !in.shut {
 		in.refused = false
 		s.control(now, kindResume, 0)
 	}
 	return n, nil
+}
+
+// CloseRead takes nothing more. What has arrived can still be read, and the far end counts the rest as lost.
+func (s *Stream) CloseRead(now time.Time) {
+	if s.established && !s.closed && !s.gone && !s.in.shut && !s.in.complete() {
+		s.in.shut = true
+		s.control(now, kindStop, hasOnly+s.in.next)
+		s.Notify()
+	}
 }
 
 // grant extends the window, when there is enough of it to be worth a message.
@@ -160,7 +172,7 @@ func (s *Stream) grant(now time.Time) {
 	in := &s.in
 	earned := min(3*in.taken.recent(now), poolShare*float64(s.mux.receive.limit-s.mux.receive.memory+in.memory))
 	window := baseWindow + uint64(max(earned, 0))
-	if s.gone || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
+	if s.gone || in.shut || in.complete() || in.read+window < in.limit+min(window/4, 1<<20) {
 		return
 	}
 	if in.update != nil {

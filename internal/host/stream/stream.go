@@ -24,7 +24,7 @@ type Stream struct {
 	planned     bool // a controller has been alive since it opened
 	closed      bool // by its user
 	gone        bool // from the mux
-	short       bool // the far endpoint ended without all that was written
+	short       bool // the far end ended or shut without all that was written
 	err         error
 	created     time.Time
 
@@ -96,6 +96,9 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 	case kindResume:
 		s.resume(now)
 	case kindStop:
+		if number >= hasOnly {
+			s.noteLoss(number - hasOnly)
+		}
 		if number == hasAll && s.out.ended {
 			s.stopSending(nil)
 		} else {
@@ -133,9 +136,11 @@ func (s *Stream) Close(now time.Time) {
 		return
 	}
 	s.closed = true
-	if !s.gone && (!s.in.ended || s.in.read < s.in.end) {
+	switch {
+	case s.gone || s.in.shut:
+	case !s.in.ended || s.in.read < s.in.end:
 		s.control(now, kindStop, 0)
-	} else if !s.gone && s.in.end > 0 { // its acknowledgements may be lost, and this process may end before it can repeat them
+	case s.in.end > 0: // its acknowledgements may be lost, and this process may end before it can repeat them
 		s.control(now, kindStop, hasAll)
 	}
 	if s.short {
@@ -170,7 +175,7 @@ func (s *Stream) bereave(had uint64) {
 // noteLoss remembers that bytes are about to be dropped, since no call on a closed stream can say so.
 func (s *Stream) noteLoss(had uint64) {
 	o := &s.out
-	s.short = o.chunks.Len() > 0 && max(had, (*o.chunks.At(0)).offset) < o.written
+	s.short = s.short || o.chunks.Len() > 0 && max(had, (*o.chunks.At(0)).offset) < o.written
 	if s.short && s.closed {
 		s.mux.lost[s.peer] = true
 	}

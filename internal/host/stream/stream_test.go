@@ -177,3 +177,33 @@ func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
 		t.Error("a loss is reported of a stream that was read to its end")
 	}
 }
+
+// A reader gives up at each moment of a transfer, while its notice may be lost and overtaken by acknowledgements.
+func TestWhatAReaderGaveUpOnIsReportedLost(t *testing.T) {
+	for name, giveUp := range map[string]func(*stream.Stream, time.Time){"shut": (*stream.Stream).CloseRead, "abandoned": (*stream.Stream).Abandon} {
+		for moment := range 60 {
+			e := newEnds(t)
+			near, far := e.connect()
+			e.Wait(time.Second)
+			e.Loss = 0.3
+			data, room := noise(1+moment%3*60_000), make([]byte, 200_000)
+			near.Write(e.Now, data)
+			near.Close(e.Now)
+			for range moment / 6 {
+				e.Step()
+			}
+			got, _ := far.Read(e.Now, room)
+			giveUp(far, e.Now)
+			if name == "shut" && moment%2 == 0 {
+				far.Close(e.Now)
+			}
+			e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
+			if more, err := far.Read(e.Now, room); more > 0 || err == nil {
+				t.Fatalf("%s at %d: it read %d bytes more, and then %v", name, moment, more, err)
+			}
+			if lost := len(e.muxes[0].Lost()) > 0; lost != (got < len(data)) {
+				t.Fatalf("%s at %d: %d bytes of %d were read, and a loss is reported: %v", name, moment, got, len(data), lost)
+			}
+		}
+	}
+}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/run/forward"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -174,12 +173,14 @@ func TestAFinishingForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
 }
 
 func TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp(t *testing.T) {
-	known.Issue(t, "closed-socket-outlasts-its-kernel", "connection reset by peer")
-	floodAndClose(openHalfTunnel(t, runningHost), false, func(*halfTunnel) <-chan error {
+	t.Parallel()
+	goOn := func(*halfTunnel) <-chan error {
 		done := make(chan error)
 		close(done)
 		return done
-	})
+	}
+	t.Run("behind a late reader", func(t *testing.T) { floodAndClose(openHalfTunnel(t, blockedHost), true, goOn) })
+	t.Run("before the far host runs", func(t *testing.T) { floodAndClose(openHalfTunnel(t, runningHost), false, goOn) })
 }
 
 func floodAndClose(u *halfTunnel, connected bool, then func(*halfTunnel) <-chan error) {
@@ -269,5 +270,49 @@ func TestAFinishingForwarderWaitsForJustTheUploadsThatHaveEnded(t *testing.T) {
 	}
 	if err := <-done; err != nil {
 		t.Error(err)
+	}
+}
+
+// The far forwarder looks for the upload's end, and is then kept busy by the store's answer, while its endpoint acknowledges the rest.
+func TestAnUploadThatEndsWhileItsFarForwarderFinishesIsNotLostInSilence(t *testing.T) {
+	u := openHalfTunnel(t, overtakenHost)
+	u.startFarHost()
+	upload := &program{TCPConn: u.write(nil).(*net.TCPConn)}
+	store := &program{TCPConn: u.accept().(*net.TCPConn)}
+	defer store.Close()
+	for _, p := range []*program{upload, store} {
+		for before := 0; p.written == 0 || p.written > before; time.Sleep(500 * time.Millisecond) {
+			before = p.written
+			p.play(flood)
+		}
+	}
+	store.CloseWrite()
+	done := make(chan error, 1)
+	go func() { done <- u.exit.Finish(t.Context()) }()
+	time.Sleep(5 * time.Second)
+	upload.CloseWrite()
+	eventually(func() bool { return upload.view().sent })
+	time.Sleep(2 * time.Second)
+	upload.SetDeadline(time.Now().Add(hang))
+	if got, err := io.ReadAll(upload); err != nil || len(got) != store.written {
+		t.Errorf("the answer had %d bytes of %d, and then %v", len(got), store.written, err)
+	}
+	time.Sleep(5 * time.Second)
+	store.SetDeadline(time.Now().Add(hang))
+	got, err := io.ReadAll(store)
+	told := errors.Join(<-done, <-u.finish(), u.near.Shutdown(t.Context(), hang))
+	if (err != nil || !bytes.Equal(got, text()[:upload.written])) && told == nil {
+		t.Errorf("the store got %d bytes of %d, and then %v; neither forwarder reports a loss", len(got), upload.written, err)
+	}
+}
+
+func TestAnUploadThatAStoppingFarForwarderRefusesIsNotLostInSilence(t *testing.T) {
+	u := openHalfTunnel(t, refusedHost)
+	u.write([]byte("x")).Close()
+	far := open(1, u.host) // whose forwarder has closed its listener
+	defer far.Close()
+	time.Sleep(3 * time.Second)
+	if err := <-u.finish(); !errors.Is(err, braid.ErrRefused) {
+		t.Errorf("Finish returned %v", err)
 	}
 }

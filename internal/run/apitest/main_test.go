@@ -47,6 +47,9 @@ const (
 	floodedHost
 	floodingHost
 	runningHost
+	blockedHost
+	overtakenHost
+	refusedHost
 	storingHost
 	busyHost
 	absentHost

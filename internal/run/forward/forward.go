@@ -57,9 +57,9 @@ type Forwarder struct {
 	finishing context.Context // ends with Finish, or with ctx
 	finish    context.CancelFunc
 	running   sync.WaitGroup
+	rescued   atomic.Int64 // see socket.rescue
 
-	// While finishing.
-	awaited atomic.Pointer[[]braid.Addr] // as in braid.Stats
+	awaited atomic.Pointer[[]braid.Addr] // as in braid.Stats, while finishing
 	lost    atomic.Pointer[error]        // why some program's data was first dropped
 }
 
@@ -162,17 +162,21 @@ func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 	})
 }
 
+func (f *Forwarder) adopt(tcp *net.TCPConn) *socket {
+	resetOnClose(tcp)
+	return &socket{TCPConn: tcp, allRescued: &f.rescued}
+}
+
 // carry is the near end of a forwarded connection.
 func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
-	resetOnClose(tcp)
-	defer tcp.Close()
-	program := &socket{TCPConn: tcp}
+	program := f.adopt(tcp)
+	defer program.release()
 	stream, err := f.reach(program, tunnel)
 	if err == nil {
 		return join(f.ctx, f.finishing, program, stream)
 	}
-	// A program that has not ended learns of this by the reset.
-	if f.finishing.Err() != nil && program.owed() {
+	// A program that has not ended learns of this by the reset. A far forwarder that is stopping refuses or resets new streams.
+	if (f.finishing.Err() != nil || errors.Is(err, braid.ErrRefused) || errors.Is(err, braid.ErrReset)) && program.owed() {
 		f.lost.CompareAndSwap(nil, &err)
 	}
 	return err
@@ -215,6 +219,7 @@ func (f *Forwarder) watch(ctx context.Context, program *socket, via braid.Addr) 
 			return errProgramGone
 		}
 		if f.finishing.Err() == nil {
+			program.rescue()
 			continue
 		}
 		if err := program.readAhead(); err != io.EOF {
@@ -242,14 +247,14 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		stream.Close()
 		return err
 	}
-	resetOnClose(tcp)
-	defer tcp.Close()
+	program := f.adopt(tcp)
+	defer program.release()
 	if err := writeText(stream, ""); err != nil {
 		stream.Abort()
 		return err
 	}
 	abort()
-	return join(f.ctx, f.finishing, &socket{TCPConn: tcp}, stream)
+	return join(f.ctx, f.finishing, program, stream)
 }
 
 func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {

@@ -42,6 +42,34 @@ type socket struct {
 	early   bytes.Buffer // see readAhead
 	outcome error        // what follows that
 	ended   bool         // see hasEnded
+
+	rescued    int64         // bytes; see rescue
+	allRescued *atomic.Int64 // the same, of all the forwarder's connections
+}
+
+// mostRescued bounds the memory that a running forwarder gives to programs that have closed.
+const mostRescued = 1 << 30
+
+// rescue takes into memory what a program has written and closed, since its kernel gives
+// that up if it cannot move for some minutes. It is for the goroutine that reads.
+func (s *socket) rescue() {
+	if s.outcome != nil || s.allRescued.Load() >= mostRescued || !s.open() || !orphaned(s.TCPConn) {
+		return
+	}
+	s.SetReadDeadline(time.Now().Add(lookEvery))
+	n, err := s.early.ReadFrom(s.TCPConn)
+	s.SetReadDeadline(time.Time{})
+	s.rescued += n
+	s.allRescued.Add(n)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		s.outcome = cmp.Or(err, io.EOF)
+	}
+}
+
+// release closes the connection, once nothing uses it.
+func (s *socket) release() {
+	s.Close()
+	s.allRescued.Add(-s.rescued)
 }
 
 // mostDrained is more than the kernel holds for one connection at both its ends.

@@ -82,7 +82,7 @@ func (s *splice) send() {
 	err := sendRecords(stream, s.socket)
 	if errors.Is(err, errStopping) {
 		s.stopReceiving()
-		s.stream.Abandon() // at once, or the endpoint would go on acknowledging what no one will read
+		s.stream.Abandon()
 		return
 	}
 	defer s.stream.Close()
@@ -111,15 +111,17 @@ func (s *splice) stopReceiving() {
 	case <-s.received:
 	case <-s.ctx.Done():
 	case <-s.inbox.looked:
-		if !s.inbox.owed && !isClosed(s.received) {
+		if !s.inbox.shut() {
 			s.fail(errStopping)
 		}
 	}
 }
 
-// whileBlocked finds whether the program has ended, once the forwarder is finishing. If not, nothing is owed.
+// whileBlocked finds whether the program has ended. If not, a forwarder that is finishing owes it nothing.
 func (s *splice) whileBlocked() error {
-	if s.finishing.Err() != nil && s.socket.readAhead() == errStopping {
+	if s.finishing.Err() == nil {
+		s.socket.rescue()
+	} else if s.socket.readAhead() == errStopping {
 		return errStopping
 	}
 	return nil

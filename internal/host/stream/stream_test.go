@@ -207,3 +207,20 @@ func TestWhatAReaderGaveUpOnIsReportedLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderThatEndsWithAllOnALossyLinkIsNoLoss(t *testing.T) {
+	for size := range 40 {
+		e := newEnds(t)
+		near, far := e.connect()
+		e.Loss = 0.3
+		e.carry(near, far, noise(1+size<<12), near.Close)
+		far.Close(e.Now)
+		e.Until("nothing is in flight", e.Hosts[1].Transport.Quiet)
+		e.Restart(1)
+		e.start(1)
+		e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
+		if len(e.muxes[0].Lost()) != 0 {
+			t.Fatal("a loss is reported of a stream that was read to its end")
+		}
+	}
+}

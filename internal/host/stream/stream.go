@@ -175,7 +175,7 @@ func (s *Stream) bereave(had uint64) {
 // noteLoss remembers that bytes are about to be dropped, since no call on a closed stream can say so.
 func (s *Stream) noteLoss(had uint64) {
 	o := &s.out
-	s.short = s.short || o.chunks.Len() > 0 && max(had, (*o.chunks.At(0)).offset) < o.written
+	s.short = s.short || (o.chunks.Len() > 0 && max(had, (*o.chunks.At(0)).offset) < o.written)
 	if s.short && s.closed {
 		s.mux.lost[s.peer] = true
 	}

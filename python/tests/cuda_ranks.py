@@ -1,6 +1,7 @@
 """What each rank of test_cuda.py runs: cuda_ranks.py STORE RANK WORLD."""
 
 import contextlib
+import os
 import sys
 from datetime import timedelta
 
@@ -65,7 +66,7 @@ dist.init_process_group("braid", f"file://{STORE}", timedelta(minutes=2), WORLD,
 dist.all_reduce(torch.zeros(LARGE, device="cuda"))  # a kernel's first launch, and pinning, may wait for the GPU
 dist.all_reduce(torch.zeros(LARGE, device="cuda").add_(1))
 torch.cuda._sleep(1)
-assert _staging._pinned
+assert bool(_staging._pinned) == (os.environ["SITE_SIZE"] == "1"), "a GPU copies to shared memory, unless Gloo comes in between"
 waits_for_the_callers_stream()
 overlaps_later_kernels()
 puts_back_after_the_callers_kernels()

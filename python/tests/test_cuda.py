@@ -12,7 +12,6 @@ IN_SITE = {
     "gloo": lambda rank: {"BRAID_SITE_BACKEND": "gloo"},
     "nccl": lambda rank: {"NCCL_HOSTID": f"rank-{rank}", "NCCL_SOCKET_IFNAME": "lo", "NCCL_IB_DISABLE": "1"},
 }
-IN_SITE["all nccl"] = lambda rank: {"BRAID_SITE_BACKEND": "nccl", **IN_SITE["nccl"](rank)}
 
 
 @pytest.mark.parametrize("in_site, layout", [("gloo", seats(1)), ("nccl", seats(2))], ids=["alone", "nccl"])

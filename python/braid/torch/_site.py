@@ -35,11 +35,6 @@ def _uses_nccl() -> bool:
     return torch.cuda.is_available() and dist.is_nccl_available() and os.environ.get("BRAID_SITE_BACKEND") != "gloo"
 
 
-def _threads_use_nccl() -> bool:
-    """NCCL is safe only if all ranks launch in one order, on all their communicators. Braid's two threads keep none with the caller's."""
-    return _uses_nccl() and os.environ.get("BRAID_SITE_BACKEND") == "nccl"
-
-
 def _outlasting(timeout: float) -> timedelta:
     """How long a rank waits for its neighbour, given the job's timeout.
 
@@ -55,8 +50,8 @@ def native_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.P
 
 
 def threads_group(store: Any, rank: int, size: int, timeout: timedelta) -> dist.ProcessGroup:
-    """The same for a Channel."""
-    return _compat.native_group(store, rank, size, timeout, _threads_use_nccl())
+    """Gloo alone, for a Channel. NCCL deadlocks unless all ranks launch in one order, and Braid's threads keep none with the caller's."""
+    return _compat.native_group(store, rank, size, timeout, False)
 
 
 class _Lent:
@@ -75,8 +70,7 @@ class _Lent:
 class Landing:
     """Where one thread receives tensors. Each is good until the thread asks for the next.
 
-    On the CPU it is always the same memory, as the kernel must clear and map new pages one by one.
-    For a GPU, PyTorch's allocator already keeps them.
+    It is always the same memory, as the kernel must clear and map new pages one by one.
     """
 
     def __init__(self) -> None:
@@ -84,7 +78,7 @@ class Landing:
 
     def take(self, like: Tensor, elements: int) -> Tensor:
         size = elements * like.element_size()
-        if like.is_cuda or size == 0:
+        if size == 0:
             return like.new_empty(elements)
         if size > len(self._bytes):
             self._bytes = self._bytes.new_empty(size)
@@ -104,7 +98,6 @@ class Channel:
     """
 
     group: Any
-    nccl: bool
     shards: int
     teams: int = 1
     landing: Landing = field(default_factory=Landing)
@@ -157,7 +150,7 @@ class Channel:
     def broadcast(self, tensor: Tensor, root: int) -> Tensor:
         if self.size == 1 or tensor.numel() == 0:
             return tensor
-        tensor = self._placed(tensor)
+        tensor = tensor.cpu()
         options = dist.BroadcastOptions()
         options.rootRank = root
         self.group.broadcast([raw(tensor)], options).wait()
@@ -188,16 +181,14 @@ class Channel:
             by_rank[self.group.rank() % self.teams :: self.teams] = [n * flat.element_size() for n in counts]
             return by_rank
 
-        flat = self._placed(flat)
+        flat = flat.cpu()
         result = self.landing.take(flat, sum(received))
         self.group.alltoall_base(raw(result), raw(flat), in_bytes(received), in_bytes(sent)).wait()
         return result
 
     def _spread(self, flat: Tensor, received: list[int]) -> Tensor:
         """Send one tensor to all of the team, and receive so many elements from each."""
-        flat = self._placed(flat)
-        if flat.is_cuda:  # NCCL's sends would wait for each other, and copies cost a GPU next to nothing
-            return self._swap(flat.repeat(self.size), [flat.numel()] * self.size, received)
+        flat = flat.cpu()
         result = self.landing.take(flat, sum(received))
         parts, works = result.split(received), []
         for member, part in enumerate(parts):
@@ -210,9 +201,6 @@ class Channel:
             work.wait()
         return result
 
-    def _placed(self, tensor: Tensor) -> Tensor:
-        return tensor if self.nccl else tensor.cpu()
-
 
 class Site:
     """A site's two channels: one for what is on its way to Braid, and one for what has come back.
@@ -224,7 +212,7 @@ class Site:
         groups: The job's groups that this rank is in, one for each of its shards. None is the rank's own.
     """
 
-    def __init__(self, job: Job, new_group: Callable[[str, timedelta], Any], nccl: bool | None = None) -> None:
+    def __init__(self, job: Job, new_group: Callable[[str, timedelta], Any]) -> None:
         outlasting = _outlasting(job.timeout)
         sending, receiving = new_group("sending", outlasting), new_group("receiving", outlasting)
         rank, size = (sending.rank(), sending.size()) if sending else (0, 1)
@@ -236,8 +224,7 @@ class Site:
                                  f"{rank} of {size} in its site's group: pass that group, and list the ranks in its order")
             shards = max(counts)
             self.groups = list(range(rank, shards, size))
-        nccl = _threads_use_nccl() if nccl is None else nccl
-        self.sending, self.receiving = Channel(sending, nccl, shards), Channel(receiving, nccl, shards)
+        self.sending, self.receiving = Channel(sending, shards), Channel(receiving, shards)
 
     def close(self) -> None:
         """Free the groups that like() made. No thread may be using them."""
@@ -253,7 +240,6 @@ class Site:
     @classmethod
     def like(cls, job: Job, group: Any) -> Site:
         """The site of a group's ranks. The group itself is left to its owner, whose thread may be using it."""
-        nccl = group is not None and "nccl" in dist.get_backend_config(group) and _threads_use_nccl()
 
         def new_group(name: str, outlasting: timedelta) -> Any:
             if group is None or group.size() == 1:
@@ -262,6 +248,6 @@ class Site:
             like = f"{group.group_name}/{zlib.crc32(repr(dist.get_process_group_ranks(group)).encode())}"
             _copies[like] += 1
             store = dist.PrefixStore(f"braid/like/{like}/{_copies[like]}", _compat.default_store())
-            return _Lent(_compat.native_group(store, group.rank(), group.size(), outlasting, nccl))
+            return _Lent(threads_group(store, group.rank(), group.size(), outlasting))
 
-        return cls(job, new_group, nccl)
+        return cls(job, new_group)

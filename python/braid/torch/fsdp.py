@@ -158,7 +158,7 @@ class _ReduceScatter:
 
     def __call__(self, output_tensor: Tensor, input_tensor: Tensor, group: Any, op: Any) -> None:
         # A new one each time: after a signal on this thread, Gloo may still be writing to the last one's memory.
-        channel = Channel(group, nccl=False, shards=group.size())
+        channel = Channel(group, shards=group.size())
         (share,) = channel.reduce_scatter(input_tensor, reduction_in(op))
         output_tensor.copy_(share)
 

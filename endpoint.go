@@ -73,6 +73,7 @@ type options struct {
 func WithLogger(log *slog.Logger) Option { return func(o *options) { o.log = log } }
 
 // WithAdmin serves health and metrics on an address such as ":9400", whatever the node file says.
+// That gains probes and metrics, and no speed. It is off because it has no login: turn it on, at a private address, where something watches them (journal/watching.md).
 func WithAdmin(addr string) Option { return func(o *options) { o.admin = addr } }
 
 // Open starts the endpoint that a host's node file describes. It returns at

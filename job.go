@@ -63,15 +63,20 @@ type JobConfig struct {
 	Schedule Schedule
 	// Reproducible makes the same inputs give the same bits whatever the
 	// network does, by adding them in one place in the order of the sites. It
-	// overrides Schedule, and is slower.
+	// overrides Schedule. It is off because it is slower: the main job took 3.49 s against 2.69
+	// (journal/schedule.md). Turn it on when two runs must match bit for bit, as in tracing a divergence.
 	Reproducible bool
 	// Codec says how values travel. The default, [Lossless], changes no bit.
+	// [Int8] and [Int4] took the main job from 2.38 s to 1.33 and 1.06 (journal/compression.md). They are off because they
+	// round, and have trained only a small model (journal/rounding.md). Choose one when the links limit a run, and yours trains as well with it.
 	Codec Codec
 	// ErrorFeedback, with a codec that rounds, adds what rounding took from each sum to
 	// the same operation in the next step that commits, so that errors do not add up
 	// over steps. An operation is known by its group, its place in the step, its kind,
 	// type and size: so each must be for the same tensor every time. It takes twice the
 	// inputs' memory, and a host that restarts starts again with no residual.
+	// It brought the mean of 40 steps over ten times nearer. It is off because each step is half as far off again, and
+	// training with AdamW did not gain (journal/rounding.md). Turn it on when the total of many sums matters more than each.
 	ErrorFeedback bool
 	// Patience is how long a host may be silent before an open step aborts.
 	// The default is 30 s. In an elastic job its site is left out instead, by default after 1.5 s.
@@ -81,6 +86,8 @@ type JobConfig struct {
 	// lost, while so many remain, and takes them back when they have caught up (see
 	// [Job.CatchUp]). It begins once all the sites in Hosts have joined. A site that comes
 	// later lists itself there and some of the members, and gives its own weight.
+	// It gains the time for which a lost site would have stopped all the others, which was not measured against a fixed job (journal/elastic.md).
+	// It is off because a sum may then lack a site, and the caller must share its state. Set it when training can do without a site for a while.
 	MinSites int
 	// Groups, if not zero, is how many groups the job has. Only its being the same is checked: a site that
 	// comes back with other ranks then fails to join, where it would get a seat and stop every step.
@@ -89,6 +96,8 @@ type JobConfig struct {
 	Layout string
 	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late] before the host has
 	// sealed or watched it, and enough sites remain. Without it, a caller that hangs stops every site.
+	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
+	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
 	ExcludeLate bool
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced gets

@@ -42,12 +42,21 @@ def join(
     ranks: Mapping[str, Sequence[int]] | None = None,
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
+    # The same bits on every run. Off because it is slower, 3.49 s against 2.69: turn it on to trace a divergence (journal/schedule.md).
     reproducible: bool = False,
+    # int8 and int4 took 1.33 and 1.06 s against 2.38 (journal/compression.md). Off because they round, and have trained only
+    # a small model (journal/rounding.md): choose one when the links limit a run, and yours trains as well with it.
     codec: Codec | None = None,
+    # The mean of 40 rounded sums is over ten times nearer. Off because each is further off, and AdamW did not gain:
+    # turn it on when their total matters more than each (journal/rounding.md).
     error_feedback: bool | None = None,
+    # A lost site stops nobody; the time saved was not measured. Off because a sum may then lack a site, and the
+    # script must share its state: set it when training can do without a site for a while (journal/elastic.md).
     min_sites: int = 0,
     spares: Mapping[str, Mapping[int, int]] | None = None,
     layout: str = "",
+    # A rank that hangs costs one timeout, and not the run; no other gain was measured. Off because a timeout may be short
+    # on purpose: turn it on when only a hang can outlast it, as Elastic does (journal/bugs/hung-rank-ends-the-run.md).
     exclude_late: bool = False,
     keep_results: bool = True,
     rejoin: bool = True,
@@ -194,6 +203,8 @@ class Job:
         With ``borrow``, an operation that is given no ``out`` saves a copy by returning a view of
         shared memory, which must not be written to, and lasts only until the next step begins.
         """
+        # What borrow gains was not measured, and it has no entry of its own in the journal; journal/agent.md has the shared memory.
+        # It is off because a result that is kept would change. Turn it on for large results that are used before the next step.
         if self._step is not None:
             raise self._step._error or BraidError("a step is still open: commit or abort it, or call settle()")
         self._step = Step(self, borrow)

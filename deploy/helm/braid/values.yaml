@@ -19,7 +19,8 @@ serviceType: LoadBalancer
 # For the relays' Services, by id, typically to fix their public addresses: {"0": {key: value}}
 serviceAnnotations: {}
 
-# Set at the one site that the cluster file names as the controller's.
+# Set at the one site that the cluster file names as the controller's. It is off because a cluster has only one.
+# It gains planned paths and trees: see journal/no-controller.md for the figures.
 controller: false
 
 logLevel: info
@@ -35,6 +36,7 @@ nodeSelector: {}
 tolerations: []
 
 # These need the Prometheus operator's custom resources. Enable them in the relays' release.
+# They gain scraping and alerts, and no speed (journal/watching.md). They are off because a release fails where those resources are unknown.
 monitoring:
   enabled: false
   labels: {} # by which your Prometheus selects monitors and rules

@@ -48,6 +48,7 @@ record. A run that breaks a promise keeps its record and its logs.`,
 	flags.IntVar(&campaign.MinSteps, "min-steps", 0, "fail unless this many steps commit in all")
 	flags.IntVar(&campaign.MinFaults, "min-faults", 0, "fail unless this many faults strike in all")
 	flags.StringVar(&campaign.Dir, "dir", filepath.Join(os.TempDir(), "braid-chaos"), "`directory` for records and logs")
+	// Off because only a failed run's records are usually read (journal/bugs-chaos.md). Turn it on to judge clean runs again; it has no gain to measure.
 	flags.BoolVar(&campaign.Keep, "keep", false, "keep the records of clean runs too")
 	flags.StringVar(&reportFile, "report", "", "write the verdict to this JSON `file`")
 	cmd.AddCommand(newChaosJudgeCommand(), newChaosRunCommand(), newChaosClientCommand())

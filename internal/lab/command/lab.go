@@ -59,6 +59,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.StringVar(&options.Codec, "codec", "lossless", cli.CodecUsage)
 	flags.StringVar(&options.DType, "dtype", "", "f32, bf16 or f16 (default: the scenario's)")
 	flags.StringVar((*string)(&options.Values), "values", "", cli.ValuesUsage+" (default: floats, or mixed if the scenario has faults)")
+	// Off because it is slower, 3.49 s against 2.69 (journal/schedule.md). Turn it on to time or check what braid.JobConfig.Reproducible gains.
 	flags.BoolVar(&options.Reproducible, "reproducible", false, "ask for the same bits whatever the network does")
 	flags.Float64Var(&options.StartAtS, "start-at", 0, "`seconds` into the capacity traces at which step 0 starts")
 	flags.DurationVar(&options.Timeout, "timeout", lab.DefaultTimeout, "limit on starting up, and on one step with its retries")
@@ -104,10 +105,13 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 		return err
 	})
 	flags.Uint64Var(&setup.Network.Seed, "seed", 1, "seed of the data, the late sites and the links' losses")
+	// A fault, so it is off and gains nothing. Turn it on to see lanes fall back to TCP (journal/firewalls.md).
 	flags.BoolVar(&setup.Network.BlockUDP, "block-udp", false, "drop all UDP between sites")
 	flags.IntVar(&setup.Network.MTU, "mtu", 1500, "the largest IP packet between sites, in `bytes`")
 	flags.Float64Var(&setup.Network.UDPMbps, "udp-mbps", 0, "the most UDP that a link passes; not scaled (default: no limit)")
 	flags.Float64Var(&setup.Network.FlowMbps, "flow-mbps", 0, "the most that one pair of ports may send between sites; not scaled (default: no limit)")
+	// It needs no namespaces, and let one endpoint reach 12.4 Gbit/s (journal/parallel-host.md). It is off because its
+	// times say nothing of a wide-area network. Turn it on to find a host's own limits, or where namespaces are refused.
 	flags.BoolVar(&setup.Network.Unshaped, "unshaped", false, "run on plain loopback, with no emulated links")
 	flags.StringVar(&setup.Name, "name", "", "what other commands call this lab (default: its process ID)")
 	flags.StringVar(&setup.Binary, "binary", "", "the braid `file` that nodes run (default: this one)")

@@ -18,6 +18,8 @@ import (
 )
 
 // ProfileVariable is the environment variable that, set to 1, adds /debug/pprof/.
+// It gains profiles, such as those behind journal/cpu.md, and no speed; its cost was not measured. It is off because the
+// server has no login, and anyone who reaches it could keep a node profiling. Turn it on while looking for where CPU or memory goes.
 const ProfileVariable = "BRAID_PPROF"
 
 // NoController is the warning of a node that hears no plans.

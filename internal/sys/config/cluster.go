@@ -27,6 +27,18 @@ const DefaultLaneMbps = 500
 
 // Cluster is the cluster file. One that this package returns is valid, has its
 // defaults filled in and is never modified afterwards.
+//
+// These are off unless the file asks for them:
+//   - Controller gains planned paths and trees: 2.73 s a step against 3.22 on a stale plan, though hosts now make trees as good
+//     by themselves (journal/no-controller.md). It is off because only the operator can say where it runs. Name one in any cluster with detours.
+//   - Lanes "tcp" gains nothing where UDP works: the main job took 8.16 s against 2.99 (journal/figures.md, journal/lanes.md). Lanes
+//     fall back to TCP by themselves, so turn it on only where UDP may not be sent at all.
+//   - Paths "direct" keeps data out of third sites, and gained 0.04 s of 5.47 where no detour helps. It is off because the main job's ring
+//     then took 24.45 s against 4.29 (journal/figures.md, journal/baseline.md). Turn it on where data may not pass through another site.
+//   - Caps leave part of a link to others (journal/rate-control.md); what they gain by a cap in Mbit/s was not measured. There are none
+//     because they only slow Braid. Set one where a link's owner or its price asks for it.
+//   - Each Admin, here and in a node's file, gains probes, metrics and the live page, and no speed (journal/watching.md). It is off
+//     because it has no login. Turn it on, at a private address, wherever something watches them.
 type Cluster struct {
 	Name       string      `yaml:"name"`
 	Sites      []Site      `yaml:"sites"`

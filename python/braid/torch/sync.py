@@ -230,6 +230,8 @@ class Sync:
         If no step is open, waits for the last one and repeats its outcome. With ``async_op`` it returns
         at once, and the Work is complete when the step has committed. Leave its tensors alone until then.
         """
+        # It hides the sync: streaming DiLoCo waited under a millisecond for each (journal/hsdp.md). It is off because
+        # the tensors are provisional meanwhile. Turn it on when there is work to do that does not need them.
         if async_op:
             return self._in_turn(lambda: self._work_of(self._end_last(), []), [], opens=False)
         self._callbacks().wait()

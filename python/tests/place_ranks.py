@@ -197,6 +197,7 @@ def a_rank_that_repeats_a_committed_iteration_is_found():
 
 
 def settle_after_a_skipped_update_stops_nobody():
+    """Nor does one rank's alone, after an update that no optimizer has made."""
     for kind in ("ddp", "hsdp"):
         model = wrap(network(), kind)
         for iteration in range(4):
@@ -204,13 +205,12 @@ def settle_after_a_skipped_update_stops_nobody():
             loss(model, iteration).backward()
             for parameter in model.parameters() if iteration % 2 else []:
                 parameter.data.sub_(parameter.grad)
-            if LAST:
+            if LAST or iteration % 2 == 0:
                 braid.torch.settle()
         model.zero_grad()
         loss(model, 0).backward()
         model.zero_grad()
-        if LAST:
-            braid.torch.settle()
+        braid.torch.settle()
         dist.barrier()
 
 

@@ -18,8 +18,7 @@ STEPS = 4
 def scheduled(min_sites=3, model=None):
     trainer = Trainer(model)
     trainer.schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
-    # Where every site is needed, a short patience leaves nobody out, and only has the state shared sooner.
-    return trainer.join(min_sites, {"patience": 1 if min_sites == 3 else 5}, schedule=trainer.schedule)
+    return trainer.join(min_sites, schedule=trainer.schedule)
 
 
 def to_its_end(trainer, epoch):
@@ -95,6 +94,36 @@ def test_a_site_that_returns_ends_each_epoch_where_the_others_do(sites, loop, le
 
 
 def replaying_an_epochs_end(rank):
+    """North loads a state of the first epoch until the others have begun the second. Its join needs them to take a step."""
+    returned = rank.has("there-0") and rank.site == "north"
+    if returned:
+        rank.note("launched")
+    trainer = scheduled(2)
+    if returned:
+        rank.note("joined")
+        trainer.optimizer.register_load_state_dict_post_hook(lambda _: rank.wait("second epoch") and None)
+    for epoch in range(3):
+        for attempt in counting_commits(trainer, epoch):
+            if attempt.iteration == 1 and not returned:
+                rank.stop_once("there-0") if rank.site == "north" else rank.wait("launched")
+            if attempt.iteration == 2:
+                rank.wait("joined")
+            if attempt.iteration > STEPS:
+                rank.note("second epoch")
+            time.sleep(0.3 * (rank.site != "north"))  # for North to be heard, and to gain on them
+            trainer.take(attempt)
+        if not trainer.elastic.passed_over:
+            trainer.schedule.step()
+    weights = trainer.train(3 * STEPS)
+    return trainer.schedule.last_epoch, weights
+
+
+def test_a_site_that_has_replayed_past_an_epochs_end_fetches_a_later_state(sites):
+    relaunch_north(sites, replaying_an_epochs_end)
+    assert sites.result()[0] == 3
+
+
+def replaying_any_epochs_end(rank):
     """North's first load lasts until the others have ended an epoch. They all stop two epochs after it has got back."""
     returned, trainer = rank.has("there-0"), scheduled(2)
 
@@ -122,8 +151,8 @@ def replaying_an_epochs_end(rank):
             return trainer.train(trainer.elastic.iteration)
 
 
-def test_a_site_that_has_replayed_past_an_epochs_end_fetches_a_later_state(sites):
-    relaunch_north(sites, replaying_an_epochs_end)
+def test_a_site_that_has_replayed_past_an_epochs_end_stays_in_step_for_two_more(sites):
+    relaunch_north(sites, replaying_any_epochs_end)
     assert sites.result()
 
 
@@ -221,11 +250,11 @@ def looking(rank, loop):
     return trainer.train(3 * STEPS)
 
 
-@pytest.mark.parametrize(("loop", "saves"), [(to_its_end, [save_optimizer]), (looking_after, [save_a_copy])])
-def test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over(sites, loop, saves):
+@pytest.mark.parametrize("loop", [to_its_end, looking_after])
+def test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over(sites, loop):
     relaunch_north(sites, saving_blindly, loop=loop, save=save_unwrapped)
     assert failed(sites.ends("north"), "BraidError", "passed_over")
-    for save in saves:
+    for save in save_optimizer, save_a_copy:
         sites.launch(saving_blindly, "north", loop=loop, save=save)
         assert failed(sites.ends("north"), "BraidError", "passed_over")
     sites.launch(looking, "north", loop=loop)

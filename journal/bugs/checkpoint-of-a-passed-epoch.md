@@ -9,4 +9,4 @@ Loading the state again at that moment would not do: the script also saves its o
 
 **Cost.** A script that only reads a `state_dict()` between epochs must look at `passed_over` too.
 
-**Test.** `test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over` in `python/tests/test_elastic_epochs.py`.
+**Test.** `test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over` in `python/tests/test_elastic_checkpoints.py`.

@@ -12,5 +12,5 @@ With `break` that cannot be seen in time, so such a site stops alone. A site who
 
 **Cost.** Three small exchanges within a site as it loads. Every rank must set `iteration`.
 
-**Test.** In `python/tests/test_elastic_epochs.py`: `test_a_site_whose_script_is_past_the_epoch_that_the_others_are_closing_gets_in`, `test_a_host_without_its_sites_checkpoint_passes_over_its_epochs`,
+**Test.** In `python/tests/test_elastic_checkpoints.py`: `test_a_site_whose_script_is_past_the_epoch_that_the_others_are_closing_gets_in`, `test_a_host_without_its_sites_checkpoint_passes_over_its_epochs`,
 `test_hosts_that_wait_for_each_other_in_different_epochs_stop`, `test_hosts_that_have_missed_different_breaks_stop_alone` and `test_no_run_starts_from_shards_of_different_ages`.

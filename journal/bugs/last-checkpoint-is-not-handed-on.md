@@ -10,4 +10,4 @@ Handing on the state at that moment would not be safe: the script may have chang
 
 **Cost.** One abort as such a site exits.
 
-**Test.** `test_the_checkpoint_of_the_last_epoch_is_handed_on_or_missed_aloud` in `python/tests/test_elastic_epochs.py`.
+**Test.** `test_the_checkpoint_of_the_last_epoch_is_handed_on_or_missed_aloud` in `python/tests/test_elastic_checkpoints.py`.

@@ -12,7 +12,9 @@ from __future__ import annotations
 import atexit
 import dis
 import functools
+import inspect
 import math
+import operator
 import re
 import secrets
 import sys
@@ -22,7 +24,7 @@ from collections import Counter
 from contextlib import suppress
 from datetime import timedelta
 from types import FrameType
-from typing import Any, Callable, Iterator, Mapping
+from typing import Any, Callable, Generator, Iterator, Mapping
 
 import numpy as np
 import torch
@@ -50,7 +52,9 @@ _PASSING_TIME = 30.0  # seconds in which a rank must pass over an epoch that its
 _MOST_SITES = 32
 _OVER = ". If the others have finished that run without this site, they have its model, and this launch waits in vain"
 _UNSHARED = "has a checkpoint of iteration {}, and has ended without calling attempts()"
-_ANCHOR = "Give attempts() each epoch's end, as in attempts((epoch + 1) * steps), or launch this site with the newest checkpoint"
+_NUMBER = "Number the epochs at every site, as in attempts(epoch=epoch), or attempts(n, epoch=0) if there is only one"
+_ANCHOR = f"{_NUMBER}; or launch this site with the newest checkpoint"
+_MOST_EPOCHS, _LAST_END = 1 << 31, (1 << 32) - 1  # so that one number says how far a rank's script is
 _MOST_STRAGGLES = 3  # mismatches for which closing steps go on after a break: each sends the sites that are still in their loops for the state
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
@@ -162,16 +166,39 @@ class Elastic:
         self._missing_since: dict[str, float] = {}
         self._returning_since: float | None = None
         self._unused = True  # the script has yet to call attempts()
+        self._ran_on = False  # its last call had no number, though the one before had
         self._finished = False  # the last attempts() has ended, with its closing steps
         atexit.register(self._exit, _script())
 
-    def attempts(self, iterations: float = math.inf) -> Iterator[Attempt]:
+    def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
+
+        A script that ends its epochs with ``break`` gives their numbers as ``epoch``, which never go back, so that a site which is in an earlier one can pass over it.
 
         Before it ends the sites compare their states, and wait for any that is catching up or has only just been lost.
         Raises DivergedError if the states differ, JobEndedError if the others have finished without this site,
         and another BraidError if nothing commits within the timeout.
         """
+        epoch = self._number(epoch)
+        if self._attempt and self._attempt.ended:  # the script has kept the generator, and may have changed the state since it left the loop
+            self._attempt._left = True
+        attempts = self._attempts(iterations, epoch)
+        return _OneLoop(attempts) if epoch is None else attempts
+
+    def _number(self, epoch: int | None) -> int | None:
+        """One call without a number may follow those with one, as to take closing steps. It counts as the next epoch."""
+        last = self._epochs.number
+        if epoch is None and last is not None:
+            if self._ran_on:
+                raise ValueError(f"attempts() was given an epoch, and has been called twice since without one. {_NUMBER}")
+            self._ran_on, epoch = True, last + 1
+        else:
+            self._ran_on = False
+        if epoch is not None and not (last or 0) <= operator.index(epoch) < _MOST_EPOCHS:
+            raise ValueError(f"epoch must be from {last or 0} to {_MOST_EPOCHS - 1}, since it may not go back, and is {epoch}")
+        return epoch if epoch is None else int(epoch)
+
+    def _attempts(self, iterations: float, epoch: int | None) -> Generator[Attempt, None, None]:
         epochs = self._epochs
         if self._unused:
             epochs.began = self.iteration
@@ -180,13 +207,10 @@ class Elastic:
         self._embargo.lift()
         if self._after_epoch:
             self._after_epoch()
-            epochs.in_loop = False
+            epochs.follow(iterations, epoch, self._loaded)
         else:
-            epochs.begin(self.iteration, iterations, self._digest)
-            self._check_epoch(iterations)
-        epochs.end = iterations
+            self._begin_epoch(iterations, epoch)
         while self._get_ready(iterations):
-            self._after_epoch = None
             self._guard.measure(self._state.named)
             epochs.stamp(self.iteration, lambda: digest(sorted(self._site.exchange(self._digest()))))
             epochs.in_loop = True
@@ -218,7 +242,7 @@ class Elastic:
         """
         if self._after_epoch:
             self._embargo.lift()
-        elif self._attempt and self._attempt.ended:  # the script may have kept the generator
+        elif self._epochs.blind and self._attempt and self._attempt.ended:  # the script may have kept the generator
             self._leave_loop(self._attempt)
         return self._after_epoch is not None
 
@@ -260,16 +284,36 @@ class Elastic:
     def _digest(self) -> int:
         return digest(self._state.digests())
 
-    def _check_epoch(self, iterations: float) -> None:
-        if self._epochs.uncounted and self._epochs.broke_at(self.iteration) and iterations > self.iteration:
-            self.close()
-            raise BraidError(
-                f"{self.site} has left the job: its script has ended an epoch with `break`, but nothing tells it how many came before "
-                f"the checkpoint that the run resumed from. Remove any checkpoint that it has just written. {_ANCHOR}"
-            )
+    def _begin_epoch(self, iterations: float, epoch: int | None) -> None:
+        if not self._epochs.begin(self.iteration, iterations, epoch, self._digest):
+            self._refuse_the_same_end()
         if self._loaded and self.iteration > iterations:
             self.close()
             raise BraidError(f"attempts({iterations}) comes after {self.iteration} iterations, so {self.site} has trained for longer than it was meant to")
+
+    def _refuse_the_same_end(self) -> None:
+        self.close()
+        raise BraidError(
+            f"attempts({self._epochs.end}) was left and is called again, and a site that returns could not tell if that ends an epoch. "
+            f"{'Remove any checkpoint that this site has just written. ' * self._epochs.blind}{_NUMBER}"
+        )
+
+    def _enter_epoch(self) -> None:
+        """The script's epoch is not passed over."""
+        if self._epochs.may_lag():
+            self.close()
+            raise BraidError(
+                f"{self.site} lacks the checkpoint that the run resumed from, and has left the job: if its script ends "
+                f"epochs with `break`, nothing tells it how many came before. {_ANCHOR}"
+            )
+        if end := self._epochs.other_end(self.iteration):
+            self.close()
+            raise BraidError(
+                f"{self.site} has left the job: it calls attempts({self._epochs.end}) where the members called attempts({end}). "
+                "Work out each end from the epoch's number, as in attempts((epoch + 1) * steps), since elastic.iteration jumps"
+            )
+        self._epochs.lead()
+        self._after_epoch = None
 
     def _leave_loop(self, attempt: Attempt) -> None:
         """Python closes a generator as soon as its loop is left, unless the script has kept it."""
@@ -313,7 +357,10 @@ class Elastic:
                 self._get_level(iterations)
                 if self._epochs.pass_over(iterations) or (self._after_epoch and self._no_epoch_is_left and iterations == math.inf):
                     return False
-                if self.iteration != iterations or self._closed_at == iterations or self._take_closing_steps():
+                if self.iteration > iterations or self.iteration == iterations == self._closed_at:
+                    return False
+                self._enter_epoch()
+                if self.iteration < iterations or self._take_closing_steps():
                     return self.iteration < iterations
             except (JobLostError, InDoubtError, TimeoutError) as error:
                 if self._loaded and self.iteration == iterations:
@@ -333,7 +380,7 @@ class Elastic:
 
     def _lags_its_site(self, iterations: float) -> bool:
         """A rank with an older checkpoint than its neighbours', or none, passes over epochs until its script is in theirs."""
-        end = int(min(iterations, sys.maxsize))
+        end = (self._epochs.number or 0) * (_LAST_END + 1) + int(min(iterations, _LAST_END))
         ends = self._site.exchange(end)
         while len(ends) > 1 and end == max(ends):
             self._site.group.set_timeout(timedelta(seconds=_PASSING_TIME))
@@ -362,7 +409,7 @@ class Elastic:
     def _ride(self, step: _pipeline.Attempt) -> None:
         self._replica.send()
         self._guard.send()
-        self._maxima = torch.tensor([self._token, *self._epochs.claim()], device="cpu")
+        self._maxima = torch.tensor([self._token, self._token * (self.iteration < self._resumed_at), *self._epochs.claim()], device="cpu")
         self._sync.finish_with_backward(self._sync.all_reduce(self._maxima, "max"))
         _compat.after_backward(lambda: self._replica.apply() if step.ended and step.error is None else None)
 
@@ -378,8 +425,14 @@ class Elastic:
             # The others may be in the closing steps of an epoch that its script is past, or has not left.
             self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
             return
-        token, *claims = self._maxima.tolist()
-        verdict = self._epochs.judge(self.iteration, claims)
+        token, ahead, *claims = self._maxima.tolist()
+        if ahead and ahead == self._token:  # its script may be in an epoch that the others have yet to reach
+            self.close()
+            raise BraidError(
+                f"the checkpoint of {self.site} is of iteration {self._resumed_at}, but the job began without it and is at "
+                f"{attempt.iteration}: launch this site without the checkpoint, or all sites again"
+            )
+        verdict = Verdict.VOID if ahead else self._epochs.judge(self.iteration, claims)
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
             self._discard(attempt, verdict)
             return
@@ -392,23 +445,19 @@ class Elastic:
             self._guard.wait = 0
         if token == self._token:
             self._token = 0
-        if not self._token and self.iteration <= self._resumed_at:  # its script may be in an epoch that the others have yet to reach
-            self.close()
-            raise BraidError(
-                f"the checkpoint of {self.site} is of iteration {self._resumed_at}, but the job began without it and is at "
-                f"{attempt.iteration}: launch this site without the checkpoint, or all sites again"
-            )
 
     def _discard(self, attempt: Attempt, verdict: Verdict) -> None:
         """Make a failed attempt of a step that has committed while some site's script was in another epoch."""
         attempt.committed, attempt._commits = False, self._job.commits
         attempt._ends_the_epoch, self._behind = verdict is Verdict.FOLLOW, verdict is Verdict.MISSED
         self._replica.put_back()
+        if verdict is Verdict.NAMELESS:
+            self._refuse_the_same_end()
         if verdict is Verdict.ASTRAY:
             self.close()
             raise BraidError(
                 f"{self.site} has left the job, which goes on: its script has ended an epoch with `break`, and at iteration {self.iteration} "
-                f"its state is not the members'. Remove any checkpoint that it has just written. {_ANCHOR}"
+                f"its state or its epoch is not the members'. Remove any checkpoint that it has just written. {_ANCHOR}"
             )
         self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch than the members"))
 
@@ -575,7 +624,7 @@ class Elastic:
 
     def _take_closing_steps(self) -> bool:
         """Return True once they are over, or False if the site has fallen behind."""
-        job, digests, began, self._after_epoch = self._job, self._state.digests(), time.monotonic(), None
+        job, digests, began = self._job, self._state.digests(), time.monotonic()
         straggles, error = _MOST_STRAGGLES * self._epochs.broke_at(self.iteration), None
         while True:
             # After a mismatch, the next step is the first to show that a site has gone for the state.
@@ -631,6 +680,21 @@ class Elastic:
 
 def _cause_of(error: BaseException | None) -> str:
     return error.cause if isinstance(error, AbortedError) else ""
+
+
+class _OneLoop:
+    """Attempts that refuse a second loop. It may be another epoch, of which a site that returns would know nothing."""
+
+    def __init__(self, attempts: Generator[Attempt, None, None]) -> None:
+        self._attempts, self.close = attempts, attempts.close
+
+    def __iter__(self) -> _OneLoop:
+        if inspect.getgeneratorstate(self._attempts) == inspect.GEN_SUSPENDED:
+            raise BraidError(f"a second loop has begun over one attempts(): call it anew for each epoch. {_NUMBER}")
+        return self
+
+    def __next__(self) -> Attempt:
+        return next(self._attempts)
 
 
 class Attempt:

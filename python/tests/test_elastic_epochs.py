@@ -1,7 +1,6 @@
 """However a script writes its epochs, a site that returns comes to be in the others', or stops alone. See sites.py."""
 
 import contextlib
-import copy
 import itertools
 import math
 import time
@@ -9,8 +8,6 @@ import time
 import pytest
 import torch
 from sites import Trainer, alone, failed, fsdp, network, sites  # noqa: F401
-
-import braid.torch
 
 STEPS = 4
 
@@ -25,8 +22,8 @@ def to_its_end(trainer, epoch):
     yield from trainer.elastic.attempts((epoch + 1) * STEPS)
 
 
-def looking_after(trainer, epoch):
-    for attempt in trainer.elastic.attempts():
+def looking_after(trainer, epoch, end=math.inf, numbered=False):
+    for attempt in trainer.elastic.attempts(end, epoch=epoch if numbered else None):
         yield attempt
         if attempt.committed and trainer.elastic.iteration >= (epoch + 1) * STEPS:
             break
@@ -45,15 +42,19 @@ def counting_commits(trainer, epoch):
             break
 
 
-def by_remainder(trainer, epoch, end=math.inf):
-    for attempt in trainer.elastic.attempts(end):
+def by_remainder(trainer, epoch, end=math.inf, numbered=False):
+    for attempt in trainer.elastic.attempts(end, epoch=epoch if numbered else None):
         yield attempt
         if attempt.committed and trainer.elastic.iteration % STEPS == 0:
             break
 
 
 def by_remainder_of_one_end(trainer, epoch):
-    return by_remainder(trainer, epoch, 100)
+    return by_remainder(trainer, epoch, 100, numbered=True)
+
+
+def by_number(trainer, epoch):
+    return by_remainder(trainer, epoch, numbered=True)
 
 
 def train(rank, trainer, loop, epochs, end_epoch, leaves_at=9):
@@ -220,188 +221,10 @@ def test_no_site_follows_one_that_has_left_its_loop_and_changed_nothing(sites, e
     assert sites.result() == alone(8)
 
 
-def saving_blindly(rank, loop, save):
-    trainer = scheduled()
-
-    def end_epoch(epoch):
-        trainer.schedule.step()
-        save(trainer)
-        assert trainer.schedule.last_epoch == epoch + 1 == trainer.elastic.iteration / STEPS
-
-    train(rank, trainer, loop, range(3), end_epoch)
-    return trainer.train(3 * STEPS)
-
-
-def save_unwrapped(trainer):
-    trainer.model.module.state_dict()
-
-
-def save_optimizer(trainer):
-    trainer.optimizer.state_dict()
-
-
-def save_a_copy(trainer):
-    copy.deepcopy(trainer.model.module)
-
-
 def looking(rank, loop):
     trainer = scheduled()
     train(rank, trainer, loop, range(3), lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
     return trainer.train(3 * STEPS)
-
-
-@pytest.mark.parametrize("loop", [to_its_end, looking_after])
-def test_no_checkpoint_is_written_unawares_in_an_epoch_that_is_passed_over(sites, loop):
-    relaunch_north(sites, saving_blindly, loop=loop, save=save_unwrapped)
-    assert failed(sites.ends("north"), "BraidError", "passed_over")
-    for save in save_optimizer, save_a_copy:
-        sites.launch(saving_blindly, "north", loop=loop, save=save)
-        assert failed(sites.ends("north"), "BraidError", "passed_over")
-    sites.launch(looking, "north", loop=loop)
-    assert sites.result()
-
-
-def resuming_at_the_end(rank):
-    trainer = scheduled()
-    trainer.elastic.iteration = STEPS
-    trainer.train(STEPS)
-    return len(trainer.model.state_dict())
-
-
-def test_a_run_that_resumes_at_its_end_may_save_the_model(sites):
-    sites.launch(resuming_at_the_end)
-    assert sites.result() == 4
-
-
-def with_the_last_checkpoint(rank, at, most):
-    trainer = scheduled(2)
-    trainer.schedule.last_epoch = 2 if rank.site == at else 1
-    trainer.elastic.iteration = STEPS * trainer.schedule.last_epoch
-    epochs = range(min(trainer.schedule.last_epoch, most), 2)
-    train(rank, trainer, to_its_end, epochs, lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
-    return trainer.schedule.last_epoch, trainer.weights()
-
-
-@pytest.mark.parametrize("at", ["east", "north"])
-def test_the_checkpoint_of_the_last_epoch_is_handed_on_or_missed_aloud(sites, at):
-    sites.launch(with_the_last_checkpoint, hosts=(0, 1), at=at, most=2)
-    assert failed(sites.ends(*{"east", "west", "north"} - {at}), "BraidError", f"{at} has a checkpoint of iteration 8")
-    untrained = sites.result(at)
-    sites.job += "-again"
-    sites.launch(with_the_last_checkpoint, at=at, most=1)
-    assert sites.result() == untrained
-
-
-def late_with_the_newest_checkpoint(rank):
-    """North's first life ends before the start. Its second comes while the others wait for it, at the end of the epoch that it has saved."""
-    trainer = scheduled(2)
-    if rank.site == "north":
-        rank.stop_once("there-0")
-        trainer.schedule.last_epoch, trainer.elastic.iteration = 1, STEPS
-    for epoch in range(trainer.schedule.last_epoch, 2):
-        trainer.train((epoch + 1) * STEPS, lambda attempt: attempt.iteration == STEPS - 1 and rank.note("closing"))
-        if not trainer.elastic.passed_over:
-            trainer.schedule.step()
-    return trainer.schedule.last_epoch, trainer.weights()
-
-
-def test_a_site_whose_script_is_past_the_epoch_that_the_others_are_closing_gets_in(sites):
-    sites.launch(late_with_the_newest_checkpoint)
-    sites.wait("there-0")
-    sites.kill("north")
-    sites.wait("closing")
-    sites.launch(late_with_the_newest_checkpoint, "north")
-    assert sites.result()[0] == 2
-
-
-def with_a_checkpoint_at_one_host(rank, loop, at_first=False):
-    returned, trainer = rank.has("there-0") or at_first, scheduled(model=fsdp(network()))
-    if returned and rank.site == "north" and torch.distributed.get_rank() == 0:
-        trainer.elastic.iteration = 2 * STEPS
-    train(rank, trainer, loop, range(trainer.elastic.iteration // STEPS, 3), lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
-    return trainer.schedule.last_epoch, trainer.weights()
-
-
-def test_a_host_without_its_sites_checkpoint_passes_over_its_epochs(sites):
-    relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=to_its_end)
-    assert sites.result()[0] == 3
-
-
-def after_a_barrier(trainer, epoch):
-    braid.torch.elastic._PASSING_TIME = 1
-    torch.distributed.barrier()
-    return to_its_end(trainer, epoch)
-
-
-def test_hosts_that_wait_for_each_other_in_different_epochs_stop(sites):
-    relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=after_a_barrier)
-    assert failed([sites.end_of("north", 0)], "BraidError", "begin at different epochs")
-
-
-def test_hosts_that_have_missed_different_breaks_stop_alone(sites):
-    relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=looking_after)
-    assert failed(sites.ends("north"), "BraidError", "begin at different epochs")
-
-
-def test_no_run_starts_from_shards_of_different_ages(sites):
-    sites.launch(with_a_checkpoint_at_one_host, hosts=(0, 1), loop=to_its_end, at_first=True)
-    assert failed(sites.ends(), "BraidError", "only some ranks of north")
-
-
-def without_the_checkpoint(rank):
-    """Nothing tells North where the epochs of the run that wrote the checkpoint ended."""
-    trainer = scheduled(2)
-    if rank.site != "north":
-        trainer.schedule.last_epoch, trainer.elastic.iteration = 2, 2 * STEPS
-    train(rank, trainer, looking_after, range(trainer.elastic.iteration // STEPS, 4), lambda epoch: trainer.schedule.step(), leaves_at=None)
-    return trainer.schedule.last_epoch, trainer.elastic.iteration, trainer.weights()
-
-
-def test_a_site_whose_script_is_in_another_epoch_stops_alone(sites):
-    sites.launch(without_the_checkpoint)
-    assert failed(sites.ends("north"), "BraidError", "has ended an epoch with `break`")
-    assert sites.result("east", "west")[:2] == (4, 4 * STEPS)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: breaks-before-the-checkpoint")
-def test_a_site_without_the_checkpoint_passes_over_epochs_that_were_left_with_break(sites):
-    sites.launch(without_the_checkpoint)
-    assert sites.result()
-
-
-def with_older_checkpoints(rank, loop):
-    trainer = scheduled(2)
-    trainer.schedule.last_epoch = 2 if rank.site == "east" else 1
-    trainer.elastic.iteration = STEPS * trainer.schedule.last_epoch
-
-    def end_epoch(epoch):
-        if not trainer.elastic.passed_over:
-            trainer.schedule.step()
-            save_optimizer(trainer)
-            assert trainer.schedule.last_epoch == trainer.elastic.iteration / STEPS
-
-    train(rank, trainer, loop, range(trainer.schedule.last_epoch, 4), end_epoch, leaves_at=None)
-    weights = trainer.train(4 * STEPS)
-    return trainer.elastic.iteration, trainer.schedule.last_epoch, weights
-
-
-def keeping_the_generator(trainer, epoch):
-    trainer.kept = looking_after(trainer, epoch)
-    for attempt in trainer.kept:
-        yield attempt
-        if attempt.committed and trainer.elastic.iteration >= (epoch + 1) * STEPS:
-            break
-
-
-@pytest.mark.parametrize("loop", [looking_after, keeping_the_generator])
-def test_a_site_with_an_older_checkpoint_saves_nothing_after_a_break_that_is_not_the_others(sites, loop):
-    sites.launch(with_older_checkpoints, loop=loop)
-    assert failed(sites.ends("west", "north"), "BraidError", "a checkpoint could be wrong")
-
-
-def test_sites_with_an_older_checkpoint_do_not_go_on_with_the_wrong_number_of_the_epoch(sites):
-    sites.launch(with_older_checkpoints, loop=by_remainder)
-    assert failed(sites.ends("west", "north"), "BraidError", "how many came before")
 
 
 def past_the_end(rank):

@@ -160,7 +160,7 @@ func (e *Endpoint) connect() {
 		Choice:  choice,
 		Process: e.core.Process(),
 		Wills: func() (wills []mesh.Will) {
-			e.driver.Do(func(time.Time) { wills = e.core.Collectives.Wills() })
+			e.driver.Do(func(now time.Time) { wills = e.core.Collectives.Wills(now) })
 			return wills
 		},
 		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },

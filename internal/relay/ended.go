@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	unlistTime = 10 * time.Second
 	// willLife is far longer than any outage that a caller would wait out.
 	willLife = 7 * 24 * time.Hour
+	// mostWills is how many a relay keeps, of the latest. Each row's worth is shown for willTurn, so a host sees all in a minute.
+	mostWills, willTurn = 32 * mesh.MaxWills, 2 * time.Second
 )
 
 type ending struct {
@@ -45,12 +48,33 @@ func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }
 // KeepWill records what a host has left, for other hosts to read in the site's row.
 func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
 	will.Kept = minutes(now)
-	r.site.wills = mesh.LatestWills(r.site.wills, []mesh.Will{will})
+	r.copyWills(now, []mesh.Will{will})
 }
 
-// wills returns those to report. Every relay keeps what the row has, so they outlast all but the restart of the whole site at once.
+func (r *Relay) copyWills(now time.Time, wills []mesh.Will) {
+	s := &r.site
+	for _, w := range wills {
+		if expired(now, w) || slices.ContainsFunc(s.wills, func(kept mesh.Will) bool { return kept.Seal == w.Seal }) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(s.wills, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
+		s.wills = slices.Insert(s.wills, at, w)
+		s.wills = s.wills[:min(len(s.wills), mostWills)]
+	}
+}
+
+func expired(now time.Time, w mesh.Will) bool { return w.Kept < minutes(now.Add(-willLife)) }
+
+// wills returns those whose turn it is to be reported. Every relay keeps what any site's row has had, so they last while one of those relays does.
 func (r *Relay) wills(now time.Time) []mesh.Will {
-	s, oldest := &r.site, minutes(now.Add(-willLife))
-	s.wills = slices.DeleteFunc(mesh.LatestWills(s.wills, s.rows[r.cfg.Site].Wills), func(w mesh.Will) bool { return w.Kept < oldest })
-	return s.wills
+	s := &r.site
+	for i := range s.rows {
+		r.copyWills(now, s.rows[i].Wills)
+	}
+	s.wills = slices.DeleteFunc(s.wills, func(w mesh.Will) bool { return expired(now, w) })
+	turns := slices.Collect(slices.Chunk(s.wills, mesh.MaxWills))
+	if len(turns) == 0 {
+		return nil
+	}
+	return slices.Clone(turns[uint64(now.UnixNano()/int64(willTurn))%uint64(len(turns))])
 }

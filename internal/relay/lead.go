@@ -201,7 +201,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
 			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
-			row.Wills = mesh.LatestWills(row.Wills, report.Row.Wills)
+			r.copyWills(now, report.Row.Wills)
 			row.Sent.Add(report.Row.Sent)
 		}
 	}
@@ -212,7 +212,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 	for i, p := range r.lead.passed {
 		reports[p.from] = &r.lead.passed[i].Report
 	}
-	row.Sick = r.health.sick
+	row.Sick, row.Wills = r.health.sick, own.Row.Wills
 	r.lead.budget.Earn(r.site.clock.read(now), float64(row.Sent[mesh.First]-min(r.lead.work, row.Sent[mesh.First])))
 	r.lead.work = row.Sent[mesh.First]
 	for to := range mesh.Site(r.cfg.Sites) {

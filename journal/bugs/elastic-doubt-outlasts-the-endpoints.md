@@ -1,13 +1,18 @@
-# In an elastic job, a host in doubt is never told once the others have closed their endpoints
+# In an elastic job, a host in doubt was never told once the others had closed their endpoints
 
-**Showed.** As for [a fixed job](doubt-outlasts-the-endpoints.md): a host votes and is cut off, and the others commit, give up on it with an error, and end. It stays in doubt until its caller gives up. Nothing wrong is applied.
+**Showed.** As for [a fixed job](doubt-outlasts-the-endpoints.md): a host votes and is cut off, and the others commit and end. It stayed in doubt until its caller gave up. Nothing wrong was applied.
+A fixed job's host waited likewise if the relays that had its will restarted, as each site's only relay does in an upgrade, or took eight newer wills.
 
-**Cause.** Only endpoints know an elastic job's outcomes.
+**Found by** an independent reader of the claim that nothing could be done, and its author, on reading.
 
-**Open.** Not tried. A fixed job's will is five numbers. An elastic host can only adopt a whole record, with its members and exits, which is too large to lie in a row. A will for the one step would end the doubt, and leave the record behind it.
+**Cause.** Only endpoints knew an elastic job's outcomes. A host can adopt only a whole record, which is too large to lie in a row. And a relay kept only the eight wills that its own site's row had room for.
 
-A fixed job's host waits likewise if no site has a will for it: each endpoint closed with its relays out of reach, or those have since restarted all at once, or taken eight newer wills.
+**Fix.** An elastic host leaves a will for each seat that it last heard to be behind, even one that was left out long ago. It says how many steps had committed with that seat, and whether the seat, or the whole job, is gone.
+The heir takes its step's outcome from that, and leaves its record as it is, so Paxos is not touched. If it still has its seat it keeps its state, which may be the only one, and begins no step until it has heard the rest.
 
-**Cost.** None.
+Every relay copies the wills of every site's row, keeps the latest 256, and shows eight at a time, in turn. [What is left](../limits.md#beyond-any-fix) is an outcome that is in no memory.
 
-**Test.** `TestAWillEndsADoubtInAnElasticJob` in `internal/host/endpoint`, expected to fail.
+**Cost.** For a week after an elastic job has ended with a site cut off, about 20 bytes in each row. With more than eight wills in a cluster, an heir waits up to a minute for its turn.
+
+**Test.** `TestAWillEndsADoubtInAnElasticJob` and the two after it in `internal/host/endpoint`; `TestManyWillsOutlastTheRestartOfEachSitesOnlyRelay` in `internal/lab/sim`;
+`test_a_site_hears_of_the_last_step_from_the_relays_of_agents_that_gave_up` in `python/tests/test_last_step.py`.

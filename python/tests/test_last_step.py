@@ -62,8 +62,9 @@ def test_a_death_is_heard_though_the_outage_outlasts_the_dead_ranks_job(bare_lab
     assert "died" in run.hear("east has finished")
 
 
-def test_a_site_hears_of_the_last_step_from_the_relays_of_agents_that_gave_up(bare_lab, tmp_path):
-    run = cut_off_after_its_vote(bare_lab, tmp_path, "last_step")
+@pytest.mark.parametrize("case", ["last_step", "last_elastic_step"])
+def test_a_site_hears_of_the_last_step_from_the_relays_of_agents_that_gave_up(bare_lab, tmp_path, case):
+    run = cut_off_after_its_vote(bare_lab, tmp_path, case)
     if not (run.folder / "north has finished").exists():
         for site in ("east", "west"):
             run.await_staying(site)

@@ -128,12 +128,16 @@ func (e *Engine) Owed() (hosts []mesh.Host) {
 	return hosts
 }
 
-// Wills returns what the relays should keep for those hosts, if this endpoint closes now.
-func (e *Engine) Wills() (wills []mesh.Will) {
-	for _, d := range slices.Backward(e.debts) {
-		if member, fixed := d.job.ledger.(*commit.Member); fixed {
-			wills = mesh.Merge(wills, []mesh.Will{member.Will()}, mesh.MaxWills)
+// Wills returns what the relays should keep for hosts that may be in doubt, if this endpoint closes now.
+func (e *Engine) Wills(now time.Time) (wills []mesh.Will) {
+	for _, j := range slices.Backward(e.closed) {
+		var more []mesh.Will
+		if j.elastic != nil { // a site that was left out is not waited for, but may be in doubt all the same
+			more = j.elastic.ledger.Wills(func(h mesh.Host) bool { return !e.knows(h) || e.transport.Ended(now, h) })
+		} else if slices.ContainsFunc(e.debts, func(d *debt) bool { return d.job == j }) {
+			more = append(more, j.ledger.(*commit.Member).Will())
 		}
+		wills = mesh.Merge(wills, more, mesh.MaxLeft)
 	}
 	return wills
 }
@@ -143,22 +147,20 @@ const probateTime = 5 * time.Second
 
 // inherit takes the outcomes that hosts which have ended left with their relays.
 func (j *Job) inherit(now time.Time) {
-	member, fixed := j.ledger.(*commit.Member)
-	table := j.engine.transport.Access.Table
-	for _, site := range j.sites {
-		if !fixed || int(site) >= len(table) {
-			continue
-		}
-		if i := slices.IndexFunc(table[site].Wills, member.IsHeir); i >= 0 {
-			if j.probate.IsZero() {
-				j.probate = now.Add(probateTime)
-			} else if now.After(j.probate) {
-				member.Inherit(now, table[site].Wills[i])
-			}
+	if !j.probate.IsZero() && now.After(j.probate) {
+		j.ledger.Inherit(now, j.will)
+		j.will, j.probate = mesh.Will{}, time.Time{}
+	}
+	if !j.probate.IsZero() && j.ledger.IsHeir(j.will) {
+		return
+	}
+	for site := range j.engine.transport.Access.Table {
+		wills := j.engine.transport.Access.Table[site].Wills
+		if i := slices.IndexFunc(wills, j.ledger.IsHeir); i >= 0 {
+			j.will, j.probate = wills[i], now.Add(probateTime)
 			return
 		}
 	}
-	j.probate = time.Time{}
 }
 
 // tickDebts forgets those that are paid, or never can be.

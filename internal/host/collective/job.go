@@ -76,7 +76,8 @@ type Job struct {
 	planned   bool // a controller has been alive since the job began
 	stall     stallWatch
 	word      *lastWord // of a host that has closed the job
-	probate   time.Time // when a will that has been seen is to be read
+	will      mesh.Will // that has been seen
+	probate   time.Time // when that is to be read
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -103,6 +104,8 @@ type protocol interface {
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
 	Untold() []mesh.Host
+	IsHeir(w mesh.Will) bool
+	Inherit(now time.Time, w mesh.Will)
 	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
@@ -269,7 +272,7 @@ func (j *Job) Begin(now time.Time) *Step {
 	}
 	view, ok := j.ledger.View()
 	j.next = j.ledger.Skip(j.next)
-	j.stall.blocked = !j.joined || j.step != nil || (j.next == j.ledger.Next() && !ok)
+	j.stall.blocked = !j.joined || j.step != nil || j.next > j.ledger.Next() || (j.next == j.ledger.Next() && !ok)
 	if j.stall.blocked {
 		return nil
 	}

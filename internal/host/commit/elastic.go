@@ -66,6 +66,7 @@ type Elastic struct {
 	site       siteNews
 	held       uint64    // see Held
 	learnt     time.Time // when it first knew of the job
+	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
@@ -235,8 +236,11 @@ func (e *Elastic) Dismiss() { e.failure = cmp.Or(e.failure, replaced) }
 
 // Err returns one of this package's errors once the host has stopped for good.
 func (e *Elastic) Err() error {
-	if e.failure == lost && e.record.steps.finished() {
+	if e.fate == jobFinished || (e.failure == lost && e.record.steps.finished()) {
 		return ErrEnded
+	}
+	if e.fate == jobLost {
+		return ErrLost
 	}
 	return e.failure.err()
 }
@@ -553,7 +557,7 @@ func (e *Elastic) adopt(next record) {
 func (e *Elastic) sit(seat Seat) {
 	if e.standing.seat == 0 {
 		e.standing = standing{seat: seat.id, health: e.standing.health}
-		e.history, e.decided, e.post.claim.seated = nil, e.record.steps.next, seat.round
+		e.history, e.decided, e.post.claim.seated, e.fate = nil, e.record.steps.next, seat.round, stillSeated
 		e.history.extend(seat.step, e.record.steps)
 	}
 }

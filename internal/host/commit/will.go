@@ -1,20 +1,30 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Will sums up the member's ledger, for hosts of its view that it cannot wait to tell.
-func (m *Member) Will() mesh.Will {
-	l := m.ledger
+func (m *Member) Will() mesh.Will { return willOf(m.view.id, m.ledger) }
+
+func willOf(heir uint64, l ledger) mesh.Will {
 	w := mesh.Will{Next: l.next, Commits: l.commits, Since: l.since, ClosedAt: l.closedAt}
 	if len(l.runs) == 1 && !l.runs[0].fault.forgotten() {
 		w.Site, w.Cause = l.runs[0].fault.Site, uint8(l.runs[0].fault.Cause)
 	}
-	w.Seal = sealOf(m.view.id, w)
+	w.Seal = sealOf(heir, w)
 	return w
+}
+
+// faultIn returns what a will says of the aborts since its last commit.
+func faultIn(w mesh.Will, self mesh.Site) Fault {
+	if w.Cause == 0 {
+		return Fault{self, Late, farBehind}
+	}
+	return Fault{Site: w.Site, Cause: Cause(w.Cause)}
 }
 
 // sealOf ties a will to its view, and to its contents, which a faulty relay might change.
@@ -33,14 +43,102 @@ func (m *Member) IsHeir(w mesh.Will) bool {
 // Inherit takes in such a will as it would its author's ledger: whatever was once true of a view stays true. The reasons for aborts are blurred.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
 	l := ledger{next: w.Next, commits: w.Commits, since: w.Since, closedAt: w.ClosedAt}
-	if w.Cause != 0 {
-		l.runs = []run{{w.Since, Fault{Site: w.Site, Cause: Cause(w.Cause)}}}
-	} else if w.Since < w.Next {
-		l.runs = []run{{w.Since, Fault{m.cfg.Self.Site, Late, farBehind}}}
+	if w.Since < w.Next {
+		l.runs = []run{{w.Since, faultIn(w, m.cfg.Self.Site)}}
 	}
 	if m.IsHeir(w) && l.Valid() {
 		m.now = now
 		m.adopt(l)
 		m.Tick(now)
+	}
+}
+
+// An elastic job's record is too large for a will, so each of its wills is for one seat, and says only how many steps had committed
+// with that seat, and what has become of it. The heir's record, and so its part in Paxos, stays as it was.
+
+// fate is what has become of a seat. It is folded into the seal, and the heir tries each.
+type fate uint64
+
+const (
+	stillSeated fate = iota
+	leftOut
+	jobLost // it has been left out, and so have all since
+	jobFinished
+	fates
+)
+
+func heirOf(job, seat uint64, f fate) uint64 { return mix(mix(job, seat), uint64(f)) }
+
+// Wills returns one for each seat whose host was last heard to be in it, and behind. Those that have ended need none.
+func (e *Elastic) Wills(ended func(mesh.Host) bool) (wills []mesh.Will) {
+	r := &e.record
+	for _, c := range e.post.contacts() {
+		n := c.last
+		if n == nil || n.leaving || n.record.job != r.job || n.standing.seat == 0 || ended(c.host) {
+			continue
+		}
+		seat, seated := r.seatOf(c.host.Site)
+		left := slices.IndexFunc(r.exits, func(x exit) bool { return x.seat == n.standing.seat })
+		switch {
+		case seat.id == n.standing.seat && n.record.steps.next < r.steps.next:
+			wills = append(wills, willOf(heirOf(r.job, seat.id, stillSeated), r.steps))
+		case !seated && left >= 0: // a site that has a seat again may have been mended, and its hosts have not lost theirs
+			wills = append(wills, willOf(heirOf(r.job, n.standing.seat, r.fateOfExits()), ledger{commits: r.exits[left].commits}))
+		}
+	}
+	return wills
+}
+
+func (r *record) fateOfExits() fate {
+	switch {
+	case len(r.seats) > 0:
+		return leftOut
+	case r.steps.finished():
+		return jobFinished
+	}
+	return jobLost
+}
+
+// fateIn reports what a will says of this host's seat, if it is for that.
+func (e *Elastic) fateIn(w mesh.Will) (fate, bool) {
+	for f := range fates {
+		if w.Seal == sealOf(heirOf(e.record.job, e.standing.seat, f), w) {
+			return f, e.failure == healthy && e.standing.seat != 0
+		}
+	}
+	return 0, false
+}
+
+// IsHeir reports whether a will is for this host's seat, and says something that it does not know.
+func (e *Elastic) IsHeir(w mesh.Will) bool {
+	f, ok := e.fateIn(w)
+	if f == stillSeated {
+		return ok && w.Next > e.Next() && e.decided == e.Next()
+	}
+	return ok && f > e.fate
+}
+
+// Inherit takes in such a will. Outcome may then know of the step Next, and no other may begin until the record has caught up.
+func (e *Elastic) Inherit(now time.Time, w mesh.Will) {
+	f, _ := e.fateIn(w)
+	was := e.record.steps
+	committed := e.own.voted && w.Commits == was.commits+1
+	fault := faultIn(w, e.cfg.Self.Site)
+	if !e.IsHeir(w) || (!committed && w.Commits != was.commits) || !fault.Valid() {
+		return
+	}
+	switch {
+	case e.decided != was.next:
+	case committed:
+		e.history.add(run{from: was.next})
+		e.decided++
+	case f == stillSeated:
+		e.history.add(run{was.next, fault})
+		e.decided++
+	}
+	if f != stillSeated {
+		e.fate = f
+		e.exclusions++
+		e.Resign(now)
 	}
 }

@@ -1,12 +1,13 @@
 package endpoint_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
-	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -91,7 +92,7 @@ func (o *overlay) bequeath(cfg collective.JobConfig) (*collective.Step, []mesh.W
 		j.NoteDebts(o.now)
 		j.Close()
 	}
-	return steps[2], o.sites[0].Collectives.Wills()
+	return steps[2], o.sites[0].Collectives.Wills(o.now)
 }
 
 func (o *overlay) wait(d time.Duration) {
@@ -118,12 +119,80 @@ func TestAWillEndsADoubtUnlessItIsDamaged(t *testing.T) {
 }
 
 func TestAWillEndsADoubtInAnElasticJob(t *testing.T) {
-	known.Issue(t, "elastic-doubt-outlasts-the-endpoints", "not told of the commit")
 	o := newOverlay(t, 3)
 	step, wills := o.bequeath(collective.JobConfig{MinSites: 2, Patience: time.Hour})
 	o.sites[2].Access.Table[0].Wills = wills
 	o.wait(10 * time.Second)
 	if outcome, _ := step.Outcome(); !outcome.Committed {
 		t.Errorf("the host is not told of the commit: %+v", outcome)
+	}
+}
+
+// bequeathElastic has site 2 cut off, after its vote if it votes. The others decide that step, take two more, and end. It returns once site 2 has read their wills.
+func (o *overlay) bequeathElastic(minSites int, votes bool, end func(*collective.Job)) (*collective.Job, *collective.Step) {
+	jobs, steps := o.beginJob(collective.JobConfig{MinSites: minSites})
+	if votes {
+		steps[2].Seal(o.now)
+	}
+	o.wait(time.Second)
+	o.cut = mesh.SetOf(2)
+	for range 3 {
+		for i, s := range steps[:2] {
+			s.Seal(o.now)
+			steps[i] = nil
+		}
+		o.until(10*time.Second, "a step", func() bool {
+			for i, j := range jobs[:2] {
+				if steps[i] == nil {
+					steps[i] = j.Begin(o.now)
+				}
+			}
+			return steps[0] != nil && steps[1] != nil
+		})
+	}
+	for _, j := range jobs[:2] {
+		end(j)
+		o.wait(5 * time.Second)
+	}
+	jobs[1].Close()
+	o.sites[2].Access.Table[1].Wills = o.sites[1].Collectives.Wills(o.now)
+	o.wait(time.Second)
+	o.sites[2].Access.Table[1].Wills = nil // it is the turn of others
+	o.wait(10 * time.Second)
+	return jobs[2], steps[2]
+}
+
+func TestAWillTellsASiteThatWasLeftOutLongAgoHowItsStepAndTheJobEnded(t *testing.T) {
+	for _, votes := range []bool{true, false} {
+		for _, over := range []bool{true, false} {
+			o := newOverlay(t, 3)
+			job, step := o.bequeathElastic(2, votes, func(j *collective.Job) {
+				if over {
+					j.Leave(o.now)
+				}
+			})
+			if outcome, _ := step.Outcome(); outcome.Committed != votes || step.Excluded() == votes {
+				t.Errorf("voted %v: the outcome is %+v, excluded %v", votes, outcome, step.Excluded())
+			}
+			if err := job.Ledger().Err(); !job.Elastic().Behind() || errors.Is(err, commit.ErrLost) != over {
+				t.Errorf("over %v: behind is %v, and the job's error %v", over, job.Elastic().Behind(), err)
+			}
+		}
+	}
+}
+
+func TestAnHeirThatStillHasItsSeatKeepsItsStateAndGoesOnOnceItHearsTheRest(t *testing.T) {
+	for _, votes := range []bool{true, false} {
+		o := newOverlay(t, 3)
+		job, step := o.bequeathElastic(3, votes, func(*collective.Job) {})
+		if outcome, decided := step.Outcome(); !decided || outcome.Committed != votes || job.Elastic().Behind() || job.Begin(o.now) != nil {
+			t.Errorf("voted %v: the outcome is %+v, decided %v, behind %v; or it has begun a step that it cannot know of", votes, outcome, decided, job.Elastic().Behind())
+		}
+		o.cut = 0
+		o.wait(5 * time.Second)
+		next := job.Begin(o.now)
+		if outcome, _ := next.Outcome(); next.Number() != 1 || outcome.Fault.Cause != commit.TooFew || job.Elastic().Applied() != job.Ledger().Commits() {
+			t.Errorf("voted %v: then comes step %d, as %+v, with %d of %d commits", votes, next.Number(), outcome, job.Elastic().Applied(), job.Ledger().Commits())
+		}
 	}
 }

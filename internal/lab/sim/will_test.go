@@ -22,3 +22,27 @@ func TestAWillOutlastsARollingRestartOfItsRelays(t *testing.T) {
 	wills := s.hostAt[1][0].process.host.core.Access.Table[0].Wills
 	s.expect(len(wills) == 1 && wills[0].Seal == 7, "the far site's host reads %v", wills)
 }
+
+func TestManyWillsOutlastTheRestartOfEachSitesOnlyRelay(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(2, 1, 1))
+	s.wait(5 * time.Second)
+	const many = 2*mesh.MaxWills + 1
+	taker := s.relayAt[0][0].process
+	for seal := range uint64(many) {
+		taker.relay.core.KeepWill(taker.now(), mesh.Will{Seal: seal})
+	}
+	for _, relays := range s.relayAt {
+		s.wait(10 * time.Second)
+		s.kill(relays[0])
+		s.start(relays[0])
+	}
+	seen := map[uint64]bool{}
+	for range 20 {
+		s.wait(time.Second)
+		for _, w := range s.hostAt[1][0].process.host.core.Access.Table[0].Wills {
+			seen[w.Seal] = true
+		}
+	}
+	s.expect(len(seen) == many, "the far site's host has read %d of %d wills", len(seen), many)
+}

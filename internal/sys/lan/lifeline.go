@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,11 +57,13 @@ func (h *holder) open(ctx context.Context, call secure.Call) {
 		defer h.release(call.To)
 		defer conn.Close()
 		defer context.AfterFunc(h.ctx, func() {
-			var last testament
+			last := []byte{0} // the goodbye
 			if h.wills != nil {
-				last.wills = h.wills()
+				for some := range slices.Chunk(h.wills(), mesh.MaxWills) {
+					last = wire.Append(last, conn.Protocol, testament{some})
+				}
 			}
-			_, _ = conn.Write(wire.Append([]byte{0}, conn.Protocol, last)) // the first byte is the goodbye
+			_, _ = conn.Write(last)
 			conn.Close()
 		})()
 		_, _ = conn.ReadByte()
@@ -114,19 +117,22 @@ func AwaitEnd(conn *secure.Conn) (process uint32, ended bool) {
 	return process, err == nil || (err == io.EOF && from == nameOf(conn.Socket().RemoteAddr()))
 }
 
-// testament follows a goodbye.
+// Any number of testaments follow a goodbye.
 type testament struct {
 	wills []mesh.Will `most:"8"`
 }
 
 // ReadWills returns those that a host has left on a lifeline that has ended.
-func ReadWills(conn *secure.Conn) []mesh.Will {
+func ReadWills(conn *secure.Conn) (wills []mesh.Will) {
 	const maxTestament = 1 << 10
-	last, err := wire.Receive[testament](conn, maxTestament)
-	if err != nil {
-		return nil
+	for len(wills) < mesh.MaxLeft {
+		last, err := wire.Receive[testament](conn, maxTestament)
+		if err != nil || len(last.wills) == 0 {
+			break
+		}
+		wills = append(wills, last.wills...)
 	}
-	return last.wills
+	return wills
 }
 
 const addressSize = 18

@@ -70,7 +70,7 @@ made the model too large: four sites with one led ballot passed 12 million state
 - Numbers also jump when a site aborts alone because a restart has spoilt the majority (`bugs-chaos.md`).
 - If every host restarts, the job begins again. Otherwise [no number is used twice](step-numbers.md).
 - A lone abort may name a different site from the one that the other side names. So may a host that
-  misses more than six distinct faults in a row: it names its own for those that have been forgotten.
+  misses more than six distinct faults in a row, and can ask nobody: it names its own for those that have been forgotten.
 
 ## How it was checked
 

@@ -159,7 +159,7 @@ func (e *Elastic) fallBehind(now time.Time) {
 func (e *Elastic) reseat(now time.Time) {
 	j := e.job
 	s := j.step
-	if s == nil || s.replay != nil {
+	if s == nil || s.replay != nil || s.number < e.ledger.Next() { // the last has aborted, and only waits to be told why
 		e.takeSeats(now)
 		return
 	}

@@ -97,6 +97,7 @@ type protocol interface {
 	FirstStep() uint64
 	Skip(step uint64) uint64
 	Outcome(step uint64) (o commit.Outcome, decided bool)
+	AwaitsReason(step uint64) bool
 
 	Open(now time.Time, step uint64)
 	Vote(now time.Time, step uint64, digest commit.Digest)
@@ -376,7 +377,7 @@ func (j *Job) followMembers(now time.Time) {
 // endDecidedStep ends the open step if the ledger has its outcome, and stops it if that never will.
 func (j *Job) endDecidedStep() {
 	s := j.step
-	if s == nil || s.replay != nil {
+	if s == nil || s.replay != nil || j.ledger.AwaitsReason(s.number) {
 		return
 	}
 	if outcome, decided := j.ledger.Outcome(s.number); decided {

@@ -28,7 +28,7 @@
 //
 // Steps are numbered, and one is open at a time. The ledger (ledger.go) sums up
 // those decided. As no step commits without every host, a host that lags can
-// read all it missed from any later ledger.
+// read all it missed from any later ledger, but for the reasons for many aborts (reasons.go).
 //
 // Steps run in a view (view.go), which names the incarnation of every host.
 // Only those incarnations count as voters and acceptors. A restart ends the

@@ -58,7 +58,7 @@ type Elastic struct {
 	failure  failure
 	standing standing
 	own      stepState // in this round
-	history  history
+	history  chronicle
 	// decided is the first step whose outcome this host does not know. A member
 	// knows all; one that has lost its seat knows none from then on.
 	decided    uint64
@@ -147,6 +147,7 @@ func (e *Elastic) Tick(now time.Time) {
 		e.adopt(next)
 	}
 	e.callRivals()
+	e.history.ask(now, &e.cfg.Config, e.record.job, e.informants)
 	busy := e.own.opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -367,6 +368,10 @@ func (e *Elastic) PeerRestarted(now time.Time, h mesh.Host) {
 
 // Receive takes a message, which it borrows. An error means that it was malformed.
 func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
+	if e.takeRecital(now, from, b) {
+		e.Tick(now)
+		return nil
+	}
 	n, err := decodeNotice(b)
 	if err == nil && n.offer.id != 0 && n.offer.Hosts[0] != from {
 		err = errMalformed
@@ -438,7 +443,7 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 // Recall is Receive for a host that has been discarded. It only passes on its last record, and says that it has gone.
 func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
 	n, err := decodeNotice(b)
-	if err != nil || n.answer {
+	if e.takeRecital(now, from, b) || err != nil || n.answer {
 		return
 	}
 	e.post.now, e.post.leaving = now, true
@@ -557,7 +562,7 @@ func (e *Elastic) adopt(next record) {
 func (e *Elastic) sit(seat Seat) {
 	if e.standing.seat == 0 {
 		e.standing = standing{seat: seat.id, health: e.standing.health}
-		e.history, e.decided, e.post.claim.seated, e.fate = nil, e.record.steps.next, seat.round, stillSeated
+		e.history, e.decided, e.post.claim.seated, e.fate = chronicle{}, e.record.steps.next, seat.round, stillSeated
 		e.history.extend(seat.step, e.record.steps)
 	}
 }

@@ -244,7 +244,7 @@ func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
 		w.earlier = first
 		w.each(func(n *node) {
 			n.ledger, n.sequence, n.judged = ledger{next: first, commits: first, since: first}, first, first
-			n.history = nil
+			n.history = chronicle{}
 		})
 		for step := first; step < limit+3; step++ {
 			aborts := step == limit

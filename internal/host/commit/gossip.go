@@ -82,6 +82,10 @@ func (m *Member) PeerRestarted(now time.Time, h mesh.Host) {
 // Receive takes a message, which it borrows. An error means that the message was
 // malformed, and has changed nothing.
 func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
+	if m.takeRecital(now, from, b) {
+		m.Tick(now)
+		return nil
+	}
 	msg, err := decode(b)
 	if err != nil && m.meetElastic(now, from, b) {
 		return nil
@@ -127,7 +131,7 @@ func (c *Config) disown(to mesh.Host, b []byte) {
 // that it has missed, and helps to end a step that has been given up, so that nobody is left in doubt for ever.
 func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 	msg, err := decode(b)
-	if err != nil {
+	if err != nil && !m.takeRecital(now, from, b) {
 		m.cfg.disown(from, b)
 	}
 	if err != nil || !m.ofLastView(msg) {

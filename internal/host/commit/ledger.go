@@ -12,7 +12,7 @@ import (
 const maxRuns = 6
 
 // farBehind is the detail of a fault that has been forgotten. Only a host that
-// missed all those steps is ever told it, and that host's own site is named.
+// missed all those steps, and can ask nobody (reasons.go), is ever told it. Its own site is named.
 const farBehind = "this host fell too far behind to be told why"
 
 // blurred returns a fault that is true of the steps of both f and g.
@@ -150,22 +150,27 @@ func (h *history) add(r run) {
 	}
 }
 
+// index returns that of the run that holds a step, or -1.
+func (h history) index(step uint64) int {
+	return sort.Search(len(h), func(i int) bool { return h[i].from > step }) - 1
+}
+
 // runStart returns the first step of the run that holds a step.
 func (h history) runStart(step uint64) uint64 {
-	i := sort.Search(len(h), func(i int) bool { return h[i].from > step })
-	if i == 0 {
+	i := h.index(step)
+	if i < 0 {
 		return 0
 	}
-	return h[i-1].from
+	return h[i].from
 }
 
 // outcome looks up a step, if it comes before the first that is undecided. A reason that has been forgotten names self.
 func (h history) outcome(step, undecided uint64, self mesh.Site) (Outcome, bool) {
-	i := sort.Search(len(h), func(i int) bool { return h[i].from > step })
-	if i == 0 || step >= undecided {
+	i := h.index(step)
+	if i < 0 || step >= undecided {
 		return Outcome{}, false
 	}
-	f := h[i-1].fault
+	f := h[i].fault
 	if f.forgotten() {
 		f.Site = self
 	}

@@ -68,7 +68,7 @@ type Member struct {
 
 	memory
 	first   uint64 // the first step of its first view
-	history history
+	history chronicle
 	failure failure
 	clash   clash
 	leaving bool
@@ -139,6 +139,7 @@ func (m *Member) Tick(now time.Time) {
 		m.follow()
 	}
 	m.inquire()
+	m.history.ask(now, &m.cfg, m.view.id, m.informants)
 	m.gossip()
 }
 

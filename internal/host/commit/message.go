@@ -11,13 +11,14 @@ import (
 const (
 	kindMessage = iota + 1
 	kindNotice
+	kindRecital
 )
 
 const maxCounter = 1 << 62 // on steps and ballots, so that adding to them cannot wrap
 
 var errMalformed = errors.New("malformed commit message")
 
-// message is the only kind there is: an envelope, then a report, each a message of
+// message is all that a fixed job decides by: an envelope, then a report, each a message of
 // package wire. A report is written once for all who get it. With no abort to
 // report, the two take about 150 bytes, and 16 more for each site.
 type message struct {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 )
 
 var layouts = [][]int{{1}, {3}, {1, 1}, {2, 3}, {2, 1, 3}, {2, 2, 2, 2}, {2, 1, 1, 3, 1, 2}}
@@ -167,7 +166,6 @@ func TestMinorityDoubtsThenLearnsEveryOutcome(t *testing.T) {
 }
 
 func TestAHostThatMissedManyAbortsIsToldTheReasonForEach(t *testing.T) {
-	known.Issue(t, "reasons-for-many-aborts", "too far behind")
 	w := joined(t, 1, 1, 1)
 	w.route = isolating(0)
 	const missed = 2 * maxRuns
@@ -177,7 +175,7 @@ func TestAHostThatMissedManyAbortsIsToldTheReasonForEach(t *testing.T) {
 		w.await("the majority", patience, func(n *node) bool { return n.site == 0 || knows(step)(n) })
 	}
 	w.route = steady
-	w.await("the news", time.Second, knows(missed-1))
+	w.await("the news", time.Second, func(n *node) bool { return knows(missed-1)(n) && len(n.history.wanted) == 0 })
 	for step := range uint64(missed) {
 		if o, _ := w.at(0, 0).Outcome(step); o.Fault.Cause != Requested {
 			t.Errorf("step %d ended as %v", step, o.Fault)

@@ -196,3 +196,43 @@ func TestAnHeirThatStillHasItsSeatKeepsItsStateAndGoesOnOnceItHearsTheRest(t *te
 		}
 	}
 }
+
+func TestAHostThatMissedManyAbortsBeginsEachAndIsToldWhy(t *testing.T) {
+	const missed = 20
+	for _, minSites := range []int{0, 2} {
+		for _, mute := range []bool{false, true} { // whether nobody hears its questions
+			o := newOverlay(t, 3)
+			jobs, steps := o.beginJob(collective.JobConfig{MinSites: minSites, Patience: time.Hour})
+			outcome := func(site int) commit.Fault {
+				o.until(3*time.Second, "an outcome", func() bool {
+					_, decided := steps[site].Outcome()
+					return decided
+				})
+				outcome, _ := steps[site].Outcome()
+				steps[site] = jobs[site].Begin(o.now)
+				return outcome.Fault
+			}
+			o.cut = mesh.SetOf(2)
+			o.wait(2 * time.Second)
+			var reasons []commit.Fault
+			for n := range missed {
+				steps[n%2].Abort(o.now, fmt.Sprint("reason ", n))
+				reasons = append(reasons, outcome(0))
+				outcome(1)
+			}
+			o.cut = 0
+			o.until(time.Minute, "the news", func() bool { return jobs[2].Ledger().(interface{ Next() uint64 }).Next() == missed })
+			if mute {
+				o.cut = mesh.SetOf(2)
+			}
+			for n, want := range reasons {
+				if got := outcome(2); got != want && !(mute && got.Site == 2 && got.Cause == commit.Late) {
+					t.Errorf("min sites %d: step %d aborted as %v, and not %v", minSites, n, got, want)
+				}
+			}
+			o.cut = 0
+			o.wait(5 * time.Second)
+			o.commit(steps)
+		}
+	}
+}

@@ -80,3 +80,20 @@ func TestARunningNodeHoldsToEveryListThatItHasSeen(t *testing.T) {
 		w.wantLogged(t, "lacks revocations", 1)
 	})
 }
+
+func TestARestoredAuthorityRevokesKeysThatItHasNoRecordOf(t *testing.T) {
+	s, grown, added := testStore(t), testCluster(), pki.Identity{Role: pki.Host, Site: "east", ID: 2}
+	restore := backUp(t, s, s.dir)
+	grown.Sites[0].Hosts++
+	check(t, errors.Join(s.Revoke(eastHost), s.Issue(eastHost, pki.DefaultLifetime), Init(grown, s.dir)))
+	replaced, unrecorded, first := presented(s, eastHost), presented(s, added), s.revoked.PEM()
+	restore()
+	check(t, Init(grown, s.dir))
+	s = must(OpenStore(s.dir))
+	check(t, errors.Join(s.Revoke(eastHost, added), s.Issue(added, pki.DefaultLifetime), s.Renew(added, pki.DefaultLifetime)))
+	relay := must(LoadNode(NodeFile(s.dir, eastRelay))).Credentials
+	check(t, relay.LearnRevocations(first))
+	wantError(t, relay.Check(replaced), "revoked")
+	wantError(t, relay.Check(unrecorded), "revoked")
+	check(t, errors.Join(relay.Check(presented(s, added)), relay.Check(presented(s, otherHost))))
+}

@@ -141,7 +141,7 @@ func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
 	return nil
 }
 
-// Revoke ends every certificate ever issued to the nodes, and puts the new
+// Revoke ends every certificate ever issued to the nodes, even one that it has no record of, and puts the new
 // list in every node's folder.
 func (s *Store) Revoke(ids ...pki.Identity) error {
 	var certs []*x509.Certificate
@@ -152,7 +152,7 @@ func (s *Store) Revoke(ids ...pki.Identity) error {
 		}
 		certs = append(certs, issued...)
 	}
-	revoked, err := s.authority.Revoke(s.revoked, certs, time.Now())
+	revoked, err := s.authority.Revoke(s.revoked, certs, time.Now(), ids...)
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
 
 // certify records a certificate before handing it out, so none escapes Revoke.
 func (s *Store) certify(id pki.Identity, key []byte, lifetime time.Duration) error {
-	cert, err := s.authority.Issue(id, key, time.Now(), lifetime)
+	cert, err := s.authority.IssueAfter(s.revoked, id, key, time.Now(), lifetime)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/big"
@@ -72,6 +73,11 @@ func (a *Authority) Certificate() []byte { return encode(certificateBlock, a.cer
 
 // Issue returns a certificate, in PEM form, that names the key's holder as id.
 func (a *Authority) Issue(id Identity, keyPEM []byte, now time.Time, lifetime time.Duration) ([]byte, error) {
+	return a.IssueAfter(new(Revocations), id, keyPEM, now, lifetime)
+}
+
+// IssueAfter is Issue for a node that may have been banned. The certificate names the list's bans on it, and so is not under them.
+func (a *Authority) IssueAfter(list *Revocations, id Identity, keyPEM []byte, now time.Time, lifetime time.Duration) ([]byte, error) {
 	if err := id.Validate(); err != nil {
 		return nil, err
 	}
@@ -83,7 +89,7 @@ func (a *Authority) Issue(id Identity, keyPEM []byte, now time.Time, lifetime ti
 		return nil, fmt.Errorf("key of %s: %w", id, err)
 	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: id.String()},
+		Subject:               pkix.Name{CommonName: id.String(), OrganizationalUnit: list.bans[nameHash(id.String())]},
 		NotBefore:             now.Add(-backdate),
 		NotAfter:              now.Add(lifetime),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
@@ -111,6 +117,23 @@ func serialFor(key ed25519.PrivateKey) *big.Int {
 
 func keyOf(serial *big.Int) string { return new(big.Int).Rsh(serial, 8*randomBytes).String() }
 
+// A ban revokes a node by name, with keys that the authority may have forgotten. It is an entry whose serial number is longer
+// than any certificate's: a random key, and then a hash of the name. It holds for every certificate of that name that does not
+// give that key as a unit of its subject. So no clock says which certificates came before it.
+const banBytes = 1 + hashBytes + randomBytes
+
+func nameHash(name string) uint64 {
+	hash := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func newBan(id Identity) *big.Int {
+	key := make([]byte, banBytes-randomBytes)
+	rand.Read(key)
+	key[0] = 1
+	return new(big.Int).SetBytes(binary.BigEndian.AppendUint64(key, nameHash(id.String())))
+}
+
 // Signed reports whether the authority issued cert.
 func (a *Authority) Signed(cert *x509.Certificate) bool {
 	return cert.CheckSignatureFrom(a.cert) == nil
@@ -120,6 +143,7 @@ func (a *Authority) Signed(cert *x509.Certificate) bool {
 type Revocations struct {
 	list *x509.RevocationList
 	keys map[string]bool
+	bans map[uint64][]string // their keys, by nameHash
 }
 
 // ParseRevocations reads a list and checks that the authority signed it.
@@ -142,16 +166,21 @@ func parseRevocations(data []byte, authority *x509.Certificate) (*Revocations, e
 	if list.Number == nil {
 		return nil, errors.New("list has no version number")
 	}
-	r := &Revocations{list, make(map[string]bool)}
+	r := &Revocations{list, map[string]bool{}, map[uint64][]string{}}
 	for _, entry := range list.RevokedCertificateEntries {
-		r.keys[keyOf(entry.SerialNumber)] = true
+		key, serial := keyOf(entry.SerialNumber), entry.SerialNumber.Bytes()
+		r.keys[key] = true
+		if len(serial) == banBytes {
+			name := binary.BigEndian.Uint64(serial[banBytes-randomBytes:])
+			r.bans[name] = append(r.bans[name], key)
+		}
 	}
 	return r, nil
 }
 
-// Revoke returns the version after last, with certs added. A nil last starts
+// Revoke returns the version after last, with certs and bans on some nodes added. A nil last starts
 // a new list.
-func (a *Authority) Revoke(last *Revocations, certs []*x509.Certificate, now time.Time) (*Revocations, error) {
+func (a *Authority) Revoke(last *Revocations, certs []*x509.Certificate, now time.Time, banned ...Identity) (*Revocations, error) {
 	// The list never goes stale: a cluster must not stop for want of a fresh one.
 	next := &x509.RevocationList{Number: big.NewInt(1), ThisUpdate: now, NextUpdate: a.cert.NotAfter}
 	if last != nil {
@@ -159,10 +188,13 @@ func (a *Authority) Revoke(last *Revocations, certs []*x509.Certificate, now tim
 		next.RevokedCertificateEntries = slices.Clone(last.list.RevokedCertificateEntries)
 	}
 	for _, cert := range certs {
-		if last == nil || !last.Has(cert) {
+		if last == nil || !last.keys[keyOf(cert.SerialNumber)] {
 			next.RevokedCertificateEntries = append(next.RevokedCertificateEntries,
 				x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: now})
 		}
+	}
+	for _, id := range banned {
+		next.RevokedCertificateEntries = append(next.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: newBan(id), RevocationTime: now})
 	}
 	return a.sign(next)
 }
@@ -191,7 +223,10 @@ func (a *Authority) sign(next *x509.RevocationList) (*Revocations, error) {
 }
 
 // Has reports whether cert is revoked.
-func (r *Revocations) Has(cert *x509.Certificate) bool { return r.keys[keyOf(cert.SerialNumber)] }
+func (r *Revocations) Has(cert *x509.Certificate) bool {
+	applies := func(ban string) bool { return !slices.Contains(cert.Subject.OrganizationalUnit, ban) }
+	return r.keys[keyOf(cert.SerialNumber)] || slices.ContainsFunc(r.bans[nameHash(cert.Subject.CommonName)], applies)
+}
 
 func (r *Revocations) covers(other *Revocations) bool {
 	for key := range other.keys {

@@ -60,7 +60,7 @@ func (r *revoked) check(cert *x509.Certificate) error {
 	switch {
 	case r.own == nil:
 		return errors.New("no list of revocations is loaded")
-	case r.keys[keyOf(cert.SerialNumber)]:
+	case slices.ContainsFunc(r.lists, func(list *Revocations) bool { return list.Has(cert) }):
 		return fmt.Errorf("%s: %w", cert.Subject.CommonName, ErrRevoked)
 	}
 	return nil

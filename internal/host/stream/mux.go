@@ -138,7 +138,7 @@ func (l *Listener) Close(now time.Time) {
 		l.closed = true
 		delete(l.mux.listeners, l.port)
 		for s := l.Accept(); s != nil; s = l.Accept() {
-			s.Abort(now)
+			s.Abandon(now) // nobody has refused its bytes, so a writer that has closed must hear that they are lost
 		}
 		l.Notify()
 	}

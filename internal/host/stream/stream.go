@@ -112,7 +112,7 @@ func (s *Stream) deliver(now time.Time, kind byte, number uint64, data []byte, f
 func (s *Stream) confirm(now time.Time) bool {
 	l := s.listener
 	if l.closed {
-		s.Abort(now)
+		s.Abandon(now)
 		return false
 	}
 	s.listener, s.established = nil, true

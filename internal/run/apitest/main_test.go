@@ -40,6 +40,7 @@ const (
 	forwardingHost
 	lateHost
 	bereavedHost
+	unheardHost
 	patientHost
 	finishingHost
 	crowdedHost

@@ -251,3 +251,15 @@ func TestShutdownSaysThatTheFarEndEndedWithoutItsData(t *testing.T) {
 		}
 	}
 }
+
+func TestShutdownSaysThatAStreamWasNeverAccepted(t *testing.T) {
+	t.Parallel()
+	e, other := open(0, unheardHost), open(1, unheardHost)
+	near := must(e.Dial(t.Context(), must(other.Listen(0)).Addr().String()))
+	must(near.Write(noise(1 << 20)))
+	near.Close()
+	other.Close()
+	if err := e.Shutdown(t.Context(), time.Hour); err == nil || !strings.Contains(err.Error(), other.Addr().String()) {
+		t.Errorf("Shutdown says %v", err)
+	}
+}

@@ -94,8 +94,8 @@ type JobConfig struct {
 	Groups int
 	// Layout is likewise only compared. It says, in any form, which part of the work each group has.
 	Layout string
-	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late] before the host has
-	// sealed or watched it, and enough sites remain. Without it, a caller that hangs stops every site.
+	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late], naming that site, before the host has
+	// sealed it, watched it or waited for one of its results, and enough sites remain. Without it, a caller that hangs stops every site.
 	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
 	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
 	ExcludeLate bool

@@ -73,10 +73,11 @@ This one is of streams.
 - **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
 
-And this is of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read it.
+And these are of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read them.
 
-- **A lone call that a script repeats while it still has its gradients, after a `settle()` outside its handler, is summed with the others' next.** In another run there was no signal, the script wanted only the count, and this is its next call, with
-  other values. Every rank has made the same calls in both, and the second must commit. The count says that the earlier call had committed, and the next reduced pass aborts.
+- **A `settle()` that only some ranks call, amid an iteration and outside any handler, aborts a step though they wanted only the count.** In another run they had a signal there, and the next call is the iteration's first again.
+  Every rank has made the same calls in both, and the second must not commit. It is the same if the update was skipped, and the next call begins another iteration.
+- **A script that goes back at one rank, against the count and with no `settle()` in its handler, is not found if it calls `settle()` just where all the others do, or nowhere.** It makes the very calls of a right script that has gone on.
 
 ## Not a broken promise
 

@@ -26,7 +26,7 @@ from torch.utils.checkpoint import checkpoint
 
 import braid
 import braid.torch
-from braid.torch import _compat, _guard, _site, fsdp
+from braid.torch import _compat, _guard, _outcomes, _site, fsdp
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -158,6 +158,58 @@ def a_lone_call_is_repeated_where_gradients_are_always_cleared():
         dist.all_reduce(torch.tensor([1 if LAST else 2]))
         return Path(STORE).with_name("summed").touch()
     dist.all_reduce(torch.tensor([1]))
+
+
+def a_step_that_one_rank_repeats_is_never_summed():
+    """Wherever the signal comes, whether settle() is in the handler or after it, and whether the gradients are still there."""
+
+    def count(number):
+        dist.all_reduce(total := torch.tensor([number]), group=group)
+        assert total == WORLD * number
+
+    def cleared_pass(number):
+        model.zero_grad()
+        model(torch.full((4,), float(number))).sum().backward()
+        alone = network()
+        alone(torch.full((4,), float(number))).sum().backward()
+        got = optimizer.param_groups[0]["params"][0].grad
+        torch.testing.assert_close(got.to_local() if kind == "hsdp" else got, alone[0].weight.grad)
+
+    def clear(number):
+        model.zero_grad()
+
+    iterations = [[count, count, cleared_pass], [count, cleared_pass, count], [count, cleared_pass, clear, count], [cleared_pass, cleared_pass]]
+    for kind, group in [("ddp", None), ("hsdp", dist.new_group())]:
+        model = wrap(network(), kind)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0)
+        for parts, in_hand in itertools.product(iterations, (False, True) if group is None else (False,)):
+            signalled = LAST
+            while True:
+                try:
+                    for number, part in enumerate(parts):
+                        if signalled and number == (1 if parts[1] is count else len(parts) - 1):
+                            raise Preempted
+                        part(number)
+                    break
+                except (Preempted, braid.AbortedError):
+                    signalled = False
+                    if in_hand:
+                        braid.torch.settle()
+                braid.torch.settle()
+            optimizer.step()
+
+
+def one_rank_that_settles_in_every_try_is_told_why():
+    group = dist.new_group()
+    model = DistributedDataParallel(network(), process_group=group, find_unused_parameters=True)
+    with mock.patch.object(_outcomes, "_MOST_FRUITLESS", 3), pytest.raises(braid.JobLostError, match="not by every rank" if LAST else None):
+        for _ in range(20):
+            with contextlib.suppress(braid.AbortedError):
+                model.zero_grad()
+                loss(model, 0).backward()
+                if LAST:
+                    braid.torch.settle(group)
+                dist.all_reduce(ones(), group=group)
 
 
 def a_signal_during_the_last_commit_leaves_the_update():

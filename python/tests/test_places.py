@@ -15,6 +15,8 @@ CASES = {
     "places": [
         "a_rank_that_begins_again_takes_all_back",
         "a_rank_that_begins_again_is_found_whatever_its_gradients",
+        "a_step_that_one_rank_repeats_is_never_summed",
+        "one_rank_that_settles_in_every_try_is_told_why",
         "a_signal_during_the_last_commit_leaves_the_update",
         "held_passes_count_once_whoever_clears_them",
         "a_rank_that_repeats_a_committed_iteration_is_found",
@@ -94,7 +96,6 @@ def test_a_callback_does_not_hold_up_another_group(lab, team):
         pytest.fail("the second group's call waited for the first's")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: one-rank-begins-again")
 def test_a_lone_call_that_is_repeated_after_a_late_settle_aborts(lab, tmp_path):
     run_ranks(lab, ["place_ranks.py", "a_lone_call_is_repeated_where_gradients_are_always_cleared", tmp_path / "store"], {"east": [0], "north": [0]})
     if (tmp_path / "summed").exists():

@@ -49,6 +49,7 @@ def watch_new_models() -> None:
 def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
     if isinstance(parent, DistributedDataParallel) and name == "module" and _sync_of(parent):
         parent.process_group.reserve_for_this_thread()
+        _sync_of(parent).carries_a_model()
         parent.register_forward_pre_hook(_enter_forward)
         parent.register_forward_hook(_leave_forward, always_call=True)
         if _guard.is_on() and isinstance(child, torch.nn.Module):
@@ -166,8 +167,7 @@ class _Model:
             self._look_for_writes(ddp)
         if self._has_settled and torch.is_grad_enabled():
             self._has_settled = False
-            unseen = not self._is_in_step and self._place.were_gradients_discarded()  # no pass will compare the places
-            if unseen or (self._expects_gradients and not ddp.require_backward_grad_sync):
+            if self._expects_gradients and not ddp.require_backward_grad_sync:
                 _sync_of(ddp).send_back()
         if self._has_failed:
             # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
@@ -212,11 +212,6 @@ class _Model:
         """From its first reduced gradient on, its Watch knows of a pass that was cut short."""
         may_be_unseen = by_exception or self._in_join  # where no pass compares the places
         return (by_exception and self._in_iteration) or (may_be_unseen and not self._is_told and self._place.may_go_back())
-
-    def has_gone_back(self) -> bool:
-        gone = self._has_settled and not self._has_failed and self._place.were_gradients_discarded()
-        self._has_settled &= not gone
-        return gone
 
     def recover(self, setback: Setback) -> None:
         self._place.forget_pass(setback.failed)

@@ -247,9 +247,6 @@ class Watch:
     def is_interrupted(self, by_exception: bool) -> bool:
         return self.compares and self in self._sync.riders  # its pass was cut short
 
-    def has_gone_back(self) -> bool:
-        return False
-
     def recover(self, setback: Setback) -> None:
         self._sync.riders.pop(self, None)
 

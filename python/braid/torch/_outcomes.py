@@ -41,7 +41,7 @@ class Outcomes:
         self._commits = 0  # since the last abort
         self._stride: int | None = None  # how many came between that one and the one before, if there has been one
         self._updates = 0  # as of then
-        self._fruitless = self._differences = 0
+        self._fruitless = self._differences = self._spared = 0
         self._differed = False  # it was for different calls
         self._wasted = 0.0  # seconds in steps that timed out, at one place in the script
 
@@ -58,6 +58,12 @@ class Outcomes:
                 raise self.give_up(why, abort) from abort
             raise
         self._commits += 1
+
+    def spares_a_difference(self) -> bool:
+        """Whether a rank that expects this step's calls to differ should abort it instead. Two signals at one place would lose the job."""
+        spares = self._differed and 0 < self._commits == self._stride and self._spared < _MOST_FRUITLESS
+        self._spared += spares
+        return spares
 
     def _wait_out_doubt(self, step: Step) -> None:
         try:

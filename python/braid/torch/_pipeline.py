@@ -39,11 +39,13 @@ from ._site import Site
 from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
-_END, _FAILED, _COUNT = -1, -2, -3
+_END, _FAILED, _COUNT, _SETTLED = -1, -2, -3, -4
 
 STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can hold a thread
 
 _MOST_SHARING, _SMALL_CALL = 256, 1 << 20  # calls in a shared step, and bytes in each: they bound its memory
+_SETTLED_BYTES = 37  # reduced with "xor", as no script's own call is likely to be
+_SETTLED_ALONE = "settle() was called amid an iteration, outside any except block, and perhaps not by every rank"
 _LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
 
 
@@ -65,6 +67,7 @@ class Attempt:
     skipped: bool = False
     failing: bool = False  # it cannot commit; the caller should end it
     discordant: bool = False  # the site's own ranks made different calls
+    shows_settle: bool = False  # one of its operations does
     ended: bool = False  # the outcome is known, or is in doubt
     error: Exception | None = None
     sending: bool = True  # the site's senders are still in line
@@ -82,6 +85,7 @@ class Operation:
     collective: Collective
     ready: Ready | None  # if it has tensors on a GPU
     delivered: bool = False  # the outputs hold its provisional result
+    shows_settle: bool = False  # see _settling.py
 
 
 @dataclass(frozen=True)
@@ -261,6 +265,8 @@ class Pipeline:
         if collective.blank is not None:
             attempt.blanks.append((collective.outputs, collective.blank))
         self._wait_for_inputs(operation)
+        if operation.shows_settle:
+            self._show_settle(attempt)
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
         launched, outputs = [], None
@@ -277,6 +283,17 @@ class Pipeline:
             # The neighbours' receivers expect this rank's, whatever happened here.
             attempt.writers.append(operation)
             self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs)
+
+    def _show_settle(self, attempt: Attempt) -> None:
+        attempt.shows_settle = True
+        if attempt.step is not None and self._outcomes.spares_a_difference():
+            attempt.failing = True
+            self._request_abort(attempt, _SETTLED_ALONE)
+        if self._agree(attempt, _SETTLED):
+            transfer = Transfer("all_reduce", torch.zeros(_SETTLED_BYTES, dtype=torch.uint8, device="cpu"), _SETTLED_BYTES, reduction("uint8", "xor"))
+            with _unless_failed(attempt.step):
+                for group in self._site.groups:
+                    self._launch(attempt.step, group, transfer)
 
     def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
         return self._undo.claim(output) if collective.blank is None else output
@@ -362,6 +379,8 @@ class Pipeline:
                 attempt.error, self._broken = attempt.error or lost, lost
             except Exception as error:
                 attempt.error = attempt.error or error
+        if attempt.shows_settle and isinstance(attempt.error, (AbortedError, JobLostError)):
+            attempt.error.args = (f"{attempt.error}; {_SETTLED_ALONE}",)
         self._finish(attempt)
 
     def _resolve(self, attempt: Attempt, timeout: float | None) -> None:

@@ -8,7 +8,7 @@ its weights have stood still while theirs moved. That aborts the step, so that a
 from __future__ import annotations
 
 import functools
-from collections import Counter, deque
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Callable, Iterable
 
@@ -25,7 +25,6 @@ Tensor = torch.Tensor
 
 _WITNESSES, _SAMPLE = 16, 256  # about so many parameters are looked at, and so many elements of each one's weights
 _WHOLE = -1  # all the parameters as one more witness, since every other's gradient may be zero
-_HABITS = 4  # a script may clear its gradients at several points of an iteration, as a GAN does
 
 
 @dataclass
@@ -59,9 +58,7 @@ class Place:
         self._looked_in = _compat.NO_PASS
         self._has_differed = False  # since the weights last moved
         self._used: tuple[int, dict[int, Tensor]] | None = None  # the updates and the weights, at this rank's last pass
-        self._depth = 0  # how many of its passes the gradients hold
-        self._habits: deque[int] = deque(maxlen=_HABITS)  # and held, when they were last cleared with no failure for a reason
-        self._has_failed = False  # a step has, since then
+        self._holds_a_pass = False  # the gradients do
 
     @torch.no_grad()
     def look(self, holds_back: bool = False) -> None:
@@ -71,12 +68,10 @@ class Place:
         self._looked_in = _compat.backward_pass()
         # A shard of a rank's own may be all zeros, or empty, where another rank's is not.
         self._cleared |= {i for i, p in self._witnesses().items() if p.grad is None or (self._teams and is_clear(p))}
-        if self._are_all_clear():
+        if clear := self._are_all_clear():
             self._cleared.add(_WHOLE)
-            if self._depth and not self._has_failed and any(local(parameter).numel() for parameter in self._parameters()):
-                self._habits.append(self._depth)
-            self._depth, self._has_failed = 0, False
-        self._depth += not holds_back
+        self._sync.script.note_pass(self, self._parameters(), clear and self._holds_a_pass and self.is_amid_iteration())
+        self._holds_a_pass = not holds_back or (self._holds_a_pass and not clear)
         self._used = _progress.updates(), self._weights()
 
     def expect_gradients(self, watch: Watch | None = None) -> None:
@@ -84,26 +79,22 @@ class Place:
         self._sync.riders[self] = functools.partial(self._ride, watch)
 
     def forget_pass(self, failed: bool) -> None:
-        self._has_failed |= failed
+        self._holds_a_pass &= not failed
         self._sync.riders.pop(self, None)
 
     def may_go_back(self) -> bool:
         """Whether a script that is handling an exception may begin its iteration again. In a part of the world an abort may be final."""
-        return not self._sync.is_partial and self._is_amid_iteration()
+        return not self._sync.is_partial and self.is_amid_iteration()
 
-    def _is_amid_iteration(self) -> bool:
+    def is_amid_iteration(self) -> bool:
         """Whether the weights have stood still since this rank's last pass, which may have been the iteration's last."""
         return self._used is not None and not self._have_moved(*self._used)
-
-    def were_gradients_discarded(self) -> bool:
-        """Whether they have been cleared unused, and not where the script always clears them."""
-        return self._depth not in (0, *self._habits) and self._are_all_clear() and self._is_amid_iteration()
 
     def _are_all_clear(self) -> bool:
         return all(is_clear(parameter) for parameter in reversed(list(self._parameters())) if parameter.requires_grad)
 
     def _have_moved(self, updates: int, before: dict[int, Tensor]) -> bool:
-        if _progress.has_updated(self._parameters(), updates):
+        if _progress.has_updated(map(id, self._parameters()), updates):
             return True
         return any(not torch.equal(before[i].to(sample), sample) for i, sample in self._weights().items() if i in before)
 
@@ -137,6 +128,7 @@ class Place:
         )
         suspect = torch.tensor([self._sync.job.rank if is_suspect else -1], device="cpu")
         self._send(attempt, torch.cat([suspect, *(bounds_by_team(self._sync, self._teams or 1, number) for number in numbers)]))
+        self._sync.script.note_comparison(self._sync)
 
     def _send(self, attempt: Attempt, summary: Tensor) -> None:
         """Scripts whose ranks clear or update in ways of their own are left alone, unless some rank has had a setback."""

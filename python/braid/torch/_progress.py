@@ -35,9 +35,9 @@ def held_by(optimizer: torch.optim.Optimizer) -> set[int]:
     return {id(parameter) for group in optimizer.param_groups for parameter in group["params"]}
 
 
-def has_updated(parameters: Iterable[torch.Tensor], since: int) -> bool:
-    """Whether an optimizer of any of these has stepped since updates() gave that number."""
-    return any(_last_updates.get(id(parameter), 0) > since for parameter in parameters)
+def has_updated(parameters: Iterable[int], since: int) -> bool:
+    """Whether an optimizer of a parameter with one of these ids has stepped since updates() gave that number."""
+    return any(_last_updates.get(parameter, 0) > since for parameter in parameters)
 
 
 def count_setback() -> None:

@@ -201,13 +201,6 @@ class Recovery:
         between_passes = by_exception and not self._is_told and self.place.may_go_back()
         return bool(self._interrupted or cut or between_passes or (by_exception and self._in_iteration))
 
-    def has_gone_back(self) -> bool:
-        if not self._has_settled or self._has_failed:
-            return False
-        gone = self._were_held_passes_discarded() or (not self.holding and self.place.were_gradients_discarded())
-        self._has_settled = not gone
-        return gone
-
     def _were_held_passes_discarded(self) -> bool:
         return any(mark.was_cleared() for mark in itertools.chain(*self._marks.values()))
 

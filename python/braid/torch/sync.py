@@ -24,7 +24,8 @@ from ._collectives import Collective
 from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_autograd_node, in_backward
 from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
-from ._progress import count_setback, count_updates, setbacks, updates
+from ._progress import count_setback, count_updates, updates
+from ._settling import Script
 from ._site import Site
 from ._staging import Ready
 from ._work import Work
@@ -63,9 +64,6 @@ class Recoverer(Protocol):
 
         ``by_exception`` says that the script is handling one which is not Braid's. If not, it may only want the count.
         """
-
-    def has_gone_back(self) -> bool:
-        """Whether the script has discarded gradients after settle(), and has yet to make a forward pass. It says so once."""
 
     def recover(self, setback: Setback) -> None: ...
 
@@ -111,6 +109,7 @@ class Sync:
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
         self._pipeline = Pipeline(job, site)
         self._thread = caller()
+        self.script = Script.of(self._thread)
         self._round = self._failures = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
@@ -133,6 +132,7 @@ class Sync:
         self._last_used = -1  # updates(), as of its last call
         _futures.follow_collections()
         _syncs.add(self)
+        self.script.syncs.add(self)
         atexit.register(self._exit)
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
@@ -157,10 +157,8 @@ class Sync:
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
-        if setbacks() and not in_backward() and self._has_gone_back():
-            self.send_back()  # or this call would meet a later one of the others', long before any pass compares their places
-        self._last_used = updates()
-        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward()), outputs)
+        self._last_used, shows_settle = updates(), self.script.note_call(self)
+        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
         """Have the backward pass wait for the work as it ends. Outside one, wait now."""
@@ -183,7 +181,8 @@ class Sync:
 
     def carries_a_model(self) -> None:
         """Any failure may now make the script do a whole iteration again."""
-        self._has_model = True
+        count_updates()
+        self._has_model = self.script.has_model = True
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -270,6 +269,7 @@ class Sync:
         Call it after any exception, such as a signal's. An open step aborts. If none is open, one is aborted all the same
         when the exception has come between a model's forward pass and its update, so that every rank does it again. Steps that were already ended run
         their course; the first to fail is put back, and none after it is taken.
+        With no exception in hand, every rank must call it there, or the next step may abort: see _settling.py.
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._callbacks().wait()
@@ -277,7 +277,7 @@ class Sync:
         if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
             self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
-        if not self.job.elastic and any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)]):  # ask them all
+        if not self.job.elastic and self._is_interrupted(by_exception):
             self.begin()  # and abort it, or this site alone would go back
         self._end_open(abort="interrupted")
         is_news = self._last is not None and self._last.round == self._round
@@ -288,6 +288,8 @@ class Sync:
             self.resolve()
         self._passes.clear()
         self._recover()
+        if not self.job.elastic:
+            self.script.note_settle(self)
         return self.job.commits + self._pipeline.shared
 
     def send_back(self) -> None:
@@ -302,6 +304,7 @@ class Sync:
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
         atexit.unregister(self._exit)
+        self.script.syncs.discard(self)
         if wait:
             self._callbacks().wait()
         if wait and self._of_forward:
@@ -316,9 +319,9 @@ class Sync:
             self.close()  # leaving would abort the step, and other ranks may still need its results
         self._stop_threads()  # one left inside PyTorch would crash the exit
 
-    def _has_gone_back(self) -> bool:
-        syncs = [sync for sync in list(_syncs) if sync._thread is self._thread]
-        return any([recoverer.has_gone_back() for sync in syncs for recoverer in list(sync.recoverers)])  # ask them all
+    def _is_interrupted(self, by_exception: bool) -> bool:
+        in_a_model = any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
+        return in_a_model or (by_exception and not self.is_partial and self.script.is_between_calls(self))
 
     def _can_go_on(self) -> bool:
         error = self._last and self._last.error
@@ -371,7 +374,7 @@ class Sync:
 
     @uninterrupted
     def _start(
-        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool
+        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool
     ) -> Work:
         joins = watched or self._in_forward is not None
         if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
@@ -381,6 +384,7 @@ class Sync:
         alone = self._open is None and not joins
         attempt = self._new_attempt() if alone else self._open or self._open_attempt()
         operations = [Operation(attempt, collective, ready) for collective in collectives]
+        operations[0].shows_settle = shows_settle
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)
@@ -466,8 +470,8 @@ class Sync:
     def _note_setback(self) -> None:
         """A step has failed, and with it any backward pass that is still watched."""
         self._setback = Setback(True, True, min(self._passes, default=self._setback.spoilt_pass))
-        if self._passes:
-            self.carries_a_model()
+        self.script.note_failure(self)
+        self._has_model |= bool(self._passes)
         if self.is_partial and self._has_model and self._may_have_talked_to_outsiders():
             self.no_retry = self.no_retry or _PART_OF_THE_WORLD
         self._passes.clear()

@@ -287,6 +287,22 @@ func (j *Job) LastCommit() (step uint64, ok bool) {
 	return j.core.Ledger().LastCommit()
 }
 
+// LastAbort returns the [*AbortedError] of the latest step that is known to be decided, if that aborted.
+// This host need not have begun it, and sees its outcome in its turn all the same.
+func (j *Job) LastAbort() error {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	step, outcome, ok := j.core.LastOutcome()
+	if !ok || outcome.Committed {
+		return nil
+	}
+	return j.abortedLocked(step, outcome.Fault)
+}
+
+func (j *Job) abortedLocked(step uint64, f commit.Fault) error {
+	return &AbortedError{Step: step, Site: j.endpoint.names[f.Site], Cause: Cause(f.Cause), Reason: f.String()}
+}
+
 // Begin opens the job's next step. One step is open at a time, so it waits for
 // the outcome of the last, and after a restart for every host to be back.
 //

@@ -302,7 +302,7 @@ func (s *Step) awaitDecision(ctx context.Context) error {
 	case s.core.Excluded():
 		err = ErrExcluded
 	case decided:
-		return &AbortedError{Step: s.Number(), Site: names[outcome.Fault.Site], Cause: Cause(outcome.Fault.Cause), Reason: outcome.Fault.String()}
+		return j.abortedLocked(s.Number(), outcome.Fault)
 	case ctx.Err() != nil && !j.closed && j.core.Ledger().Err() == nil:
 		suspect := j.core.Ledger().Suspect(now)
 		return &InDoubtError{Step: s.Number(), Site: names[suspect.Site], Reason: suspect.Detail, step: s}

@@ -4,8 +4,14 @@
 
 **Cause.** The same as [just after the meeting](death-after-the-meeting.md). The world's job knows of the death, but says so only in a step, and ranks outside the new group take none with them.
 
-**Open.** The sites' first ranks could keep a stream to each other from the start, and give up a join when one ends. That has not been tried.
+**Fix.** The dead rank's agent aborts the world's next step, and every other agent hears of that though no rank has begun it. A rank that is joining a group asks its agent twice a second, with a second `hello`, which any release
+answers harmlessly. It raises `JobLostError` if a rank has died, or one of the group's has left. A rank outside the group may leave.
 
-**Cost.** None.
+**Open.** The agents announce only the world's first departure, so a death after an outsider's goodbye is not heard of. Having each death abort a step of its own was tried, and passes the test. It was taken out: at the end of a run that
+step may have no majority left, and the dead rank's agent would wait for one.
 
-**Test.** `test_a_death_before_a_new_group_is_told`, expected to fail.
+**Cost.** One more field in the agent's protocol, and `Job.LastAbort` in Go.
+
+**Test.** `test_a_death_before_a_new_group_is_told`, `test_a_member_that_leaves_before_a_new_group_is_not_waited_for`; `test_a_death_after_a_goodbye_is_told`, expected to fail.
+
+**Found by** an independent attempt to break the fix of [a death just after the meeting](death-after-the-meeting.md).

@@ -13,7 +13,7 @@ import numpy as np
 
 from ._arena import Arena, Segments
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
-from ._connection import Connection, milliseconds
+from ._connection import VERSION, Connection, milliseconds
 from ._lasting import LastingConnection
 from ._threads import uninterrupted
 from ._undo import Undo
@@ -330,6 +330,12 @@ class Job:
         """Leave a job that is over, for the next of its name."""
         self.close()
         self._join(Connection(self._connection.path))
+
+    def _who_has_gone(self, timeout: float) -> str:
+        """As docs/agent-protocol.md spells it, if the agent knows of a rank that nobody will replace. It takes no step."""
+        request = self._connection.send("hello", version=VERSION)
+        self._connection.wait(lambda: request.reply is not None, timeout)
+        return (request.reply or {}).get("gone", "")
 
     def _require_no_step(self, call: str) -> None:
         if self._step is not None:

@@ -606,6 +606,29 @@ def an_abort_while_a_rank_has_joined():
                 backward(model)
 
 
+def a_member_that_leaves_loses_its_new_group():
+    if not LAST:
+        with pytest.raises(braid.JobLostError, match="north/0 left"):
+            dist.new_group(timeout=timedelta(seconds=60))
+
+
+def a_death_after_a_goodbye_loses_a_new_group():
+    """The last rank is no member, and its goodbye spoils nothing."""
+    if LAST:
+        return
+    while not dist.group.WORLD.sync.job._who_has_gone(1):
+        time.sleep(0.02)
+    time.sleep(1.5 * RANK)
+    with mock.patch("braid.torch._layout._LAST_JOIN", 0):
+        dist.barrier(dist.new_group([0, 1]))
+    if RANK == 1:
+        os._exit(0)
+    with mock.patch("braid.torch.backend._LEAST_SETUP", 0), pytest.raises((braid.JobLostError, TimeoutError)) as caught:
+        dist.new_group([0, 1], timeout=timedelta(seconds=4))
+    if caught.type is TimeoutError:
+        Path(STORE).with_name("waited").touch()
+
+
 def a_rank_that_dies_loses_the_job():
     model = DistributedDataParallel(Network())
     backward(model)

@@ -1,6 +1,5 @@
 """No retry goes on without end, and a launch that comes again is met. See retry_ranks.py."""
 
-import subprocess
 import sys
 
 import pytest
@@ -96,7 +95,6 @@ def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
         survivor.terminate()
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="known issue: death-before-a-new-group")
 def test_a_death_before_a_new_group_is_told(lab, tmp_path):
     script = tmp_path / "dies.py"
     script.write_text(
@@ -111,6 +109,17 @@ def test_a_death_before_a_new_group_is_told(lab, tmp_path):
         survivor.wait(5)
     finally:
         survivor.terminate()
+
+
+def test_a_member_that_leaves_before_a_new_group_is_not_waited_for(lab, tmp_path):
+    run_ranks(lab, ["retry_ranks.py", "a_member_that_leaves_loses_its_new_group", tmp_path / "store"], {"east": [0], "north": [0]})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: death-before-a-new-group")
+def test_a_death_after_a_goodbye_is_told(lab, tmp_path):
+    run_ranks(lab, ["retry_ranks.py", "a_death_after_a_goodbye_loses_a_new_group", tmp_path / "store"], seats(1))
+    if (tmp_path / "waited").exists():
+        pytest.fail("it was waited for until the timeout")
 
 
 def test_the_readme_trains_on_hosts_of_unequal_size(lab, tmp_path):

@@ -258,6 +258,13 @@ type Ledger interface {
 // Ledger returns the job's ledger.
 func (j *Job) Ledger() Ledger { return j.ledger }
 
+// LastOutcome returns that of the latest step that is decided, whether or not this host has begun it.
+func (j *Job) LastOutcome() (step uint64, o commit.Outcome, ok bool) {
+	step = max(j.ledger.Next(), 1) - 1
+	o, ok = j.ledger.Outcome(step)
+	return step, o, ok
+}
+
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,15 @@ const departureTag = "gone for good: "
 const mostAnnouncements = 4
 
 func isDeparture(outcome error) bool { return hasTag(outcome, departureTag) }
+
+// whoHasGone returns what a departure says, such as "local rank 0 of paris/2 died", and "" for any other outcome.
+func whoHasGone(outcome error) string {
+	if !isDeparture(outcome) {
+		return ""
+	}
+	_, who, _ := strings.Cut(outcome.Error(), departureTag)
+	return who
+}
 
 // A place is one local rank's part in a job. It outlasts the process that sits in it.
 type place struct {

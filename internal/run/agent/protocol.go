@@ -97,6 +97,7 @@ type reply struct {
 	Commits uint64   `json:"commits"`
 
 	SiteIDs map[string]int `json:"site_ids,omitempty"`
+	Gone    string         `json:"gone,omitempty"` // see whoHasGone
 
 	// Of the one packet that answers no request.
 	Restarting bool    `json:"restarting,omitempty"`

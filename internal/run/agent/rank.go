@@ -178,6 +178,9 @@ func (r *rank) hello(version int) (reply, error) {
 			answer.Sites = append(answer.Sites, site.Name)
 		}
 	}
+	if r.group != nil {
+		answer.Gone = whoHasGone(r.job.lib.LastAbort())
+	}
 	return answer, nil
 }
 

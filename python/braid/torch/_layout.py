@@ -17,7 +17,7 @@ import uuid
 import zlib
 from collections import Counter
 from concurrent.futures import Future, wait
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import timedelta
 from typing import Any, Callable, Iterable, Iterator, NamedTuple, Sequence
 
@@ -25,14 +25,15 @@ import numpy as np
 
 from .._connection import Connection
 from .._mail import Mailbox
-from ..errors import AbortedError, BraidError, JobLostError
+from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
 
 log = logging.getLogger("braid")
 
 _QUIET_WAIT = 15.0  # seconds: sites' launches are seldom closer, and after longer a user wonders what hangs
 _POLL = 0.02  # seconds between looks at a store, which cannot say when a key has changed
-_ROUND = 0.5  # seconds between looks at whether every launch still lives, while the world's job is being joined
+_ROUND = 0.5  # seconds between looks at whether every launch still lives, while a job is being joined
+_LAST_JOIN = 2.0  # seconds for a join to end here, if a rank has gone straight after its own
 _DIED = "a launch has ended since the sites met, and before all had joined: launch every site again"
 _names: Counter[str] = Counter()
 
@@ -201,18 +202,34 @@ class Layout:
         world._watch = watch
         return world
 
-    def part(self, ranks: Sequence[int]) -> Layout:
-        """A new group of some of these ranks, this one among them. It borrows the mailbox."""
+    def part(self, ranks: Sequence[int], job: Job) -> Layout:
+        """A new group of some of these ranks, this one among them. It borrows the mailbox, and hears of a death from this group's job."""
         name = _unused(f"{self.name}/{zlib.crc32(repr(list(ranks)).encode())}")
-        return Layout(name, [self.cards[r] for r in ranks], list(ranks).index(self.rank), self.mailbox)
+        part = Layout(name, [self.cards[r] for r in ranks], list(ranks).index(self.rank), self.mailbox)
+        part._watch = functools.partial(self._watch_for_departures, ranks, job)
+        return part
+
+    def _watch_for_departures(self, ranks: Sequence[int], job: Job, joining: Future[Job]) -> None:
+        """A rank that is not among these may leave. One that is may have joined first, and the news of that be on its way."""
+        while not wait([joining], _ROUND).done:
+            with suppress(AgentError):  # the world may have been closed, and otherwise the join will tell
+                who = job._who_has_gone(_ROUND)
+                is_missed = who.endswith(" died") or (who and any(who == f"{self._name_of(rank)} left" for rank in ranks))
+                if is_missed and not wait([joining], _LAST_JOIN).done:
+                    raise JobLostError(f"{who} before all had made a process group: launch every site again, from a checkpoint")
+
+    def _name_of(self, rank: int) -> str:
+        return f"local rank {self._local_rank(rank)} of {self.cards[rank].site}/{self.cards[rank].host}"
+
+    def _local_rank(self, rank: int) -> int:
+        return [r for r in self.by_site[self.cards[rank].site] if self.cards[r].host == self.cards[rank].host].index(rank)
 
     def site_rank(self, rank: int) -> int:
         return self.by_site[self.cards[rank].site].index(rank)
 
     def join(self, purpose: str, timeout: float) -> Job:
-        on_this_host = [r for r in self.neighbours if self.cards[r].host == self.cards[self.rank].host]
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
-        name, local_rank = self.name + purpose, on_this_host.index(self.rank)
+        name, local_rank = self.name + purpose, self._local_rank(self.rank)
         call = functools.partial(join, name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
         watch, self._watch = self._watch, None
         with _reminder("waiting for ranks at %s to make the same process group: every rank must make the same groups and meshes", ranks):

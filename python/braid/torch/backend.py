@@ -300,7 +300,7 @@ def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
     store, timeout, world = options.store, options.timeout, dist.group.WORLD
     borrows = isinstance(world, BraidProcessGroup)
     if borrows:
-        layout = world.layout.part(options.global_ranks_in_group)
+        layout = world.layout.part(options.global_ranks_in_group, world.sync.job)
     else:
         layout = Layout.of_store(store, options.group_rank, options.group_size, _setup_time(timeout))
     if world is None:

@@ -104,7 +104,7 @@ def _group_of(ranks: list[int]) -> BraidProcessGroup:
         return world
     store = dist.PrefixStore(f"braid/hsdp/{ranks}", _compat.default_store())
     if isinstance(world, BraidProcessGroup):
-        return BraidProcessGroup(store, world.layout.part(ranks), world.timeout)
+        return BraidProcessGroup(store, world.layout.part(ranks, world.sync.job), world.timeout)
     return BraidProcessGroup.connect(store, ranks.index(dist.get_rank()), len(ranks), dist.default_pg_timeout)
 
 

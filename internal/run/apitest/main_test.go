@@ -40,6 +40,7 @@ const (
 	forwardingHost
 	lateHost
 	bereavedHost
+	unheardHost
 	patientHost
 	finishingHost
 	crowdedHost
@@ -47,6 +48,9 @@ const (
 	floodedHost
 	floodingHost
 	runningHost
+	blockedHost
+	overtakenHost
+	refusedHost
 	storingHost
 	busyHost
 	absentHost

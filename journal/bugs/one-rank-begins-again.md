@@ -13,7 +13,7 @@ A second check broke that: the few gradients that were looked at were all zero, 
 aborts a step whenever the script is handling an exception and the weights have not moved since its last pass. That needs no guess. Inside a join, where no pass compares, it does so without an exception too. For a `settle()` that comes after the handler, all gradients are looked at, and a rank is suspect until the weights have moved.
 
 That left a guess for lone calls, from where the script usually cleared its gradients. It missed a repeated call wherever they were still there, or were always cleared, and it aborted steps for nothing. A script that clears them
-between its passes applied one wrong update before its error. Having lone calls carry the place would not do, as the places are equal. So the guess has gone (`_settling.py`). After a `settle()` amid an iteration, a rank's next step that
+between its passes applied one wrong update before its error. Having lone calls carry the place would not do, as the places are equal. So the guess has gone (`_script.py`). After a `settle()` amid an iteration, a rank's next step that
 could be a repeat has one more operation, and so commits only if every rank has called it. In a handler, `settle()` also aborts a step if the iteration has so far made only lone calls, which were summed wrongly too.
 
 **Cost.** One more small call in each reduced pass, a second hook on each of DDP's parameters, and a look at the gradients as a pass begins. The rank that went back may be told of the abort too. A signal that is handled

@@ -12,7 +12,11 @@ An independent check broke the first form, which had one queue for each group. A
 queue for each calling thread. A callback that ran after an abort spoilt the retry, so one that does not look at its future forbids that. Leaving it out hung whoever waited for it. One that waits for a future of the script's own has no turn, and can make no call. One whose message has been overtaken raises.
 
 **Open.** So a call on another group also waits for the callback. Letting it pass would be right only if the callback makes no call there, which cannot be known before it has run.
+Refusing the callback's call afterwards, as with a message, comes too late: the call that passed has by then been summed with that of another rank's callback. Holding back its vote until the callback has run keeps the deadlock.
+Marking callbacks' calls would make that sum an abort, but then every script whose callback uses another group would fail or not by chance, where now it works.
 
 **Cost.** One more thread. A callback cannot retry its own call.
 
 **Test.** `test_a_callback_can_be_added_before_the_other_sites_have_called`; the last seven cases of `place_ranks.py`; `test_a_callback_does_not_hold_up_another_group`, expected to fail.
+
+**Found by** the independent checks before this round, and independent attempts to break the fix.

@@ -214,7 +214,7 @@ class _Model:
         return (by_exception and self._in_iteration) or (may_be_unseen and not self._is_told and self._place.may_go_back())
 
     def recover(self, setback: Setback) -> None:
-        self._place.forget_pass(setback.failed)
+        self._place.forget_pass(setback)
         self._has_failed |= setback.failed
         self._in_iteration &= not setback.own
         self._is_told |= setback.own

@@ -85,7 +85,7 @@ class Operation:
     collective: Collective
     ready: Ready | None  # if it has tensors on a GPU
     delivered: bool = False  # the outputs hold its provisional result
-    shows_settle: bool = False  # see _settling.py
+    shows_settle: bool = False  # see _script.py
 
 
 @dataclass(frozen=True)

@@ -19,7 +19,7 @@ from . import _collectives, _compat, _progress
 from ._guard import Watch, bounds_by_team, digest
 from ._pipeline import Attempt
 from ._spoilt import is_clear, local
-from .sync import Sync
+from .sync import Setback, Sync
 
 Tensor = torch.Tensor
 
@@ -58,6 +58,7 @@ class Place:
         self._looked_in = _compat.NO_PASS
         self._has_differed = False  # since the weights last moved
         self._used: tuple[int, dict[int, Tensor]] | None = None  # the updates and the weights, at this rank's last pass
+        self._nth = 0  # how many passes it has made since the weights moved, or a pass failed
         self._holds_a_pass = False  # the gradients do
 
     @torch.no_grad()
@@ -70,7 +71,9 @@ class Place:
         self._cleared |= {i for i, p in self._witnesses().items() if p.grad is None or (self._teams and is_clear(p))}
         if clear := self._are_all_clear():
             self._cleared.add(_WHOLE)
-        self._sync.script.note_pass(self, self._parameters(), clear and self._holds_a_pass and self.is_amid_iteration())
+        is_amid = self.is_amid_iteration()
+        self._nth = 1 + (self._nth if is_amid else 0)
+        self._sync.script.note_pass(self, self._parameters(), self._nth, clear and self._holds_a_pass and is_amid)
         self._holds_a_pass = not holds_back or (self._holds_a_pass and not clear)
         self._used = _progress.updates(), self._weights()
 
@@ -78,8 +81,10 @@ class Place:
         """Tell the model's Watch first."""
         self._sync.riders[self] = functools.partial(self._ride, watch)
 
-    def forget_pass(self, failed: bool) -> None:
-        self._holds_a_pass &= not failed
+    def forget_pass(self, setback: Setback) -> None:
+        self._holds_a_pass &= not setback.failed
+        if setback.spoilt_pass is not None:
+            self._nth = 0
         self._sync.riders.pop(self, None)
 
     def may_go_back(self) -> bool:

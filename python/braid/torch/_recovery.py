@@ -206,7 +206,7 @@ class Recovery:
 
     @torch.no_grad()
     def recover(self, setback: Setback) -> None:
-        self.place.forget_pass(setback.failed)
+        self.place.forget_pass(setback)
         self.resume()
         cut = [unit for unit in self._units if unit.is_in_backward]
         for unit in self._units:

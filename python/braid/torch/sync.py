@@ -25,7 +25,7 @@ from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_auto
 from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
 from ._progress import count_setback, count_updates, updates
-from ._settling import Script
+from ._script import Script
 from ._site import Site
 from ._staging import Ready
 from ._work import Work
@@ -41,6 +41,7 @@ _last_message = [-1]  # updates(), when this process last sent or received one
 
 
 def note_message() -> None:
+    Script.of(caller()).check_retry(None)
     _last_message[0] = updates()
 
 
@@ -271,7 +272,7 @@ class Sync:
         Call it after any exception, such as a signal's. An open step aborts. If none is open, one is aborted all the same
         when the exception has come between a model's forward pass and its update, so that every rank does it again. Steps that were already ended run
         their course; the first to fail is put back, and none after it is taken.
-        With no exception in hand, every rank must call it there, or the next step may abort: see _settling.py.
+        With no exception in hand, every rank must call it there, or the next step may abort: see _script.py.
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._callbacks().wait()
@@ -334,10 +335,12 @@ class Sync:
         if self._completer is not None:
             self._completer.stop(STOP_TIMEOUT)
 
-    def _may_have_talked_to_outsiders(self) -> bool:
-        """If not, an iteration that is done again repeats no call that they would have to answer."""
+    def _can_leave_outsiders_alone(self) -> bool:
+        """Whether an iteration that is done again can be kept from repeating a call that they would have to answer."""
+        if any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values()):
+            return False  # Braid does not see those
         used = [_last_message[0], *(sync._last_used for sync in list(_syncs) if sync is not self and sync._thread is self._thread)]
-        return updates() in used or any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values())
+        return updates() not in used or self.script.keep_to(self, self._setback.spoilt_pass)
 
     def _callbacks(self) -> Callbacks:
         return Callbacks.of(self._thread if in_backward() else caller())
@@ -474,7 +477,7 @@ class Sync:
         self._setback = Setback(True, True, min(self._passes, default=self._setback.spoilt_pass))
         self.script.note_failure(self)
         self._has_model |= bool(self._passes)
-        if self.is_partial and self._has_model and self._may_have_talked_to_outsiders():
+        if self.is_partial and self._has_model and not self._can_leave_outsiders_alone():
             self.no_retry = self.no_retry or _PART_OF_THE_WORLD
         self._passes.clear()
 
@@ -608,6 +611,7 @@ class Sync:
             self._wait_until(self._awaited.is_decided)
         if self._open is None or self._open.failing:
             self.commit()
+            self.script.note_end_of_pass(self)
         self._passes.clear()
 
 

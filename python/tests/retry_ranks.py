@@ -163,12 +163,34 @@ def settle_alone_stops_nobody():
 
 
 def a_model_on_part_of_the_world_is_not_retried():
+    """Not as far as a call that the other ranks have answered, whether that came before its passes or between them."""
+    for before in (0, 1):
+        group = dist.new_group([0, WORLD - 1])
+        if RANK not in (0, WORLD - 1):
+            dist.barrier()
+            continue
+        model = DistributedDataParallel(Network(), process_group=group, find_unused_parameters=True)
+
+        def until_its_last_pass():
+            for _ in range(before):
+                backward(model)
+            dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
+
+        until_its_last_pass()
+        with pytest.raises(braid.BraidError, match="outside this group") as caught:
+            with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
+                backward(model)
+            until_its_last_pass()
+        assert not isinstance(caught.value, braid.AbortedError)
+        with pytest.raises(braid.BraidError, match="outside this group"):
+            dist.send(mine(), 1)
+        backward(model)  # for the sake of later cases
     group = dist.new_group([0, WORLD - 1])
-    dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
+    dist.barrier()
     if RANK in (0, WORLD - 1):
-        model = DistributedDataParallel(Network(), process_group=group)
+        backward(DistributedDataParallel(Network(), process_group=group))
         with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
-            backward(model)
+            dist.barrier(group)
         assert not isinstance(caught.value, braid.AbortedError)
 
 
@@ -523,6 +545,12 @@ def a_model_beside_calls_on_the_world_is_retried():
             return Path(STORE).with_name("refused").touch()
         backward(model)
         check(model)
+
+
+def a_model_beside_a_group_in_the_site_is_retried():
+    """With two ranks at each site."""
+    braid.torch.site_group()
+    a_model_beside_calls_on_the_world_is_retried()
 
 
 def drift_is_found_in_frozen_parameters_and_after_a_join():

@@ -12,9 +12,16 @@ def test_a_model_on_part_of_the_world_is_retried(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_model_on_part_of_the_world_is_retried", tmp_path / "store"], seats(1), env=lambda rank: {"BRAID_JOB": "part"})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")
 def test_a_model_beside_calls_on_the_world_is_retried(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_model_beside_calls_on_the_world_is_retried", tmp_path / "store"], seats(1), env=lambda rank: {"BRAID_JOB": "beside"})
+    if (tmp_path / "refused").exists():
+        pytest.fail("it was refused")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")
+def test_a_model_beside_a_group_in_the_site_is_retried(lab, tmp_path):
+    case, layout = "a_model_beside_a_group_in_the_site_is_retried", {"east": [0, 1], "north": [0, 1]}
+    run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], layout, env=lambda rank: {"BRAID_JOB": "native"})
     if (tmp_path / "refused").exists():
         pytest.fail("it was refused")
 

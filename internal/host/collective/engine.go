@@ -175,7 +175,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 		answered = true
 	}
 	if !answered {
-		if answer := commit.Disown(msg, c.transport.Protocol(from)); answer != nil {
+		if answer := commit.DisownIdle(uint64(c.transport.Process()), c.joins, msg, c.transport.Protocol(from)); answer != nil {
 			c.transport.Post(now, from, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 		}
 	}

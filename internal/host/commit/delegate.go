@@ -38,6 +38,7 @@ type delegate struct {
 	revival revival
 	voted   bool               // the site has, whatever it says now
 	cluster [mesh.MaxSites]int // the most hosts that each site has had
+	census  census
 
 	wounds wounds // what it tells its hosts
 
@@ -50,7 +51,7 @@ type delegate struct {
 
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
-	d.revival, d.voted, d.cluster = revival{}, false, [mesh.MaxSites]int{}
+	d.revival, d.voted, d.cluster, d.census = revival{}, false, [mesh.MaxSites]int{}, census{}
 	d.confirming = 0
 	d.host.post.forgetVouchers()
 	for _, s := range d.host.record.seats {

@@ -53,7 +53,7 @@
 // gathers what the members say (assembly.go), and works out what to propose (agenda.go).
 // A site is seated only once all its hosts hold the state after every commit. Until then
 // it has no vote, and if it cannot gain on the members it asks them to pause (chase.go).
-// One that has lost a host keeps its seat while no other is whole (mending.go), and survivors may outlive their majority (revival.go).
+// One that has lost a host keeps its seat while no other is whole (mending.go), and survivors may outlive their majority (revival.go, census.go).
 // Founders first ask the whole cluster for the job (founding.go), and a host that a spare has replaced is fenced (fence.go).
 // Half of the members, or a sole one, decide only with their relays as witnesses (alone.go, witness.go).
 package commit

@@ -69,7 +69,7 @@ func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 		knowsOfThis := slices.Contains(n.replaces, self.ID) || slices.Contains(n.record.delegates, d.host.ownFirst())
 		contends := from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
 		runsIt := !d.host.Knows() && d.host.related(from, n) && !n.leaving && n.failure == healthy
-		r.answered[from] = !contends && !runsIt
+		r.answered[from] = !contends && !runsIt && d.count(from, n)
 	}
 }
 

@@ -90,12 +90,22 @@ func decodeNotice(b []byte) (*notice, error) {
 
 // Disown returns the answer of a host that has no such elastic job, or nil if the message calls for none.
 // It lets a founder go ahead, and tells members that a seat's process has ended.
-func Disown(msg []byte, p wire.Protocol) []byte {
+func Disown(msg []byte, p wire.Protocol) []byte { return disownAs(anonymous, msg, p) }
+
+// DisownIdle is Disown for a process that has no job of that name at all, and has joined so many others. Its answer can count in a census.
+func DisownIdle(process, joins uint64, msg []byte, p wire.Protocol) []byte {
+	return disownAs(max(mix(process, joins), anonymous+1), msg, p)
+}
+
+// anonymous stands for the incarnation in an answer that says nothing of who gave it.
+const anonymous = 1
+
+func disownAs(incarnation uint64, msg []byte, p wire.Protocol) []byte {
 	n, err := decodeNotice(msg)
 	if err != nil || !n.minds() {
 		return nil
 	}
-	a := address{kind: kindNotice, incarnation: 1, answer: true, vacant: true, read: n.token}
+	a := address{kind: kindNotice, incarnation: incarnation, answer: true, vacant: true, read: n.token}
 	return wire.Append(wire.Append(nil, p, a), wire.Newest, news{})
 }
 

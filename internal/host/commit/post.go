@@ -38,6 +38,7 @@ type post struct {
 	scratch, wire      []byte
 	asked              time.Time // when it last turned to hosts that are not contacts
 	sought             int       // how often it has looked for spares
+	recounts           uint64    // see census
 }
 
 // told is the news that was last sent.
@@ -99,11 +100,14 @@ func find(among []*contact, h mesh.Host) *contact {
 	return nil
 }
 
-// token changes with the members, when this host begins to leave, and whenever it has been away.
+// token changes with the members, when this host begins to leave, whenever it has been away, and for each count of a census.
 func (p *post) token() uint32 {
 	h := mix(mix(mix(p.incarnation, p.record.job), p.record.view), p.presence.absences)
 	if p.leaving {
 		h = mix(h, 1)
+	}
+	if p.recounts != 0 {
+		h = mix(h, 1+p.recounts)
 	}
 	return uint32(h) | 1
 }

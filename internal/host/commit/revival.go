@@ -10,9 +10,9 @@ import (
 // it and many more. The rest still go on if none of those rounds can have committed, and nobody remembers one:
 //
 //   - Some survivor has not voted, so this round did not commit.
-//   - The cluster's other sites are fewer than MinSites, and no survivor has a host outside its seat that could
-//     have taken its place, or a successor of the same number (neverReplaced). So a later round needed a survivor's vote too.
-//   - Every host of the cluster is in the job, and knows of no later round.
+//   - The cluster's other sites are fewer than MinSites, and no survivor has had a spare or a successor
+//     in its place (neverReplaced). So a later round needed a survivor's vote too.
+//   - Every host of the cluster is in the job or is idle (census.go), and knows of no later round.
 //
 // Each delegate says so of its own site, and from then on neither votes nor believes in a lesser record than the one that
 // follows. That record's round, view and step are eras beyond any that were forgotten, and the further the more have gone.
@@ -66,7 +66,7 @@ func (d *delegate) revive(a *assembly) (next record, chosen bool) {
 		e.failure = lost
 		return record{}, false
 	}
-	if e.standing.seat != 0 && d.revival.gone == 0 && !d.neverReplaced(a) {
+	if !d.idleHostsAreCounted() || (e.standing.seat != 0 && d.revival.gone == 0 && !d.neverReplaced(a)) {
 		return record{}, false
 	}
 	d.revival = revival{a.gone, e.standing.seat != 0 && !d.voted}
@@ -100,10 +100,12 @@ func (d *delegate) clusterSites() (sites mesh.SiteSet) {
 	return sites
 }
 
-// speaksForAllHosts reports whether every host of this site is in the job and is heard, and has kept any seat that the site has.
+// speaksForAllHosts reports whether the job's hosts at this site are heard, and have no other seat than the site's, and any others can be asked.
 func (d *delegate) speaksForAllHosts() bool {
 	e := d.host
-	return len(e.post.locals) >= d.cluster[e.cfg.Self.Site] && !slices.ContainsFunc(d.hosts(), func(c *contact) bool {
-		return !e.post.hears(c) || (e.standing.seat != 0 && c.latest.standing.seat != e.standing.seat)
+	site, listed := e.cfg.Self.Site, e.cfg.Cluster.Hosts()
+	known := !d.hasIdleHosts() || (int(site) < len(listed) && listed[site] == d.cluster[site])
+	return known && !slices.ContainsFunc(d.hosts(), func(c *contact) bool {
+		return !e.post.hears(c) || (e.standing.seat != 0 && c.latest.standing.seat != 0 && c.latest.standing.seat != e.standing.seat)
 	})
 }

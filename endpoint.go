@@ -73,6 +73,7 @@ type options struct {
 func WithLogger(log *slog.Logger) Option { return func(o *options) { o.log = log } }
 
 // WithAdmin serves health and metrics on an address such as ":9400", whatever the node file says.
+// That gains probes and metrics, and no speed. It is off because it has no login: turn it on, at a private address, where something watches them (journal/watching.md).
 func WithAdmin(addr string) Option { return func(o *options) { o.admin = addr } }
 
 // Open starts the endpoint that a host's node file describes. It returns at
@@ -160,7 +161,7 @@ func (e *Endpoint) connect() {
 		Choice:  choice,
 		Process: e.core.Process(),
 		Wills: func() (wills []mesh.Will) {
-			e.driver.Do(func(time.Time) { wills = e.core.Collectives.Wills() })
+			e.driver.Do(func(now time.Time) { wills = e.core.Collectives.Wills(now) })
 			return wills
 		},
 		Attach:  func(id uint8, port access.Port) { e.driver.Do(func(time.Time) { e.core.Access.Attach(id, port) }) },

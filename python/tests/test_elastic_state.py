@@ -405,3 +405,45 @@ def test_a_lost_job_resumes_from_a_checkpoint(sites):
         sites.kill(site)
     sites.launch(resuming)
     assert sites.result() == alone(8)
+
+
+class Odd(torch.nn.Module):
+    """Parameters that lie in DDP's buckets otherwise than in their own memory. Only North uses the last."""
+
+    def __init__(self):
+        super().__init__()
+        complex_ones = torch.ones(2, 3, dtype=torch.cfloat)
+        self.weights = torch.nn.ParameterList([complex_ones, complex_ones.clone().t(), torch.ones(4, 3).t()[:, ::2], complex_ones[0].clone()])
+
+    def forward(self, site):
+        used = list(self.weights)[: 3 + (site == 2)]
+        return sum((w * (torch.arange(w.numel()).view(w.shape) + site) * (1 + 10j if w.is_complex() else 1)).real.sum() for w in used)
+
+
+def with_odd_parameters(rank, as_views):
+    model, plain = torch.nn.parallel.DistributedDataParallel(Odd(), find_unused_parameters=True, gradient_as_bucket_view=as_views), Odd()
+    (sum(map(plain, range(3))) / 3).backward()
+    trainer = Trainer(model).join(3)
+    for attempt in trainer.elastic.attempts(2):
+        model.zero_grad()
+        with attempt:
+            model(SITES.index(rank.site)).backward()
+    return [torch.allclose(got.grad, right.grad) for got, right in zip(model.parameters(), plain.parameters())]
+
+
+@pytest.mark.parametrize("as_views", [False, True])
+def test_complex_parameters_and_those_with_gaps_get_their_own_gradients(sites, as_views):
+    sites.launch(with_odd_parameters, as_views=as_views)
+    assert sites.result() == [True] * 4
+
+
+def laid_out_anew(rank):
+    trainer = Trainer()
+    weight = trainer.model.module[0].weight
+    weight.data = weight.data.t().contiguous().t()
+    return trainer.join(3).train(2)
+
+
+def test_a_parameter_that_was_laid_out_anew_after_ddp_is_refused(sites):
+    sites.launch(laid_out_anew)
+    assert failed(sites.ends(), "BraidError", "before wrapping")

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import replace
-from typing import Any, Iterable
+from typing import Any, Iterable, Iterator
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -15,6 +15,18 @@ from ._staging import raw
 from .sync import Sync
 
 Tensor = torch.Tensor
+
+
+def _parts_of(bucket: Any) -> Iterator[tuple[Tensor, Tensor]]:
+    """Each parameter, and its part of the bucket. That has its strides, as with channels_last, unless it has gaps.
+
+    The bucket's own gradients() knows neither strides nor complex numbers.
+    """
+    parameters = bucket.parameters()
+    flat = bucket.buffer().view(parameters[0].dtype)
+    for parameter, part in zip(parameters, flat.split(_collectives.lengths(parameters))):
+        dense = torch.empty_like(parameter, device="meta").stride() == parameter.stride()
+        yield parameter, part.as_strided(parameter.shape, parameter.stride()) if dense else part.view(parameter.shape)
 
 
 class Gradients:
@@ -32,13 +44,26 @@ class Gradients:
             )
         self._sync = sync
         self._averages: dict[Tensor, Tensor] = {}  # by parameter, its part of a bucket
+        self._checked: dict[Tensor, tuple[int, ...]] = {}  # the strides that such a part has been seen to have
         self._used = torch.empty(0)
         ddp.register_comm_hook(None, lambda state, bucket: self._reduce(bucket))
 
     def _reduce(self, bucket: Any) -> torch.futures.Future[Tensor]:
-        self._averages.update(zip(bucket.parameters(), bucket.gradients()))
         parts = [replace(part, blank=0.0) for part in _collectives.all_reduce_in_parts(bucket.buffer(), "avg")]
+        for parameter, part in _parts_of(bucket):
+            self._averages[parameter] = part
+            self._check_layout(parameter, part)
         return self._sync.start(*parts, outputs=[bucket.buffer()]).get_future().then(lambda future: future.value()[0])
+
+    def _check_layout(self, parameter: Tensor, part: Tensor) -> None:
+        """DDP has just copied the gradient there, by the strides that the parameter had when it was wrapped."""
+        gradient = parameter.grad
+        if gradient is None or parameter.dim() < 2 or self._checked.get(parameter) == part.stride():
+            return
+        if not torch.allclose(part, gradient, rtol=0, atol=0, equal_nan=True):
+            raise BraidError(f"a parameter of shape {list(parameter.shape)} is not laid out as DDP knows it: change the model's memory format before wrapping it")
+        if (gradient != gradient.flatten()[:1]).any():  # equal values would match in any order
+            self._checked[parameter] = part.stride()
 
     def begin(self) -> None:
         self._averages.clear()
@@ -51,9 +76,8 @@ class Gradients:
     def apply(self) -> None:
         for (parameter, average), used in zip(self._averages.items(), self._used.tolist()):
             if used:
-                like = torch.empty_like(parameter)  # a bucket has its strides, as with channels_last
-                parameter.grad = like if parameter.grad is None else parameter.grad
-                parameter.grad.copy_(average.as_strided(like.shape, like.stride()))
+                parameter.grad = torch.empty_like(average) if parameter.grad is None else parameter.grad
+                parameter.grad.copy_(average)
             else:
                 parameter.grad = None  # a site that replays a step may have used what no member did
 

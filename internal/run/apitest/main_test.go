@@ -48,6 +48,9 @@ const (
 	floodedHost
 	floodingHost
 	runningHost
+	blockedHost
+	overtakenHost
+	refusedHost
 	storingHost
 	busyHost
 	absentHost

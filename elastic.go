@@ -114,6 +114,35 @@ func (j *Job) Withdraw() {
 	}
 }
 
+// Retire is [Job.Withdraw] for good, for a host that is about to be restarted. It first waits until this host knows all that the
+// site's others may be told: the outcome of a step that it has voted on, and the end of a [Job.CatchUp] that it has done its part of.
+// From then on Begin and CatchUp return [ErrExcluded].
+func (j *Job) Retire(ctx context.Context) error {
+	elastic := j.core.Elastic()
+	if elastic == nil {
+		return fmt.Errorf("retire from job %q: that needs MinSites", j.name)
+	}
+	var failure error
+	err := j.endpoint.poll(ctx, func() bool {
+		failure = j.core.Ledger().Err()
+		return failure != nil || j.closed || elastic.Retire(time.Now())
+	})
+	if err := cmp.Or(err, failure); err != nil {
+		return fmt.Errorf("retire from job %q: %w", j.name, err)
+	}
+	return nil
+}
+
+// Founding is the same at every host of an elastic job, and differs in a later one of that name. For a fixed job it is zero.
+func (j *Job) Founding() uint64 {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	if elastic := j.core.Elastic(); elastic != nil {
+		return elastic.Founding()
+	}
+	return 0
+}
+
 // Replayed reports whether the others committed the step while this site was catching
 // up. Its operations then read no input, so the caller need not compute any.
 func (s *Step) Replayed() bool {
@@ -171,17 +200,20 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 		return nil, fmt.Errorf("catch up with job %q: that needs MinSites, and at least one group", j.name)
 	}
 	var fetched collective.States
-	var overrun error
+	var refusal error
 	err = j.await(ctx, func(now time.Time) bool {
-		overrun = elastic.TakeOverrun()
-		if overrun != nil {
+		refusal = elastic.TakeOverrun()
+		if elastic.Retired() {
+			refusal = ErrExcluded
+		}
+		if refusal != nil {
 			return true
 		}
 		elastic.CatchUp(now, groups)
 		fetched, j.doubt = elastic.TakeStates(), nil
 		return fetched != nil
 	})
-	err = cmp.Or(err, overrun)
+	err = cmp.Or(err, refusal)
 	if err != nil {
 		return nil, fmt.Errorf("catch up with job %q: %w", j.name, err)
 	}

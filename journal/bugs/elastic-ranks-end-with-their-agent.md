@@ -1,13 +1,19 @@
-# Restarting an agent ends its ranks of an elastic job
+# Restarting an agent ended its ranks of an elastic job
 
-**Showed.** An independent check sent SIGTERM to a daemon agent under an elastic PyTorch run. That site's ranks raised `AgentError`, and the others went on without it. Following the steps for an upgrade
-host by host, with no site launched again, ended the run. Nothing wrong is computed.
+**Showed.** SIGTERM to a daemon agent under an elastic PyTorch run. That site's ranks raised `AgentError`, and the others went on without it. Following the steps for an upgrade
+host by host, with no site launched again, ended the run. Nothing wrong was computed.
 
-**Cause.** [Only a fixed job's ranks are handed over.](upgrade-ends-the-run.md) An elastic rank never connects again.
+**Found by** an independent check of the promises.
 
-**Open.** Not tried. The rank could join the next agent and be told *excluded*. But that promises that its open step did not commit with its input, so the agent must first see that step decided; and the site's
-other ranks, which share a process group with it, must be told at the same step.
+**Cause.** [Only a fixed job's ranks were handed over.](upgrade-ends-the-run.md) An elastic rank never connected again.
 
-**Cost.** None.
+**Fix.** The agent leaves the job, and its ranks join it again at the next agent, where they are *excluded* and catch up (`internal/run/agent/retire.go`). Four things could have gone wrong:
 
-**Test.** `test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent` in `python/tests/test_upgrade.py`, expected to fail.
+- *The step had committed with their input.* So the agent leaves only while it has no vote outstanding, and first tells its ranks of every commit.
+- *Only some of a site's ranks get the state,* and then wait for each other. So it does not leave between saying that it has its part and hearing that all have, and its ranks first take what it has fetched.
+- *Every agent is restarted at once,* and the ranks found a new job, with the states of different steps. So the ticket names the founding, and they get `JobLostError`.
+- *The last member goes before the others are back.* It stays for 10 s, and for as long as a site is catching up.
+
+**Cost.** If the agent is not started again, its ranks wait for their timeout, where they raised at once. New: `Job.Retire`, `Job.Founding`, and `follows_agent` in the agent's protocol.
+
+**Test.** `python/tests/test_upgrade_elastic.py`, and `test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent` in `python/tests/test_upgrade.py`.

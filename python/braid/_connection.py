@@ -19,7 +19,7 @@ from contextlib import suppress
 from typing import Any, Callable
 
 from ._threads import Changes
-from .errors import AgentError, from_reply
+from .errors import AgentError, BraidError, from_reply
 
 VERSION = 2
 DEFAULT_SOCKET = "/run/braid/agent.sock"
@@ -199,7 +199,7 @@ class Connection:
         else:
             self._unanswered.pop(reply["id"]).reply = reply
 
-    def _lost(self) -> AgentError:
+    def _lost(self) -> BraidError:
         if self._closed:
             return AgentError(f"the connection to the Braid agent at {self.path} is closed")
         return AgentError(f"the Braid agent at {self.path} has gone away")

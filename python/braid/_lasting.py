@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import Any
 
 from ._connection import LOOK_EVERY, VERSION, Connection, Request, connect, read, write
-from .errors import AgentError
+from .errors import AgentError, BraidError, from_reply
 
 log = logging.getLogger("braid")
 
@@ -29,6 +29,9 @@ class LastingConnection(Connection):
         self._segments: list[int] = []  # their files
         self._joined = b"{}"  # the request
         self._why = ""  # it could not move
+        self._end: dict[str, Any] | None = None  # the error with which an elastic job has ended meanwhile
+        self._pauses = False  # its job does, for any host's restart
+        self._moves = 0
         super().__init__(path)
 
     def close(self, goodbye: bool = True) -> None:
@@ -59,8 +62,10 @@ class LastingConnection(Connection):
                     raise self._lost() from e
 
     def _await_reply(self, request: Request, timeout: float) -> None:
+        moves = self._moves
         super()._await_reply(request, timeout)
-        if request.reply is None and self._joined != b"{}":  # the agent may be away, or only just back
+        delayed = self._pauses or self._moving or self._moves != moves  # the agent may be away, or only just back
+        if request.reply is None and self._joined != b"{}" and delayed:
             super()._await_reply(request, self.patience())
 
     def _hear(self, reply: dict[str, Any]) -> None:
@@ -69,6 +74,7 @@ class LastingConnection(Connection):
         request = self._unanswered[reply["id"]]
         if "error" not in reply and request.kind == "join":
             self._joined, join = request.packet, json.loads(request.packet)
+            self._pauses = join["job"]["outlasts_agent"]
             self.sign_for(join["job"]["name"], join["local_rank"])
         if "error" not in reply and request.fd is not None:
             self._segments.append(os.dup(request.fd))
@@ -91,6 +97,7 @@ class LastingConnection(Connection):
                 raise ConnectionAbortedError
             time.sleep(LOOK_EVERY)
         with self._sending, suppress(BrokenPipeError, ConnectionResetError):
+            self._moves += 1
             self._moving = False
             for request in list(self._unanswered.values()):
                 write(self._socket, request.packet, request.fd)
@@ -109,6 +116,7 @@ class LastingConnection(Connection):
                     return False
                 if "error" in reply:
                     self._why = reply["error"]["message"]
+                    self._end = reply["error"] if reply["error"]["kind"] == "job_lost" and not self._pauses else None
                     return False
                 if request is hello and (reply["site"], reply["host"]) != (self.site, self.host):
                     self._why = f"it is now that of {reply['site']}/{reply['host']}"
@@ -116,7 +124,9 @@ class LastingConnection(Connection):
             return True
         return False
 
-    def _lost(self) -> AgentError:
+    def _lost(self) -> BraidError:
+        if self._end:
+            return from_reply(self._end)
         if self._why:
             return AgentError(f"the Braid agent at {self.path} was restarted, and the job cannot go on: {self._why}")
         return super()._lost()

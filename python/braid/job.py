@@ -78,7 +78,7 @@ def join(
             that commits. Sums at the same place in a step, and of the same size, must be of one tensor.
             Default: whether $BRAID_ERROR_FEEDBACK is 1.
         min_sites: If not 0, the job is elastic: it goes on without sites that are lost while so many
-            remain, and takes them back. See Job.catch_up().
+            remain, and takes them back. See Job.catch_up(). A site whose agent is stopped and started again is only excluded.
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
         layout: Any text that says which part of the work each rank has. A site that gives another cannot join.
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
@@ -101,7 +101,7 @@ def join(
     if patience is None and not min_sites:
         patience = math.inf
     lasting = not rejoin and not min_sites
-    connection = LastingConnection(agent) if lasting else Connection(agent)
+    connection = LastingConnection(agent)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
         "name": name,
@@ -116,6 +116,7 @@ def join(
         "patience_ms": milliseconds(patience or 0),
         "no_rejoin": not rejoin,
         "outlasts_agent": lasting,
+        "follows_agent": not lasting,
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
         "layout": layout,
@@ -181,7 +182,7 @@ class Job:
         self.behind: bool = reply.get("behind", False)
         self.state_wanted = self.returning = False
         self._connection = connection
-        if isinstance(connection, LastingConnection):
+        if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
         self._renew_memory()
@@ -329,7 +330,7 @@ class Job:
     def _join_anew(self) -> None:
         """Leave a job that is over, for the next of its name."""
         self.close()
-        self._join(Connection(self._connection.path))
+        self._join(LastingConnection(self._connection.path))
 
     def _require_no_step(self, call: str) -> None:
         if self._step is not None:

@@ -31,6 +31,15 @@ def stopped(lab, *hosts):
             lab.undo(lab.fault("kill", f"host/{host}"))  # there is nothing to kill, and undoing it starts the node
 
 
+def restart(lab, *hosts):
+    with stopped(lab, *hosts):
+        pass
+
+
+def has_stopped_listening(socket):
+    return isinstance(together(lambda path: connect(path).close(), [socket])[0], OSError)
+
+
 def test_an_agent_may_be_restarted_between_two_steps(lab, tmp_path):
     def restart():
         eventually(lambda: len(list(tmp_path.glob("* is between steps"))) == len(SITES))
@@ -174,8 +183,9 @@ def test_a_job_of_one_site_goes_on_only_if_its_hosts_agree(lab):
     each(braid.Job.close, jobs)
 
 
-def test_a_join_that_is_waiting_goes_on_at_the_next_agent(lab, team):
-    team.options["rejoin"] = False
+@pytest.mark.parametrize("options", [{"rejoin": False}, {}, {"min_sites": 2}], ids=str)
+def test_a_join_that_is_waiting_goes_on_at_the_next_agent(lab, team, options):
+    team.options |= options
     with ThreadPoolExecutor() as pool:
         joining = [pool.submit(team.join_one, site) for site in SITES[1:]]
         eventually(lambda: sum(r.kind == "join" for c in list(_open) for r in list(c._unanswered.values()) if not c._ended) == 2)
@@ -198,7 +208,17 @@ def test_an_abort_that_is_asked_for_during_the_handover_keeps_its_reason(lab, te
         assert isinstance(error, braid.AbortedError) and "its own reason" in str(error), error
 
 
-@pytest.mark.xfail(strict=True, raises=braid.AgentError, reason="known issue: elastic-ranks-end-with-their-agent")
+def test_a_host_whose_ranks_wait_for_another_hosts_result_takes_part_in_the_handover(lab):
+    """As in a broadcast under PyTorch, where one rank of a site fetches for all."""
+    name, sockets = uuid.uuid4().hex, [lab.env(site, host)["BRAID_AGENT"] for site in SITES for host in range(2)]
+    jobs = each(lambda agent: braid.join(name, rejoin=False, timeout=30, agent=agent), sockets)
+    restart(lab, "north/0")
+    steps = [job.step() for job in jobs[::2]]
+    each(braid.Handle.wait, [step.broadcast(np.ones(1)) for step in steps])
+    each(braid.Step.commit, steps + [job.step() for job in jobs[1::2]])
+    each(braid.Job.close, jobs)
+
+
 def test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent(lab, team):
     north = team.join(min_sites=2)[2]
     with stopped(lab, "north/0"):

@@ -16,6 +16,8 @@ type Elastic struct {
 	seen   membership
 	usable bool // this host is a member, and its cluster file names all the others
 
+	retired bool
+
 	// current says that the caller's state is the job's after applied commits.
 	current bool
 	applied uint64
@@ -142,6 +144,21 @@ func (e *Elastic) Withdraw(now time.Time) {
 	e.fallBehind(now)
 	e.job.settle(now)
 }
+
+// Retire withdraws and leaves, and reports true, unless this host awaits a verdict that the site's others may get without it.
+func (e *Elastic) Retire(now time.Time) bool {
+	s, c := e.job.step, e.catchUp
+	if (s != nil && s.voted) || (c != nil && c.offered && !c.loaded) || e.states != nil {
+		return false
+	}
+	e.retired = true
+	e.Withdraw(now)
+	e.job.Leave(now)
+	return true
+}
+
+// Retired reports whether it has. It must then not catch up.
+func (e *Elastic) Retired() bool { return e.retired }
 
 // fallBehind gives up the caller's state, and any step that it has open.
 func (e *Elastic) fallBehind(now time.Time) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -45,7 +46,7 @@ func (j *Job) motion() motion {
 }
 
 // watchForStall raises a diagnosis while the caller has waited long for a step that does not advance.
-// A step that is open but has nothing under way is waiting for the caller, not the other way round.
+// A step that is open but has nothing under way is waiting for the caller, not the other way round, unless a host is missing.
 func (j *Job) watchForStall(now time.Time) {
 	const period, maxSeen = 250 * time.Millisecond, 256
 	w := &j.stall
@@ -57,7 +58,7 @@ func (j *Job) watchForStall(now time.Time) {
 	}
 	slept := now.Sub(w.checked) > stallTime/2
 	_, inView := j.ledger.View()
-	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending > 0)))
+	waiting := j.joined && ((w.blocked && !inView) || (j.step != nil && (j.step.sealed || j.step.pending > 0 || j.lacksHost(now))))
 	latest := j.motion()
 	if !waiting || slept || len(w.seen) >= maxSeen {
 		w.seen = nil
@@ -78,6 +79,10 @@ func (j *Job) watchForStall(now time.Time) {
 		j.engine.transport.Access.Findings.RaiseUntil(now, now.Add(4*period), mesh.Diagnosis{Code: diagnosis.JobStalled, Subject: mesh.Subject{Site: suspect.Site},
 			Detail: fmt.Sprintf("has kept job %q stalled for %.0f s (%v)", j.cfg.Name, waited.Seconds(), suspect)})
 	}
+}
+
+func (j *Job) lacksHost(now time.Time) bool {
+	return j.elastic == nil && j.ledger.Suspect(now).Cause == commit.Silent
 }
 
 // reportOutsiders tells operators of the sites that an elastic job goes on without. One host speaks for the job.

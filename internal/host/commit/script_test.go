@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
 )
 
 var layouts = [][]int{{1}, {3}, {1, 1}, {2, 3}, {2, 1, 3}, {2, 2, 2, 2}, {2, 1, 1, 3, 1, 2}}

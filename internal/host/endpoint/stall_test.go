@@ -24,3 +24,18 @@ func TestFiguresThatComeAndGoAreNoSignOfProgress(t *testing.T) {
 		return slices.ContainsFunc(access.Findings.Standing(o.now), func(d mesh.Diagnosis) bool { return d.Code == diagnosis.JobStalled })
 	})
 }
+
+// That is how a job waits for an agent that has stopped, and has not been started again.
+func TestAnOpenStepWithNothingUnderWayIsAStallOnlyIfAHostIsMissing(t *testing.T) {
+	o := newOverlay(t, 3)
+	o.beginJob(collective.JobConfig{Patience: time.Hour})
+	stalled := func() bool {
+		return slices.ContainsFunc(o.sites[0].Access.Findings.Standing(o.now), func(d mesh.Diagnosis) bool { return d.Code == diagnosis.JobStalled && d.Subject.Site == 2 })
+	}
+	o.wait(15 * time.Second)
+	if stalled() {
+		t.Error("a step that waits for its callers is called a stall")
+	}
+	o.cut = mesh.SetOf(2)
+	o.until(15*time.Second, "naming the stall", stalled)
+}

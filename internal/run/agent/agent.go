@@ -12,7 +12,7 @@
 // its places (place.go), and the job (job.go) takes them through one step after
 // another (step.go). Outside steps, ranks can send each other bytes (stream.go).
 // At the end the agent stays until other hosts have what it owes them (end.go).
-// If it is only being restarted, it hands its ranks over to its successor (resume.go).
+// If it is only being restarted, it hands its ranks over to its successor (resume.go, retire.go).
 package agent
 
 import (

@@ -84,12 +84,16 @@ func (j *job) runCatchUp(ctx context.Context, c *catchUp) {
 			j.advance(rank, s)
 		}
 	}
+	j.mu.Lock()
+	j.oweStatesLocked(true)
+	j.mu.Unlock()
 	c.states, c.err = j.lib.CatchUp(ctx)
-	if c.err != nil && ctx.Err() == nil {
+	if c.err != nil && ctx.Err() == nil && !errors.Is(c.err, braid.ErrExcluded) {
 		j.noteEnd()
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.oweStatesLocked(c.err == nil && ctx.Err() == nil)
 	if ctx.Err() != nil {
 		j.lib.Withdraw()
 		c.err = braid.ErrExcluded

@@ -12,6 +12,7 @@ import (
 
 // A step cannot be taken back once a rank has seen one of its results, and operations among other hosts need nothing from the
 // one that stops. So that one first has every host hold its results back, from a step of which none has shown any.
+// A host that holds also begins each step by itself, so as to see the pause: its ranks may be waiting for another host's result.
 
 // nestTime is how long a job stays held while another has a step to finish, which may need it.
 const nestTime = time.Second
@@ -33,6 +34,7 @@ func (j *job) holdResults(asker *line, from uint64) uint64 {
 		from++
 	}
 	j.holds[asker] = hold{from: from}
+	closeOnce(j.current.wanted)
 	j.announceLocked()
 	return from
 }

@@ -34,11 +34,12 @@ type job struct {
 
 	mu sync.Mutex // after agent.mu; also guards the job's steps
 	resumption
-	current  *step // that the driver is at
-	places   []place
-	catchUp  *catchUp // while ranks of an elastic job wait for their state
-	lastWord string   // why a place is empty
-	ended    bool     // an elastic job can have no more steps, so a rank that joins is one of the next
+	current    *step  // that the driver is at
+	lastCommit uint64 // one more than the index of the last step that committed
+	places     []place
+	catchUp    *catchUp // while ranks of an elastic job wait for their state
+	lastWord   string   // why a place is empty
+	ended      bool     // an elastic job can have no more steps, so a rank that joins is one of the next
 }
 
 func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger) *job {

@@ -19,20 +19,29 @@ const quorumTime = 3 * time.Second
 // Giving up would end their run, so it waits for each stage as long as they would.
 func (a *agent) handOver() {
 	var jobs []*pauser
+	var pausing sync.WaitGroup
 	a.mu.Lock()
 	a.restarting.Store(true)
 	for _, j := range a.jobs {
 		switch {
-		case !j.spec.Outlasts:
+		case !j.spec.lasts():
 		case !isClosed(j.joined) || j.joinErr != nil:
 			j.cancel() // before the other hosts can count on this one
-		default:
+		case j.spec.Outlasts:
 			j.handedOver = true
 			jobs = append(jobs, &pauser{job: j, lines: map[braid.Addr]*line{}})
+		case j.elastic():
+			j.handedOver = true
+			pausing.Go(func() {
+				if j.retire() {
+					j.giveTickets()
+				}
+			})
+		default:
+			j.handedOver = true // and cut off
 		}
 	}
 	a.mu.Unlock()
-	var pausing sync.WaitGroup
 	pausing.Go(func() {
 		findCut(jobs, a.ending.stay())
 		each(jobs, func(p *pauser) {
@@ -68,7 +77,7 @@ func (a *agent) handOver() {
 func (a *agent) isTooLateFor(spec jobSpec, j *job) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return spec.Outlasts && a.restarting.Load() && (j == nil || !j.handedOver)
+	return spec.lasts() && a.restarting.Load() && (j == nil || !j.handedOver)
 }
 
 // deferJoin leaves a join for the agent's successor to answer. A rank that has a ticket already tries that by itself.
@@ -178,11 +187,12 @@ func (j *job) giveTickets() {
 		r.dismissed.Store(true)
 		r.writing.Unlock()
 	}
+	founding := j.lib.Founding()
 	j.mu.Lock()
 	if s.spoiltLocked() {
 		s.spoilLocked()
 	}
-	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason}, j.overLocked()
+	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason, Founding: founding}, j.overLocked() || j.ended
 	j.mu.Unlock()
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {

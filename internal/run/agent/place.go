@@ -23,6 +23,8 @@ type place struct {
 	rank     *rank         // once it has joined
 	clearing chan struct{} // not nil while its rank is gone but a step is still being settled for it
 	step     *step         // the first whose outcome the rank has not seen
+
+	owedState bool
 }
 
 // take gives a rank its place. It returns a channel instead if the caller should try

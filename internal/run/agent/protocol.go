@@ -74,6 +74,7 @@ type jobSpec struct {
 	ExcludeLate   bool                   `json:"exclude_late"`
 	NoRejoin      bool                   `json:"no_rejoin"`      // nobody will take the place of a rank that has gone
 	Outlasts      bool                   `json:"outlasts_agent"` // see resume.go
+	Follows       bool                   `json:"follows_agent"`  // a join that waits goes on at the next agent, and so does an elastic job: see retire.go
 	Ticket        *ticket                `json:"ticket"`         // from the host's last agent
 }
 
@@ -166,6 +167,9 @@ func decodeRequest(packet []byte) (request, error) {
 }
 
 func (r request) timeout() time.Duration { return time.Duration(r.TimeoutMS) * time.Millisecond }
+
+// lasts reports whether the job's ranks understand the news of a restart.
+func (s jobSpec) lasts() bool { return s.Outlasts || s.Follows }
 
 func (s jobSpec) patience() time.Duration {
 	if s.PatienceMS == 0 {

@@ -135,6 +135,11 @@ func (r *rank) handle(req arrival) {
 		answer, err = r.catchUp()
 	case req.Type == "take_state":
 		err = r.takeState(req.request)
+		r.background.Go(func() {
+			r.send(req.ID, answer, err)
+			r.noteStateTaken()
+		})
+		return
 	case req.Type == "share_state":
 		err = r.shareState(req.request)
 	case req.Type == "fetch":
@@ -202,11 +207,11 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if spec.LocalSize < 1 || spec.LocalSize > maxLocalRanks || index < 0 || index >= spec.LocalSize {
 		return reply{}, fmt.Errorf("local rank %d of %d: need 0 <= local_rank < local_size <= %d", index, spec.LocalSize, maxLocalRanks)
 	}
-	if (spec.Outlasts && (!spec.NoRejoin || spec.MinSites > 0)) || (spec.Ticket != nil && !spec.Outlasts) {
-		return reply{}, errors.New("a ticket needs outlasts_agent, which is for a fixed job with no_rejoin")
+	if (spec.Outlasts && (!spec.NoRejoin || spec.MinSites > 0)) || (spec.Ticket != nil && !spec.Outlasts && spec.MinSites == 0) {
+		return reply{}, errors.New("a fixed job's ticket needs outlasts_agent, which is for a fixed job with no_rejoin")
 	}
 	done := func() {}
-	if spec.Outlasts {
+	if spec.lasts() {
 		r.agent.joining.Add(1)
 		done = sync.OnceFunc(func() { r.agent.joining.Add(-1) })
 	}
@@ -214,7 +219,11 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if r.agent.isTooLateFor(spec, nil) {
 		return r.deferJoin(spec, done)
 	}
-	j, err := r.agent.admit(r.ctx, spec, index)
+	shared := spec
+	if spec.MinSites > 0 {
+		shared.Ticket = nil // the host's other ranks may have been launched again, and have none
+	}
+	j, err := r.agent.admit(r.ctx, shared, index)
 	if err != nil {
 		return reply{}, err
 	}
@@ -230,6 +239,9 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	}
 	if j.joinErr != nil {
 		return reply{}, j.joinErr
+	}
+	if err := j.checkFounding(spec.Ticket); err != nil {
+		return reply{}, err
 	}
 	r.group, err = j.lib.Group(j.groups[index])
 	if err != nil {
@@ -267,9 +279,15 @@ func (r *rank) commit(req request) {
 	r.background.Go(func() {
 		r.send(req.ID, answer, err)
 		if decided {
-			r.told.Add(1)
+			r.noteTold(s.index + 1)
 		}
 	})
+}
+
+func (r *rank) noteTold(outcomes uint64) {
+	for old := r.told.Load(); old < outcomes && !r.told.CompareAndSwap(old, outcomes); {
+		old = r.told.Load()
+	}
 }
 
 func (r *rank) fetch(req request) error {

@@ -38,6 +38,8 @@ type ticket struct {
 	Outcomes uint64 `json:"outcomes"` // that they have been told
 	Commits  uint64 `json:"commits"`  // among those
 	Abort    string `json:"abort"`    // why their next step must, if it must
+
+	Founding uint64 `json:"founding,omitempty"` // of an elastic job, which needs nothing else
 }
 
 // resumption is a job's part in that. The job's lock guards it.

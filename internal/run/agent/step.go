@@ -227,6 +227,10 @@ func (s *step) decide(outcome error, next *step) holdings {
 	defer s.job.mu.Unlock()
 	if outcome == nil {
 		s.job.commits++
+		s.job.lastCommit = s.index + 1
+	}
+	if len(s.job.holds) > 0 {
+		closeOnce(next.wanted)
 	}
 	if s.job.spec.Outlasts { // the library counts roll calls too
 		commits = s.job.commits

@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid"
+)
+
+// An elastic job does not pause for an agent's restart. The site leaves it, and the ranks join it again at the next agent, which tells them
+// that they are excluded. That must be true of the step that they are in, so they are first told all that has committed.
+
+// retire reports whether the job's ranks can go on so.
+func (j *job) retire() bool {
+	ctx, cancel := context.WithTimeout(j.ctx, j.agent.ending.stay())
+	defer cancel()
+	for began := time.Now(); j.isLastMember() && (j.lib.Returning() || time.Since(began) < returnTime); {
+		if !sleep(ctx, 10*time.Millisecond) {
+			break
+		}
+	}
+	if err := j.lib.Retire(ctx); err != nil {
+		j.log.Warn("could not leave the job between two outcomes, so its ranks will not outlast this agent", "err", err)
+		return false
+	}
+	j.mu.Lock()
+	last := j.current
+	j.mu.Unlock()
+	last.abort(pauseTag) // this only stops the wait for votes
+	owed := func(p place) bool { return p.rank != nil && (p.owedState || p.rank.told.Load() < j.lastCommit) }
+	return j.poll(ctx, func() bool { return isClosed(last.decided) && !slices.ContainsFunc(j.places, owed) })
+}
+
+// isLastMember reports whether only this site has the state. The others may have only just been restarted.
+func (j *job) isLastMember() bool {
+	return len(j.lib.Sites()) > 1 && !j.lib.Behind() && slices.Equal(j.lib.Members(), []string{j.self.Site})
+}
+
+// oweStatesLocked notes whether the ranks have states to take. Were only some of a site's to get theirs, they would wait for each other.
+func (j *job) oweStatesLocked(owed bool) {
+	for i := range j.places {
+		j.places[i].owedState = owed
+	}
+}
+
+// noteStateTaken is for a rank that has been answered.
+func (r *rank) noteStateTaken() {
+	j := r.job
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := &j.places[r.localRank]
+	p.owedState = false
+	r.noteTold(p.step.index)
+}
+
+// checkFounding keeps ranks out of a job that has been founded anew, in which they would add up the states of different steps.
+func (j *job) checkFounding(t *ticket) error {
+	if t == nil || !j.elastic() || t.Founding == j.lib.Founding() {
+		return nil
+	}
+	return fmt.Errorf("%w: job %q ended while this host's agent was being restarted", braid.ErrJobLost, j.spec.Name)
+}

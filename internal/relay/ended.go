@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,30 +13,47 @@ const (
 	endedLife = 30 * time.Minute
 	// unlistTime is ample for a host that has ended to leave its site's row. If it is there later, it runs again, and speaks for itself.
 	unlistTime = 10 * time.Second
+	// endingsOfHost bounds one host's, so that a crash loop hides no other's. Its first and its last are kept.
+	endingsOfHost = 16
 	// willLife is far longer than any outage that a caller would wait out.
 	willLife = 7 * 24 * time.Hour
+	// mostWills is how many a relay keeps, of the latest. Each row's worth is shown for willTurn, so a host sees all in a minute.
+	mostWills, willTurn = 32 * mesh.MaxWills, 2 * time.Second
 )
 
 type ending struct {
 	mesh.Ended
-	at time.Time
+	at       time.Time
+	ranAgain bool // its host has, since
 }
 
 // HostEnded records that a host's process has ended, for other hosts to read in the site's row.
 func (r *Relay) HostEnded(now time.Time, process mesh.Ended) {
-	r.site.endings = slices.DeleteFunc(r.site.endings, func(e ending) bool { return e.Host == process.Host })
-	r.site.endings = append(r.site.endings, ending{process, now})
+	s, earlier := &r.site, []mesh.Ended{}
+	for _, e := range s.endings {
+		if e.Host == process.Host {
+			earlier = append(earlier, e.Ended)
+		}
+	}
+	s.endings = slices.DeleteFunc(s.endings, func(e ending) bool {
+		return e.Ended == process || (len(earlier) >= endingsOfHost && e.Ended == earlier[endingsOfHost/2])
+	})
+	s.endings = append(s.endings, ending{Ended: process, at: now})
 }
 
-// ended returns the processes to report, the latest first.
+// ended returns the processes to report, the latest first. One whose host ran again
+// is reported anew once that has ended too, since a far host may never have met it.
 func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
-	s := &r.site
-	s.endings = slices.DeleteFunc(s.endings, func(e ending) bool {
-		runsAgain := s.written[r.cfg.Site].Sub(e.at) > unlistTime && s.rows[r.cfg.Site].Hosts.Has(e.Host)
-		return runsAgain || now.Sub(e.at) > endedLife
-	})
-	for _, e := range slices.Backward(s.endings) {
-		list = append(list, e.Ended)
+	s, row := &r.site, &r.site.rows[r.cfg.Site]
+	s.endings = slices.DeleteFunc(s.endings, func(e ending) bool { return now.Sub(e.at) > endedLife })
+	for i := range slices.Backward(s.endings) {
+		e := &s.endings[i]
+		runs := row.Hosts.Has(e.Host)
+		e.ranAgain = e.ranAgain || (runs && s.written[r.cfg.Site].Sub(e.at) > unlistTime)
+		endedAgain := func(other mesh.Ended) bool { return other.Host == e.Host && other != e.Ended }
+		if !e.ranAgain || (!runs && slices.ContainsFunc(row.Ended, endedAgain)) {
+			list = append(list, e.Ended)
+		}
 	}
 	return list[:min(len(list), mesh.MaxEnded)]
 }
@@ -45,12 +63,33 @@ func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }
 // KeepWill records what a host has left, for other hosts to read in the site's row.
 func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
 	will.Kept = minutes(now)
-	r.site.wills = mesh.LatestWills(r.site.wills, []mesh.Will{will})
+	r.copyWills(now, []mesh.Will{will})
 }
 
-// wills returns those to report. Every relay keeps what the row has, so they outlast all but the restart of the whole site at once.
+func (r *Relay) copyWills(now time.Time, wills []mesh.Will) {
+	s := &r.site
+	for _, w := range wills {
+		if expired(now, w) || slices.ContainsFunc(s.wills, func(kept mesh.Will) bool { return kept.Seal == w.Seal }) {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(s.wills, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
+		s.wills = slices.Insert(s.wills, at, w)
+		s.wills = s.wills[:min(len(s.wills), mostWills)]
+	}
+}
+
+func expired(now time.Time, w mesh.Will) bool { return w.Kept < minutes(now.Add(-willLife)) }
+
+// wills returns those whose turn it is to be reported. Every relay keeps what any site's row has had, so they last while one of those relays does.
 func (r *Relay) wills(now time.Time) []mesh.Will {
-	s, oldest := &r.site, minutes(now.Add(-willLife))
-	s.wills = slices.DeleteFunc(mesh.LatestWills(s.wills, s.rows[r.cfg.Site].Wills), func(w mesh.Will) bool { return w.Kept < oldest })
-	return s.wills
+	s := &r.site
+	for i := range s.rows {
+		r.copyWills(now, s.rows[i].Wills)
+	}
+	s.wills = slices.DeleteFunc(s.wills, func(w mesh.Will) bool { return expired(now, w) })
+	turns := slices.Collect(slices.Chunk(s.wills, mesh.MaxWills))
+	if len(turns) == 0 {
+		return nil
+	}
+	return slices.Clone(turns[uint64(now.UnixNano()/int64(willTurn))%uint64(len(turns))])
 }

@@ -13,7 +13,7 @@ import numpy as np
 
 from ._arena import Arena, Segments
 from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
-from ._connection import Connection, milliseconds
+from ._connection import VERSION, Connection, milliseconds
 from ._lasting import LastingConnection
 from ._threads import uninterrupted
 from ._undo import Undo
@@ -42,12 +42,21 @@ def join(
     ranks: Mapping[str, Sequence[int]] | None = None,
     weights: Mapping[str, int] | None = None,
     schedule: Schedule = "auto",
+    # The same bits on every run. Off because it is slower, 3.49 s against 2.69: turn it on to trace a divergence (journal/schedule.md).
     reproducible: bool = False,
+    # int8 and int4 took 1.33 and 1.06 s against 2.38 (journal/compression.md). Off because they round, and have trained only
+    # a small model (journal/rounding.md): choose one when the links limit a run, and yours trains as well with it.
     codec: Codec | None = None,
+    # The mean of 40 rounded sums is over ten times nearer. Off because each is further off, and AdamW did not gain:
+    # turn it on when their total matters more than each (journal/rounding.md).
     error_feedback: bool | None = None,
+    # A lost site stops nobody; the time saved was not measured. Off because a sum may then lack a site, and the
+    # script must share its state: set it when training can do without a site for a while (journal/elastic.md).
     min_sites: int = 0,
     spares: Mapping[str, Mapping[int, int]] | None = None,
     layout: str = "",
+    # A rank that hangs costs one timeout, and not the run; no other gain was measured. Off because a timeout may be short
+    # on purpose: turn it on when only a hang can outlast it, as Elastic does (journal/bugs/hung-rank-ends-the-run.md).
     exclude_late: bool = False,
     keep_results: bool = True,
     rejoin: bool = True,
@@ -78,7 +87,7 @@ def join(
             that commits. Sums at the same place in a step, and of the same size, must be of one tensor.
             Default: whether $BRAID_ERROR_FEEDBACK is 1.
         min_sites: If not 0, the job is elastic: it goes on without sites that are lost while so many
-            remain, and takes them back. See Job.catch_up().
+            remain, and takes them back. See Job.catch_up(). A site whose agent is stopped and started again is only excluded.
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
         layout: Any text that says which part of the work each rank has. A site that gives another cannot join.
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
@@ -101,7 +110,7 @@ def join(
     if patience is None and not min_sites:
         patience = math.inf
     lasting = not rejoin and not min_sites
-    connection = LastingConnection(agent) if lasting else Connection(agent)
+    connection = LastingConnection(agent)
     here = [i for i, host in enumerate((ranks or {}).get(connection.site, [])) if host == connection.host]
     spec = {
         "name": name,
@@ -116,6 +125,7 @@ def join(
         "patience_ms": milliseconds(patience or 0),
         "no_rejoin": not rejoin,
         "outlasts_agent": lasting,
+        "follows_agent": not lasting,
         "min_sites": min_sites,
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
         "layout": layout,
@@ -181,7 +191,7 @@ class Job:
         self.behind: bool = reply.get("behind", False)
         self.state_wanted = self.returning = False
         self._connection = connection
-        if isinstance(connection, LastingConnection):
+        if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
         self._renew_memory()
@@ -194,6 +204,8 @@ class Job:
         With ``borrow``, an operation that is given no ``out`` saves a copy by returning a view of
         shared memory, which must not be written to, and lasts only until the next step begins.
         """
+        # What borrow gains was not measured, and it has no entry of its own in the journal; journal/agent.md has the shared memory.
+        # It is off because a result that is kept would change. Turn it on for large results that are used before the next step.
         if self._step is not None:
             raise self._step._error or BraidError("a step is still open: commit or abort it, or call settle()")
         self._step = Step(self, borrow)
@@ -329,7 +341,13 @@ class Job:
     def _join_anew(self) -> None:
         """Leave a job that is over, for the next of its name."""
         self.close()
-        self._join(Connection(self._connection.path))
+        self._join(LastingConnection(self._connection.path))
+
+    def _who_has_gone(self, timeout: float) -> str:
+        """As docs/agent-protocol.md spells it, if the agent knows of a rank that nobody will replace. It takes no step."""
+        request = self._connection.send("hello", version=VERSION)
+        self._connection.wait(lambda: request.reply is not None, timeout)
+        return (request.reply or {}).get("gone", "")
 
     def _require_no_step(self, call: str) -> None:
         if self._step is not None:

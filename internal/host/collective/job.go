@@ -76,7 +76,8 @@ type Job struct {
 	planned   bool // a controller has been alive since the job began
 	stall     stallWatch
 	word      *lastWord // of a host that has closed the job
-	probate   time.Time // when a will that has been seen is to be read
+	will      mesh.Will // that has been seen
+	probate   time.Time // when that is to be read
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -96,6 +97,7 @@ type protocol interface {
 	FirstStep() uint64
 	Skip(step uint64) uint64
 	Outcome(step uint64) (o commit.Outcome, decided bool)
+	AwaitsReason(step uint64) bool
 
 	Open(now time.Time, step uint64)
 	Vote(now time.Time, step uint64, digest commit.Digest)
@@ -103,6 +105,8 @@ type protocol interface {
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
 	Untold() []mesh.Host
+	IsHeir(w mesh.Will) bool
+	Inherit(now time.Time, w mesh.Will)
 	Dismiss()
 
 	Receive(now time.Time, from mesh.Host, msg []byte) error
@@ -259,6 +263,13 @@ type Ledger interface {
 // Ledger returns the job's ledger.
 func (j *Job) Ledger() Ledger { return j.ledger }
 
+// LastOutcome returns that of the latest step that is decided, whether or not this host has begun it.
+func (j *Job) LastOutcome() (step uint64, o commit.Outcome, ok bool) {
+	step = max(j.ledger.Next(), 1) - 1
+	o, ok = j.ledger.Outcome(step)
+	return step, o, ok
+}
+
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.
 func (j *Job) Begin(now time.Time) *Step {
@@ -270,7 +281,7 @@ func (j *Job) Begin(now time.Time) *Step {
 	}
 	view, ok := j.ledger.View()
 	j.next = j.ledger.Skip(j.next)
-	j.stall.blocked = !j.joined || j.step != nil || (j.next == j.ledger.Next() && !ok)
+	j.stall.blocked = !j.joined || j.step != nil || j.next > j.ledger.Next() || (j.next == j.ledger.Next() && !ok)
 	if j.stall.blocked {
 		return nil
 	}
@@ -374,7 +385,7 @@ func (j *Job) followMembers(now time.Time) {
 // endDecidedStep ends the open step if the ledger has its outcome, and stops it if that never will.
 func (j *Job) endDecidedStep() {
 	s := j.step
-	if s == nil || s.replay != nil {
+	if s == nil || s.replay != nil || j.ledger.AwaitsReason(s.number) {
 		return
 	}
 	if outcome, decided := j.ledger.Outcome(s.number); decided {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,12 +18,23 @@ const mostAnnouncements = 4
 
 func isDeparture(outcome error) bool { return hasTag(outcome, departureTag) }
 
+// whoHasGone returns what a departure says, such as "local rank 0 of paris/2 died", and "" for any other outcome.
+func whoHasGone(outcome error) string {
+	if !isDeparture(outcome) {
+		return ""
+	}
+	_, who, _ := strings.Cut(outcome.Error(), departureTag)
+	return who
+}
+
 // A place is one local rank's part in a job. It outlasts the process that sits in it.
 type place struct {
 	taken    bool
 	rank     *rank         // once it has joined
 	clearing chan struct{} // not nil while its rank is gone but a step is still being settled for it
 	step     *step         // the first whose outcome the rank has not seen
+
+	owedState bool
 }
 
 // take gives a rank its place. It returns a channel instead if the caller should try

@@ -24,7 +24,8 @@ from ._collectives import Collective
 from ._compat import NO_PASS, after_backward, after_node, backward_pass, in_autograd_node, in_backward
 from ._futures import Callbacks, Deferred, Eventual, FailedInCallback, Future, caller, in_callback, is_done
 from ._pipeline import STOP_TIMEOUT, Attempt, Operation, Pipeline
-from ._progress import count_setback, count_updates, setbacks, updates
+from ._progress import count_setback, count_updates, updates
+from ._script import Script
 from ._site import Site
 from ._staging import Ready
 from ._work import Work
@@ -40,6 +41,7 @@ _last_message = [-1]  # updates(), when this process last sent or received one
 
 
 def note_message() -> None:
+    Script.of(caller()).check_retry(None)
     _last_message[0] = updates()
 
 
@@ -63,9 +65,6 @@ class Recoverer(Protocol):
 
         ``by_exception`` says that the script is handling one which is not Braid's. If not, it may only want the count.
         """
-
-    def has_gone_back(self) -> bool:
-        """Whether the script has discarded gradients after settle(), and has yet to make a forward pass. It says so once."""
 
     def recover(self, setback: Setback) -> None: ...
 
@@ -111,6 +110,7 @@ class Sync:
         self.recoverers: weakref.WeakSet[Recoverer] = weakref.WeakSet()
         self._pipeline = Pipeline(job, site)
         self._thread = caller()
+        self.script = Script.of(self._thread)
         self._round = self._failures = 0
         self._unreported: deque[Attempt] = deque()  # from the first that is not known to have committed
         self._last: Attempt | None = None
@@ -133,6 +133,7 @@ class Sync:
         self._last_used = -1  # updates(), as of its last call
         _futures.follow_collections()
         _syncs.add(self)
+        self.script.syncs.add(self)
         atexit.register(self._exit)
 
     def all_reduce(self, tensor: torch.Tensor, op: Reduction = "sum") -> Work:
@@ -157,10 +158,8 @@ class Sync:
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
-        if setbacks() and not in_backward() and self._has_gone_back():
-            self.send_back()  # or this call would meet a later one of the others', long before any pass compares their places
-        self._last_used = updates()
-        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward()), outputs)
+        self._last_used, shows_settle = updates(), self.script.note_call(self)
+        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
         """Have the backward pass wait for the work as it ends. Outside one, wait now."""
@@ -183,7 +182,8 @@ class Sync:
 
     def carries_a_model(self) -> None:
         """Any failure may now make the script do a whole iteration again."""
-        self._has_model = True
+        count_updates()
+        self._has_model = self.script.has_model = True
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -230,6 +230,8 @@ class Sync:
         If no step is open, waits for the last one and repeats its outcome. With ``async_op`` it returns
         at once, and the Work is complete when the step has committed. Leave its tensors alone until then.
         """
+        # It hides the sync: streaming DiLoCo waited under a millisecond for each (journal/hsdp.md). It is off because
+        # the tensors are provisional meanwhile. Turn it on when there is work to do that does not need them.
         if async_op:
             return self._in_turn(lambda: self._work_of(self._end_last(), []), [], opens=False)
         self._callbacks().wait()
@@ -270,6 +272,7 @@ class Sync:
         Call it after any exception, such as a signal's. An open step aborts. If none is open, one is aborted all the same
         when the exception has come between a model's forward pass and its update, so that every rank does it again. Steps that were already ended run
         their course; the first to fail is put back, and none after it is taken.
+        With no exception in hand, every rank must call it there, or the next step may abort: see _script.py.
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._callbacks().wait()
@@ -277,7 +280,7 @@ class Sync:
         if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
             self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
-        if not self.job.elastic and any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)]):  # ask them all
+        if not self.job.elastic and self._is_interrupted(by_exception):
             self.begin()  # and abort it, or this site alone would go back
         self._end_open(abort="interrupted")
         is_news = self._last is not None and self._last.round == self._round
@@ -288,6 +291,8 @@ class Sync:
             self.resolve()
         self._passes.clear()
         self._recover()
+        if not self.job.elastic:
+            self.script.note_settle(self)
         return self.job.commits + self._pipeline.shared
 
     def send_back(self) -> None:
@@ -302,6 +307,7 @@ class Sync:
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
         atexit.unregister(self._exit)
+        self.script.syncs.discard(self)
         if wait:
             self._callbacks().wait()
         if wait and self._of_forward:
@@ -316,9 +322,9 @@ class Sync:
             self.close()  # leaving would abort the step, and other ranks may still need its results
         self._stop_threads()  # one left inside PyTorch would crash the exit
 
-    def _has_gone_back(self) -> bool:
-        syncs = [sync for sync in list(_syncs) if sync._thread is self._thread]
-        return any([recoverer.has_gone_back() for sync in syncs for recoverer in list(sync.recoverers)])  # ask them all
+    def _is_interrupted(self, by_exception: bool) -> bool:
+        in_a_model = any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
+        return in_a_model or (by_exception and not self.is_partial and self.script.is_between_calls(self))
 
     def _can_go_on(self) -> bool:
         error = self._last and self._last.error
@@ -329,10 +335,12 @@ class Sync:
         if self._completer is not None:
             self._completer.stop(STOP_TIMEOUT)
 
-    def _may_have_talked_to_outsiders(self) -> bool:
-        """If not, an iteration that is done again repeats no call that they would have to answer."""
+    def _can_leave_outsiders_alone(self) -> bool:
+        """Whether an iteration that is done again can be kept from repeating a call that they would have to answer."""
+        if any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values()):
+            return False  # Braid does not see those
         used = [_last_message[0], *(sync._last_used for sync in list(_syncs) if sync is not self and sync._thread is self._thread)]
-        return updates() in used or any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values())
+        return updates() not in used or self.script.keep_to(self, self._setback.spoilt_pass)
 
     def _callbacks(self) -> Callbacks:
         return Callbacks.of(self._thread if in_backward() else caller())
@@ -371,7 +379,7 @@ class Sync:
 
     @uninterrupted
     def _start(
-        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool
+        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool
     ) -> Work:
         joins = watched or self._in_forward is not None
         if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
@@ -381,6 +389,7 @@ class Sync:
         alone = self._open is None and not joins
         attempt = self._new_attempt() if alone else self._open or self._open_attempt()
         operations = [Operation(attempt, collective, ready) for collective in collectives]
+        operations[0].shows_settle = shows_settle
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)
@@ -466,9 +475,9 @@ class Sync:
     def _note_setback(self) -> None:
         """A step has failed, and with it any backward pass that is still watched."""
         self._setback = Setback(True, True, min(self._passes, default=self._setback.spoilt_pass))
-        if self._passes:
-            self.carries_a_model()
-        if self.is_partial and self._has_model and self._may_have_talked_to_outsiders():
+        self.script.note_failure(self)
+        self._has_model |= bool(self._passes)
+        if self.is_partial and self._has_model and not self._can_leave_outsiders_alone():
             self.no_retry = self.no_retry or _PART_OF_THE_WORLD
         self._passes.clear()
 
@@ -602,6 +611,7 @@ class Sync:
             self._wait_until(self._awaited.is_decided)
         if self._open is None or self._open.failing:
             self.commit()
+            self.script.note_end_of_pass(self)
         self._passes.clear()
 
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -77,6 +78,16 @@ func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
 			s.keepCommitting(sole)
 		})
 	}
+}
+
+func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
+	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.stopRelays(0, 0, 1)()
+		s.keepCommitting(sole)
+	})
 }
 
 func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {

@@ -8,6 +8,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | The limit | Now |
 | --- | --- |
 | A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
+| An old process may commit if its site's relays have restarted | [Not while any relay that knew can be reached](bugs/relays-forget-a-successor.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
 | A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of [an elastic job too](bugs/elastic-doubt-outlasts-the-endpoints.md) |
@@ -41,8 +42,13 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
   Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
 - **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives, most of A's at once.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
-  Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting. Half of four or six [is lost in more cases than this](bugs/half-is-lost-needlessly.md).
+  Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting.
 - **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
+- **A sole member is lost if all its relays restart at once, and no other site's can be reached.** In run 1 that is all. In run 2 it was cut off, a successor founded a job beside those relays and ended, and then they restarted.
+  It sees the same in both. With several relays it gives up; that it does so where other sites can be reached is [a known issue](bugs/sole-member-loses-every-relay.md). A site's only relay must be able to restart, so there it goes on, and in run 2 commits after its successor:
+  that is the old process which is believed, above. So is a fixed job's, if the relays of its own site and of every site whose first host has restarted have all forgotten, or cannot be reached. *(Not read by anyone else.)*
+- **Founders wait for a site that has been out of reach since before their relays started, and of which no mark tells.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, the founders' sites lost power,
+  and they have come back behind a partition. They see the same. Taking the site out of the cluster file says which it is. *(Not read by anyone else.)*
 - **A founder waits for a silent host that had a seat in a job of its name, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
 
 These were added later. The one on founders that restart has yet to be read by anyone else.
@@ -58,6 +64,7 @@ These were added later. The one on founders that restart has yet to be read by a
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
 - **Founders that restart begin a second job if no process that they can reach knows of the first:** its remaining first hosts are at sites that they do not list, and are cut off or paused, and every relay that answers, at every site, has restarted since it was told of them.
   All that they see is what they would in a new cluster with idle hosts, where a job must begin. [The younger ends when the two meet](bugs/second-job-behind-a-partition.md).
+  So too if the first is a sole member at their own site, cut off with a minority of its relays, and the rest have restarted since it told them so. If they then restart again, it goes on without hearing of the second.
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).

@@ -1,16 +1,19 @@
 # An elastic job waits for relays that it once did without
 
-**Showed.** An independent check on real processes (`two_one_relay`, `sole_one_relay`, `relaunch_one_relay`, `found_one_relay`, `unlisted_site_down`). All passed before [relays became witnesses](spare-beyond-a-split-lan.md).
+**Showed.** On real processes (`two_one_relay`, `sole_one_relay`, `relaunch_one_relay`, `found_one_relay`). All passed before [relays became witnesses](spare-beyond-a-split-lan.md). [Two more waits are gone](no-founding-while-a-site-is-down.md).
 
 - A sole member with under half of its site's relays commits nothing, and takes no site back. One of two becomes such a member whenever the other restarts.
-- No job is founded at a site with under half of its relays; nor with just half, by a spare or after a crash of the last run of that name.
-- No job is founded while a site of the cluster is down, though the job does not list it.
-- Nor without an idle site whose relays have restarted since it was in a run of that name which closed without `Finished` (`fewer`). The others' marks cannot say that it closed too. Another name avoids this.
+- No job is founded at a site with under half of its relays; nor with just half, by a spare or after a crash of the last run of that name; nor, [after a sole member's crash](relays-forget-a-successor.md), without one that it counted on.
 
-The job, or `Join`'s error, names the relays or the site. Starting them ends the wait, and so does taking them out of the cluster file. While a job waits to be founded, `braid status` shows only what is down.
+The job, or `Join`'s error, names the relays. Starting them ends the wait, and so does taking them out of the cluster file. While a job waits to be founded, `braid status` shows only what is down.
 
-**Cause.** The silent relays may be beside a successor or a predecessor, and the silent site may run the job. The old behaviour gave two jobs there, so the wait is kept.
+**Found by** an independent attempt to break that fix.
 
-**Open.** Where they all fall silent at once, [there is no way round](../limits.md#beyond-any-fix). But sole members and founders count every listed relay, and could use a panel that shrinks as relays die one by one, if marks carried it. That was not tried.
+**Cause.** The silent relays may be beside a successor or a predecessor. The old behaviour gave two jobs there, so the wait is kept.
 
-**Test.** `TestASoleMemberGoesOnAsItsRelaysDieInTurn`, `TestARunIsFoundedAgainBesideARelayThatIsLongDead`, `TestARunOnFewerSitesFollowsOneThatClosed`, `TestAJobIsFoundedWhileAnUnlistedSiteIsDown`.
+**Open.** Where they all fall silent at once, [there is no way round](../limits.md#beyond-any-fix). Two ways to do with fewer, as they die one by one, were worked out and not built.
+A sole member could go on with its panel alone. But the dead relays may start again out of its reach, knowing nothing, and a founder beside them would commit at the same time: a wait would become a wrong answer.
+A founder could do with the panel of any last mark. But then no member's panel may move without its old relays' word, so jobs that have a state would be lost more often, to spare a wait to one that has none.
+Other sites' relays could be the witnesses in both cases, where they can be reached.
+
+**Test.** `TestASoleMemberGoesOnAsItsRelaysDieInTurn`, `TestARunIsFoundedAgainBesideARelayThatIsLongDead`.

@@ -1,12 +1,26 @@
-# A replaced process goes on if the relays have forgotten its successor
+# A replaced process went on if the relays had forgotten its successor
 
-**Showed.** An independent reader, of [what relays remember](spare-beyond-a-split-lan.md). A process is cut off and replaced. Then its successor is cut off too, or ends, and the relays restart. The old process comes back, and commits:
-as the sole member of its elastic job, beside or after the successor's founding; or in a fixed job, from its own past, if every other host has restarted too.
-A sole member needs half of its relays to have forgotten, and a fixed job's host only the first that answers. Where they forgot *before* the successor began, and its clock was behind, the old process may also take its mark for an earlier one.
+**Showed.** A process is cut off and replaced. Then its successor is cut off too, or ends, and the site's relays restart. The old process came back, and committed:
+as the sole member of its elastic job, beside or after the successor's founding; or in a fixed job, from its own past, if every other host had restarted too.
 
-**Cause.** A relay with no mark counts as one that knows of no successor.
+**Found by** an independent reader of [what relays remember](spare-beyond-a-split-lan.md).
 
-**Open.** The old process can see that a relay has a new life, and could count only those that it knew, as half of the members do. With no other member to vouch for new lives, it would then have to give the job up whenever most of its relays restart together, or the only one.
-A failed relay would no longer only delay, and that loss would be far more common than this, so it was not done. A site of many relays could be held to the strict rule at little cost, and that is the next thing to try.
+**Cause.** A relay with no mark counted as one that knows of no successor.
 
-**Test.** `TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`.
+**Fix.** There are three, since the promise that a failed relay only delays leaves different room in each case.
+
+- *A sole member with several relays* counts only lives that have been vouched for. Its mark names its panel, and a founder must have its own mark at all of those at one moment. So one relay that has not restarted is enough,
+  and its answer vouches for the others' new lives. A later founding's mark at any relay stops the member. So does one at the other site's, for one of two members whose own relays have forgotten.
+- *A site of one relay* also leaves a trace of its founding with every other site's. After that relay's restart, a sole member gives those up to 10 s to answer before it commits.
+- *In a fixed job* each first host tells its own relays when a view first commits. Its next process gives the job up (`ErrJobLost`) if it is offered a past without that commit, or an earlier run's. So any restarted site's relays can find the old process out.
+
+[What is left](../limits.md#beyond-any-fix) needs every relay that knew to have restarted, or to be out of reach.
+
+**Tried.** The plain strict rule, of half of the relays in lives that are known, loses the job whenever most of them crash together, or die in turn and are started again. A founder has no state to lose, so it got the larger share.
+Any strict rule for a fixed job makes a restart wait for, or be lost with, relays that it has never needed.
+
+**Cost.** A sole member with several relays is lost (`ErrJobLost`) if all that were alive restart at once: within about two seconds, or while it is cut off. That was 1 seed in 1,350 of the simulator's.
+After a sole member's crash, a founder of that name waits for every relay that was alive in the member's last 10 s, and names them; another name avoids that.
+A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 9.
+
+**Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.

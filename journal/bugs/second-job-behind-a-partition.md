@@ -9,6 +9,6 @@ A mark ends only when its host leaves the job: a relay can be wrong that a proce
 It also names the other members. So where a site's own relays have forgotten, any other site's make the founders wait for all its hosts, unless the job was said to be `Finished`.
 [What is left](../limits.md#beyond-any-fix) takes the restart of every relay that knew.
 
-**Cost.** No elastic job is founded while an unlisted site with hosts cannot be reached, or beside a member of the last job of that name whose endpoint has crashed and not been started again. Nor is one founded without a site that had a seat in an unfinished job of that name, if its relays have restarted and some of its hosts run no agent. `Join` names the site or host, and says what to do.
+**Cost.** No elastic job is founded while an unlisted site with hosts cannot be reached, [unless it is known not to run it](no-founding-while-a-site-is-down.md), or beside a member of the last job of that name whose endpoint has crashed and not been started again. Nor is one founded without a site that had a seat in an unfinished job of that name, if its relays have restarted and some of its hosts run no agent. `Join` names the site or host, and says what to do.
 
 **Test.** `TestFoundersThatRestartBehindAPartitionCommitNothing`, `TestAFounderWaitsWhereItsJobMayBeRunning`, `TestAMendedHostFoundsNothingWhileItsSpareIsAway`, `TestAFounderDoesNotWaitForAHostThatHasLeft`, `TestAFounderDoesNotWaitForASiteOfARunThatWasFinished`, `TestFoundersCommitNothingBesideMembersThatTheirRelaysHaveForgotten`.

@@ -1,0 +1,11 @@
+# A sole member is lost if all its relays restart at once
+
+**Showed.** Elastic seed 213. A job has one member, whose site has several relays. All that are alive restart within about two seconds, or while its first host is cut off. It gets `ErrJobLost`, with its state intact.
+
+**Found by** the simulator, as the cost of [never committing after a successor that the relays have forgotten](relays-forget-a-successor.md), which was worse.
+
+**Cause.** No relay is left that could say whether a founder has taken its place.
+
+**Open.** Where no other site can be reached, [nothing can tell](../limits.md#beyond-any-fix). Elsewhere a sole member could name another site's relays in its mark, and count on them. A founder that follows it would then wait for that site too. That was not built.
+
+**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`.

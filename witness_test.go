@@ -466,6 +466,30 @@ func TestAnOldProcessOfAFixedJobIsToldByARelayThatHasRestarted(t *testing.T) {
 	}
 }
 
+// A host has no connection to a relay outside its circle, so it does not see that one restart.
+func TestAnOldProcessOfAFixedJobStopsThoughNobodySawItsRelayRestart(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			cfg := elasticAt("ab", 0)
+			sites := s.trainAll(cfg)
+			if early {
+				s.stopRelays(1, 0)()
+			}
+			s.keepCommitting(sites...)
+			plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+			s.keepCommitting(successor)
+			if !early {
+				s.stopRelays(1, 0)()
+			}
+			s.keepCommitting(successor)
+			successor.unplug()
+			sites[0].kill()
+			s.train(0, 0, cfg)
+			s.staysOut(sites[1], plug, map[bool]error{true: ErrReplaced, false: ErrJobLost}[early])
+		})
+	}
+}
+
 func TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), true) })
 }

@@ -120,6 +120,8 @@ func TestAFounderNeedsEveryRelayThatASoleMemberCountedOn(t *testing.T) {
 			next := s.train(0, 0, cfg)
 			if !longDead {
 				s.waits(next, "use another name: [2]")
+				s.stopRelays(0, 0, 1)()
+				s.waits(next, "use another name: [2]")
 				resume()
 			}
 			s.keepCommitting(next)
@@ -133,6 +135,19 @@ func TestAFounderNeedsEveryRelayThatASoleMemberCountedOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASoleMemberNeverGoesOnBesideAnotherFoundingsMark(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug, resume := old.unplug(), s.pauseRelay(0, 1)
+		s.stopRelays(0, 0)()
+		s.trainAll(cfg)[0].kill() // it finds no mark, so half will do
+		resume()
+		s.staysOut(old, plug, ErrReplaced)
+	})
 }
 
 func TestOneOfTwoNeverGoesOnAfterAnotherFoundingThatOnlyTheFarRelaysKnowOf(t *testing.T) {

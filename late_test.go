@@ -28,6 +28,7 @@ func TestOneMissedDeadlineCostsOnlyOneLateSite(t *testing.T) {
 				jobs, groups := s.joinAll(JobConfig{MinSites: 2, ExcludeLate: true}, actors...)
 				together(6, func(i int) {
 					step, _ := jobs[i].Begin(s.Context())
+					AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum)
 					if slices.Contains(c.late, i) {
 						time.Sleep(5 * time.Second)
 					} else if op := AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum); c.waits {

@@ -64,7 +64,7 @@ These were added later. The one on founders that restart has yet to be read by a
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
 - **Founders that restart begin a second job if no process that they can reach knows of the first:** its remaining first hosts are at sites that they do not list, and are cut off or paused, and every relay that answers, at every site, has restarted since it was told of them.
   All that they see is what they would in a new cluster with idle hosts, where a job must begin. [The younger ends when the two meet](bugs/second-job-behind-a-partition.md).
-  So too if the first is a sole member at their own site, cut off with a minority of its relays, and the rest have restarted since it told them so. If they then restart again, it goes on without hearing of the second.
+  So too if the first is a sole member at their own site, cut off with up to half of its relays, and the rest have restarted since it told them so. It goes on without hearing of the second if they then restart again, or while it has just half.
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).

@@ -26,8 +26,9 @@ type delegate struct {
 	unasked                   []mesh.Host // see askOn
 	askedOn                   time.Time
 	turns                     int
-	sightedFirst, sightedLast time.Time // see believes
-	succeeds                  bool      // as a founder, it may be taking a live process's place
+	sightedFirst, sightedLast time.Time    // see believes
+	succeeds                  bool         // as a founder, it may be taking a live process's place
+	lastPanel                 mesh.HostSet // and that one may be a sole member, which counts on these relays
 
 	witnesses  witnesses
 	bid        bid

@@ -22,7 +22,7 @@ type lineage struct {
 
 func (l *lineage) hear(n wire.Note) {
 	l.heard = true
-	if n.Round > l.last.Round {
+	if n.Round > l.last.Round || (n.Round == l.last.Round && n.Founding != l.told.Founding) {
 		l.last = n
 	}
 }
@@ -42,7 +42,7 @@ func (m *Member) extendLineage() bool {
 	case l.told.Round == 0:
 	case m.Commits() == l.base:
 		return false
-	case l.view == m.view.id && l.last.Round <= l.told.Round:
+	case l.view == m.view.id && (l.last.Round < l.told.Round || l.last.Founding == l.told.Founding):
 		l.base = m.Commits()
 		return false
 	default:

@@ -23,7 +23,8 @@ import (
 type reign struct {
 	vouched uint64 // the last epoch that is known to have begun before any founder took its place
 	// declared is set once half of its panel have kept a mark that names it. Until then a founder needs only most relays.
-	declared bool
+	declared  bool
+	overtaken uint64 // the highest round of another founding's in its place
 
 	// When the site's only relay last began a new life, and the first inquiry since. That is zero once the other sites have been heard.
 	forgot time.Time
@@ -70,13 +71,9 @@ func (d *delegate) ofAnotherFounding(w witness) bool {
 
 // vouchAgainstFounders takes in the change in what one of this site's relays has said.
 func (d *delegate) vouchAgainstFounders(was, is witness) {
-	if !d.isSole() {
-		return
-	}
 	w := &d.witnesses
-	if d.overtaken(d.ownMark(), was, is) {
-		d.host.Dismiss()
-	} else if d.enough(d.counted(), d.vouches(w.number)) {
+	d.noteOvertaken(d.ownMark(), was, is)
+	if d.isSole() && d.enough(d.counted(), d.vouches(w.number)) {
 		d.reign.vouched, d.reign.declared = max(d.reign.vouched, w.epoch), true
 	}
 }
@@ -94,16 +91,16 @@ func (d *delegate) followTraces(site mesh.Site, was, is witness) {
 	if site == d.host.cfg.Self.Site && is.life != was.life && was.answered() {
 		d.reign.forgot, d.reign.asking = is.heard, d.witnesses.askAgain()
 	}
-	if d.isSole() && d.overtaken(d.trace(), was, is) {
-		d.host.Dismiss()
-	}
+	d.noteOvertaken(d.trace(), was, is)
 }
 
-// overtaken reports whether a relay has just come to keep a later founding's note in place of one of this delegate's.
+// noteOvertaken finds whether a relay has just come to keep a later founding's note in place of one of this delegate's.
 // One that it had when it was first heard may be an earlier founding's, whose clock was ahead.
-func (d *delegate) overtaken(own wire.Note, was, is witness) bool {
+func (d *delegate) noteOvertaken(own wire.Note, was, is witness) {
 	n := is.note(own.Key)
-	return n.Founding != 0 && n.Founding != d.host.record.job && n.Round > own.Round && was.answered() && was.note(own.Key).Founding != n.Founding
+	if n.Founding != 0 && n.Founding != d.host.record.job && was.answered() && was.note(own.Key).Founding != n.Founding {
+		d.reign.overtaken, d.witnesses.rival = max(d.reign.overtaken, n.Round), max(d.witnesses.rival, n.Round)
+	}
 }
 
 // leavesTrace reports whether a site's relays are to be sent it at once.
@@ -134,6 +131,9 @@ func (d *delegate) reviewReign() {
 			d.reign.vouched = max(d.reign.vouched, p.vouchers[s.delegate].acked)
 		}
 		return
+	}
+	if d.reign.overtaken > d.witnesses.mark.Round {
+		e.Dismiss()
 	}
 	if len(d.halfOfOwn().ids) <= 1 {
 		d.reign.vouched = p.epoch
@@ -169,13 +169,18 @@ func (d *delegate) mayAdopt(next record) bool {
 	case len(d.halfOfOwn().ids) > 1:
 		d.awaited = d.lack(d.counted(), d.vouches(d.confirming), purpose+sameLife)
 	}
+	// A founder that found no mark may have left its own at only some relays. So one that has just been away gives them all a moment.
+	if all := d.counted(); !d.awaited.exists() && e.post.now.Sub(e.post.presence.began) < steadyTime {
+		all.need = every
+		d.awaited = d.lack(all, func(w witness) bool { return w.number >= d.confirming }, purpose+" just after an absence")
+	}
 	return !d.awaited.exists() && e.failure == healthy
 }
 
 // panelOfTheLast returns the relays, still in the cluster file, that an earlier sole member in this founder's place may count on.
 func (d *delegate) panelOfTheLast() relays {
 	r := d.halfOfOwn()
-	var all mesh.HostSet
+	all := &d.lastPanel // the relays may forget it while this founder waits
 	for _, w := range d.answers(r) {
 		all.AddAll(mesh.HostSet(w.note(d.ownMark().Key).Panel))
 	}

@@ -51,3 +51,29 @@ func TestOneMissedDeadlineCostsOnlyOneLateSite(t *testing.T) {
 		})
 	}
 }
+
+func TestADeadlineNamesTheSiteThatHasBegunAndComputesTooLong(t *testing.T) {
+	for late := range 8 {
+		onStage(t, 4, 2, func(s *stage) {
+			var actors []*actor
+			for i := range 8 {
+				actors = append(actors, s.boot(mesh.Site(i/2), i%2))
+			}
+			jobs, groups := s.joinAll(JobConfig{}, actors...)
+			together(8, func(i int) {
+				step, _ := jobs[i].Begin(s.Context())
+				sum := func() *Op { return AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum) }
+				_ = sum().Wait(s.Context())
+				if i == late {
+					time.Sleep(5 * time.Second)
+				} else if op := sum(); late%3 == 0 {
+					_ = op.Wait(s.within(time.Second))
+				}
+				var aborted *AbortedError
+				if err := step.Commit(s.within(time.Second)); !errors.As(err, &aborted) || aborted.Site != jobs[late].Sites()[late/2] {
+					s.Errorf("host %d is late, and %d's step ends with %v", late, i, err)
+				}
+			})
+		})
+	}
+}

@@ -333,6 +333,9 @@ func (o *Op) Done() <-chan struct{} {
 // until the step commits. Otherwise it returns what was wrong with the call, or
 // the step's error as [Step.Commit] would. If ctx ends first, the step aborts.
 func (o *Op) Wait(ctx context.Context) error {
+	if o.core != nil {
+		o.step.job.endpoint.driver.Do(o.core.Block)
+	}
 	select {
 	case <-o.Done():
 	case <-ctx.Done():

@@ -30,3 +30,11 @@ func (o *Op) Await(now time.Time) {
 		s.job.settle(now)
 	}
 }
+
+// Block says that the caller of a fixed job waits for the result. Until it has that, it is not the one that is late.
+func (o *Op) Block(now time.Time) {
+	if s := o.step; !o.complete && s.job.elastic == nil {
+		s.blocker = o
+		s.job.settle(now)
+	}
+}

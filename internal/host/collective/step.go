@@ -31,6 +31,7 @@ type Step struct {
 	sealed, voted bool
 	watched       bool // this host's caller waits for a result before the commit
 	awaited       bool // or has asked for one that was not there
+	blocker       *Op  // in a fixed job, the last that it has waited for
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
@@ -235,6 +236,8 @@ func (s *Step) advance(now time.Time) {
 		s.job.ledger.Vote(now, s.number, s.digest)
 	} else if e := s.job.elastic; e != nil && s.job.cfg.ExcludeLate && s.callerWaits() {
 		e.ledger.Await(now, s.number)
+	} else if member, fixed := s.job.ledger.(*commit.Member); fixed && !s.voted {
+		member.Await(now, s.number, s.sealed || (s.blocker != nil && !s.blocker.complete))
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	absent         // silent or restarted
 	working
 	finished
-	waiting // only in an elastic job: it has not finished, but its caller is not what it waits for
+	waiting // it has not finished, but its caller is not what it waits for
 )
 
 // suspicion orders the stages from the most to blame.
@@ -37,6 +37,13 @@ func (s stage) fault(h mesh.Host) Fault {
 		return hostFault(h, Late, "has not finished the step")
 	}
 	return Fault{h.Site, Late, "the sites have not agreed yet"}
+}
+
+// Await says whether this host's caller is waiting for the step, so that a deadline is put down to one that is not.
+func (m *Member) Await(now time.Time, step uint64, waiting bool) {
+	if m.round.own.waiting != waiting {
+		m.act(now, step, func(s *stepState) { s.waiting = waiting })
+	}
 }
 
 // Suspect returns whom the job is waiting for: a host that is silent or has

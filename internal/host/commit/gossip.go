@@ -244,6 +244,8 @@ func (m *Member) gossipWide() {
 		r.complaint, r.missed, r.acceptor = s.complaint, s.missed, s.acceptor
 		if s.acceptor.led() {
 			r.voters = s.voters // any sooner, each vote would cost a message between every two sites
+		} else if s.stage == waiting && m.now.Sub(m.round.openedAt) < m.cfg.quietTime() {
+			r.stage = working // and so would this, in every step
 		}
 	} else if m.siteReady() {
 		r.ready, r.roster, r.proposal = true, m.rosterHash(), m.proposal().id

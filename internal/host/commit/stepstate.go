@@ -9,7 +9,7 @@ import (
 // stepState is what a host, or a whole site, has done in the open step. Both kinds of job have it.
 type stepState struct {
 	opened, voted, expired bool
-	watched, waiting       bool // only in an elastic job
+	watched, waiting       bool // the first only in an elastic job
 	digest                 Digest
 	complaint              Fault
 }

@@ -232,7 +232,6 @@ func (g *Group) StateWanted() bool {
 	defer j.endpoint.driver.Unlock()
 	elastic := j.core.Elastic()
 	if elastic == nil || !elastic.StateWanted(g.number) {
-		delete(j.wanted, g.number)
 		return false
 	}
 	j.wanted[g.number] = elastic.Applied()

@@ -64,6 +64,25 @@ func TestASiteThatJoinsAJobWhichThenEndsIsTold(t *testing.T) {
 	}
 }
 
+func TestAskingMeanwhileDoesNotMakeAnOldStateNew(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		_, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
+		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
+		_, _ = late.Group(0)
+		go late.CatchUp(s.within(time.Minute))
+		stepUntil := func(wanted bool) {
+			for g := groups[0]; g.StateWanted() != wanted; _ = g.AllReduce(s.Context(), nil, nil, I64, Sum) {
+				time.Sleep(time.Second)
+			}
+		}
+		stepUntil(true)
+		stepUntil(false)
+		if groups[0].ShareState([]byte("stale")) == nil {
+			s.Error("a state that was wanted steps ago is taken for the present one")
+		}
+	})
+}
+
 func TestAStateThatWasWantedStepsAgoIsRefused(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))

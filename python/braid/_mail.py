@@ -28,6 +28,7 @@ _HEAD = struct.Struct("<qqqq")  # the group, the sender's rank in it, the tag, a
 # of its address follow as the group says; or it has ended it, and will dial again.
 _BEGIN, _END = -1, -2
 _PROBE_EVERY = 2.0  # seconds
+_UNANSWERED = 5.0  # seconds for which a dial has waited, before it is put down to a rank that is known to have gone
 _NAME = 32  # bytes
 _READING, _UNKNOWN, _MOVING = b"r", b"u", b"m"  # all that a receiver says
 
@@ -39,6 +40,7 @@ class Delivery:
     group: int
     peer: int | None  # None until a receive from anyone has found its sender
     tag: int
+    address: str  # of the peer's mailbox, if that is known
     take: Callable[[Bytes], None] | None = None  # where a receive puts the bytes
     done: bool = False
     error: Exception | None = None
@@ -88,11 +90,13 @@ class Mailbox:
         self._routes: dict[str, _Route] = {}
         self._sends: set[Delivery] = set()  # that are not done
         self._origins: dict[bytes, _Origin] = {}
+        self._dials: dict[object, tuple[str, float]] = {}  # that are under way: to which address, and since when
         self._closed = False
-        self._lock = threading.Lock()  # for the next six, and to give a route its stream
+        self._lock = threading.Lock()  # for the next seven, and to give a route its stream
         self._arrived: list[_Message] = []
         self._awaited: list[Delivery] = []
         self._gone: set[tuple[int, int]] = set()  # groups and senders
+        self._strangers: set[str] = set()  # the addresses that _await_first_stream is watching
         self._reading: dict[socket.socket, bytes] = {}  # with the name of the origin
         self._moving = True  # to the next agent, or the first
         self._stranded: Exception | None = None  # why it could not
@@ -107,23 +111,38 @@ class Mailbox:
         with self._lock:
             if address not in self._routes:
                 self._routes[address] = _Route(address, Worker("braid-send"))
-        delivery, route = Delivery(group, peer, tag), self._routes[address]
+        delivery, route = Delivery(group, peer, tag, address), self._routes[address]
         self._sends.add(delivery)
         route.writer.submit(self._write, delivery, sender, route, data)
         return delivery
 
     @uninterrupted
-    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None]) -> Delivery:
-        delivery = Delivery(group, peer, tag, take)
+    def receive(self, group: int, peer: int | None, tag: int, take: Callable[[Bytes], None], address: str = "") -> Delivery:
+        """With the peer's ``address``, it fails even if that peer goes before its first message."""
+        delivery = Delivery(group, peer, tag, address, take)
         with self._lock:
             self._awaited.append(delivery)
             self._match()
+            if address and address not in self._strangers and address[:_NAME].encode() not in self._origins:
+                self._strangers.add(address)
+                threading.Thread(target=self._await_first_stream, args=[address], name="braid-probe", daemon=True).start()
         return delivery
 
-    def wait(self, delivery: Delivery, timeout: float) -> None:
-        """Return once it is done, or raise. A receive that has timed out takes no later message."""
-        if not self.changes.wait(lambda: delivery.done, timeout):
-            self._give_up(delivery, timeout)
+    def wait(self, delivery: Delivery, timeout: float, who_has_gone: Callable[[], str] = str) -> None:
+        """Return once it is done, or raise. A receive that has failed takes no later message.
+
+        A dial is never refused if the peer's agent has ended too. Then only the caller can know that it has gone.
+        """
+        end = time.monotonic() + timeout
+        while not self.changes.wait(lambda: delivery.done, min(end - time.monotonic(), _PROBE_EVERY)):
+            peer, now = "any rank" if delivery.peer is None else f"rank {delivery.peer}", time.monotonic()
+            unanswered = any(to == delivery.address and now - since > _UNANSWERED for to, since in list(self._dials.values()))
+            if now >= end:
+                late = f"Timed out after {timeout:g} s on a message with tag {delivery.tag}, to or from {peer}"
+                self._give_up(delivery, f"{late}: check that each send has a recv with the same tag")
+            elif unanswered and (who := who_has_gone()):
+                self._sends.discard(delivery)
+                self._give_up(delivery, f"{peer} cannot be reached, and {who}")
         if delivery.error is not None:
             raise delivery.error
 
@@ -139,14 +158,12 @@ class Mailbox:
         self._connection.close()
 
     @uninterrupted
-    def _give_up(self, delivery: Delivery, timeout: float) -> None:
+    def _give_up(self, delivery: Delivery, why: str) -> None:
         with self._lock:
             if delivery in self._awaited:
                 self._awaited.remove(delivery)
             if not delivery.done:
-                peer = "any rank" if delivery.peer is None else f"rank {delivery.peer}"
-                late = f"Timed out after {timeout:g} s on a message with tag {delivery.tag}, to or from {peer}"
-                self._finish(delivery, BraidError(f"{late}: check that each send has a recv with the same tag"))
+                self._finish(delivery, BraidError(why))
 
     def _finish(self, delivery: Delivery, error: Exception | None = None) -> None:
         delivery.error = delivery.error or error
@@ -176,9 +193,9 @@ class Mailbox:
         self.changes.wait(lambda: not self._moving or self._closed)
         if self._stranded or self._closed:
             raise self._stranded or AgentError("the mailbox is closed")
-        (name, port), connection = route.address.split("@"), self._connection
+        name, connection = route.address[:_NAME], self._connection
         try:
-            stream = _open(connection, "dial", address=port, greets=True)
+            stream = self._call(connection, route.address)
         except AgentError:
             if self._moving or connection is not self._connection:
                 return
@@ -198,6 +215,14 @@ class Mailbox:
         stream.sendall(_HEAD.pack(len(self.address), 0, route.dialled, _BEGIN) + self.address.encode(), socket.MSG_NOSIGNAL)
         route.dialled += 1
         threading.Thread(target=self._watch, args=[route, stream], name="braid-watch", daemon=True).start()
+
+    def _call(self, connection: Connection, address: str) -> socket.socket:
+        dial = object()
+        self._dials[dial] = address, time.monotonic()
+        try:
+            return _open(connection, "dial", address=address.partition("@")[2], greets=True)
+        finally:
+            del self._dials[dial]
 
     def _watch(self, route: _Route, stream: socket.socket) -> None:
         with suppress(OSError):
@@ -294,17 +319,35 @@ class Mailbox:
 
     def _await_next_stream(self, origin: _Origin, number: int, address: str) -> None:
         """Between two streams, only a dial can show that their sender has gone."""
-        name, port = address.split("@")
         while not self.changes.wait(lambda: self._closed or origin.gone or origin.ended != number, _PROBE_EVERY):
-            if name.encode() in list(self._reading.values()):
-                continue
-            try:
-                _open(self._connection, "dial", address=port, greets=True).close()
-            except AgentError:
-                pass  # this mailbox is moving
-            except BraidError:
-                if origin.ended == number and name.encode() not in list(self._reading.values()):
-                    self._mourn(origin)
+            if self._has_gone(address) and origin.ended == number:
+                self._mourn(origin)
+
+    def _await_first_stream(self, address: str) -> None:
+        """So it is before the first, for as long as a receive waits."""
+        name = address[:_NAME].encode()
+        while True:
+            self.changes.wait(lambda: self._closed or name in self._origins, _PROBE_EVERY)
+            gone = not self._closed and name not in self._origins and self._has_gone(address)
+            with self._lock:
+                awaited = {(d.group, d.peer) for d in self._awaited if d.address == address}
+                if self._closed or name in self._origins or not awaited:
+                    return self._strangers.remove(address)
+                if gone:
+                    self._gone |= awaited
+                    self._match()
+
+    def _has_gone(self, address: str) -> bool:
+        """Whether a mailbox has, and all that it sent has been read."""
+        name = address[:_NAME].encode()
+        try:
+            if name not in list(self._reading.values()):
+                self._call(self._connection, address).close()
+        except AgentError:
+            pass  # this mailbox is moving
+        except BraidError:
+            return name not in list(self._reading.values())
+        return False
 
     def _read_messages(self, stream: socket.socket, origin: _Origin, number: int) -> None:
         with suppress(OSError, EOFError):
@@ -335,7 +378,7 @@ class Mailbox:
                 self._arrived.remove(message)
                 self._awaited.remove(delivery)
                 self._hand_over(message, delivery)
-            elif (delivery.group, delivery.peer) in self._gone:
+            elif (delivery.group, delivery.peer) in self._gone or self._origins.get(delivery.address[:_NAME].encode(), _Origin()).gone:
                 self._awaited.remove(delivery)
                 self._finish(delivery, BraidError(f"rank {delivery.peer} has gone without sending tag {delivery.tag}"))
 

@@ -94,7 +94,10 @@ func (a *agent) carryIn(socket net.Conn, stream *braid.Conn) {
 	}
 	defer closeBoth()
 	defer context.AfterFunc(a.ctx, closeBoth)()
-	go io.Copy(stream, socket)
+	go func() {
+		io.Copy(stream, socket)
+		stream.CloseWrite() // or a dialler would wait for the answer of a rank that has died
+	}()
 	io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
 }
 

@@ -212,11 +212,17 @@ class Layout:
     def _watch_for_departures(self, ranks: Sequence[int], job: Job, joining: Future[Job]) -> None:
         """A rank that is not among these may leave. One that is may have joined first, and the news of that be on its way."""
         while not wait([joining], _ROUND).done:
-            with suppress(AgentError):  # the world may have been closed, and otherwise the join will tell
-                who = job._who_has_gone(_ROUND)
-                is_missed = who.endswith(" died") or (who and any(who == f"{self._name_of(rank)} left" for rank in ranks))
-                if is_missed and not wait([joining], _LAST_JOIN).done:
-                    raise JobLostError(f"{who} before all had made a process group: launch every site again, from a checkpoint")
+            who = self.missed(ranks, job)
+            if who and not wait([joining], _LAST_JOIN).done:
+                raise JobLostError(f"{who} before all had made a process group: launch every site again, from a checkpoint")
+
+    def missed(self, ranks: Sequence[int], job: Job) -> str:
+        """What this group's job knows of a rank that has died, or of one of these that has left."""
+        with suppress(AgentError):  # the group may have been closed, and otherwise the call that waits will tell
+            who = job._who_has_gone(_ROUND)
+            if who.endswith(" died") or (who and any(who == f"{self._name_of(rank)} left" for rank in ranks)):
+                return who
+        return ""
 
     def _name_of(self, rank: int) -> str:
         return f"local rank {self._local_rank(rank)} of {self.cards[rank].site}/{self.cards[rank].host}"

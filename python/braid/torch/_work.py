@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from datetime import timedelta
-from typing import TYPE_CHECKING, Sequence
+from typing import TYPE_CHECKING, Callable, Sequence
 
 import torch
 
@@ -93,12 +93,13 @@ class Work(_compat.Work):
 class MessageWork(_compat.Work):
     """One send or receive."""
 
-    def __init__(self, mailbox: Mailbox, delivery: Delivery, tensor: Tensor, timeout: float) -> None:
+    def __init__(self, mailbox: Mailbox, delivery: Delivery, tensor: Tensor, timeout: float, who_has_gone: Callable[[], str]) -> None:
         super().__init__()
         self._mailbox, self._delivery, self._tensor, self._timeout = mailbox, delivery, tensor, timeout
+        self._who_has_gone = who_has_gone
 
     def wait(self, timeout: timedelta | None = None) -> bool:
-        self._mailbox.wait(self._delivery, _seconds(timeout) or self._timeout)
+        self._mailbox.wait(self._delivery, _seconds(timeout) or self._timeout, self._who_has_gone)
         return True
 
     def is_completed(self) -> bool:

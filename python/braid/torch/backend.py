@@ -19,6 +19,7 @@ import torch.distributed as dist
 
 from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
+from .._mail import Delivery
 from ..errors import BraidError
 from . import _collectives, _compat, _ddp, _loaded
 from ._calls import Calls, reduction_in
@@ -240,7 +241,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._note_message("send", peer, tag)
         data = raw(flatten([tensor]).cpu()).numpy()
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
-        return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds())
+        return self._work_of(delivery, tensor)
 
     def recv(self, tensors: Any, peer: int | None, tag: int = 0) -> MessageWork:
         tensor = _only(tensors)
@@ -255,7 +256,14 @@ class BraidProcessGroup(_compat.ProcessGroup):
             with Streams().after(ready):
                 tensor.data.copy_(tensor_of(data, tensor.dtype).view(tensor.shape))
 
-        return MessageWork(self._mailbox, self._mailbox.receive(self._number, peer, tag, take), tensor, self.timeout.total_seconds())
+        address = "" if peer is None else self.layout.cards[peer].address
+        return self._work_of(self._mailbox.receive(self._number, peer, tag, take, address), tensor)
+
+    def _work_of(self, delivery: Delivery, tensor: Tensor) -> MessageWork:
+        def who_has_gone() -> str:
+            return self.layout.missed([delivery.peer], self.sync.job)
+
+        return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
 
     def _note_message(self, *kind: object) -> None:
         note_message()

@@ -79,6 +79,9 @@ func (o *Outlet) State() lane.State { return o.state }
 // Capacity returns the bytes a second that the lane's part of the link carries.
 func (o *Outlet) Capacity() float64 { return cmp.Or(o.pace.Capacity, mesh.AssumedCapacity) }
 
+// Crawls reports whether a chunk takes the lane seconds.
+func (o *Outlet) Crawls() bool { return o.Capacity() < access.Crawl }
+
 func (o *Outlet) wait() time.Duration {
 	return time.Duration(float64(o.queued) / o.Capacity() * float64(time.Second))
 }
@@ -196,8 +199,13 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	return f
 }
 
-// Return implements lane.Source.
+// Return implements lane.Source. Where the link crawls, a chunk goes back to its source,
+// which knows which one is needed first. On another lane it would only slow that one.
 func (o *Outlet) Return(now time.Time, f *wire.Frame) {
+	if f.Class() != wire.Control && o.Crawls() {
+		o.relay.drop(now, f, Congested)
+		return
+	}
 	f.Set(wire.Again)
 	o.relay.forward(now, f)
 }

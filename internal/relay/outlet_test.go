@@ -63,3 +63,14 @@ func TestTheOldestChunkKeepsItsPlaceAtASlowLane(t *testing.T) {
 		t.Errorf("it kept chunk %d, and bounced %d", kept.Dest().ID, r.ports[Host].got[wire.KindBounce])
 	}
 }
+
+func TestAChunkThatACrawlingLaneGivesBackGoesToItsSource(t *testing.T) {
+	r := newRig(t)
+	r.FromClient(r.now, r.clients[Host], wire.Seal(wire.Header{Class: wire.Bulk, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: 1}, chunkData))
+	o := r.Outlet(2)
+	o.pace.Capacity = 10e3
+	o.Return(r.now, o.Next(r.now, false))
+	if bounced := r.ports[Host].got[wire.KindBounce]; bounced != 1 || o.queued > 0 {
+		t.Errorf("it bounced %d, and holds %d bytes", bounced, o.queued)
+	}
+}

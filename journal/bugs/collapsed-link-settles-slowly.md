@@ -1,9 +1,19 @@
-# A link that collapses behind a very deep buffer takes minutes to settle
+# A link that collapses behind a very deep buffer takes over a minute to settle
 
-**Showed.** An independent check of [the fix for such links](slow-link-with-a-very-deep-buffer.md). At 10 kB/s, with a buffer of 30 s and several relays, a stream can get nothing for a minute or two, and then gets most of the link.
+**Showed.** At 10 kB/s, with a buffer of 30 s and 16 relays a site, a stream got nothing for up to five minutes, and then most of the link.
 
-**Cause.** The buffer must drain before any lane is answered, which takes most of a minute. Lanes then come up one by one, each takes a chunk, and so each chunk takes several times as long and they arrive out of order.
+**Found by** an independent attempt to break [the fix for such links](slow-link-with-a-very-deep-buffer.md).
 
-**Open.** Keeping a host to the trunk's first lane shortened that, and did not end it.
+**Cause.** Braid kept filling the buffer: with pings every 25 ms, with each new lane's search for the MTU, with tries of a doubted size, and after a probe whose first two packets passed for 190 kB/s.
+And [the lanes shared the link](slow-lanes-share-and-starve.md).
 
-**Test.** `TestACollapsedLinkCarriesSomethingEveryMinute`, which is expected to fail.
+**Fix, in part.** Pings and tries slow down as the round trip grows beyond half a second, a lane that meets a long queue searches for no MTU, and a probe shows a link to be faster only once six packets are in.
+The longest wait in 18 worlds fell from 297 s to about 90.
+
+**Cost.** A lane whose round trip is over a second keeps packets of 1,200 bytes. One of over half a second notices a dead partner later, by as much as it is over, up to 4 s.
+
+**Open.** What is in flight at the collapse still fills the buffer. A partner is given up after 6 s, so no lane works until that has nearly drained, which takes up to a minute, since each old ping is answered.
+Chunks that arrive meanwhile cannot be acknowledged, and cross again.
+
+**Test.** `TestACollapsedLinkCarriesSomethingEveryMinute`, which is expected to fail. For the fixed part, `TestIdleLanesDoNotFillACollapsedLink`, `TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear`
+and `TestTheFirstPacketsOfAProbeDoNotShowALinkToBeFast`.

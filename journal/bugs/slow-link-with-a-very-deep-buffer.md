@@ -2,6 +2,8 @@
 
 **Showed.** An independent check let a link fall to 10 kB/s with a buffer of 120 kB each way. With four relays a site, 65 kB arrived in five minutes. Another found the same with 15 kB/s, 3 s and one direction.
 
+**Found by** an independent attempt to break the fix for [slow links](slow-links-drown.md).
+
 **Cause.** Several.
 - Once the buffer is full, a round trip outlasts the lanes, so no news came and the link was still believed fast. New lanes filled it again, and their pings kept it from draining.
 - The answers to the fast direction's pings filled the slow one.
@@ -14,6 +16,6 @@ Holding on to a slow lane's least delay, and probing it more seldom, gained noth
 
 **Cost.** A route that grows a second longer makes its link start again too, and after 10 s with no lane a fast link is not probed for 10 s. UDP that returns after a lane began without it is noticed in up to 2 s.
 Under 28 kB/s the loss of a relay stops a stream for 25 s, where it took 10.
-A collapsed link still [takes minutes to settle](collapsed-link-settles-slowly.md), and with 16 relays a stream then has from a tenth to three quarters of it.
+A collapsed link still [takes over a minute to settle](collapsed-link-settles-slowly.md).
 
 **Test.** `TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks`, `TestACollapseOfOneDirectionLeavesChunksRoom`, `TestTheOldestChunkKeepsItsPlaceAtASlowLane`.

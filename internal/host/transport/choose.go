@@ -37,7 +37,7 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) way {
 	if !m.hurried() && m.Mode == Planned && len(r.planned) > 0 && !slices.ContainsFunc(r.planned, closed) {
 		return way{}
 	}
-	if w, room := t.surest(m.peer, r, m.Class); m.hurried() || (w.path.askWindow(now) && room) {
+	if w, room := t.surest(m.peer, r, m.Class); (m.hurried() && m.fits(w.path)) || (w.path.askWindow(now) && room) {
 		return w
 	}
 	return way{}
@@ -51,12 +51,7 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 	m := q.messages[0]
 	switch {
 	case m.hurried():
-		p := r.shortest
-		if m.failures >= distrustAfter {
-			p = r.other(m.failures - distrustAfter)
-		}
-		relay, _ := t.first(p, m)
-		return p, relay
+		return t.chooseInHaste(r, m)
 	case m.Mode == Planned && len(r.planned) > 0:
 		return t.choosePlanned(now, r, q)
 	}
@@ -70,6 +65,24 @@ func (t *Transport) choosePath(now time.Time, r *route, q *queue) (*path, *acces
 	}
 	return t.chooseDetour(now, r, q)
 }
+
+// chooseInHaste chooses for a message that is hurried.
+func (t *Transport) chooseInHaste(r *route, m *Message) (*path, *access.Relay) {
+	for n := range len(r.detours) + 1 {
+		p := r.shortest
+		if m.failures >= distrustAfter {
+			p = r.other(m.failures - distrustAfter + n)
+		}
+		if m.fits(p) {
+			relay, _ := t.first(p, m)
+			return p, relay
+		}
+	}
+	return nil, nil
+}
+
+// fits reports whether even a hurried message may take a path.
+func (m *Message) fits(p *path) bool { return m.Class == wire.Control || !p.brimful() }
 
 // first returns the relay that should take m along p, and whether it has room. A message
 // avoids the relays that have failed it, but turns to a sick one only when it has failed many times.

@@ -21,6 +21,8 @@ const (
 	jamTime   = 500 * time.Millisecond
 	// After this long unused, a path's window starts again from the plan.
 	windowLife = time.Second
+	// mostAhead is what the least window takes a path that crawls.
+	mostAhead = 4 * time.Second
 	// controlAhead is a packet, which is the least that a control message may wait for.
 	controlAhead = 1500
 )
@@ -100,7 +102,13 @@ func (p *path) clear() bool {
 }
 
 // crawls reports whether one chunk takes the path seconds.
-func (p *path) crawls() bool { return p.capacity < wire.ChunkSize/2 }
+func (p *path) crawls() bool { return p.capacity < access.Crawl }
+
+// brimful reports whether the path has seconds of chunks to carry already. More would go to
+// other lanes, which share the link, so that none arrived for minutes.
+func (p *path) brimful() bool {
+	return p.inFlight >= minWindow && seconds(float64(p.inFlight)/p.capacity) >= mostAhead+p.rtt
+}
 
 // shuns reports whether the path's first lane from a relay is one to avoid.
 func (p *path) shuns(r *access.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
@@ -110,7 +118,7 @@ func (p *path) askWindow(now time.Time) bool {
 	if p.inFlight == 0 && now.Sub(p.used) > windowLife {
 		p.window = p.firstWindow()
 	}
-	if float64(p.inFlight) < p.window {
+	if float64(p.inFlight) < p.window && !p.brimful() {
 		return true
 	}
 	p.limited = now

@@ -170,3 +170,20 @@ func TestALinkThatRecoversAtRestIsFoundTo(t *testing.T) {
 	s.until("it is believed fast", func() bool { return s.hostAt[0][0].process.host.core.Access.Table[0].Links[1].Capacity > 200e3 })
 	s.end()
 }
+
+// Chunks that several lanes hold share the link, so that none arrives for a minute.
+func TestAStreamHasAQuarterOfALinkThatHasCollapsedUnderIt(t *testing.T) {
+	heavy(t)
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			t.Parallel()
+			s := beginFrom(t, seed+1, cluster(2, 16, 1))
+			f := s.oneWay(s.hostAt[0][0], s.hostAt[1][0], endless)
+			s.wait(2 * time.Second)
+			s.links[0][1].linkSpec, s.links[1][0].linkSpec = slowLink(10e3), slowLink(10e3)
+			s.wait(30 * time.Second)
+			rate := s.rateOf(f, time.Minute)
+			s.expect(rate > 10e3/4, "the stream has %.0f bytes a second", rate)
+		})
+	}
+}

@@ -23,6 +23,8 @@ const (
 	// QueueTime is the work that all clients together keep queued at a lane:
 	// enough to ride out their scheduling, little enough to choose paths late.
 	QueueTime = 25 * time.Millisecond
+	// Crawl is the bytes a second below which one chunk takes a link seconds.
+	Crawl = wire.ChunkSize / 2
 	// maxQueue is less than that on a lane of over 2.7 Gbit/s. It is half of what a relay
 	// holds for a lane, because a compressed chunk takes a whole buffer there.
 	maxQueue = 8 << 20

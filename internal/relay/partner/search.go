@@ -28,7 +28,7 @@ const (
 	// Once all have proved to be alone, each has a longTurn.
 	longTurn = 20 * time.Second
 	// A change of partner sends again all that is in flight, so a stand-in is left only
-	// between steps, unless there has been no such lull for lullPatience.
+	// between steps, unless there has been no such lull for lullPatience. A lane that crawls has more to lose, and nothing to gain.
 	lullPatience = 30 * time.Second
 	// CheckEvery is how often one end looks at its lane, and the other at whether it is alone.
 	CheckEvery = 500 * time.Millisecond
@@ -47,6 +47,8 @@ type Site[R comparable] interface {
 	Sought(R) bool
 	// Busy reports whether any site has work.
 	Busy() bool
+	// Crawls reports whether a chunk takes the lane seconds.
+	Crawls() bool
 	// Call starts calling one. Search.Heard or Search.Ended must follow in bounded time.
 	Call(R) Call
 }
@@ -259,7 +261,7 @@ func (s *Search[R]) others(all []R, i int) []R {
 // awaitsLull reports whether the partner is a sound stand-in that has work just now.
 func (s *Search[R]) awaitsLull(now time.Time) bool {
 	p := s.partner
-	return p != nil && now.Sub(p.since) < lullPatience && s.site.Busy() && p.call.LaneUp() &&
+	return p != nil && (now.Sub(p.since) < lullPatience || s.site.Crawls()) && s.site.Busy() && p.call.LaneUp() &&
 		!p.alone && !s.site.Sick(p.relay) && slices.Contains(s.site.Candidates(), p.relay) &&
 		(s.site.Sought(p.relay) || !slices.ContainsFunc(s.site.Candidates(), s.site.Sought))
 }

@@ -19,6 +19,7 @@ type script struct {
 	log        []string
 	laneDown   bool
 	busy       bool
+	crawls     bool
 }
 
 type call struct {
@@ -52,6 +53,8 @@ func (*script) Promising(string) bool { return true }
 func (*script) Sought(string) bool { return false }
 
 func (s *script) Busy() bool { return s.busy }
+
+func (s *script) Crawls() bool { return s.crawls }
 
 func (s *script) Candidates() []string { return s.relays }
 
@@ -256,4 +259,13 @@ func TestGreeterTellsAtOnceAndThenOnlyChanges(t *testing.T) {
 	if !slices.Equal(told, []bool{true, false, true, false, true}) {
 		t.Fatal(told)
 	}
+}
+
+func TestAStandInThatCrawlsIsLeftOnlyInALull(t *testing.T) {
+	s := paired(t, "b", "a", "b")
+	s.busy, s.crawls = true, true
+	s.wait(2*lullPatience + time.Second)
+	s.busy = false
+	s.wait(ReturnEvery)
+	s.expect("1m2s call a")
 }

@@ -103,6 +103,12 @@ func (p *pairing) Busy() bool {
 	return p.relay.core.Table(now).Busy()
 }
 
+func (p *pairing) Crawls() bool {
+	p.relay.driver.Lock()
+	defer p.relay.driver.Unlock()
+	return p.outlet.Crawls()
+}
+
 func (p *pairing) Call(to config.Relay) partner.Call {
 	c := &call{pairing: p, with: to}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -250,3 +250,16 @@ func TestANewLeadStartsFromTheTable(t *gotest.T) {
 		t.Errorf("it had %.2f of the link, and lost %.0f bytes", share, f.lost)
 	}
 }
+
+func TestTheFirstPacketsOfAProbeDoNotShowALinkToBeFast(t *gotest.T) {
+	l := NewLink(mesh.Link{Capacity: 10e3}, new(Budget))
+	l.probe.Probe = l.laterProbe()
+	l.probe.Slot = 2
+	l.history.advance(2)
+	l.history.at(1).Slot = mesh.Slot{Number: 1, Sent: 1200, Timed: true, Queue: 90 * ms, Early: 8 * ms}
+	l.history.at(2).Slot = mesh.Slot{Number: 2, Sent: 1200, Timed: true, Queue: 90 * ms, Early: 23 * ms}
+	l.learnProbe(l.history.at(2))
+	if l.capacity > 20e3 {
+		t.Errorf("two packets have made it %.0f bytes a second", l.capacity)
+	}
+}

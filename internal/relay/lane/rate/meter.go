@@ -40,7 +40,7 @@ type Meter struct {
 	roundTrip     time.Duration // smoothed, queues included
 	queue         time.Duration
 	stalled       bool
-	delay         time.Duration // of the last packet
+	delay, trip   time.Duration // of the last packet
 
 	loss, packets float64
 	lostLast      bool
@@ -176,7 +176,7 @@ func (m *Meter) Time(now, sent, arrived time.Duration) {
 	} else {
 		m.stalled = queue > m.queue+stallTime
 	}
-	m.delay = delay
+	m.delay, m.trip = delay, trip
 	if !m.stalled {
 		m.queue = queue
 		early := mesh.SlotTime - (sent+m.clock)%mesh.SlotTime
@@ -223,6 +223,12 @@ func (m *Meter) Queue() time.Duration { return m.queue }
 
 // Swamped reports whether that was far longer than the rate control ever lets a queue grow.
 func (m *Meter) Swamped() bool { return m.queue > 3*stallTime }
+
+// Bloated reports whether the last answer took so long that a buffer must be full. A new lane cannot tell that from its least delay.
+func (m *Meter) Bloated() bool { return m.trip > min(m.RTT()+3*stallTime, bloatTime) }
+
+// PingRest returns the least time between any two pings. Unless that grew with the round trip, they alone would fill a collapsed link's buffer.
+func (m *Meter) PingRest() time.Duration { return max(m.trip-bloatTime/2, 0) / 2 }
 
 // Loss returns the share of packets to provide parity for.
 func (m *Meter) Loss() float64 { return m.pace.Loss }

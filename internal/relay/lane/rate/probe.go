@@ -155,6 +155,7 @@ func (l *Link) learnProbe(s *slot) {
 	switch {
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
 		l.setCapacity(l.capacity / (firstGain * firstGain))
+	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue
 	case !filled: // so this is only the least that it carries
 		l.setCapacity(max(l.capacity, rate))
 	case l.mode == starting:

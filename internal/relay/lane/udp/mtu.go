@@ -53,16 +53,16 @@ type mtuSearch struct {
 
 	// At minPacket there is no smaller size to fall back on.
 	choking struct {
-		size, lost int // the largest packet lost since one as large arrived, and how many like it
+		size, lost int // the last large packet that was lost, and how many have been since one as large arrived
 		since      time.Duration
 	}
 	choked bool // the lane must stay down until a packet of minPacket arrives
 }
 
-// probe returns the size of a packet to try now, or 0.
-func (m *mtuSearch) probe(now, rtt time.Duration, jumbo, slow bool) int {
+// probe returns the size of a packet to try now, or 0. gap is how often the link can bear one.
+func (m *mtuSearch) probe(now, rtt, gap time.Duration, jumbo, slow bool) int {
 	if m.doubted > 0 && now >= m.retry {
-		m.retry = now + doubtEvery
+		m.retry = now + max(doubtEvery, gap)
 		return m.size
 	}
 	if slow {
@@ -135,7 +135,7 @@ func (m *mtuSearch) watchForChoking(now time.Duration, size int, arrived, probe 
 		if c.lost == 0 {
 			c.since = now
 		}
-		c.size, c.lost = max(c.size, min(size, minPacket)), c.lost+1
+		c.size, c.lost = min(size, minPacket), c.lost+1
 		m.choked = m.choked || (c.lost >= chokedPackets && now-c.since >= chokedTime)
 	}
 }

@@ -27,3 +27,29 @@ func TestOnlyALastingLossOfLargePacketsIsReported(t *testing.T) {
 		}
 	}
 }
+
+// A full chunk's shards are a little smaller than padding.
+func TestALaneWhoseShardsArriveIsNotChoked(t *testing.T) {
+	m := mtuSearch{size: minPacket}
+	m.watchForChoking(0, minPacket, false, false)
+	for i := range 100 * chokedPackets {
+		m.watchForChoking(time.Duration(i)*ms, minPacket-20, i%10 > 0, false)
+	}
+	if m.choked {
+		t.Error("it is choked by the loss of a tenth")
+	}
+}
+
+func TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear(t *testing.T) {
+	l := newLink(t, 10e3, 40*ms)
+	l.buffer = 30 * time.Second
+	f := l.addFlow()
+	l.run(time.Minute)
+	l.delay = time.Second
+	l.run(time.Minute)
+	f.sender.mtu.size, f.sender.mtu.doubted = ethernetPacket, ethernetPacket
+	f.poll()
+	if got := l.run(2 * time.Second); got.offered > 20e3 {
+		t.Errorf("it has sent %d bytes in 2 s", got.offered)
+	}
+}

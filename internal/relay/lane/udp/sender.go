@@ -87,13 +87,14 @@ type Sender struct {
 // outgoing is a frame that has not been delivered.
 type outgoing struct {
 	block
-	id      uint64
-	urgent  bool
-	control bool
-	cut     time.Duration
-	next    uint8 // the index of the next shard to send
-	pending int   // shards that are queued or in flight
-	refs    int   // pending, and one for Sender.frames
+	id       uint64
+	urgent   bool
+	control  bool
+	cut      time.Duration
+	capacity float64 // the lane's, then
+	next     uint8   // the index of the next shard to send
+	pending  int     // shards that are queued or in flight
+	refs     int     // pending, and one for Sender.frames
 }
 
 type shardOf struct {
@@ -171,7 +172,7 @@ func (s *Sender) next(now time.Time, buf []byte) ([]byte, int) {
 		if batch, size := s.ahead(now, buf); len(batch) > 0 {
 			return batch, size
 		}
-		if size := s.mtu.probe(s.now, s.rate.RTT(), s.jumbo, s.rate.Capacity() < lane.Slow); size > 0 {
+		if size := s.mtu.probe(s.now, s.rate.RTT(), max(s.rate.TimeFor(2*s.mtu.size), s.pingRest()), s.jumbo, s.rate.Capacity() < lane.Slow || s.rate.Bloated()); size > 0 {
 			return s.filler(buf, shardPing, size, sentProbe), size
 		}
 		if batch, size := s.paced(now, buf); len(batch) > 0 {
@@ -243,17 +244,15 @@ func (s *Sender) paced(now time.Time, buf []byte) ([]byte, int) {
 }
 
 // shed gives back the chunks that a lane took on before its link collapsed, and has hardly begun.
-// Their repairs would take minutes, and many are copies that their hosts no longer need.
+// They would share the link for minutes with other lanes' chunks, and many are copies that their hosts no longer need.
 func (s *Sender) shed(now time.Time) {
-	const leastShards, longest = 100, 15 * time.Second
-	for s.repairs.Len() > leastShards && s.rate.TimeFor(s.repairs.Len()*s.mtu.size) > longest {
-		f := s.repairs.At(0).frame
-		if f.frame != nil && 2*f.count >= f.data {
-			return
-		}
-		s.giveBack(now, f)
-		for s.repairs.Len() > 0 && s.repairs.At(0).frame == f {
-			s.settle(s.repairs.Pop())
+	const longest, collapse = 4 * time.Second, 3
+	if s.rate.TimeFor((s.repairs.Len()+s.fresh.Len())*s.mtu.size) < longest {
+		return
+	}
+	for i := range s.frames.Len() {
+		if f := *s.frames.At(i); !f.control && f.capacity > collapse*s.rate.Capacity() && 2*f.count < f.data {
+			s.giveBack(now, f)
 		}
 	}
 }
@@ -288,7 +287,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	s.spare = s.spare[:len(s.spare)-1]
 	room := s.mtu.size - headerSize - tagSize
 	s.lastFrame++
-	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, control: purpose == mesh.Control, cut: s.now, refs: 1}
+	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, control: purpose == mesh.Control, cut: s.now, capacity: s.rate.Capacity(), refs: 1}
 	s.frames.Push(f)
 	s.held += cap(frame.B)
 	shards := f.data
@@ -361,7 +360,11 @@ func (s *Sender) filler(buf []byte, index byte, size int, why purpose) []byte {
 	return s.out.seal(buf, headerSize, number, zeros[:size-headerSize-tagSize])
 }
 
-func (s *Sender) pingAt() time.Duration {
+func (s *Sender) pingAt() time.Duration { return max(s.pingDue(), s.lastPing+s.pingRest()) }
+
+func (s *Sender) pingRest() time.Duration { return min(s.rate.PingRest(), slowestPing) }
+
+func (s *Sender) pingDue() time.Duration {
 	every := max(busyPing, s.rate.TimeEitherWay(3*minPacket))
 	gap := s.rate.PingGap()
 	switch {
@@ -389,7 +392,10 @@ func (s *Sender) downAt() time.Duration {
 	}
 	// Whatever was last measured, a lane to a dead relay must go down.
 	trip, queue := min(s.rate.RoundTrip(), packetLife/2), min(s.rate.Queue(), packetLife/2)
-	return max(s.acked, s.sent.At(0).at+trip) + silence + queue + s.rate.TimeEitherWay(silentBytes)
+	if s.awaited == 0 { // a lost ping is repeated only after a round trip, and that one's answer takes another
+		trip += max(min(s.rate.RTT(), packetLife/2)-silence/2, 0)
+	}
+	return max(s.acked, s.sent.At(0).at+trip) + silence + queue + 2*s.pingRest() + s.rate.TimeEitherWay(silentBytes)
 }
 
 // fail marks the lane as down, and gives its frames back.

@@ -10,7 +10,7 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
-| A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of a fixed job |
+| A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of [an elastic job too](bugs/elastic-doubt-outlasts-the-endpoints.md) |
 | A loss is said only once every site can be heard | [A silent site is not waited for](bugs/loss-never-said.md) |
 | A site that falls 1 GiB behind may never get in | [It gets an error](bugs/overrun-for-ever.md) |
 | A node trusts whatever list of revocations it finds | [Nodes hand it to each other](bugs/revoked-key-gets-back-in.md) |
@@ -26,6 +26,8 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 Independent readers agreed with these, unless it says otherwise. Wider forms that they refuted have been fixed, or are known issues.
 
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
+  It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every relay that heard of their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) has restarted with no other in reach that had it.
+  And since a silent host may return at any time, a relay of finite memory must drop some will that is still wanted: ours do after a week, or 256 newer ones. (These two sentences have yet to be read by anyone else.)
 - **A fixed job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
 - **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
@@ -68,15 +70,18 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The sec
   one checkpoint more than all the others, which is how a script spreads one. It is so too for weights that PyTorch was not seen to read, unless they were loaded under one seed, or some ranks share them;
   and for weights that were copied by hand, if the odd site is rank 0's or there is only one other. The same writes could have been of each site's own start. The sites then train one model, from the weights of rank 0.
 
-This one is of streams.
+These are of streams. Nobody else has read the second.
 
 - **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
+- **A forwarded connection that was closed with full buffers is reset once its own kernel gives up, if its program is on another machine or in another network namespace,** or behind 4,096 other connections or 1 GiB of such data.
+  Its end waits behind its data, so it looks like an open connection whose program is blocked. To keep the first alive the forwarder must keep reading, and for the second that takes memory without a bound. The far program gets a reset, as on a direct connection.
 
-And this is of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read it.
+And these are of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read them.
 
-- **A lone call that a script repeats while it still has its gradients, after a `settle()` outside its handler, is summed with the others' next.** In another run there was no signal, the script wanted only the count, and this is its next call, with
-  other values. Every rank has made the same calls in both, and the second must commit. The count says that the earlier call had committed, and the next reduced pass aborts.
+- **A `settle()` that only some ranks call, amid an iteration and outside any handler, aborts a step though they wanted only the count.** In another run they had a signal there, and the next call is the iteration's first again.
+  Every rank has made the same calls in both, and the second must not commit. It is the same if the update was skipped, and the next call begins another iteration.
+- **A script that goes back at one rank, against the count and with no `settle()` in its handler, is not found if it calls `settle()` just where all the others do, or nowhere.** It makes the very calls of a right script that has gone on.
 
 ## Not a broken promise
 

@@ -163,12 +163,34 @@ def settle_alone_stops_nobody():
 
 
 def a_model_on_part_of_the_world_is_not_retried():
+    """Not as far as a call that the other ranks have answered, whether that came before its passes or between them."""
+    for before in (0, 1):
+        group = dist.new_group([0, WORLD - 1])
+        if RANK not in (0, WORLD - 1):
+            dist.barrier()
+            continue
+        model = DistributedDataParallel(Network(), process_group=group, find_unused_parameters=True)
+
+        def until_its_last_pass():
+            for _ in range(before):
+                backward(model)
+            dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
+
+        until_its_last_pass()
+        with pytest.raises(braid.BraidError, match="outside this group") as caught:
+            with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
+                backward(model)
+            until_its_last_pass()
+        assert not isinstance(caught.value, braid.AbortedError)
+        with pytest.raises(braid.BraidError, match="outside this group"):
+            dist.send(mine(), 1)
+        backward(model)  # for the sake of later cases
     group = dist.new_group([0, WORLD - 1])
-    dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
+    dist.barrier()
     if RANK in (0, WORLD - 1):
-        model = DistributedDataParallel(Network(), process_group=group)
+        backward(DistributedDataParallel(Network(), process_group=group))
         with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
-            backward(model)
+            dist.barrier(group)
         assert not isinstance(caught.value, braid.AbortedError)
 
 
@@ -525,6 +547,12 @@ def a_model_beside_calls_on_the_world_is_retried():
         check(model)
 
 
+def a_model_beside_a_group_in_the_site_is_retried():
+    """With two ranks at each site."""
+    braid.torch.site_group()
+    a_model_beside_calls_on_the_world_is_retried()
+
+
 def drift_is_found_in_frozen_parameters_and_after_a_join():
     for frozen in (True, False):
         network = Network()
@@ -604,6 +632,29 @@ def an_abort_while_a_rank_has_joined():
         if RANK > 0:
             with abort_at_call(1, LAST):
                 backward(model)
+
+
+def a_member_that_leaves_loses_its_new_group():
+    if not LAST:
+        with pytest.raises(braid.JobLostError, match="north/0 left"):
+            dist.new_group(timeout=timedelta(seconds=60))
+
+
+def a_death_after_a_goodbye_loses_a_new_group():
+    """The last rank is no member, and its goodbye spoils nothing."""
+    if LAST:
+        return
+    while not dist.group.WORLD.sync.job._who_has_gone(1):
+        time.sleep(0.02)
+    time.sleep(1.5 * RANK)
+    with mock.patch("braid.torch._layout._LAST_JOIN", 0):
+        dist.barrier(dist.new_group([0, 1]))
+    if RANK == 1:
+        os._exit(0)
+    with mock.patch("braid.torch.backend._LEAST_SETUP", 0), pytest.raises((braid.JobLostError, TimeoutError)) as caught:
+        dist.new_group([0, 1], timeout=timedelta(seconds=4))
+    if caught.type is TimeoutError:
+        Path(STORE).with_name("waited").touch()
 
 
 def a_rank_that_dies_loses_the_job():

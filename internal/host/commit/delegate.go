@@ -31,6 +31,8 @@ type delegate struct {
 
 	witnesses  witnesses
 	bid        bid
+	unclaimed  uint64 // the last epoch that its own relays have vouched for: see vouchAgainstClaims
+	reign      reign
 	confirming uint64 // the inquiry that a sole member's commit, or a revival, waits for
 	awaited    Fault  // why it waits for relays, if it does
 
@@ -38,6 +40,7 @@ type delegate struct {
 	revival revival
 	voted   bool               // the site has, whatever it says now
 	cluster [mesh.MaxSites]int // the most hosts that each site has had
+	census  census
 
 	wounds wounds // what it tells its hosts
 
@@ -50,7 +53,7 @@ type delegate struct {
 
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
-	d.revival, d.voted, d.cluster = revival{}, false, [mesh.MaxSites]int{}
+	d.revival, d.voted, d.cluster, d.census = revival{}, false, [mesh.MaxSites]int{}, census{}
 	d.confirming = 0
 	d.host.post.forgetVouchers()
 	for _, s := range d.host.record.seats {
@@ -66,6 +69,9 @@ func (d *delegate) work() (next record, chosen bool) {
 	e := d.host
 	d.sumUpSite()
 	d.awaited = Fault{}
+	if e.standing.seat == 0 {
+		d.reign = reign{vouched: e.post.epoch}
+	}
 	if !e.Knows() {
 		return d.found()
 	}
@@ -194,7 +200,7 @@ func (d *delegate) sumUpMember() {
 			state.health = max(state.health, c.latest.standing.health)
 		}
 	}
-	sum.voted = sum.voted && d.witnessed()
+	sum.voted, sum.waiting = sum.voted && d.witnessed(), false // the stage tells of that
 	if !sum.voted {
 		sum.digest = Digest{} // or each host's vote would be news for every site
 	}

@@ -58,7 +58,7 @@ type Elastic struct {
 	failure  failure
 	standing standing
 	own      stepState // in this round
-	history  history
+	history  chronicle
 	// decided is the first step whose outcome this host does not know. A member
 	// knows all; one that has lost its seat knows none from then on.
 	decided    uint64
@@ -66,6 +66,7 @@ type Elastic struct {
 	site       siteNews
 	held       uint64    // see Held
 	learnt     time.Time // when it first knew of the job
+	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
 	outlived   mesh.SiteSet // see wounds
 
@@ -146,6 +147,7 @@ func (e *Elastic) Tick(now time.Time) {
 		e.adopt(next)
 	}
 	e.callRivals()
+	e.history.ask(now, &e.cfg.Config, e.record.job, e.informants)
 	busy := e.own.opened
 	if e.delegate == nil {
 		e.tellDelegate()
@@ -235,8 +237,11 @@ func (e *Elastic) Dismiss() { e.failure = cmp.Or(e.failure, replaced) }
 
 // Err returns one of this package's errors once the host has stopped for good.
 func (e *Elastic) Err() error {
-	if e.failure == lost && e.record.steps.finished() {
+	if e.fate == jobFinished || (e.failure == lost && e.record.steps.finished()) {
 		return ErrEnded
+	}
+	if e.fate == jobLost {
+		return ErrLost
 	}
 	return e.failure.err()
 }
@@ -244,6 +249,11 @@ func (e *Elastic) Err() error {
 // Watch says that this host's caller waits for a result before the commit.
 func (e *Elastic) Watch(now time.Time, step uint64) {
 	e.act(now, step, func(s *stepState) { s.watched = true })
+}
+
+// Await says that this host's caller has come to wait for the step, so that a deadline is put down to one that has not.
+func (e *Elastic) Await(now time.Time, step uint64) {
+	e.act(now, step, func(s *stepState) { s.waiting = true })
 }
 
 // Watched reports whether any host of this site has said so of the open step.
@@ -363,6 +373,10 @@ func (e *Elastic) PeerRestarted(now time.Time, h mesh.Host) {
 
 // Receive takes a message, which it borrows. An error means that it was malformed.
 func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
+	if e.takeRecital(now, from, b) {
+		e.Tick(now)
+		return nil
+	}
 	n, err := decodeNotice(b)
 	if err == nil && n.offer.id != 0 && n.offer.Hosts[0] != from {
 		err = errMalformed
@@ -434,7 +448,7 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 // Recall is Receive for a host that has been discarded. It only passes on its last record, and says that it has gone.
 func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
 	n, err := decodeNotice(b)
-	if err != nil || n.answer {
+	if e.takeRecital(now, from, b) || err != nil || n.answer {
 		return
 	}
 	e.post.now, e.post.leaving = now, true
@@ -553,7 +567,7 @@ func (e *Elastic) adopt(next record) {
 func (e *Elastic) sit(seat Seat) {
 	if e.standing.seat == 0 {
 		e.standing = standing{seat: seat.id, health: e.standing.health}
-		e.history, e.decided, e.post.claim.seated = nil, e.record.steps.next, seat.round
+		e.history, e.decided, e.post.claim.seated, e.fate = chronicle{}, e.record.steps.next, seat.round, stillSeated
 		e.history.extend(seat.step, e.record.steps)
 	}
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Process uint32 // names this host's process to them
 	// Connections, if Inquire is set, counts those that this host has made to its relays.
 	Connections func() uint64
+	// Witnessed, if Inquire is set, reports whether the site has any relays to ask.
+	Witnessed func() bool
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }
@@ -68,13 +70,14 @@ type Member struct {
 
 	memory
 	first   uint64 // the first step of its first view
-	history history
+	history chronicle
 	failure failure
 	clash   clash
 	leaving bool
 	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
 	round   round
 	tenure  tenure
+	lineage lineage
 	offers
 
 	// Neighbours. A delegate has locals and remotes, a plain host its head.
@@ -139,6 +142,7 @@ func (m *Member) Tick(now time.Time) {
 		m.follow()
 	}
 	m.inquire()
+	m.history.ask(now, &m.cfg, m.view.id, m.informants)
 	m.gossip()
 }
 
@@ -249,6 +253,7 @@ func (m *Member) lead() bool {
 	if !m.inView() {
 		m.judgeLoss()
 		m.judgeOffers()
+		m.judgeInheritance()
 		return m.formView()
 	}
 	if f := m.stranded(); f.exists() {

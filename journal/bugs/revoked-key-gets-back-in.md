@@ -5,6 +5,8 @@
 a waiting offer, and a TCP lane's connections at the dialling end, outlived their key. It was also suspected, and is so, that a restored authority
 could not revoke a certificate that was issued after its backup.
 
+**Found by** the independent checks before this round, and an independent attempt to break the fix.
+
 **Cause.** A node knew only its own file, and took any list whose number was not lower. The store believed `ca/` over the folders beside it. Each user
 of a connection had to remember to guard it.
 
@@ -32,3 +34,4 @@ When a whole cluster starts at once, that wait makes a lab of six sites with fou
 **Test.** `internal/run/node/revoked_test.go` and `internal/sys/config/restore_test.go`. `revoked_connections` needed its owner's folder to be given
 the old list, since the owner's handshake now shuts the thief out before the case begins. That was confirmed: the original fails only in its set-up, where it expects the relay to admit the revoked key after the owner, who
 has the new list, has called. Refusing it then is the fix for `old_folder_admits_the_revoked`, so no system could pass both. The copy changes nothing else, and passes.
+Its two assertions are `TestEveryKindOfConnectionEndsWhenItsKeyIsRevoked` and `TestARevokedRelaysConnectionsLeaveALaneThatGoesOn`.

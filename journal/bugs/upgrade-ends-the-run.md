@@ -3,6 +3,8 @@
 **Showed.** `upgrade_ends_the_run`: one daemon agent is restarted as the steps for an upgrade advise, and every rank at every site raises. Nothing
 wrong is computed.
 
+**Found by** the independent checks before this round, and two independent attempts to break the fix.
+
 **Cause.** A rank never connected again, and the other sites took the restart's abort for a rank that had gone for good.
 
 **Fix.** An agent that is told to stop hands its ranks over to its successor (`internal/run/agent/resume.go`). It aborts a step with a reason that agents keep from their ranks. They start that step's
@@ -26,4 +28,4 @@ A job of several hosts at one site, and a job that was still being joined, were 
 **Cost.** An agent takes until the end of the step to stop, and in an outage as long as its ranks' timeout. If it is not started again, the run waits for its timeout. A restart drops that host's residuals of error feedback, and [can still end a run](restart-finds-no-gap.md). A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
 New: `Step.Label`, stream port 2, and fields in the agent's protocol.
 
-**Test.** `python/tests/test_upgrade.py`.
+**Test.** `python/tests/test_upgrade.py`, and `internal/run/agent/pause_test.go` for the orders that it meets only by luck.

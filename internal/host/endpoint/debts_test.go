@@ -236,3 +236,16 @@ func TestAHostThatMissedManyAbortsBeginsEachAndIsToldWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestADialIsKnownToWaitForAHostThatEndedBeforeTheyMet(t *testing.T) {
+	o := newOverlay(t, 2)
+	o.cut = mesh.SetOf(1)
+	near := o.sites[0]
+	near.Streams.Dial(o.now, mesh.Host{Site: 1}, port)
+	o.wait(5 * time.Second)
+	silent := near.Streams.Awaited(o.now)
+	near.Access.Table[1].Ended = []mesh.Ended{{Process: 7}}
+	if ended := near.Streams.Awaited(o.now); len(silent) != 0 || len(ended) != 1 {
+		t.Errorf("while the host is only silent %v are awaited, and once it has ended %v", silent, ended)
+	}
+}

@@ -275,7 +275,7 @@ func (m *Mux) Tick(now time.Time) {
 // Awaited returns the hosts that are being dialled, though their last process is known to have ended.
 func (m *Mux) Awaited(now time.Time) (hosts []mesh.Host) {
 	for _, s := range m.streams {
-		if s.dialling() && !slices.Contains(hosts, s.peer) && m.transport.Ended(now, s.peer) {
+		if s.dialling() && !slices.Contains(hosts, s.peer) && m.transport.Vacant(now, s.peer) {
 			hosts = append(hosts, s.peer)
 		}
 	}

@@ -24,3 +24,12 @@ func (t *Transport) Ended(now time.Time, h mesh.Host) bool {
 	p, row := t.peer(h), &t.Access.Table[h.Site]
 	return now.Sub(p.heard) >= lastWords && !row.Hosts.Has(h.ID) && slices.Contains(row.Ended, mesh.Ended{Host: h.ID, Process: uint32(p.incarnation)})
 }
+
+// Vacant reports whether a host has no process, and its relays have seen one end. This endpoint need not have met that.
+func (t *Transport) Vacant(now time.Time, h mesh.Host) bool {
+	if int(h.Site) >= len(t.Access.Table) {
+		return false
+	}
+	row := &t.Access.Table[h.Site]
+	return now.Sub(t.Heard(h)) >= lastWords && !row.Hosts.Has(h.ID) && slices.ContainsFunc(row.Ended, func(e mesh.Ended) bool { return e.Host == h.ID })
+}

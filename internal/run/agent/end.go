@@ -30,6 +30,7 @@ type ending struct {
 	ranks, sending  sync.WaitGroup
 	conns, outgoing sync.Map              // the ranks' connections; and the socket of each stream that is being sent
 	lost            atomic.Pointer[error] // why such a stream broke, with bytes left in its socket
+	ticketed        atomic.Bool
 
 	mu      sync.Mutex    // a leaf
 	timeout time.Duration // the longest that a rank has named
@@ -60,8 +61,16 @@ func (e *ending) stay() time.Duration {
 	return max(e.timeout, leastStay)
 }
 
+// lastStay is stay, once the ranks have gone. If they have tickets they are waiting for the next agent, which needs most of their time.
+func (e *ending) lastStay() time.Duration {
+	if e.ticketed.Load() {
+		return e.stay() / 4
+	}
+	return e.stay()
+}
+
 // Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no
-// longer than its ranks' timeout, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
+// longer than its ranks' timeout, or a quarter of that if it has handed them over, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
 // It calls finish first, for the endpoint's other users to hand over what they have.
 func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
 	a := &agent{endpoint: endpoint, log: log, folder: filepath.Dir(ln.Addr().String()), jobs: map[string]*job{}}
@@ -71,7 +80,7 @@ func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpo
 	}
 	go a.answerQuestions(questions)
 	err = a.serve(ctx, ln)
-	stay, earliest := a.ending.stay(), time.Now().Add(leastStay)
+	stay, earliest := a.ending.lastStay(), time.Now().Add(leastStay)
 	staying, giveUp := context.WithTimeout(context.Background(), stay)
 	defer giveUp()
 	defer context.AfterFunc(hurry, func() { time.AfterFunc(time.Until(earliest), giveUp) })()

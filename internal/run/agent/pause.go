@@ -196,6 +196,7 @@ func (j *job) giveTickets() {
 	j.mu.Unlock()
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {
+			j.agent.ending.ticketed.Store(true)
 			r.notify(&t)
 		}
 	}

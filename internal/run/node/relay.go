@@ -105,7 +105,9 @@ func (r *Relay) Run(stop context.Context) {
 	r.log.Info("draining")
 	r.driver.Do(r.core.Drain)
 	r.drain()
-	time.Sleep(drainTime)
+	if len(r.cluster.Load().RelayIDs(r.site)) > 1 { // a site's only relay would just keep it silent for longer
+		time.Sleep(drainTime)
+	}
 	stopOffering()
 	cancel()
 	r.listener.Close()

@@ -16,6 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane/tcp"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
@@ -236,4 +237,53 @@ func TestEveryKindOfConnectionEndsWhenItsKeyIsRevoked(t *testing.T) {
 	dialled := e.connect(relay, far, secure.Watch)
 	e.revoke(far.Identity, "relay-a-0")
 	e.wantEnded(dialled)
+}
+
+// The key's replacement has made the pairing, so the lane outlives the revocation.
+func TestARevokedRelaysConnectionsLeaveALaneThatGoesOn(t *testing.T) {
+	e := newEstate(t)
+	relay, thief := e.run("relay-a-0"), e.load("relay-c-0")
+	store, err := config.OpenStore(e.store)
+	e.must(err)
+	e.must(errors.Join(store.Revoke(thief.Identity), store.Issue(thief.Identity, pki.DefaultLifetime)))
+	deliver := func(node, file string) {
+		data, err := os.ReadFile(filepath.Join(e.store, node, file))
+		e.must(err)
+		e.must(os.WriteFile(filepath.Join(e.machines, node, file), data, 0o600))
+	}
+	deliver("relay-c-0", "key.pem") // but not the list, which its first handshake would pass on
+	deliver("relay-c-0", "cert.pem")
+	taken := func(from *config.Node, want secure.Purpose) *secure.Conn {
+		conn := e.connect(from, relay, secure.Offer)
+		if purpose, err := conn.ReadByte(); err != nil || secure.Purpose(purpose) != want {
+			t.Fatalf("an offer was taken for purpose %d: %v", purpose, err)
+		}
+		return conn
+	}
+	pair := taken(e.load("relay-c-0"), secure.Pair)
+	_, err = pair.Write(wire.Append(nil, pair.Protocol, greeting{laneID: 1}))
+	e.must(err)
+	var stolen []*secure.Conn
+	for range 9 { // all of a TCP lane's
+		stolen = append(stolen, taken(thief, secure.Carry))
+	}
+	ended := make(chan error, len(stolen))
+	for _, conn := range stolen {
+		go func() { ended <- tcp.Serve(conn, (*wire.Frame).Release) }()
+	}
+	deliver("relay-a-0", "revoked.pem")
+	e.until("the thief's connections ended", func() bool { return len(ended) == len(stolen) })
+}
+
+func TestASitesOnlyRelayDoesNotWaitForOthersToTakeOver(t *testing.T) {
+	e := newEstate(t)
+	settings := e.load("relay-b-0")
+	settings.Listen = "127.0.0.1:0"
+	relay, err := NewRelay(settings, slog.New(slog.DiscardHandler))
+	e.must(err)
+	stop, began := drive.Go(context.Background(), relay.Run), time.Now()
+	stop()
+	if took := time.Since(began); took >= drainTime {
+		t.Errorf("it kept its site silent for %v", took)
+	}
 }

@@ -97,3 +97,18 @@ func TestARestoredAuthorityRevokesKeysThatItHasNoRecordOf(t *testing.T) {
 	wantError(t, relay.Check(unrecorded), "revoked")
 	check(t, errors.Join(relay.Check(presented(s, added)), relay.Check(presented(s, otherHost))))
 }
+
+func TestARunningNodeTakesNoOlderClusterFile(t *testing.T) {
+	watchTest(t, func(t *testing.T, w *watched) {
+		restore, grown := backUp(t, w.Store, w.dir), testCluster()
+		grown.Sites[0].Hosts++
+		check(t, Init(grown, w.dir))
+		poll(1)
+		restore()
+		poll(1)
+		if got := w.node.Latest().Revision; got != 2 {
+			t.Errorf("revision %d is in force", got)
+		}
+		w.wantLogged(t, "is older than revision 2", 1)
+	})
+}

@@ -102,6 +102,9 @@ func (w *watcher) loadCluster() error {
 	if conflict := new(last.Numbering()).Conflict(new(next.Numbering())); conflict != "" {
 		return fmt.Errorf("%s: sites: %s as before; use the copy that braid init writes", path, conflict)
 	}
+	if next.Revision < last.Revision {
+		return fmt.Errorf("%s: revision %d is older than revision %d, which is in force; if the directory was restored, see docs/configuration.md", path, next.Revision, last.Revision)
+	}
 	if !next.Has(w.node.Identity) {
 		return fmt.Errorf("%s: it no longer lists %v; stop this node", path, w.node.Identity)
 	}

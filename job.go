@@ -94,8 +94,8 @@ type JobConfig struct {
 	Groups int
 	// Layout is likewise only compared. It says, in any form, which part of the work each group has.
 	Layout string
-	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late] before the host has
-	// sealed or watched it, and enough sites remain. Without it, a caller that hangs stops every site.
+	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late], naming that site, before the host has
+	// sealed it, watched it or waited for one of its results, and enough sites remain. Without it, a caller that hangs stops every site.
 	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
 	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
 	ExcludeLate bool
@@ -294,6 +294,22 @@ func (j *Job) LastCommit() (step uint64, ok bool) {
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
 	return j.core.Ledger().LastCommit()
+}
+
+// LastAbort returns the [*AbortedError] of the latest step that is known to be decided, if that aborted.
+// This host need not have begun it, and sees its outcome in its turn all the same.
+func (j *Job) LastAbort() error {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	step, outcome, ok := j.core.LastOutcome()
+	if !ok || outcome.Committed {
+		return nil
+	}
+	return j.abortedLocked(step, outcome.Fault)
+}
+
+func (j *Job) abortedLocked(step uint64, f commit.Fault) error {
+	return &AbortedError{Step: step, Site: j.endpoint.names[f.Site], Cause: Cause(f.Cause), Reason: f.String()}
 }
 
 // Begin opens the job's next step. One step is open at a time, so it waits for

@@ -147,6 +147,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
 		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(), Connections: e.transport.Access.Connections,
+		Witnessed: func() bool { return len(e.transport.RelaysOf(self.Site)) > 0 },
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)
@@ -261,6 +262,13 @@ type Ledger interface {
 
 // Ledger returns the job's ledger.
 func (j *Job) Ledger() Ledger { return j.ledger }
+
+// LastOutcome returns that of the latest step that is decided, whether or not this host has begun it.
+func (j *Job) LastOutcome() (step uint64, o commit.Outcome, ok bool) {
+	step = max(j.ledger.Next(), 1) - 1
+	o, ok = j.ledger.Outcome(step)
+	return step, o, ok
+}
 
 // Begin returns the next step, which may already have aborted; or nil while the
 // last is undecided or a host is missing.

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // operatorTime is how long a job must have asked for help without a break, before it gets any.
@@ -51,21 +54,41 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	alone := byHalf || (f.Site == t.site && (founding || members.Len() == 1))
 	tooFew := 2*well < len(w.relayAt[f.Site]) || (2*well == len(w.relayAt[f.Site]) && (byHalf || founding))
 	switch {
+	case strings.Contains(f.Detail, "a sole member is replaced"):
+		tooFew = well < len(w.relayAt[f.Site]) && j.hasBeenSole(f.Site)
+	case strings.HasPrefix(f.Detail, "one of its relays"):
+		tooFew = !founding && j.lostEveryRelay(t.past, f.Site)
+	}
+	switch {
 	case strings.Contains(f.Detail, "relays must answer") && alone && tooFew:
 		return func() {
 			w.logf("the operator mends the relays of site %d", f.Site)
+			_, named, _ := strings.Cut(strings.TrimSuffix(f.Detail, "]"), "[")
 			for _, m := range w.relayAt[f.Site] {
-				w.restore(m)
+				if slices.Contains(strings.Fields(named), fmt.Sprint(m.id)) {
+					w.restore(m)
+				}
 			}
 		}
 	case strings.Contains(f.Detail, "had a seat") && founding && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running):
-		return func() { // the job cannot be renamed here, and this has the same effect
-			w.logf("the operator restarts the relays")
-			for _, m := range slices.Concat(w.relayAt...) {
-				w.kill(m)
-				w.restore(m)
+		return func() {
+			w.logf("the operator takes the hosts of site %d out of the cluster file", f.Site)
+			w.hosts = slices.Clone(w.hosts)
+			w.hosts[f.Site] = 0
+			for _, p := range w.live(hostRole) {
+				p.run(func() { p.host.core.SetHosts(slices.Clone(w.hosts)) })
 			}
 		}
 	}
 	return nil
+}
+
+// hasBeenSole reports whether a site has been the only member of any founding.
+func (j *elasticJob) hasBeenSole(site mesh.Site) bool {
+	for _, p := range j.pasts {
+		if slices.ContainsFunc(p.memberships, func(m membership) bool { return m.sites == mesh.SetOf(site) }) {
+			return true
+		}
+	}
+	return false
 }

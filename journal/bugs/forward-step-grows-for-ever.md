@@ -6,6 +6,8 @@
 
 **Fix.** The first call of a model's next forward pass ends that step. Ending it as the pass begins would not do, since a pass that makes no call may be one rank's alone.
 
-**Cost.** One more commit if a model with buffers is run twice before one backward pass.
+**Cost.** One more commit if a model that makes calls in its forward pass is run twice before one backward pass.
 
 **Test.** `forward_passes_do_not_pile_up` in `retry_ranks.py`.
+
+**Found by** the independent checks before this round.

@@ -12,6 +12,7 @@ from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -488,6 +489,17 @@ def plainly(model, iteration):
     model.load_state_dict(saved(iteration))
 
 
+def from_numpy(model, generator):
+    model[0].load_state_dict({"weight": torch.from_numpy(generator.random((4, 4))), "bias": torch.zeros(4)})
+
+
+def mapped(model, iteration):
+    """As safetensors reads."""
+    path = f"{STORE}-{RANK}-{iteration}.npy"
+    np.save(path, np.full((4, 4), iteration, np.float32))
+    model[0].load_state_dict({"weight": torch.from_numpy(np.load(path, mmap_mode="c"))}, strict=False)
+
+
 def start_from(*loads):
     """Each rank has a seed of its own."""
     model = network(RANK)
@@ -501,7 +513,7 @@ def an_older_checkpoint_is_found_before_the_broadcast():
     def cast(model, iteration):
         model.load_state_dict({name: value.double() for name, value in saved(iteration).items()})
 
-    for load in (plainly, through_dcp, cast, lambda model, iteration: model.load_state_dict(saved(iteration), assign=True)):
+    for load in (plainly, through_dcp, cast, mapped, lambda model, iteration: model.load_state_dict(saved(iteration), assign=True)):
         start_from(lambda model: load(model, 1))
         with pytest.raises(braid.DivergedError, match="0.weight at north"):
             start_from(lambda model: load(model, 1 - LAST))
@@ -528,6 +540,9 @@ def what_the_broadcast_is_for_still_works():
     start_from(lambda model: plainly(model, 0), lambda model: LAST and plainly(model, 0))
     start_from(lambda model: setattr(model[0], "named_parameters", lambda prefix="", recurse=True: iter(())), lambda model: plainly(model, 0))
     start_from(at_first_rank)
+    start_from(lambda model: from_numpy(model, np.random.default_rng(RANK)))
+    start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), from_numpy(model, np.random)))
+    np.random.seed(0)
     start_from(lambda model: plainly(model, 0), at_first_rank)
     start_from(lambda model: plainly(model, 0), lambda model: model[2].weight.data.add_(RANK))
 
@@ -536,6 +551,7 @@ def a_checkpoint_that_is_copied_by_hand_is_found():
     """With two ranks at each site."""
     start_from()
     start_from(lambda model: RANK > 1 or by_hand(model, 1))
+    start_from(lambda model: (torch.manual_seed(0), from_numpy(model, np.random.default_rng())))
     DistributedDataParallel(network(RANK // 2))
     torch.manual_seed(0)
     unread = nn.Linear(3, 5)

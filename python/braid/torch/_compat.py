@@ -344,6 +344,12 @@ def around_each_forward(prepare: Callable[[DistributedDataParallel], None], fini
     DistributedDataParallel._pre_forward, DistributedDataParallel._post_forward = prepared, finished
 
 
+def around_buffer_broadcasts(make: Callable[[DistributedDataParallel, Callable[[], None]], None]) -> None:
+    """Have ``make`` call what gives every rank the buffers of one."""
+    broadcast = DistributedDataParallel._default_broadcast_coalesced
+    DistributedDataParallel._default_broadcast_coalesced = lambda ddp, *args, **kwargs: make(ddp, functools.partial(broadcast, ddp, *args, **kwargs))
+
+
 def before_each_reduction(expect: Callable[[Any], None]) -> None:
     """Call it with any reducer that is told to reduce the next pass. A pipeline's stage tells it so without a forward pass."""
     prepare = dist.Reducer.prepare_for_backward

@@ -41,6 +41,7 @@ def watch_new_models() -> None:
     _loaded.follow_loads()
     _compat.after_each_broadcast(_compare_starts)
     _compat.around_each_forward(_prepare_forward, _finish_forward)
+    _compat.around_buffer_broadcasts(_broadcast_buffers)
     _compat.before_each_reduction(_expect_gradients)
     _compat.around_joins(_note_join)
     _compat.bracket_joined_passes(_sync_of)
@@ -98,6 +99,15 @@ def _prepare_forward(ddp: DistributedDataParallel) -> None:
 def _finish_forward(ddp: DistributedDataParallel) -> None:
     if model := _model_of(ddp):
         model.finish_forward()
+
+
+@_compat.untraced_hook
+def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], None]) -> None:
+    """A rank that validates alone makes this call there, and the others in their next training pass. So it can share no step with that."""
+    if sync := _sync_of(ddp):
+        sync.take_apart(broadcast)
+    else:
+        broadcast()
 
 
 @_compat.untraced_hook

@@ -13,10 +13,12 @@ A value that is not known to come from a file may be random, so it counts only w
 from __future__ import annotations
 
 import functools
+import itertools
 import weakref
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Iterator, Mapping, NamedTuple, Sequence
 
+import numpy as np
 import torch
 from torch.utils.weak import WeakIdKeyDictionary
 
@@ -81,11 +83,27 @@ def _sample(tensor: Tensor) -> int | None:
 
 
 def _is_from_a_file(value: Any) -> bool:
-    """Other readers than torch.load(), such as safetensors, lend PyTorch memory of their own."""
     if not _is_plain(value):
         return False
     storage = value.untyped_storage()
-    return storage in _from_files or not storage.resizable() or (bool(_samples_read) and _sample(value) in _samples_read)
+    return storage in _from_files or (not storage.resizable() and _is_mapped(storage.data_ptr())) or (bool(_samples_read) and _sample(value) in _samples_read)
+
+
+def _is_mapped(address: int) -> bool:
+    """Other readers than torch.load(), such as safetensors, lend PyTorch a file that they have mapped. NumPy lends it any memory."""
+    with suppress(OSError), open("/proc/self/maps", "rb") as mappings:
+        for extent, *_, path in map(bytes.split, mappings, itertools.repeat(None), itertools.repeat(5)):
+            start, stop = (int(end, 16) for end in extent.split(b"-"))
+            if start <= address < stop:
+                return path.startswith(b"/") and not path.startswith((b"/memfd:", b"/dev/zero", b"/dev/shm/torch_"))
+    return False
+
+
+def _seed() -> int:
+    """It differs between processes whose random values would: PyTorch's, and NumPy's if the script has drawn any."""
+    state = np.random.get_state(legacy=False)["state"]
+    has_drawn = state.get("pos", 0) < len(state.get("key", ())) - 1
+    return digest((torch.initial_seed(), state["key"].tolist() if has_drawn else None))
 
 
 def _note_owner(module: torch.nn.Module) -> None:
@@ -130,7 +148,7 @@ def _note_load(slot: Slot, old: int | None, source: Any) -> None:
     # A checkpoint that is read in place, with no source, may leave a part as it was.
     is_read = new != old if source is None else not is_live and _is_from_a_file(source)
     is_read = is_read or (origin.count and origin.seed is None and origin.digest == new)
-    loads[name] = _Load(min(last.count + 1, _MOST_LOADS), new, None if is_read else torch.initial_seed())
+    loads[name] = _Load(min(last.count + 1, _MOST_LOADS), new, None if is_read else _seed())
 
 
 class _Range(NamedTuple):
@@ -166,6 +184,7 @@ class Start:
     """A rank's model, as it was before the broadcast."""
 
     def __init__(self, model: torch.nn.Module) -> None:
+        self._seed = _seed()
         self._held = {id(parameter): _digest(parameter) for parameter in model.parameters() if parameter.requires_grad}
         self._read = {id(parameter) for parameter in model.parameters() if parameter.requires_grad and _is_from_a_file(parameter)}
         self._loads = {id(own_parameters(module).get(name)): load for module in model.modules() for name, load in _loads.pop(module, {}).items()}
@@ -186,7 +205,7 @@ class Start:
 
     def _row(self, parameter: Tensor) -> list[list[int]]:
         load = self._loads.get(id(parameter), _Load())
-        seed = digest(torch.initial_seed() if load.seed is None else load.seed) & _MASK
+        seed = (self._seed if load.seed is None else load.seed) & _MASK
         given = (load.count, load.digest), (load.count * (load.seed is None), load.digest), (1, seed), (1, self._held.get(id(parameter), 0))
         return [_Range.to_send(*pair) for pair in (*given, (int(id(parameter) in self._read), 0))]
 
@@ -203,7 +222,9 @@ def _odd_sites(root: _Row, rows: dict[str, _Row], sizes: dict[str, int]) -> list
 
     most, wanted = max(row.loaded.count for row in rows.values()), root.loaded.digests or root.held.digests
     loads = {site: row.loaded for site, row in rows.items()}
-    if not one_seed and not is_no_chance(loads):
+    larger = [load for site, load in loads.items() if sizes[site] > 1]
+    is_drawn = not one_seed or (bool(larger) and all(len(load.digests) > 1 for load in larger))  # as by a generator that nobody seeded
+    if is_drawn and not is_no_chance(loads):
         loads = {site: row.from_files for site, row in rows.items()}
     if odd := [site for site, load in loads.items() if load.count == most > 0 and load.digests != wanted]:
         return odd

@@ -205,6 +205,16 @@ class Sync:
             self._forwarded.add(self._in_forward)
         self._in_forward, self._forward_has_calls = model, False
 
+    def take_apart(self, calls: Callable[[], None]) -> None:
+        """Make the calls one step, even in a forward pass, unless the caller or a backward pass has one open."""
+        self._callbacks().wait()
+        if in_backward() or (self._open is not None and not self._of_forward):
+            return calls()
+        self._end_open()
+        self.begin()
+        calls()
+        self.commit()
+
     @contextmanager
     def waiting_futures(self) -> Iterator[None]:
         """Have get_future() wait for its call, as it must if PyTorch's C++ is to chain further calls to it in order."""

@@ -284,11 +284,23 @@ def a_rank_without_memory_does_not_vote():
 
 
 def forward_passes_do_not_pile_up():
-    model = DistributedDataParallel(Network("buffers"), find_unused_parameters=True)
+    model = DistributedDataParallel(Network(), find_unused_parameters=True)
+    model.module.register_forward_pre_hook(lambda module, inputs: dist.all_reduce(mine()))
     before = commits()
     for _ in range(5):
         model(mine())
     assert commits() == before + 4
+
+
+def one_rank_may_validate_alone():
+    """DDP then broadcasts its buffers there, and at the other ranks in their next training pass."""
+    model = DistributedDataParallel(Network("buffers"))
+    for iteration in range(4):
+        if iteration > 1 and RANK == iteration - 2:
+            with torch.no_grad():
+                model(mine())
+        backward(model)
+        check(model)
 
 
 def join_with_a_shrinking_divisor():

@@ -25,6 +25,7 @@ CASES = {
     ],
     "no fault": [
         "forward_passes_do_not_pile_up",
+        "one_rank_may_validate_alone",
         "join_with_a_shrinking_divisor",
         "other_threads_have_steps_of_their_own",
         "a_future_does_not_wait",

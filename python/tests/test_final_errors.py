@@ -98,7 +98,8 @@ def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
 def test_a_death_before_a_new_group_is_told(lab, tmp_path):
     script = tmp_path / "dies.py"
     script.write_text(
-        "import os, torch.distributed as dist, braid.torch\n"
+        "import os, sys, torch.distributed as dist, braid.torch\n"
+        "sys.excepthook = lambda kind, error, trace: os._exit(7 if kind is braid.JobLostError and 'north/0 died' in str(error) else 1)\n"
         "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
         "os._exit(9) if os.environ['BRAID_SITE'] == 'north' else dist.new_group()\n"
     )
@@ -106,7 +107,7 @@ def test_a_death_before_a_new_group_is_told(lab, tmp_path):
     survivor, dead = [lab.start(site, 0, [sys.executable, script], env) for site in ("east", "north")]
     try:
         eventually(lambda: dead.poll() == 9)
-        survivor.wait(5)
+        assert survivor.wait(PATIENT) == 7  # the timeout is half an hour, and gives another error
     finally:
         survivor.terminate()
 

@@ -14,11 +14,11 @@ Where a script gives no numbers, a site that may have missed such epochs stops b
 - Epochs that give `attempts()` the same end and change the state in between. After a resume they look like a run of one loop, which must work without numbers.
 - A second loop over one `attempts()`, which hid the epochs altogether.
 - A site that has passed over epochs and gives another end than the members, as `attempts(elastic.iteration + steps)` does. If it returns just as an epoch begins it gives the same end, as a right script would, and nothing shows: the documents rule such ends out.
-- A site whose checkpoint is ahead of the job was stopped only after its first gradient had counted. That step is now void.
+- A site whose checkpoint is ahead of the job was stopped only after its first gradient had counted. It now [takes no step](older-state-ends-an-epoch-twice.md).
 
 **Tried.** To keep the `break`s in the checkpoint would need every script to save one more thing. To load the state again after each `break` comes too late for the gradients and the checkpoint.
 
-**Cost.** A new argument, and 24 bytes in each step. The first two scripts above ran until a site returned, and now raise as their second epoch begins.
+**Cost.** A new argument, and 16 bytes in each step. The first two scripts above ran until a site returned, and now raise as their second epoch begins.
 A resumed run of one `attempts()` with no end needs `epoch=0`, or the checkpoint at every site.
 
 **Test.** `python/tests/test_elastic_numbers.py`, and `test_a_site_without_the_checkpoint_passes_over_epochs_that_were_left_with_break` in `python/tests/test_elastic_checkpoints.py`.

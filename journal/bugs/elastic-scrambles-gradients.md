@@ -2,7 +2,7 @@
 
 **Showed** with no fault and no error. A complex parameter's gradient was the first half of its real and imaginary parts, taken as real numbers. All sites were wrong alike, so the guard passed.
 
-**Found by** an independent tester of the clients (`5_elastic_complex_gradients`). Its author then found the other two cases, on reading.
+**Found by** an independent tester of the clients (`5_elastic_complex_gradients`), who also found the parameter with gaps. The fix's author found the last case, on reading.
 
 **Cause.** `Elastic` copies each average out of DDP's bucket, since DDP leaves alone what its own world has not used. It trusted `bucket.gradients()`, which knows nothing of complex numbers, and took the strides from `empty_like()`.
 Those are not the bucket's for a transposed parameter with gaps, nor for one that was laid out anew after DDP had wrapped it.

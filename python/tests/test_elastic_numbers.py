@@ -1,6 +1,7 @@
 """No gradient counts, and no checkpoint is written, while a site's script is in another epoch than the members'. See sites.py."""
 
 import itertools
+import time
 
 import pytest
 import torch
@@ -112,3 +113,37 @@ def misnumbering(rank):
 def test_numbers_neither_go_back_nor_stop(sites):
     sites.launch(misnumbering)
     assert failed(sites.ends(), "ValueError", "twice since")
+
+
+def given_an_older_state(rank, loop):
+    """North never ends its second load, so the state is kept for it. West comes back in the next epoch, with its checkpoint."""
+    returned = rank.has(f"there-{rank.site}")
+    trainer = scheduled(1)
+    if returned and rank.site == "north":
+        trainer.optimizer.register_load_state_dict_post_hook(lambda _: rank.stop_once("loading"))
+    if returned and rank.site == "west":
+        trainer.elastic.iteration = rank.wait("there-west")
+    for epoch in itertools.count(trainer.elastic.iteration // STEPS):
+        for attempt in loop(trainer, epoch):
+            if rank.site == "north":
+                rank.stop_once("there-north")
+            time.sleep(0.1 * (not returned))
+            if trainer.take(attempt) and returned and "west" in attempt.members and not rank.has("last"):
+                rank.note("last", epoch + 1)
+        if trainer.elastic.passed_over:
+            continue
+        assert trainer.elastic.iteration == (epoch + 1) * STEPS
+        if rank.site == "west" and not returned and rank.has("loading"):
+            rank.note("there-west", trainer.elastic.iteration), rank.wait("never")
+        if rank.has("last") and epoch == rank.wait("last"):
+            return trainer.weights()
+
+
+@pytest.mark.parametrize("loop", [by_remainder, by_number])
+def test_a_site_replays_no_epoch_that_its_script_has_ended(sites, loop):
+    sites.launch(given_an_older_state, loop=loop)
+    for site in "north", "west":
+        sites.wait(f"there-{site}")
+        sites.kill(site)
+        sites.launch(given_an_older_state, site, loop=loop)
+    assert sites.result("west") == sites.result("east")

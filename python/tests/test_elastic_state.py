@@ -9,6 +9,9 @@ import torch
 import torch.distributed as dist
 from conftest import SITES
 from sites import Trainer, alone, ddp, failed, fsdp, loss_on, network, sites  # noqa: F401
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
 import braid.torch
 from braid._connection import Connection
@@ -447,3 +450,22 @@ def laid_out_anew(rank):
 def test_a_parameter_that_was_laid_out_anew_after_ddp_is_refused(sites):
     sites.launch(laid_out_anew)
     assert failed(sites.ends(), "BraidError", "before wrapping")
+
+
+def with_buffers_of_its_own(rank, parallel):
+    """A rank's buffer is its own from the start, or else its part of a layer fills it."""
+    module, number = network().insert(1, Peaks()), dist.get_rank()
+    mesh = init_device_mesh("cpu", (1, 2) if parallel else (2, 1), mesh_dim_names=("shards", "tensor"))
+    module[1].peaks = torch.full((8 if parallel else 16,), 0.0 if parallel else 100.0 + number)
+    if parallel:
+        parallelize_module(module, mesh["tensor"], {"0": ColwiseParallel(), "3": RowwiseParallel()})
+    trainer = Trainer(fully_shard(module, mesh=mesh["shards"])).join(3)
+    trainer.train(4, lambda attempt: rank.site == "north" and attempt.iteration == 2 and rank.stop_once("there"))
+    return module[1].peaks.tolist()
+
+
+@pytest.mark.parametrize("parallel", [True, False])
+def test_ranks_with_different_parts_of_the_model_keep_their_own_buffers(sites, parallel):
+    relaunch_north(sites, with_buffers_of_its_own, hosts=(0, 0), parallel=parallel)
+    ends = sites.ends()
+    assert ends == ends[:2] * 3 and isinstance(ends[0], list) and ends[0] != ends[1]

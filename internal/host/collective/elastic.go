@@ -141,6 +141,9 @@ func (e *Elastic) Withdraw(now time.Time) {
 	if e.current { // an older state could lead it the same way again
 		e.leastState = max(e.leastState, e.applied)
 	}
+	if c := e.catchUp; c != nil && c.loaded && e.applied == c.commits { // the caller has no use for this one
+		e.leastState = max(e.leastState, e.ledger.Commits())
+	}
 	e.fallBehind(now)
 	e.job.settle(now)
 }

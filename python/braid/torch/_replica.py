@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import replace
 from typing import Any, Iterable, Iterator
 
@@ -11,6 +12,7 @@ from torch.nn.parallel import DistributedDataParallel
 from ..errors import BraidError
 from . import _collectives, fsdp
 from ._compat import Unit
+from ._guard import digest
 from ._staging import raw
 from .sync import Sync
 
@@ -87,6 +89,7 @@ class Buffers:
 
     A broadcast would need its root, which may be lost in the same step. So each 32 bits travel
     below their rank's number, and the least of all is the first rank's, whoever takes part.
+    Where a site's ranks have different buffers, each team does so by itself.
     """
 
     def __init__(self, module: torch.nn.Module, sync: Sync, rank: int) -> None:
@@ -100,11 +103,15 @@ class Buffers:
     def begin(self) -> None:
         self._before = [tensor.detach().clone() for tensor in self._tensors()]
 
-    def send(self) -> None:
+    def digests(self) -> list[int]:
+        return [digest(tensor) for tensor in self._tensors()]
+
+    def send(self, teams: int) -> None:
         self._agreed = None
         if self._filled():
             self._agreed = self._packed() | self._rank << 32
-            self._sync.finish_with_backward(self._sync.all_reduce(self._agreed, "min"))
+            least = _collectives.all_reduce([self._agreed], "min")
+            self._sync.finish_with_backward(self._sync.start(least if teams == 1 else least.in_teams(teams, "buffers")))
 
     def apply(self) -> None:
         if self._agreed is not None:
@@ -141,6 +148,7 @@ class Replica:
 
     Attributes:
         teams: How many different parts of them the site's ranks hold: see Channel.
+        buffer_teams: The same for their buffers. It is part of the job's state.
     """
 
     def __init__(self, modules: Iterable[torch.nn.Module], sync: Sync, rank: int) -> None:
@@ -155,9 +163,18 @@ class Replica:
             parameter.register_hook(lambda gradient: self._refuse_old_gradients())
         self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
         self._buffers = [Buffers(module, sync, rank) for module in self._modules]
-        self._parts = [*(Gradients(ddp, sync) for ddp in wrappers), *self._buffers]
+        self._gradients = [Gradients(ddp, sync) for ddp in wrappers]
+        self._parts = [*self._gradients, *self._buffers]
+        self._site, self.buffer_teams = sync.site.sending, 1
+        sizes = ([group.size() for group in (unit.shards, unit.replicas) if group is not None] for unit in units)
+        self._only_shards = all(math.prod(each) == self._site.size for each in sizes)  # and so every rank computes the whole model
         self._sent = self._before_gradients = False
         self._had_gradients: list[int] = []  # as the attempt's first was added
+
+    def count_buffer_teams(self) -> int:
+        """All ranks share theirs only if they compute the same, unlike those of tensor parallelism, and start with the same. Every rank must call it."""
+        alike = len(self._site.exchange(digest([buffers.digests() for buffers in self._buffers]))) == 1
+        return 1 if alike and self._only_shards else self.teams
 
     def begin(self) -> None:
         self._before_gradients = True
@@ -190,8 +207,10 @@ class Replica:
 
     def send(self) -> None:
         """Add to the backward pass's step what the sites must agree on besides the gradients."""
-        for part in self._parts:
-            part.send()
+        for gradients in self._gradients:
+            gradients.send()
+        for buffers in self._buffers:
+            buffers.send(self.buffer_teams)
         self._sent = True
 
     def apply(self) -> None:

@@ -56,6 +56,7 @@ _NUMBER = "Number the epochs at every site, as in attempts(epoch=epoch), or atte
 _ANCHOR = f"{_NUMBER}; or launch this site with the newest checkpoint"
 _MOST_EPOCHS, _LAST_END = 1 << 31, (1 << 32) - 1  # so that one number says how far a rank's script is
 _MOST_STRAGGLES = 3  # mismatches for which closing steps go on after a break: each sends the sites that are still in their loops for the state
+_MOST_REFUSALS = 4  # of states that are behind the script. The second is new, unless the site has fallen behind again meanwhile
 _ONCE = "enter each attempt once, with `with`, and reduce gradients only there"
 
 
@@ -146,7 +147,8 @@ class Elastic:
         self._guard = Guard(self._sync, self._replica.teams)
         self._first = job.sites[0]  # whose state the job starts from
         self._best = -_MOST_SITES  # as one number: the greatest known iteration, whether all a site's ranks have it, and the least id
-        self._resumed_at = 0  # by this site's own checkpoint
+        self._called_at = 0  # the iteration with which the script called attempts()
+        self._is_stale = False  # the state is from before that, at some rank
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
         self._after_epoch: Callable[[], None] | None = None
@@ -203,6 +205,7 @@ class Elastic:
         if self._unused:
             epochs.began = self.iteration
         self._unused = self._finished = False
+        self._called_at = self.iteration
         self._check_last_attempt()  # which the loop may have been left amid
         self._embargo.lift()
         if self._after_epoch:
@@ -409,7 +412,7 @@ class Elastic:
     def _ride(self, step: _pipeline.Attempt) -> None:
         self._replica.send()
         self._guard.send()
-        self._maxima = torch.tensor([self._token, self._token * (self.iteration < self._resumed_at), *self._epochs.claim()], device="cpu")
+        self._maxima = torch.tensor([self._token, *self._epochs.claim()], device="cpu")
         self._sync.finish_with_backward(self._sync.all_reduce(self._maxima, "max"))
         _compat.after_backward(lambda: self._replica.apply() if step.ended and step.error is None else None)
 
@@ -425,14 +428,8 @@ class Elastic:
             # The others may be in the closing steps of an epoch that its script is past, or has not left.
             self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
             return
-        token, ahead, *claims = self._maxima.tolist()
-        if ahead and ahead == self._token:  # its script may be in an epoch that the others have yet to reach
-            self.close()
-            raise BraidError(
-                f"the checkpoint of {self.site} is of iteration {self._resumed_at}, but the job began without it and is at "
-                f"{attempt.iteration}: launch this site without the checkpoint, or all sites again"
-            )
-        verdict = Verdict.VOID if ahead else self._epochs.judge(self.iteration, claims)
+        token, *claims = self._maxima.tolist()
+        verdict = self._epochs.judge(self.iteration, claims)
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
             self._discard(attempt, verdict)
             return
@@ -505,9 +502,20 @@ class Elastic:
     # The state.
 
     def _get_level(self, iterations: float) -> None:
-        """Return once the site's ranks all hold the job's state after the same commit."""
-        job = self._job
+        """Return once the site's ranks all hold the job's state after the same commit.
+
+        One that was kept for another site may be from an epoch that the script has ended, and must not end again. To give it back gets a newer one.
+        """
+        job, refusals = self._job, 0
         while True:
+            if self._is_stale:
+                refusals, self._is_stale, self._behind = refusals + 1, False, True
+            if refusals == _MOST_REFUSALS:
+                self.close()
+                raise BraidError(
+                    f"the checkpoint of {self.site} is of iteration {self._called_at}, but the job began without it and is at "
+                    f"{self.iteration}: launch this site without the checkpoint, or all sites again"
+                )
             # Hosts hear of an exclusion at different times, and a site's ranks must load the same state.
             epochs = self._epochs
             told = self._site.exchange(4 * (_BEHIND if self._behind else job.commits) + 2 * epochs.in_doubt + epochs.broke_at(self.iteration))
@@ -584,26 +592,25 @@ class Elastic:
 
     def _pack(self, passes_over: bool = False, closing: bool = False) -> Bytes:
         epochs = self._epochs.shared, passes_over, closing and self._epochs.broke_at(self.iteration)
-        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, epochs, self._replica.with_gradients()))
+        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, epochs, self._replica.with_gradients(), self._replica.buffer_teams))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
         epochs = self._epochs
         new = not self._loaded
-        if new:
-            self._resumed_at = max(self._site.exchange(self.iteration))
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait, of_epochs, with_gradients = self._state.load(part, source, first)
+            self.iteration, self._closed_at, self._guard.wait, of_epochs, with_gradients, buffer_teams = self._state.load(part, source, first)
             shared, passes_over, self._no_epoch_is_left = of_epochs
             epochs.load(shared, new)
             self._replica.reset_gradients(with_gradients)
+            self._replica.buffer_teams = self._replica.count_buffer_teams() if first else buffer_teams
             if len(self._site.exchange(epochs.missed())) > 1:
                 raise BraidError(f"the ranks of {self.site} begin at different epochs: launch it with one checkpoint at all its hosts, or at none")
         except BaseException:
             self.close()
             raise
-        self._loaded = True
+        self._loaded, self._is_stale = True, self.iteration < max(self._site.exchange(self._called_at))
         epochs.since = 0 if self._site.exchange(epochs.began) == {self.iteration} and first else self._job.commits
         self._unchanged = self._state.digests() if passes_over else None
         if passes_over:

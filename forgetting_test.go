@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -40,6 +41,27 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 	}
 }
 
+func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug := old.unplug()
+		s.hide(s.trainAll(cfg)[0])
+		s.split(1)
+		time.AfterFunc(5*time.Second, func() { s.split() }) // a relay that has restarted has no lanes at first
+		s.staysOut(old, plug, ErrReplaced)
+	})
+}
+
+func TestASoleMemberOutlivesItsOnlyRelayWhileAnotherSiteIsDown(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.split(1)
+		s.stopRelays(0, 0)()
+		s.keepCommitting(sole)
+	})
+}
+
 func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
 	for _, relays := range []int{2, 5} {
 		onStage(t, 1, 1, func(s *stage) {
@@ -56,6 +78,16 @@ func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
 			s.keepCommitting(sole)
 		})
 	}
+}
+
+func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
+	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.stopRelays(0, 0, 1)()
+		s.keepCommitting(sole)
+	})
 }
 
 func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {

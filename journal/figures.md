@@ -18,7 +18,7 @@ The first two rounds counted only the narrow shape. [cpu.md](cpu.md) has the fig
 | hosts' CPU in steps, s | 41 to 48 | 43 to 48 |
 | start-up, s | 2.3 to 3.4 | 3.1 to 3.6 |
 
-So the mean is 9% slower, and over its limit of 2.6 s. Nearly all of that is a second more in the first step. In a smaller lab, [a starting relay's wait for revocations](bugs/revoked-key-gets-back-in.md) cost that step 0.3 s; the rest is unexplained. With 8 or 10 relays a site, on six cores, the first step was no slower than before and resent no more. With 16, which overloads those cores, that wait made relays refuse calls, and starting took 15 s instead of 4. The other scenarios, Gloo and the real machines were not timed again.
+So the mean is 9% slower, and over its limit of 2.6 s. Nearly all of that is a second more in the first step. In a smaller lab, [a starting relay's wait for revocations](bugs/revoked-key-gets-back-in.md) cost that step 0.3 s; [the cause](bugs/first-step-starts-half-measured.md) was found later, in the simulator. With 8 or 10 relays a site, on six cores, the first step was no slower than before and resent no more. With 16, which overloads those cores, that wait made relays refuse calls, and starting took 15 s instead of 4. The other scenarios, Gloo and the real machines were not timed again.
 
 The same again after the next fixes, among them hashes of `src` and `dst`, and relays that keep notes for jobs. The machine was noisier. Smaller fixes came after 982b182.
 

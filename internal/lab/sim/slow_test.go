@@ -187,3 +187,28 @@ func TestAStreamHasAQuarterOfALinkThatHasCollapsedUnderIt(t *testing.T) {
 		})
 	}
 }
+
+func TestALeadThatComesDuringTheFirstProbesMeasuresAgain(t *testing.T) {
+	const capacity = 40e6
+	cfg := cluster(2, 4, 1)
+	cfg.link = func(int, int) linkSpec {
+		return linkSpec{capacity: capacity, delay: 60 * time.Millisecond, queue: 100 * time.Millisecond}
+	}
+	s := &script{newWorld(scriptSeed(), cfg), t}
+	late := s.relayAt[0][0]
+	for _, m := range s.machines {
+		if m != late {
+			s.start(m)
+		}
+	}
+	believed := func() float64 {
+		p := s.relayAt[0][1].process
+		return p.relay.core.Table(p.now())[0].Links[1].Capacity
+	}
+	s.isolate(late, true, false)
+	s.start(late)
+	s.until("the first probes have begun", func() bool { return believed() > 0 })
+	s.isolate(late, false, false)
+	s.wait(3 * time.Second)
+	s.expect(believed() > capacity/2, "the link is believed to carry %.0f bytes a second", believed())
+}

@@ -104,6 +104,7 @@ type Link struct {
 	dropping       time.Duration // for which it has overflowed since it last had a long queue
 
 	sightings int // see lookAtRest
+	mustered  int // see Muster
 
 	loss  loss
 	flood flood
@@ -126,6 +127,15 @@ func NewLink(known mesh.Link, budget *Budget) *Link {
 		l.become(shared)
 	}
 	return l
+}
+
+// Muster takes the number of lanes at a site that has yet to do any work, and measures the link again if that has grown. Relays that start
+// together each lead for a moment, and probe at once. What one of them has found by then is a part of the link, or only the first guess.
+func (l *Link) Muster(lanes int) {
+	if lanes > l.mustered && !l.pulsing() && l.capacity >= leastPulsing {
+		l.become(starting)
+	}
+	l.mustered = max(l.mustered, lanes)
 }
 
 // become changes the mode.

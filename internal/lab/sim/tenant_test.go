@@ -61,3 +61,24 @@ func TestATrunkOfRelaysTakesHalfBesideTenants(t *testing.T) {
 	s.expect(crowded.Width > 1 && crowded.Shared() && !own.Shared(), "the table has %+v, and back %+v", crowded, own)
 	s.expect(crowded.Share() > 0.35 && crowded.Share() < mesh.MaxShare+0.1, "the table has %+v", crowded)
 }
+
+// The queue holds three packets and tenants keep it full, so most of Braid's are lost and the link is believed very slow.
+func TestALinkThatSinksBesideTenantsOnlyDelaysSteps(t *testing.T) {
+	heavy(t)
+	cfg := cluster(2, 2, 1)
+	cfg.link = func(int, int) linkSpec {
+		return linkSpec{capacity: 500e3, delay: 2 * time.Millisecond, queue: 10 * time.Millisecond}
+	}
+	s := begin(t, cfg)
+	s.addTenant(0, 1, "cubic", 8, s.rand)
+	j, least := s.train(4000, training{compute: 10 * time.Millisecond}), 500e3
+	for range 12 {
+		before := j.commits
+		for range 50 {
+			s.wait(100 * time.Millisecond)
+			least = min(least, s.hostAt[0][0].process.host.core.Access.Table[0].Links[1].Capacity)
+		}
+		s.expect(j.commits > before, "no step has committed for 5 s")
+	}
+	s.expect(least < 30e3, "it sank only to %.0f bytes a second, so nothing is tested", least)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -116,7 +117,7 @@ func (j *Job) Withdraw() {
 
 // Retire is [Job.Withdraw] for good, for a host that is about to be restarted. It first waits until this host knows all that the
 // site's others may be told: the outcome of a step that it has voted on, and the end of a [Job.CatchUp] that it has done its part of.
-// From then on Begin and CatchUp return [ErrExcluded].
+// From then on Begin returns [ErrExcluded], and CatchUp [net.ErrClosed].
 func (j *Job) Retire(ctx context.Context) error {
 	elastic := j.core.Elastic()
 	if elastic == nil {
@@ -204,7 +205,7 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 	err = j.await(ctx, func(now time.Time) bool {
 		refusal = elastic.TakeOverrun()
 		if elastic.Retired() {
-			refusal = ErrExcluded
+			refusal = fmt.Errorf("this host has retired: %w", net.ErrClosed)
 		}
 		if refusal != nil {
 			return true

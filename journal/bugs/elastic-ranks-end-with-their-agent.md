@@ -16,4 +16,4 @@ host by host, with no site launched again, ended the run. Nothing wrong was comp
 
 **Cost.** If the agent is not started again, its ranks wait for their timeout, where they raised at once. New: `Job.Retire`, `Job.Founding`, and `follows_agent` in the agent's protocol.
 
-**Test.** `python/tests/test_upgrade_elastic.py`, and `test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent` in `python/tests/test_upgrade.py`.
+**Test.** `TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour`; `python/tests/test_upgrade_elastic.py`, and `test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent` in `python/tests/test_upgrade.py`.

@@ -2,12 +2,14 @@
 
 import os
 import signal
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from conftest import eventually
+from conftest import PATIENT, eventually
 from ending import Run
 
 
@@ -55,3 +57,13 @@ def test_a_sender_that_reaches_the_command_too_is_not_echoed(bare_lab, tmp_path,
         if sender == "timeout" or sender.split()[-1] in children[pid]:
             os.kill(pid, signal.SIGTERM)
     assert run.hear("got") == "SIGTERM"
+
+
+def test_the_agent_outlasts_the_reader_of_its_log(bare_lab):
+    script = "import braid; input(); braid.join('save', hosts={'east': [0]}).barrier()"
+    command = [bare_lab.binary, "agent", "--config", bare_lab.env("east")["BRAID_CONFIG"], "--admin", "127.0.0.1:0", "--", sys.executable, "-c", script]
+    agent = bare_lab.start("east", 0, command, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    next(line for line in agent.stderr if "agent ready" in line)
+    agent.stderr.close()
+    print(file=agent.stdin, flush=True)
+    assert agent.wait(PATIENT) == 0

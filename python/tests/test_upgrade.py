@@ -219,6 +219,40 @@ def test_a_host_whose_ranks_wait_for_another_hosts_result_takes_part_in_the_hand
     each(braid.Job.close, jobs)
 
 
+def test_a_job_that_a_site_has_finished_with_does_not_hold_up_the_others(lab, team):
+    team.join(rejoin=False)[2].close()
+    team.name += "/subgroup"
+    team.options["hosts"].pop("north")
+    jobs = each(team.join_one, SITES[:2])
+    each(braid.Job.barrier, jobs)
+    restart(lab, "east/0")
+    each(braid.Job.barrier, jobs)
+
+
+def test_a_step_that_aborts_while_its_results_are_held_ends(lab, team):
+    """West's agent stops, and has the second job held while it waits for a step of the first."""
+    slow = team.join(rejoin=False)
+    team.name += "/held"
+    jobs = team.join(rejoin=False, timeout=30)
+    with ThreadPoolExecutor() as pool:
+        steps = [job.step() for job in slow]
+        each(braid.Handle.wait, [step.barrier() for step in steps])
+        restarting = pool.submit(restart, lab, "west/0")
+        eventually(lambda: has_stopped_listening(team.sockets["west"]))
+        time.sleep(0.3)
+        held = [job.step() for job in jobs]
+        handles = [step.barrier() for step in held]
+        time.sleep(0.2)
+        held[0].request_abort("its own reason")
+        time.sleep(0.1)
+        each(braid.Step.commit, steps)
+        began = time.monotonic()
+        together(braid.Handle.wait, handles)
+        assert all("its own reason" in str(error) for error in together(braid.Step.commit, held)) and time.monotonic() - began < 30
+        restarting.result()
+    each(braid.Job.barrier, jobs)
+
+
 def test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent(lab, team):
     north = team.join(min_sites=2)[2]
     with stopped(lab, "north/0"):

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/braid-net/braid"
 )
@@ -88,7 +89,9 @@ func (j *job) runCatchUp(ctx context.Context, c *catchUp) {
 	j.oweStatesLocked(true)
 	j.mu.Unlock()
 	c.states, c.err = j.lib.CatchUp(ctx)
-	if c.err != nil && ctx.Err() == nil && !errors.Is(c.err, braid.ErrExcluded) {
+	if errors.Is(c.err, net.ErrClosed) && !errors.Is(c.err, braid.ErrReplaced) && j.agent.restarting.Load() {
+		c.err = braid.ErrExcluded // so that the ranks ask the next agent
+	} else if c.err != nil && ctx.Err() == nil {
 		j.noteEnd()
 	}
 	j.mu.Lock()

@@ -66,7 +66,7 @@ func (j *job) reviseLocked(asker *line, h hold) {
 
 func (s *step) heldLocked() bool {
 	for _, h := range s.job.holds {
-		if s.index >= h.from {
+		if s.index >= h.from && !s.failed {
 			return true
 		}
 	}

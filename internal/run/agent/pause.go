@@ -112,7 +112,9 @@ func (p *pauser) pause() bool {
 	return rests
 }
 
-func (j *job) hopelessLocked() bool { return j.ctx.Err() != nil || j.overLocked() || j.lastWord != "" }
+func (j *job) hopelessLocked() bool {
+	return j.ctx.Err() != nil || j.overLocked() || j.lastWord != "" || j.deserted
+}
 
 // poll waits for a condition, which it tests with the job locked. It begins each step, so as to see a pause.
 func (j *job) poll(ctx context.Context, done func() bool) bool {

@@ -50,6 +50,8 @@ type resumption struct {
 	holds   map[*line]hold // by who asked; nil for this agent
 	changed chan struct{}  // closed and replaced when any of this changes, or operations start
 
+	deserted bool // some host's ranks have gone for good, so there is nothing to hand over
+
 	voted bool   // in that call
 	label string // of that call
 
@@ -80,8 +82,14 @@ func (s *step) noticePause() <-chan struct{} {
 	}
 	paused, lib := make(chan struct{}), s.lib
 	go func() {
-		if s.job.isPause(lib.Resolve(s.job.ctx)) {
+		outcome := lib.Resolve(s.job.ctx)
+		if s.job.isPause(outcome) {
 			close(paused)
+		} else if outcome != nil { // ranks that are idle, or held, would never let the driver get to that
+			s.job.mu.Lock()
+			defer s.job.mu.Unlock()
+			s.failed, s.job.deserted = true, s.job.deserted || isDeparture(outcome)
+			s.job.announceLocked()
 		}
 	}()
 	return paused

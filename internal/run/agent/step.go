@@ -36,6 +36,7 @@ type step struct {
 	operations []*operation
 	voted      map[int]bool
 	seen       bool   // a rank has been told how an operation ended; kept only if ranks outlast the agent
+	failed     bool   // for good, so its results need not be held; kept likewise
 	abstained  bool   // some rank has not finished the step, and knows that it will abort
 	reason     string // why this host wants an abort
 	held       holdings

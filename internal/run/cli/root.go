@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,9 @@ func subcommands() []*cobra.Command {
 		newVersionCommand(),
 	}
 }
+
+// daemons have work to finish, whoever reads their output.
+var daemons = []string{"agent", "forward", "relay", "controller"}
 
 // Main runs the command line, with some more subcommands, and returns the process's exit status.
 func Main(more ...*cobra.Command) int {
@@ -62,6 +66,9 @@ func newRootCommand(more ...*cobra.Command) *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			if slices.Contains(daemons, cmd.Name()) { // Ctrl-C ends a tee that the log goes to, and Go would then end this process
+				signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			}
 			log, err := newLogger(cmd.ErrOrStderr(), level, format)
 			if err == nil {
 				slog.SetDefault(log)

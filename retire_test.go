@@ -1,0 +1,37 @@
+package braid
+
+import (
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// Its first host goes on hearing it, and so gets a verdict that it has yet to hear.
+func TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour(t *testing.T) {
+	for _, verdict := range []string{"a commit", "a state"} {
+		onStage(t, 2, 2, func(s *stage) {
+			cfg := elasticAt("ab", 1)
+			cfg.Hosts, cfg.Patience = nil, time.Minute
+			all := []*pupil{s.train(0, 0, cfg), s.train(0, 1, cfg), s.train(1, 0, cfg), s.train(1, 1, cfg)}
+			s.keepCommitting(all...)
+			first, second := all[2], all[3]
+			if verdict == "a state" {
+				second.joined().Withdraw()
+				for !second.joined().Returning() {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			s.drop(func(from, to mesh.Host) bool { return from == first.core.Self() && to == second.core.Self() })
+			time.Sleep(1200 * time.Millisecond)
+			time.AfterFunc(200*time.Millisecond, func() { s.split() })
+			if err := second.joined().Retire(s.Context()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(5 * time.Second)
+			if len(first.past()) != len(second.past()) {
+				t.Errorf("with %s on its way: %v %v", verdict, first, second)
+			}
+		})
+	}
+}

@@ -149,7 +149,27 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
 	}
+	if err := j.checkWeights(cfg.Weights); err != nil {
+		j.close(time.Second)
+		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
+	}
 	return j, nil
+}
+
+// checkWeights holds an elastic job's founders to the weights that they list for each other. Later, a site may have come back with another.
+func (j *Job) checkWeights(listed map[string]int) error {
+	e := j.endpoint
+	e.driver.Lock()
+	defer e.driver.Unlock()
+	if j.core.Elastic() == nil || j.core.Ledger().Commits() > 0 {
+		return nil
+	}
+	for _, seat := range j.core.Elastic().Seats() {
+		if site := e.names[seat.Site()]; listed[site] != 0 && listed[site] != seat.Weight {
+			return fmt.Errorf("%w: the weight of %s is %d there, and %d here", commit.ErrSettings, site, seat.Weight, listed[site])
+		}
+	}
+	return nil
 }
 
 func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -132,4 +133,21 @@ func TestSitesThatWereCutOffTogetherAreToldThatTheJobIsFinished(t *testing.T) {
 			s.ends(p, ErrJobEnded)
 		}
 	})
+}
+
+func TestHostsThatWereGivenOtherSettingsDoNotJoin(t *testing.T) {
+	for name, other := range map[string]JobConfig{
+		"a fixed job's patience": {Patience: time.Minute},
+		"patience":               {MinSites: 2, Patience: time.Minute},
+		"lateness":               {MinSites: 2, ExcludeLate: true},
+		"weights":                {MinSites: 2, Weights: map[string]int{"a": 3, "b": 1}},
+	} {
+		onStage(t, 2, 1, func(s *stage) {
+			a, b := s.boot(0, 0), s.boot(1, 0)
+			go a.Join(s.within(time.Minute), JobConfig{MinSites: other.MinSites})
+			if _, err := b.Join(s.within(time.Minute), other); !errors.Is(err, commit.ErrSettings) {
+				s.Errorf("with other %s it joins with %v", name, err)
+			}
+		})
+	}
 }

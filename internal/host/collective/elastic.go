@@ -191,6 +191,9 @@ func (e *Elastic) reseat(now time.Time) {
 	s.resume(now, e.seen.view, again)
 }
 
+// Seats returns the members', as far as this host knows.
+func (e *Elastic) Seats() []commit.Seat { return e.ledger.Seats() }
+
 func (e *Elastic) knowsMembers() bool {
 	return !slices.ContainsFunc(e.ledger.Seats(), func(s commit.Seat) bool { return !e.job.engine.knows(s.Hosts...) })
 }

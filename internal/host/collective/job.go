@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -185,6 +186,11 @@ func (j *Job) settings() uint64 {
 	if cfg.MinSites == 0 {
 		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
 	}
+	patience := commit.DefaultPatience
+	if cfg.MinSites > 0 {
+		patience = commit.DefaultElasticPatience
+	}
+	alike += fmt.Sprint(cfg.ExcludeLate, cmp.Or(cfg.Patience, patience))
 	if cfg.Reproducible {
 		alike += "weighed at the root" // a build whose leaves apply their own weights must not join in
 	}

@@ -76,7 +76,7 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 	}
 	f.serve(streams, func(conn net.Conn) error { return f.deliver(conn.(*braid.Conn)) })
 	for _, tunnel := range cfg.Tunnels {
-		ln, err := net.Listen("tcp", tunnel.Listen)
+		ln, err := listen(f.ctx, tunnel.Listen)
 		if err != nil {
 			f.Close()
 			return nil, fmt.Errorf("open the tunnel to %s: %w", tunnel.To, err)
@@ -163,7 +163,6 @@ func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 }
 
 func (f *Forwarder) adopt(tcp *net.TCPConn) *socket {
-	resetOnClose(tcp)
 	return &socket{TCPConn: tcp, allRescued: &f.rescued}
 }
 
@@ -265,7 +264,7 @@ func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.
 	if !allows(f.allowed, from.Site, to) {
 		return nil, fmt.Errorf("the far host's forward.allow does not let %s reach %q", from.Site, to)
 	}
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", to)
+	conn, err := (&net.Dialer{Timeout: dialTimeout, Control: resetOnClose}).DialContext(ctx, "tcp", to)
 	if err != nil {
 		return nil, err
 	}

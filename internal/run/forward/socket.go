@@ -3,6 +3,7 @@ package forward
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -17,10 +18,19 @@ import (
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
-// resetOnClose makes closing the connection send a reset. It is set from the
+// resetOnClose makes closing a new socket send a reset, and likewise those that it accepts. It is set from the
 // start because the kernel closes a dead process's sockets, and would otherwise
 // tell the program that a truncated transfer had ended well.
-func resetOnClose(tcp *net.TCPConn) { tcp.SetLinger(0) }
+func resetOnClose(_, _ string, socket syscall.RawConn) (err error) {
+	failure := socket.Control(func(fd uintptr) {
+		err = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	return cmp.Or(failure, err)
+}
+
+func listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: resetOnClose}).Listen(ctx, "tcp", address)
+}
 
 // socket is a program's connection, whose Read gives io.EOF only for a clean end.
 //

@@ -27,7 +27,7 @@ func (r *Relay) FarSick(now time.Time, site mesh.Site, id uint8) bool {
 // Paired records which far relay the lane now leads to.
 func (o *Outlet) Paired(far uint8) {
 	if far != o.partner {
-		o.record = record{blamed: o.record.blamed}
+		o.record = record{blamed: o.record.blamed, failingUntil: o.record.failingUntil} // the fault may be at this end
 		o.partner, o.partnerSickAt = far, time.Time{}
 		o.quest.untried = true
 	}

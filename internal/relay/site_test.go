@@ -62,3 +62,15 @@ func TestALaneThatKeepsGoingDownIsAvoidedAndLeavesItsPartner(t *testing.T) {
 		t.Error("it is still trusted")
 	}
 }
+
+// A relay that loses most of its own packets does no better with the next partner.
+func TestALaneThatHasFailedIsStillAvoidedWithItsNextPartner(t *testing.T) {
+	r := newRig(t)
+	o := r.Outlet(2)
+	o.record.failingUntil = r.now.Add(failingRest)
+	o.Paired(1)
+	o.checkAiling(r.now)
+	if !o.status().Ailing {
+		t.Error("it is trusted at once")
+	}
+}

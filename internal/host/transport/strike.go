@@ -30,6 +30,8 @@ type conduct struct {
 	suspendedUntil  time.Time
 }
 
+func (c *conduct) poor() bool { return poorShare*c.missed >= c.missed+c.arrived }
+
 // strike notes that a way has lost something.
 func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
 	every := tr.path.scoutEvery()
@@ -45,9 +47,12 @@ func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
 	}
 	tr.strikes, tr.struck, p.ways.struck = tr.strikes+1, now, now
 	if tr.strikes < maxStrikes {
+		if p.ways.failsAtEveryTurn(now, tr.way) {
+			t.despair(now, p, tr.way)
+		}
 		return
 	}
-	if poorShare*tr.missed < tr.missed+tr.arrived {
+	if !tr.poor() {
 		tr.conduct = conduct{}
 		return
 	}
@@ -57,6 +62,19 @@ func (t *Transport) strike(now time.Time, p *peer, tr *trial) {
 	p.ways.setLost(tr, true)
 	t.stale = true
 	t.findRefuge(now, p, tr)
+}
+
+// failsAtEveryTurn reports whether the ways that differ from w only in their turn have enough strikes between them.
+// The fault is then in what they share, and each would take long to be suspended by its own.
+func (s *scouting) failsAtEveryTurn(now time.Time, w way) bool {
+	const leastTurns = 3
+	turns, strikes := 0, 0
+	for w.turn = 0; w.turn < wire.Turns; w.turn++ {
+		if tr := s.byWay[w]; tr != nil && tr.strikes > 0 && tr.poor() && now.Sub(tr.struck) <= strikeLife*w.path.scoutEvery() {
+			turns, strikes = turns+1, strikes+tr.strikes
+		}
+	}
+	return turns >= leastTurns && strikes >= maxStrikes
 }
 
 // arrived notes a flight's acknowledgement. A late one shows that it was not lost after all.
@@ -107,10 +125,15 @@ func (t *Transport) findRefuge(now time.Time, p *peer, suspended *trial) {
 // despairOf asks for new ways if a message has failed by many, each too seldom to be suspended.
 func (t *Transport) despairOf(now time.Time, f *flight) {
 	const hopelessAfter = 2 * desperateAfter
-	p := f.message.peer
-	if f.message.failures >= hopelessAfter && now.Sub(p.ways.gaveUp) >= despairAfter*f.path.scoutEvery() {
+	if f.message.failures >= hopelessAfter {
+		t.despair(now, f.message.peer, f.way)
+	}
+}
+
+func (t *Transport) despair(now time.Time, p *peer, w way) {
+	if now.Sub(p.ways.gaveUp) >= despairAfter*w.path.scoutEvery() {
 		p.ways.gaveUp = now
-		t.scout(now, p, f.way, wire.Elsewhere)
+		t.scout(now, p, w, wire.Elsewhere)
 		t.Access.Doubt(now)
 	}
 }

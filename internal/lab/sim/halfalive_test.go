@@ -362,3 +362,19 @@ func TestRelaysPairAcrossALongRoundTrip(t *testing.T) {
 	s := begin(t, cfg)
 	s.delivered(s.stream(s.hostAt[0][0], s.hostAt[1][0], 1000))
 }
+
+// Each turn through the middle site is a way of its own, and all have the same first lane.
+func TestAFaultThatEveryTurnSharesIsLeftSoon(t *testing.T) {
+	heavy(t)
+	for seed := range uint64(6) {
+		cfg := chain(cluster(3, 1, 1), 2e6)
+		cfg.relays[1] = 2
+		s := beginFrom(t, seed+1, cfg)
+		f := s.oneWay(s.hostAt[0][0], s.hostAt[2][0], endless)
+		s.wait(2 * time.Second)
+		s.setTamper(s.relayAt[1][0], 0.8)
+		s.wait(25 * time.Second)
+		rate := s.rateOf(f, 3*time.Second)
+		s.expect(rate > 2e6*2/3, "the stream has %.0f bytes a second", rate)
+	}
+}

@@ -125,6 +125,8 @@ type Job struct {
 // Join enters a job, and waits until all its hosts have. A host that has
 // restarted joins in the same way, and then finds the job's past in
 // [Job.Commits] and [Job.Fetch].
+//
+// If ctx ends just as the others may have counted this host in, it waits up to three seconds more, since leaving would abort their first step.
 func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 	j, err := e.startJob(cfg)
 	if err != nil {
@@ -139,6 +141,9 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 				}
 				err = fmt.Errorf("waiting for %s: %w", e.names[suspect.Site], err)
 			})
+			if j.joinsAfterAll() {
+				return j, nil
+			}
 		}
 		if errors.Is(err, commit.ErrCodec) {
 			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
@@ -150,6 +155,21 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
 	}
 	return j, nil
+}
+
+// joinsAfterAll ends a join that has been given up.
+func (j *Job) joinsAfterAll() (joined bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), decisionTime)
+	defer cancel()
+	_ = j.await(ctx, func(now time.Time) bool { // the caller has a better error
+		joined = j.core.Joined()
+		if joined || j.core.Counted() {
+			return joined
+		}
+		j.core.Leave(now)
+		return true
+	})
+	return joined
 }
 
 func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {

@@ -35,3 +35,31 @@ func TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour(t *testing.T) {
 		})
 	}
 }
+
+func TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing(t *testing.T) {
+	for patience := time.Millisecond; patience < 200*time.Millisecond; patience += 10 * time.Millisecond {
+		onStage(t, 2, 2, func(s *stage) {
+			hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1)}
+			together(len(hosts), func(i int) {
+				ctx, cfg := s.Context(), JobConfig{Name: "run"}
+				if i == 2 {
+					ctx = s.within(patience)
+				}
+				job, err := hosts[i].Join(ctx, cfg)
+				if err != nil {
+					job, err = hosts[i].Join(s.Context(), cfg)
+				}
+				var step *Step
+				if err == nil {
+					step, err = job.Begin(s.Context())
+				}
+				if err == nil {
+					err = step.Commit(s.Context())
+				}
+				if err != nil {
+					t.Errorf("given up after %v: %v", patience, err)
+				}
+			})
+		})
+	}
+}

@@ -1,14 +1,21 @@
-# Restarting an agent ends a run whose groups are never all between steps
+# Restarting an agent ended a run whose groups are never all between steps
 
-**Showed.** By reading, and then by a test. Two groups that span sites each open a step, and use one of its results, before the other's step has ended. An agent that is told to stop waits for its ranks' timeout.
-Then a step aborts, which ends a script that does not retry. Nothing wrong is computed.
+**Showed.** Two groups that span sites each open a step, and use one of its results, before the other's step has ended. An agent that was told to stop waited for its ranks' timeout.
+Then a step aborted, which ends a script that does not retry. A run also ended if the agent was stopped within a round trip of a new group's forming. Nothing wrong was computed.
 
-**Cause.** [A step can be taken back](upgrade-ends-the-run.md) only if no rank has seen a result of it, so the agent needs a moment at which that is true in all its jobs.
+**Found by** its author, on reading.
 
-**Open.** Not tried. The results that were seen would have to outlive the agent, and be kept when the step runs again.
+**Cause.** [A step can be taken back](upgrade-ends-the-run.md) only if no rank has seen a result of it, so the agent needed a moment at which that was true in all its jobs.
+And it gave up a join although the other sites might have counted it in.
 
-By reading, a run also ends if the agent is stopped within a round trip of a new group's forming: the other sites may have counted it in before it knows so.
+**Fix.** After two tries in vain, the agent splits each open step (`internal/run/agent/split.go`). The hosts agree on how many operations of each group have been begun, and commit those as a step that no rank hears of.
+The rest has not been seen, and can be taken back. The ranks' step still commits or aborts as one, with its last part. Hosts that cut it elsewhere have a mismatch, and one that takes the first part for the last lacks its label, so both abort.
 
-**Cost.** None.
+Running the seen operations again was weighed, but they may round otherwise. With two agents stopping at once, the first form had one wait for the other, which had gone.
 
-**Test.** `test_an_agent_may_be_restarted_though_two_jobs_steps_always_overlap` in `python/tests/test_upgrade_overlap.py`, expected to fail.
+A view cannot be installed before each host has noted its offer. So a join that is given up leaves at once if there is no offer, and otherwise waits up to three seconds for the view.
+
+**Cost.** Such a restart takes a few seconds more. Error feedback counts a first part as committed, even if the rest aborts. `Join` may return three seconds after its context has ended, and succeed.
+A step still aborts if links fail for longer in just that round trip, or if an agent is of an earlier build.
+
+**Test.** `python/tests/test_upgrade_overlap.py`, and `TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing`.

@@ -25,7 +25,7 @@ A limit of 15 s broke the streams of a paused rank. A sender that died between t
 A second attempt found that a hold lasted for ever if its stream broke only after the roll call, and that a job which was joined as its agent began to stop got no ticket.
 A job of several hosts at one site, and a job that was still being joined, were at first not handed over. And the agent could end before it had told the latter's ranks, which a build with the race detector showed.
 
-**Cost.** An agent takes until the end of the step to stop, and in an outage as long as its ranks' timeout. If it is not started again, the run waits for its timeout. A restart drops that host's residuals of error feedback, and [can still end a run](restart-finds-no-gap.md). A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
+**Cost.** An agent takes until the end of the step to stop, and in an outage as long as its ranks' timeout. If it is not started again, the run waits for its timeout. A restart drops that host's residuals of error feedback. [Steps that always overlap](restart-finds-no-gap.md) came later. A rank's first message to another takes one more round trip. A refusal is believed only from an agent that has run for 10 s.
 New: `Step.Label`, stream port 2, and fields in the agent's protocol.
 
 **Test.** `python/tests/test_upgrade.py`, and `internal/run/agent/pause_test.go` for the orders that it meets only by luck.

@@ -251,6 +251,12 @@ func (j *Job) Rank() int { return j.rank }
 // Joined reports whether every host has been present, and this one has caught up.
 func (j *Job) Joined() bool { return j.joined }
 
+// Counted reports whether other hosts of a fixed job may be counting on this one, though it has not Joined.
+func (j *Job) Counted() bool {
+	member, fixed := j.ledger.(*commit.Member)
+	return fixed && member.Offered()
+}
+
 // Ledger is the job's past, and whom it is waiting for.
 type Ledger interface {
 	Commits() uint64

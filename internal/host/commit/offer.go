@@ -83,3 +83,6 @@ func (m *Member) openOffers() offers {
 	}
 	return m.offers
 }
+
+// Offered reports whether other hosts may have installed a view with this one, which it has yet to hear of.
+func (m *Member) Offered() bool { return m.free() && m.offered.id != 0 }

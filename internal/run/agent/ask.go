@@ -32,12 +32,16 @@ type question struct {
 	Hold *uint64 `json:"hold,omitempty"`
 	Call *uint64 `json:"call,omitempty"` // the number of a roll call
 	Port uint16  `json:"port,omitempty"`
+
+	Order *order `json:"order,omitempty"`
 }
 
 type answer struct {
 	Gone  bool   `json:"gone"`  // no rank has it, and none will come back for it
 	Label string `json:"label"` // in that roll call, if the host takes part
 	Held  uint64 `json:"held"`  // the first step whose results are held back
+
+	Frozen *frozen `json:"frozen,omitempty"`
 }
 
 // A line is a stream between two agents.
@@ -103,11 +107,13 @@ func (a *agent) answer(l *line, born time.Time) {
 		a.mu.Unlock()
 		var reply answer
 		switch {
-		case q.Call == nil && q.Hold == nil:
+		case q.Call == nil && q.Hold == nil && q.Order == nil:
 			reply.Gone = time.Since(born) > returnTime && !a.restarting.Load() && a.lacks(q, j)
 		case j == nil:
 		case q.Call != nil:
 			reply.Label = j.labelIn(*q.Call)
+		case q.Order != nil:
+			held, reply.Frozen = j, j.obey(l, *q.Order)
 		default:
 			held, reply.Held = j, j.holdResults(l, *q.Hold)
 		}

@@ -30,7 +30,7 @@ func (j *job) holdResults(asker *line, from uint64) uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	from = max(from, j.current.index)
-	if j.current.seen && from == j.current.index {
+	if j.current.seen && !j.current.splitting && from == j.current.index {
 		from++
 	}
 	j.holds[asker] = hold{from: from}
@@ -43,9 +43,14 @@ func (j *job) holdResults(asker *line, from uint64) uint64 {
 func (j *job) lapse(asker *line) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	h := j.holds[asker]
+	h, holds := j.holds[asker]
 	h.lapsed = true
-	j.reviseLocked(asker, h)
+	if s := j.current; s.frozen && s.freezer == asker && !s.splitting {
+		s.thawUnbiddenLocked()
+	}
+	if holds {
+		j.reviseLocked(asker, h)
+	}
 }
 
 // resumeLocked is for a roll call that has committed. A host that is still stopping keeps its hold.
@@ -83,11 +88,15 @@ type pauser struct {
 }
 
 // findCut returns once all the jobs are held at steps that have not been seen, or when its patience ends. A step that has been seen
-// must end first, and may need steps of other jobs, as a backward pass does. Those are then let go until it has.
+// must end first, and may need steps of other jobs, as a backward pass does. Those are then let go until it has. If that goes round in a circle, steps are split (split.go).
 func findCut(jobs []*pauser, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	for released := jobs; len(released) > 0 && ctx.Err() == nil; {
+	for released, tries := jobs, 0; len(released) > 0 && ctx.Err() == nil; tries++ {
+		if tries >= splitAfter {
+			each(jobs, func(p *pauser) { p.split(ctx) })
+			released = jobs
+		}
 		each(released, func(p *pauser) { p.hold(ctx) })
 		released = nil
 		for held := slices.Clone(jobs); ctx.Err() == nil; {
@@ -106,20 +115,26 @@ func findCut(jobs []*pauser, patience time.Duration) {
 }
 
 func (p *pauser) restsLocked() bool {
-	return p.parkedLocked() || (!p.paused && p.current.index >= p.from) || p.hopelessLocked()
+	return p.parkedLocked() || (!p.paused && !p.current.splitting && p.current.index >= p.from) || p.hopelessLocked()
 }
 
 // hold needs no answers for a job that another agent has paused, and which that one may therefore not give.
 func (p *pauser) hold(ctx context.Context) {
 	p.setStopping(true)
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := p.until(ctx, func() bool { return p.parkedLocked() || p.hopelessLocked() })
 	defer cancel()
-	go func() {
-		p.poll(ctx, func() bool { return p.parkedLocked() || p.hopelessLocked() })
-		cancel()
-	}()
 	p.from = p.askToHold(ctx, 0, true)
 	p.askToHold(ctx, p.from, true) // which lets the steps before it go on
+}
+
+// until returns a context that ends once a condition holds, which it tests with the job locked.
+func (p *pauser) until(ctx context.Context, done func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		p.poll(ctx, done)
+		cancel()
+	}()
+	return ctx, cancel
 }
 
 func (p *pauser) release(ctx context.Context) {
@@ -132,12 +147,20 @@ func (p *pauser) release(ctx context.Context) {
 // askToHold returns the latest step from which any host holds. If one cannot be asked, a step may abort.
 func (p *pauser) askToHold(ctx context.Context, from uint64, dial bool) uint64 {
 	latest := p.holdResults(nil, from)
+	for _, heard := range p.askAll(ctx, question{Job: p.spec.Name, Hold: &from}, dial) {
+		latest = max(latest, heard.Held)
+	}
+	return latest
+}
+
+// askAll gives the zero answer for a host that cannot be asked.
+func (p *pauser) askAll(ctx context.Context, q question, dial bool) map[braid.Addr]answer {
+	answers := map[braid.Addr]answer{}
 	each(p.others(), func(host braid.Addr) {
 		p.linesMu.Lock()
 		l := p.lines[host]
 		p.linesMu.Unlock()
 		var heard answer
-		q := question{Job: p.spec.Name, Hold: &from}
 		if l != nil && l.ask(ctx, q, &heard) != nil {
 			l = nil
 		}
@@ -149,9 +172,9 @@ func (p *pauser) askToHold(ctx context.Context, from uint64, dial bool) uint64 {
 		}
 		p.linesMu.Lock()
 		defer p.linesMu.Unlock()
-		p.lines[host], latest = l, max(latest, heard.Held)
+		p.lines[host], answers[host] = l, heard
 	})
-	return latest
+	return answers
 }
 
 // each calls do for all the items at once.

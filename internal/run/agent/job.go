@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,9 @@ type job struct {
 	joined chan struct{} // closed once the next three fields are set
 	closed chan struct{} // closed once the name is free again
 
-	handedOver bool // guarded by agent.mu
+	joining     context.Context // ends with ctx, or when the agent begins to stop
+	stopJoining context.CancelFunc
+	handedOver  bool // it was there by then; guarded by agent.mu
 
 	lib     *braid.Job
 	joinErr error
@@ -49,10 +52,13 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 		places: make([]place, spec.LocalSize),
 	}
 	j.ctx, j.cancel = context.WithCancel(ctx)
+	j.joining, j.stopJoining = context.WithCancel(j.ctx)
 	j.holds, j.changed = map[*line]hold{}, make(chan struct{})
 	first := newStep(j)
 	if t := spec.Ticket; t != nil {
 		first.index, j.commits, j.paused = t.Outcomes, t.Commits, true
+		first.kept = t.Kept
+		maps.Copy(first.begun, t.Kept)
 		if t.Abort != "" {
 			first.reason = t.Abort
 			first.spoilLocked()
@@ -115,10 +121,10 @@ func (j *job) run(endpoint *braid.Endpoint) {
 }
 
 func (j *job) join(endpoint *braid.Endpoint) error {
-	ctx := j.ctx
+	ctx := j.joining
 	if j.spec.Ticket != nil {
 		var stop func()
-		ctx, stop = j.whileAllHaveRanks()
+		ctx, stop = j.whileAllHaveRanks(ctx)
 		defer stop()
 	}
 	select {

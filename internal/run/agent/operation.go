@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/braid-net/braid"
 )
@@ -13,6 +14,9 @@ type operation struct {
 	launch  func(*braid.Step) *braid.Op
 	started chan struct{} // closed once op is set, or never will be
 	op      *braid.Op
+
+	kept     bool // in a part of the step that has committed; guarded by job.mu
+	answered atomic.Bool
 }
 
 // operate starts a collective operation, and answers when it ends.
@@ -36,6 +40,9 @@ func (r *rank) operate(req request) {
 			err = wait(s, op)
 		}
 		r.send(req.ID, reply{}, err)
+		if op != nil {
+			op.answered.Store(true)
+		}
 	})
 }
 
@@ -50,17 +57,18 @@ func (r *rank) wait(s *step, o *operation) error {
 	return nil
 }
 
-func (r *rank) groupOf(req request) (*braid.Group, error) {
+func (r *rank) groupOf(req request) (number int, g *braid.Group, err error) {
 	if req.Group == nil {
-		return r.group, nil
+		return r.job.groups[r.localRank], r.group, nil
 	}
-	return r.job.lib.Group(*req.Group)
+	g, err = r.job.lib.Group(*req.Group)
+	return *req.Group, g, err
 }
 
 func (r *rank) start(s *step, req request) (*operation, error) {
 	src, srcSegment, srcErr := r.resolve(req.Src)
 	dst, dstSegment, dstErr := r.resolve(req.Dst)
-	g, groupErr := r.groupOf(req)
+	number, g, groupErr := r.groupOf(req)
 	if err := errors.Join(srcErr, dstErr, groupErr); err != nil {
 		return nil, err
 	}
@@ -97,5 +105,5 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 			r.background.Go(func() { populate(fresh) })
 		}
 	}
-	return s.add(launch, srcSegment, dstSegment), nil
+	return s.add(number, launch, srcSegment, dstSegment), nil
 }

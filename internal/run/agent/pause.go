@@ -18,30 +18,32 @@ const quorumTime = 3 * time.Second
 // handOver readies the ranks that outlast this agent for its successor. The rest are only cut off.
 // Giving up would end their run, so it waits for each stage as long as they would.
 func (a *agent) handOver() {
-	var jobs []*pauser
-	var pausing sync.WaitGroup
+	var all []*job
 	a.mu.Lock()
 	a.restarting.Store(true)
 	for _, j := range a.jobs {
+		if j.spec.lasts() {
+			j.handedOver, all = true, append(all, j)
+			j.stopJoining() // which goes on if other hosts may be counting on this one
+		}
+	}
+	a.mu.Unlock()
+	var jobs []*pauser
+	var pausing sync.WaitGroup
+	for _, j := range all {
+		<-j.joined
 		switch {
-		case !j.spec.lasts():
-		case !isClosed(j.joined) || j.joinErr != nil:
-			j.cancel() // before the other hosts can count on this one
+		case j.joinErr != nil:
 		case j.spec.Outlasts:
-			j.handedOver = true
 			jobs = append(jobs, &pauser{job: j, lines: map[braid.Addr]*line{}})
 		case j.elastic():
-			j.handedOver = true
 			pausing.Go(func() {
 				if j.retire() {
 					j.giveTickets()
 				}
 			})
-		default:
-			j.handedOver = true // and cut off
 		}
 	}
-	a.mu.Unlock()
 	pausing.Go(func() {
 		findCut(jobs, a.ending.stay())
 		each(jobs, func(p *pauser) {
@@ -73,11 +75,11 @@ func (a *agent) handOver() {
 	a.await(context.Background(), &moving, func() string { return "the end of the ranks' streams" })
 }
 
-// isTooLateFor reports whether the agent began to stop before a job, which is nil if it has yet to be made, had been joined.
+// isTooLateFor reports whether the agent began to stop before a job, which is nil if it has yet to be made, could be joined.
 func (a *agent) isTooLateFor(spec jobSpec, j *job) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return spec.lasts() && a.restarting.Load() && (j == nil || !j.handedOver)
+	return spec.lasts() && a.restarting.Load() && (j == nil || !j.handedOver || (isClosed(j.joined) && j.joinErr != nil))
 }
 
 // deferJoin leaves a join for the agent's successor to answer. A rank that has a ticket already tries that by itself.
@@ -101,9 +103,10 @@ func (p *pauser) pause() bool {
 	j.pausing = true
 	j.current.pauseIfDueLocked()
 	j.mu.Unlock()
+	lags := func(p place) bool { return !p.isWelcomed() || p.rank.told.Load() != j.current.index }
 	var rests bool
 	j.poll(ctx, func() bool {
-		rests = j.parkedLocked() && !slices.ContainsFunc(j.places, func(p place) bool { return p.rank == nil || p.rank.told.Load() != j.current.index })
+		rests = j.parkedLocked() && !j.current.owesKeptLocked() && !slices.ContainsFunc(j.places, lags)
 		return rests || j.hopelessLocked()
 	})
 	if !rests {
@@ -194,7 +197,7 @@ func (j *job) giveTickets() {
 	if s.spoiltLocked() {
 		s.spoilLocked()
 	}
-	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason, Founding: founding}, j.overLocked() || j.ended
+	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason, Kept: s.kept, Founding: founding}, j.overLocked() || j.ended
 	j.mu.Unlock()
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {

@@ -75,7 +75,7 @@ func TestAStepThatIsPausedTakesALateOperation(t *testing.T) {
 	s, group := j.current, must(j.lib.Group(0))
 	s.enter()
 	pause := s.attempt(nil)
-	late := s.add(func(lib *braid.Step) *braid.Op { return lib.Barrier(t.Context(), group) })
+	late := s.add(0, func(lib *braid.Step) *braid.Op { return lib.Barrier(t.Context(), group) })
 	if err := late.op.Wait(t.Context()); !j.isPause(pause) || !j.isPause(err) {
 		t.Errorf("the step ended with %v, and an operation that came before it was taken back with %v", pause, err)
 	}
@@ -131,14 +131,21 @@ func TestAnAgentThatHasHandedItsRanksOverLeavesItsSuccessorMostOfTheirTime(t *te
 	}
 }
 
-func TestAJobThatIsJoinedAsItsAgentBeginsToStopIsLeftToTheNext(t *testing.T) {
-	a, spec := idleAgent(t), jobSpec{LocalSize: 1, Outlasts: true, Ticket: &ticket{}}
-	j := newJob(t.Context(), spec, braid.Addr{}, quiet)
-	a.jobs[""] = j
-	a.handOver()
-	close(j.joined)
-	if !a.isTooLateFor(spec, j) || j.ctx.Err() == nil {
-		t.Error("its ranks would be told that they have joined, and get no ticket")
+func TestAJobThatIsJoinedAsItsAgentBeginsToStopIsHandedOverOrLeftToTheNext(t *testing.T) {
+	for _, joinErr := range []error{nil, context.Canceled} {
+		a, spec := idleAgent(t), jobSpec{LocalSize: 1, Follows: true}
+		j := newJob(t.Context(), spec, braid.Addr{}, quiet)
+		a.jobs[""] = j
+		context.AfterFunc(j.joining, func() {
+			j.joinErr = joinErr
+			close(j.joined)
+		})
+		a.handOver()
+		later := newJob(t.Context(), spec, braid.Addr{}, quiet)
+		close(later.joined)
+		if a.isTooLateFor(spec, j) != (joinErr != nil) || !a.isTooLateFor(spec, later) {
+			t.Errorf("if the join ends with %v, ranks get neither a ticket nor word to join again", joinErr)
+		}
 	}
 }
 

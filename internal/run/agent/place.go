@@ -37,6 +37,8 @@ type place struct {
 	owedState bool
 }
 
+func (p place) isWelcomed() bool { return p.rank != nil && p.rank.welcomed.Load() }
+
 // take gives a rank its place. It returns a channel instead if the caller should try
 // again once that is closed.
 func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {

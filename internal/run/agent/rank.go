@@ -30,6 +30,7 @@ type rank struct {
 	left       atomic.Bool   // it said goodbye
 	told       atomic.Uint64 // how many of its job's outcomes have been written to it
 	dismissed  atomic.Bool   // it is answered no more, and goes on with the host's next agent
+	welcomed   atomic.Bool   // its join has been answered
 	unheard    atomic.Bool   // a reply could not be written
 
 	// Owned by the handling goroutine.
@@ -124,6 +125,11 @@ func (r *rank) handle(req arrival) {
 		}
 	case req.Type == "join":
 		answer, err = r.join(req.Job, req.LocalRank)
+		r.background.Go(func() {
+			r.send(req.ID, answer, err)
+			r.welcomed.Store(true)
+		})
+		return
 	case r.group == nil:
 		err = fmt.Errorf("%q needs a job: join one first", req.Type)
 	case req.Type == "commit":

@@ -35,9 +35,10 @@ const soonestAsk, latestAsk = 2 * time.Second, 8 * time.Second
 
 // A ticket says how far a job's ranks have come.
 type ticket struct {
-	Outcomes uint64 `json:"outcomes"` // that they have been told
-	Commits  uint64 `json:"commits"`  // among those
-	Abort    string `json:"abort"`    // why their next step must, if it must
+	Outcomes uint64 `json:"outcomes"`       // that they have been told
+	Commits  uint64 `json:"commits"`        // among those
+	Abort    string `json:"abort"`          // why their next step must, if it must
+	Kept     tally  `json:"kept,omitempty"` // of that step, if it has been split
 
 	Founding uint64 `json:"founding,omitempty"` // of an elastic job, which needs nothing else
 }
@@ -108,7 +109,7 @@ func (s *step) takeBack(pause error) {
 	if s.spoiltLocked() {
 		s.spoilLocked()
 	}
-	j.announceLocked()
+	s.thawLocked()
 }
 
 // spoiltLocked reports whether a rank has seen any of the step, or it has been given up.
@@ -132,7 +133,7 @@ func (s *step) callRoll() error {
 	if !paused {
 		return nil
 	}
-	ctx, stop := j.whileAllHaveRanks()
+	ctx, stop := j.whileAllHaveRanks(j.ctx)
 	defer stop()
 	defer context.AfterFunc(s.patient, func() { s.reportDoubt(&braid.InDoubtError{Step: s.index, Reason: "a host's agent is being restarted"}) })()
 	for {
@@ -230,8 +231,8 @@ func bereft(site, why string) error {
 
 // whileAllHaveRanks returns a context that ends if some host says that the job's ranks there have gone.
 // Without that, ranks that went while their agent was away would be waited for until the timeout.
-func (j *job) whileAllHaveRanks() (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(j.ctx)
+func (j *job) whileAllHaveRanks(parent context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
 	for _, host := range j.others() {
 		go func() {
 			for wait := soonestAsk; sleep(ctx, wait); wait = min(2*wait, latestAsk) {
@@ -293,6 +294,9 @@ func (r *rank) waitThroughPauses(s *step, o *operation) error {
 func (s *step) show(o *operation, op *braid.Op, failure error) bool {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
+	if o.kept {
+		return true
+	}
 	if o.op != op || (failure == nil && s.heldLocked()) {
 		return false
 	}

@@ -29,7 +29,9 @@ func (j *job) retire() bool {
 	last := j.current
 	j.mu.Unlock()
 	last.abort(pauseTag) // this only stops the wait for votes
-	owed := func(p place) bool { return p.rank != nil && (p.owedState || p.rank.told.Load() < j.lastCommit) }
+	owed := func(p place) bool {
+		return p.taken && p.clearing == nil && (!p.isWelcomed() || p.owedState || p.rank.told.Load() < j.lastCommit)
+	}
 	return j.poll(ctx, func() bool { return isClosed(last.decided) && !slices.ContainsFunc(j.places, owed) })
 }
 

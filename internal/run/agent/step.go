@@ -40,6 +40,7 @@ type step struct {
 	abstained  bool   // some rank has not finished the step, and knows that it will abort
 	reason     string // why this host wants an abort
 	held       holdings
+	parts
 }
 
 func newStep(j *job) *step {
@@ -47,7 +48,7 @@ func newStep(j *job) *step {
 		job:    j,
 		wanted: make(chan struct{}), gathered: make(chan struct{}),
 		watched: make(chan struct{}), doubted: make(chan struct{}), decided: make(chan struct{}),
-		voted: map[int]bool{}, held: holdings{},
+		voted: map[int]bool{}, held: holdings{}, parts: parts{begun: tally{}, split: make(chan struct{}, 1)},
 	}
 	s.patient, s.expire = context.WithCancel(j.ctx)
 	return s
@@ -65,6 +66,10 @@ func (s *step) drive(last error) (outcome error, final bool) {
 			break
 		}
 		err = s.attempt(last)
+		if err == errSplit {
+			s.keepPart()
+			continue
+		}
 		if !s.job.isPause(err) {
 			break
 		}
@@ -81,19 +86,27 @@ func (s *step) drive(last error) (outcome error, final bool) {
 
 // attempt takes one of the library's steps.
 func (s *step) attempt(last error) error {
-	err := s.begin(last)
+	err, splits := s.begin(last), false
 	if err == nil {
 		paused := s.noticePause()
 		s.gather(paused)
 		if isClosed(paused) { // sealing it would refuse the operations that ranks may still add
 			return s.lib.Resolve(s.job.ctx)
 		}
-		s.holdBack()
+		splits = s.isSplitting()
+		if splits {
+			s.lib.Label(splitLabel)
+		} else {
+			s.holdBack()
+		}
 		err = s.lib.Commit(s.patient)
 	}
 	if _, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		s.reportDoubt(err)
 		err = s.lib.Resolve(s.job.ctx)
+	}
+	if splits && err == nil {
+		return errSplit
 	}
 	return err
 }
@@ -152,6 +165,7 @@ func (s *step) begin(last error) error {
 	} else if j.elastic() {
 		go s.followWatch(lib) // it ends with the step
 	}
+	s.standInForKeptLocked()
 	for _, o := range s.operations {
 		o.op = o.launch(lib)
 		closeOnce(o.started)
@@ -171,6 +185,8 @@ func (s *step) gather(paused <-chan struct{}) {
 		case <-s.gathered:
 			return
 		case <-paused:
+			return
+		case <-s.split:
 			return
 		case <-s.patient.Done():
 			s.timeOut()
@@ -243,21 +259,23 @@ func (s *step) decide(outcome error, next *step) holdings {
 		closeOnce(o.started)
 	}
 	held := s.held
-	s.held, s.operations = nil, nil
+	s.held, s.operations, s.keptOps = nil, nil, nil
 	return held
 }
 
-// add adds an operation on the given segments. It returns nil if the step
+// add adds an operation of a group, on the given segments. It returns nil if the step
 // takes no more.
-func (s *step) add(launch func(*braid.Step) *braid.Op, segments ...*segment) *operation {
+func (s *step) add(group int, launch func(*braid.Step) *braid.Op, segments ...*segment) *operation {
 	// The lock keeps the driver from committing under an operation that is
 	// starting. Starting one never blocks.
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	closeOnce(s.wanted)
+	s.awaitThawLocked(group)
 	if isClosed(s.gathered) {
 		return nil
 	}
+	s.begun[group]++
 	for _, segment := range segments {
 		s.held.hold(segment)
 	}
@@ -282,6 +300,7 @@ func (s *step) vote(rank int, abstains bool) {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	closeOnce(s.wanted)
+	s.awaitThawLocked(noGroup)
 	s.voted[rank] = true
 	s.abstained = s.abstained || abstains
 	if len(s.voted) == len(s.job.places) {

@@ -90,7 +90,7 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime)
 			p.dismiss(other)
 			return false
 		}
-	case its.most+now.Sub(p.contest.began) >= present.most || its.least >= present.least: // its hello may be that old
+	case its.most+now.Sub(p.contest.began) >= present.most: // its hello may be that old
 		p.dismiss(other)
 		return false
 	}

@@ -274,7 +274,6 @@ func (g *Group) ShareStateAfter(commits uint64, state []byte) (inTime bool) {
 		blob := transfer.NewBlob(state)
 		j.endpoint.driver.Do(func(time.Time) {
 			inTime = commits == elastic.Applied()
-			delete(j.wanted, g.number)
 			elastic.ShareState(g.number, commits, blob)
 		})
 	}

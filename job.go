@@ -94,7 +94,7 @@ type JobConfig struct {
 	Groups int
 	// Layout is likewise only compared. It says, in any form, which part of the work each group has.
 	Layout string
-	// ExcludeLate takes this host's site out of an elastic job if a step aborts as [Late], naming that site, before the host has
+	// ExcludeLate leaves a site out of an elastic job if a step aborts as [Late], naming that site, before all its hosts have
 	// sealed it, watched it or waited for one of its results, and enough sites remain. Without it, a caller that hangs stops every site.
 	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
 	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
@@ -117,7 +117,7 @@ type Job struct {
 	core    *collective.Job
 	groups  []uint32          // that have been opened, ascending
 	doubt   *InDoubtError     // the last that was returned; nil once the state has been fetched anew
-	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so, until a state is shared
+	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so
 	changed broadcast
 	closed  bool
 }

@@ -78,3 +78,23 @@ func TestADeadlineNamesTheSiteThatHasBegunAndComputesTooLong(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostThatHearsLateOfItsLatenessTakesNoSecondSiteAway(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		actors := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1)}
+		jobs, groups := s.joinAll(JobConfig{MinSites: 1, ExcludeLate: true, Patience: time.Minute}, actors...)
+		try := func(i int) { _ = groups[i].AllReduce(s.within(200*time.Millisecond), nil, nil, I64, Sum) }
+		time.Sleep(time.Second)
+		plug := actors[3].unplug()
+		together(3, try)
+		if members := jobs[0].Members(); len(members) != 1 {
+			s.Errorf("the site that is named has not left with the abort, so it could at any time: the members are %v", members)
+		}
+		try(2)
+		plug()
+		time.Sleep(10 * time.Second)
+		if (jobs[0].Behind() || jobs[1].Behind()) && (jobs[2].Behind() || jobs[3].Behind()) {
+			s.Error("both sites have given up their state")
+		}
+	})
+}

@@ -38,7 +38,7 @@ type membership struct {
 }
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
-	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites,
+	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate,
 		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Cluster: j.engine.transport,
 		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {
@@ -107,9 +107,8 @@ func (e *Elastic) follow(now time.Time) {
 
 func (e *Elastic) followMembership(now time.Time, was membership) {
 	j, is := e.job, e.seen
-	overdue := is.next != was.next && e.overdue(is.next-1)
 	j.endDecidedStep()
-	if overdue || is.exclusions != was.exclusions {
+	if is.exclusions != was.exclusions {
 		e.fallBehind(now)
 	}
 	if is.known && !was.known {

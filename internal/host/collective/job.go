@@ -41,7 +41,7 @@ type JobConfig struct {
 	SliceSize     int         // a multiple of 64, at most DefaultSliceSize; 0 for that
 	Groups        int         // if not zero, how many the job has
 	Layout        string      // only compared
-	ExcludeLate   bool        // of an elastic job: see Elastic.overdue
+	ExcludeLate   bool        // of an elastic job: see commit.ElasticConfig
 	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
 	Firsts        []mesh.Host // of an elastic job: each site's first host before any spare stood in; nil if none has
 	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for

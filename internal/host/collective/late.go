@@ -1,24 +1,6 @@
 package collective
 
-import (
-	"time"
-
-	"github.com/braid-net/braid/internal/host/commit"
-)
-
-// overdue reports whether the others would do better without this site: a deadline has ended the step, the abort names
-// the site, and this host's caller had not even come to wait. Only that one site goes, or too few might keep the state.
-func (e *Elastic) overdue(step uint64) bool {
-	j := e.job
-	if !j.cfg.ExcludeLate || !e.seen.member || e.Members().Len() <= j.cfg.MinSites {
-		return false
-	}
-	outcome, decided := e.ledger.Outcome(step)
-	if !decided || outcome.Fault.Cause != commit.Late || outcome.Fault.Site != j.engine.transport.Self().Site {
-		return false
-	}
-	return j.step == nil || j.step.number != step || !j.step.callerWaits()
-}
+import "time"
 
 func (s *Step) callerWaits() bool { return s.sealed || s.watched || s.awaited }
 

@@ -89,6 +89,9 @@ func (d *delegate) motion(a *assembly) motion[record] {
 	case m.unanimous:
 		next = keep(m.commit).reseated(a.resigned()&leave, nil)
 	case fault.exists():
+		if d.host.cfg.ExcludeLate {
+			leave |= a.overdue(fault, leave)
+		}
 		next, m.needsLeader = keep(r.aborted(fault)).reseated(leave, applicants.level), true
 	case leave != 0, len(applicants.level) > 0:
 		next, m.needsLeader = r.undecided().reseated(leave, applicants.level), true

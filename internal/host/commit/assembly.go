@@ -112,6 +112,18 @@ func (a *assembly) suspect() Fault {
 	return suspect
 }
 
+// overdue returns the site that a deadline is put down to, if its caller has not even come to wait, and enough that are fit stay.
+// That is decided with the abort. Hosts that each withdrew when they heard of one could leave too few with the state.
+func (a *assembly) overdue(f Fault, leaving mesh.SiteSet) mesh.SiteSet {
+	late := a.where(func(m attendee) bool {
+		return f.Cause == Late && f.Site == m.seat.Site() && m.news != &noNews && (m.stage == unopened || m.stage == working)
+	})
+	if (a.where(a.isFit) &^ (late | leaving | a.silent())).Len() < a.minSites {
+		return 0
+	}
+	return late
+}
+
 // resigned returns the members that can take part in no more steps.
 func (a *assembly) resigned() mesh.SiteSet {
 	return a.gone | a.where(func(m attendee) bool { return m.standing.health == resigned })

@@ -19,6 +19,8 @@ type ElasticConfig struct {
 	Config
 	MinSites int
 	Weight   int // this site's
+	// ExcludeLate has the members leave out a site whose caller has made them miss a deadline: see assembly.overdue.
+	ExcludeLate bool
 	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.

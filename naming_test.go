@@ -77,8 +77,8 @@ func TestAskingMeanwhileDoesNotMakeAnOldStateNew(t *testing.T) {
 			}
 		}
 		stepUntil(true)
-		groups[0].ShareStateAfter(0, nil) // nor does another state, which was on its way too
 		stepUntil(false)
+		groups[0].ShareStateAfter(0, nil) // nor does another state, which was on its way too
 		if groups[0].ShareState([]byte("stale")) == nil {
 			s.Error("a state that was wanted steps ago is taken for the present one")
 		}

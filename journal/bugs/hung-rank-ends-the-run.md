@@ -8,7 +8,7 @@
 The members do not choose whom to leave out: amid a step, the one that hangs looks the same as those that wait for its data.
 At first every late site withdrew, and two at once could leave too few with the state. Of those that have not begun the step, now only the one that the abort names does.
 
-[The same now holds amid a step](late-sites-all-withdraw.md).
+[The members now decide that themselves, and amid a step too](late-sites-all-withdraw.md).
 
 **Cost.** The others still wait one timeout. A site that was only slow must then catch up. Jobs of Go and NumPy must ask for it, since their deadlines may be short on purpose.
 

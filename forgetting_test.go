@@ -206,6 +206,66 @@ func TestAFixedJobOutlivesARestartBesideARelayThatKnowsOnlyTheLastRun(t *testing
 	})
 }
 
+func TestAFixedJobOutlivesARestartBesideOnlyARelayThatKnowsTheLastRun(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("abc", 0)
+		for _, p := range s.trainAll(cfg) {
+			p.kill()
+		}
+		wake := s.pauseRelay(1, 1)
+		sites := s.trainAll(cfg)
+		sites[1].kill()
+		s.stopRelays(1, 0)
+		wake()
+		s.keepCommitting(sites[0], s.train(1, 0, cfg))
+	})
+}
+
+func TestARelayThatSleptThroughARestartServesTheNextSoleMember(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			s.setRelays(2)
+			cfg := elasticAt("ab", 1)
+			sites := s.trainAll(cfg)
+			wake := s.pauseRelay(0, 1)
+			time.Sleep(5 * time.Second)
+			sites[0].kill()
+			sole := s.train(0, 0, cfg)
+			s.goOn(sites[1], sole)
+			sites[1].joined().Close()
+			s.keepCommitting(sole)
+			wake()
+			time.Sleep(5 * time.Second)
+			s.stopRelays(0, 0)
+			if removed {
+				sole.list([]uint8{1}, []uint8{0, 1})
+			}
+			s.keepCommitting(sole)
+		})
+	}
+}
+
+// What the other site sent before the old process was replaced comes late, as it does to one that was frozen.
+func TestAnOldProcessThatHearsOldNoticesLeavesItsSuccessorsMark(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		s.hold(0, 1, 20*time.Second)
+		time.Sleep(time.Second)
+		s.hold(0, 1, 0)
+		plug := sites[1].unplug()
+		spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
+		time.AfterFunc(18500*time.Millisecond, plug)
+		s.goOn(sites[0], spare)
+		sites[0].joined().Close()
+		sites[0].kill()
+		s.drop(func(from, to mesh.Host) bool { return from.Site == to.Site || from.Site == 1 })
+		time.Sleep(30 * time.Second)
+		s.keepCommitting(spare)
+	})
+}
+
 func TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown(t *testing.T) {
 	onStage(t, 3, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("abc", 2))

@@ -158,7 +158,7 @@ func (d *delegate) vouchAgainstClaims() {
 // reassure finds whether this delegate may decide with no majority, and stops it if it has been replaced.
 func (d *delegate) reassure(a *assembly) {
 	e, p, b := d.host, d.host.post, &d.bid
-	d.setMark(!p.leaving, a.all.Len() > 1 && 2*a.audible.Len() > a.all.Len())
+	d.setMark(!p.leaving, d.isCurrent(a))
 	halved := a.unsure && 2*a.gone.Len() == a.all.Len()
 	if (halved || a.all.Len() == 1) && d.superseded() {
 		e.Dismiss()

@@ -248,7 +248,7 @@ func (m *Member) gossipWide() {
 			r.stage = working // and so would this, in every step
 		}
 	} else if m.siteReady() {
-		r.ready, r.roster, r.proposal = true, m.rosterHash(), m.proposal().id
+		r.ready, r.roster, r.birth, r.proposal = true, m.rosterHash(), m.birth(), m.proposal().id
 	}
 	changed := m.revise(&m.wide, &r)
 	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != 0

@@ -58,7 +58,7 @@ func (l *lineage) outdates(past memory) bool {
 	if l.last.Founding == past.view.origin {
 		return l.last.Commits > past.ledger.commits
 	}
-	return l.last.Round != 0 && past.ledger.commits > 0
+	return l.last.Founding > past.view.origin && past.ledger.commits > 0
 }
 
 // mayInherit reports whether this delegate may help to form a view with that past.
@@ -70,7 +70,7 @@ func (m *Member) mayInherit(past memory) bool {
 }
 
 // judgeInheritance gives the job up if all its hosts are there, and have only an old past. A relay that missed
-// the last job may have been the first to answer, so the others are asked again, and have time to.
+// the last job, whose clocks were behind, may have been the first to answer, so the others are asked again, and have time to.
 func (m *Member) judgeInheritance() {
 	l, past := &m.lineage, m.pooled(m.neighbours)
 	if !l.heard || m.mayInherit(past) || !allReady(m.neighbours, max(past.ledger.next, m.leastStep)) {

@@ -48,6 +48,7 @@ type report struct {
 	// Forming a view.
 	ready    bool   // free, with nothing left to learn
 	roster   uint64 // the hash of the site's incarnations
+	birth    uint64 // see view.origin
 	proposal uint64 // the view it would install
 	offers
 

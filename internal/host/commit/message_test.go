@@ -28,7 +28,7 @@ func largest() *message {
 		envelope{kindMessage, 1, 2, 3, 1<<64 - 1, big, true, true, f},
 		report{
 			lost, memory{true, v, l},
-			true, 7, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
+			true, 7, big, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
 			stepState{opened: true, voted: true, digest: Digest{9, 10}, expired: true, complaint: f}, working, 5, 6, acceptor[Fault]{big, big - 1, f},
 		},
 	}

@@ -99,7 +99,8 @@ func (d *delegate) followTraces(site mesh.Site, was, is witness) {
 func (d *delegate) noteOvertaken(own wire.Note, was, is witness) {
 	n := is.note(own.Key)
 	if n.Founding != 0 && n.Founding != d.host.record.job && was.answered() && was.note(own.Key).Founding != n.Founding {
-		d.reign.overtaken, d.witnesses.rival = max(d.reign.overtaken, n.Round), max(d.witnesses.rival, n.Round)
+		d.reign.overtaken = max(d.reign.overtaken, n.Round)
+		d.noteRival(n.Round)
 	}
 }
 

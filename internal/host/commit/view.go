@@ -21,7 +21,7 @@ import (
 type view struct {
 	id      uint64
 	first   uint64
-	origin  uint64  // the id of the job's first view
+	origin  uint64  // when the job began, by the latest of its delegates' clocks: it tells runs of one name apart, and orders them
 	entries []entry // by position; never modified
 }
 
@@ -81,6 +81,8 @@ func (m *Member) rosterHash() uint64 {
 	return h
 }
 
+func (m *Member) birth() uint64 { return uint64(max(m.born.UnixMicro(), 1)) }
+
 // candidate returns the view that the sites' reports add up to, if all are ready.
 func (m *Member) candidate() view {
 	if !m.free() {
@@ -91,17 +93,17 @@ func (m *Member) candidate() view {
 	if !allReady(m.neighbours, v.first) || !m.mayInherit(past) {
 		return view{}
 	}
-	v.id = mix(m.settings, v.first)
+	v.id, v.origin = mix(m.settings, v.first), m.birth()
 	for _, p := range m.remotes {
 		s := entry{m.cfg.Incarnation, m.rosterHash()}
 		if p != nil {
-			s = entry{p.incarnation, p.state.roster}
+			s, v.origin = entry{p.incarnation, p.state.roster}, max(v.origin, p.state.birth)
 		}
 		v.entries = append(v.entries, s)
 		v.id = mix(mix(v.id, s.delegate), s.roster)
 	}
 	v.id = max(v.id, 1)
-	v.origin = cmp.Or(past.view.origin, v.id)
+	v.origin = cmp.Or(past.view.origin, v.origin)
 	return v
 }
 

@@ -60,17 +60,19 @@ type relayName struct {
 
 // witnesses is what a delegate has had from relays.
 type witnesses struct {
-	answers map[relayName]witness
-	listed  map[relayName]bool // those that the cluster file has ever had, of the sites that were asked
-	number  uint64             // of the last inquiry
-	asked   time.Time          // zero when one is due
-	epoch   uint64             // the post's, when that was sent
-	mark    wire.Note          // its own, but for the key; of round zero until it has made one
-	marked  uint64             // the first inquiry that carried it
-	kept    bool               // some relay has kept it
-	meek    bool               // half have, and this delegate may have been replaced since
-	named   mesh.SiteSet       // by the mark, when it was last sent
-	rival   uint64             // the highest round of any other's
+	answers  map[relayName]witness
+	listed   map[relayName]bool // those that the cluster file has ever had, of the sites that were asked
+	number   uint64             // of the last inquiry
+	asked    time.Time          // zero when one is due
+	epoch    uint64             // the post's, when that was sent
+	mark     wire.Note          // its own, but for the key; of round zero until it has made one
+	marked   uint64             // the first inquiry that carried it
+	kept     bool               // some relay has kept it
+	meek     bool               // half have, and this delegate may have been replaced since
+	named    mesh.SiteSet       // by the mark, when it was last sent
+	before   uint64             // the highest round that it had seen when it made it
+	rivalled uint64             // the post's epoch when it heard of rival
+	rival    uint64             // the highest round of any other's
 }
 
 // askAgain has the relays asked at once, and returns the number of that inquiry.
@@ -108,7 +110,7 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 		}
 		is.since = append(is.since, since)
 		if site == e.cfg.Self.Site && n.Process != 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round) {
-			w.rival = max(w.rival, n.Round)
+			d.noteRival(n.Round)
 		}
 	}
 	w.answers[name] = is
@@ -127,6 +129,23 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 	if first || is.life != was.life || d.awaited.exists() {
 		e.Tick(now)
 	}
+}
+
+func (d *delegate) noteRival(round uint64) {
+	if w, p := &d.witnesses, d.host.post; round > w.rival {
+		p.epoch++
+		w.rival, w.rivalled = round, p.epoch
+	}
+}
+
+// isCurrent reports whether most of several members have answered this delegate since it last heard of another's mark. That they are
+// audible is not enough: a process that wakes reads what they sent before it was replaced.
+func (d *delegate) isCurrent(a *assembly) bool {
+	p, w := d.host.post, &d.witnesses
+	answered := a.where(func(m attendee) bool {
+		return m.seat.delegate == p.incarnation || w.rival < w.mark.Round || p.vouchers[m.seat.delegate].acked >= w.rivalled
+	})
+	return a.all.Len() > 1 && 2*(a.audible&answered).Len() > a.all.Len()
 }
 
 // relays is some of one site's, and how many of them are needed.
@@ -221,12 +240,21 @@ func (d *delegate) setMark(holds, current bool) {
 	switch held := w.mark.Round != 0 && !w.mark.Over; {
 	case holds && (!held || (current && w.rival >= w.mark.Round)):
 		w.mark = wire.Note{Round: roundAbove(d.host.post.now, max(w.mark.Round, w.rival)), Host: d.host.cfg.Self.ID, Process: d.host.cfg.Process}
+		w.before = w.rival
 		w.marked, w.kept, w.meek = w.askAgain(), held && w.kept, false
 	case held && !holds:
 		w.mark.Over, w.marked = true, w.askAgain()
 	}
 	// Rounds begin again at a relay that has forgotten, so an old process's may be the higher.
 	w.meek = !current && (w.meek || d.enough(d.halfOfOwn(), d.keepsMark))
+}
+
+// keepsEarlier reports whether one of this site's relays has missed this delegate's mark, and keeps one from before it.
+func (d *delegate) keepsEarlier(w witness) bool {
+	own := d.ownMark()
+	n := w.note(own.Key)
+	vouched := !d.hasOneRelay() && w.epoch <= d.reign.vouched
+	return n.Round != 0 && n.Process != own.Process && n.Round < own.Round && (n.Round <= d.witnesses.before || vouched)
 }
 
 // roundAbove returns a new mark's round. The clock helps it above an earlier mark that has not been seen, or that the relays have forgotten.
@@ -263,7 +291,10 @@ func (d *delegate) members() mesh.SiteSet {
 func (d *delegate) superseded() bool {
 	own := d.ownMark()
 	return own.Round != 0 && !d.enough(d.halfOfOwn(), func(w witness) bool {
-		return w.number < d.witnesses.marked || w.note(own.Key).Process == own.Process
+		if d.hasOneRelay() { // it has no other, to vouch for this one's life
+			return w.number < d.witnesses.marked || w.note(own.Key).Process == own.Process || d.keepsEarlier(w)
+		}
+		return !d.displaced(w)
 	})
 }
 
@@ -346,7 +377,7 @@ func (d *delegate) farSitesDue() (due mesh.SiteSet) {
 // marks returns this delegate's, under the key of every host that might found the job again.
 func (d *delegate) marks() []wire.Note {
 	mark := d.ownMark()
-	mark.Sites, mark.Meek = d.members(), d.witnesses.meek
+	mark.Sites, mark.Meek = d.members(), d.witnesses.meek && !slices.ContainsFunc(d.answers(d.halfOfOwn()), d.keepsEarlier)
 	if d.host.post.claim.seated != 0 {
 		mark.Founding = d.host.record.job
 	}

@@ -38,3 +38,36 @@ func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
+	for _, frozen := range []bool{true, false} {
+		start := time.Unix(1e9, 0)
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		}
+		judge, old, successor := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
+		p, now, leap := judge.peer(old.Self()), start.Add(30*time.Second), time.Duration(0)
+		greet := func(from *Transport) {
+			sent := now
+			judge.awake, from.awake = now.Sub(judge.born), now.Sub(from.born)
+			if from == successor {
+				sent = sent.Add(leap)
+			} else if frozen {
+				from.awake -= 27 * time.Second
+			}
+			judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)})
+		}
+		if !frozen {
+			greet(successor)
+			leap = time.Minute
+		}
+		for range 20 {
+			greet(old)
+			greet(successor)
+			now = now.Add(helloEvery)
+		}
+		if p.incarnation != successor.incarnation || p.isFormer(successor.incarnation) {
+			t.Errorf("the old one is believed; frozen is %v", frozen)
+		}
+	}
+}

@@ -32,26 +32,27 @@ const (
 // before the present one began never saw that challenge, so nothing it left in
 // the network can bring it back. This needs no clock and no disk.
 type peer struct {
-	host        mesh.Host
-	incarnation uint64 // 0 until known
-	epoch       uint32 // counts its restarts
-	challenge   uint64
-	older       lifetime // by how much that incarnation is older than this host
-	former      []uint64 // incarnations that have been replaced: see fence.go
-	contest     contest
-	rebuffed    time.Time     // when one of them was last told so
-	protocol    wire.Protocol // in force with that incarnation; until there is one, the oldest
-	confirmed   bool          // it knows our incarnation too
-	stalled     bool
-	heard       time.Time
-	greeted     time.Time
-	unanswered  int // hellos
-	notices     int // control messages that are neither acknowledged nor cancelled
-	watchers    int
-	attended    bool
-	parked      queue // until it is confirmed and not stalled
-	acks        []byte
-	ways        scouting
+	host         mesh.Host
+	incarnation  uint64 // 0 until known
+	epoch        uint32 // counts its restarts
+	challenge    uint64
+	older        lifetime      // by how much that incarnation is older than this host
+	olderAtFirst time.Duration // older.most, when it was first believed
+	former       []uint64      // incarnations that have been replaced: see fence.go
+	contest      contest
+	rebuffed     time.Time     // when one of them was last told so
+	protocol     wire.Protocol // in force with that incarnation; until there is one, the oldest
+	confirmed    bool          // it knows our incarnation too
+	stalled      bool
+	heard        time.Time
+	greeted      time.Time
+	unanswered   int // hellos
+	notices      int // control messages that are neither acknowledged nor cancelled
+	watchers     int
+	attended     bool
+	parked       queue // until it is confirmed and not stalled
+	acks         []byte
+	ways         scouting
 }
 
 func (p *peer) ready() bool { return p.confirmed && !p.stalled }
@@ -133,7 +134,7 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		return Used
 	}
 	if adopted {
-		p.protocol, p.contest = protocol, contest{}
+		p.protocol, p.contest, p.olderAtFirst = protocol, contest{}, life.most-t.lifetime(now).most
 		t.adopt(now, p, pkt.From)
 	}
 	if own := t.lifetime(now); alive && pkt.From == p.incarnation {

@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -185,6 +186,11 @@ func (j *Job) settings() uint64 {
 	if cfg.MinSites == 0 {
 		alike += fmt.Sprint(cfg.Hosts, cfg.Members, j.weights)
 	}
+	patience := commit.DefaultPatience
+	if cfg.MinSites > 0 {
+		patience = commit.DefaultElasticPatience
+	}
+	alike += fmt.Sprint(cfg.ExcludeLate, cmp.Or(cfg.Patience, patience))
 	if cfg.Reproducible {
 		alike += "weighed at the root" // a build whose leaves apply their own weights must not join in
 	}
@@ -250,6 +256,12 @@ func (j *Job) Rank() int { return j.rank }
 
 // Joined reports whether every host has been present, and this one has caught up.
 func (j *Job) Joined() bool { return j.joined }
+
+// Counted reports whether other hosts of a fixed job may be counting on this one, though it has not Joined.
+func (j *Job) Counted() bool {
+	member, fixed := j.ledger.(*commit.Member)
+	return fixed && member.Offered()
+}
 
 // Ledger is the job's past, and whom it is waiting for.
 type Ledger interface {

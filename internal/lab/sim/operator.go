@@ -56,7 +56,7 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	switch {
 	case strings.Contains(f.Detail, "a sole member is replaced"):
 		tooFew = well < len(w.relayAt[f.Site]) && j.hasBeenSole(f.Site)
-	case strings.HasPrefix(f.Detail, "one of its relays"):
+	case strings.Contains(f.Detail, "a sole member commits; mend"):
 		tooFew = !founding && j.lostEveryRelay(t.past, f.Site)
 	}
 	switch {

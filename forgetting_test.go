@@ -90,6 +90,55 @@ func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) 
 	})
 }
 
+func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		wake := s.pauseRelay(0, 1)
+		time.Sleep(15 * time.Second)
+		s.stopRelays(0, 0)()
+		s.waits(sole, "mend the way")
+		wake()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		start := s.stopRelays(0, 1)
+		host := s.boot(0, 0)
+		host.list([]uint8{0})
+		sole := host.train(elasticAt("a", 1), 0)
+		s.keepCommitting(sole)
+		sole.list([]uint8{0, 1})
+		s.keepCommitting(sole)
+		s.stopRelays(0, 0)()
+		s.keepCommitting(sole)
+		start()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestOneOfTwoCountsOnARelayThatCameBackWhileTheOtherWasDown(t *testing.T) {
+	known.Issue(t, "returned-relay-is-no-witness", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		wake := s.pauseRelay(0, 1)
+		time.Sleep(12 * time.Second)
+		sites[1].kill()
+		power := s.stopRelays(1, 0, 1)
+		wake()
+		time.Sleep(15 * time.Second)
+		s.stopRelays(0, 0)()
+		time.Sleep(10 * time.Second)
+		power()
+		s.goOn(sites[0], s.train(1, 0, cfg))
+	})
+}
+
 func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(5)

@@ -12,6 +12,7 @@
 
 **Fix.** A claim counts only once most of a panel have kept it at one moment, so half of a site's relays can vouch for the rest by keeping none. A half reads the relays only when all its delegates have left their claim,
 so any one site's will do. Each half's claim has its own key, and one that only far relays keep is ignored if the site's own remember, and have none.
+[One case is left](returned-relay-is-no-witness.md).
 
 **Cost.** Half of two go on one wide-area round trip later, and half of four or six one and a half. Those now wait if *any* of them lacks half of its panel, where one with enough could decide.
 

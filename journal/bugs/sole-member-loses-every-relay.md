@@ -1,6 +1,7 @@
 # A sole member is lost if all its relays restart at once
 
-**Showed.** Elastic seed 213. A job has one member, whose site has several relays. All that are alive restart within about two seconds, or while its first host is cut off. It gets `ErrJobLost`, with its state intact.
+**Showed.** Elastic seed 213. A job has one member, whose site has several relays. All that are alive restart within about two seconds, or while its first host is cut off. Or all are replaced in one change of the cluster file. It gets `ErrJobLost`, with its state intact.
+An independent check also lost it by one restart, beside a relay that slept or had yet to be started. Those are mended: relays that have left the panel count if they make half, and a site has one relay until a second has answered.
 
 **Found by** the simulator, as the cost of [never committing after a successor that the relays have forgotten](relays-forget-a-successor.md), which was worse.
 
@@ -8,4 +9,4 @@
 
 **Open.** Where no other site can be reached, [nothing can tell](../limits.md#beyond-any-fix). Elsewhere a sole member could name another site's relays in its mark, and count on them. A founder that follows it would then wait for that site too. That was not built.
 
-**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`.
+**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`; for what is mended, `TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps` and `TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed`.

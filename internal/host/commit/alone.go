@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -191,7 +192,9 @@ func (d *delegate) findRivalClaim(own mesh.Site, forgotten bool) bool {
 				continue
 			}
 			b.beaten = true
-			if !n.Sites.Has(own) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
+			if n == endOf(d.host.record.job) {
+				d.host.failure = cmp.Or(d.host.failure, lost)
+			} else if !n.Sites.Has(own) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
 				d.host.Dismiss()
 			}
 		}
@@ -250,7 +253,7 @@ func (d *delegate) recordClaim(a *assembly, panels []relays) (f Fault) {
 	p, b, claim := d.host.post, &d.bid, d.claimNote()
 	if p.claim.recorded == 0 {
 		for _, r := range panels {
-			f = f.or(d.lackAtOnce(r, claim.Key, func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife))
+			f = f.or(d.lackAtOnce(claim.Key, func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife, r))
 		}
 		if f.exists() {
 			return f

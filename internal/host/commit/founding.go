@@ -163,10 +163,13 @@ func (d *delegate) takesPlace() bool {
 	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
 	if !d.awaited.exists() && d.succeeds {
 		d.setMark(true, true)
-		d.awaited = d.lackAtOnce(d.mostOf(site), d.ownMark().Key, d.keepsMark, purpose)
-	}
-	if !d.awaited.exists() {
-		d.awaited = d.lackAtOnce(panel, d.ownMark().Key, d.keepsMark, "a sole member is replaced; start these, take them out of the cluster file, or use another name")
+		d.awaited = d.lack(d.mostOf(site), d.keepsMark, purpose)
+		if !d.awaited.exists() {
+			d.awaited = d.lack(panel, d.keepsMark, "a sole member is replaced; start these, take them out of the cluster file, or use another name")
+		}
+		if !d.awaited.exists() {
+			d.awaited = d.lackAtOnce(d.ownMark().Key, d.keepsMark, purpose, d.mostOf(site), panel)
+		}
 	}
 	return !d.awaited.exists()
 }

@@ -12,7 +12,7 @@ import (
 // Half of them must keep its mark. But those may have restarted, and forgotten the founder's. So its mark names its panel, and a
 // founder must have its own kept by every relay of that, at one moment. The member then needs just one of them, in a life from before
 // that moment. Each such answer vouches for the lives that it had heard of when it asked, so relays may restart in turn.
-// If the whole panel restarts at once, the job is lost. The founder bears the stricter rule because it has no state to lose.
+// Half of all the site's will do too, since the founder needs most. If the whole panel restarts at once, and no such half is left, the job is lost. The founder bears the stricter rule because it has no state to lose.
 //
 // model/sole.pml checks this.
 //
@@ -41,6 +41,16 @@ func (d *delegate) counted() relays {
 		r.need = anyOne
 	}
 	return r
+}
+
+// vouchedBy reports whether something is true of enough relays to meet a founder's. Those that have left the panel count too, if they make half of the site's.
+func (d *delegate) vouchedBy(match func(witness) bool) bool {
+	return d.enough(d.counted(), match) || d.enough(d.halfOfOwn(), match)
+}
+
+// mayVouch reports whether a relay still could, if it answered.
+func (d *delegate) mayVouch(w witness) bool {
+	return w.answered() && w.epoch <= d.reign.vouched && !d.displaced(w)
 }
 
 // declaredPanel returns what a founder must reach. It is empty unless this is a sole member.
@@ -73,12 +83,18 @@ func (d *delegate) ofAnotherFounding(w witness) bool {
 func (d *delegate) vouchAgainstFounders(was, is witness) {
 	w := &d.witnesses
 	d.noteOvertaken(d.ownMark(), was, is)
-	if d.isSole() && d.enough(d.counted(), d.vouches(w.number)) {
+	if d.isSole() && d.vouchedBy(d.vouches(w.number)) {
 		d.reign.vouched, d.reign.declared = max(d.reign.vouched, w.epoch), true
 	}
 }
 
-func (d *delegate) hasOneRelay() bool { return len(d.halfOfOwn().ids) == 1 }
+// hasOneRelay reports whether the site has just one in the cluster file; or had, and no second has answered since.
+func (d *delegate) hasOneRelay() bool {
+	own, w := d.halfOfOwn(), &d.witnesses
+	heard := len(slices.DeleteFunc(d.answers(own), func(a witness) bool { return !a.answered() }))
+	w.single = len(own.ids) == 1 || (w.single && heard <= 1)
+	return w.single
+}
 
 // trace returns the note that a site of one relay leaves with the others'.
 func (d *delegate) trace() wire.Note {
@@ -136,15 +152,14 @@ func (d *delegate) reviewReign() {
 	if d.reign.overtaken > d.witnesses.mark.Round {
 		e.Dismiss()
 	}
-	if len(d.halfOfOwn().ids) <= 1 {
+	if len(d.halfOfOwn().ids) == 0 || d.hasOneRelay() {
 		d.reign.vouched = p.epoch
 		return
 	}
 	r := d.counted()
 	d.withoutRemoved([]relays{r})
-	mayVouch := func(w witness) bool { return w.answered() && w.epoch <= d.reign.vouched && !d.displaced(w) }
 	switch {
-	case p.leaving || d.enough(r, mayVouch):
+	case p.leaving || d.vouchedBy(d.mayVouch):
 	case slices.ContainsFunc(d.answers(r), d.displaced):
 		e.Dismiss()
 	default:
@@ -167,8 +182,11 @@ func (d *delegate) mayAdopt(next record) bool {
 	case d.awaited.exists():
 	case d.hasOneRelay():
 		d.awaited = d.unheardSite()
-	case len(d.halfOfOwn().ids) > 1:
+	case d.vouchedBy(d.vouches(d.confirming)):
+	case d.enough(d.counted(), d.mayVouch):
 		d.awaited = d.lack(d.counted(), d.vouches(d.confirming), purpose+sameLife)
+	default:
+		d.awaited = d.lack(d.halfOfOwn(), d.vouches(d.confirming), purpose+sameLife)
 	}
 	// A founder that found no mark may have left its own at only some relays. So one that has just been away gives them all a moment.
 	if all := d.counted(); !d.awaited.exists() && e.post.now.Sub(e.post.presence.began) < steadyTime {

@@ -69,6 +69,7 @@ type witnesses struct {
 	marked   uint64             // the first inquiry that carried it
 	kept     bool               // some relay has kept it
 	meek     bool               // half have, and this delegate may have been replaced since
+	single   bool               // see hasOneRelay
 	named    mesh.SiteSet       // by the mark, when it was last sent
 	before   uint64             // the highest round that it had seen when it made it
 	rivalled uint64             // the post's epoch when it heard of rival
@@ -195,21 +196,25 @@ func (d *delegate) enough(r relays, match func(witness) bool) bool {
 
 // lackAtOnce is lack, for relays that must all have kept a note at one moment. Otherwise each could forget
 // it in turn, and have its new life vouched for by one that had yet to get it.
-func (d *delegate) lackAtOnce(r relays, key uint64, keeps func(witness) bool, purpose string) Fault {
-	if f := d.lack(r, keeps, purpose); f.exists() {
+func (d *delegate) lackAtOnce(key uint64, keeps func(witness) bool, purpose string, sets ...relays) Fault {
+	lack := func(match func(witness) bool) (f Fault) {
+		for _, r := range sets {
+			f = f.or(d.lack(r, func(a witness) bool { return keeps(a) && match(a) }, purpose))
+		}
+		return f
+	}
+	if f := lack(witness.answered); f.exists() {
 		return f
 	}
 	w := &d.witnesses
-	at := func(inquiry uint64) func(witness) bool {
-		return func(a witness) bool { return keeps(a) && a.keptAt(key, inquiry) }
-	}
-	if slices.ContainsFunc(d.answers(r), func(a witness) bool { return d.enough(r, at(a.number)) }) {
+	lackAt := func(inquiry uint64) Fault { return lack(func(a witness) bool { return a.keptAt(key, inquiry) }) }
+	if slices.ContainsFunc(d.answers(sets[0]), func(a witness) bool { return !lackAt(a.number).exists() }) {
 		return Fault{}
 	}
-	if !d.enough(r, func(a witness) bool { return keeps(a) && a.since[a.index(key)] < w.number }) {
+	if lack(func(a witness) bool { return a.since[a.index(key)] < w.number }).exists() {
 		w.askAgain()
 	}
-	return d.lack(r, at(w.number), purpose)
+	return lackAt(w.number)
 }
 
 func (w witness) answered() bool { return w.life != 0 }

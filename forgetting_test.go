@@ -90,6 +90,55 @@ func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) 
 	})
 }
 
+func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		wake := s.pauseRelay(0, 1)
+		time.Sleep(15 * time.Second)
+		s.stopRelays(0, 0)()
+		s.waits(sole, "mend the way")
+		wake()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		start := s.stopRelays(0, 1)
+		host := s.boot(0, 0)
+		host.list([]uint8{0})
+		sole := host.train(elasticAt("a", 1), 0)
+		s.keepCommitting(sole)
+		sole.list([]uint8{0, 1})
+		s.keepCommitting(sole)
+		s.stopRelays(0, 0)()
+		s.keepCommitting(sole)
+		start()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestOneOfTwoCountsOnARelayThatCameBackWhileTheOtherWasDown(t *testing.T) {
+	known.Issue(t, "returned-relay-is-no-witness", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		wake := s.pauseRelay(0, 1)
+		time.Sleep(12 * time.Second)
+		sites[1].kill()
+		power := s.stopRelays(1, 0, 1)
+		wake()
+		time.Sleep(15 * time.Second)
+		s.stopRelays(0, 0)()
+		time.Sleep(10 * time.Second)
+		power()
+		s.goOn(sites[0], s.train(1, 0, cfg))
+	})
+}
+
 func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(5)
@@ -203,6 +252,66 @@ func TestAFixedJobOutlivesARestartBesideARelayThatKnowsOnlyTheLastRun(t *testing
 		stale()
 		time.AfterFunc(2*time.Second, s.pauseRelay(0, 1))
 		s.keepCommitting(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestAFixedJobOutlivesARestartBesideOnlyARelayThatKnowsTheLastRun(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("abc", 0)
+		for _, p := range s.trainAll(cfg) {
+			p.kill()
+		}
+		wake := s.pauseRelay(1, 1)
+		sites := s.trainAll(cfg)
+		sites[1].kill()
+		s.stopRelays(1, 0)
+		wake()
+		s.keepCommitting(sites[0], s.train(1, 0, cfg))
+	})
+}
+
+func TestARelayThatSleptThroughARestartServesTheNextSoleMember(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			s.setRelays(2)
+			cfg := elasticAt("ab", 1)
+			sites := s.trainAll(cfg)
+			wake := s.pauseRelay(0, 1)
+			time.Sleep(5 * time.Second)
+			sites[0].kill()
+			sole := s.train(0, 0, cfg)
+			s.goOn(sites[1], sole)
+			sites[1].joined().Close()
+			s.keepCommitting(sole)
+			wake()
+			time.Sleep(5 * time.Second)
+			s.stopRelays(0, 0)
+			if removed {
+				sole.list([]uint8{1}, []uint8{0, 1})
+			}
+			s.keepCommitting(sole)
+		})
+	}
+}
+
+// What the other site sent before the old process was replaced comes late, as it does to one that was frozen.
+func TestAnOldProcessThatHearsOldNoticesLeavesItsSuccessorsMark(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		s.hold(0, 1, 20*time.Second)
+		time.Sleep(time.Second)
+		s.hold(0, 1, 0)
+		plug := sites[1].unplug()
+		spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
+		time.AfterFunc(18500*time.Millisecond, plug)
+		s.goOn(sites[0], spare)
+		sites[0].joined().Close()
+		sites[0].kill()
+		s.drop(func(from, to mesh.Host) bool { return from.Site == to.Site || from.Site == 1 })
+		time.Sleep(30 * time.Second)
+		s.keepCommitting(spare)
 	})
 }
 

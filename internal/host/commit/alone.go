@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -158,7 +159,7 @@ func (d *delegate) vouchAgainstClaims() {
 // reassure finds whether this delegate may decide with no majority, and stops it if it has been replaced.
 func (d *delegate) reassure(a *assembly) {
 	e, p, b := d.host, d.host.post, &d.bid
-	d.setMark(!p.leaving, a.all.Len() > 1 && 2*a.audible.Len() > a.all.Len())
+	d.setMark(!p.leaving, d.isCurrent(a))
 	halved := a.unsure && 2*a.gone.Len() == a.all.Len()
 	if (halved || a.all.Len() == 1) && d.superseded() {
 		e.Dismiss()
@@ -191,7 +192,9 @@ func (d *delegate) findRivalClaim(own mesh.Site, forgotten bool) bool {
 				continue
 			}
 			b.beaten = true
-			if !n.Sites.Has(own) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
+			if n == endOf(d.host.record.job) {
+				d.host.failure = cmp.Or(d.host.failure, lost)
+			} else if !n.Sites.Has(own) || b.half.Len() == 1 { // otherwise another of its half may just be a round ahead
 				d.host.Dismiss()
 			}
 		}
@@ -250,7 +253,7 @@ func (d *delegate) recordClaim(a *assembly, panels []relays) (f Fault) {
 	p, b, claim := d.host.post, &d.bid, d.claimNote()
 	if p.claim.recorded == 0 {
 		for _, r := range panels {
-			f = f.or(d.lackAtOnce(r, claim.Key, func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife))
+			f = f.or(d.lackAtOnce(claim.Key, func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife, r))
 		}
 		if f.exists() {
 			return f

@@ -142,9 +142,9 @@ func (d *delegate) named() (sites mesh.SiteSet) {
 	return sites
 }
 
-// foundersQuestions asks for the marks in this founder's place, and whether the foundings that those are of have ended.
+// foundersQuestions asks for the marks and traces in this founder's place, and whether the foundings that those are of have ended.
 func (d *delegate) foundersQuestions() []wire.Note {
-	notes := []wire.Note{{Key: d.ownMark().Key}}
+	notes := []wire.Note{{Key: d.ownMark().Key}, {Key: d.trace().Key}}
 	for site := range mesh.Site(len(d.host.cfg.Cluster.Hosts())) {
 		if job := d.lastMark(site).Founding; job != 0 && !slices.Contains(notes, wire.Note{Key: endOf(job).Key}) {
 			notes = append(notes, wire.Note{Key: endOf(job).Key})

@@ -111,10 +111,10 @@ func (d *delegate) followTraces(site mesh.Site, was, is witness) {
 }
 
 // noteOvertaken finds whether a relay has just come to keep a later founding's note in place of one of this delegate's.
-// One that it had when it was first heard may be an earlier founding's, whose clock was ahead.
+// One that it had when it was first asked may be an earlier founding's, whose clock was ahead.
 func (d *delegate) noteOvertaken(own wire.Note, was, is witness) {
 	n := is.note(own.Key)
-	if n.Founding != 0 && n.Founding != d.host.record.job && was.answered() && was.note(own.Key).Founding != n.Founding {
+	if n.Founding != 0 && n.Founding != d.host.record.job && was.index(own.Key) >= 0 && was.note(own.Key).Founding != n.Founding {
 		d.reign.overtaken = max(d.reign.overtaken, n.Round)
 		d.noteRival(n.Round)
 	}

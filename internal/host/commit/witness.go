@@ -110,7 +110,8 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 			since = was.since[i]
 		}
 		is.since = append(is.since, since)
-		if site == e.cfg.Self.Site && n.Process != 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round) {
+		anothers := site == e.cfg.Self.Site && n.Process != 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round)
+		if anothers || (w.mark.Round == 0 && n.Key == d.trace().Key) {
 			d.noteRival(n.Round)
 		}
 	}

@@ -6,8 +6,9 @@
 
 **Cause.** [An age is two bounds](old-process-loses-job.md), since a process cannot tell a pause from a leap of its clock. Where they overlapped, the believed process stayed. A frozen one gathers no time awake.
 
-**Fix.** Pauses count towards an age. Only a leap that the peer has seen for itself does not: one since it first believed that process.
+**Fix.** Pauses count towards an age. A leap does not, if the peer has seen it since it first believed that process; or if the process has, by the site's clock in its bulletins.
+Without the second, a peer that had restarted since the leap dismissed the successor (succession seed 40109).
 
-**Cost.** If a successor's monotonic clock leaps by more than the gap between the two, before a peer first meets it, that peer takes it for the older. Their hellos are then just those of the frozen case, which is far the commoner.
+**Cost.** If a successor's monotonic clock leaps by more than the gap between the two, just as its site's relays change their lead or cannot be heard, a peer that meets it later takes it for the older. Their hellos are then just those of the frozen case, which is far the commoner.
 
-**Test.** `TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock`.
+**Test.** `TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock`, `TestTheSitesClockTellsALeapFromAPause`.

@@ -32,10 +32,12 @@ type contest struct {
 	rivalOlder, believedOlder time.Duration
 }
 
-// lifetime bounds how long a process has been running: it cannot tell its pauses from leaps of its clock.
+// lifetime bounds how long a process has been running: it cannot always tell its pauses from leaps of its clock.
 type lifetime struct{ most, least time.Duration }
 
-func (t *Transport) lifetime(now time.Time) lifetime { return lifetime{now.Sub(t.born), t.awake} }
+func (t *Transport) lifetime(now time.Time) lifetime {
+	return lifetime{now.Sub(t.born) - t.leaps.total, t.awake}
+}
 
 // OnReplaced has a function called if a peer says that another process has taken this one's place. It must not call back.
 func (t *Transport) OnReplaced(do func(now time.Time)) { t.onReplaced = append(t.onReplaced, do) }

@@ -107,7 +107,7 @@ func (t *Transport) writeHello(now time.Time, p *peer, echo uint64, ask bool, di
 	b, draft := wire.Newest.Begin(nil)
 	b = wire.AppendBool(wire.AppendU64s(b, p.challenge, echo), ask)
 	b = wire.AppendU64s(append(b, byte(wire.Oldest), byte(wire.Newest)), dismissed)
-	return draft.End(wire.AppendNumbers(b, uint64(now.Sub(t.born).Milliseconds()), uint64(t.awake.Milliseconds())))
+	return draft.End(wire.AppendNumbers(b, uint64(t.lifetime(now).most.Milliseconds()), uint64(t.awake.Milliseconds())))
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {

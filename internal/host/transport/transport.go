@@ -156,6 +156,7 @@ type Transport struct {
 	incarnation uint64
 	born        time.Time
 	awake       time.Duration // see lifetime
+	leaps       leaps
 	replaced    bool
 	onReplaced  []func(time.Time)
 	handlers    [types]Handler
@@ -380,6 +381,9 @@ func (t *Transport) Tick(now time.Time) {
 		t.awake += now.Sub(t.ticked)
 	}
 	t.ticked, t.deadline = now, now.Add(idleTick)
+	if at := t.Access.TableAt; !at.IsZero() {
+		t.leaps.note(at.Sub(t.born), t.Access.SiteClock, now.Sub(t.born)-t.awake)
+	}
 	t.Access.Tick(now)
 	t.tickPeers(now)
 	t.tickFlights(now)

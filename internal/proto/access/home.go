@@ -28,13 +28,14 @@ type Client struct {
 	Findings mesh.Findings
 	Revision uint32 // of the cluster file; likewise
 
-	TableAt  time.Time
-	place    int // spreads the site's clients over its relays
-	home     *Relay
-	agreed   time.Time // when the home last seemed well informed
-	reported time.Time
-	busy     bool
-	circle   circle
+	TableAt   time.Time
+	SiteClock time.Duration // what the bulletin that brought it said
+	place     int           // spreads the site's clients over its relays
+	home      *Relay
+	agreed    time.Time // when the home last seemed well informed
+	reported  time.Time
+	busy      bool
+	circle    circle
 }
 
 // NewClient returns the access of a site's place'th client.
@@ -63,7 +64,7 @@ func (c *Client) Receive(now time.Time, relay uint8, f *wire.Frame) error {
 		if err != nil {
 			return err
 		}
-		c.Table, c.TableAt = bulletin.Table, now
+		c.Table, c.TableAt, c.SiteClock = bulletin.Table, now, bulletin.Clock
 		c.SetWidths(bulletin.Table[c.site])
 		c.checkHome(now)
 	case wire.KindPlan:

@@ -144,6 +144,13 @@ func (j *Job) Founding() uint64 {
 	return 0
 }
 
+// Err returns the error with which the job has ended at this host, such as [ErrJobLost], or nil. It takes no step.
+func (j *Job) Err() error {
+	j.endpoint.driver.Lock()
+	defer j.endpoint.driver.Unlock()
+	return j.core.Ledger().Err()
+}
+
 // Replayed reports whether the others committed the step while this site was catching
 // up. Its operations then read no input, so the caller need not compute any.
 func (s *Step) Replayed() bool {

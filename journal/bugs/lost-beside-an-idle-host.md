@@ -10,8 +10,10 @@
 If both counts agree, there was a moment at which nobody knew of a later round, so nobody can hand out a seat in one. The relays' marks already showed that no spare has voted in a survivor's place.
 A survivor's site may also have a host that has restarted, since only the first host's vote is in question.
 
+An independent attempt to break the fix found that a host was not counted if it had once closed a fixed job of that name.
+
 **Tried.** To ask once is not enough: a host may get a seat just after its answer, from another that ends before it is asked. A promise by the idle host would have to be kept for a job that it has not joined.
 
 **Cost.** Two round trips before such a job goes on. If a host is silent, or of an earlier release, the loss is said 30 s later than it was. [Two rarer losses remain.](survivor-is-not-whole.md)
 
-**Test.** Simulator: `TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost`, `TestAnElasticJobOutlivesMostSitesAndAHostOfOneSurvivor`, `TestNoSurvivorGoesOnBesideASilentHost` and `TestASurvivorWhoseSpareHasCommittedDoesNotGoOn`.
+**Test.** Simulator: `TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost`, `TestAnElasticJobOutlivesMostSitesAndAHostOfOneSurvivor`, `TestAHostThatHasClosedAFixedJobIsIdle`, `TestNoSurvivorGoesOnBesideASilentHost` and `TestASurvivorWhoseSpareHasCommittedDoesNotGoOn`.

@@ -345,9 +345,16 @@ class Job:
 
     def _who_has_gone(self, timeout: float) -> str:
         """As docs/agent-protocol.md spells it, if the agent knows of a rank that nobody will replace. It takes no step."""
+        return self._hello(timeout).get("gone", "")
+
+    def _is_over(self, timeout: float) -> bool:
+        """Whether the agent knows that an elastic job has ended."""
+        return self._hello(timeout).get("over", False)
+
+    def _hello(self, timeout: float) -> dict[str, Any]:
         request = self._connection.send("hello", version=VERSION)
         self._connection.wait(lambda: request.reply is not None, timeout)
-        return (request.reply or {}).get("gone", "")
+        return request.reply or {}
 
     def _require_no_step(self, call: str) -> None:
         if self._step is not None:

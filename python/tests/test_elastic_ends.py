@@ -341,3 +341,22 @@ def too_late(rank):
 def test_a_site_that_is_launched_after_the_end_says_why_it_may_wait(sites):
     sites.launch(too_late, "north")
     assert "have finished that run" in sites.wait("warning")
+
+
+def with_a_slow_batch(rank):
+    def dawdle(attempt):
+        if attempt.iteration == 2 and rank.site == "east" and not rank.has("killed"):
+            time.sleep(1)  # for the others to be in the step
+            rank.note("there"), rank.wait("never")
+
+    return Trainer().join(1, {"patience": 1.5, "timeout": 60}).train(4, dawdle)
+
+
+def test_a_run_is_launched_again_just_after_its_first_hosts_have_crashed(sites):
+    sites.launch(with_a_slow_batch, hosts=(0, 1))
+    sites.wait("there")
+    with sites.host_killed("east", 0), sites.host_killed("west", 0), sites.host_killed("north", 0):
+        sites.stop()
+        sites.note("killed")
+    sites.launch(with_a_slow_batch, hosts=(0, 1))
+    assert sites.result()

@@ -169,15 +169,13 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 		old.now = now
 		if answered {
 			reminded = old.ledger.Remind(now, from, msg) || reminded
-		} else {
+		} else if old.elastic != nil || !c.disown(now, from, id, msg) {
 			old.ledger.Recall(now, from, msg)
 		}
 		answered = true
 	}
 	if !answered {
-		if answer := commit.DisownIdle(uint64(c.transport.Process()), c.joins, msg, c.transport.Protocol(from)); answer != nil {
-			c.transport.Post(now, from, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
-		}
+		c.disown(now, from, id, msg)
 	}
 	if j == nil || reminded { // the new job must not call the old one lost while its outcome is on the way
 		return transport.Used
@@ -188,6 +186,15 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 		return transport.Invalid
 	}
 	return transport.Used
+}
+
+// disown answers an elastic job's message as a host that is idle, and reports whether that called for an answer.
+func (c commits) disown(now time.Time, to mesh.Host, id uint64, msg []byte) bool {
+	answer := commit.DisownIdle(uint64(c.transport.Process()), c.joins, msg, c.transport.Protocol(to))
+	if answer != nil {
+		c.transport.Post(now, to, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
+	}
+	return answer != nil
 }
 
 func (commits) PeerRestarted(time.Time, mesh.Host) {}

@@ -86,6 +86,19 @@ func TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost(t *tes
 	}
 }
 
+func TestAHostThatHasClosedAFixedJobIsIdle(t *testing.T) {
+	skipIfShort(t)
+	s, j := besideIdleHost(t, 0)
+	idle := s.hostAt[0][1]
+	idle.process.run(func() {
+		fixed, err := idle.process.host.core.Collectives.Join(idle.process.now(), collective.JobConfig{Name: j.cfg.Name, Hosts: [][]mesh.Host{{idle.host()}}})
+		s.expect(err == nil, "%v", err)
+		fixed.Close()
+	})
+	s.restartAll(s.hostAt[0][0], s.hostAt[1][0])
+	s.outlives(j)
+}
+
 func TestNoSurvivorGoesOnBesideASilentHost(t *testing.T) {
 	skipIfShort(t)
 	s, j := besideIdleHost(t, 0)

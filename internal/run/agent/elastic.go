@@ -43,6 +43,16 @@ func (j *job) noteEnd() {
 	j.ended = j.elastic()
 }
 
+// isOver reports whether an elastic job has ended, and its ranks may join the next of its name.
+func (j *job) isOver() bool {
+	err := j.lib.Err()
+	over := j.elastic() && err != nil && !errors.Is(err, braid.ErrReplaced)
+	if over {
+		j.noteEnd()
+	}
+	return over
+}
+
 // abandonCatchUp makes the ranks that are catching up begin again.
 func (j *job) abandonCatchUp() {
 	j.mu.Lock()

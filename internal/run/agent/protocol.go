@@ -99,6 +99,7 @@ type reply struct {
 
 	SiteIDs map[string]int `json:"site_ids,omitempty"`
 	Gone    string         `json:"gone,omitempty"` // see whoHasGone
+	Over    bool           `json:"over,omitempty"` // see job.isOver
 
 	// Of the one packet that answers no request.
 	Restarting bool    `json:"restarting,omitempty"`

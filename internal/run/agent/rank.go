@@ -184,7 +184,7 @@ func (r *rank) hello(version int) (reply, error) {
 		}
 	}
 	if r.group != nil {
-		answer.Gone = whoHasGone(r.job.lib.LastAbort())
+		answer.Gone, answer.Over = whoHasGone(r.job.lib.LastAbort()), r.job.isOver()
 	}
 	return answer, nil
 }

@@ -96,6 +96,17 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
         raise BraidError(f"{error}. This site's are on hosts {hosts}; torchrun's --node-rank sets the order") from None
 
 
+def _await_neighbours(job: Job) -> None:
+    """Wait for the site's other ranks to join. If the job ends first they can only join the next, which needs this rank too."""
+    all_joined, pause = dist.barrier(async_op=True), 0.001
+    while not all_joined.is_completed():
+        if job._is_over(job.timeout):
+            job._join_anew()
+        time.sleep(pause)
+        pause = min(2 * pause, _PAUSE)
+    all_joined.wait()
+
+
 def _script() -> FrameType:
     """The outermost frame of the main thread."""
     frame = _compat.current_frames()[threading.main_thread().ident or 0]
@@ -138,6 +149,7 @@ class Elastic:
         if min_sites < 1:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
         job = self._job = _join(min_sites, options or {})
+        _await_neighbours(job)
         self.site, self.iteration = job.site, 0
         self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
         self._sync = Sync(job, dist.group.WORLD)
@@ -404,6 +416,7 @@ class Elastic:
         time.sleep(_PAUSE)
         job = self._job
         job._join_anew()
+        _await_neighbours(job)
         self._first, self._behind, self._members, self._failing_since = job.sites[0], job.behind, job.members, None
         self._best = -_MOST_SITES
 

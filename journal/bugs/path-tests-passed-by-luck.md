@@ -4,6 +4,8 @@ A few more bytes in a report made two of them fail. Run in other worlds (`-seed`
 
 **Showed.** `TestATrunkOfRelaysTakesHalfBesideTenants` failed in 9 seeds of 110, `TestARackOfEightAmongFortyRelaysCostsLittle` in 3 of 60, and `TestAWayThatWasLostIsUsedAgain` in 3 of 400.
 
+**Found by** the project's own tests, and the simulator running them in other worlds.
+
 **Cause.**
 - Beside tenants a queue may never empty, so a lane's least delay jumps when an old period is dropped. That passed for a queue that drained at once, and a link of 12.5 MB/s was given 17.
 - Cubic's window stays level for seconds after it has backed off. After 2 s of that the tenants were taken to have gone.
@@ -16,3 +18,4 @@ While another way works, a lost one must pass three scouts in a row.
 **Cost.** A tenant that gives way is believed in for 4 s longer. A lost way is used again two round trips later.
 
 **Test.** `TestAQueueThatNeverEmptiesIsNotSeenToDrainAtOnce`, `TestTenantsThatHoldBackForSecondsAreStillThere`, `TestOneHostFillsATrunkOfSlowLanes`, `TestOneLuckyScoutDoesNotClearALostWay`.
+The last now passes without its fix, so `TestALostWayIsClearedOnlyByThreeScoutsInARow` holds that rule.

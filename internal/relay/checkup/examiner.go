@@ -174,6 +174,9 @@ func (e *Examiner) Tick(now time.Time, own Situation) (q Question, due bool) {
 	q.round = e.latest
 	if (doubtful || !own.Busy) && now.Sub(e.padded) >= max(paddedEvery, min(paddedRest*e.paddedTook, longestRest)) {
 		q.chunks, e.padded = e.nextPadding(), now
+		if own.Resending && !own.Busy && e.Clear() { // at rest, one chunk is too few packets to measure a loss of 1% in time
+			q.chunks = max(q.chunks, 2)
+		}
 	}
 	e.rounds[e.latest%keptRounds] = round{number: e.latest, sent: now, padded: q.chunks > 0}
 	return q, true

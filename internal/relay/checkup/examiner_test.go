@@ -21,3 +21,12 @@ func TestARoundThatNoHostWasAskedHoldsUpNoAccusation(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleRelayThatHasLostAPacketSendsMoreToMeasureThat(t *testing.T) {
+	for own, want := range map[Situation]int{{}: 1, {Resending: true}: 2, {Resending: true, Busy: true}: 0} {
+		var e Examiner
+		if q, _ := e.Tick(time.Unix(1e9, 0), own); q.chunks != want {
+			t.Errorf("%+v: it pads with %d chunks, want %d", own, q.chunks, want)
+		}
+	}
+}

@@ -125,6 +125,8 @@ type Job struct {
 // Join enters a job, and waits until all its hosts have. A host that has
 // restarted joins in the same way, and then finds the job's past in
 // [Job.Commits] and [Job.Fetch].
+//
+// If ctx ends just as the others may have counted this host in, it waits up to three seconds more, since leaving would abort their first step.
 func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 	j, err := e.startJob(cfg)
 	if err != nil {
@@ -139,6 +141,9 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 				}
 				err = fmt.Errorf("waiting for %s: %w", e.names[suspect.Site], err)
 			})
+			if j.joinsAfterAll() {
+				return j, nil
+			}
 		}
 		if errors.Is(err, commit.ErrCodec) {
 			err = fmt.Errorf("%w, which here is %v", err, cfg.Codec)
@@ -149,7 +154,42 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 		j.close(time.Second)
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
 	}
+	if err := j.checkWeights(cfg.Weights); err != nil {
+		j.close(time.Second)
+		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
+	}
 	return j, nil
+}
+
+// checkWeights holds an elastic job's founders to the weights that they list for each other. Later, a site may have come back with another.
+func (j *Job) checkWeights(listed map[string]int) error {
+	e := j.endpoint
+	e.driver.Lock()
+	defer e.driver.Unlock()
+	if j.core.Elastic() == nil || j.core.Ledger().Commits() > 0 {
+		return nil
+	}
+	for _, seat := range j.core.Elastic().Seats() {
+		if site := e.names[seat.Site()]; listed[site] != 0 && listed[site] != seat.Weight {
+			return fmt.Errorf("%w: the weight of %s is %d there, and %d here", commit.ErrSettings, site, seat.Weight, listed[site])
+		}
+	}
+	return nil
+}
+
+// joinsAfterAll ends a join that has been given up.
+func (j *Job) joinsAfterAll() (joined bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), decisionTime)
+	defer cancel()
+	_ = j.await(ctx, func(now time.Time) bool { // the caller has a better error
+		joined = j.core.Joined()
+		if joined || j.core.Counted() {
+			return joined
+		}
+		j.core.Leave(now)
+		return true
+	})
+	return joined
 }
 
 func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {

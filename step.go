@@ -200,6 +200,10 @@ func (s *Step) Abort(reason string) {
 	s.job.endpoint.driver.Do(func(now time.Time) { s.core.Abort(now, reason) })
 }
 
+// AbortOnDeath makes a fixed job's step abort, as [Restarted], as soon as a host's relays have seen its process end. Otherwise it
+// waits for that host to start again, or for the job's patience. It is for a job that no new process could go on with.
+func (s *Step) AbortOnDeath() { s.job.endpoint.driver.Do(func(time.Time) { s.core.AbortOnDeath() }) }
+
 // Label lets the step commit only if every host has given it the same text; otherwise it aborts as [Diverged].
 // Call it at most once, before sealing. It is for a fixed job of two sites or more, and does nothing in another.
 func (s *Step) Label(text string) { s.job.endpoint.driver.Do(func(time.Time) { s.core.Label(text) }) }

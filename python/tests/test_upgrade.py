@@ -263,7 +263,9 @@ def test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent(lab, team):
 
 
 def test_an_agent_that_dies_is_not_waited_for(lab, team):
-    north = team.join(rejoin=False)[2]
+    *others, north = team.join(rejoin=False)
     lab.fault("kill", "host/north/0")
     with pytest.raises(braid.AgentError, match="gone away"):
         north.barrier()
+    for error in together(braid.Job.barrier, others):
+        assert isinstance(error, braid.AbortedError) and (error.site, error.cause) == ("north", "restarted"), error

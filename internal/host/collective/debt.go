@@ -104,13 +104,11 @@ func (j *Job) passOnLastWord(now time.Time) {
 	}
 }
 
-// keepClosed keeps a job that has closed, and forgets the oldest beyond maxClosed that owe nothing.
+// keepClosed keeps a job that has closed, and forgets the oldest beyond maxClosed that nobody may be in doubt of.
 func (e *Engine) keepClosed(j *Job) {
 	e.closed = append(e.closed, j)
 	split := max(len(e.closed)-maxClosed, 0)
-	owing := slices.DeleteFunc(slices.Clone(e.closed[:split]), func(old *Job) bool {
-		return !slices.ContainsFunc(e.debts, func(d *debt) bool { return d.job == old })
-	})
+	owing := slices.DeleteFunc(slices.Clone(e.closed[:split]), func(old *Job) bool { return !old.owes() && len(old.wills(j.now)) == 0 })
 	e.closed = append(owing, e.closed[split:]...)
 }
 
@@ -131,34 +129,32 @@ func (e *Engine) Owed() (hosts []mesh.Host) {
 // Wills returns what the relays should keep for hosts that may be in doubt, if this endpoint closes now.
 func (e *Engine) Wills(now time.Time) (wills []mesh.Will) {
 	for _, j := range slices.Backward(e.closed) {
-		var more []mesh.Will
-		if j.elastic != nil { // a site that was left out is not waited for, but may be in doubt all the same
-			more = j.elastic.ledger.Wills(func(h mesh.Host) bool { return !e.knows(h) || e.transport.Ended(now, h) })
-		} else if slices.ContainsFunc(e.debts, func(d *debt) bool { return d.job == j }) {
-			more = append(more, j.ledger.(*commit.Member).Will())
-		}
-		wills = mesh.Merge(wills, more, mesh.MaxLeft)
+		wills = mesh.Merge(wills, j.wills(now), mesh.MaxLeft)
 	}
 	return wills
 }
 
-// probateTime is how long a will lies unread. A host that still runs would give the same outcomes sooner, and their reasons in full.
-const probateTime = 5 * time.Second
+func (j *Job) wills(now time.Time) []mesh.Will {
+	e := j.engine
+	if j.elastic != nil { // a site that was left out is not waited for, but may be in doubt all the same
+		return j.elastic.ledger.Wills(func(h mesh.Host) bool { return !e.knows(h) || e.transport.Ended(now, h) })
+	}
+	if j.owes() {
+		return []mesh.Will{j.ledger.(*commit.Member).Will()}
+	}
+	return nil
+}
+
+func (j *Job) owes() bool {
+	return slices.ContainsFunc(j.engine.debts, func(d *debt) bool { return d.job == j })
+}
 
 // inherit takes the outcomes that hosts which have ended left with their relays.
 func (j *Job) inherit(now time.Time) {
-	if !j.probate.IsZero() && now.After(j.probate) {
-		j.ledger.Inherit(now, j.will)
-		j.will, j.probate = mesh.Will{}, time.Time{}
-	}
-	if !j.probate.IsZero() && j.ledger.IsHeir(j.will) {
-		return
-	}
-	for site := range j.engine.transport.Access.Table {
-		wills := j.engine.transport.Access.Table[site].Wills
-		if i := slices.IndexFunc(wills, j.ledger.IsHeir); i >= 0 {
-			j.will, j.probate = wills[i], now.Add(probateTime)
-			return
+	table := j.engine.transport.Access.Table
+	for site := range table {
+		for _, will := range table[site].Wills {
+			j.ledger.Inherit(now, will)
 		}
 	}
 }

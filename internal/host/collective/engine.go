@@ -184,6 +184,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 	}
 	j.now = now
 	defer j.settle(now)
+	j.inherit(now) // first, or news that the others have restarted could lose a job whose outcome lies in a will
 	if j.ledger.Receive(now, from, msg) != nil {
 		return transport.Invalid
 	}

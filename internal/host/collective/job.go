@@ -76,8 +76,6 @@ type Job struct {
 	planned   bool // a controller has been alive since the job began
 	stall     stallWatch
 	word      *lastWord // of a host that has closed the job
-	will      mesh.Will // that has been seen
-	probate   time.Time // when that is to be read
 
 	scheduler *schedule.Scheduler
 	turn      int // the root of the next slice of a ring
@@ -105,7 +103,6 @@ type protocol interface {
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
 	Untold() []mesh.Host
-	IsHeir(w mesh.Will) bool
 	Inherit(now time.Time, w mesh.Will)
 	Dismiss()
 
@@ -345,6 +342,7 @@ func (j *Job) Close() {
 
 func (j *Job) tick(now time.Time) {
 	j.now = now
+	j.inherit(now)
 	if !now.Before(j.ledger.Deadline()) {
 		j.ledger.Tick(now)
 	}
@@ -352,7 +350,7 @@ func (j *Job) tick(now time.Time) {
 		j.elastic.follow(now)
 		j.elastic.tick(now)
 	}
-	j.inherit(now)
+	j.mourn(now)
 	j.settle(now)
 	j.watchForStall(now)
 }

@@ -32,6 +32,7 @@ type Step struct {
 	watched       bool // this host's caller waits for a result before the commit
 	awaited       bool // or has asked for one that was not there
 	blocker       *Op  // in a fixed job, the last that it has waited for
+	mourns        bool // see AbortOnDeath
 	abandoned     bool // this host has asked for an abort
 	detached      bool // it no longer sends, or touches its buffers
 	decided       bool
@@ -282,4 +283,18 @@ func (s *Step) end(outcome commit.Outcome) {
 	}
 	s.copies = nil
 	j.Notify()
+}
+
+// AbortOnDeath has a fixed job's step abort as soon as a host's relays have seen its process end.
+func (s *Step) AbortOnDeath() { s.mourns = s.job.elastic == nil }
+
+// mourn looks only at neighbours. Of any other host, this one may know only a process from before the view.
+func (j *Job) mourn(now time.Time) {
+	if s := j.step; s != nil && s.mourns {
+		for _, h := range j.neighbours() {
+			if j.engine.knows(h) && j.engine.transport.Ended(now, h) {
+				s.fault(now, slices.Index(j.sites, h.Site), commit.Restarted, fmt.Sprintf("the process of host %d has ended", h.ID))
+			}
+		}
+	}
 }

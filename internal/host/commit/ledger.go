@@ -144,7 +144,9 @@ func (h *history) extend(from uint64, l ledger) {
 	}
 }
 
+// add replaces what a will, or its correction, has said of the steps from there on.
 func (h *history) add(r run) {
+	*h = (*h)[:sort.Search(len(*h), func(i int) bool { return (*h)[i].from >= r.from })]
 	if n := len(*h); n == 0 || (*h)[n-1].fault != r.fault {
 		*h = append(*h, r)
 	}

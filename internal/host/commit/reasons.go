@@ -130,7 +130,7 @@ func (c *chronicle) recite(r *recital) {
 	}
 }
 
-// rewrite gives a stretch of aborts other reasons. A later step must be known too.
+// rewrite gives a stretch of aborts other reasons.
 func (h *history) rewrite(s stretch, runs []run) {
 	old, first, last := *h, h.index(s.from), h.index(s.to)
 	if old[first].from < s.from {
@@ -153,6 +153,9 @@ func (m *Member) informants() (hosts []mesh.Host) {
 func (e *Elastic) informants() (hosts []mesh.Host) {
 	for _, seat := range e.record.seats {
 		hosts = append(hosts, seat.Hosts[0])
+	}
+	for _, x := range e.record.exits { // one that has closed the job still answers
+		hosts = append(hosts, x.hosts[0])
 	}
 	return hosts
 }

@@ -35,22 +35,26 @@ func sealOf(view uint64, w mesh.Will) uint64 {
 	return view
 }
 
-// IsHeir reports whether a will is of this member's view, and has outcomes that it lacks.
-func (m *Member) IsHeir(w mesh.Will) bool {
-	return m.failure == healthy && m.inView() && w.Next > m.ledger.next && w.Seal == sealOf(m.view.id, w)
-}
-
-// Inherit takes in such a will as it would its author's ledger: whatever was once true of a view stays true. The reasons for aborts are blurred.
+// Inherit takes in a will of this member's view as it would its author's ledger: whatever was once true of a view stays true.
+// The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
+	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next || w.Seal != sealOf(m.view.id, w) {
+		return
+	}
 	l := ledger{next: w.Next, commits: w.Commits, since: w.Since, closedAt: w.ClosedAt}
 	if w.Since < w.Next {
 		l.runs = []run{{w.Since, faultIn(w, m.cfg.Self.Site)}}
 	}
-	if m.IsHeir(w) && l.Valid() {
-		m.now = now
-		m.adopt(l)
-		m.Tick(now)
+	if !l.Valid() {
+		return
 	}
+	aborts := stretch{max(m.ledger.next, w.Since), w.Next}
+	m.now = now
+	m.adopt(l)
+	if aborts.from < aborts.to && m.ledger.next == w.Next {
+		m.history.wanted = append(m.history.wanted, aborts)
+	}
+	m.Tick(now)
 }
 
 // An elastic job's record is too large for a will, so each of its wills is for one seat, and says only how many steps had committed
@@ -69,21 +73,34 @@ const (
 
 func heirOf(job, seat uint64, f fate) uint64 { return mix(mix(job, seat), uint64(f)) }
 
-// Wills returns one for each seat whose host was last heard to be in it, and behind. Those that have ended need none.
+// Wills returns one for each seat, present or last, whose hosts may be in it and behind. Those that have ended need none.
 func (e *Elastic) Wills(ended func(mesh.Host) bool) (wills []mesh.Will) {
 	r := &e.record
-	for _, c := range e.post.contacts() {
-		n := c.last
-		if n == nil || n.leaving || n.record.job != r.job || n.standing.seat == 0 || ended(c.host) {
-			continue
+	lags := func(hosts []mesh.Host, seat, next uint64) bool {
+		far, plain := hosts[0].Site != e.cfg.Self.Site, e.delegate == nil
+		if far && plain { // it hears nothing of other sites
+			return false
 		}
-		seat, seated := r.seatOf(c.host.Site)
-		left := slices.IndexFunc(r.exits, func(x exit) bool { return x.seat == n.standing.seat })
-		switch {
-		case seat.id == n.standing.seat && n.record.steps.next < r.steps.next:
+		if far || plain {
+			hosts = hosts[:1]
+		}
+		return slices.ContainsFunc(hosts, func(h mesh.Host) bool {
+			if h == e.cfg.Self || ended(h) {
+				return false
+			}
+			c := find(e.post.contacts(), h)
+			return c == nil || c.last == nil || (!c.last.leaving && c.last.standing.seat == seat && c.last.record.steps.next < next)
+		})
+	}
+	for _, seat := range r.seats {
+		if lags(seat.Hosts, seat.id, r.steps.next) {
 			wills = append(wills, willOf(heirOf(r.job, seat.id, stillSeated), r.steps))
-		case !seated && left >= 0: // a site that has a seat again may have been mended, and its hosts have not lost theirs
-			wills = append(wills, willOf(heirOf(r.job, n.standing.seat, r.fateOfExits()), ledger{commits: r.exits[left].commits}))
+		}
+	}
+	for _, x := range r.exits {
+		// A site that has a seat again may have been mended, and its hosts have then not lost theirs.
+		if !r.sites().Has(x.site()) && lags(x.hosts, x.seat, maxCounter) {
+			wills = append(wills, willOf(heirOf(r.job, x.seat, r.fateOfExits()), ledger{commits: x.commits}))
 		}
 	}
 	return wills
@@ -109,8 +126,8 @@ func (e *Elastic) fateIn(w mesh.Will) (fate, bool) {
 	return 0, false
 }
 
-// IsHeir reports whether a will is for this host's seat, and says something that it does not know.
-func (e *Elastic) IsHeir(w mesh.Will) bool {
+// isHeir reports whether a will is for this host's seat, and says something that it does not know.
+func (e *Elastic) isHeir(w mesh.Will) bool {
 	f, ok := e.fateIn(w)
 	if f == stillSeated {
 		return ok && w.Next > e.Next() && e.decided == e.Next()
@@ -124,7 +141,7 @@ func (e *Elastic) Inherit(now time.Time, w mesh.Will) {
 	was := e.record.steps
 	committed := e.own.voted && w.Commits == was.commits+1
 	fault := faultIn(w, e.cfg.Self.Site)
-	if !e.IsHeir(w) || (!committed && w.Commits != was.commits) || !fault.Valid() {
+	if !e.isHeir(w) || (!committed && w.Commits != was.commits) || !fault.Valid() {
 		return
 	}
 	switch {
@@ -134,6 +151,7 @@ func (e *Elastic) Inherit(now time.Time, w mesh.Will) {
 		e.decided++
 	case f == stillSeated:
 		e.history.add(run{was.next, fault})
+		e.history.wanted = append(e.history.wanted, stretch{was.next, was.next + 1})
 		e.decided++
 	}
 	if f != stillSeated {

@@ -200,7 +200,8 @@ func TestAnHeirThatStillHasItsSeatKeepsItsStateAndGoesOnOnceItHearsTheRest(t *te
 func TestAHostThatMissedManyAbortsBeginsEachAndIsToldWhy(t *testing.T) {
 	const missed = 20
 	for _, minSites := range []int{0, 2} {
-		for _, mute := range []bool{false, true} { // whether nobody hears its questions
+		for _, others := range []string{"answer", "do not hear", "have closed the job"} {
+			mute, closed := others == "do not hear", others == "have closed the job"
 			o := newOverlay(t, 3)
 			jobs, steps := o.beginJob(collective.JobConfig{MinSites: minSites, Patience: time.Hour})
 			outcome := func(site int) commit.Fault {
@@ -220,8 +221,16 @@ func TestAHostThatMissedManyAbortsBeginsEachAndIsToldWhy(t *testing.T) {
 				reasons = append(reasons, outcome(0))
 				outcome(1)
 			}
+			if closed {
+				for _, j := range jobs[:2] {
+					j.Leave(o.now)
+				}
+				o.wait(5 * time.Second)
+				jobs[0].Close()
+				jobs[1].Close()
+			}
 			o.cut = 0
-			o.until(time.Minute, "the news", func() bool { return jobs[2].Ledger().(interface{ Next() uint64 }).Next() == missed })
+			o.until(time.Minute, "the news", func() bool { return jobs[2].Ledger().(interface{ Next() uint64 }).Next() >= missed })
 			if mute {
 				o.cut = mesh.SetOf(2)
 			}
@@ -232,7 +241,9 @@ func TestAHostThatMissedManyAbortsBeginsEachAndIsToldWhy(t *testing.T) {
 			}
 			o.cut = 0
 			o.wait(5 * time.Second)
-			o.commit(steps)
+			if !closed {
+				o.commit(steps)
+			}
 		}
 	}
 }
@@ -247,5 +258,59 @@ func TestADialIsKnownToWaitForAHostThatEndedBeforeTheyMet(t *testing.T) {
 	near.Access.Table[1].Ended = []mesh.Ended{{Process: 7}}
 	if ended := near.Streams.Awaited(o.now); len(silent) != 0 || len(ended) != 1 {
 		t.Errorf("while the host is only silent %v are awaited, and once it has ended %v", silent, ended)
+	}
+}
+
+func TestAWillIsReadBeforeNewsOfRestartsCanLoseTheJob(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		o, cfg := newOverlay(t, 3), collective.JobConfig{MinSites: minSites, Patience: time.Hour}
+		step, wills := o.bequeath(cfg)
+		o.sites[2].Access.Table[0].Wills = wills
+		o.wait(time.Second)
+		if outcome, _ := step.Outcome(); !outcome.Committed {
+			t.Errorf("min sites %d: after a second the outcome is %+v", minSites, outcome)
+		}
+	}
+}
+
+func TestASiteThatWasLeftOutHasAWillFromMembersThatNeverHeardItAndHaveRunOtherJobs(t *testing.T) {
+	o := newOverlay(t, 3)
+	jobs, steps := o.beginJob(collective.JobConfig{MinSites: 1})
+	steps[2].Seal(o.now)
+	o.wait(time.Second)
+	o.cut = mesh.SetOf(2)
+	o.commit(steps[:2])
+	o.commit([]*collective.Step{jobs[0].Begin(o.now), jobs[1].Begin(o.now)})
+	jobs[1].Ledger().(*commit.Elastic).PeerRestarted(o.now, mesh.Host{Site: 2}) // so it knows as little of that as one that came later
+	jobs[1].Close()
+	for n := range 100 {
+		other, _ := o.sites[1].Collectives.Join(o.now, collective.JobConfig{Name: fmt.Sprint(n), Hosts: [][]mesh.Host{{{Site: 1}}}})
+		other.Close()
+	}
+	o.sites[2].Access.Table[1].Wills = o.sites[1].Collectives.Wills(o.now)
+	o.wait(10 * time.Second)
+	if outcome, _ := steps[2].Outcome(); !outcome.Committed {
+		t.Errorf("the outcome is %+v", outcome)
+	}
+}
+
+func TestAStepMayAbortAsSoonAsAHostIsSeenToEnd(t *testing.T) {
+	for _, sites := range []int{2, 3} {
+		for _, asks := range []bool{false, true} {
+			o := newOverlay(t, sites)
+			_, steps := o.beginJob(collective.JobConfig{Patience: time.Hour})
+			if asks {
+				steps[0].AbortOnDeath()
+			}
+			o.wait(time.Second)
+			o.cut = mesh.SetOf(1)
+			o.wait(10 * time.Second)
+			_, whileSilent := steps[0].Outcome()
+			o.sites[0].Access.Table[1].Ended = []mesh.Ended{{Process: o.sites[1].Process()}}
+			o.wait(5 * time.Second)
+			if got, decided := steps[0].Outcome(); whileSilent || decided != asks || (asks && (got.Fault.Site != 1 || got.Fault.Cause != commit.Restarted)) {
+				t.Errorf("of %d sites, asking %v: decided while it is only silent: %v; then %v, as %+v", sites, asks, whileSilent, decided, got)
+			}
+		}
 	}
 }

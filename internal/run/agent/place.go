@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/braid-net/braid"
 )
 
 // departureTag begins the reason for an abort that a rank caused by going for good. The library has one cause for
@@ -25,6 +28,11 @@ func whoHasGone(outcome error) string {
 	}
 	_, who, _ := strings.Cut(outcome.Error(), departureTag)
 	return who
+}
+
+func isDeath(outcome error) bool {
+	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
+	return ok && aborted.Cause == braid.Restarted
 }
 
 // A place is one local rank's part in a job. It outlasts the process that sits in it.

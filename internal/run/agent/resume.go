@@ -89,7 +89,7 @@ func (s *step) noticePause() <-chan struct{} {
 		} else if outcome != nil { // ranks that are idle, or held, would never let the driver get to that
 			s.job.mu.Lock()
 			defer s.job.mu.Unlock()
-			s.failed, s.job.deserted = true, s.job.deserted || isDeparture(outcome)
+			s.failed, s.job.deserted = true, s.job.deserted || isDeparture(outcome) || isDeath(outcome)
 			s.job.announceLocked()
 		}
 	}()

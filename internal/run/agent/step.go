@@ -160,6 +160,9 @@ func (s *step) begin(last error) error {
 		lib.Abort(s.reason)
 	}
 	s.pauseIfDueLocked()
+	if j.spec.NoRejoin { // an agent that is only being restarted has aborted this step before it ends
+		lib.AbortOnDeath()
+	}
 	if isClosed(s.watched) {
 		lib.Watch()
 	} else if j.elastic() {

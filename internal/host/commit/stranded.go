@@ -98,6 +98,10 @@ func (m *Member) spentAt() uint64 {
 	if !k.inView() || !m.quorumLost(m.gone(k.view)) || (m.hasJoined && !m.round.sites[m.site].voted) {
 		return 0
 	}
+	// A site that has just been reconnected may hear of the restarts before its relays have the wills.
+	if m.inView() && !m.reachedOrWakeAt(m.round.brokenAt.Add(m.cfg.quietTime())) {
+		return 0
+	}
 	for _, p := range m.locals {
 		if s := p.state; s == nil || (s.inView() && (s.ledger.next != k.ledger.next || !s.voted)) {
 			return 0

@@ -262,14 +262,18 @@ func TestADialIsKnownToWaitForAHostThatEndedBeforeTheyMet(t *testing.T) {
 }
 
 func TestAWillIsReadBeforeNewsOfRestartsCanLoseTheJob(t *testing.T) {
-	for _, minSites := range []int{0, 2} {
-		o, cfg := newOverlay(t, 3), collective.JobConfig{MinSites: minSites, Patience: time.Hour}
-		step, wills := o.bequeath(cfg)
-		o.sites[2].Access.Table[0].Wills = wills
-		o.wait(time.Second)
-		if outcome, _ := step.Outcome(); !outcome.Committed {
-			t.Errorf("min sites %d: after a second the outcome is %+v", minSites, outcome)
-		}
+	o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", Patience: time.Hour, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
+	step, wills := o.bequeath(collective.JobConfig{Patience: time.Hour})
+	for i := range mesh.Site(2) {
+		o.sites[i] = o.start(i, 3, 2)
+		o.sites[i].Collectives.Join(o.now, cfg)
+	}
+	o.cut = 0
+	o.wait(time.Second) // in which its relay, which has just started, gets the other sites' rows
+	o.sites[2].Access.Table[0].Wills = wills
+	o.wait(time.Second)
+	if outcome, _ := step.Outcome(); !outcome.Committed {
+		t.Errorf("the outcome is %+v", outcome)
 	}
 }
 

@@ -47,14 +47,19 @@ func (s *site) Send(f *wire.Frame) bool {
 func newOverlay(t testing.TB, sites int) *overlay {
 	o := &overlay{t: t, now: time.Unix(1e9, 0)}
 	for i := range mesh.Site(sites) {
-		s := &site{status: slices.Repeat(wire.Status{{Up: true, Rate: 1e9}}, sites), last: make(map[mesh.Site]wire.Packet)}
-		s.Endpoint = endpoint.New(transport.Config{Self: mesh.Host{Site: i}, Hosts: slices.Repeat([]int{1}, sites),
-			Relays: []uint8{0}, Multipath: true, Lend: true, Rand: rand.New(rand.NewPCG(1, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
-		s.Access.Attach(0, s)
-		o.sites = append(o.sites, s)
+		o.sites = append(o.sites, o.start(i, sites, 1))
 	}
 	o.step()
 	return o
+}
+
+// start returns a new process for a site.
+func (o *overlay) start(i mesh.Site, sites int, life uint64) *site {
+	s := &site{status: slices.Repeat(wire.Status{{Up: true, Rate: 1e9}}, sites), last: make(map[mesh.Site]wire.Packet)}
+	s.Endpoint = endpoint.New(transport.Config{Self: mesh.Host{Site: i}, Hosts: slices.Repeat([]int{1}, sites),
+		Relays: []uint8{0}, Multipath: true, Lend: true, Rand: rand.New(rand.NewPCG(life, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
+	s.Access.Attach(0, s)
+	return s
 }
 
 // step carries every frame that has been sent.

@@ -8,7 +8,8 @@
 Those are not the bucket's for a transposed parameter with gaps, nor for one that was laid out anew after DDP had wrapped it.
 
 **Fix.** `torch/_replica.py` cuts the bucket as DDP does. It also compares each part once with the gradient that DDP has put there, so a layout that it cannot know is an error.
+An independent attempt to break the fix found that this comparison raised for an empty parameter.
 
 **Cost.** One comparison for each parameter, in the first pass.
 
-**Test.** `test_complex_parameters_and_those_with_gaps_get_their_own_gradients` and `test_a_parameter_that_was_laid_out_anew_after_ddp_is_refused` in `python/tests/test_elastic_state.py`.
+**Test.** `test_complex_parameters_and_those_with_gaps_get_their_own_gradients`, `test_a_parameter_may_be_empty` and `test_a_parameter_that_was_laid_out_anew_after_ddp_is_refused` in `python/tests/test_elastic_state.py`.

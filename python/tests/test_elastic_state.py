@@ -440,6 +440,18 @@ def test_complex_parameters_and_those_with_gaps_get_their_own_gradients(sites, a
     assert sites.result() == [True] * 4
 
 
+def with_an_empty_parameter(rank):
+    module = network()
+    module.tokens = torch.nn.Parameter(torch.empty(1, 0, 4))
+    module.register_forward_hook(lambda module, inputs, output: output + module.tokens.sum())
+    return Trainer(ddp(module)).join(3).train(2)
+
+
+def test_a_parameter_may_be_empty(sites):
+    sites.launch(with_an_empty_parameter)
+    assert sites.result() == alone(2)
+
+
 def laid_out_anew(rank):
     trainer = Trainer()
     weight = trainer.model.module[0].weight

@@ -60,7 +60,7 @@ class Gradients:
     def _check_layout(self, parameter: Tensor, part: Tensor) -> None:
         """DDP has just copied the gradient there, by the strides that the parameter had when it was wrapped."""
         gradient = parameter.grad
-        if gradient is None or parameter.dim() < 2 or self._checked.get(parameter) == part.stride():
+        if gradient is None or parameter.dim() < 2 or not parameter.numel() or self._checked.get(parameter) == part.stride():
             return
         if not torch.allclose(part, gradient, rtol=0, atol=0, equal_nan=True):
             raise BraidError(f"a parameter of shape {list(parameter.shape)} is not laid out as DDP knows it: change the model's memory format before wrapping it")

@@ -49,7 +49,14 @@ func TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear(t *testing.T) {
 	l.run(time.Minute)
 	f.sender.mtu.size, f.sender.mtu.doubted = ethernetPacket, ethernetPacket
 	f.poll()
-	if got := l.run(2 * time.Second); got.offered > 20e3 {
-		t.Errorf("it has sent %d bytes in 2 s", got.offered)
+	l.run(1900 * ms) // so none has been answered yet
+	tries := 0
+	for i := range f.sender.sent.Len() {
+		if f.sender.sent.At(i).why == sentProbe {
+			tries++
+		}
+	}
+	if tries == 0 || tries*ethernetPacket > 10e3 {
+		t.Errorf("it has tried that size %d times in 2 s", tries)
 	}
 }

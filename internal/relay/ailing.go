@@ -79,7 +79,7 @@ func (r *Relay) compareLanes(now time.Time) {
 			theirs := other.Lane(o.to)
 			own := o.trip() - o.state.Spread // a queue that comes and goes is the link's, whichever lane happened to meet it
 			o.comparison.Compare(now, checkup.LaneReading{RTT: own, Loss: o.state.Loss, Carrying: o.carrying()},
-				checkup.LaneReading{RTT: theirs.RTT, Loss: theirs.Loss, Carrying: theirs.Carrying})
+				checkup.LaneReading{RTT: theirs.RTT, Loss: theirs.Loss, Carrying: theirs.Carrying, Ailing: theirs.Ailing})
 			working++
 		}
 		if text := o.comparison.Complaint(); text != "" {

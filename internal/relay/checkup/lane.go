@@ -24,6 +24,7 @@ type LaneReading struct {
 	RTT      time.Duration
 	Loss     float64
 	Carrying bool // so that Loss is up to date
+	Ailing   bool
 }
 
 // Lane compares one of a relay's lanes with the one that would take its place. The zero value is well.
@@ -62,7 +63,7 @@ func (l *Lane) Compare(now time.Time, own, other LaneReading) {
 		l.lossFor, l.relapses = 0, min(l.relapses+1, maxRelapses)
 	case l.lossFor >= laneWorseFor && other.Carrying:
 		l.outdoneFor += elapsed
-	case l.lossFor < laneWorseFor && own.Carrying:
+	case l.lossFor < laneWorseFor && own.Carrying && !other.Ailing: // or the traffic would go to one that is known to be bad
 		if now.Sub(l.restUntil) > forgiveAfter {
 			l.relapses = 0
 		}

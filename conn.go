@@ -153,6 +153,9 @@ func (c *Conn) Abort() { c.end(c.stream.Abort) }
 // Abandon is [Conn.Abort], but a far end that has closed the stream with bytes under way reports them lost as it shuts down.
 func (c *Conn) Abandon() { c.end(c.stream.Abandon) }
 
+// Forgo keeps [Endpoint.Shutdown] from reporting this stream's bytes as lost, if the far end goes without them. Call it before Close.
+func (c *Conn) Forgo() { c.endpoint.driver.Do(c.stream.Forgo) }
+
 func (c *Conn) end(how func(now time.Time)) {
 	c.endpoint.driver.Do(func(now time.Time) {
 		how(now)

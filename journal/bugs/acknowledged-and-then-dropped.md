@@ -11,6 +11,8 @@ So the sender took all for delivered. And a stopping forwarder refuses new strea
 **Fix.** The forwarder first shuts its side of the stream, which tells the sender how much has arrived, and only then looks for the end in all of that. Nothing that will not be read is acknowledged.
 So an upload is either delivered, or reported lost by its sender.
 
-**Cost.** `Conn` gains `CloseRead`, and *stop* gains a number. At the end a connection may take all of its stream's window into memory. A refused upload that was closed makes the near forwarder exit with an error, however much later.
+An independent tester then saw a forwarder report a loss of nothing but its own mark of a clean end (`needless`). That is now forgone if its program wrote nothing. After data it still counts, since the far program gets a reset.
 
-**Test.** `TestWhatAReaderGaveUpOnIsReportedLost` in `internal/host/stream`; `TestAnUploadThatEndsWhileItsFarForwarderFinishesIsNotLostInSilence` and `TestAnUploadThatAStoppingFarForwarderRefusesIsNotLostInSilence`.
+**Cost.** `Conn` gains `CloseRead` and `Forgo`, and *stop* gains a number. At the end a connection may take all of its stream's window into memory. A refused upload that was closed makes the near forwarder exit with an error, however much later.
+
+**Test.** `TestWhatAReaderGaveUpOnIsReportedLost` and `TestBytesThatWereForgoneAreNoLoss` in `internal/host/stream`; `TestAnUploadThatEndsWhileItsFarForwarderFinishesIsNotLostInSilence` and `TestAnUploadThatAStoppingFarForwarderRefusesIsNotLostInSilence`.

@@ -25,6 +25,7 @@ type Stream struct {
 	closed      bool // by its user
 	gone        bool // from the mux
 	short       bool // the far end ended or shut without all that was written
+	forgone     bool
 	err         error
 	created     time.Time
 
@@ -143,9 +144,7 @@ func (s *Stream) Close(now time.Time) {
 	case s.in.end > 0: // its acknowledgements may be lost, and this process may end before it can repeat them
 		s.control(now, kindStop, hasAll)
 	}
-	if s.short {
-		s.mux.lost[s.peer] = true
-	}
+	s.reportLoss()
 	s.dropReceived()
 	_ = s.CloseWrite(now) // if writing has already failed, the far end knows
 	s.finish()
@@ -176,10 +175,17 @@ func (s *Stream) bereave(had uint64) {
 func (s *Stream) noteLoss(had uint64) {
 	o := &s.out
 	s.short = s.short || (o.chunks.Len() > 0 && max(had, (*o.chunks.At(0)).offset) < o.written)
-	if s.short && s.closed {
+	s.reportLoss()
+}
+
+func (s *Stream) reportLoss() {
+	if s.short && s.closed && !s.forgone {
 		s.mux.lost[s.peer] = true
 	}
 }
+
+// Forgo says that what was written is no loss if it never arrives.
+func (s *Stream) Forgo(time.Time) { s.forgone = true }
 
 // fail breaks the stream here. If all that the far end wrote has arrived, it can still be read.
 func (s *Stream) fail(err error) {

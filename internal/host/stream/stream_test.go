@@ -178,6 +178,19 @@ func TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss(t *testing.T) {
 	}
 }
 
+func TestBytesThatWereForgoneAreNoLoss(t *testing.T) {
+	e := newEnds(t)
+	near, far := e.connect()
+	far.CloseRead(e.Now)
+	near.Write(e.Now, noise(4))
+	near.Forgo(e.Now)
+	near.Close(e.Now)
+	e.Until("the writer forgets the stream", func() bool { return e.muxes[0].Streams() == 0 })
+	if len(e.muxes[0].Lost()) != 0 {
+		t.Error("a loss is reported")
+	}
+}
+
 // A reader gives up at each moment of a transfer, while its notice may be lost and overtaken by acknowledgements.
 func TestWhatAReaderGaveUpOnIsReportedLost(t *testing.T) {
 	for name, giveUp := range map[string]func(*stream.Stream, time.Time){"shut": (*stream.Stream).CloseRead, "abandoned": (*stream.Stream).Abandon} {

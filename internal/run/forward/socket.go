@@ -52,6 +52,7 @@ type socket struct {
 	early   bytes.Buffer // see readAhead
 	outcome error        // what follows that
 	ended   bool         // see hasEnded
+	wrote   bool         // Read has given something
 
 	rescued    int64         // bytes; see rescue
 	allRescued *atomic.Int64 // the same, of all the forwarder's connections
@@ -173,6 +174,7 @@ func (s *socket) owed() bool { return s.hasEnded() && s.early.Len()+s.unread() >
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.read(p)
+	s.wrote = s.wrote || n > 0
 	if err == io.EOF {
 		s.writing.Lock()
 		if s.cut != nil {

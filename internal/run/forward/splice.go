@@ -86,6 +86,9 @@ func (s *splice) send() {
 		return
 	}
 	defer s.stream.Close()
+	if !s.socket.wrote { // a clean end alone is none of a program's data
+		s.stream.Forgo()
+	}
 	if err == nil {
 		s.programEnded.Store(true)
 		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good

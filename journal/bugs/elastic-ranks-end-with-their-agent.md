@@ -3,7 +3,7 @@
 **Showed.** SIGTERM to a daemon agent under an elastic PyTorch run. That site's ranks raised `AgentError`, and the others went on without it. Following the steps for an upgrade
 host by host, with no site launched again, ended the run. Nothing wrong was computed.
 
-**Found by** an independent check of the promises.
+**Found by** an independent check of the promises, and an independent attempt to break the fix.
 
 **Cause.** [Only a fixed job's ranks were handed over.](upgrade-ends-the-run.md) An elastic rank never connected again.
 
@@ -12,7 +12,7 @@ host by host, with no site launched again, ended the run. Nothing wrong was comp
 - *The step had committed with their input.* So the agent leaves only while it has no vote outstanding, and first tells its ranks of every commit.
 - *Only some of a site's ranks get the state,* and then wait for each other. So it does not leave between saying that it has its part and hearing that all have, and its ranks first take what it has fetched.
 - *Every agent is restarted at once,* and the ranks found a new job, with the states of different steps. So the ticket names the founding, and they get `JobLostError`.
-- *The last member goes before the others are back.* It stays for 10 s, and for as long as a site is catching up.
+- *The last member goes before the others are back.* It stays while another site's ranks are in the job, and for 10 s more. At first it waited only for a site that was catching up, which ranks that compute for long had yet to begin.
 
 **Cost.** If the agent is not started again, its ranks wait for their timeout, where they raised at once. New: `Job.Retire`, `Job.Founding`, and `follows_agent` in the agent's protocol.
 

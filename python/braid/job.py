@@ -173,7 +173,7 @@ class Job:
 
     def _join(self, connection: Connection) -> None:
         try:
-            reply = connection.call("join", self.timeout, job=self._spec, local_rank=self._local_rank)
+            reply = connection.call("join", self.timeout, job=self._spec, local_rank=self._local_rank, timeout_ms=milliseconds(self.timeout))
         except TimeoutError:
             raise TimeoutError(
                 f"not every rank at every site joined job {self._spec['name']!r} within {self.timeout:g} s: start it on each of its "

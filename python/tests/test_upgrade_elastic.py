@@ -97,3 +97,25 @@ def test_a_pytorch_run_outlasts_the_restart_of_its_agents(lab, sites):  # noqa: 
             restart(lab, host)
     sites.note("end", sites.wait("whole") + 20)
     sites.result()
+
+
+def test_the_last_member_stays_for_a_site_whose_ranks_are_still_computing(lab, team):
+    team.options["hosts"].pop("north")
+    team.options["min_sites"] = 1
+    east, west = each(team.join_one, SITES[:2])
+    restart(lab, "east/0")
+    with ThreadPoolExecutor() as pool:
+        restarting = pool.submit(restart, lab, "west/0")
+        time.sleep(12)  # more than it takes ranks to find their next agent
+
+        def train(job):
+            while not restarting.done() or job.behind or job.members != SITES[:2]:
+                if job.behind:
+                    job.catch_up()
+                with contextlib.suppress(braid.AbortedError, braid.ExcludedError):
+                    job.barrier()
+                if job.state_wanted:
+                    job.share_state(np.ones(1))
+            job.close()
+
+        each(train, [east, west])

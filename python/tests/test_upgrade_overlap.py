@@ -41,8 +41,12 @@ def test_an_agent_may_be_restarted_though_two_jobs_steps_always_overlap(lab, tea
                 return
 
 
-@pytest.mark.parametrize("sites, restarts", [(SITES, [["east/0", "west/1"]]), (["east"], [["east/1"]])], ids=["three sites", "one site"])
-def test_steps_that_overlap_go_on_after_their_split_though_a_site_is_ahead(lab, sites, restarts):
+@pytest.mark.parametrize(
+    "sites, restarts, seals",
+    [(SITES, [["east/0", "west/1"]], False), (["east"], [["east/1"]], False), (SITES, [["north/0"]], True)],
+    ids=["three sites", "one site", "east seals"],
+)
+def test_steps_that_overlap_go_on_after_their_split_though_a_site_is_ahead(lab, sites, restarts, seals):
     """Every step has a result that is used, and one that is begun before or after the other job's. Two hosts of each site take part."""
     places, name, last = [(site, host) for site in sites for host in range(2)], uuid.uuid4().hex, [np.inf]
     done = [0] * len(places)
@@ -55,6 +59,8 @@ def test_steps_that_overlap_go_on_after_their_split_though_a_site_is_ahead(lab, 
             for n in itertools.count():
                 if older and site == "east":
                     second = older.all_reduce(first + 1)
+                    if seals:
+                        older.seal()
                 step = (even, odd)[n % 2].step()
                 mine, ends = step.all_reduce(np.full(9, n + host)), step.all_reduce(np.array(int(n >= last[0])))
                 if older and site != "east":

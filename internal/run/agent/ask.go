@@ -38,6 +38,7 @@ type question struct {
 
 type answer struct {
 	Gone  bool   `json:"gone"`  // no rank has it, and none will come back for it
+	Here  bool   `json:"here"`  // all the job's ranks are, and the agent is not stopping
 	Label string `json:"label"` // in that roll call, if the host takes part
 	Held  uint64 `json:"held"`  // the first step whose results are held back
 
@@ -109,6 +110,7 @@ func (a *agent) answer(l *line, born time.Time) {
 		switch {
 		case q.Call == nil && q.Hold == nil && q.Order == nil:
 			reply.Gone = time.Since(born) > returnTime && !a.restarting.Load() && a.lacks(q, j)
+			reply.Here = j != nil && !a.restarting.Load() && !j.lacksRank()
 		case j == nil:
 		case q.Call != nil:
 			reply.Label = j.labelIn(*q.Call)

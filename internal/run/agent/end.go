@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,10 @@ type ending struct {
 	ranks, sending  sync.WaitGroup
 	conns, outgoing sync.Map              // the ranks' connections; and the socket of each stream that is being sent
 	lost            atomic.Pointer[error] // why such a stream broke, with bytes left in its socket
-	ticketed        atomic.Bool
 
 	mu      sync.Mutex    // a leaf
 	timeout time.Duration // the longest that a rank has named
+	waiting time.Duration // the shortest of those that are waiting for the next agent; zero if none is
 }
 
 func (e *ending) track(conn *net.UnixConn) (gone func()) {
@@ -61,12 +62,20 @@ func (e *ending) stay() time.Duration {
 	return max(e.timeout, leastStay)
 }
 
-// lastStay is stay, once the ranks have gone. If they have tickets they are waiting for the next agent, which needs most of their time.
+// noteWaiting is for a rank that goes on with the next agent.
+func (e *ending) noteWaiting(r *rank) {
+	timeout := cmp.Or(time.Duration(r.timeout.Load()), e.stay())
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.waiting = min(cmp.Or(e.waiting, timeout), timeout)
+}
+
+// lastStay is stay, once the ranks have gone. If some are waiting for the next agent, that needs most of their time.
 func (e *ending) lastStay() time.Duration {
-	if e.ticketed.Load() {
-		return e.stay() / 4
-	}
-	return e.stay()
+	e.mu.Lock()
+	waiting := e.waiting
+	e.mu.Unlock()
+	return cmp.Or(waiting/4, e.stay())
 }
 
 // Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no

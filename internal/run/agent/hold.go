@@ -48,6 +48,10 @@ func (j *job) lapse(asker *line) {
 	if s := j.current; s.frozen && s.freezer == asker && !s.splitting {
 		s.thawUnbiddenLocked()
 	}
+	if j.voteHolder == asker {
+		j.noVotesFrom = 0
+		j.announceLocked()
+	}
 	if holds {
 		j.reviseLocked(asker, h)
 	}

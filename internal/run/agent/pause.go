@@ -84,6 +84,7 @@ func (a *agent) isTooLateFor(spec jobSpec, j *job) bool {
 
 // deferJoin leaves a join for the agent's successor to answer. A rank that has a ticket already tries that by itself.
 func (r *rank) deferJoin(spec jobSpec, told func()) (reply, error) {
+	r.agent.ending.noteWaiting(r)
 	if spec.Ticket == nil {
 		r.conn.SetWriteDeadline(time.Now().Add(leastStay))
 		r.notify(nil)
@@ -201,7 +202,7 @@ func (j *job) giveTickets() {
 	j.mu.Unlock()
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {
-			j.agent.ending.ticketed.Store(true)
+			j.agent.ending.noteWaiting(r)
 			r.notify(&t)
 		}
 	}

@@ -189,3 +189,15 @@ func TestARequestThatFailsOnlyBecauseTheAgentStopsGetsNoAnswer(t *testing.T) {
 		t.Errorf("the rank is told %s, which the next agent could have served", heard)
 	}
 }
+
+func TestTheRanksThatWaitForTheNextAgentSayHowLongThisOneMayStay(t *testing.T) {
+	a := idleAgent(t)
+	a.ending.note(time.Hour) // an earlier run's
+	ctx, hangUp := context.WithCancel(t.Context())
+	r := &rank{agent: a, conn: socketPair(t, unix.SOCK_SEQPACKET)[0], ctx: ctx}
+	r.timeout.Store(int64(time.Minute))
+	r.deferJoin(jobSpec{}, hangUp)
+	if stay := a.ending.lastStay(); stay > time.Minute/2 {
+		t.Errorf("it would stay for %v", stay)
+	}
+}

@@ -53,7 +53,7 @@ type request struct {
 	Abstain   bool   `json:"abstain"`
 	TimedOut  bool   `json:"timed_out"`
 	Finish    bool   `json:"finish"`
-	TimeoutMS int64  `json:"timeout_ms"` // commit and fetch
+	TimeoutMS int64  `json:"timeout_ms"` // commit, fetch and join
 }
 
 // jobSpec is what all the ranks of a job must agree on.

@@ -30,6 +30,7 @@ type rank struct {
 	left       atomic.Bool   // it said goodbye
 	told       atomic.Uint64 // how many of its job's outcomes have been written to it
 	dismissed  atomic.Bool   // it is answered no more, and goes on with the host's next agent
+	timeout    atomic.Int64  // its own, as of its join or its last vote
 	welcomed   atomic.Bool   // its join has been answered
 	unheard    atomic.Bool   // a reply could not be written
 
@@ -124,6 +125,7 @@ func (r *rank) handle(req arrival) {
 			return
 		}
 	case req.Type == "join":
+		r.timeout.Store(int64(req.timeout()))
 		answer, err = r.join(req.Job, req.LocalRank)
 		r.background.Go(func() {
 			r.send(req.ID, answer, err)
@@ -267,6 +269,9 @@ func (r *rank) commit(req request) {
 		s.abort(braid.Finished)
 	} else if req.Abort != "" {
 		s.abort(r.job.rankName(r.localRank) + ": " + req.Abort)
+	}
+	if !req.Finish && !req.TimedOut && req.Abort == "" {
+		r.timeout.Store(int64(req.timeout()))
 	}
 	if req.TimedOut {
 		s.enter()

@@ -53,6 +53,9 @@ type resumption struct {
 
 	deserted bool // some host's ranks have gone for good, so there is nothing to hand over
 
+	noVotesFrom uint64 // see order
+	voteHolder  *line  // who gave that
+
 	voted bool   // in that call
 	label string // of that call
 
@@ -102,7 +105,7 @@ func (s *step) takeBack(pause error) {
 	j.log.Info("paused", "why", pause)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	s.lib, j.paused = nil, true
+	s.lib, j.paused, j.noVotesFrom = nil, true, 0
 	for _, o := range s.operations {
 		o.op = nil
 	}

@@ -3,7 +3,9 @@ package agent
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -16,9 +18,9 @@ import (
 func (j *job) retire() bool {
 	ctx, cancel := context.WithTimeout(j.ctx, j.agent.ending.stay())
 	defer cancel()
-	for began := time.Now(); j.isLastMember() && (j.lib.Returning() || time.Since(began) < returnTime); {
-		if !sleep(ctx, 10*time.Millisecond) {
-			break
+	for hoped := time.Now(); j.isLastMember() && time.Since(hoped) < returnTime && sleep(ctx, 100*time.Millisecond); {
+		if j.lib.Returning() || j.hasRanksElsewhere(ctx) {
+			hoped = time.Now()
 		}
 	}
 	if err := j.lib.Retire(ctx); err != nil {
@@ -38,6 +40,29 @@ func (j *job) retire() bool {
 // isLastMember reports whether only this site has the state. The others may have only just been restarted.
 func (j *job) isLastMember() bool {
 	return len(j.lib.Sites()) > 1 && !j.lib.Behind() && slices.Equal(j.lib.Members(), []string{j.self.Site})
+}
+
+// hasRanksElsewhere reports whether another site's are all in the job. They ask for the state only once they have tried a step.
+func (j *job) hasRanksElsewhere(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, soonestAsk)
+	defer cancel()
+	bySite := map[string][]braid.Addr{}
+	for _, host := range j.others() {
+		if spare, replaced := j.spec.Spares[host.Site][host.Host]; replaced {
+			host.Host = spare
+		}
+		bySite[host.Site] = append(bySite[host.Site], host)
+	}
+	delete(bySite, j.self.Site)
+	var found atomic.Bool
+	each(slices.Collect(maps.Values(bySite)), func(hosts []braid.Addr) {
+		var lacking atomic.Bool
+		each(hosts, func(host braid.Addr) {
+			lacking.CompareAndSwap(false, !j.agent.askOnce(ctx, host, question{Job: j.spec.Name}).Here)
+		})
+		found.CompareAndSwap(false, !lacking.Load())
+	})
+	return found.Load()
 }
 
 // oweStatesLocked notes whether the ranks have states to take. Were only some of a site's to get theirs, they would wait for each other.

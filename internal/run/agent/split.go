@@ -37,12 +37,15 @@ type order struct {
 	Limits tally   `json:"limits"`
 	Thaw   bool    `json:"thaw"`
 	Split  *uint64 `json:"split"` // the step, which is frozen
+	// NoVotesFrom, with Thaw, keeps hosts from sealing that step or a later one, which could then not be split. Zero lets them.
+	NoVotesFrom uint64 `json:"no_votes_from"`
 }
 
 // frozen is the answer of a host that has obeyed.
 type frozen struct {
-	Step  uint64 `json:"step"`
-	Begun tally  `json:"begun"`
+	Step   uint64 `json:"step"`
+	Begun  tally  `json:"begun"`
+	Sealed bool   `json:"sealed"` // and so not frozen
 }
 
 // parts is a step's side of that. The job's lock guards it.
@@ -66,16 +69,23 @@ func (j *job) obey(asker *line, o order) *frozen {
 	switch {
 	case s.splitting || (s.frozen && s.freezer != asker):
 		return nil
-	case o.Thaw || s.lib == nil || s.failed || isClosed(s.gathered) || (o.Split != nil && (!s.frozen || *o.Split != s.index)):
+	case o.Thaw:
+		j.noVotesFrom, j.voteHolder = o.NoVotesFrom, asker
+		s.thawLocked()
+		return nil
+	case isClosed(s.gathered):
+		s.thawLocked()
+		return &frozen{Step: s.index, Sealed: true}
+	case s.lib == nil || s.failed || (o.Split != nil && (!s.frozen || *o.Split != s.index)):
 		s.thawLocked()
 		return nil
 	case o.Split != nil:
-		s.splitting, j.holds[asker] = true, hold{from: s.index}
+		s.splitting, j.holds[asker], j.noVotesFrom = true, hold{from: s.index}, 0
 		s.split <- struct{}{}
 	}
 	s.frozen, s.freezer, s.limits = true, asker, o.Limits
 	j.announceLocked()
-	return &frozen{s.index, maps.Clone(s.begun)}
+	return &frozen{Step: s.index, Begun: maps.Clone(s.begun)}
 }
 
 func (s *step) thawLocked() {
@@ -98,7 +108,10 @@ func (s *step) thawUnbiddenLocked() {
 // awaitThawLocked returns once the step may take an operation of a group, or a vote for noGroup. It unlocks the job meanwhile.
 func (s *step) awaitThawLocked(group int) {
 	j := s.job
-	for s.frozen && s.begun[group] >= s.limits[group] && !isClosed(s.gathered) && j.ctx.Err() == nil {
+	barred := func() bool {
+		return (s.frozen && s.begun[group] >= s.limits[group]) || (group == noGroup && j.noVotesFrom != 0 && s.index >= j.noVotesFrom)
+	}
+	for barred() && !isClosed(s.gathered) && j.ctx.Err() == nil {
 		changed := j.changed
 		j.mu.Unlock()
 		select {
@@ -151,12 +164,18 @@ func (p *pauser) split(ctx context.Context) {
 	}
 	p.release(ctx)
 	var limits tally
-	var last uint64
+	var last, noVotesFrom uint64
 	for end := time.Now().Add(freezeTime); time.Now().Before(end) && sleep(ctx, 10*time.Millisecond); {
-		step, most, level := compare(p.order(ctx, order{Limits: limits}))
+		answers := p.order(ctx, order{Limits: limits})
+		for _, heard := range answers {
+			if heard.Frozen != nil && heard.Frozen.Sealed {
+				noVotesFrom = max(noVotesFrom, heard.Frozen.Step+1)
+			}
+		}
+		step, most, level := compare(answers)
 		switch {
 		case most == nil || (limits != nil && step != last):
-			p.order(ctx, order{Thaw: true})
+			p.order(ctx, order{Thaw: true, NoVotesFrom: noVotesFrom})
 			limits = nil
 		case level && maps.Equal(most, limits):
 			p.order(ctx, order{Split: &step})
@@ -179,7 +198,7 @@ func (p *pauser) order(ctx context.Context, o order) map[braid.Addr]answer {
 func compare(answers map[braid.Addr]answer) (step uint64, most tally, level bool) {
 	most, sites, steps := tally{}, map[string]tally{}, map[uint64]bool{}
 	for host, heard := range answers {
-		if heard.Frozen == nil {
+		if heard.Frozen == nil || heard.Frozen.Sealed {
 			return 0, nil, false
 		}
 		if sites[host.Site] == nil {

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 )
@@ -26,4 +28,15 @@ func TestForwardNamesTheFieldAtFault(t *testing.T) {
 			t.Errorf("%+v: got %v, want %q", test.forward, err, test.want)
 		}
 	}
+}
+
+func TestInitRefusesToRemoveAHostThatAForwardRuleNames(t *testing.T) {
+	s, shrunk := testStore(t), testCluster()
+	path := NodeFile(s.dir, eastHost)
+	rule := fmt.Sprintf("forward: {tunnels: [{listen: '127.0.0.1:1', via: east/%d, to: 'x:9'}]}\n", shrunk.Sites[0].Hosts-1)
+	check(t, os.WriteFile(path, append(must(os.ReadFile(path)), rule...), publicMode))
+	check(t, Init(shrunk, s.dir))
+	shrunk.Sites[0].Hosts--
+	wantError(t, Init(shrunk, s.dir), "forward.tunnels[0].via")
+	must(LoadNode(path))
 }

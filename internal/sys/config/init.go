@@ -28,6 +28,9 @@ func Init(c *Cluster, dir string) error {
 	if err := checkControllerStays(c, dir); err != nil {
 		return err
 	}
+	if err := checkForwardsStay(c, dir); err != nil {
+		return err
+	}
 	last, err := lastPublished(dir)
 	if err != nil {
 		return err
@@ -78,6 +81,22 @@ func checkControllerStays(c *Cluster, dir string) error {
 	data, _ := os.ReadFile(path) // with no readable file there is no site to disagree with
 	if old, err := parseNode(data); err == nil && c.Controller != nil && old.Site != c.Controller.Site {
 		return fmt.Errorf("%s is for %s; to move the controller, revoke it, move that folder away and run braid init again", path, old.identity())
+	}
+	return nil
+}
+
+// checkForwardsStay refuses a cluster in which a host's agent would run on, but never start again.
+func checkForwardsStay(c *Cluster, dir string) error {
+	for _, id := range c.Nodes() {
+		path := NodeFile(dir, id)
+		data, _ := os.ReadFile(path) // with no readable file there is no rule to disagree with
+		settings, bad := parseNode(data)
+		if bad != nil {
+			continue
+		}
+		if err := settings.Forward.Validate(c); err != nil {
+			return fmt.Errorf("%s: forward.%w; change that first, or the host could not start with this cluster file", path, err)
+		}
 	}
 	return nil
 }

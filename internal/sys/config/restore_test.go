@@ -112,3 +112,13 @@ func TestARunningNodeTakesNoOlderClusterFile(t *testing.T) {
 		w.wantLogged(t, "is older than revision 2", 1)
 	})
 }
+
+func TestARestoredAuthorityRevokesANodeThatItHasNeverHeardOf(t *testing.T) {
+	s, grown, added := testStore(t), testCluster(), pki.Identity{Role: pki.Host, Site: "east", ID: 2}
+	restore := backUp(t, s, s.dir)
+	grown.Sites[0].Hosts++
+	check(t, Init(grown, s.dir))
+	unrecorded := presented(s, added)
+	wantError(t, restore().Revoke(added), "revoked all the same")
+	wantError(t, must(LoadNode(NodeFile(s.dir, eastRelay))).Credentials.Check(unrecorded), "revoked")
+}

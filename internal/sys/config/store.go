@@ -25,7 +25,7 @@ const (
 	issuedFolder = "issued"
 )
 
-var errNeverIssued = errors.New("no certificate was ever issued to this node; braid cert show lists those that have one")
+var errNeverIssued = errors.New("no certificate was ever issued to this node, as far as this directory knows; braid cert show lists those that have one")
 
 // Store is the directory that Init wrote, opened to manage its certificates.
 // Whoever changes it must hold its Lock from before opening it.
@@ -145,10 +145,17 @@ func (s *Store) Renew(id pki.Identity, lifetime time.Duration) error {
 // list in every node's folder.
 func (s *Store) Revoke(ids ...pki.Identity) error {
 	var certs []*x509.Certificate
+	var unknown error
 	for _, id := range ids {
 		issued, err := s.issued(id)
-		if err != nil {
+		switch {
+		case err == nil:
+		case !errors.Is(err, errNeverIssued):
 			return err
+		case len(ids) > 1:
+			return fmt.Errorf("%w. If it was added since this directory's backup, revoke it by itself", err)
+		default: // a slip must not look like a success
+			unknown = fmt.Errorf("%w. That name is revoked all the same, so if it is the right one, copy revoked.pem to every node", err)
 		}
 		certs = append(certs, issued...)
 	}
@@ -157,7 +164,7 @@ func (s *Store) Revoke(ids ...pki.Identity) error {
 		return err
 	}
 	s.revoked = revoked
-	return s.publish()
+	return cmp.Or(s.publish(), unknown)
 }
 
 // Status describes the newest certificate issued to a node.

@@ -10,6 +10,11 @@ import (
 )
 
 func TestOneMissedDeadlineCostsOnlyOneLateSite(t *testing.T) {
+	t.Run("before its first operation", func(t *testing.T) { missOneDeadline(t, false) })
+	t.Run("amid the step", func(t *testing.T) { missOneDeadline(t, true) })
+}
+
+func missOneDeadline(t *testing.T, amid bool) {
 	for name, c := range map[string]struct {
 		late  []int // by site and host
 		waits bool
@@ -28,7 +33,9 @@ func TestOneMissedDeadlineCostsOnlyOneLateSite(t *testing.T) {
 				jobs, groups := s.joinAll(JobConfig{MinSites: 2, ExcludeLate: true}, actors...)
 				together(6, func(i int) {
 					step, _ := jobs[i].Begin(s.Context())
-					AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum)
+					if amid {
+						AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum)
+					}
 					if slices.Contains(c.late, i) {
 						time.Sleep(5 * time.Second)
 					} else if op := AllReduce(s.Context(), step, groups[i], []int64{0}, []int64{1}, Sum); c.waits {

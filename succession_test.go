@@ -219,14 +219,24 @@ func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
 			}
 			sites[0].kill()
 			plug := s.forget(sites[1])
-			second := s.train(0, host, cfg)
-			s.keepCommitting(second)
 			before := len(sites[1].past())
+			second := s.train(0, host, cfg)
+			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
 			plug()
 			s.until("one ends", func() bool { return errors.Is(cmp.Or(second.err(), sites[1].err()), ErrJobLost) }, second, sites[1])
 			if second.err() == nil && len(sites[1].past()) > before {
 				s.Errorf("the older has committed beside the one that goes on: %v", sites[1])
 			}
+			if host != 0 { // the older could have gone on with a spare, so the younger has given way before it is found lost
+				s.ends(second, ErrJobLost)
+				return
+			}
+			ended, survivor, given := second, sites[1], cfg
+			if second.err() == nil {
+				ended, survivor, given = sites[1], second, elasticAt("ab", 1)
+			}
+			ended.joined().Close()
+			s.goOn(survivor, ended.actor.train(given, 0))
 		})
 	}
 }

@@ -21,7 +21,9 @@ const (
 	unnoticed = 3 * time.Second
 	// relearnTime is ample for a delegate to hear of a relay's new life, and for the other members to vouch for that.
 	relearnTime = 2 * time.Second
-	never       = time.Duration(math.MinInt64 / 2)
+	// panelTime is how long a sole member counts on a relay that is silent.
+	panelTime = 10 * time.Second
+	never     = time.Duration(math.MinInt64 / 2)
 )
 
 // troubles holds the last moment at which each thing was wrong.
@@ -37,6 +39,7 @@ type troubles struct {
 type relayTroubles struct {
 	lives     int
 	failed    time.Duration
+	began     time.Duration // to fail, with no break of relearnTime since
 	restarted bool          // and it has not been well for relearnTime since
 	strange   time.Duration // that was so
 }
@@ -50,6 +53,9 @@ func (t *troubles) noteRelay(m *machine, now time.Duration, failing bool) {
 		r.lives, r.restarted, failing = m.lives, true, true
 	}
 	if failing {
+		if now-r.failed >= relearnTime {
+			r.began = now
+		}
 		r.failed = now
 	}
 	r.restarted = r.restarted && now-r.failed < relearnTime
@@ -78,6 +84,7 @@ type siteTroubles struct {
 	away     time.Duration // its first host was no member, or was stopped or cut off
 	halved   time.Duration // that, or half of its relays were failing or strange at once
 	blind    time.Duration // that, or all were
+	reigned  time.Duration // unlike the others: it was the sole member, and was not blind
 	relays   time.Duration // one of them, or the way to them, was failing
 
 	frozen    time.Duration // some host had been stopped for half the job's patience
@@ -100,7 +107,7 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, frozen: never}}, n),
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, reigned: never, relays: never, frozen: never}}, n),
 		relays: map[*machine]relayTroubles{}, epochs: map[*process]time.Time{}}
 	for range n {
 		for _, table := range []*[][]time.Duration{&j.troubles.links, &j.troubles.cuts, &j.troubles.spoke} {
@@ -141,6 +148,8 @@ func (j *elasticJob) inspect(period time.Duration) {
 		}
 		if s.away == w.now || doubtful == len(w.relayAt[site]) {
 			s.blind = w.now
+		} else if j.trainers[j.posts[site][0]].elastic.Members() == mesh.SetOf(mesh.Site(site)) {
+			s.reigned = w.now
 		}
 		if slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
 			s.relays = max(s.relays, w.now)
@@ -173,14 +182,14 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 		if t := j.trainers[m]; t == nil || t.dead || t.leaving || t.past == nil {
 			s.lost = now
 			if place == 0 {
-				if t != nil && t.past != nil && s.beheaded < t.past.proven[t.site] {
-					s.decided = t.past.decided
-				}
 				s.beheaded, s.away = now, now
 			}
 			continue
 		} else if place == 0 && (m.process.paused || m.lanCut || t.elastic.Behind()) {
 			s.away = now
+		}
+		if t := j.trainers[m]; place == 0 && s.beheaded < t.past.proven[t.site] {
+			s.decided = t.past.decided
 		}
 		stopped = max(stopped, j.troubles.jumped(m.process))
 		if m.process.paused {
@@ -292,7 +301,7 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	if 2*beheaded == members.Len() && j.relaysMayHaveForgotten(p, members) {
 		return
 	}
-	if members.Len() == 1 && j.lostEveryRelay(p, members.Sites()[0]) {
+	if members.Len() == 1 && j.lostEveryRelay(p, members.Sites()[0]) && !j.mayHearARelay(p, members.Sites()[0]) {
 		return
 	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
@@ -329,6 +338,15 @@ func (j *elasticJob) lostEveryRelay(p *past, site mesh.Site) bool {
 	return len(j.world.relayAt[site]) > 1 && restarted > 0 && well == 0 && j.troubles.sites[site].blind >= p.decided
 }
 
+// mayHearARelay reports whether one that a sole member still counts on has not restarted, and is only silent.
+func (j *elasticJob) mayHearARelay(p *past, site mesh.Site) bool {
+	return slices.ContainsFunc(j.world.relayAt[site], func(m *machine) bool {
+		r := j.troubles.relays[m]
+		dropped := r.failed-r.began >= panelTime || r.began+relearnTime <= p.memberships[len(p.memberships)-1].seen
+		return m.running() && r.strange < p.decided && !dropped
+	})
+}
+
 // lastVouched returns when a survivor was last sure to be in touch with all the first hosts that have gone since.
 func (j *elasticJob) lastVouched(p *past, survivor mesh.Site, gone []mesh.Site) time.Duration {
 	since := j.world.now
@@ -343,7 +361,7 @@ func (j *elasticJob) neverMet(from, site mesh.Site, since time.Duration) bool {
 	t := &j.troubles
 	cut := t.cuts[from][site]
 	if j.world.links[from][site].usual.capacity == 0 { // the way is through other sites
-		cut = slices.Max(slices.Concat(t.cuts...))
+		cut = slices.Max(slices.Concat(t.cuts[from], t.cuts[site]))
 	}
 	restarted, _ := j.countRelays(site, t.spoke[from][site])
 	return cut+aftermath >= since && restarted > 0

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/host/commit"
 )
 
 // operatorTime is how long a job must have asked for help without a break, before it gets any.
@@ -55,7 +55,11 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	tooFew := 2*well < len(w.relayAt[f.Site]) || (2*well == len(w.relayAt[f.Site]) && (byHalf || founding))
 	switch {
 	case strings.Contains(f.Detail, "a sole member is replaced"):
-		tooFew = well < len(w.relayAt[f.Site]) && j.hasBeenSole(f.Site)
+		reigned := j.troubles.sites[f.Site].reigned
+		tooFew = reigned != never && !slices.ContainsFunc(j.namedIn(f), func(m *machine) bool {
+			r := j.troubles.relays[m]
+			return r.failed+aftermath < w.now || r.began+panelTime+relearnTime < reigned
+		})
 	case strings.Contains(f.Detail, "a sole member commits; mend"):
 		tooFew = !founding && j.lostEveryRelay(t.past, f.Site)
 	}
@@ -63,11 +67,8 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	case strings.Contains(f.Detail, "relays must answer") && alone && tooFew:
 		return func() {
 			w.logf("the operator mends the relays of site %d", f.Site)
-			_, named, _ := strings.Cut(strings.TrimSuffix(f.Detail, "]"), "[")
-			for _, m := range w.relayAt[f.Site] {
-				if slices.Contains(strings.Fields(named), fmt.Sprint(m.id)) {
-					w.restore(m)
-				}
+			for _, m := range j.namedIn(f) {
+				w.restore(m)
 			}
 		}
 	case strings.Contains(f.Detail, "had a seat") && founding && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running):
@@ -83,12 +84,8 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	return nil
 }
 
-// hasBeenSole reports whether a site has been the only member of any founding.
-func (j *elasticJob) hasBeenSole(site mesh.Site) bool {
-	for _, p := range j.pasts {
-		if slices.ContainsFunc(p.memberships, func(m membership) bool { return m.sites == mesh.SetOf(site) }) {
-			return true
-		}
-	}
-	return false
+// namedIn returns the relays that a job says it waits for.
+func (j *elasticJob) namedIn(f commit.Fault) []*machine {
+	_, named, _ := strings.Cut(strings.TrimSuffix(f.Detail, "]"), "[")
+	return slices.DeleteFunc(slices.Clone(j.world.relayAt[f.Site]), func(m *machine) bool { return !slices.Contains(strings.Fields(named), fmt.Sprint(m.id)) })
 }

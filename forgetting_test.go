@@ -53,6 +53,42 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 	})
 }
 
+func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 1, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug := old.unplug()
+		s.hide(s.trainAll(cfg)[0])
+		before := len(old.past())
+		plug()
+		time.Sleep(time.Minute)
+		if len(old.past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
+}
+
+func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		time.Sleep(500 * time.Millisecond)
+		plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+		s.keepCommitting(successor)
+		sites[0].kill()
+		s.forget(successor)
+		before := len(sites[1].past())
+		s.train(0, 0, cfg)
+		plug()
+		time.Sleep(time.Minute)
+		if len(sites[1].past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
+}
+
 func TestASoleMemberOutlivesItsOnlyRelayWhileAnotherSiteIsDown(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]

@@ -8,7 +8,6 @@ beyond any fix, or listed as a known issue with its test. The arguments assume w
 | The limit | Now |
 | --- | --- |
 | A host's old process must have stopped | [It is fenced](bugs/old-process-loses-job.md), and [no timer has a part in that](bugs/spare-beyond-a-split-lan.md) |
-| An old process may commit if its site's relays have restarted | [Not while any relay that knew can be reached](bugs/relays-forget-a-successor.md) |
 | A host that a spare replaced must stay out, and may be told *excluded* of a step that committed | [It is fenced too](bugs/replaced-host-returns.md) |
 | A host in doubt is never told if the others have joined that name anew | [A closed job still answers](bugs/close-leaves-doubt.md) |
 | A host in doubt is never told if the others have closed their endpoints | [Their relays keep the outcome](bugs/doubt-outlasts-the-endpoints.md), of [an elastic job too](bugs/elastic-doubt-outlasts-the-endpoints.md) |
@@ -44,9 +43,8 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives, most of A's at once.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
   Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting.
 - **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
-- **A sole member is lost if all its relays restart at once, and no other site's can be reached.** In run 1 that is all. In run 2 it was cut off, a successor founded a job beside those relays and ended, and then they restarted.
-  It sees the same in both. With several relays it gives up; that it does so where other sites can be reached is [a known issue](bugs/sole-member-loses-every-relay.md). A site's only relay must be able to restart, so there it goes on, and in run 2 commits after its successor:
-  that is the old process which is believed, above. So is a fixed job's, if the relays of its own site and of every site whose first host has restarted have all forgotten, or cannot be reached. *(Not read by anyone else.)*
+- **If all of a sole member's relays restart at once, and no other site's can be reached, either it is lost or it may commit after a successor.** In run 1 that is all. In run 2 it was cut off, a successor founded a job beside those relays
+  and ended or was cut off, and then they restarted. It sees the same in both. Which to give up is a choice, and both are known issues: with several relays [it is lost](bugs/sole-member-loses-every-relay.md), and with one [it goes on](bugs/relays-forget-a-successor.md).
 - **Founders wait for a site that has been out of reach since before their relays started, and of which no mark tells.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, the founders' sites lost power,
   and they have come back behind a partition. They see the same. Taking the site out of the cluster file says which it is. *(Not read by anyone else.)*
 - **A founder waits for a silent host that had a seat in a job of its name, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.

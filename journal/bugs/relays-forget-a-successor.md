@@ -15,7 +15,9 @@ as the sole member of its elastic job, beside or after the successor's founding;
 - *In a fixed job* each first host tells its own relays when a view first commits. Its next process gives the job up (`ErrJobLost`) if it is offered a past without that commit, or an earlier run's. So any restarted site's relays can find the old process out.
   An independent attempt to break this lost a job beside a relay that had slept through the start of its run, and knew only the run before. Runs are now ordered by their delegates' clocks, and an earlier one's note does not count.
 
-[What is left](../limits.md#beyond-any-fix) needs every relay that knew to have restarted, or to be out of reach.
+**Open.** A sole member at a site of one relay still goes on if that has restarted, and no other site's relays that knew answer within 10 s. So does a fixed job's old process, if the relays of its own site and of every restarted one have forgotten.
+It then sees just what it would had there been no successor. So [the only fix](../limits.md#beyond-any-fix) is to give the job up in both cases: whenever a sole member's only relay restarts, or a fixed job's host restarts along with the relays.
+That would break the promise that a failed relay only delays, for a far commoner fault, and was not done.
 
 **Tried.** The plain strict rule, of half of the relays in lives that are known, loses the job whenever most of them crash together, or die in turn and are started again. A founder has no state to lose, so it got the larger share.
 Any strict rule for a fixed job makes a restart wait for, or be lost with, relays that it has never needed.
@@ -25,3 +27,4 @@ After a sole member's crash, a founder of that name waits for every relay that w
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
+For what is open, `TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing` and `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`.

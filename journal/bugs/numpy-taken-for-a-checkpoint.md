@@ -4,7 +4,7 @@
 
 **Cause.** [The search for an older checkpoint](older-checkpoint-under-ddps-broadcast.md) took any memory that PyTorch had only borrowed for a file's. It also took ranks with one seed of PyTorch's to have drawn the same, whatever NumPy's was.
 
-**Fix.** Borrowed memory is a file's only if it is mapped from one, as by safetensors. NumPy's global generator is part of a rank's seed once it has been used. Values of unknown origin do not count if the ranks of
+**Fix.** Borrowed memory is a file's only if it is mapped from one, as by safetensors. NumPy's global generator is part of a rank's seed once it has been seeded or used, which its position alone does not show. Values of unknown origin do not count if the ranks of
 every site that has several differ in them.
 
 **Cost.** A read of `/proc/self/maps` for each borrowed tensor that is loaded. Sites of one rank and one seed that load values from an unseeded generator of their own still get the error, with its advice: they

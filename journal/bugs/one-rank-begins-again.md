@@ -16,10 +16,13 @@ That left a guess for lone calls, from where the script usually cleared its grad
 between its passes applied one wrong update before its error. Having lone calls carry the place would not do, as the places are equal. So the guess has gone (`_script.py`). After a `settle()` amid an iteration, a rank's next step that
 could be a repeat has one more operation, and so commits only if every rank has called it. In a handler, `settle()` also aborts a step if the iteration has so far made only lone calls, which were summed wrongly too.
 
-**Cost.** One more small call in each reduced pass, a second hook on each of DDP's parameters, and a look at the gradients as a pass begins. The rank that went back may be told of the abort too. A signal that is handled
+A third check broke that with a second group. The others were waiting there, did not hear of the world's abort, and summed their call with the repeated one. So a handler's `settle()` aborts a step of every group, and each rank that hears
+does the same, once for each signal, whose number is in the abort's reason. It also found that calls which only some ranks had made, as in a validation, made those alone show a `settle()` that all had called. Only what all of a group's ranks have done counts now.
+
+**Cost.** One more small call in each reduced pass, a second hook on each of DDP's parameters, and a look at the gradients as a pass begins. A signal costs each group a step. The rank that went back may be told of the abort too. A signal that is handled
 between the last `backward()` and the update, or after a lone call that follows it, aborts one step of the others'. So does `settle()` between the passes of a join. And a script in which only some ranks call it for the count,
 amid an iteration or after a skipped update, [gets `AbortedError`](../limits.md#beyond-any-fix), which says why at those ranks.
 
-**Test.** The first eight cases of `place_ranks.py`; `test_a_lone_call_that_is_repeated_after_a_late_settle_aborts`.
+**Test.** The first eight cases of `place_ranks.py`, and `a_signal_sends_back_whichever_group_the_others_are_in`; `all_may_settle_after_calls_that_only_some_have_made` in `retry_ranks.py`; `test_a_lone_call_that_is_repeated_after_a_late_settle_aborts`.
 
-**Found by** two independent attempts to break [the first fix](failure-in-mid-pass.md); the lone calls before a first pass, by its author, on reading.
+**Found by** three independent attempts to break [the first fix](failure-in-mid-pass.md) and its successors; the lone calls before a first pass, by its author, on reading.

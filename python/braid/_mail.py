@@ -320,7 +320,7 @@ class Mailbox:
     def _await_next_stream(self, origin: _Origin, number: int, address: str) -> None:
         """Between two streams, only a dial can show that their sender has gone."""
         while not self.changes.wait(lambda: self._closed or origin.gone or origin.ended != number, _PROBE_EVERY):
-            if self._has_gone(address) and origin.ended == number:
+            if self.has_gone(address) and origin.ended == number:
                 self._mourn(origin)
 
     def _await_first_stream(self, address: str) -> None:
@@ -328,7 +328,7 @@ class Mailbox:
         name = address[:_NAME].encode()
         while True:
             self.changes.wait(lambda: self._closed or name in self._origins, _PROBE_EVERY)
-            gone = not self._closed and name not in self._origins and self._has_gone(address)
+            gone = not self._closed and name not in self._origins and self.has_gone(address)
             with self._lock:
                 awaited = {(d.group, d.peer) for d in self._awaited if d.address == address}
                 if self._closed or name in self._origins or not awaited:
@@ -337,7 +337,7 @@ class Mailbox:
                     self._gone |= awaited
                     self._match()
 
-    def _has_gone(self, address: str) -> bool:
+    def has_gone(self, address: str) -> bool:
         """Whether a mailbox has, and all that it sent has been read."""
         name = address[:_NAME].encode()
         try:

@@ -362,6 +362,38 @@ def a_signal_sends_back_every_group_of_a_pass():
     check(optimizer, 3, 1)
 
 
+def a_signal_sends_back_whichever_group_the_others_are_in():
+    """The last rank is in one part of the world, and not in the other."""
+    members = [range(WORLD), [0, WORLD - 1], range(WORLD - 1)]
+    groups, model = [dist.new_group(list(ranks)) for ranks in members], wrap(network(), "ddp")
+    optimizer, calls = torch.optim.SGD(model.parameters(), lr=0.1), [0, 0, 1, 1, 2, 2]
+    for iteration in range(len(calls)):
+        signalled = LAST
+        while True:
+            try:
+                optimizer.zero_grad()
+                value = loss(model, iteration)
+                for number, which in enumerate(calls):
+                    if signalled and number == iteration:
+                        raise Preempted
+                    if RANK in members[which]:
+                        dist.all_reduce(total := torch.tensor([number]), group=groups[which])
+                        assert total == number * len(members[which])
+                value.backward()
+                break
+            except Preempted:
+                signalled = False
+                braid.torch.settle()
+                if iteration % 2:
+                    braid.torch.settle(groups[0])
+            except braid.AbortedError:
+                pass
+        optimizer.step()
+    check(optimizer, len(calls), 1)
+    for group in groups:
+        dist.destroy_process_group(group)
+
+
 def ddp_that_is_not_wrapped_anew_is_right_or_raises():
     def interrupt(gradient):
         raise Preempted
@@ -542,6 +574,7 @@ def what_the_broadcast_is_for_still_works():
     start_from(at_first_rank)
     start_from(lambda model: from_numpy(model, np.random.default_rng(RANK)))
     start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), from_numpy(model, np.random)))
+    start_from(lambda model: (torch.manual_seed(0), np.random.seed(RANK), np.random.random(312 - 16), from_numpy(model, np.random)))
     np.random.seed(0)
     start_from(lambda model: plainly(model, 0), at_first_rank)
     start_from(lambda model: plainly(model, 0), lambda model: model[2].weight.data.add_(RANK))

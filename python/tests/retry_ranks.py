@@ -13,6 +13,7 @@ from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -194,6 +195,22 @@ def a_model_on_part_of_the_world_is_not_retried():
         assert not isinstance(caught.value, braid.AbortedError)
 
 
+def a_forward_pass_that_writes_the_weights_ends_no_retry():
+    group = dist.new_group([0, WORLD - 1])
+    if RANK not in (0, WORLD - 1):
+        return dist.barrier()
+    model = DistributedDataParallel(Network(), process_group=group, find_unused_parameters=True)
+    model.module.register_forward_pre_hook(lambda module, inputs: module.first.weight.data.mul_(0.9).numel() and None)
+    backward(model)
+    dist.barrier()
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        backward(model)
+    backward(model)
+    with pytest.raises(braid.BraidError, match="outside this group"):
+        dist.barrier()
+    backward(model)
+
+
 def two_groups_in_any_order():
     groups = [dist.new_group(timeout=timedelta(seconds=30)) for _ in range(2)]
     models = [DistributedDataParallel(Network(), process_group=group) for group in groups]
@@ -301,6 +318,34 @@ def one_rank_may_validate_alone():
                 model(mine())
         backward(model)
         check(model)
+
+
+def all_may_settle_after_calls_that_only_some_have_made():
+    model, group = DistributedDataParallel(Network("buffers")), dist.new_group([0, WORLD - 1])
+    for iteration in range(4):
+        braid.torch.settle()
+        loss = model(mine())
+        dist.all_reduce(mine())
+        loss.backward()
+        torch.optim.SGD(model.parameters(), lr=0).step()
+        if iteration == 2 and RANK in (0, WORLD - 1):
+            dist.all_reduce(mine(), group=group)
+        if iteration == 1 and LAST:
+            with torch.no_grad():
+                model(mine())
+
+
+def a_broadcast_only_reads_its_root():
+    path = f"{STORE}-{RANK}.npy"
+    np.save(path, mine().numpy())
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        tensor = torch.from_numpy(np.load(path, mmap_mode="r" if LAST else "c"))
+    dist.broadcast(tensor, WORLD - 1)
+    assert (tensor == WORLD).all()
+    braid.torch.begin()
+    dist.broadcast(tensor, WORLD - 1)
+    braid.torch.commit()
 
 
 def join_with_a_shrinking_divisor():
@@ -663,10 +708,8 @@ def a_death_after_a_goodbye_loses_a_new_group():
         dist.barrier(dist.new_group([0, 1]))
     if RANK == 1:
         os._exit(0)
-    with mock.patch("braid.torch.backend._LEAST_SETUP", 0), pytest.raises((braid.JobLostError, TimeoutError)) as caught:
-        dist.new_group([0, 1], timeout=timedelta(seconds=4))
-    if caught.type is TimeoutError:
-        Path(STORE).with_name("waited").touch()
+    with pytest.raises(braid.JobLostError, match="west/0 has gone"):
+        dist.new_group([0, 1], timeout=timedelta(seconds=90))
 
 
 def a_rank_that_dies_loses_the_job():

@@ -116,11 +116,33 @@ def test_a_member_that_leaves_before_a_new_group_is_not_waited_for(lab, tmp_path
     run_ranks(lab, ["retry_ranks.py", "a_member_that_leaves_loses_its_new_group", tmp_path / "store"], {"east": [0], "north": [0]})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: death-before-a-new-group")
 def test_a_death_after_a_goodbye_is_told(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_death_after_a_goodbye_loses_a_new_group", tmp_path / "store"], seats(1))
-    if (tmp_path / "waited").exists():
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: death-before-a-new-group")
+def test_a_death_after_a_goodbye_is_told_though_its_agent_ends(bare_lab, tmp_path):
+    script = tmp_path / "dies.py"
+    script.write_text(
+        "import os, sys, time, datetime, torch.distributed as dist, braid.torch\n"
+        "sys.excepthook = lambda kind, error, trace: os._exit({braid.JobLostError: 7, TimeoutError: 8}.get(kind, 1))\n"
+        "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
+        "site, braid.torch.backend._LEAST_SETUP = braid.locate()[0], 0\n"
+        "while not os.path.exists(f'{__file__}.{site}'):\n"
+        "    time.sleep(0.05)\n"
+        "os._exit(9) if site == 'west' else dist.new_group([0, 1], datetime.timedelta(seconds=5))\n"
+    )
+    agents = {}
+    for site in SITES:
+        agent = [bare_lab.binary, "agent", "--config", bare_lab.env(site)["BRAID_CONFIG"], "--socket", tmp_path / site, "--"]
+        agents[site] = bare_lab.start(site, 0, [*agent, sys.executable, script], {"BRAID_JOB": "late", "PYTHONPATH": PYTHON})
+    statuses = []
+    for site in reversed(SITES):
+        (tmp_path / f"dies.py.{site}").touch()
+        statuses.append(agents[site].wait(PATIENT))
+    if statuses == [0, 9, 8]:
         pytest.fail("it was waited for until the timeout")
+    assert statuses == [0, 9, 7]
 
 
 def test_the_readme_trains_on_hosts_of_unequal_size(lab, tmp_path):

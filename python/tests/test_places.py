@@ -27,6 +27,7 @@ CASES = {
         "a_first_gather_by_hand_is_retried",
         "a_signal_inside_fsdp_is_retried",
         "a_signal_sends_back_every_group_of_a_pass",
+        "a_signal_sends_back_whichever_group_the_others_are_in",
         "ddp_that_is_not_wrapped_anew_is_right_or_raises",
     ],
     "guard and futures": [
@@ -53,7 +54,7 @@ def test_one_rank_at_each_site(lab, tmp_path, cases):
 
 
 def test_two_ranks_at_each_site(lab, tmp_path):
-    cases = "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl,a_closed_sync_leaves_no_threads"
+    cases = "a_checkpoint_that_is_copied_by_hand_is_found,only_the_caller_launches_nccl,a_signal_sends_back_whichever_group_the_others_are_in,a_closed_sync_leaves_no_threads"
     run_ranks(lab, ["place_ranks.py", cases, tmp_path / "store"], seats(2))
 
 

@@ -16,6 +16,7 @@ CASES = {
         "a_signal_during_the_commit_spoils_nothing",
         "a_signal_before_the_backward_pass_sends_every_site_back",
         "a_model_on_part_of_the_world_is_not_retried",
+        "a_forward_pass_that_writes_the_weights_ends_no_retry",
         "two_groups_in_any_order",
         "only_gradients_that_are_read_must_be_cleared",
         "a_failed_pass_under_no_sync_must_be_cleared",
@@ -26,6 +27,8 @@ CASES = {
     "no fault": [
         "forward_passes_do_not_pile_up",
         "one_rank_may_validate_alone",
+        "all_may_settle_after_calls_that_only_some_have_made",
+        "a_broadcast_only_reads_its_root",
         "join_with_a_shrinking_divisor",
         "other_threads_have_steps_of_their_own",
         "a_future_does_not_wait",

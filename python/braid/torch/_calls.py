@@ -74,11 +74,16 @@ class Calls:
         _check_whole("reduce_scatter", whole, self._size, output)
         return self.all_reduce([whole], op).then("scattered", [output], self._own_part)
 
-    def broadcast(self, tensor: Tensor, root: int) -> list[Collective]:
+    def broadcast(self, tensor: Tensor, root: int, alone: bool) -> list[Collective]:
+        """The root's tensor may be read-only, and is copied onto itself, which writes nothing. In a longer step an abort must still put it back."""
+
         def of_part(views: list[Tensor]) -> Collective:
             sizes = lengths(views)
             whole = _collectives.broadcast(views if root == self._rank else [], tensor, sum(sizes), *self._place(root))
-            return whole.then("in place", views, lambda flat: flat.split(sizes))
+            if root != self._rank:
+                return whole.then("in place", views, lambda flat: flat.split(sizes))
+            outputs = [] if alone else views
+            return whole.then("in place", outputs, lambda flat: [output.data for output in outputs])
 
         return [of_part(views) for views in _collectives.parts(tensor)]
 

@@ -8,6 +8,7 @@ knows the whole world, so a subgroup needs no store that spans sites.
 from __future__ import annotations
 
 import functools
+import itertools
 import json
 import logging
 import os
@@ -211,10 +212,24 @@ class Layout:
 
     def _watch_for_departures(self, ranks: Sequence[int], job: Job, joining: Future[Job]) -> None:
         """A rank that is not among these may leave. One that is may have joined first, and the news of that be on its way."""
+        gone: list[str] = []
+        for site, members in self.by_site.items():
+            if site != self.cards[self.rank].site and (there := sorted(set(members) & set(ranks))):
+                threading.Thread(target=self._probe, args=[there, joining, gone], name="braid-probe", daemon=True).start()
         while not wait([joining], _ROUND).done:
-            who = self.missed(ranks, job)
+            who = self.missed(ranks, job) or "".join(gone[:1])
             if who and not wait([joining], _LAST_JOIN).done:
+                gone.append(who)
                 raise JobLostError(f"{who} before all had made a process group: launch every site again, from a checkpoint")
+
+    def _probe(self, ranks: list[int], joining: Future[Job], gone: list[str]) -> None:
+        """Try these ranks' ports in turn. The job tells only of its first departure, and not of a rank that went with its agent."""
+        for turn in itertools.count(self.site_rank(self.rank)):
+            rank = ranks[turn % len(ranks)]
+            if wait([joining], _LAST_JOIN).done or gone:
+                return
+            if self.mailbox.has_gone(self.cards[rank].address):
+                gone.append(f"{self._name_of(rank)} has gone")
 
     def missed(self, ranks: Sequence[int], job: Job) -> str:
         """What this group's job knows of a rank that has died, or of one of these that has left."""

@@ -33,6 +33,7 @@ Slot = tuple[torch.nn.Module, str]  # of a parameter. A weak reference to the te
 _BITS = 48  # of a digest. A count goes above them
 _MASK, _MOST_LOADS = (1 << _BITS) - 1, 1 << 14
 _SAMPLE, _MOST_SAMPLES = 16, 1 << 16  # elements of a tensor, and tensors: a data set may be read in the same way
+_UNTOUCHED = 623, 1 << 31  # the position and the first word of NumPy's generator, until it is seeded or drawn from
 _ADVICE = "DDP was about to overwrite that with the weights of rank 0: resume every site from the same checkpoint, or set BRAID_GUARD=0"
 
 
@@ -100,9 +101,9 @@ def _is_mapped(address: int) -> bool:
 
 
 def _seed() -> int:
-    """It differs between processes whose random values would: PyTorch's, and NumPy's if the script has drawn any."""
+    """It differs between processes whose random values would: PyTorch's, and NumPy's if the script has seeded that or drawn any."""
     state = np.random.get_state(legacy=False)["state"]
-    has_drawn = state.get("pos", 0) < len(state.get("key", ())) - 1
+    has_drawn = "pos" in state and (state["pos"], state["key"][0]) != _UNTOUCHED
     return digest((torch.initial_seed(), state["key"].tolist() if has_drawn else None))
 
 

@@ -48,6 +48,7 @@ class Place:
     def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Iterable[Tensor]]) -> None:
         _progress.count_updates()
         self._sync, self._teams, self._parameters = sync, teams, parameters
+        self.born = _progress.updates()  # earlier ones may have been of other parameters with the same ids
         self.restart()
 
     def restart(self) -> None:
@@ -58,7 +59,7 @@ class Place:
         self._looked_in = _compat.NO_PASS
         self._has_differed = False  # since the weights last moved
         self._used: tuple[int, dict[int, Tensor]] | None = None  # the updates and the weights, at this rank's last pass
-        self._nth = 0  # how many passes it has made since the weights moved, or a pass failed
+        self._nth = 0  # how many passes it has made since its optimizer stepped, or a pass failed
         self._holds_a_pass = False  # the gradients do
 
     @torch.no_grad()
@@ -71,9 +72,10 @@ class Place:
         self._cleared |= {i for i, p in self._witnesses().items() if p.grad is None or (self._teams and is_clear(p))}
         if clear := self._are_all_clear():
             self._cleared.add(_WHOLE)
-        is_amid = self.is_amid_iteration()
+        # Not by the weights, which a forward pass may write.
+        is_amid = self._used is not None and not _progress.has_updated(map(id, self._parameters()), self._used[0])
         self._nth = 1 + (self._nth if is_amid else 0)
-        self._sync.script.note_pass(self, self._parameters(), self._nth, clear and self._holds_a_pass and is_amid)
+        self._sync.script.note_pass(self._sync, self, self._parameters(), self._nth, clear and self._holds_a_pass and is_amid)
         self._holds_a_pass = not holds_back or (self._holds_a_pass and not clear)
         self._used = _progress.updates(), self._weights()
 

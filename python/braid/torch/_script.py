@@ -1,7 +1,10 @@
 """Keeps a rank that goes back in its script from repeating a call that others, who have gone on, would take for the next.
 
-A script that calls settle() amid an iteration may have had a signal and be about to begin again, or may have wanted only the count. Both make the same calls,
-so Braid does not guess. The rank's next step that could be a repeat carries one more operation. That commits if every rank has settled there, and otherwise aborts at them all.
+A rank that handles a signal amid an iteration aborts the next step of all its groups, since the others may be waiting in any. Each rank that
+hears of that does the same, once, so that no group is left with an abort that only some of its ranks have had.
+
+A script that calls settle() outside a handler may be about to begin again too, or may have wanted only the count. Both make the same calls, so Braid
+does not guess. The rank's next step that could be a repeat carries one more operation. That commits if every rank has settled there, and otherwise aborts at them all.
 
 A step that fails on a part of the world sends back only that part. If a rank has talked to the rest in that iteration, only its retry shows whether
 it does so again, which would meet their later calls. So it can talk to no others until it has made the failed pass again.
@@ -11,6 +14,7 @@ from __future__ import annotations
 
 import threading
 import weakref
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Iterable, NamedTuple
 
 from ..errors import BraidError
@@ -36,7 +40,7 @@ class _Pass(NamedTuple):
     parameters: set[int]  # their ids
     updates: int
     number: int  # autograd's
-    nth: int  # of its model's, since the weights moved or a pass failed
+    nth: int  # of its model's, since its optimizer stepped or a pass failed
 
 
 class _Retry(NamedTuple):
@@ -44,60 +48,86 @@ class _Retry(NamedTuple):
     failed: _Pass
 
 
+@dataclass
+class _Doings:
+    """What a script has done on one part of the world, or on any group of all its ranks. The ranks of that group have all done the same."""
+
+    has_model: bool = False
+    last_pass: _Pass | None = None
+    alone_at: int = -1  # updates(), as of the last call, if no pass has come since
+    has_discarded: bool = False  # gradients that were never used, since settle()
+
+
 class Script:
-    """What one thread has done, in all its groups."""
+    """What one thread has done, in all its groups.
+
+    Attributes:
+        times_back: How often a signal has sent every group back.
+    """
 
     def __init__(self) -> None:
         self.syncs: weakref.WeakSet[Sync] = weakref.WeakSet()
-        self.has_model = False
-        self._pass: _Pass | None = None  # its last
+        self.times_back = 0
+        self._whole = _Doings()
+        self._parts: weakref.WeakKeyDictionary[Sync, _Doings] = weakref.WeakKeyDictionary()
         self._retry: _Retry | None = None
-        self._has_discarded = False  # gradients that were never used, since settle()
         self._told: weakref.WeakSet[Sync] = weakref.WeakSet()  # those whose ranks have all heard of a failure since its last call
-        self._owed: weakref.WeakSet[Sync] = weakref.WeakSet()
-        self._alone_at = -1  # updates(), as of its last call, if that was outside a backward pass
+        self._owed: weakref.WeakKeyDictionary[Sync, int] = weakref.WeakKeyDictionary()  # with updates(), as of the settle()
 
     @classmethod
     def of(cls, thread: threading.Thread) -> Script:
         return _scripts.get(thread) or _scripts.setdefault(thread, cls())
 
     def is_between_calls(self, sync: Sync) -> bool:
-        """Whether it trains a model, and has made a lone call that it would repeat if it began the iteration again."""
-        return sync not in self._told and self._alone_at == updates() and self.has_model
+        """Whether it trains a model, and has made a lone call, on any group, that it would repeat if it began the iteration again."""
+        return sync not in self._told and _is_between_calls([self._whole, *self._parts.values()])
+
+    def note_model(self, sync: Sync) -> None:
+        self._on(sync).has_model = True
 
     def note_settle(self, sync: Sync) -> None:
-        if sync not in self._told and self._may_go_back(sync):
-            self._owed |= self._within(sync)
-            self._has_discarded = False
+        for other in set() if sync in self._told else self._within(sync):
+            shared = self._shared_by(other)
+            if _is_between_calls(shared) or any(_is_amid_iteration(doings.last_pass) for doings in shared):
+                self._owed[other] = updates()
+                self._on(other).has_discarded = False
 
-    def note_pass(self, place: Place, parameters: Iterable[object], nth: int, discarded: bool) -> None:
-        self._pass = _Pass(weakref.ref(place), set(map(id, parameters)), updates(), backward_pass(), nth)
-        self._has_discarded |= discarded
+    def note_pass(self, sync: Sync, place: Place, parameters: Iterable[object], nth: int, discarded: bool) -> None:
+        self._on(sync).last_pass = _Pass(weakref.ref(place), set(map(id, parameters)), updates(), backward_pass(), nth)
+        self._on(sync).has_discarded |= discarded
 
-    def note_call(self, sync: Sync) -> bool:
-        """Returns whether it must show the settle(). A pass that adds to the gradients which were there is no repeat."""
+    def note_call(self, sync: Sync, repeats: bool) -> bool:
+        """Returns whether it must show the settle(). A pass that adds to the gradients which were there is no repeat.
+
+        ``repeats`` is False for a call that does no harm if it is made twice.
+        """
         self.check_retry(sync)
-        shows = sync in self._owed and (self._has_discarded or not in_backward())
-        if shows:
-            self._owed.discard(sync)
-            shows = in_backward() or self._may_go_back(sync)
         self._told.clear()
-        self._alone_at = -1 if in_backward() else updates()
+        if not repeats:
+            return False
+        shared, shows = self._shared_by(sync), False
+        if sync in self._owed and (not in_backward() or any(doings.has_discarded for doings in shared)):
+            since = self._owed.pop(sync)
+            shows = not any(doings.last_pass and has_updated(doings.last_pass.parameters, since) for doings in shared)
+        for other in self._within(sync) if in_backward() else [sync]:
+            self._on(other).alone_at = -1 if in_backward() else updates()
         return shows
 
     def note_comparison(self, sync: Sync) -> None:
         """The group's ranks are comparing their places."""
-        self._owed -= self._within(sync)
+        for other in self._within(sync):
+            self._owed.pop(other, None)
 
     def note_failure(self, sync: Sync) -> None:
-        self._owed -= self._within(sync)
+        self.note_comparison(sync)
         self._told |= self._within(sync)
 
     def keep_to(self, sync: Sync, spoilt_pass: int | None) -> bool:
         """Refuse all other calls until the failed pass has been made again. Returns False if there is no telling when that is."""
-        if spoilt_pass is None or self._pass is None or self._pass.number < spoilt_pass:
+        failed = self._on(sync).last_pass
+        if spoilt_pass is None or failed is None or failed.number < spoilt_pass:
             return False
-        self._retry = self._retry or _Retry(sync, self._pass)  # a retry that fails has come no further than the first try
+        self._retry = self._retry or _Retry(sync, failed)  # a retry that fails has come no further than the first try
         return True
 
     def check_retry(self, sync: Sync | None) -> None:
@@ -109,18 +139,27 @@ class Script:
 
     def note_end_of_pass(self, sync: Sync) -> None:
         """Its step has committed."""
-        retry, last = self._retry, self._pass
+        retry, last = self._retry, self._on(sync).last_pass
         if retry and sync is retry.sync and last.place() is retry.failed.place() and last.nth >= retry.failed.nth:
             self._retry = None
 
-    def _may_go_back(self, sync: Sync) -> bool:
-        if self.is_between_calls(sync):
-            return True
-        if self._pass is None or has_updated(self._pass.parameters, self._pass.updates):
-            return False
-        place = self._pass.place()
-        return place is None or place.is_amid_iteration()  # which sees an update that no optimizer has made
+    def _on(self, sync: Sync) -> _Doings:
+        return self._parts.setdefault(sync, _Doings()) if sync.is_partial else self._whole
+
+    def _shared_by(self, sync: Sync) -> list[_Doings]:
+        return [self._whole, self._on(sync)]
 
     def _within(self, sync: Sync) -> set[Sync]:
         """The groups whose ranks are sure to be in this one."""
         return {sync} if sync.is_partial else {other for other in list(self.syncs) if not other.job.elastic}
+
+
+def _is_between_calls(doings: list[_Doings]) -> bool:
+    return any(each.has_model for each in doings) and any(each.alone_at == updates() for each in doings)
+
+
+def _is_amid_iteration(last: _Pass | None) -> bool:
+    if last is None or has_updated(last.parameters, last.updates):
+        return False
+    place = last.place()  # it sees an update that no optimizer has made, but takes a forward pass that writes the weights for one
+    return place is None or has_updated(last.parameters, place.born) or place.is_amid_iteration()

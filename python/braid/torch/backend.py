@@ -165,7 +165,8 @@ class BraidProcessGroup(_compat.ProcessGroup):
         return self._own_sync().start(self._calls.reduce(_only(tensors), reduction_in(opts), _root(opts)))
 
     def broadcast(self, tensors: Any, opts: Any = None) -> Work:
-        return self._own_sync().start(*self._calls.broadcast(_only(tensors), _root(opts)), outputs=[_only(tensors)])
+        sync = self._own_sync()
+        return sync.start(*self._calls.broadcast(_only(tensors), _root(opts), alone=not sync.is_open()), outputs=[_only(tensors)])
 
     def allgather(self, outputs: Any, tensors: Any, opts: Any = None) -> Work:
         parts = outputs if isinstance(tensors, Tensor) else _only(outputs)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import atexit
 import functools
 import math
+import re
 import sys
 import threading
 import time
@@ -36,8 +37,16 @@ _PART_OF_THE_WORLD = (
     "and this one may have talked to them since its optimizer last stepped"
 )
 
+_GO_BACK = "interrupted, so every group begins its iteration again, as for signal number "
+
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
 _last_message = [-1]  # updates(), when this process last sent or received one
+
+
+def _times_back(error: Exception | None) -> int:
+    """The number in an abort that sends every group back, or 0. Only its reason reaches the other sites."""
+    found = isinstance(error, AbortedError) and re.search(rf"{_GO_BACK}(\d+)", str(error))
+    return int(found[1]) if found else 0
 
 
 def note_message() -> None:
@@ -130,6 +139,8 @@ class Sync:
         self._completer: Worker | None = None  # of futures outside a backward pass
         self._turns: deque[bool | None] = deque()  # for each call that is queued behind callbacks, whether it begins a step or ends one
         self._has_model = False
+        self._is_apart = False  # see take_apart()
+        self._user: threading.Thread | None = None  # that made its last call
         self._last_used = -1  # updates(), as of its last call
         _futures.follow_collections()
         _syncs.add(self)
@@ -158,7 +169,8 @@ class Sync:
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
-        self._last_used, shows_settle = updates(), self.script.note_call(self)
+        self._last_used, shows_settle = updates(), self.script.note_call(self, repeats=not self._is_apart)
+        self._user = self._calling_thread()
         return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
@@ -183,7 +195,8 @@ class Sync:
     def carries_a_model(self) -> None:
         """Any failure may now make the script do a whole iteration again."""
         count_updates()
-        self._has_model = self.script.has_model = True
+        self._has_model = True
+        self.script.note_model(self)
 
     @property
     def last_attempt(self) -> Attempt | None:
@@ -206,13 +219,17 @@ class Sync:
         self._in_forward, self._forward_has_calls = model, False
 
     def take_apart(self, calls: Callable[[], None]) -> None:
-        """Make the calls one step, even in a forward pass, unless the caller or a backward pass has one open."""
+        """Make the calls one step, even in a forward pass, unless the caller or a backward pass has one open. Repeating them must do no harm."""
         self._callbacks().wait()
         if in_backward() or (self._open is not None and not self._of_forward):
             return calls()
         self._end_open()
-        self.begin()
-        calls()
+        try:
+            self._is_apart = True
+            self.begin()
+            calls()
+        finally:
+            self._is_apart = False
         self.commit()
 
     @contextmanager
@@ -291,7 +308,10 @@ class Sync:
             self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
         if not self.job.elastic and self._is_interrupted(by_exception):
-            self.begin()  # and abort it, or this site alone would go back
+            if not self.is_partial and not self._has_news_of_failure():
+                self._send_groups_back(self.script.times_back + 1, also=[self])
+            else:
+                self.begin()  # and abort it, or this site alone would go back
         self._end_open(abort="interrupted")
         is_news = self._last is not None and self._last.round == self._round
         if self._doubted is None and (is_news or not self._can_go_on()):
@@ -336,6 +356,31 @@ class Sync:
         in_a_model = any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
         return in_a_model or (by_exception and not self.is_partial and self.script.is_between_calls(self))
 
+    def _has_news_of_failure(self) -> bool:
+        last = self._last
+        return last is not None and last.round == self._round and (last.failing if last is self._open else not self.has_committed(last))
+
+    def _send_groups_back(self, nth: int, also: Sequence[Sync] = ()) -> None:
+        """Abort the next step of this thread's other groups. All are begun before any is waited for, as ranks hear in different ones."""
+        users = None, self._calling_thread()
+        others = [sync for sync in list(self.script.syncs) if sync is not self and sync._user in users and not sync.job.rejoin and sync._can_go_on()]
+
+        @uninterrupted
+        def abort_all() -> None:
+            self.script.times_back = nth
+            for sync in (*also, *others):
+                sync._in_forward = None
+                sync._begin()
+                sync._end_open(abort=f"{_GO_BACK}{nth}")
+
+        abort_all()
+        for sync in others:
+            with suppress(BraidError):  # one that is final is raised again by the group's next call
+                sync.commit()
+
+    def _calling_thread(self) -> threading.Thread:
+        return self._thread if in_backward() else caller()
+
     def _can_go_on(self) -> bool:
         error = self._last and self._last.error
         return not (self.no_retry or self._pipeline.is_broken or isinstance(error, AgentError))
@@ -345,15 +390,17 @@ class Sync:
         if self._completer is not None:
             self._completer.stop(STOP_TIMEOUT)
 
-    def _can_leave_outsiders_alone(self) -> bool:
-        """Whether an iteration that is done again can be kept from repeating a call that they would have to answer."""
-        if any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values()):
-            return False  # Braid does not see those
+    def _keep_from_outsiders(self, error: Exception | None) -> None:
+        """An iteration that is done again must repeat no call that they would have to answer, unless they go back too."""
+        if not (self.is_partial and self._has_model):
+            return
+        is_unseen = any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values())
         used = [_last_message[0], *(sync._last_used for sync in list(_syncs) if sync is not self and sync._thread is self._thread)]
-        return updates() not in used or self.script.keep_to(self, self._setback.spoilt_pass)
+        if is_unseen or not (updates() not in used or _times_back(error) or self.script.keep_to(self, self._setback.spoilt_pass)):
+            self.no_retry = self.no_retry or _PART_OF_THE_WORLD
 
     def _callbacks(self) -> Callbacks:
-        return Callbacks.of(self._thread if in_backward() else caller())
+        return Callbacks.of(self._calling_thread())
 
     def _in_turn(self, call: Callable[[], Any], outputs: Sequence[torch.Tensor], opens: bool | None = None) -> Any:
         """Make a call, which may give a Work, after the callbacks that were added before it. The caller need not wait for them."""
@@ -472,9 +519,12 @@ class Sync:
             self._note_setback()
             self._end_open()
             self._wait_for_end(self._last)
+            self._keep_from_outsiders(failed.error)
             self._next_round()
             if self._doubted is None:
                 self._recover()
+            if _times_back(failed.error) > self.script.times_back:
+                self._send_groups_back(_times_back(failed.error))
             if isinstance(failed.error, AbortedError) and (code := _compat.unresumable_caller()):
                 raise self._pipeline.give_up(f"a step has aborted inside {code}, which cannot be tried again", failed.error) from failed.error
         if self.no_retry and isinstance(failed.error, StepError):
@@ -487,8 +537,6 @@ class Sync:
         self._setback = Setback(True, True, min(self._passes, default=self._setback.spoilt_pass))
         self.script.note_failure(self)
         self._has_model |= bool(self._passes)
-        if self.is_partial and self._has_model and not self._can_leave_outsiders_alone():
-            self.no_retry = self.no_retry or _PART_OF_THE_WORLD
         self._passes.clear()
 
     def _recover(self) -> None:

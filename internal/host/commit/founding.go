@@ -142,9 +142,9 @@ func (d *delegate) named() (sites mesh.SiteSet) {
 	return sites
 }
 
-// foundersQuestions asks for the marks in this founder's place, and whether the foundings that those are of have ended.
+// foundersQuestions asks for the marks and traces in this founder's place, and whether the foundings that those are of have ended.
 func (d *delegate) foundersQuestions() []wire.Note {
-	notes := []wire.Note{{Key: d.ownMark().Key}}
+	notes := []wire.Note{{Key: d.ownMark().Key}, {Key: d.trace().Key}}
 	for site := range mesh.Site(len(d.host.cfg.Cluster.Hosts())) {
 		if job := d.lastMark(site).Founding; job != 0 && !slices.Contains(notes, wire.Note{Key: endOf(job).Key}) {
 			notes = append(notes, wire.Note{Key: endOf(job).Key})
@@ -163,10 +163,13 @@ func (d *delegate) takesPlace() bool {
 	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
 	if !d.awaited.exists() && d.succeeds {
 		d.setMark(true, true)
-		d.awaited = d.lackAtOnce(d.mostOf(site), d.ownMark().Key, d.keepsMark, purpose)
-	}
-	if !d.awaited.exists() {
-		d.awaited = d.lackAtOnce(panel, d.ownMark().Key, d.keepsMark, "a sole member is replaced; start these, take them out of the cluster file, or use another name")
+		d.awaited = d.lack(d.mostOf(site), d.keepsMark, purpose)
+		if !d.awaited.exists() {
+			d.awaited = d.lack(panel, d.keepsMark, "a sole member is replaced; start these, take them out of the cluster file, or use another name")
+		}
+		if !d.awaited.exists() {
+			d.awaited = d.lackAtOnce(d.ownMark().Key, d.keepsMark, purpose, d.mostOf(site), panel)
+		}
 	}
 	return !d.awaited.exists()
 }

@@ -32,10 +32,12 @@ type contest struct {
 	rivalOlder, believedOlder time.Duration
 }
 
-// lifetime bounds how long a process has been running: it cannot tell its pauses from leaps of its clock.
+// lifetime bounds how long a process has been running: it cannot always tell its pauses from leaps of its clock.
 type lifetime struct{ most, least time.Duration }
 
-func (t *Transport) lifetime(now time.Time) lifetime { return lifetime{now.Sub(t.born), t.awake} }
+func (t *Transport) lifetime(now time.Time) lifetime {
+	return lifetime{now.Sub(t.born) - t.leaps.total, t.awake}
+}
 
 // OnReplaced has a function called if a peer says that another process has taken this one's place. It must not call back.
 func (t *Transport) OnReplaced(do func(now time.Time)) { t.onReplaced = append(t.onReplaced, do) }
@@ -70,6 +72,8 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime) bool {
 	own := t.lifetime(now)
 	present := lifetime{own.most + p.older.most, own.least + p.older.least}
+	// Time in which the present one was not awake counts, since one that is frozen is the likeliest to be replaced; but not a leap that this host has seen its clock make.
+	age := max(present.least, min(present.most, own.most+p.olderAtFirst))
 	if p.contest.rival == other {
 		p.contest.rivalOlder = max(p.contest.rivalOlder, its.most-own.most)
 	}
@@ -90,7 +94,7 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime)
 			p.dismiss(other)
 			return false
 		}
-	case its.most+now.Sub(p.contest.began) >= present.most || its.least >= present.least: // its hello may be that old
+	case its.most+now.Sub(p.contest.began) >= age: // its hello may be that old
 		p.dismiss(other)
 		return false
 	}

@@ -38,3 +38,61 @@ func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
+	for _, frozen := range []bool{true, false} {
+		start := time.Unix(1e9, 0)
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		}
+		judge, old, successor := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
+		p, now, leap := judge.peer(old.Self()), start.Add(30*time.Second), time.Duration(0)
+		greet := func(from *Transport) {
+			sent := now
+			judge.awake, from.awake = now.Sub(judge.born), now.Sub(from.born)
+			if from == successor {
+				sent = sent.Add(leap)
+			} else if frozen {
+				from.awake -= 27 * time.Second
+			}
+			judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)})
+		}
+		if !frozen {
+			greet(successor)
+			leap = time.Minute
+		}
+		for range 20 {
+			greet(old)
+			greet(successor)
+			now = now.Add(helloEvery)
+		}
+		if p.incarnation != successor.incarnation || p.isFormer(successor.incarnation) {
+			t.Errorf("the old one is believed; frozen is %v", frozen)
+		}
+	}
+}
+
+func TestTheSitesClockTellsALeapFromAPause(t *testing.T) {
+	const gap = 40 * time.Second
+	for name, c := range map[string]struct{ siteMoves, want time.Duration }{
+		"a leap": {0, gap}, "a pause": {gap, 0}, "a pause, and a lead whose clock is behind": {-time.Hour, 0},
+	} {
+		var l leaps
+		var age, missed time.Duration
+		site := 1000 * time.Hour
+		run := func() {
+			for range 20 {
+				age, site = age+100*time.Millisecond, site+100*time.Millisecond
+				l.note(age, site, missed)
+			}
+		}
+		run()
+		age, missed = age+gap, gap
+		l.note(age, site+100*time.Millisecond, missed) // it has waited in the socket
+		site += c.siteMoves
+		run()
+		if l.total != c.want {
+			t.Errorf("%s is taken for a leap of %v", name, l.total)
+		}
+	}
+}

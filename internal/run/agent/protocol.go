@@ -53,7 +53,7 @@ type request struct {
 	Abstain   bool   `json:"abstain"`
 	TimedOut  bool   `json:"timed_out"`
 	Finish    bool   `json:"finish"`
-	TimeoutMS int64  `json:"timeout_ms"` // commit and fetch
+	TimeoutMS int64  `json:"timeout_ms"` // commit, fetch and join
 }
 
 // jobSpec is what all the ranks of a job must agree on.
@@ -99,6 +99,7 @@ type reply struct {
 
 	SiteIDs map[string]int `json:"site_ids,omitempty"`
 	Gone    string         `json:"gone,omitempty"` // see whoHasGone
+	Over    bool           `json:"over,omitempty"` // see job.isOver
 
 	// Of the one packet that answers no request.
 	Restarting bool    `json:"restarting,omitempty"`

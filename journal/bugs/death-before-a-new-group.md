@@ -7,6 +7,7 @@
 **Fix.** The dead rank's agent aborts the world's next step, and every other agent hears of that though no rank has begun it. A rank that is joining a group asks its agent twice a second, with a second `hello`, which any release
 answers harmlessly. It raises `JobLostError` if a rank has died, or one of the group's has left. A rank outside the group may leave.
 An independent check killed the agent too, and started it again, which announces nothing. So a rank that waits also dials the ports of the group's ranks, one at each site every two seconds.
+The first call from another thread, as by `dcp.async_save`, joins a job too, and is watched in the same way.
 
 **Open.** The agents announce only the world's first departure, so a death after an outsider's goodbye is not heard of, if no agent is left there to refuse a dial. Having each death abort a step of its own was tried, and passes the test. It was taken out: at the end of a run that
 step may have no majority left, and the dead rank's agent would wait for one.

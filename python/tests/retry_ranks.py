@@ -320,6 +320,24 @@ def one_rank_may_validate_alone():
         check(model)
 
 
+def one_rank_may_validate_alone_after_a_retry():
+    model = DistributedDataParallel(Network("buffers"))
+    for _ in range(2):
+        backward(model)
+    model(mine())
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        dist.barrier()
+    with model.no_sync():
+        backward(model)
+    backward(model)
+    if LAST:
+        with torch.inference_mode():
+            model(mine())
+    for _ in range(2):
+        backward(model)
+        check(model)
+
+
 def all_may_settle_after_calls_that_only_some_have_made():
     model, group = DistributedDataParallel(Network("buffers")), dist.new_group([0, WORLD - 1])
     for iteration in range(4):
@@ -710,6 +728,13 @@ def a_death_after_a_goodbye_loses_a_new_group():
         os._exit(0)
     with pytest.raises(braid.JobLostError, match="west/0 has gone"):
         dist.new_group([0, 1], timeout=timedelta(seconds=90))
+
+
+def another_threads_first_call_loses_the_job():
+    model = DistributedDataParallel(Network())
+    if not LAST:
+        with ThreadPoolExecutor(1) as pool, pytest.raises(braid.JobLostError, match="north/0"):
+            pool.submit(dist.barrier, model.process_group).result()
 
 
 def a_rank_that_dies_loses_the_job():

@@ -113,7 +113,7 @@ def test_a_death_before_a_new_group_is_told(lab, tmp_path):
 
 
 def test_a_member_that_leaves_before_a_new_group_is_not_waited_for(lab, tmp_path):
-    run_ranks(lab, ["retry_ranks.py", "a_member_that_leaves_loses_its_new_group", tmp_path / "store"], {"east": [0], "north": [0]})
+    run_ranks(lab, ["retry_ranks.py", "a_member_that_leaves_loses_its_new_group,another_threads_first_call_loses_the_job", tmp_path / "store"], {"east": [0], "north": [0]})
 
 
 def test_a_death_after_a_goodbye_is_told(lab, tmp_path):

@@ -27,6 +27,7 @@ CASES = {
     "no fault": [
         "forward_passes_do_not_pile_up",
         "one_rank_may_validate_alone",
+        "one_rank_may_validate_alone_after_a_retry",
         "all_may_settle_after_calls_that_only_some_have_made",
         "a_broadcast_only_reads_its_root",
         "join_with_a_shrinking_divisor",

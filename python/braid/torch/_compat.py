@@ -294,6 +294,12 @@ def forget_forward_passes(ddp: DistributedDataParallel) -> None:
     ddp._has_rebuilt_buckets = False
 
 
+def reorder_buckets(ddp: DistributedDataParallel) -> None:
+    """If that is due, as a forward pass with gradients would first."""
+    with torch.inference_mode(False), torch.enable_grad():
+        ddp._has_rebuilt_buckets |= ddp.reducer._rebuild_buckets()
+
+
 def is_joining(ddp: DistributedDataParallel) -> bool:
     """Whether DDP.join() has been entered. DDP does not note that it has been left."""
     return ddp._join_config.enable

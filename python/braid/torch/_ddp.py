@@ -104,6 +104,8 @@ def _finish_forward(ddp: DistributedDataParallel) -> None:
 @_compat.untraced_hook
 def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], None]) -> None:
     """A rank that validates alone makes this call there, and the others in their next training pass. So it can share no step with that."""
+    if ddp in _models and _models[ddp].has_forgotten and not torch.is_grad_enabled():
+        _compat.reorder_buckets(ddp)  # the others do so first, which the script cannot have known
     if sync := _sync_of(ddp):
         sync.take_apart(broadcast)
     else:
@@ -125,6 +127,7 @@ class _Model:
         sync.carries_a_model()
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
         self._watch = Watch(sync, 1, _weakly(self._compared))
+        self.has_forgotten = False  # DDP's reducer has had to, and so reorders its buckets once more
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
@@ -216,7 +219,7 @@ class _Model:
             forget = (forget and self._expects_gradients) or cleared
         if forget:
             _compat.forget_forward_passes(ddp)
-            self._expects_gradients = False
+            self._expects_gradients, self.has_forgotten = False, True
 
     def is_interrupted(self, by_exception: bool) -> bool:
         """From its first reduced gradient on, its Watch knows of a pass that was cut short."""

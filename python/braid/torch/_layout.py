@@ -163,7 +163,7 @@ class Layout:
 
     def __init__(self, name: str, cards: Sequence[Card], rank: int, mailbox: Mailbox) -> None:
         self.name, self.cards, self.rank, self.mailbox = name, cards, rank, mailbox
-        self._watch: Callable[[Future[Job]], None] | None = None  # returns when the first join has ended, or raises if it never will
+        self._watch: Callable[[Future[Job]], None] | None = None  # returns when the next join has ended, or raises if it never will
         self.by_site: dict[str, list[int]] = {}
         for r, card in enumerate(cards):
             self.by_site.setdefault(card.site, []).append(r)
@@ -209,6 +209,10 @@ class Layout:
         part = Layout(name, [self.cards[r] for r in ranks], list(ranks).index(self.rank), self.mailbox)
         part._watch = functools.partial(self._watch_for_departures, ranks, job)
         return part
+
+    def follow(self, job: Job) -> None:
+        """Have the next join hear of a death from a job that these ranks are in already."""
+        self._watch = functools.partial(self._watch_for_departures, range(len(self.cards)), job)
 
     def _watch_for_departures(self, ranks: Sequence[int], job: Job, joining: Future[Job]) -> None:
         """A rank that is not among these may leave. One that is may have joined first, and the news of that be on its way."""

@@ -8,6 +8,8 @@
 
 **Fix.** `torch/_replica.py`. They are agreed on within each team of ranks that hold the same part, unless FSDP2's mesh is the whole site and its ranks start with the same buffers. The choice is made at the start, and is part of the state.
 
+An independent attempt to break the fix found that every step aborted if one team's buffers were all empty. Such a team now sends one word.
+
 **Cost.** One digest of the buffers at the start.
 
-**Test.** `test_ranks_with_different_parts_of_the_model_keep_their_own_buffers` in `python/tests/test_elastic_state.py`.
+**Test.** `test_ranks_with_different_parts_of_the_model_keep_their_own_buffers` and `test_one_ranks_buffers_may_all_be_empty` in `python/tests/test_elastic_state.py`.

@@ -6,12 +6,13 @@
 
 **Fix.** The dead rank's agent aborts the world's next step, and every other agent hears of that though no rank has begun it. A rank that is joining a group asks its agent twice a second, with a second `hello`, which any release
 answers harmlessly. It raises `JobLostError` if a rank has died, or one of the group's has left. A rank outside the group may leave.
+An independent attempt to break this found that another thread's first call, as in `dcp.async_save`, joins a job too. It now asks in the same way.
 
 **Open.** The agents announce only the world's first departure, so a death after an outsider's goodbye is not heard of. Having each death abort a step of its own was tried, and passes the test. It was taken out: at the end of a run that
 step may have no majority left, and the dead rank's agent would wait for one.
 
 **Cost.** One more field in the agent's protocol, and `Job.LastAbort` in Go.
 
-**Test.** `test_a_death_before_a_new_group_is_told`, `test_a_member_that_leaves_before_a_new_group_is_not_waited_for`; `test_a_death_after_a_goodbye_is_told`, expected to fail.
+**Test.** `test_a_death_before_a_new_group_is_told`, `test_a_death_before_another_threads_first_call_is_told`, `test_a_member_that_leaves_before_a_new_group_is_not_waited_for`; `test_a_death_after_a_goodbye_is_told`, expected to fail.
 
 **Found by** an independent attempt to break the fix of [a death just after the meeting](death-after-the-meeting.md).

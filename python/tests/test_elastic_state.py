@@ -481,3 +481,14 @@ def test_ranks_with_different_parts_of_the_model_keep_their_own_buffers(sites, p
     relaunch_north(sites, with_buffers_of_its_own, hosts=(0, 0), parallel=parallel)
     ends = sites.ends()
     assert ends == ends[:2] * 3 and isinstance(ends[0], list) and ends[0] != ends[1]
+
+
+def with_an_empty_buffer_at_one_rank(rank):
+    module = network()
+    module.register_buffer("heads", torch.ones(dist.get_rank()))
+    return Trainer(fsdp(module)).join(3).train(2)
+
+
+def test_one_ranks_buffers_may_all_be_empty(sites):
+    sites.launch(with_an_empty_buffer_at_one_rank, hosts=(0, 0))
+    assert sites.result() == alone(2, ranks=6)

@@ -112,6 +112,23 @@ def test_a_death_before_a_new_group_is_told(lab, tmp_path):
         survivor.terminate()
 
 
+def test_a_death_before_another_threads_first_call_is_told(lab, tmp_path):
+    script = tmp_path / "dies.py"
+    script.write_text(
+        "import concurrent.futures, os, sys, torch.distributed as dist, braid.torch\n"
+        "sys.excepthook = lambda kind, error, trace: os._exit(7 if kind is braid.JobLostError and 'north/0 died' in str(error) else 1)\n"
+        "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
+        "dist.group.WORLD.reserve_for_this_thread()\n"
+        "os._exit(9) if os.environ['BRAID_SITE'] == 'north' else concurrent.futures.ThreadPoolExecutor().submit(dist.barrier).result()\n"
+    )
+    env = {"BRAID_JOB": tmp_path.name, "BRAID_SITES": "east,north", "PYTHONPATH": PYTHON}
+    ranks = [lab.start(site, 0, [sys.executable, script], env) for site in ("north", "east")]
+    try:
+        assert [rank.wait(PATIENT) for rank in ranks] == [9, 7]
+    finally:
+        ranks[1].terminate()
+
+
 def test_a_member_that_leaves_before_a_new_group_is_not_waited_for(lab, tmp_path):
     run_ranks(lab, ["retry_ranks.py", "a_member_that_leaves_loses_its_new_group", tmp_path / "store"], {"east": [0], "north": [0]})
 

@@ -209,6 +209,10 @@ class Layout:
         part._watch = functools.partial(self._watch_for_departures, ranks, job)
         return part
 
+    def watch_next_join(self, job: Job) -> None:
+        """Have it hear of a death from the job that this group has already."""
+        self._watch = functools.partial(self._watch_for_departures, range(len(self.cards)), job)
+
     def _watch_for_departures(self, ranks: Sequence[int], job: Job, joining: Future[Job]) -> None:
         """A rank that is not among these may leave. One that is may have joined first, and the news of that be on its way."""
         while not wait([joining], _ROUND).done:

@@ -108,8 +108,8 @@ class Buffers:
 
     def send(self, teams: int) -> None:
         self._agreed = None
-        if self._filled():
-            self._agreed = self._packed() | self._rank << 32
+        if self._filled() or teams > 1:  # another team may have some
+            self._agreed = (self._packed() if self._filled() else torch.zeros(1, dtype=torch.int64, device="cpu")) | self._rank << 32
             least = _collectives.all_reduce([self._agreed], "min")
             self._sync.finish_with_backward(self._sync.start(least if teams == 1 else least.in_teams(teams, "buffers")))
 

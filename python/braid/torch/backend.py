@@ -118,6 +118,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         if self._trainer in (None, caller()) or in_backward():
             return self.sync
         if len(self._syncs) == 1:
+            self.layout.watch_next_join(self.sync.job)
             self._syncs.append(self._join("/beside"))
             self.set_timeout(self.timeout)
         return self._syncs[1]

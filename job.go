@@ -99,6 +99,9 @@ type JobConfig struct {
 	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
 	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
 	ExcludeLate bool
+	// Founding, if not zero, is the [Job.Founding] of the elastic job that this host was in before it restarted.
+	// If that has ended, the host gets [ErrJobLost], and does not wait for the next of its name.
+	Founding uint64
 	// Spares maps, by site, dead hosts of an elastic job to those that stand in for them.
 	// Hosts that are running need not be given it. A host that has been replaced gets
 	// [ErrReplaced], if it was only unreachable, or joins while its spare is in the job.
@@ -220,7 +223,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
 		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate,
-		MinSites: cfg.MinSites, Replaces: e.replaced(cfg.Spares), Firsts: e.firsts(hosts, cfg.Hosts)})
+		MinSites: cfg.MinSites, Founding: cfg.Founding, Replaces: e.replaced(cfg.Spares), Firsts: e.firsts(hosts, cfg.Hosts)})
 	if err != nil {
 		return nil, err
 	}

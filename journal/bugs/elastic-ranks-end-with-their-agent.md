@@ -14,6 +14,9 @@ host by host, with no site launched again, ended the run. Nothing wrong was comp
 - *Every agent is restarted at once,* and the ranks found a new job, with the states of different steps. So the ticket names the founding, and they get `JobLostError`.
 - *The last member goes before the others are back.* It stays for 10 s, and for as long as a site is catching up.
 
+An independent attempt to break the fix found that a rank waited for its timeout if the others had ended the job meanwhile. A join ignores a job that is ending, so it now names the founding that it has come back for (`JobConfig.Founding`).
+The others' agents must still be running to say so.
+
 **Cost.** If the agent is not started again, its ranks wait for their timeout, where they raised at once. New: `Job.Retire`, `Job.Founding`, and `follows_agent` in the agent's protocol.
 
-**Test.** `TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour`; `python/tests/test_upgrade_elastic.py`, and `test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent` in `python/tests/test_upgrade.py`.
+**Test.** `TestAHostThatRetiresHasAsManyCommitsAsItsNeighbour`; `python/tests/test_upgrade_elastic.py`, and `test_an_elastic_jobs_rank_outlasts_a_restart_of_its_agent` and `test_a_rank_whose_agent_was_away_as_its_elastic_job_ended_is_told` in `python/tests/test_upgrade.py`.

@@ -7,7 +7,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import pytest
@@ -269,3 +269,16 @@ def test_an_agent_that_dies_is_not_waited_for(lab, team):
         north.barrier()
     for error in together(braid.Job.barrier, others):
         assert isinstance(error, braid.AbortedError) and (error.site, error.cause) == ("north", "restarted"), error
+
+
+def test_a_rank_whose_agent_was_away_as_its_elastic_job_ended_is_told(lab, team):
+    *others, north = team.join(min_sites=2, timeout=30)
+    each(braid.Job.barrier, team.jobs)
+    with stopped(lab, "north/0"):
+        each(braid.Job.barrier, others)
+        each(braid.Job.finish, others)
+        time.sleep(1)  # for their agents to close it
+    with pytest.raises(braid.JobEndedError):
+        with suppress(braid.ExcludedError):
+            north.barrier()
+        north.catch_up()

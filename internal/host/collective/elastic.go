@@ -38,7 +38,7 @@ type membership struct {
 }
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
-	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate,
+	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Founding: j.cfg.Founding,
 		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Cluster: j.engine.transport,
 		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {

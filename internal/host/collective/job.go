@@ -43,6 +43,7 @@ type JobConfig struct {
 	Layout        string      // only compared
 	ExcludeLate   bool        // of an elastic job: see commit.ElasticConfig
 	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
+	Founding      uint64      // of an elastic job: see commit.ElasticConfig
 	Firsts        []mesh.Host // of an elastic job: each site's first host before any spare stood in; nil if none has
 	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for
 }

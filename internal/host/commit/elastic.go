@@ -27,6 +27,8 @@ type ElasticConfig struct {
 	Firsts []mesh.Host
 	// Previous is the last job of this name that the endpoint has closed, if any, and its first undecided step then.
 	Previous struct{ Founding, Next uint64 }
+	// Founding, if not zero, is the job that this host has come back for. It believes in that even if it is ending.
+	Founding uint64
 	// Knock, if set, is Send for a question to a host that may well be idle.
 	Knock   func(to mesh.Host, msg []byte)
 	Cluster Cluster // nil if the job's hosts are all that there is
@@ -405,6 +407,9 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 			e.clash.noteRunner(now, from, "runs a job of this name that lists other hosts; give the same Hosts, with Spares, or another name")
 		}
 		return nil
+	}
+	if !e.Knows() && e.failure == healthy && n.record.exists() && n.record.job == e.cfg.Founding && (n.leaving || n.failure == lost) {
+		e.adopt(n.record)
 	}
 	c, current := p.take(from, n)
 	if current && n.record.exists() && !e.Knows() && e.given(from) && (n.failure == lost || e.closing(n)) {

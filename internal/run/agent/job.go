@@ -135,6 +135,7 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Members: j.spec.Members, Weights: j.spec.Weights,
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: j.spec.Spares,
 		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
+	cfg.Founding = j.spec.founding
 	var err error
 	cfg.Schedule, err = braid.ParseSchedule(cmp.Or(j.spec.Schedule, "auto"))
 	if err != nil {

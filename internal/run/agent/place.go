@@ -52,6 +52,7 @@ func (p place) isWelcomed() bool { return p.rank != nil && p.rank.welcomed.Load(
 func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	spec.founding = j.spec.founding
 	same := reflect.DeepEqual(spec, j.spec)
 	switch {
 	case j.ctx.Err() != nil, j.ended, !same && j.abandonedLocked():

@@ -76,6 +76,8 @@ type jobSpec struct {
 	Outlasts      bool                   `json:"outlasts_agent"` // see resume.go
 	Follows       bool                   `json:"follows_agent"`  // a join that waits goes on at the next agent, and so does an elastic job: see retire.go
 	Ticket        *ticket                `json:"ticket"`         // from the host's last agent
+
+	founding uint64 // from the ticket of an elastic job's rank, which its host's others need not share
 }
 
 // A span is a range of bytes in one of the rank's segments.

@@ -229,7 +229,8 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 		return r.deferJoin(spec, done)
 	}
 	shared := spec
-	if spec.MinSites > 0 {
+	if spec.MinSites > 0 && spec.Ticket != nil {
+		shared.founding = spec.Ticket.Founding
 		shared.Ticket = nil // the host's other ranks may have been launched again, and have none
 	}
 	j, err := r.agent.admit(r.ctx, shared, index)

@@ -14,6 +14,6 @@ step may have no majority left, and the dead rank's agent would wait for one.
 
 **Cost.** One more field in the agent's protocol, and `Job.LastAbort` in Go.
 
-**Test.** `test_a_death_before_a_new_group_is_told`, `test_a_member_that_leaves_before_a_new_group_is_not_waited_for`, `test_a_death_after_a_goodbye_is_told`; `test_a_death_after_a_goodbye_is_told_though_its_agent_ends`, expected to fail.
+**Test.** `test_a_death_before_a_new_group_is_told`, `test_a_death_before_another_threads_first_call_is_told`, `test_a_member_that_leaves_before_a_new_group_is_not_waited_for`, `test_a_death_after_a_goodbye_is_told`; `test_a_death_after_a_goodbye_is_told_though_its_agent_ends`, expected to fail.
 
 **Found by** an independent attempt to break the fix of [a death just after the meeting](death-after-the-meeting.md).

@@ -49,12 +49,19 @@ func TestADoubtedSizeIsTriedOnlyAsOftenAsTheLinkCanBear(t *testing.T) {
 	l.run(time.Minute)
 	f.sender.mtu.size, f.sender.mtu.doubted = ethernetPacket, ethernetPacket
 	f.poll()
-	l.run(1900 * ms) // so none has been answered yet
-	tries := 0
+	got := l.run(1900 * ms) // so none has been answered yet
+	tries, padding := 0, 0
 	for i := range f.sender.sent.Len() {
-		if f.sender.sent.At(i).why == sentProbe {
+		switch p := f.sender.sent.At(i); p.why {
+		case sentProbe:
 			tries++
+		case sentPadding:
+			padding += int(p.size) + ipOverhead
 		}
+	}
+	const oneProbe = 30e3
+	if padding > oneProbe || got.offered-padding > 19e3 {
+		t.Errorf("it has sent %d bytes, of which %d probe the rate", got.offered, padding)
 	}
 	if tries == 0 || tries*ethernetPacket > 10e3 {
 		t.Errorf("it has tried that size %d times in 2 s", tries)

@@ -39,3 +39,9 @@ A small lab keeps 1.1 cores busy, and `go test` runs one test for each core. So 
 | 24, as on a machine half as fast | 7 failed, and one step took 118 s |
 
 `e2e/lab` now runs one lab for every three cores. `GOMAXPROCS=2` in the nodes saved nothing.
+
+## The simulator's scripts in other worlds
+
+A script runs in one world, and any change of bytes or draws makes that another. `-seed N` tries others. Of 63 scripts on paths, the quick ones were run in 31 worlds and the 10 slowest in 9.
+That, and the slow links' scripts in more, found [one](bugs/slow-lanes-share-and-starve.md), [two](bugs/half-alive-ways-are-left-slowly.md), [three](bugs/idle-lossy-relay-is-named-late.md) faults of the system.
+Two scripts can still fail by chance: `TestALinkWhoseQueueOutlastsEveryTimeoutCarriesChunks` did in 1 world of 240, and an idle relay's loss of 1% was named late in 1 of 600.

@@ -10,6 +10,7 @@
 its own stream has refused the rest, and is no loss. A stream that was never accepted had no reader to refuse it, so closing its listener is a loss; the first fix missed that.
 
 A lost acknowledgement must not look like lost data. So a closing endpoint's resets say how much it has, and a reader that has read the end says so reliably when it closes.
+The agent at first aborted such a stream, so that a sender whose outage had only just ended exited with 1 though all had arrived. `test_the_last_sends_outlast_an_outage` showed that about once in fifteen runs on a busy machine.
 
 **Cost.** One more small message for each direction of a stream that carried data. A far process that is killed just as the last bytes arrive is reported, though it had them.
 

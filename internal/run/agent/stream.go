@@ -86,19 +86,21 @@ func (r *rank) dial(address string) (*braid.Conn, error) {
 	}
 }
 
-// carryIn copies until the end or until the agent stops. It owes the far end no clean end.
+// carryIn copies until the end or until the agent stops. If it has read the end it owes the sender word of that, who would otherwise take its last bytes for lost.
 func (a *agent) carryIn(socket net.Conn, stream *braid.Conn) {
-	closeBoth := func() {
+	defer socket.Close()
+	defer context.AfterFunc(a.ctx, func() {
 		socket.Close()
 		stream.Abort()
-	}
-	defer closeBoth()
-	defer context.AfterFunc(a.ctx, closeBoth)()
+	})()
 	go func() {
 		io.Copy(stream, socket)
 		stream.CloseWrite() // or a dialler would wait for the answer of a rank that has died
 	}()
-	io.Copy(socket, stream) // the rank frames its messages, and so sees one that is cut short
+	if _, err := io.Copy(socket, stream); err != nil { // the rank frames its messages, and so sees one that is cut short
+		stream.Abort()
+	}
+	stream.Close()
 }
 
 // carryOut starts to copy all that the rank writes. A send is done once it is in the socket, so the copy

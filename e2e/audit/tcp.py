@@ -91,7 +91,10 @@ def main(directory):
     here = os.environ["BRAID_SITE"]
     record = work.Record(directory, carrier="forward", site=here)
     server = socket.create_server(("127.0.0.1", SERVER_PORT))
-    time.sleep(2)  # until every site's server listens
+    listening = {site: os.path.join(directory, os.pardir, f"listening-{site}") for site in work.SITES}
+    open(listening[here], "w").close()
+    while not all(map(os.path.exists, listening.values())):
+        time.sleep(0.1)
     for site in work.SITES * 2:
         if site != here:
             threading.Thread(target=dial, args=(site, record)).start()

@@ -75,12 +75,12 @@ These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The sec
   one checkpoint more than all the others, which is how a script spreads one. It is so too for weights that PyTorch was not seen to read, unless they were loaded under one seed, or some ranks share them;
   and for weights that were copied by hand, if the odd site is rank 0's or there is only one other. The same writes could have been of each site's own start. The sites then train one model, from the weights of rank 0.
 
-These are of streams. Nobody else has read the second.
+These are of streams.
 
 - **A stream's far end is not told that a whole machine has died.** Take a run in which it loses power, and one in which it is suspended at that instant, or its cable is pulled, and it comes back later than any given time.
   Until then it sends nothing in either, so every other process sees the same. The second must only delay the stream, so the first cannot break it. A caller that wants a limit sets a deadline.
-- **A forwarded connection that was closed with full buffers is reset once its own kernel gives up, if its program is on another machine or in another network namespace,** or behind 4,096 other connections or 1 GiB of such data.
-  Its end waits behind its data, so it looks like an open connection whose program is blocked. To keep the first alive the forwarder must keep reading, and for the second that takes memory without a bound. The far program gets a reset, as on a direct connection.
+- **A forwarded connection that was closed with full buffers is reset if its stall outlasts any allowance of memory.** Its end waits behind its data, so from another machine it looks like an open connection whose program is blocked.
+  To keep the first alive the forwarder must keep reading, and for the second that takes memory without a bound. Ours allows 1 GiB and 4,096 connections. The far program gets a reset, as on a direct connection.
 
 And these are of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read them.
 

@@ -7,8 +7,8 @@
 **Cause.** Its own kernel gives up on a closed socket's data, as it would on a direct connection. The clean end is behind that data, so nothing on the connection shows that the program has closed.
 
 **Fix.** While a connection is blocked, the forwarder asks the kernel about the program's own socket. If no process holds that any more, it takes the rest into memory.
-Reading a little every minute was not tried, since a stalled reader would then cost memory without a bound.
+It cannot ask about a program on another machine. An independent reader refuted that nothing could be done for that: the forwarder now takes a quarter of its own buffer every minute, which keeps that kernel from giving up.
 
-**Cost.** One netlink question every half second for each blocked connection, and up to 1 GiB in all. The agent's unit allows `AF_NETLINK`. [A program on another machine cannot be helped.](../limits.md#beyond-any-fix)
+**Cost.** One netlink question every half second for each blocked connection, and up to 1 GiB in all. The agent's unit allows `AF_NETLINK`. Programs elsewhere that are only blocked may fill half of that, [which is the limit](../limits.md#beyond-any-fix).
 
-**Test.** `TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp`.
+**Test.** `TestARunningForwarderTakesWhatAProgramsKernelWouldGiveUp`, `TestSipsKeepAClosedSocketAliveUntilAllOfItIsTaken`.

@@ -1,9 +1,14 @@
 package forward
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
 func TestOnlyAClosedSocketWithUnsentDataIsAnOrphan(t *testing.T) {
@@ -26,10 +31,42 @@ func TestOnlyAClosedSocketWithUnsentDataIsAnOrphan(t *testing.T) {
 		program.SetWriteDeadline(time.Now().Add(lookEvery))
 		program.Write(make([]byte, mostDrained))
 		program.CloseWrite()
-		held := orphaned(taken)
+		held, known := orphaned(taken)
 		program.Close()
-		if closed := orphaned(taken); held || !closed {
+		if closed, _ := orphaned(taken); held || !known || !closed {
 			t.Errorf("on %s it is an orphan while held: %v; and once closed: %v", c.listen, held, closed)
 		}
+	}
+}
+
+// A kernel gives up after minutes in which nothing has moved; here, after two seconds.
+func TestSipsKeepAClosedSocketAliveUntilAllOfItIsTaken(t *testing.T) {
+	ln, err := listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	program, err := net.Dial("tcp", ln.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	taken, err := ln.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := new(Forwarder).adopt(taken.(*net.TCPConn))
+	defer s.release()
+	program.SetWriteDeadline(time.Now().Add(lookEvery))
+	written, _ := program.Write(make([]byte, mostDrained))
+	rawio.Control(program, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 2000) })
+	program.Close()
+	now := time.Now()
+	for range 20 {
+		time.Sleep(lookEvery / 2)
+		now = now.Add(sipEvery)
+		s.sip(now)
+	}
+	if got, err := io.Copy(io.Discard, readerFunc(s.Read)); err != nil || int(got) != written || s.allRescued.Load() != 0 {
+		t.Errorf("it has %d bytes of %d, and then %v; %d still count as held", got, written, err, s.allRescued.Load())
 	}
 }

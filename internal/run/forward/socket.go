@@ -56,19 +56,52 @@ type socket struct {
 
 	rescued    int64         // bytes; see rescue
 	allRescued *atomic.Int64 // the same, of all the forwarder's connections
+	blocked    time.Time     // since when nothing has been taken from the kernel; see sip
 }
 
-// mostRescued bounds the memory that a running forwarder gives to programs that have closed.
-const mostRescued = 1 << 30
+const (
+	// mostRescued bounds the memory that a running forwarder gives to programs that have closed. Those that only may have get half.
+	mostRescued = 1 << 30
+	// sipEvery is well within the minutes for which a kernel keeps a closed socket whose data does not move.
+	sipEvery = time.Minute
+)
 
 // rescue takes into memory what a program has written and closed, since its kernel gives
 // that up if it cannot move for some minutes. It is for the goroutine that reads.
 func (s *socket) rescue() {
-	if s.outcome != nil || s.allRescued.Load() >= mostRescued || !s.open() || !orphaned(s.TCPConn) {
+	if s.outcome != nil || s.allRescued.Load() >= mostRescued || !s.open() {
 		return
 	}
+	if closed, known := orphaned(s.TCPConn); closed {
+		s.keep(s.TCPConn)
+	} else if !known {
+		s.sip(time.Now())
+	}
+}
+
+// sip now and then takes enough to open the window of a program that may have closed.
+func (s *socket) sip(now time.Time) {
+	if s.blocked.IsZero() {
+		s.blocked = now
+	}
+	if now.Sub(s.blocked) < sipEvery || s.allRescued.Load() >= mostRescued/2 {
+		return
+	}
+	s.blocked = now
+	some := io.LimitReader(s.TCPConn, int64(min(s.unread(), max(s.unread()/4, copyBuffer))))
+	s.keep(readerFunc(func(p []byte) (int, error) {
+		n, err := some.Read(p)
+		if err == io.EOF { // the limit's, and not the program's
+			err = os.ErrDeadlineExceeded
+		}
+		return n, err
+	}))
+}
+
+// keep takes into memory what comes at once.
+func (s *socket) keep(from io.Reader) {
 	s.SetReadDeadline(time.Now().Add(lookEvery))
-	n, err := s.early.ReadFrom(s.TCPConn)
+	n, err := s.early.ReadFrom(from)
 	s.SetReadDeadline(time.Time{})
 	s.rescued += n
 	s.allRescued.Add(n)
@@ -93,10 +126,14 @@ func (s *socket) drain() {
 }
 
 func (s *socket) read(p []byte) (int, error) {
-	switch {
-	case s.early.Len() > 0:
+	if s.early.Len() > 0 {
 		return s.early.Read(p)
-	case s.outcome != nil:
+	}
+	if s.rescued > 0 {
+		s.allRescued.Add(-s.rescued)
+	}
+	s.early, s.rescued, s.blocked = bytes.Buffer{}, 0, time.Time{}
+	if s.outcome != nil {
 		return 0, s.outcome
 	}
 	return s.readKernel(p)

@@ -31,7 +31,20 @@ The same again after the next fixes, among them hashes of `src` and `dst`, and r
 | relays' CPU in steps, s | 133 to 148 | 138 to 165 |
 | hosts' CPU in steps, s | 41 to 54 | 45 to 57 |
 
-So those cost nothing more that these runs can show. The PyTorch client's changes were not timed.
+So those cost nothing more that these runs can show.
+
+And once [the first step](bugs/first-step-starts-half-measured.md) had been mended. Smaller fixes came after e1b00dc.
+
+| | 3e9c037 | e1b00dc |
+| --- | --- | --- |
+| mean sync, s | 2.57, 2.52, 2.53, 2.53, 2.51 | **2.53, 2.51, 2.53, 2.56, 2.50** |
+| the first step, s | 2.50 to 2.71 | 2.43 to 2.77 |
+| bytes | 0.981 to 0.987 | 0.988 to 0.994 |
+| relays' CPU in the whole run, s | 195 to 230 | 207 to 228 |
+| hosts' CPU in the whole run, s | 71 to 100 | 74 to 84 |
+
+So the main job is as fast as before the fixes. It sends 0.8% more, mostly in probes.
+Of the PyTorch client's changes only [one was timed](bugs/nccl-from-three-threads.md). A DDP model with buffers now takes [one more commit](bugs/one-rank-validates-alone.md) in each iteration.
 What each fix costs in availability or protocol is in [its own file](bugs).
 
 ## The third round

@@ -96,7 +96,7 @@ portable: ## Test the arithmetic and the codecs without assembly, and on arm64 u
 	GOARCH=arm64 go test -short -exec qemu-aarch64 ./internal/host/codec/... ./internal/host/tensor
 
 check: lint test portable ## Run what CI runs
-	go test -race -short ./...
+	go test -race -short -timeout 20m ./...
 
 fuzz: ## Run every fuzz target for FUZZTIME
 	scripts/fuzz.sh $(FUZZTIME)

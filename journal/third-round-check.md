@@ -58,3 +58,32 @@ On fc3a294, 113 of the 116 reproductions passed. `revoked_connections` still fai
 `torchrun_restart_never_meets` could not tell on a busy machine, and passed when it was run again alone.
 An independent trial of elastic training did not pass: one of its four drawn runs lost a rank with no traceback after a pause, which is unexplained and has no test.
 The long campaigns of 100,000 seeds and 2,000 loops have not been run.
+
+## The third time
+
+Independent testers read the code for ways to break it, and showed each find on unchanged programs, with a control. Three began on b0a0887, and others then attacked the fixes.
+The machine was overloaded throughout, so their verdicts on time are weak. [Each bug's file](bugs) says who found it.
+
+| Part | Finds | Of those, a wrong answer or a silent loss |
+| --- | --- | --- |
+| the core | 9 | [a stale state](bugs/state-dated-wrongly.md), [a stream that was never accepted](bugs/shutdown-hides-a-loss.md) |
+| the clients | 10 | [scrambled gradients](bugs/elastic-scrambles-gradients.md), twice; [another rank's buffers](bugs/buffers-of-another-part.md); [the wrong epoch](bugs/older-state-ends-an-epoch-twice.md) |
+| the operator's tools | 11 | [a revoked key that still worked](bugs/forgotten-key-is-not-revoked.md) |
+| the fixes to jobs | 9 | the stale state, by another way |
+| the fixes to PyTorch | 9 | two wrong sums, [after a signal](bugs/one-rank-begins-again.md) and [in a retry](bugs/retries-that-are-refused.md) |
+| the fixes to agents, tunnels and keys | 7 | none |
+
+On b0a0887 the core's tester held 11 runs (894 faults, 36,512 commits), the audit and scripts of its own to the 69 promises, and found 20 broken, by those finds or by known issues.
+The audit's seed 83201 showed that [a killed agent was waited for](bugs/killed-agent-is-waited-for.md).
+
+Another check ran on 8f07af8, with most of the fixes.
+
+| What ran | Faults | Commits | Result |
+| --- | --- | --- | --- |
+| its own clusters of 2 to 4 sites: 8 seeds from 94013, with all 30 kinds of bout | 396 | 27,891 | all kept; 8 more runs were void for want of cores |
+| `make chaos`, 15 runs from seed 94201 | 328 | 7,095 | 11 clean, and counted here; 4 failed under overload |
+| `make audit` | | | never ran whole |
+| the 116 reproductions | | | 111 passed, and 3 more when run again: two of seed 1643, which hung at a load of 330, and one whose control on Gloo had failed |
+
+It called P3, P5, P7, P9, P32, P41, P42 and P48 broken, by the README's known issues; 16 held, 36 held in part, and 9 were not checked.
+`revoked_connections` passes as an adapted copy, and `allocator_deadlock` [on a GPU](bugs/nccl-from-three-threads.md). There the README's script and its elastic form reached the same loss as on CPUs, to six places.

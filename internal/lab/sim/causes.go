@@ -338,13 +338,20 @@ func (j *elasticJob) lostEveryRelay(p *past, site mesh.Site) bool {
 	return len(j.world.relayAt[site]) > 1 && restarted > 0 && well == 0 && j.troubles.sites[site].blind >= p.decided
 }
 
-// mayHearARelay reports whether one that a sole member still counts on has not restarted, and is only silent.
+// mayHearARelay reports whether one that a sole member still counts on, or half of its site's, have not restarted, and are only silent.
 func (j *elasticJob) mayHearARelay(p *past, site mesh.Site) bool {
-	return slices.ContainsFunc(j.world.relayAt[site], func(m *machine) bool {
+	silent := 0
+	for _, m := range j.world.relayAt[site] {
 		r := j.troubles.relays[m]
-		dropped := r.failed-r.began >= panelTime || r.began+relearnTime <= p.memberships[len(p.memberships)-1].seen
-		return m.running() && r.strange < p.decided && !dropped
-	})
+		if !m.running() || r.strange >= p.decided {
+			continue
+		}
+		silent++
+		if r.failed-r.began < panelTime && r.began+relearnTime > p.memberships[len(p.memberships)-1].seen {
+			return true
+		}
+	}
+	return 2*silent >= len(j.world.relayAt[site])
 }
 
 // lastVouched returns when a survivor was last sure to be in touch with all the first hosts that have gone since.

@@ -48,7 +48,7 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 		plug := old.unplug()
 		s.hide(s.trainAll(cfg)[0])
 		s.split(1)
-		time.AfterFunc(5*time.Second, func() { s.split() }) // a relay that has restarted has no lanes at first
+		time.AfterFunc(time.Minute, func() { s.split() })
 		s.staysOut(old, plug, ErrReplaced)
 	})
 }
@@ -89,11 +89,13 @@ func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotte
 	})
 }
 
-func TestASoleMemberOutlivesItsOnlyRelayWhileAnotherSiteIsDown(t *testing.T) {
+func TestASoleMemberWhoseOnlyRelayHasRestartedWaitsForASiteThatIsDown(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
+		s.waits(sole, "take it out of the cluster file")
+		sole.list([]uint8{0}, nil)
 		s.keepCommitting(sole)
 	})
 }
@@ -401,4 +403,43 @@ func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFoundersAreNotMisledByARelayThatSleptThroughASitesReturn(t *testing.T) {
+	for _, sameRun := range []bool{false, true} {
+		onStage(t, 2, 1, func(s *stage) {
+			s.setRelays(2)
+			sites := grown(s)
+			sites[1].joined().Close()
+			sites[1].kill()
+			if !sameRun {
+				sites[0].joined().Close()
+				sites[0].kill()
+				sites[0] = s.train(0, 0, elasticAt("a", 1))
+			}
+			s.keepCommitting(sites[0])
+			wake := s.pauseRelay(1, 1)
+			member := s.train(1, 0, elasticAt("ab", 1))
+			s.goOn(sites[0], member)
+			sites[0].joined().Close()
+			sites[0].kill()
+			s.keepCommitting(member)
+			s.hide(member)
+			wake()
+			s.waits(s.train(0, 0, elasticAt("a", 1)), "had a seat")
+		})
+	}
+}
+
+func TestARunFollowsOneThatEndedWithoutAHostThatHadCrashed(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		sites := s.trainAll(elasticAt("abc", 2))
+		sites[2].kill()
+		s.goOn(sites[:2]...)
+		for _, p := range sites[:2] {
+			p.joined().Close()
+			p.kill()
+		}
+		s.trainAll(elasticAt("ab", 2))
+	})
 }

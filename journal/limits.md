@@ -45,9 +45,10 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
 - **If all of a sole member's relays restart at once, and no other site's can be reached, either it is lost or it may commit after a successor.** In run 1 that is all. In run 2 it was cut off, a successor founded a job beside those relays
   and ended or was cut off, and then they restarted. It sees the same in both. Which to give up is a choice, and both are known issues: with several relays [it is lost](bugs/sole-member-loses-every-relay.md), and with one [it goes on](bugs/relays-forget-a-successor.md).
-- **Founders wait for a site that has been out of reach since before their relays started, and of which no mark tells.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, the founders' sites lost power,
-  and they have come back behind a partition. They see the same. Taking the site out of the cluster file says which it is. *(Not read by anyone else.)*
-- **A founder waits for a silent host that had a seat in a job of its name, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
+- **Founders wait for a site that has been out of reach since before more than half of any one founder's relays started, and of which no mark tells.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, the founders' sites lost power,
+  and they have come back behind a partition. They see the same. Taking the site out of the cluster file says which it is.
+- **A founder waits for a silent host that had a seat in a job of its name which is not known to have ended, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
+  That is shown only where no relay saw its end. It waits where one did too, by choice: a relay can be wrong that a process has ended.
 
 These were added later. The one on founders that restart has yet to be read by anyone else.
 

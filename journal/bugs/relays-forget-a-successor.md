@@ -11,11 +11,11 @@ as the sole member of its elastic job, beside or after the successor's founding;
 
 - *A sole member with several relays* counts only lives that have been vouched for. Its mark names its panel, and a founder must have its own mark at all of those at one moment. So one relay that has not restarted is enough,
   and its answer vouches for the others' new lives. A later founding's mark at any relay stops the member. So does one at the other site's, for one of two members whose own relays have forgotten.
-- *A site of one relay* also leaves a trace of its founding with every other site's. After that relay's restart, a sole member gives those up to 10 s to answer before it commits.
+- *A site of one relay* also leaves a trace of its founding with every other site's. After that relay's restart, a sole member waits for an answer from each before it commits. At first it gave them 10 s, which an independent reader of the limits found to be a timer in safety.
 - *In a fixed job* each first host tells its own relays when a view first commits. Its next process gives the job up (`ErrJobLost`) if it is offered a past without that commit, or an earlier run's. So any restarted site's relays can find the old process out.
   An independent attempt to break this lost a job beside a relay that had slept through the start of its run, and knew only the run before. Runs are now ordered by their delegates' clocks, and an earlier one's note does not count.
 
-**Open.** A sole member at a site of one relay still goes on if that has restarted, and no other site's relays that knew answer within 10 s. So does a fixed job's old process, if the relays of its own site and of every restarted one have forgotten.
+**Open.** A sole member at a site of one relay still goes on if that has restarted, and so has the relay that answers first at each other site, if there is any. So does a fixed job's old process, if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again.
 It then sees just what it would had there been no successor. So [the only fix](../limits.md#beyond-any-fix) is to give the job up in both cases: whenever a sole member's only relay restarts, or a fixed job's host restarts along with the relays.
 That would break the promise that a failed relay only delays, for a far commoner fault, and was not done.
 
@@ -24,6 +24,7 @@ Any strict rule for a fixed job makes a restart wait for, or be lost with, relay
 
 **Cost.** A sole member with several relays is lost (`ErrJobLost`) if all that were alive restart at once: within about two seconds, or while it is cut off. That was 1 seed in 1,350 of the simulator's.
 After a sole member's crash, a founder of that name waits for every relay that was alive in the member's last 10 s, and names them; another name avoids that.
+After its only relay's restart, a sole member waits while any other site is down, and names it.
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.

@@ -105,10 +105,10 @@ func (d *delegate) mayRunAt(site mesh.Site, silent []mesh.Host) Fault {
 		return d.mayRunOutOfReach(site)
 	}
 	last := d.lastMark(site)
-	if h := (mesh.Host{Site: site, ID: last.Host}); last.Round != 0 && !last.Over && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
+	if h := (mesh.Host{Site: site, ID: last.Host}); last.Round != 0 && !last.Over && !d.hasEnded(last) && slices.Contains(silent, h) && !slices.Contains(e.cfg.Replaces, h) {
 		return hostFault(h, Silent, "had a seat in a job of this name, and may still run it; start an agent there, take it out of the cluster file, or use another name")
 	}
-	if last.Round == 0 && site != e.cfg.Self.Site && d.named().Has(site) {
+	if site != e.cfg.Self.Site && d.named().Has(site) && (last.Round == 0 || d.namedSince(site, last)) {
 		return Fault{site, Silent, "it had a seat in a job of this name, and its relays have forgotten at which host; " +
 			"start an agent on each of its hosts, take them out of the cluster file, or use another name"}
 	}
@@ -133,13 +133,36 @@ func (d *delegate) mayRunOutOfReach(site mesh.Site) Fault {
 // named returns the sites that any site's last mark names, unless its founding is known to have ended.
 func (d *delegate) named() (sites mesh.SiteSet) {
 	for site := range mesh.Site(len(d.host.cfg.Cluster.Hosts())) {
-		last := d.lastMark(site)
-		end := endOf(last.Founding)
-		if !slices.ContainsFunc(d.answers(d.mostOf(site)), func(w witness) bool { return w.note(end.Key) == end }) {
+		if last := d.lastMark(site); !d.hasEnded(last) {
 			sites |= last.Sites
 		}
 	}
 	return sites
+}
+
+// hasEnded reports whether any relay knows that a mark's founding has no members left.
+func (d *delegate) hasEnded(mark wire.Note) bool {
+	end := endOf(mark.Founding)
+	for _, w := range d.witnesses.answers {
+		if w.note(end.Key) == end {
+			return true
+		}
+	}
+	return false
+}
+
+// namedSince reports whether another site's mark tells of a seat that a site's own last mark does not. A relay that has slept keeps an old one.
+// Every founding in this founder's place has left a mark at its site, so those from before the last there do not count.
+func (d *delegate) namedSince(site mesh.Site, last wire.Note) bool {
+	own := d.lastMark(d.host.cfg.Self.Site)
+	for other := range mesh.Site(len(d.host.cfg.Cluster.Hosts())) {
+		n := d.lastMark(other)
+		outdated := n.Founding != own.Founding && n.Round < own.Round
+		if n.Sites.Has(site) && !outdated && !d.hasEnded(n) && (n.Founding != last.Founding || (last.Over && last.Progress < n.Progress)) {
+			return true
+		}
+	}
+	return false
 }
 
 // foundersQuestions asks for the marks and traces in this founder's place, and whether the foundings that those are of have ended.

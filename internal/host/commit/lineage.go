@@ -49,14 +49,14 @@ func (m *Member) extendLineage() bool {
 		l.view = m.view.id
 	}
 	l.base = m.Commits()
-	l.told = wire.Note{Round: roundAbove(m.now, max(l.told.Round, l.last.Round)), Founding: m.view.origin, Commits: m.Commits()}
+	l.told = wire.Note{Round: roundAbove(m.now, max(l.told.Round, l.last.Round)), Founding: m.view.origin, Progress: m.Commits()}
 	return true
 }
 
 // outdates reports whether the relays know of a commit that a past lacks, or of a later job of its name.
 func (l *lineage) outdates(past memory) bool {
 	if l.last.Founding == past.view.origin {
-		return l.last.Commits > past.ledger.commits
+		return l.last.Progress > past.ledger.commits
 	}
 	return l.last.Founding > past.view.origin && past.ledger.commits > 0
 }

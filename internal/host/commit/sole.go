@@ -2,7 +2,6 @@ package commit
 
 import (
 	"slices"
-	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -12,12 +11,11 @@ import (
 // Half of them must keep its mark. But those may have restarted, and forgotten the founder's. So its mark names its panel, and a
 // founder must have its own kept by every relay of that, at one moment. The member then needs just one of them, in a life from before
 // that moment. Each such answer vouches for the lives that it had heard of when it asked, so relays may restart in turn.
-// Half of all the site's will do too, since the founder needs most. If the whole panel restarts at once, and no such half is left, the job is lost. The founder bears the stricter rule because it has no state to lose.
-//
-// model/sole.pml checks this.
+// Half of all the site's will do too, since the founder needs most. If the whole panel restarts at once, and no such half is left, the job is lost.
+// The founder bears the stricter rule because it has no state to lose. model/sole.pml checks this.
 //
 // A site's only relay is believed in any life, or its every restart would end the job. Such a site leaves a trace of its
-// founding with the other sites' relays instead, and after that relay's restart the member first asks those that it can reach.
+// founding with the other sites' relays instead, and after that relay's restart the member waits for an answer from each.
 
 // reign is what a delegate needs to be a sole member.
 type reign struct {
@@ -26,8 +24,7 @@ type reign struct {
 	declared  bool
 	overtaken uint64 // the highest round of another founding's in its place
 
-	// When the site's only relay last began a new life, and the first inquiry since. That is zero once the other sites have been heard.
-	forgot time.Time
+	// asking is the first inquiry since the site's only relay began a new life. It is zero once the other sites have been heard.
 	asking uint64
 }
 
@@ -105,7 +102,7 @@ func (d *delegate) trace() wire.Note {
 // followTraces takes in the change in what any relay has said.
 func (d *delegate) followTraces(site mesh.Site, was, is witness) {
 	if site == d.host.cfg.Self.Site && is.life != was.life && was.answered() {
-		d.reign.forgot, d.reign.asking = is.heard, d.witnesses.askAgain()
+		d.reign.asking = d.witnesses.askAgain()
 	}
 	d.noteOvertaken(d.trace(), was, is)
 }
@@ -131,8 +128,8 @@ func (d *delegate) unheardSite() Fault {
 	for site := range mesh.Site(len(e.cfg.Cluster.Hosts())) {
 		far := d.mostOf(site)
 		far.need = anyOne
-		if r.asking != 0 && e.post.presence.lasted(r.forgot) < awayTime && !d.enough(far, func(w witness) bool { return w.number >= r.asking }) {
-			return Fault{site, Silent, "its relays get a few seconds to answer, since the sole member's only one has restarted"}
+		if r.asking != 0 && !d.enough(far, func(w witness) bool { return w.number >= r.asking }) {
+			return Fault{site, Silent, "it may know of a successor that the sole member's only relay has forgotten; if it is gone for good, take it out of the cluster file"}
 		}
 	}
 	r.asking = 0

@@ -274,7 +274,7 @@ func (d *delegate) ownMark() wire.Note {
 
 func (d *delegate) keepsMark(w witness) bool {
 	n := w.note(d.ownMark().Key)
-	n.Sites, n.Founding, n.Panel = 0, 0, ""
+	n.Sites, n.Founding, n.Panel, n.Progress = 0, 0, "", 0
 	return n.Round != 0 && n == d.ownMark()
 }
 
@@ -385,7 +385,7 @@ func (d *delegate) marks() []wire.Note {
 	mark := d.ownMark()
 	mark.Sites, mark.Meek = d.members(), d.witnesses.meek && !slices.ContainsFunc(d.answers(d.halfOfOwn()), d.keepsEarlier)
 	if d.host.post.claim.seated != 0 {
-		mark.Founding = d.host.record.job
+		mark.Founding, mark.Progress = d.host.record.job, d.host.record.round
 	}
 	marks := []wire.Note{mark}
 	marks[0].Panel = d.declaredPanel()
@@ -404,7 +404,7 @@ func (d *delegate) lastMark(site mesh.Site) (last wire.Note) {
 		n := w.note(markKey(d.host.ownFirst()))
 		switch revised := n.Round == last.Round && n.Process == last.Process; {
 		case revised && n.Over == last.Over: // there is no telling which is the later
-			last.Sites, last.Founding = last.Sites|n.Sites, cmp.Or(last.Founding, n.Founding)
+			last.Sites, last.Founding, last.Progress = last.Sites|n.Sites, cmp.Or(last.Founding, n.Founding), max(last.Progress, n.Progress)
 		case n.Round > last.Round, revised && n.Over:
 			last = n
 		}

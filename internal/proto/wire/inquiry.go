@@ -26,7 +26,7 @@ type Note struct {
 
 	Founding uint64 // in which the process has had a seat; zero if it has had none
 	Panel    string `wire:"exact"` // a sole member's, as the bytes of a mesh.HostSet
-	Commits  uint64 // that a job of fixed members has had, at least
+	Progress uint64 // how far its job had come: a fixed one's commits, or an elastic one's round
 }
 
 // Valid implements Limited. It leaves room for later rounds.

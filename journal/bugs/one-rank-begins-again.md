@@ -17,7 +17,7 @@ between its passes applied one wrong update before its error. Having lone calls 
 could be a repeat has one more operation, and so commits only if every rank has called it. In a handler, `settle()` also aborts a step if the iteration has so far made only lone calls, which were summed wrongly too.
 
 A third check broke that with a second group. The others were waiting there, did not hear of the world's abort, and summed their call with the repeated one. So a handler's `settle()` aborts a step of every group, and each rank that hears
-does the same, once for each signal, whose number is in the abort's reason. It also found that calls which only some ranks had made, as in a validation, made those alone show a `settle()` that all had called. Only what all of a group's ranks have done counts now.
+does the same, once for each signal, whose number is in the abort's reason. If a signal of its own cuts that short, its `settle()` finishes it. It also found that calls which only some ranks had made, as in a validation, made those alone show a `settle()` that all had called. Only what all of a group's ranks have done counts now.
 
 **Cost.** One more small call in each reduced pass, a second hook on each of DDP's parameters, and a look at the gradients as a pass begins. A signal costs each group a step. The rank that went back may be told of the abort too. A signal that is handled
 between the last `backward()` and the update, or after a lone call that follows it, aborts one step of the others'. So does `settle()` between the passes of a join. And a script in which only some ranks call it for the count,

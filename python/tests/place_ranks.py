@@ -363,12 +363,19 @@ def a_signal_sends_back_every_group_of_a_pass():
 
 
 def a_signal_sends_back_whichever_group_the_others_are_in():
-    """The last rank is in one part of the world, and not in the other."""
+    """The last rank is in one part of the world, and not in the other. In two iterations a signal also reaches the first as it goes back."""
+
+    def recover(sync):
+        if RANK == 0 and next(recoveries) == iteration - 2 < 2:
+            raise Preempted
+        usual(sync)
+
+    usual = braid.torch.Sync._recover
     members = [range(WORLD), [0, WORLD - 1], range(WORLD - 1)]
     groups, model = [dist.new_group(list(ranks)) for ranks in members], wrap(network(), "ddp")
     optimizer, calls = torch.optim.SGD(model.parameters(), lr=0.1), [0, 0, 1, 1, 2, 2]
     for iteration in range(len(calls)):
-        signalled = LAST
+        signalled, recoveries = LAST, itertools.count()
         while True:
             try:
                 optimizer.zero_grad()
@@ -377,7 +384,8 @@ def a_signal_sends_back_whichever_group_the_others_are_in():
                     if signalled and number == iteration:
                         raise Preempted
                     if RANK in members[which]:
-                        dist.all_reduce(total := torch.tensor([number]), group=groups[which])
+                        with mock.patch.object(braid.torch.Sync, "_recover", recover):
+                            dist.all_reduce(total := torch.tensor([number]), group=groups[which])
                         assert total == number * len(members[which])
                 value.backward()
                 break

@@ -63,11 +63,18 @@ class Script:
 
     Attributes:
         times_back: How often a signal has sent every group back.
+        to_abort: The groups in which this rank has yet to abort a step for the last.
+        to_hear: Those in which it has, and has yet to hear the outcome.
     """
 
     def __init__(self) -> None:
+        self._forget()
+
+    def _forget(self) -> None:
         self.syncs: weakref.WeakSet[Sync] = weakref.WeakSet()
         self.times_back = 0
+        self.to_abort: list[Sync] = []
+        self.to_hear: list[Sync] = []
         self._whole = _Doings()
         self._parts: weakref.WeakKeyDictionary[Sync, _Doings] = weakref.WeakKeyDictionary()
         self._retry: _Retry | None = None
@@ -77,6 +84,19 @@ class Script:
     @classmethod
     def of(cls, thread: threading.Thread) -> Script:
         return _scripts.get(thread) or _scripts.setdefault(thread, cls())
+
+    def leave(self, sync: Sync) -> None:
+        """The next world may have ranks that were launched anew, and have done nothing."""
+        self.syncs.discard(sync)
+        self.to_abort, self.to_hear = ([other for other in syncs if other is not sync] for syncs in (self.to_abort, self.to_hear))
+        if not self.syncs:
+            self._forget()
+
+    def go_back(self, nth: int, sync: Sync) -> None:
+        """This group has its abort: for the signal of that number, or with 0 for any other reason."""
+        self.to_hear = [other for other in self.to_hear if other is not sync]
+        if nth > self.times_back:
+            self.times_back, self.to_abort = nth, [other for other in list(self.syncs) if other is not sync]
 
     def is_between_calls(self, sync: Sync) -> bool:
         """Whether it trains a model, and has made a lone call, on any group, that it would repeat if it began the iteration again."""

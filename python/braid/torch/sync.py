@@ -304,14 +304,15 @@ class Sync:
         """
         self._callbacks().wait()
         self._in_forward = None
+        self._send_groups_back()
         if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
             self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
         if not self.job.elastic and self._is_interrupted(by_exception):
-            if not self.is_partial and not self._has_news_of_failure():
-                self._send_groups_back(self.script.times_back + 1, also=[self])
-            else:
-                self.begin()  # and abort it, or this site alone would go back
+            is_first = not self.is_partial and not self._has_news_of_failure()
+            self.begin()  # and abort it, or this site alone would go back
+            if is_first:
+                self._go_back_first()
         self._end_open(abort="interrupted")
         is_news = self._last is not None and self._last.round == self._round
         if self._doubted is None and (is_news or not self._can_go_on()):
@@ -337,7 +338,7 @@ class Sync:
     def close(self, wait: bool = True) -> None:
         """Leave the job, and end the threads. With ``wait``, steps that have been ended run their course first."""
         atexit.unregister(self._exit)
-        self.script.syncs.discard(self)
+        self.script.leave(self)
         if wait:
             self._callbacks().wait()
         if wait and self._of_forward:
@@ -360,21 +361,34 @@ class Sync:
         last = self._last
         return last is not None and last.round == self._round and (last.failing if last is self._open else not self.has_committed(last))
 
-    def _send_groups_back(self, nth: int, also: Sequence[Sync] = ()) -> None:
-        """Abort the next step of this thread's other groups. All are begun before any is waited for, as ranks hear in different ones."""
-        users = None, self._calling_thread()
-        others = [sync for sync in list(self.script.syncs) if sync is not self and sync._user in users and not sync.job.rejoin and sync._can_go_on()]
+    def _go_back_first(self) -> None:
+        @uninterrupted
+        def abort_own() -> None:
+            self.script.go_back(self.script.times_back + 1, self)
+            self._end_open(abort=f"{_GO_BACK}{self.script.times_back}")
+
+        abort_own()
+        self._send_groups_back()
+
+    def _send_groups_back(self) -> None:
+        """Abort the next step of this thread's groups, if the script has that to do. A signal may have cut an earlier call short.
+
+        All are begun before any is waited for, as ranks hear in different ones.
+        """
+        script, users = self.script, (None, self._calling_thread())
 
         @uninterrupted
         def abort_all() -> None:
-            self.script.times_back = nth
-            for sync in (*also, *others):
+            due, script.to_abort = script.to_abort, []
+            for sync in [sync for sync in due if sync._user in users and not sync.job.rejoin and sync._can_go_on()]:
                 sync._in_forward = None
                 sync._begin()
-                sync._end_open(abort=f"{_GO_BACK}{nth}")
+                sync._end_open(abort=f"{_GO_BACK}{script.times_back}")
+                script.to_hear.append(sync)
 
-        abort_all()
-        for sync in others:
+        if script.to_abort:
+            abort_all()
+        for sync in list(script.to_hear):
             with suppress(BraidError):  # one that is final is raised again by the group's next call
                 sync.commit()
 
@@ -523,8 +537,8 @@ class Sync:
             self._next_round()
             if self._doubted is None:
                 self._recover()
-            if _times_back(failed.error) > self.script.times_back:
-                self._send_groups_back(_times_back(failed.error))
+            if self.script.to_abort:
+                self._send_groups_back()
             if isinstance(failed.error, AbortedError) and (code := _compat.unresumable_caller()):
                 raise self._pipeline.give_up(f"a step has aborted inside {code}, which cannot be tried again", failed.error) from failed.error
         if self.no_retry and isinstance(failed.error, StepError):
@@ -557,6 +571,7 @@ class Sync:
             self._doubted = first
         else:
             self._failures += 1
+        self.script.go_back(_times_back(first.error), self)
         self._unreported.clear()
         self._round += 1
 

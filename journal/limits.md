@@ -67,13 +67,13 @@ These were added later. The one on founders that restart has yet to be read by a
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).
 
-These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The second was narrowed after a reader had refuted it, and has not been read since.
+These are [the guard's](bugs/drift-that-the-guard-misses.md), under DDP. The second is in the words of an independent reader, who refuted a wider form.
 
 - **A frozen parameter, or an embedding's row, is no longer compared at a rank whose own forward pass has changed it.** PyTorch lets a pass write there what follows from that rank's inputs, which no other rank has, and DDP never makes it
   alike again. So any value that a fault leaves there is, in another run, what the script meant to leave. The first run must stop and the second must not. Buffers were always left out for this reason.
 - **[An older checkpoint is not found before DDP's broadcast](bugs/older-checkpoint-under-ddps-broadcast.md) where the ranks hold just what a right script would have given them.** That is so if rank 0's site has loaded
-  one checkpoint more than all the others, which is how a script spreads one. It is so too for weights that PyTorch was not seen to read, unless they were loaded under one seed, or some ranks share them;
-  and for weights that were copied by hand, if the odd site is rank 0's or there is only one other. The same writes could have been of each site's own start. The sites then train one model, from the weights of rank 0.
+  or read more often than all the others, which is how a script spreads one; or if the values are not known to come from a file, and differing seeds explain them. The same writes could have been of each site's own start.
+  The sites then train one model, from the weights of rank 0.
 
 These are of streams. Nobody else has read the second.
 
@@ -82,11 +82,12 @@ These are of streams. Nobody else has read the second.
 - **A forwarded connection that was closed with full buffers is reset once its own kernel gives up, if its program is on another machine or in another network namespace,** or behind 4,096 other connections or 1 GiB of such data.
   Its end waits behind its data, so it looks like an open connection whose program is blocked. To keep the first alive the forwarder must keep reading, and for the second that takes memory without a bound. The far program gets a reset, as on a direct connection.
 
-And these are of [a signal at one rank](bugs/one-rank-begins-again.md). Nobody else has read them.
+And these are of [a signal at one rank](bugs/one-rank-begins-again.md). An independent reader agreed with the first, and with the second for lone calls.
 
 - **A `settle()` that only some ranks call, amid an iteration and outside any handler, aborts a step though they wanted only the count.** In another run they had a signal there, and the next call is the iteration's first again.
   Every rank has made the same calls in both, and the second must not commit. It is the same if the update was skipped, and the next call begins another iteration.
-- **A script that goes back at one rank, against the count and with no `settle()` in its handler, is not found if it calls `settle()` just where all the others do, or nowhere.** It makes the very calls of a right script that has gone on.
+- **A script that goes back at one rank, against the count and with no `settle()` in its handler, is not found if it calls `settle()` just where all the others do, or nowhere,** and repeats only lone calls,
+  or a pass before which every rank clears its gradients anyway. It makes the very calls of a right script that has gone on.
 
 ## Not a broken promise
 

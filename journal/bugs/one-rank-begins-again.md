@@ -18,11 +18,12 @@ could be a repeat has one more operation, and so commits only if every rank has 
 
 A third check broke that with a second group. The others were waiting there, did not hear of the world's abort, and summed their call with the repeated one. So a handler's `settle()` aborts a step of every group, and each rank that hears
 does the same, once for each signal, whose number is in the abort's reason. If a signal of its own cuts that short, its `settle()` finishes it. It also found that calls which only some ranks had made, as in a validation, made those alone show a `settle()` that all had called. Only what all of a group's ranks have done counts now.
+And an independent reader of the limits saw that places which differed were let pass if no rank had called `settle()`. Ranks that hold the same parameters must now always agree on when they last cleared all their gradients.
 
-**Cost.** One more small call in each reduced pass, a second hook on each of DDP's parameters, and a look at the gradients as a pass begins. A signal costs each group a step. The rank that went back may be told of the abort too. A signal that is handled
+**Cost.** One more small call in each reduced pass, a second hook on each of DDP's parameters, and a look at the gradients as a pass begins. A signal costs each group a step. A script in which only some ranks come to a pass with no gradients is stopped. The rank that went back may be told of the abort too. A signal that is handled
 between the last `backward()` and the update, or after a lone call that follows it, aborts one step of the others'. So does `settle()` between the passes of a join. And a script in which only some ranks call it for the count,
 amid an iteration or after a skipped update, [gets `AbortedError`](../limits.md#beyond-any-fix), which says why at those ranks.
 
-**Test.** The first eight cases of `place_ranks.py`, and `a_signal_sends_back_whichever_group_the_others_are_in`; `all_may_settle_after_calls_that_only_some_have_made` in `retry_ranks.py`; `test_a_lone_call_that_is_repeated_after_a_late_settle_aborts`.
+**Test.** The first nine cases of `place_ranks.py`, and `a_signal_sends_back_whichever_group_the_others_are_in`; `all_may_settle_after_calls_that_only_some_have_made` in `retry_ranks.py`; `test_a_lone_call_that_is_repeated_after_a_late_settle_aborts`.
 
 **Found by** three independent attempts to break [the first fix](failure-in-mid-pass.md) and its successors; the lone calls before a first pass, by its author, on reading.

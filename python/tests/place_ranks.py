@@ -28,7 +28,7 @@ from torch.utils.checkpoint import checkpoint
 
 import braid
 import braid.torch
-from braid.torch import _compat, _guard, _outcomes, _site, fsdp
+from braid.torch import _compat, _guard, _loaded, _outcomes, _site, fsdp
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -147,6 +147,22 @@ def a_rank_that_begins_again_is_found_whatever_its_gradients():
                 loss(model, 0).backward()
         for _ in range(1 + len(way)):  # or the same abort at the same place would lose the job
             dist.barrier()
+
+
+def a_rank_that_begins_again_without_settle_is_found():
+    for kind in ("ddp", "hsdp"):
+        model = wrap(network(), kind)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+        loss(model, 0).backward()
+        if LAST:
+            optimizer.zero_grad()
+        with pytest.raises(braid.AbortedError, match="begun its iteration again"):
+            loss(model, 1 - LAST).backward()
+        optimizer.zero_grad()
+        for batch in range(2):
+            loss(model, batch).backward()
+        optimizer.step()
+        check(optimizer, 1, 2)
 
 
 def a_lone_call_is_repeated_where_gradients_are_always_cleared():
@@ -564,6 +580,18 @@ def an_older_checkpoint_is_found_before_the_broadcast():
     for without in (0, WORLD - 1):
         with pytest.raises(braid.DivergedError):
             start_from(lambda model: RANK == without or plainly(model, 1))
+
+
+def copies_by_hand_are_compared_with_that_of_rank_0():
+    def start_afresh(*loads):
+        with mock.patch.dict(_loaded._samples_read, clear=True), mock.patch.dict(_loaded._files_read, clear=True):
+            start_from(*loads)
+
+    for iteration in (RANK, RANK == 0):
+        with pytest.raises(braid.DivergedError, match="0.weight at west, north"):
+            start_afresh(lambda model: by_hand(model, iteration))
+    start_afresh(lambda model: by_hand(model, 0), lambda model: RANK or by_hand(model, 1))
+    start_afresh(lambda model: by_hand(model, 0), lambda model: saved(1) if RANK else by_hand(model, 1))
 
 
 def what_the_broadcast_is_for_still_works():

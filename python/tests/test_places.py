@@ -15,6 +15,7 @@ CASES = {
     "places": [
         "a_rank_that_begins_again_takes_all_back",
         "a_rank_that_begins_again_is_found_whatever_its_gradients",
+        "a_rank_that_begins_again_without_settle_is_found",
         "a_step_that_one_rank_repeats_is_never_summed",
         "one_rank_that_settles_in_every_try_is_told_why",
         "a_signal_during_the_last_commit_leaves_the_update",
@@ -36,6 +37,7 @@ CASES = {
         "the_guard_is_back_after_an_uneven_join",
         "a_pipeline_of_ddp_is_guarded",
         "an_older_checkpoint_is_found_before_the_broadcast",
+        "copies_by_hand_are_compared_with_that_of_rank_0",
         "what_the_broadcast_is_for_still_works",
         "callbacks_keep_their_place_among_the_calls",
         "a_failure_reaches_whoever_polls_or_chains",

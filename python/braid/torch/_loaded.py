@@ -4,6 +4,7 @@ That broadcast would hide a site that resumed from an older checkpoint. But it i
 rank gets one model, and how one that reads a checkpoint only at rank 0 spreads it. So weights may differ before it, unless:
 
     ranks have loaded a parameter as often as any has, and not with the value that rank 0 has;
+    ranks have read as many files, and copied it by hand from the same one of them, and not with the value that rank 0 has;
     of the sites other than rank 0's, some have loaded it more often than others;
     or those sites differ from each other in one that the script may have copied from a file by hand.
 
@@ -15,6 +16,7 @@ from __future__ import annotations
 import functools
 import itertools
 import weakref
+from collections import Counter
 from contextlib import contextmanager, suppress
 from typing import Any, Iterator, Mapping, NamedTuple, Sequence
 
@@ -33,6 +35,7 @@ Slot = tuple[torch.nn.Module, str]  # of a parameter. A weak reference to the te
 _BITS = 48  # of a digest. A count goes above them
 _MASK, _MOST_LOADS = (1 << _BITS) - 1, 1 << 14
 _SAMPLE, _MOST_SAMPLES = 16, 1 << 16  # elements of a tensor, and tensors: a data set may be read in the same way
+_MOST_FILES = 127  # two such counts fit where a load's does
 _UNTOUCHED = 623, 1 << 31  # the position and the first word of NumPy's generator, until it is seeded or drawn from
 _ADVICE = "DDP was about to overwrite that with the weights of rank 0: resume every site from the same checkpoint, or set BRAID_GUARD=0"
 
@@ -49,7 +52,8 @@ _loads = WeakIdKeyDictionary()  # by module, and then by name
 # The storages that state_dict() has handed out, each with its module, its name there, and that module's loads.
 _owners: weakref.WeakKeyDictionary[Any, tuple[weakref.ref[torch.nn.Module], str, dict[str, _Load]]] = weakref.WeakKeyDictionary()
 _from_files: weakref.WeakSet[Any] = weakref.WeakSet()  # storages
-_samples_read: set[int | None] = set()
+_samples_read: dict[int | None, int] = {}  # each with the number of its file, among those that held a tensor of its shape
+_files_read: Counter[torch.Size] = Counter()  # by such a shape
 
 
 @functools.cache
@@ -69,10 +73,21 @@ def _digest(value: Any) -> int:
 
 
 def _note_file(content: list[Any]) -> None:
+    shapes = set()
     for tensor in filter(_is_plain, content):
         _from_files.add(tensor.untyped_storage())
-        if len(_samples_read) < _MOST_SAMPLES:
-            _samples_read.update({_sample(tensor)} - {None})
+        if len(_samples_read) < _MOST_SAMPLES and (sample := _sample(tensor)) is not None:
+            _samples_read[sample] = _files_read[tensor.shape] + 1
+            shapes.add(tensor.shape)
+    _files_read.update(shapes)
+
+
+def _copy_of_a_file(parameter: Tensor) -> tuple[int, int]:
+    """Which of how many files it seems to be from, and its sample; or zeros. One of a single value may always have had that."""
+    sample = _sample(parameter) if _samples_read and _is_plain(parameter) else None
+    if sample not in _samples_read or bool((parameter == parameter.flatten()[0]).all()):
+        return 0, 0
+    return min(_files_read[parameter.shape], _MOST_FILES) * (_MOST_FILES + 1) + min(_samples_read[sample], _MOST_FILES), sample & _MASK
 
 
 def _sample(tensor: Tensor) -> int | None:
@@ -175,6 +190,7 @@ class _Row(NamedTuple):
     from_files: _Range
     seeds: _Range  # as of the load, if it has one, or else as of the wrapping
     held: _Range
+    copied: _Range  # see _copy_of_a_file
     may_be_read: _Range  # only its count
 
 
@@ -188,6 +204,7 @@ class Start:
         self._seed = _seed()
         self._held = {id(parameter): _digest(parameter) for parameter in model.parameters() if parameter.requires_grad}
         self._read = {id(parameter) for parameter in model.parameters() if parameter.requires_grad and _is_from_a_file(parameter)}
+        self._copied = {id(parameter): _copy_of_a_file(parameter) for parameter in model.parameters() if parameter.requires_grad}
         self._loads = {id(own_parameters(module).get(name)): load for module in model.modules() for name, load in _loads.pop(module, {}).items()}
 
     def compare(self, group: Any, parameters: Sequence[tuple[str, Tensor]]) -> None:
@@ -208,7 +225,7 @@ class Start:
         load = self._loads.get(id(parameter), _Load())
         seed = (self._seed if load.seed is None else load.seed) & _MASK
         given = (load.count, load.digest), (load.count * (load.seed is None), load.digest), (1, seed), (1, self._held.get(id(parameter), 0))
-        return [_Range.to_send(*pair) for pair in (*given, (int(id(parameter) in self._read), 0))]
+        return [_Range.to_send(*pair) for pair in (*given, self._copied.get(id(parameter), (0, 0)), (int(id(parameter) in self._read), 0))]
 
 
 def _odd_sites(root: _Row, rows: dict[str, _Row], sizes: dict[str, int]) -> list[str]:
@@ -228,6 +245,9 @@ def _odd_sites(root: _Row, rows: dict[str, _Row], sizes: dict[str, int]) -> list
     if is_drawn and not is_no_chance(loads):
         loads = {site: row.from_files for site, row in rows.items()}
     if odd := [site for site, load in loads.items() if load.count == most > 0 and load.digests != wanted]:
+        return odd
+    by_hand_alike = {site: row.copied for site, row in rows.items() if not most and row.copied.count == root.copied.count > 0}
+    if odd := [site for site, copied in by_hand_alike.items() if copied.digests != root.copied.digests]:
         return odd
     others = dict(list(rows.items())[1:])
     unlike = [site for site, row in others.items() if row.held.digests != root.held.digests]

@@ -134,18 +134,24 @@ class Place:
             int(moved) if not compared and (self._teams or moved or is_suspect) else None,
         )
         suspect = torch.tensor([self._sync.job.rank if is_suspect else -1], device="cpu")
-        self._send(attempt, torch.cat([suspect, *(bounds_by_team(self._sync, self._teams or 1, number) for number in numbers)]))
+        held = passes[_WHOLE] if self._teams else None
+        self._send(attempt, torch.cat([suspect, *(bounds_by_team(self._sync, self._teams or 1, number) for number in (held, *numbers))]))
         self._sync.script.note_comparison(self._sync)
 
     def _send(self, attempt: Attempt, summary: Tensor) -> None:
-        """Scripts whose ranks clear or update in ways of their own are left alone, unless some rank has had a setback."""
+        """Scripts whose ranks clear or update in ways of their own are left alone, unless some rank has had a setback.
+
+        But not if only some have cleared all their gradients, as one does that begins again without settle().
+        """
         sites = self._sync.job.sites
 
         def check(total: Tensor) -> list[Tensor]:
-            if total[0] >= 0 and total[1:].view(-1, 2).sum(1).any():
+            differences = total[1:].view(-1, 2).sum(1)
+            if differences[: self._teams].any() or (total[0] >= 0 and differences.any()):
                 attempt.discordant, self._has_differed = self._has_differed, True  # beginning again has not helped
-                site = sites[int(total[0])]
-                raise AbortedError(f"step aborted: a rank, perhaps at {site}, has begun its iteration again, so all must", site=site, cause="mismatch")
+                site = sites[int(total[0])] if total[0] >= 0 else ""
+                who = f"a rank, perhaps at {site}," if site else "some rank has cleared its gradients alone, as if it"
+                raise AbortedError(f"step aborted: {who} has begun its iteration again, so all must", site=site, cause="mismatch")
             return []
 
         self._sync.finish_with_backward(self._sync.start(_collectives.all_reduce([summary], "max").then("place", [], check)))

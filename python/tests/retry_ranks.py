@@ -307,6 +307,11 @@ def forward_passes_do_not_pile_up():
     for _ in range(5):
         model(mine())
     assert commits() == before + 4
+    model = DistributedDataParallel(Network("buffers"), find_unused_parameters=True)
+    before = commits()
+    for _ in range(5):
+        model(mine())
+    assert commits() == before + 5
 
 
 def one_rank_may_validate_alone():
@@ -719,6 +724,7 @@ def a_death_after_a_goodbye_loses_a_new_group():
     """The last rank is no member, and its goodbye spoils nothing."""
     if LAST:
         return
+    agents_are_old = time.monotonic() + 10  # a new one waits so long for the ranks of the last to come back
     while not dist.group.WORLD.sync.job._who_has_gone(1):
         time.sleep(0.02)
     time.sleep(1.5 * RANK)
@@ -726,8 +732,11 @@ def a_death_after_a_goodbye_loses_a_new_group():
         dist.barrier(dist.new_group([0, 1]))
     if RANK == 1:
         os._exit(0)
-    with pytest.raises(braid.JobLostError, match="west/0 has gone"):
+    time.sleep(max(0, agents_are_old - time.monotonic()))
+    began = time.monotonic()
+    with mock.patch("braid.torch._layout._LAST_JOIN", 0.5), pytest.raises(braid.JobLostError, match="west/0 has gone"):
         dist.new_group([0, 1], timeout=timedelta(seconds=90))
+    assert time.monotonic() - began < 4
 
 
 def another_threads_first_call_loses_the_job():

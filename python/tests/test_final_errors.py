@@ -98,16 +98,17 @@ def test_a_death_just_after_the_meeting_is_told(lab, tmp_path):
 def test_a_death_before_a_new_group_is_told(lab, tmp_path):
     script = tmp_path / "dies.py"
     script.write_text(
-        "import os, sys, torch.distributed as dist, braid.torch\n"
-        "sys.excepthook = lambda kind, error, trace: os._exit(7 if kind is braid.JobLostError and 'north/0 died' in str(error) else 1)\n"
+        "import os, sys, time, torch.distributed as dist, braid.torch\n"
         "dist.init_process_group('braid', store=dist.HashStore(), rank=0, world_size=1)\n"
+        "end = time.monotonic() + 5\n"
+        "sys.excepthook = lambda kind, error, trace: os._exit(7 if kind is braid.JobLostError and 'north/0 died' in str(error) and time.monotonic() < end else 1)\n"
         "os._exit(9) if os.environ['BRAID_SITE'] == 'north' else dist.new_group()\n"
     )
     env = {"BRAID_JOB": tmp_path.name, "BRAID_SITES": "east,north", "PYTHONPATH": PYTHON}
     survivor, dead = [lab.start(site, 0, [sys.executable, script], env) for site in ("east", "north")]
     try:
         eventually(lambda: dead.poll() == 9)
-        assert survivor.wait(PATIENT) == 7  # the timeout is half an hour, and gives another error
+        assert survivor.wait(PATIENT) == 7
     finally:
         survivor.terminate()
 

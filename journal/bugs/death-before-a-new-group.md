@@ -12,7 +12,7 @@ The first call from another thread, as by `dcp.async_save`, joins a job too, and
 **Open.** The agents announce only the world's first departure, so a death after an outsider's goodbye is not heard of, if no agent is left there to refuse a dial. Having each death abort a step of its own was tried, and passes the test. It was taken out: at the end of a run that
 step may have no majority left, and the dead rank's agent would wait for one.
 
-**Cost.** One more field in the agent's protocol, and `Job.LastAbort` in Go.
+**Cost.** A death is told after about 3 s; after 5 s if only a dial shows it, and up to 10 s more where the agent has just started. One more field in the agent's protocol, and `Job.LastAbort` in Go.
 
 **Test.** `test_a_death_before_a_new_group_is_told`, `test_a_death_before_another_threads_first_call_is_told`, `test_a_member_that_leaves_before_a_new_group_is_not_waited_for`, `test_a_death_after_a_goodbye_is_told`; `test_a_death_after_a_goodbye_is_told_though_its_agent_ends`, expected to fail.
 

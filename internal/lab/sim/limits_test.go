@@ -79,6 +79,7 @@ func (s *script) restartAll(machines ...*machine) {
 
 // The spare's endpoint can say that it knows of no later round.
 func TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost(t *testing.T) {
+	skipIfShort(t)
 	for _, site := range []mesh.Site{0, 2} {
 		s, j := besideIdleHost(t, site)
 		s.restartAll(s.hostAt[0][0], s.hostAt[1][0])

@@ -261,6 +261,18 @@ func TestADialIsKnownToWaitForAHostThatEndedBeforeTheyMet(t *testing.T) {
 	}
 }
 
+func TestAWillIsReadAtOnce(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		o := newOverlay(t, 3)
+		step, wills := o.bequeath(collective.JobConfig{MinSites: minSites, Patience: time.Hour})
+		o.sites[2].Access.Table[0].Wills = wills
+		o.wait(time.Second)
+		if outcome, _ := step.Outcome(); !outcome.Committed {
+			t.Errorf("min sites %d: after a second the outcome is %+v", minSites, outcome)
+		}
+	}
+}
+
 func TestAWillIsReadBeforeNewsOfRestartsCanLoseTheJob(t *testing.T) {
 	o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", Patience: time.Hour, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
 	step, wills := o.bequeath(collective.JobConfig{Patience: time.Hour})

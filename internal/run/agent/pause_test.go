@@ -132,19 +132,29 @@ func TestAnAgentThatHasHandedItsRanksOverLeavesItsSuccessorMostOfTheirTime(t *te
 }
 
 func TestAJobThatIsJoinedAsItsAgentBeginsToStopIsHandedOverOrLeftToTheNext(t *testing.T) {
-	for _, joinErr := range []error{nil, context.Canceled} {
-		a, spec := idleAgent(t), jobSpec{LocalSize: 1, Follows: true}
-		j := newJob(t.Context(), spec, braid.Addr{}, quiet)
-		a.jobs[""] = j
-		context.AfterFunc(j.joining, func() {
-			j.joinErr = joinErr
-			close(j.joined)
-		})
-		a.handOver()
-		later := newJob(t.Context(), spec, braid.Addr{}, quiet)
-		close(later.joined)
-		if a.isTooLateFor(spec, j) != (joinErr != nil) || !a.isTooLateFor(spec, later) {
-			t.Errorf("if the join ends with %v, ranks get neither a ticket nor word to join again", joinErr)
+	e := onlyHost(t)
+	for _, spec := range []jobSpec{{LocalSize: 1, Follows: true}, {LocalSize: 1, Outlasts: true, Ticket: &ticket{Outcomes: 7}}} {
+		for _, joinErr := range []error{nil, context.Canceled} {
+			a, sockets := idleAgent(t), socketPair(t, unix.SOCK_SEQPACKET)
+			j, r := newJob(t.Context(), spec, e.Addr(), quiet), &rank{agent: a, conn: sockets[0], ctx: t.Context()}
+			a.endpoint, a.jobs[""], j.agent = e, j, a
+			j.lib = must(e.Join(t.Context(), braid.JobConfig{Name: fmt.Sprint(spec.Follows, joinErr)}))
+			context.AfterFunc(j.joining, func() {
+				j.joinErr = joinErr
+				close(j.joined)
+				j.seat(r)
+				r.welcomed.Store(true)
+			})
+			a.handOver()
+			later := newJob(t.Context(), spec, e.Addr(), quiet)
+			close(later.joined)
+			sockets[0].Close()
+			var last reply
+			_ = json.Unmarshal(must(io.ReadAll(sockets[1])), &last) // it may have been told nothing
+			ticketed := last.Ticket != nil && last.Ticket.Outcomes == 7
+			if a.isTooLateFor(spec, j) != (joinErr != nil) || !a.isTooLateFor(spec, later) || ticketed != (spec.Outlasts && joinErr == nil) {
+				t.Errorf("if the join of %+v ends with %v, ranks get neither a ticket nor word to join again", spec, joinErr)
+			}
 		}
 	}
 }

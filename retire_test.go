@@ -63,3 +63,34 @@ func TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostWhoseFirstHasCrashedLeavesAWillForASiteThatIsAway(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		onStage(t, 3, 2, func(s *stage) {
+			hosts := []*actor{s.boot(0, 0), s.boot(0, 1), s.boot(1, 0), s.boot(1, 1), s.boot(2, 0), s.boot(2, 1)}
+			jobs, _ := s.joinAll(JobConfig{Name: "run", MinSites: minSites, Patience: time.Hour}, hosts...)
+			var steps []*Step
+			for _, job := range jobs {
+				step, _ := job.Begin(s.Context())
+				steps = append(steps, step)
+			}
+			steps[4].Seal()
+			steps[5].Seal()
+			time.Sleep(time.Second)
+			s.split(2)
+			together(4, func(i int) { _ = steps[i].Commit(s.Context()) })
+			hosts[0].kill()
+			hosts[2].kill()
+			jobs[1].Close()
+			var wills []mesh.Will
+			hosts[1].driver.Do(func(now time.Time) {
+				hosts[1].core.Access.Table[2].Age = mesh.NeverHeard
+				wills = hosts[1].core.Collectives.Wills(now)
+			})
+			hosts[4].driver.Do(func(time.Time) { hosts[4].core.Access.Table[0].Wills = wills })
+			if err := steps[4].Resolve(s.within(time.Minute)); err != nil {
+				t.Errorf("min sites %d: %v", minSites, err)
+			}
+		})
+	}
+}

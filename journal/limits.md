@@ -27,7 +27,7 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
 
 - **A host in doubt is never told if every other process has crashed.** The outcome is then in no memory, and a host that has voted sees the same whichever it was. An agent that can [stays](bugs/agent-ends-too-soon.md).
   It is the same if the others ended, at their callers' wish, while they could reach no relay; or if every relay that heard of their [will](bugs/elastic-doubt-outlasts-the-endpoints.md) has restarted with no other in reach that had it.
-  And since a silent host may return at any time, a relay of finite memory must drop some will that is still wanted: ours do after a week, or 256 newer ones. (These two sentences have yet to be read by anyone else.)
+  And since a silent host may return at any time, a relay of finite memory must drop some will that is still wanted: ours do after 256 newer ones.
 - **A fixed job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
 - **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.

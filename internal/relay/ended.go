@@ -15,8 +15,6 @@ const (
 	unlistTime = 10 * time.Second
 	// endingsOfHost bounds one host's, so that a crash loop hides no other's. Its first and its last are kept.
 	endingsOfHost = 16
-	// willLife is far longer than any outage that a caller would wait out.
-	willLife = 7 * 24 * time.Hour
 	// mostWills is how many a relay keeps, of the latest. Each row's worth is shown for willTurn, so a host sees all in a minute.
 	mostWills, willTurn = 32 * mesh.MaxWills, 2 * time.Second
 )
@@ -63,13 +61,13 @@ func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }
 // KeepWill records what a host has left, for other hosts to read in the site's row.
 func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
 	will.Kept = minutes(now)
-	r.copyWills(now, []mesh.Will{will})
+	r.copyWills([]mesh.Will{will})
 }
 
-func (r *Relay) copyWills(now time.Time, wills []mesh.Will) {
+func (r *Relay) copyWills(wills []mesh.Will) {
 	s := &r.site
 	for _, w := range wills {
-		if expired(now, w) || slices.ContainsFunc(s.wills, func(kept mesh.Will) bool { return kept.Seal == w.Seal }) {
+		if slices.ContainsFunc(s.wills, func(kept mesh.Will) bool { return kept.Seal == w.Seal }) {
 			continue
 		}
 		at, _ := slices.BinarySearchFunc(s.wills, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
@@ -78,15 +76,12 @@ func (r *Relay) copyWills(now time.Time, wills []mesh.Will) {
 	}
 }
 
-func expired(now time.Time, w mesh.Will) bool { return w.Kept < minutes(now.Add(-willLife)) }
-
 // wills returns those whose turn it is to be reported. Every relay keeps what any site's row has had, so they last while one of those relays does.
 func (r *Relay) wills(now time.Time) []mesh.Will {
 	s := &r.site
 	for i := range s.rows {
-		r.copyWills(now, s.rows[i].Wills)
+		r.copyWills(s.rows[i].Wills)
 	}
-	s.wills = slices.DeleteFunc(s.wills, func(w mesh.Will) bool { return expired(now, w) })
 	turns := slices.Collect(slices.Chunk(s.wills, mesh.MaxWills))
 	if len(turns) == 0 {
 		return nil

@@ -201,7 +201,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Relays = append(row.Relays, uint8(id))
 			row.Hosts.AddAll(report.Row.Hosts)
 			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
-			r.copyWills(now, report.Row.Wills)
+			r.copyWills(report.Row.Wills)
 			row.Seats |= report.Row.Seats
 			row.Sent.Add(report.Row.Sent)
 		}

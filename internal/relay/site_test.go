@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
@@ -72,5 +73,23 @@ func TestALaneThatHasFailedIsStillAvoidedWithItsNextPartner(t *testing.T) {
 	o.checkAiling(r.now)
 	if !o.status().Ailing {
 		t.Error("it is trusted at once")
+	}
+}
+
+func TestAWillIsKeptHoweverLongItsHeirIsAway(t *testing.T) {
+	r, now := new(Relay), time.Unix(1e9, 0)
+	r.KeepWill(now, mesh.Will{Seal: 7})
+	if wills := r.wills(now.AddDate(1, 0, 0)); len(wills) != 1 {
+		t.Errorf("a year later it has %v", wills)
+	}
+}
+
+func TestADeathIsStillToldAfterALongOutage(t *testing.T) {
+	known.Issue(t, "death-that-no-relay-saw", "has forgotten")
+	r, now := new(Relay), time.Unix(1e9, 0)
+	r.site.rows, r.site.written = make(mesh.Table, 1), make([]time.Time, 1)
+	r.HostEnded(now, mesh.Ended{Process: 7})
+	if len(r.ended(now.Add(time.Hour))) == 0 {
+		t.Error("the relay has forgotten it")
 	}
 }

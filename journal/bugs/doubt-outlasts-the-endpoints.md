@@ -11,7 +11,7 @@ When its links return, `Resolve` waits for ever.
 from which each of them copies it. (At first only two had it, which an upgrade would have wiped.)
 A host of that view takes it as it would the author's own message. A relay that damages one breaks the hash. [Elastic jobs came later](elastic-doubt-outlasts-the-endpoints.md).
 
-**Cost.** A change of protocol: about 15 bytes in a row for each will, of which a row has at most eight, for a week. An abort that is learnt so has its site and cause, but no particulars.
+**Cost.** A change of protocol: about 15 bytes in a row for each will, of which a row has at most eight. An abort that is learnt so has its site and cause, and its particulars only if some host still answers.
 
 **Test.** `test_a_site_hears_of_the_last_step_from_the_relays_of_agents_that_gave_up` in `python/tests/test_last_step.py`; `TestAWillEndsADoubtUnlessItIsDamaged` in `internal/host/endpoint`;
 `TestAWillOutlastsARollingRestartOfItsRelays` in `internal/lab/sim`.

@@ -134,12 +134,15 @@ func (e *Engine) Wills(now time.Time) (wills []mesh.Will) {
 	return wills
 }
 
+// wills goes by who is away at a host that is not its site's first. It hears nothing of other sites, and the first may have crashed.
 func (j *Job) wills(now time.Time) []mesh.Will {
-	e := j.engine
+	e, self := j.engine, j.engine.transport.Self()
+	away := func(h mesh.Host) bool { return h.Site != self.Site && e.knows(h) && e.transport.Away(now, h) }
 	if j.elastic != nil { // a site that was left out is not waited for, but may be in doubt all the same
-		return j.elastic.ledger.Wills(func(h mesh.Host) bool { return !e.knows(h) || e.transport.Ended(now, h) })
+		return j.elastic.ledger.Wills(func(h mesh.Host) bool { return !e.knows(h) || e.transport.Ended(now, h) }, away)
 	}
-	if j.owes() {
+	plain := j.joined && j.cfg.Hosts[j.rank][0] != self
+	if j.owes() || (plain && slices.ContainsFunc(j.cfg.Hosts, func(site []mesh.Host) bool { return away(site[0]) })) {
 		return []mesh.Will{j.ledger.(*commit.Member).Will()}
 	}
 	return nil

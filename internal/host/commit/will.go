@@ -74,12 +74,12 @@ const (
 func heirOf(job, seat uint64, f fate) uint64 { return mix(mix(job, seat), uint64(f)) }
 
 // Wills returns one for each seat, present or last, whose hosts may be in it and behind. Those that have ended need none.
-func (e *Elastic) Wills(ended func(mesh.Host) bool) (wills []mesh.Will) {
+func (e *Elastic) Wills(ended, away func(mesh.Host) bool) (wills []mesh.Will) {
 	r := &e.record
 	lags := func(hosts []mesh.Host, seat, next uint64) bool {
 		far, plain := hosts[0].Site != e.cfg.Self.Site, e.delegate == nil
 		if far && plain { // it hears nothing of other sites
-			return false
+			return away(hosts[0])
 		}
 		if far || plain {
 			hosts = hosts[:1]

@@ -87,3 +87,12 @@ Another check ran on 8f07af8, with most of the fixes.
 
 It called P3, P5, P7, P9, P32, P41, P42 and P48 broken, by the README's known issues; 16 held, 36 held in part, and 9 were not checked.
 `revoked_connections` passes as an adapted copy, and `allocator_deadlock` [on a GPU](bugs/nccl-from-three-threads.md). There the README's script and its elastic form reached the same loss as on CPUs, to six places.
+
+A last tester attacked the fixes of e1b00dc, and found six bugs. [Two were wrong sums](bugs/signal-beside-a-model-on-a-part.md), and are now errors. **The other four end a run with an error, and have neither a fix nor a test:**
+
+- A signal in DDP's first iteration, before one rank's `backward()`, loses the job as out of phase. Probably only the other ranks reorder their buckets.
+- Rank 0 validates alone, with BatchNorm and accumulation, and times out there after two iterations in a row. The broadcasts then mismatch.
+- With two groups, a signal that ends a stall which has already timed out leaves the ranks one abort apart, since that abort does not carry the reason to go back. So does `settle()` on the world between two passes of a model on a second group.
+- Two sites, and an outage of 13 s that begins 1.2 to 1.8 s after an agent's SIGTERM, with a timeout of 32 s. The old agent leaves after a quarter of that, and its will carries no reason, so the pause shows as an abort. Three sites are spared.
+
+The fixes to lanes and paths were only read, and those after e1b00dc have not been attacked. [An independent reader](limits.md) refuted or narrowed seven of the arguments that no fix is possible.

@@ -627,6 +627,36 @@ def a_model_beside_calls_on_the_world_is_retried():
         check(model)
 
 
+def signal_beside_a_model_on_a_part(after_forward):
+    """The rank has made a call on the world, which the ranks outside the model's group have answered. It must not make that again."""
+    group = dist.new_group([0, WORLD - 1])
+    if RANK in (0, WORLD - 1):
+        model = DistributedDataParallel(Network(), process_group=group)
+    dist.barrier()
+    if RANK == WORLD - 1:
+        with pytest.raises(braid.BraidError, match="outside this group have not failed") as caught:
+            try:
+                if after_forward:
+                    model(torch.zeros(1, next(model.parameters()).shape[1]))
+                raise KeyboardInterrupt
+            except KeyboardInterrupt:
+                braid.torch.settle(None if after_forward else group)
+            dist.barrier()
+        assert not isinstance(caught.value, braid.AbortedError)
+        Path(STORE).with_name("refused").touch()
+    while not Path(STORE).with_name("refused").exists():
+        time.sleep(0.05)
+    os._exit(0)  # the job is over
+
+
+def a_signal_after_the_forward_pass_of_a_part_repeats_no_call():
+    signal_beside_a_model_on_a_part(True)
+
+
+def a_settle_on_a_part_repeats_no_call():
+    signal_beside_a_model_on_a_part(False)
+
+
 def a_model_beside_a_group_in_the_site_is_retried():
     """With two ranks at each site."""
     braid.torch.site_group()

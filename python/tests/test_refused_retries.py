@@ -18,6 +18,11 @@ def test_a_model_beside_calls_on_the_world_is_retried(lab, tmp_path):
         pytest.fail("it was refused")
 
 
+@pytest.mark.parametrize("case", ["a_signal_after_the_forward_pass_of_a_part_repeats_no_call", "a_settle_on_a_part_repeats_no_call"])
+def test_a_signal_beside_a_model_on_part_of_the_world_repeats_no_call(lab, tmp_path, case):
+    run_ranks(lab, ["retry_ranks.py", case, tmp_path / "store"], seats(1), patience=60, env=lambda rank: {"BRAID_JOB": case})
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: retries-that-are-refused")
 def test_a_model_beside_a_group_in_the_site_is_retried(lab, tmp_path):
     case, layout = "a_model_beside_a_group_in_the_site_is_retried", {"east": [0, 1], "north": [0, 1]}

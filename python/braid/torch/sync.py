@@ -355,7 +355,7 @@ class Sync:
 
     def _is_interrupted(self, by_exception: bool) -> bool:
         in_a_model = any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
-        return in_a_model or (by_exception and not self.is_partial and self.script.is_between_calls(self))
+        return in_a_model or (by_exception and (self._has_model or not self.is_partial) and self.script.is_between_calls(self))
 
     def _has_news_of_failure(self) -> bool:
         last = self._last
@@ -389,8 +389,11 @@ class Sync:
         if script.to_abort:
             abort_all()
         for sync in list(script.to_hear):
-            with suppress(BraidError):  # one that is final is raised again by the group's next call
+            try:
                 sync.commit()
+            except BraidError:  # one that is final is raised again by the group's next call
+                if sync.no_retry == _PART_OF_THE_WORLD:  # but by then a call to others would have been repeated
+                    raise
 
     def _calling_thread(self) -> threading.Thread:
         return self._thread if in_backward() else caller()
@@ -404,13 +407,13 @@ class Sync:
         if self._completer is not None:
             self._completer.stop(STOP_TIMEOUT)
 
-    def _keep_from_outsiders(self, error: Exception | None) -> None:
-        """An iteration that is done again must repeat no call that they would have to answer, unless they go back too."""
+    def _keep_from_outsiders(self) -> None:
+        """An iteration that is done again must repeat no call that they would have to answer. Even if they go back too, that may be in a later iteration."""
         if not (self.is_partial and self._has_model):
             return
         is_unseen = any(not self.world_ranks.issuperset(ranks) for ranks in _compat.native_groups().values())
         used = [_last_message[0], *(sync._last_used for sync in list(_syncs) if sync is not self and sync._thread is self._thread)]
-        if is_unseen or not (updates() not in used or _times_back(error) or self.script.keep_to(self, self._setback.spoilt_pass)):
+        if is_unseen or not (updates() not in used or self.script.keep_to(self, self._setback.spoilt_pass)):
             self.no_retry = self.no_retry or _PART_OF_THE_WORLD
 
     def _callbacks(self) -> Callbacks:
@@ -533,7 +536,7 @@ class Sync:
             self._note_setback()
             self._end_open()
             self._wait_for_end(self._last)
-            self._keep_from_outsiders(failed.error)
+            self._keep_from_outsiders()
             self._next_round()
             if self._doubted is None:
                 self._recover()

@@ -3,6 +3,8 @@
 **Showed.** `site_left_out_near_the_end`: after a pause of 3 s a site never got the model, and raised `JobLostError`.
 `next_run_joins_the_last`: if one site was slower to exit, the others' next run joined the remains of the last, and died with it.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Members learn that their state is wanted only with a step's outcome, and took no step after the last iteration.
 
 **Fix.** `attempts(n)` ends with closing steps, which go on while a site is catching up or was lost less than 30 s ago. They are ordinary steps, so the commit protocol is as it was,

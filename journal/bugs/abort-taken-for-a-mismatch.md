@@ -2,6 +2,8 @@
 
 **Showed.** Seed 83 of the failing loops lost its job as out of phase, though every rank made the same calls.
 
+**Found by** the project's own drawn tests.
+
 **Cause.** A rank whose neighbour had failed left out its remaining operations, and asked to commit, so as not to take the blame. Its host then had a sealed step
 that lacked operations. Another site could notice that before the neighbour's abort arrived. It had only given a wrong reason, until a mismatch became final.
 

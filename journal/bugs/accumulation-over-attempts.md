@@ -2,6 +2,8 @@
 
 **Showed.** `accumulation_over_attempts`: with `step()` after every fourth attempt, one site's relaunch left the weights 41% off, alike everywhere.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A failed attempt clears the gradients, and they are no part of the state that a returning site gets.
 
 **Fix.** Such a loop is refused in its second attempt, under DDP and FSDP2, just before the first new gradient is added. The error says how to accumulate within an attempt.

@@ -2,6 +2,8 @@
 
 **Showed.** `damaging_relay`, `acks_keep_to_a_bad_relay`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A post tried another way only after unanswered hellos, and any packet from the peer cleared those. That says nothing of the way to it.
 
 **Fix.** Scouts follow posts, and a way that loses them is left: see [the rack](rack-cuts-off-its-site.md). A scout's *turn* picks other lanes at third sites, and one that is marked *elsewhere* has a lane change its partner.

@@ -3,6 +3,8 @@
 **Showed** by reading the promises, and then by planting: an adder that swaps two elements 16 apart committed a wrong sum at every site.
 So could a tiny error, any error beside an infinity, any error in f64, integers, products, minima and maxima, and a residual that was damaged between steps.
 
+**Found by** reading; whose, was not recorded.
+
 **Cause.** The check of the sum was sixteen linear sums, which must allow for rounding and mean nothing for those types. Residuals had no check.
 
 **Fix.** Every reduction is made twice and the bits are compared, and its terms are hashed again afterwards. The linear check stays, for an error that repeats.

@@ -5,6 +5,8 @@ outage of 12 s at the end of a script, a finished send was dropped and its sende
 outcome. A reader whose data was given up was never told. Reading found two more: what a rank had written to its socket, and the stream had not yet
 taken, was dropped with a clean end; and the death of the agent's own command reached the other sites only at their timeout.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The endpoint was closed 5 s after the command, whatever it owed, and the error was discarded. It could not have waited longer, since it had
 no way to know when it might stop: a closed job hears nothing, and a peer that has ended is as silent as one that is cut off.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `async_save_beside_ddp`: a mismatch, with no fault.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Only `hsdp()` gave other threads steps of their own.
 
 **Fix.** So does wrapping a model in DDP. `begin()`, `commit()` and `settle()` act on the calling thread's steps.

@@ -2,6 +2,8 @@
 
 **Showed.** `break_loses_an_iteration`: with `break` or `zip`, three epochs of 10 took 12 steps, the last three on one batch. It needed no fault.
 
+**Found by** the independent checks before this round.
+
 **Cause.** `attempts()` added to `iteration` only when its generator was resumed.
 
 **Fix.** The commit itself counts, as the `with` block ends. An attempt cannot be entered twice, and if an exception leaves the block after the commit, the next `attempts()` raises.

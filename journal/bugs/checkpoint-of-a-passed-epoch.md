@@ -2,6 +2,8 @@
 
 **Showed.** An independent check: a site that came back in the third epoch saved iteration 25 with a scheduler that had been stepped once too often. A run that resumed from it kept the wrong rate.
 
+**Found by** an independent check.
+
 **Cause.** What a script does to the state in [an epoch that is passed over](epochs-that-are-passed-over.md) is undone, but what it writes to a file is not.
 
 **Fix.** In such an epoch the model's and the optimizer's `state_dict()` raise, as do pickling and copying the model, until the script has looked at `passed_over`. The site stops alone, and the error gives the line to add.

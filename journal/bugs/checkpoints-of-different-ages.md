@@ -3,6 +3,8 @@
 **Showed.** An independent trial. `newest_is_cut`: the only site with the newest checkpoint missed the start, came while the others were closing that very epoch, and all raised `DivergedError`.
 `bare_spare`: one host of a returning site had no checkpoint, its ranks deadlocked, and the others waited. By reading: a run could start from shards of different ages.
 
+**Found by** an independent trial of elastic training.
+
 **Cause.** The first site had the state from before the epoch's end, and a script that was past it. In the second, passing over an epoch takes a collective of the site, which only some ranks made.
 And the start took the greatest iteration of a site's ranks for that of them all.
 

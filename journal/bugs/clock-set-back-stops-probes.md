@@ -2,6 +2,8 @@
 
 **Showed.** It was suspected, and a link alone showed it.
 
+**Found by** the independent checks before this round, as a suspicion.
+
 **Cause.** The next probe was due at a time on the wall clock.
 
 **Fix.** When the clock goes back, so do the times that a link remembers.

@@ -3,6 +3,8 @@
 **Showed.** `ctrl_c_cuts_a_checkpoint`: 3 s after Ctrl-C the agent sent a SIGTERM of its own, and the rank died with a third of its checkpoint
 written. By hand: a relative `--socket` failed once the command changed its folder.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The agent passed a signal on whether or not the program had got it too. A signal does not say who else was sent it.
 
 **Fix.** The agent starts a witness beside the program, and passes on only what the witness did not get, as the same signal. It no longer dies of a

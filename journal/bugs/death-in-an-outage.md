@@ -2,6 +2,8 @@
 
 **Showed.** By reading. If the outage lasted longer, the other sites waited until their timeout, and were then told only that the host was silent.
 
+**Found by** reading; whose, was not recorded.
+
 **Cause.** The agent closes a job that has no ranks left after 30 s, to free their memory, and a closed job asks for nothing.
 
 **Fix.** An abort that is still undecided when its job closes goes into [the message that the endpoint owes](agent-ends-too-soon.md) its neighbours. They ask for it in the closed job's name, at whatever step

@@ -2,6 +2,8 @@
 
 **Showed.** `doubt_buffer_replayed`; and `kept_results_silence_host`, in which the same copy kept a host silent for seconds.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Results were copied from `dst` at the commit, with the endpoint locked. After a doubt the caller had that buffer back.
 
 **Fix.** Workers copy them before the vote, a few pieces each.

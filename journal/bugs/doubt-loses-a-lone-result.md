@@ -2,6 +2,8 @@
 
 **Showed.** By reading: after `InDoubtError` from `job.all_reduce(x)` with no `out`, `resolve()` could say that the step had committed, but the caller had no handle.
 
+**Found by** reading; whose, was not recorded.
+
 **Cause.** The call kept its handle to itself.
 
 **Fix.** The error has the array as `result`.

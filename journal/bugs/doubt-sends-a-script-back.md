@@ -3,6 +3,8 @@
 **Showed.** `passes_out_of_phase_after_doubt`: steps committed that added one site's first pass to the others' second. `documented_loop_second_iteration`,
 `barrier_shares_a_step_after_doubt` and `validation_repeated_after_doubt`: every retry aborted. `saving_thread_stays_in_doubt`: no later checkpoint was written.
 
+**Found by** the independent checks before this round.
+
 **Cause.** `InDoubtError` was raised through code that cannot be resumed. If the step had committed, that site went back to a point which the others had
 passed, and steps are matched by their order alone. Earlier fixes each mended one such place.
 

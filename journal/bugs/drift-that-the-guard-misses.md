@@ -3,6 +3,8 @@
 **Showed.** An independent check changed a weight at one site after a `with model.join()` block, and nothing raised. Nor did it for a frozen parameter, or an embedding
 with `max_norm`, that changed after the first forward pass. Another found that a DDP model which is a pipeline's stage was never compared.
 
+**Found by** an independent check.
+
 **Cause.** PyTorch lets each rank's forward pass change those parameters, and [comparing them stopped scripts that run on Gloo](guard-misses-models.md), so all were left out. DDP does not note the end of a join.
 A stage tells DDP's reducer to expect gradients without a forward pass that says so.
 

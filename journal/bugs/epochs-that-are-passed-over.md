@@ -3,6 +3,8 @@
 **Showed.** By reading, and then by its test: with one `attempts()` for each epoch and a scheduler's step between them, a site that came back in the third
 epoch stepped the scheduler twice more. Every site then stopped with `DivergedError`.
 
+**Found by** reading; whose, was not recorded.
+
 **Cause.** It loaded the members' state in the first call, which returned at once, as did the second.
 
 **Fix.** Until a site takes a step with the state that it has fetched, each `attempts()` loads that again.

@@ -2,6 +2,8 @@
 
 **Showed** by reading the promises. If the sites lose different hosts, each part of the state still lives at some site. All got `ErrJobLost` even so, and went back to their checkpoint.
 
+**Found by** reading; whose, was not recorded.
+
 **Cause.** A site was left out as soon as it had lost a host, and its other hosts then gave up the state.
 
 **Fix.** `commit/mending.go`. A site of several hosts is left out only once another member has heard from all its own hosts since that loss, or if no member can be made whole. Until then it keeps its seat, and steps abort

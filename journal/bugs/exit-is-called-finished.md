@@ -2,6 +2,8 @@
 
 **Showed.** An independent check, by reading, and then its test: a site that had been left out got `JobEndedError`, which says that nothing has failed, for a run that had given up.
 
+**Found by** an independent check.
+
 **Cause.** An exit just after closing steps [says that the run is finished](a-run-has-no-end.md). Python tells an exit handler of any other exception, but not of `SystemExit`.
 
 **Fix.** `Elastic` keeps the script's outermost frame, whose last instruction shows whether it returned. Replacing `sys.exit` would have missed `raise SystemExit`.

@@ -2,6 +2,8 @@
 
 **Showed.** By hand: `braid export ... | tar x` replaced a `node.yaml` whose heading said "Yours to edit". Its `forward`, `admin` and `socket` were gone at the next restart.
 
+**Found by** the independent checks before this round.
+
 **Cause.** There are two copies, and either could be edited.
 
 **Fix.** At first only the heading changed, which an independent check rightly did not count. The copy that is sent now begins with a checksum, and a node refuses to start from one that has

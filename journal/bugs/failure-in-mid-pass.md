@@ -3,6 +3,8 @@
 **Showed.** `hsdp_after_a_cut_backward`: no later iteration trained anything. `hsdp_two_roots_two_steps`: a stale gradient was added to the retry's.
 `ddp_cannot_be_retried`: the retry died in DDP's reducer. `two_groups_deadlock_in_backward`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A blocking call raised in the middle of a pass, through FSDP2 and DDP. And the step ended in the first callback that came: that of an inner pass,
 or before another root's, or while another group's step was still open.
 

@@ -2,6 +2,8 @@
 
 **Showed** when an independent reader checked [the limits](../limits.md). It takes faulty memory in a training host, or a caller that writes a buffer which it has lent; no link or relay can cause it.
 
+**Found by** an independent reader of the limits.
+
 **Cause.** `src` was first read when its slice was added, which may be seconds after the call. `dst` was last hashed before the vote, and a vote may wait as long as the slowest member takes.
 
 **Fix.** All of `src` is hashed first, in blocks that outlive a change of members, and a slice that no longer matches aborts the step before its chunk leaves.

@@ -2,6 +2,8 @@
 
 **Showed.** `feedback_lost_with_weights`: with weights 50,000 and 30,001 the total was off by 10.8 after 100 steps, where 1.3 is allowed.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A residual was dropped whenever its sum needed a shift, which the weights alone can bring about. It was also kept in weighted units, so for
 larger values it would itself have left f16's range.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `first_site_lost_at_the_start`: after a pause of 4 s at the only site with the checkpoint, all trained from random weights, that site too.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The start took its state from the first member of the moment, and a site that caught up loaded whatever the members had, though nothing had committed.
 
 **Fix.** The start always needs the first founder, and the others wait for it. Before the start has committed, the state that members share is only that site's name, and nothing is loaded.

@@ -2,6 +2,8 @@
 
 **Showed.** `founder_restart_forks`, `founder_restarts_and_trains_alone`, `second_job_beside_late_sites`, `old_record_loses_job` and `replaced_host_loses_job`. With every link working, a founder with its first list trained from nothing, beside the real job or while that hung. And a process that was left over from an old founding lost a healthy job.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Founding waited only for the listed sites. A notice of another founding was dropped, yet counted as a sign of life, and a newcomer believed the first record that it heard.
 
 **Fix.** Founders ask every other host of the cluster, and an endpoint with no such job says so. A record lists the first host of every site that it has had, so a job that only has the same name is left alone.

@@ -2,6 +2,8 @@
 
 **Showed.** `founding_deadlock`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Each waited for every site that a listed one lists, but never spoke to those.
 
 **Fix.** Founders pass on the first hosts that they hear, and meet them.

@@ -2,6 +2,8 @@
 
 **Showed.** It was suspected, and `shards_across_sites_are_retried` showed it.
 
+**Found by** the independent checks before this round, as a suspicion.
+
 **Cause.** Its all-gathers are blocking calls, so an abort cut its passes short, and nothing of Braid's knew the model.
 
 **Fix.** The backend finds the model at its first all-gather, and gives it the recovery that `hsdp()` has. After a failure every unit is gathered anew.

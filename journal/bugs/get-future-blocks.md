@@ -2,6 +2,8 @@
 
 **Showed.** `get_future_blocks`: a deadlock that Gloo does not have.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Outside a backward pass nothing else would have completed the future.
 
 **Fix.** A thread completes it. Whoever waits for it, even through `wait_all`, raises the step's failure. A callback of `collect_all()` may run on that thread, and an

@@ -3,6 +3,8 @@
 **Showed.** `guard_skips_pipelined_hsdp`: sites trained different models to the end. So they did through `model.forward()` and `replicate()`.
 `guard_rides_at_one_rank`: an extra forward pass at one rank aborted a step. And it stopped DDP for a frozen parameter that each rank updates, or an embedding with `max_norm`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A comparison was booked by a module's forward hook, and made only as a backward pass ended.
 
 **Fix.** Braid follows DDP's `_pre_forward`, which every way in calls, and the model's first gradient books the comparison. Gradients that are reduced outside a pass

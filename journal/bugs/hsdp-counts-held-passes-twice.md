@@ -2,6 +2,8 @@
 
 **Showed.** `hsdp_counts_held_passes_twice`: the same wrong model at every site, with no error.
 
+**Found by** the independent checks before this round.
+
 **Cause.** FSDP2 keeps accumulated gradients where `zero_grad()` does not reach. They were guarded only when the step that took them failed.
 
 **Fix.** Dropping them after any failure would be as wrong, for a script that only repeats the failed call. So a failure marks each `.grad`, with -0.0 if it was

@@ -2,6 +2,8 @@
 
 **Showed.** `hung_rank_ends_the_run`: the others waited twice their timeout, and raised.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A host whose agent lives is never silent, and an abort for lateness left its site seated.
 
 **Fix.** With `JobConfig.ExcludeLate`, which `Elastic` sets, a host withdraws when a step that it had neither sealed nor watched aborts as *late*, if enough sites remain.

@@ -3,6 +3,8 @@
 **Showed.** By hand: killing `braid init` left an empty `node.yaml`, which the next run took for complete; nothing was synced; and a file with another
 `name` rewrote every `cluster.yaml` of an existing directory.
 
+**Found by** the independent checks before this round.
+
 **Cause.** New files were written in place, and the name was never compared.
 
 **Fix.** Every file is written aside, synced, renamed, and its folder synced. `init` refuses another cluster's name.

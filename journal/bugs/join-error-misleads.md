@@ -2,6 +2,8 @@
 
 **Showed.** `join_error_misleads`: another codec was reported as another number of ranks, and if only some hosts had `MinSites` all waited for ever.
 
+**Found by** the independent checks before this round.
+
 **Cause.** An elastic job hashed the codec with the rest, and each kind of job dropped the other's messages as malformed.
 
 **Fix.** The codec is kept apart. A neighbour that is joining the other kind of job is an error at both ends.

@@ -2,6 +2,8 @@
 
 **Showed.** `join_with_shrinking_divisor_hangs`, in the first `backward()`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** DDP's reducer keeps only the C++ half of a Work, whose wait nothing ends.
 
 **Fix.** That one Work is kept until the next forward pass.

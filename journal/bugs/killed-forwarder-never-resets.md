@@ -3,6 +3,8 @@
 **Showed.** `killed_forwarder_never_resets`: with every link working, the program at the far end of a killed forwarder got nothing, for ever. So did
 the reader of any stream.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Only a new process for that host broke a stream.
 
 **Fix.** A host holds an idle connection, a lifeline, to two of its relays, and names its process on it. Only the end of the process, or of its

@@ -3,6 +3,8 @@
 **Showed.** An independent trial (`last_checkpoint_at_a`, `last_checkpoint_at_b`): a run was resumed when only some sites had written its last checkpoint. The others trained that epoch again and ended with another model,
 or waited for the first site until their timeout.
 
+**Found by** an independent trial of elastic training.
+
 **Cause.** In the document's loop such a site had no epoch left, and never called `attempts()`, which is where the sites agree on a start.
 
 **Fix.** The document's loop always goes through the last epoch. A site that has set `iteration`, and ends or closes with no call of `attempts()`, aborts the start and says why, and those that are behind it raise.

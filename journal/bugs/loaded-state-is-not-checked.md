@@ -3,6 +3,8 @@
 **Showed.** `copies_in_a_site_differ`: under FSDP2 a site's hosts trained different models to the end. `state_of_one_rank_is_mixed`: a rank's own plain tensors were replaced by a neighbour's.
 `module_versions_are_dropped`: modules were loaded as if from an old PyTorch. `return_stops_the_healthy_sites`: an optimizer that rounded as it loaded ended the run at every site.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The state was packed on the guess that plain tensors are the same at all of a site's ranks and that shards never are. Rebuilding its dicts dropped a module's versions.
 And a site was seated on whatever `load_state_dict()` had made of it.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `loss_never_said`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** It was told only once every site that had ever been met could be heard.
 
 **Fix.** A site that has been silent for 30 s is not waited for.

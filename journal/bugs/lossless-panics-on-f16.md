@@ -3,6 +3,8 @@
 **Showed.** `lossless_panics_on_f16`: values whose range differs at just the places that the encoder samples killed the process, and again on every
 retry.
 
+**Found by** the independent checks before this round.
+
 **Cause.** `Encode` begins a section while the code is no longer than the input. `Overhead` allowed for that section's growth, but not for the section
 itself.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `memory_error_is_swallowed`: the other sites had the sum, and that rank its input.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The sender passed over every `BraidError`, taking it for a sign that the step had failed.
 
 **Fix.** It does so only if the step is sealed. Any other error aborts the step, and is raised. An independent check found that an error just after a commit, in reading

@@ -2,6 +2,8 @@
 
 **Showed.** An independent check. Two sites close an elastic job 20 s apart, and each joins that name again at once. The first joins the old job, and gets `ErrJobLost` from its next call once that has ended. Until it closes and joins again, the second's `Join` waits, and names its own site.
 
+**Found by** an independent check.
+
 **Cause.** A site that joins a running job's name is taken for one that comes back.
 
 **Fix.** An endpoint that has closed a job enters that same founding again only once it has decided a later step, and is not `Finished`. Until then it is ready to found the next.

@@ -2,6 +2,8 @@
 
 **Showed.** `no_comparison_after_a_return`: with `min_sites` equal to the sites present, one that came back wrong finished with its own model and no error.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A return was known only by a new name among a step's members, and there is none if all have waited. Nor was there a comparison at the end.
 
 **Fix.** A site that has caught up sends a random token in each step until one yields it, and a token makes every site compare in the next. The number of the view would not do:

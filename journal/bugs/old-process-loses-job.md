@@ -2,6 +2,8 @@
 
 **Showed.** `woken_process_loses_job` and `returning_machine_loses_the_job`: a machine that was only unreachable came back after its host had been started elsewhere, and every site got `ErrJobLost`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Peers believed whichever process answered their challenge. The old one found commits that it had never voted on, called the job lost, and all took its word.
 
 **Fix.** A peer remembers the incarnations that it has seen replaced, and hellos carry their sender's age, for a peer that has itself restarted. It never believes the older again, and tells it. That one gets `ErrReplaced` and leaves its relays, which turn back to the other.

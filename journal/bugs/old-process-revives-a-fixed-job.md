@@ -3,6 +3,8 @@
 **Showed.** By a test that was written for elastic jobs. A machine is unreachable, and its host is started on another. Later every other host of the job restarts while that successor is down or cut off, and the old machine comes back.
 The restarted hosts join it, and `Commits` is what it was when that machine left. Nobody gets an error.
 
+**Found by** the project's own tests.
+
 **Cause.** Only other hosts remember that a process has been replaced.
 
 **Fix.** The relays remember too, by [marks](spare-beyond-a-split-lan.md). Each host leaves one when it first enters a view, renews it whenever it has connected to a relay anew, and asks for it before it helps to form another.

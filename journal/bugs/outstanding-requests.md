@@ -2,6 +2,8 @@
 
 **Showed.** By the first test of that promise: with 65,535 requests waiting, a rank that sent one more at a time was soon disconnected.
 
+**Found by** the project's own tests.
+
 **Cause.** A request was counted as answered only after its reply had been written, by when the rank might have sent the next.
 
 **Fix.** It is counted just before, under a lock, so that a rank that does not read still cannot make the agent hold more.

@@ -2,6 +2,8 @@
 
 **Showed.** The run ended at slightly other weights than one with no fault.
 
+**Found by** the independent checks before this round, as a suspicion.
+
 **Cause.** No undo reaches the hook's errors, factors, count and random numbers.
 
 **Fix.** They are saved at an iteration's first pass, and put back if it is done again. An independent check showed that the failed pass alone is not enough. An iteration

@@ -2,6 +2,8 @@
 
 **Showed.** `rack_of_relays_cuts_off_its_site` (also with `host`), `split_lan_test`, `split_lan_real`: nothing reached the site's hosts, beside a healthy relay.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A relay was *alone* only if it heard no node at all, so far lanes stayed on the rack. Hosts took its bounces for a dead host, and tried no other lane.
 
 **Fix.** Two layers. Hosts judge each way by what it delivers (`transport/scout.go`), which moves data to other lanes in about a second, whatever the cut.

@@ -2,6 +2,8 @@
 
 **Showed.** `rank_dies_before_the_founding`: every step then aborted, for ever, though enough sites were whole.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The agent withdrew for a rank that went only once the job was joined.
 
 **Fix.** It also withdraws just after the join, if a place is empty.

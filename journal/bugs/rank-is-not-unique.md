@@ -2,6 +2,8 @@
 
 **Showed.** `rank_is_not_unique`: a site that had only relayed was given a host, and got the `elastic.rank` of one that was running.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Sites were numbered by their place among those that had hosts at the time.
 
 **Fix.** `hello` gives every site's permanent id, and both the ranks and the guard's table use that.

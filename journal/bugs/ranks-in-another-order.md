@@ -2,6 +2,8 @@
 
 **Showed.** `ranks_in_another_order`: attempts committed with gradients that were 14% to 27% wrong.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The agent pairs ranks by host and local rank, but a rank's shard follows from its number in PyTorch's world. Sites compared only how many ranks they had.
 
 **Fix.** The order of the ranks on the hosts, and the ranks a host, are among the job's settings (`JobConfig.Layout`). A site that differs cannot join, and is told how to set the order.

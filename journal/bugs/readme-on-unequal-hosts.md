@@ -2,6 +2,8 @@
 
 **Showed.** It was suspected, and the test below showed it.
 
+**Found by** the independent checks before this round, as a suspicion.
+
 **Cause.** Each rank took the mesh's shape from its own host, so ranks made different groups.
 
 **Fix.** The script shards over the greatest number that divides every host's. A group that is not complete after 15 s says what it is waiting for. It cannot fail sooner, since

@@ -2,6 +2,8 @@
 
 **Showed.** `removed_lead`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The sibling was looked up, and the nil used.
 
 **Fix.** Frames from a relay that is not listed are dropped.

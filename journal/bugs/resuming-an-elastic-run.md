@@ -2,6 +2,8 @@
 
 **Showed.** By reading, and then by its test: a script that saved `elastic.iteration` after `optimizer.step()`, and set it again after a lost job, trained one batch twice.
 
+**Found by** the independent checks before this round, as a suspicion.
+
 **Cause.** The iteration was [counted too late](break-loses-an-iteration.md), and nothing said that it may be set.
 
 **Fix.** [The document](../../docs/elastic.md) shows how. `iteration` travels with the state.

@@ -2,6 +2,8 @@
 
 **Showed.** `retry_refused_for_gradients_nobody_uses`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The retry demanded that every gradient be clear.
 
 **Fix.** `_spoilt.py` refuses the next pass only if none of the spoilt gradients has been cleared, and an optimizer's step if it would read one. It now also knows of a pass

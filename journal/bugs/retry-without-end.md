@@ -3,6 +3,8 @@
 **Showed.** `documented_loop_after_a_death`, `validation_with_gradients_after_abort`: the documented loop never ended. `site_that_exits_is_waited_for`: the others
 waited 30 minutes for a site that had said goodbye.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Every abort was the same to the client. The agent did not say its cause, nor know that nobody can take the place of a backend's rank.
 
 **Fix.** An abort carries its `cause`. In a job with `no_rejoin`, a rank that goes aborts steps until one's cause is `left`. `_outcomes.py` then loses the job. It

@@ -3,6 +3,8 @@
 **Showed** by reading: the brief promises progress on any working path, and the promises count only links that work both ways.
 With a to b, b to c and c to a working, and the three links back cut, no stream opens.
 
+**Found by** the independent checks before this round.
+
 **Cause.** A lane's keys come from a TLS connection over its own link, and its acknowledgements and rate need the way back too.
 
 **Open.** A fix is possible, but none is small. These were worked out on paper, and none was built.

@@ -2,6 +2,8 @@
 
 **Showed.** An independent check, after [the case of an old spare](runs-merge-through-a-spare.md) was mended. A run stays on its spare, and the mended host is given to a second run of the same name. The second run's other sites join the first. Where a seat is free they take it, and their inputs are summed into the wrong model, with no error.
 
+**Found by** an independent check.
+
 **Cause.** Both runs list that host first at its site. That is just what a site of the first run would do that comes back on other machines.
 
 **Fix.** Two lists are of one job only if they have the same first host at *every* site that both have. One shared host was enough. [What is left](../limits.md#beyond-any-fix) is a run whose list is just what a new site of the first would give.

@@ -2,6 +2,8 @@
 
 **Showed.** By reading, once [the case with working links](founder-restart-forks.md) was mended. The second job commits from nothing until the two meet, and then gets `ErrJobLost`. The older is not harmed.
 
+**Found by** reading; whose, was not recorded.
+
 **Cause.** To founders with no disk, a later site that is cut off or paused looks just like one that has never been started.
 
 **Fix.** Every seated delegate keeps a mark at its relays. Where an unlisted site has a host that does not answer, founders wait until one of its relays has, and then for any host that has a mark there or at their own site, unless a spare is named for it.

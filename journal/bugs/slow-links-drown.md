@@ -2,6 +2,8 @@
 
 **Showed.** `repairs_starve_chunks`, `slow_link_drowns_in_overhead`, `slow_link_many_relays`. `TestVerySlowLinksStillAdvance` passed on 20 seeds of 30.
 
+**Found by** the independent checks before this round.
+
 **Cause.** Many. A queue that never emptied passed for a longer route within 6 s, and the link was then held at 120 kB/s. Probes were sent into a full queue, and misread.
 Repairs of control frames went before every chunk. Every lane that stood by sent pings and probes of the MTU. Acknowledgements of a fast link's tables filled the slow one opposite.
 A receiver gave up partial frames that its sender took for delivered.

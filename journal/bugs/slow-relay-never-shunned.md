@@ -2,6 +2,8 @@
 
 **Showed.** `slow_relay_never_shunned`; seed 2011155.
 
+**Found by** the independent checks before this round.
+
 **Cause.** The examiner took the patient's lateness for its own, and only a round with no padding could lower that. At rest there is none.
 And a round that no host had been asked held up the judging of all later ones, until the slow relay answered it a minute later.
 

@@ -3,6 +3,8 @@
 **Showed.** By the model, and by an independent check. In a job of two members, a first host is cut off, and the other site goes on with its spare, or with a new process of the same number.
 Then that site restarts, and the old host hears so while its successor reaches neither. It committed a step whose number had been used. So could half of four or six members. A sole member that was replaced simply went on.
 
+**Found by** the model, and an independent check.
+
 **Cause.** All that the old host saw was what it would see if the other had only restarted. It relied on having heard any spare's 13 s of calls, and so on timers.
 
 **Fix.** Relays keep notes, in memory, and name their present life in each answer. The rules of 3, 10 and 13 s are gone: that a member has gone is now only a hint.

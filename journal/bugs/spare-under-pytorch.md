@@ -2,6 +2,8 @@
 
 **Showed.** `spare_under_pytorch`: it failed unless the script also wrote out every site's hosts.
 
+**Found by** the independent checks before this round.
+
 **Cause.** `Elastic` took every site's hosts from where its own ranks were.
 
 **Fix.** It first gives each spare the number of the host that it stands in for.

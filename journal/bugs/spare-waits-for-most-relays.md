@@ -2,6 +2,8 @@
 
 **Showed.** An independent check. In a job of two members, a site loses its first host and half of its relays. Its spare did not get in until more than half were back.
 
+**Found by** an independent check.
+
 **Cause.** The old host may be alive beside the other half.
 
 **Fix.** Relays that fell silent while the old host still ran [no longer count](spare-beyond-a-split-lan.md). Where half go at the same moment as the host, [one of two cases has to wait](../limits.md#beyond-any-fix), and this is the one whose wait always ends:

@@ -2,6 +2,8 @@
 
 **Showed.** An independent check froze one rank of a job while a second job went on: none of 15 calls of `braid status` named the stall.
 
+**Found by** an independent check.
+
 **Cause.** A host judged whether others were getting anywhere by the bytes that their sites report, which are summed over all jobs.
 
 **Fix.** Each host reports a count of chunks for each job that has a step open, and only that job's count is watched. This waited until two tests of the simulator, which any change in a report's size

@@ -2,6 +2,8 @@
 
 **Showed.** `subgroup_abort_splits_the_world`, by an independent check: DDP on one column of a mesh aborted and repeated an iteration, while the other column went on. The weights were wrong, with no error.
 
+**Found by** an independent check.
+
 **Cause.** Only a group's own ranks see its abort.
 
 **Fix.** A group smaller than the world that carries a model's gradients, or fails in a backward pass, raises a plain `BraidError`. So do gradients that a

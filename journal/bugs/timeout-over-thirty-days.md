@@ -2,6 +2,8 @@
 
 **Showed.** `timeout_over_thirty_days`: "the Braid agent has gone away".
 
+**Found by** the independent checks before this round.
+
 **Cause.** The agent drops a rank that asks for more.
 
 **Fix.** The client asks for no more than that.

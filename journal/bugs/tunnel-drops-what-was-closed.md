@@ -3,6 +3,8 @@
 **Showed.** An independent check of [the end of an agent](agent-ends-too-soon.md). A connection that was opened, written and closed in an outage was dropped after a minute,
 and so were those in a listener's backlog at the end; the agent exited with 0. A forwarder that was told to stop waited half an hour for a connection that kept writing, or that was open to an absent host.
 
+**Found by** an independent check.
+
 **Cause.** A closed program's kernel forgets the connection, and answers a keep-alive with a reset, which was taken for the program's giving up. The listener closed after a set time.
 Each read of a last connection renewed its patience. `Finish` did not know what its connections had lost.
 

@@ -2,6 +2,8 @@
 
 **Showed.** An independent check cut a rack that held a host from each of two sites. In 18 seeds of 500 a stream took over 30 s, and in two it had not arrived after three minutes.
 
+**Found by** an independent check.
+
 **Cause.** No part is stranded, and no lane joins the two parts that the hosts are in. Each lane tried the far relays one by one, every few seconds, and both directions had to be right at once.
 And a host that had not used the far site before it split did not ask at all, since it took its peer for dead.
 

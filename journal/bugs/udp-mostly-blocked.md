@@ -2,6 +2,8 @@
 
 **Showed.** `udp_mostly_blocked`.
 
+**Found by** the independent checks before this round.
+
 **Cause.** One answered ping brought the UDP lane up, and that ended the TCP lane.
 
 **Fix.** A UDP lane that keeps going down, or for 3 s loses packets with no queue and delivers only a trickle, is put on probation, and TCP carries meanwhile (`lane/probation.go`).

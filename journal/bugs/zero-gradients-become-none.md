@@ -2,6 +2,8 @@
 
 **Showed.** An independent check, with `zero_grad(set_to_none=False)` and a layer that some iterations skip: a run with faults differed from one without.
 
+**Found by** an independent check.
+
 **Cause.** An optimizer moves a parameter whose gradient is zero, and not one that has none. A failed attempt cleared every gradient to none, and a returning site had none.
 
 **Fix.** A failed attempt leaves zeros where it found them, and which parameters have gradients travels with the state.

@@ -96,3 +96,29 @@ func TestTheSitesClockTellsALeapFromAPause(t *testing.T) {
 		}
 	}
 }
+
+// The old one was frozen soon after its start, so its successor has been awake for longer.
+func TestAProcessThatSleptIsOlderThanItsSuccessorWhicheverIsHeardFirst(t *testing.T) {
+	for _, oldFirst := range []bool{true, false} {
+		start := time.Unix(1e9, 0)
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		}
+		judge, old, young := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
+		order := []*Transport{young, old}
+		if oldFirst {
+			order = []*Transport{old, young}
+		}
+		p, now := judge.peer(old.Self()), start.Add(30*time.Second)
+		for range 20 {
+			judge.awake, old.awake, young.awake = now.Sub(judge.born), now.Sub(old.born)-27*time.Second, now.Sub(young.born)
+			for _, from := range order {
+				judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: from.writeHello(now, from.peer(judge.Self()), p.challenge, false, 0)})
+			}
+			now = now.Add(helloEvery)
+		}
+		if p.incarnation != young.incarnation || !p.isFormer(old.incarnation) {
+			t.Errorf("with the old one heard first (%v), that is believed", oldFirst)
+		}
+	}
+}

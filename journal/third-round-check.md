@@ -86,6 +86,8 @@ Another check ran on 8f07af8, with most of the fixes.
 | the 116 reproductions | | | 111 passed, and 3 more when run again: two of seed 1643, which hung at a load of 330, and one whose control on Gloo had failed |
 
 It called P3, P5, P7, P9, P32, P41, P42 and P48 broken, by the README's known issues; 16 held, 36 held in part, and 9 were not checked.
+On e1b00dc five more runs kept every rule (375 faults, 11,446 commits), three of them void seeds and two rings of five sites, and so did the four chaos seeds that had failed.
+Two audits were cut short for time, with no rule broken after 93 and 71 faults; one was seed 83201. Two more were void, as their ranks started too slowly.
 `revoked_connections` passes as an adapted copy, and `allocator_deadlock` [on a GPU](bugs/nccl-from-three-threads.md). There the README's script and its elastic form reached the same loss as on CPUs, to six places.
 
 A last tester attacked the fixes of e1b00dc, and found six bugs. [Two were wrong sums](bugs/signal-beside-a-model-on-a-part.md), and are now errors. **The other four end a run with an error, and have neither a fix nor a test:**

@@ -11,6 +11,7 @@ from ._arena import Arena, Span, map_shared
 
 # Gives raw bytes the type and shape of an array or tensor.
 Shaper = Callable[[NDArray[np.uint8], Any], Any]
+Same = Callable[[Any, Any], bool]
 
 
 def _unforked(size: int) -> Span:
@@ -28,20 +29,24 @@ class Undo:
     def __init__(self, shaped_like: Shaper) -> None:
         self._shaped_like = shaped_like
         self._spare = Arena(_unforked)
-        self._saved: list[tuple[Any, Any]] = []
+        self._saved: list[tuple[Any, Any, Same | None]] = []
 
-    def claim(self, output: Any) -> Any:
-        """Save an array or tensor, and return it as one that the step may write to."""
+    def claim(self, output: Any, is_same: Same | None = None) -> Any:
+        """Save an array or tensor, and return it as one that the step may write to.
+
+        With ``is_same`` it is put back only if it has changed, and so may be read-only.
+        """
         if output.nbytes:
             copy = self._shaped_like(self._spare.take(output.nbytes).bytes, output)
             copy[...] = output
-            self._saved.append((output, copy))
+            self._saved.append((output, copy, is_same))
         return output
 
     def restore(self) -> None:
         """The step has aborted: put back all that was claimed."""
-        for output, copy in reversed(self._saved):
-            output[...] = copy
+        for output, copy, is_same in reversed(self._saved):
+            if not (is_same and is_same(output, copy)):
+                output[...] = copy
         self.forget()
 
     def forget(self) -> None:

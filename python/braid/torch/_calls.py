@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
 from typing import Any, Sequence
 
 import torch
@@ -75,7 +76,7 @@ class Calls:
         return self.all_reduce([whole], op).then("scattered", [output], self._own_part)
 
     def broadcast(self, tensor: Tensor, root: int, alone: bool) -> list[Collective]:
-        """The root's tensor may be read-only, and is copied onto itself, which writes nothing. In a longer step an abort must still put it back."""
+        """The root's tensor may be read-only, and is copied onto itself, which writes nothing. In a longer step an abort must still undo what the script did to it."""
 
         def of_part(views: list[Tensor]) -> Collective:
             sizes = lengths(views)
@@ -83,7 +84,7 @@ class Calls:
             if root != self._rank:
                 return whole.then("in place", views, lambda flat: flat.split(sizes))
             outputs = [] if alone else views
-            return whole.then("in place", outputs, lambda flat: [output.data for output in outputs])
+            return replace(whole.then("in place", outputs, lambda flat: [output.data for output in outputs]), keeps=True)
 
         return [of_part(views) for views in _collectives.parts(tensor)]
 

@@ -43,6 +43,7 @@ class Collective:
         prepare: Makes a transfer for each of this rank's shards, or None where a shard has no part to play.
         finish: Makes one value for each output, from the results of those transfers.
         blank: If not None, an abort fills the outputs with this, and no copy of them is kept for it to put back.
+        keeps: Its outputs hold their result already, and may be read-only.
     """
 
     signature: str
@@ -52,6 +53,7 @@ class Collective:
     finish: Callable[[Channel, Sequence[Tensor]], Sequence[Tensor]]
     blank: float | None = None
     reduces: bool = False
+    keeps: bool = False
 
     def __post_init__(self) -> None:
         check_tensors(self.inputs, self.outputs)

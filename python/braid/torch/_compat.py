@@ -8,6 +8,7 @@ from __future__ import annotations
 import functools
 import inspect
 import sys
+import threading
 import warnings
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from datetime import timedelta
@@ -117,6 +118,11 @@ def after_each_file(read: Callable[[list[Any]], None]) -> None:
         return loads
 
     torch.serialization._load, torch.serialization._legacy_load = map(followed, (torch.serialization._load, torch.serialization._legacy_load))
+
+
+def is_saving_thread(thread: threading.Thread) -> bool:
+    """Whether it is one that dcp.async_save() has started."""
+    return thread.name.startswith("AsyncCheckpointExecutor")
 
 
 def around_state_dicts(
@@ -284,8 +290,8 @@ def comm_hook_states(ddp: DistributedDataParallel) -> list[Any]:
     return [state for _, state in ddp._comm_hooks]
 
 
-def may_reorder_buckets(ddp: DistributedDataParallel) -> bool:
-    return not ddp._has_rebuilt_buckets and (ddp.static_graph or not ddp.find_unused_parameters)
+def reorders_buckets(ddp: DistributedDataParallel) -> bool:
+    return ddp.static_graph or not ddp.find_unused_parameters
 
 
 def forget_forward_passes(ddp: DistributedDataParallel) -> None:
@@ -298,6 +304,12 @@ def reorder_buckets(ddp: DistributedDataParallel) -> None:
     """If that is due, as a forward pass with gradients would first."""
     with torch.inference_mode(False), torch.enable_grad():
         ddp._has_rebuilt_buckets |= ddp.reducer._rebuild_buckets()
+
+
+def around_reorderings(reorder: Callable[[Callable[[Any], bool], Any], bool]) -> None:
+    """Have ``reorder`` call what reorders a reducer's buckets, if that is due. It is given that, and the reducer."""
+    rebuild = dist.Reducer._rebuild_buckets
+    dist.Reducer._rebuild_buckets = lambda reducer: reorder(rebuild, reducer)
 
 
 def is_joining(ddp: DistributedDataParallel) -> bool:

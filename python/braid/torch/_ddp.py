@@ -13,6 +13,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _compat, _guard, _loaded
+from ._buckets import Buckets
 from ._guard import Named, Watch, digest
 from ._place import Place
 from ._spoilt import is_clear, spoilt
@@ -43,6 +44,7 @@ def watch_new_models() -> None:
     _compat.around_each_forward(_prepare_forward, _finish_forward)
     _compat.around_buffer_broadcasts(_broadcast_buffers)
     _compat.before_each_reduction(_expect_gradients)
+    _compat.around_reorderings(_reorder_buckets)
     _compat.around_joins(_note_join)
     _compat.bracket_joined_passes(_sync_of)
 
@@ -79,7 +81,8 @@ def _note_join(joinables: list[Any], entered: bool) -> None:
 def _enter_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
     sync = _sync_of(ddp)
     # DDP acts at once on the broadcast that reorders its buckets, so that must have committed.
-    if sync and torch.is_grad_enabled() and not _compat.is_joining(ddp) and not _compat.may_reorder_buckets(ddp):
+    is_settled = _models[ddp].buckets.is_settled() if ddp in _models else not _compat.reorders_buckets(ddp)
+    if sync and torch.is_grad_enabled() and not _compat.is_joining(ddp) and is_settled:
         sync.enter_forward(id(ddp))
 
 
@@ -104,7 +107,7 @@ def _finish_forward(ddp: DistributedDataParallel) -> None:
 @_compat.untraced_hook
 def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], None]) -> None:
     """A rank that validates alone makes this call there, and the others in their next training pass. So it can share no step with that."""
-    if ddp in _models and _models[ddp].has_forgotten and not torch.is_grad_enabled():
+    if ddp in _models and _models[ddp].buckets.has_forgotten and _models[ddp].buckets.has_order and not torch.is_grad_enabled():
         _compat.reorder_buckets(ddp)  # the others do so first, which the script cannot have known
     if sync := _sync_of(ddp):
         sync.take_apart(broadcast)
@@ -119,6 +122,14 @@ def _expect_gradients(reducer: Any) -> None:
             model.expect_gradients()
 
 
+@_compat.untraced_hook
+def _reorder_buckets(rebuild: Callable[[Any], bool], reducer: Any) -> bool:
+    for ddp, model in list(_models.items()):
+        if ddp.reducer is reducer:
+            return model.buckets.reorder(rebuild, reducer)
+    return rebuild(reducer)
+
+
 class _Model:
     """What Braid keeps of a DDP model, from its first forward pass on. It must not keep the model alive."""
 
@@ -127,13 +138,13 @@ class _Model:
         sync.carries_a_model()
         self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
         self._watch = Watch(sync, 1, _weakly(self._compared))
-        self.has_forgotten = False  # DDP's reducer has had to, and so reorders its buckets once more
+        self.buckets = Buckets(ddp, sync, self._watch)
         self._has_failed = False  # a step has, since its last forward pass
         self._may_restart = False  # or since its last with gradients
         self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
         self._is_told = False  # a step of its own group has failed since its last pass
         self._has_settled = False  # settle() has been called since its last forward pass, and no step has failed
-        self._place = Place(sync, 1, _weakly(self._kept_alike))
+        self._place = Place(sync, 1, _weakly(self._kept_alike), self.buckets.reorderings)
         self._is_in_step = True  # every rank makes the same reduced passes
         self._expects_gradients = False  # as DDP's reducer does
         self._last_pass = _compat.NO_PASS  # that added to its gradients
@@ -192,12 +203,13 @@ class _Model:
         if not torch.is_grad_enabled():
             return
         ddp.process_group.reserve_for_this_thread()
+        self._in_iteration = True
         if self._may_restart:
             self._forget_unfinished_iteration(ddp)
+            self._may_restart = False
         self._compressors.states = [state for state in _compat.comm_hook_states(ddp) if hasattr(state, "q_memory_dict")]
         if self._compressors.states and all(is_clear(parameter) for _, parameter in self._parameters()):
             self._compressors.begin_iteration()
-        self._in_iteration = True
         self._expects_gradients |= ddp.require_backward_grad_sync
         for parameter in self._unhooked:
             if parameter.requires_grad:
@@ -209,17 +221,19 @@ class _Model:
         """If the failure came between a forward pass and its backward pass, DDP would reduce the next, even under no_sync().
 
         Forgetting that makes DDP reorder its buckets, which all ranks must do or none, though they may have heard at different points.
+        So must they forget the order of a pass that has failed, which some may never have begun.
         """
-        self._may_restart = False
         forget = not ddp.require_backward_grad_sync
         cleared = all(parameter.grad is None for _, parameter in self._parameters())
         if cleared and self._compressors.can_tell_iterations_apart():
             self._compressors.go_back(self._version())
         if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
             forget = (forget and self._expects_gradients) or cleared
+        elif not ddp.find_unused_parameters:  # a static graph would also forget which are unused
+            forget |= self.buckets.is_due and not self.buckets.has_order
         if forget:
-            _compat.forget_forward_passes(ddp)
-            self._expects_gradients, self.has_forgotten = False, True
+            self.buckets.forget(ddp)
+            self._expects_gradients = False
 
     def is_interrupted(self, by_exception: bool) -> bool:
         """From its first reduced gradient on, its Watch knows of a pass that was cut short."""

@@ -33,10 +33,10 @@ from .._undo import Undo
 from ..errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, JobLostError
 from ..job import Job
 from ..step import Handle, Step
-from ._collectives import Collective, Transfer
+from ._collectives import Collective, Transfer, flatten
 from ._outcomes import Outcomes
 from ._site import Site
-from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
+from ._staging import Arrival, Ready, Streams, copy_in, raw, shaped_like
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
 _END, _FAILED, _COUNT, _SETTLED = -1, -2, -3, -4
@@ -70,6 +70,7 @@ class Attempt:
     shows_settle: bool = False  # one of its operations does
     ended: bool = False  # the outcome is known, or is in doubt
     error: Exception | None = None
+    abort: AbortedError | None = None  # as every rank was told of it, whatever its own error
     sending: bool = True  # the site's senders are still in line
     receiving: bool = True  # and its receivers
     writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
@@ -108,6 +109,10 @@ def _extent(tensor: torch.Tensor) -> range:
     last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride()))
     length = (last + 1) * tensor.element_size() if tensor.numel() else 0
     return range(tensor.data_ptr(), tensor.data_ptr() + length)
+
+
+def _have_same_bits(a: torch.Tensor, b: torch.Tensor) -> bool:
+    return torch.equal(raw(flatten([a])), raw(flatten([b])))
 
 
 def _is_small(attempt: Attempt) -> bool:
@@ -296,7 +301,7 @@ class Pipeline:
                     self._launch(attempt.step, group, transfer)
 
     def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
-        return self._undo.claim(output) if collective.blank is None else output
+        return self._undo.claim(output, _have_same_bits if collective.keeps and output.is_cpu else None) if collective.blank is None else output
 
     def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
         source, itemsize = transfer.source, transfer.source.element_size()
@@ -377,6 +382,8 @@ class Pipeline:
                     raise BraidError("a step committed though this rank did not finish it")
             except JobLostError as lost:
                 attempt.error, self._broken = attempt.error or lost, lost
+            except AbortedError as abort:
+                attempt.error, attempt.abort = attempt.error or abort, abort
             except Exception as error:
                 attempt.error = attempt.error or error
         if attempt.shows_settle and isinstance(attempt.error, (AbortedError, JobLostError)):

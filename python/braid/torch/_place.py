@@ -10,7 +10,7 @@ from __future__ import annotations
 import functools
 from collections import Counter
 from dataclasses import dataclass, field
-from typing import Callable, Iterable
+from typing import Callable, Iterable, Sized
 
 import torch
 
@@ -43,11 +43,12 @@ class Place:
     """Call look() as any backward pass begins, and expect_gradients() if it reduces them.
 
     Ranks that hold the same parameters are one of ``teams``: see Channel. It is 0 if no two do.
+    They must also have had as many ``reorderings`` of their gradients.
     """
 
-    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Iterable[Tensor]]) -> None:
+    def __init__(self, sync: Sync, teams: int, parameters: Callable[[], Iterable[Tensor]], reorderings: Sized = ()) -> None:
         _progress.count_updates()
-        self._sync, self._teams, self._parameters = sync, teams, parameters
+        self._sync, self._teams, self._parameters, self._reorderings = sync, teams, parameters, reorderings
         self.born = _progress.updates()  # earlier ones may have been of other parameters with the same ids
         self.restart()
 
@@ -134,7 +135,7 @@ class Place:
             int(moved) if not compared and (self._teams or moved or is_suspect) else None,
         )
         suspect = torch.tensor([self._sync.job.rank if is_suspect else -1], device="cpu")
-        held = passes[_WHOLE] if self._teams else None
+        held = passes[_WHOLE] + (len(self._reorderings) << 32) if self._teams else None
         self._send(attempt, torch.cat([suspect, *(bounds_by_team(self._sync, self._teams or 1, number) for number in (held, *numbers))]))
         self._sync.script.note_comparison(self._sync)
 

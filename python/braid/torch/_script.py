@@ -1,7 +1,8 @@
 """Keeps a rank that goes back in its script from repeating a call that others, who have gone on, would take for the next.
 
 A rank that handles a signal amid an iteration aborts the next step of all its groups, since the others may be waiting in any. Each rank that
-hears of that does the same, once, so that no group is left with an abort that only some of its ranks have had.
+hears of that does the same, once, so that no group is left with an abort that only some of its ranks have had. A step that had aborted
+for another reason, such as a timeout, does not count: the ranks that were waiting there have not heard of the signal, and will abort one more when they do.
 
 A script that calls settle() outside a handler may be about to begin again too, or may have wanted only the count. Both make the same calls, so Braid
 does not guess. The rank's next step that could be a repeat carries one more operation. That commits if every rank has settled there, and otherwise aborts at them all.
@@ -92,11 +93,13 @@ class Script:
         if not self.syncs:
             self._forget()
 
-    def go_back(self, nth: int, sync: Sync) -> None:
-        """This group has its abort: for the signal of that number, or with 0 for any other reason."""
-        self.to_hear = [other for other in self.to_hear if other is not sync]
-        if nth > self.times_back:
+    def go_back(self, nth: int | None, sync: Sync) -> None:
+        """This group's step has failed: by an abort for the signal of that number, with 0 by any other abort, and with None by no abort."""
+        was_due, self.to_hear = sync in self.to_hear, [other for other in self.to_hear if other is not sync]
+        if nth is not None and nth > self.times_back:
             self.times_back, self.to_abort = nth, [other for other in list(self.syncs) if other is not sync]
+        elif nth is not None and nth < self.times_back and was_due:
+            self.to_abort.append(sync)
 
     def is_between_calls(self, sync: Sync) -> bool:
         """Whether it trains a model, and has made a lone call, on any group, that it would repeat if it began the iteration again."""

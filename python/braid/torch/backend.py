@@ -115,7 +115,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._keepers = [keeper]
 
     def _own_sync(self) -> Sync:
-        if self._trainer in (None, caller()) or in_backward():
+        if in_backward() or (self._trainer in (None, caller()) and not _compat.is_saving_thread(caller())):
             return self.sync
         if len(self._syncs) == 1:
             self.layout.follow(self.sync.job)

@@ -43,9 +43,9 @@ _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make 
 _last_message = [-1]  # updates(), when this process last sent or received one
 
 
-def _times_back(error: Exception | None) -> int:
+def _times_back(abort: AbortedError) -> int:
     """The number in an abort that sends every group back, or 0. Only its reason reaches the other sites."""
-    found = isinstance(error, AbortedError) and re.search(rf"{_GO_BACK}(\d+)", str(error))
+    found = re.search(rf"{_GO_BACK}(\d+)", str(abort))
     return int(found[1]) if found else 0
 
 
@@ -140,6 +140,8 @@ class Sync:
         self._turns: deque[bool | None] = deque()  # for each call that is queued behind callbacks, whether it begins a step or ends one
         self._has_model = False
         self._is_apart = False  # see take_apart()
+        self._kept: list[Work] | None = None  # see take_once()
+        self._replayed: list[Work] = []
         self._user: threading.Thread | None = None  # that made its last call
         self._last_used = -1  # updates(), as of its last call
         _futures.follow_collections()
@@ -168,6 +170,11 @@ class Sync:
             raise ValueError("a call needs at least one tensor")
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
+        if self._replayed:
+            earlier = self._replayed.pop(0)
+            for output, result in zip(outputs, earlier.outputs, strict=True):
+                output.copy_(result)
+            return earlier
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
         self._last_used, shows_settle = updates(), self.script.note_call(self, repeats=not self._is_apart)
         self._user = self._calling_thread()
@@ -231,6 +238,15 @@ class Sync:
         finally:
             self._is_apart = False
         self.commit()
+
+    def take_once(self, works: list[Work], calls: Callable[[], None]) -> None:
+        """Make the calls, and add their Works to the list. If it has them already, the calls only get those results again."""
+        self._callbacks().wait()
+        try:
+            self._kept, self._replayed = works, list(works)
+            calls()
+        finally:
+            self._kept, self._replayed = None, []
 
     @contextmanager
     def waiting_futures(self) -> Iterator[None]:
@@ -303,15 +319,19 @@ class Sync:
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._callbacks().wait()
-        self._in_forward = None
+        self._in_forward, self._kept, self._replayed = None, None, []
         self._send_groups_back()
-        if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
-            self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
-        if not self.job.elastic and self._is_interrupted(by_exception):
-            is_first = not self.is_partial and not self._has_news_of_failure()
-            self.begin()  # and abort it, or this site alone would go back
-            if is_first:
+        beside = self._others_of_all_ranks() if by_exception and not (self.job.elastic or self.job.rejoin) else []
+        for sync in (self, *beside):
+            sync._forget_committed_pass()
+        is_interrupted = not self.job.elastic and self._is_interrupted(by_exception)
+        if interrupted := [sync for sync in beside if sync._has_interrupted_model(by_exception)]:
+            interrupted[0]._go_back_first()
+        elif is_interrupted:
+            if self.is_partial or self._has_news_of_failure():
+                self.begin()  # and abort it, or this site alone would go back
+            else:
                 self._go_back_first()
         self._end_open(abort="interrupted")
         is_news = self._last is not None and self._last.round == self._round
@@ -353,8 +373,20 @@ class Sync:
             self.close()  # leaving would abort the step, and other ranks may still need its results
         self._stop_threads()  # one left inside PyTorch would crash the exit
 
+    def _others_of_all_ranks(self) -> list[Sync]:
+        """Those that this thread uses, and whose models a signal sends back whichever group settle() is called on."""
+        others = [sync for sync in list(self.script.syncs) if sync is not self and not (sync.is_partial or sync.job.rejoin or sync.job.elastic)]
+        return [sync for sync in others if sync._has_model and sync._user is self._calling_thread() and sync._can_go_on()]
+
+    def _forget_committed_pass(self) -> None:
+        if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
+            self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
+
+    def _has_interrupted_model(self, by_exception: bool) -> bool:
+        return any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
+
     def _is_interrupted(self, by_exception: bool) -> bool:
-        in_a_model = any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
+        in_a_model = self._has_interrupted_model(by_exception)
         return in_a_model or (by_exception and (self._has_model or not self.is_partial) and self.script.is_between_calls(self))
 
     def _has_news_of_failure(self) -> bool:
@@ -365,10 +397,16 @@ class Sync:
         @uninterrupted
         def abort_own() -> None:
             self.script.go_back(self.script.times_back + 1, self)
-            self._end_open(abort=f"{_GO_BACK}{self.script.times_back}")
+            self._abort_to_go_back()
 
         abort_own()
         self._send_groups_back()
+
+    def _abort_to_go_back(self) -> None:
+        self._in_forward = None
+        self._begin()
+        self._end_open(abort=f"{_GO_BACK}{self.script.times_back}")
+        self.script.to_hear.append(self)
 
     def _send_groups_back(self) -> None:
         """Abort the next step of this thread's groups, if the script has that to do. A signal may have cut an earlier call short.
@@ -381,10 +419,7 @@ class Sync:
         def abort_all() -> None:
             due, script.to_abort = script.to_abort, []
             for sync in [sync for sync in due if sync._user in users and not sync.job.rejoin and sync._can_go_on()]:
-                sync._in_forward = None
-                sync._begin()
-                sync._end_open(abort=f"{_GO_BACK}{script.times_back}")
-                script.to_hear.append(sync)
+                sync._abort_to_go_back()
 
         if script.to_abort:
             abort_all()
@@ -471,7 +506,10 @@ class Sync:
             self._of_forward = self._forward_has_calls = not (watched or self._explicit)
             for operation in operations:
                 self._pipeline.start(operation)
-        return Work(self, operations[-1], outputs, alone)
+        work = Work(self, operations[-1], outputs, alone)
+        if self._kept is not None:
+            self._kept.append(work)
+        return work
 
     def _new_attempt(self) -> Attempt:
         if self._doubted is not None:
@@ -574,7 +612,7 @@ class Sync:
             self._doubted = first
         else:
             self._failures += 1
-        self.script.go_back(_times_back(first.error), self)
+        self.script.go_back(first.abort and _times_back(first.abort), self)
         self._unreported.clear()
         self._round += 1
 

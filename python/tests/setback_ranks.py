@@ -1,0 +1,303 @@
+"""What each rank of test_setbacks.py runs: setback_ranks.py CASES STORE RANK WORLD."""
+
+import contextlib
+import itertools
+import sys
+import threading
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
+from faults import abort, abort_at_call, at_vote
+from launch import init_at_site
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+import braid
+import braid.torch
+from braid.torch import _work
+
+CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
+LAST = RANK == WORLD - 1
+MOST_TRIES = 6
+
+
+class Preempted(Exception):
+    pass
+
+
+def network():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
+    model.register_buffer("count", torch.zeros(1))
+    return model
+
+
+def loss(model, batch, rank=RANK):
+    return model(torch.randn(3, 4, generator=torch.Generator().manual_seed(100 * batch + rank))).square().mean()
+
+
+def count(number, group=None):
+    dist.all_reduce(total := torch.tensor([number]), group=group)
+    assert total == dist.get_world_size(group) * number
+
+
+def until_done(work, settle=braid.torch.settle):
+    for tries in range(MOST_TRIES):
+        try:
+            return work(tries)
+        except Preempted:
+            settle()
+        except braid.AbortedError:
+            pass
+    pytest.fail("the retries do not end")
+
+
+class Training:
+    """Every iteration's gradients are compared with those of one process, before they are used."""
+
+    def __init__(self, passes=1, holds_back=False, **options):
+        self.model, self.alone = DistributedDataParallel(network(), **options), network()
+        self.optimizers = [torch.optim.SGD(model.parameters(), lr=0.1) for model in (self.model, self.alone)]
+        self.passes, self.holds_back = passes, holds_back
+
+    def gradients(self, before_forward=lambda i: None, before_backward=lambda i: None):
+        self.model.zero_grad()
+        for i in range(self.passes):
+            with self.model.no_sync() if self.holds_back and i < self.passes - 1 else contextlib.nullcontext():
+                before_forward(i)
+                value = loss(self.model, i)
+                before_backward(i)
+                value.backward()
+
+    def update(self):
+        self.alone.zero_grad()
+        sum(loss(self.alone, i, rank) / WORLD for i in range(self.passes) for rank in range(WORLD)).backward()
+        torch.testing.assert_close([p.grad for p in self.model.parameters()], [p.grad for p in self.alone.parameters()])
+        for optimizer in self.optimizers:
+            optimizer.step()
+
+    def iterate(self, work=None, settle=braid.torch.settle):
+        until_done(work or (lambda tries: self.gradients()), settle)
+        self.update()
+
+
+def signal_if(condition):
+    if condition:
+        raise Preempted
+
+
+@contextlib.contextmanager
+def timing_out(group, here):
+    """This rank's steps there end soon. All others wait for as long as it takes."""
+    job = (group or dist.group.WORLD).sync.job
+    with mock.patch.object(job, "timeout", 0.3) if here else contextlib.nullcontext():
+        yield
+
+
+# DDP's buckets.
+
+
+def a_signal_before_the_first_backward_pass_is_retried():
+    for who, options in [(0, {}), (WORLD - 1, {"passes": 2}), (0, {"gradient_as_bucket_view": True, "bucket_cap_mb": 0.00005})]:
+        training = Training(**options)
+        training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(RANK == who and tries < 2)))
+        for _ in range(2):
+            training.iterate()
+
+
+def a_signal_before_the_second_backward_pass_of_a_static_graph_is_retried():
+    training = Training(static_graph=True)
+    training.iterate()
+    training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and tries == 0)))
+    for _ in range(2):
+        training.iterate()
+
+
+@contextlib.contextmanager
+def signal_in_wait(nth, here):
+    """The call has been started, and runs its course."""
+    wait, waits = _work.Work.wait, itertools.count(1)
+
+    def cut(work, *args):
+        signal_if(here and next(waits) == nth)
+        return wait(work, *args)
+
+    with mock.patch.object(_work.Work, "wait", cut):
+        yield
+
+
+def a_signal_while_the_buckets_are_reordered_is_retried():
+    """The one bucket has the same size in either order."""
+    for nth, who, holds_back in itertools.product((2, 1), (0, WORLD - 1), (True, False)):
+        training = Training(2 if holds_back else 1, holds_back)
+        training.iterate()
+        with signal_in_wait(nth, RANK == who):
+            training.iterate()
+        training.iterate()
+
+
+def buckets_in_different_orders_are_never_summed():
+    """The broadcasts are provisional, and only the last rank is without their results when the step aborts."""
+    group = dist.new_group()
+    training = Training(2, True, process_group=group)
+    training.iterate()
+
+    def in_one_step(tries):
+        braid.torch.begin(group)
+        with signal_in_wait(2, LAST and tries == 0):
+            try:
+                loss(training.model, 0)
+            except Preempted:
+                dist.recv(torch.ones(1), 0)
+                raise
+        dist.send(torch.ones(1), WORLD - 1) if RANK == 0 else None
+        braid.torch.commit(group)
+
+    with pytest.raises((Preempted, braid.AbortedError)):
+        in_one_step(0)
+    braid.torch.settle(group)
+    with contextlib.suppress(braid.JobLostError):
+        training.iterate()
+
+
+def one_rank_may_fail_in_its_own_validation():
+    """Its broadcast is the one with which the others begin their next iteration. So is any that reorders the buckets."""
+
+    def validate(tries):
+        with torch.no_grad():
+            loss(training.model, 0)
+
+    for failing in ([1, 1, 1], [1, 2, 3], [1, 3, 2]):
+        training = Training(2, True)
+        for _ in range(2):
+            training.iterate()
+        for nth in failing:
+            with abort_at_call(nth, RANK == 0):
+                if RANK == 0:
+                    until_done(validate)
+            training.iterate()
+
+
+# Several groups.
+
+
+def a_signal_that_ends_a_timed_out_stall_sends_back_every_group():
+    groups = [dist.new_group(), None, dist.new_group([0, WORLD - 1])]
+    training = Training()
+    training.iterate()
+    for stalled, timeouts in [(0, 1), (1, 1), (2, 1), (0, 2)]:
+
+        def iterate(tries):
+            if RANK == 0 and tries == timeouts:
+                dist.send(torch.ones(1), WORLD - 1)
+            for number, group in enumerate(groups):
+                if LAST and number == stalled and tries == 0:
+                    dist.recv(torch.ones(1), 0)
+                    raise Preempted
+                if number < 2 or RANK in (0, WORLD - 1):
+                    with timing_out(group, RANK == 0 and number == stalled and tries < timeouts):
+                        count(number, group)
+            training.gradients()
+
+        training.iterate(iterate)
+    for group in filter(None, groups):
+        dist.destroy_process_group(group)
+
+
+def settle_finds_a_model_on_any_group():
+    """Between two passes, after each of which every rank has made a call on the world."""
+    second, part = dist.new_group(), dist.new_group([0, WORLD - 1])
+    for own, settled, calls in [(second, None, [0]), (second, None, [0, 1]), (None, second, [0]), (None, part, [0, 1])]:
+        training = Training(2, process_group=own)
+
+        def before_forward(i, tries):
+            signal_if(LAST and i == 1 and tries == 0)
+            if i in calls:
+                count(i, second if own is None else None)
+
+        for _ in range(2):
+            training.iterate(lambda tries: training.gradients(lambda i: before_forward(i, tries)), lambda: braid.torch.settle(settled))
+    for group in (second, part):
+        dist.destroy_process_group(group)
+
+
+def a_late_settle_beside_a_model_on_a_second_group_costs_one_timeout():
+    second = dist.new_group()
+    training = Training(2, process_group=second)
+
+    def iterate(tries):
+        if LAST and tries == 1:
+            braid.torch.settle()
+        with timing_out(None, LAST and tries == 1):
+            count(0)
+        training.gradients(lambda i: signal_if(LAST and i == 1 and tries == 0))
+
+    training.iterate(iterate, lambda: None)
+    training.iterate()
+    dist.destroy_process_group(second)
+
+
+def signal_beside_a_first_call(start):
+    """Another thread makes a group's first call: at the last rank after it has handled a signal, and at the others before."""
+    group, training = dist.new_group(timeout=timedelta(seconds=30)), Training()
+    training.iterate()
+    has_called, futures, begin = threading.Event(), [], dist.group.WORLD.sync.__class__.start
+
+    def noted(sync, *args, **kwargs):
+        try:
+            return begin(sync, *args, **kwargs)
+        finally:
+            if threading.current_thread() is not threading.main_thread():
+                has_called.set()
+
+    def iterate(tries):
+        if tries == LAST:
+            futures.append(start(group))
+        if not LAST and tries == 0:
+            has_called.wait(2)  # in vain, if it must first meet the last rank's thread
+        training.gradients(before_backward=lambda i: count(1) or signal_if(LAST and tries == 0))
+
+    with mock.patch.object(braid.torch.Sync, "start", noted):
+        training.iterate(iterate)
+    training.iterate()
+    return group, futures[0]
+
+
+def a_signal_spares_the_first_async_save():
+    group, saved = signal_beside_a_first_call(lambda group: dcp.async_save({"x": torch.ones(1)}, checkpoint_id=f"{STORE}-saved", process_group=group))
+    saved.result()
+    dist.destroy_process_group(group)
+
+
+# Others.
+
+
+def an_abort_only_reads_a_broadcasts_root():
+    path = f"{STORE}-{RANK}.npy"
+    np.save(path, np.array([[RANK, np.nan], [0, 0]], np.float32))
+    mapped = torch.from_numpy(np.load(path, mmap_mode="r" if LAST else "c"))
+    for tensor in (mapped, mapped.t()):
+        changed = torch.zeros(2)
+        braid.torch.begin()
+        with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+            dist.broadcast(tensor, WORLD - 1)
+            dist.broadcast(changed, WORLD - 1)
+            changed.neg_()
+            braid.torch.commit()
+        assert tensor[0, 0] == RANK and not changed.signbit().any()
+
+
+warnings.simplefilter("ignore")
+init_at_site(STORE)
+for case in CASES.split(","):
+    globals()[case]()
+dist.barrier()
+dist.destroy_process_group()

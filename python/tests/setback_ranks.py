@@ -2,8 +2,11 @@
 
 import contextlib
 import itertools
+import json
+import os
 import sys
 import threading
+import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -18,6 +21,7 @@ import torch.distributed.checkpoint as dcp
 from faults import abort, abort_at_call, at_vote
 from launch import init_at_site
 from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
 from torch.nn.parallel import DistributedDataParallel
 
 import braid
@@ -102,6 +106,34 @@ def timing_out(group, here):
         yield
 
 
+def leave_together():
+    """The job is over."""
+    Path(f"{STORE}-done-{RANK}").touch()
+    while not all(Path(f"{STORE}-done-{rank}").exists() for rank in range(WORLD)):
+        time.sleep(0.05)
+    os._exit(0)
+
+
+@contextlib.contextmanager
+def known_issue(failure):
+    """The test fails if it shows at any rank, whereupon all leave."""
+    shown = Path(STORE).with_name("shown")
+
+    def leave_when_shown():
+        while not shown.exists():
+            time.sleep(0.05)
+        os._exit(0)
+
+    threading.Thread(target=leave_when_shown, daemon=True).start()
+    try:
+        yield
+    except failure:
+        shown.touch()
+    finally:
+        if shown.exists():
+            os._exit(0)
+
+
 # DDP's buckets.
 
 
@@ -113,12 +145,27 @@ def a_signal_before_the_first_backward_pass_is_retried():
             training.iterate()
 
 
-def a_signal_before_the_second_backward_pass_of_a_static_graph_is_retried():
-    training = Training(static_graph=True)
-    training.iterate()
-    training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and tries == 0)))
-    for _ in range(2):
-        training.iterate()
+def a_signal_in_the_first_iterations_of_a_static_graph_is_retried():
+    for signalled, unused in itertools.product((0, 1), (False, True)):
+        training = Training(static_graph=True, find_unused_parameters=unused, broadcast_buffers=False)
+        for iteration in range(4):
+            training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and (iteration, tries) == (signalled, 0))))
+
+
+def a_static_graph_with_unused_parameters_is_right_after_an_abort():
+    """Only the first rank uses the second layer, and none the third."""
+    for failing, unused in itertools.product((0, 1), (False, True)):
+        torch.manual_seed(0)
+        layers = nn.ModuleList(nn.Linear(4, 4) for _ in range(3))
+        layers.forward = lambda x: layers[0](x).sum() + (layers[1](x).sum() if RANK == 0 else 0)
+        model = DistributedDataParallel(layers, static_graph=True, find_unused_parameters=unused)
+        hooked = []
+        model.register_comm_hook(None, lambda state, bucket: hooked.append(iteration) or allreduce_hook(state, bucket))
+        for iteration in range(4):
+            with abort_at_call(1, LAST and iteration == failing):
+                until_done(lambda tries: (model.zero_grad(), model(torch.ones(4)).backward()))
+            torch.testing.assert_close(layers[1].bias.grad, torch.full((4,), 1 / WORLD))
+            assert layers[2].bias.grad is None and iteration in hooked
 
 
 @contextlib.contextmanager
@@ -229,20 +276,24 @@ def settle_finds_a_model_on_any_group():
         dist.destroy_process_group(group)
 
 
-def a_late_settle_beside_a_model_on_a_second_group_costs_one_timeout():
+def a_late_settle_beside_a_model_on_a_second_group_is_retried():
+    """The last rank times out on the world, and the first on the model's group. Once each has heard of the other's abort, they are apart again."""
     second = dist.new_group()
     training = Training(2, process_group=second)
+
+    def before_forward(i, tries):
+        signal_if(LAST and i == 1 and tries == 0)
+        second.sync.job.timeout = 1 if RANK == 0 and (i or tries) else 120
 
     def iterate(tries):
         if LAST and tries == 1:
             braid.torch.settle()
         with timing_out(None, LAST and tries == 1):
             count(0)
-        training.gradients(lambda i: signal_if(LAST and i == 1 and tries == 0))
+        training.gradients(lambda i: before_forward(i, tries))
 
-    training.iterate(iterate, lambda: None)
-    training.iterate()
-    dist.destroy_process_group(second)
+    with known_issue(pytest.fail.Exception):
+        training.iterate(iterate, lambda: None)
 
 
 def signal_beside_a_first_call(start):
@@ -277,7 +328,84 @@ def a_signal_spares_the_first_async_save():
     dist.destroy_process_group(group)
 
 
+def a_signal_spares_the_first_call_of_any_thread():
+    with ThreadPoolExecutor() as pool, known_issue(braid.AbortedError):
+        signal_beside_a_first_call(lambda group: pool.submit(count, 1, group))[1].result()
+
+
+# No model on all the ranks. Each of these needs a process of its own.
+
+
+def a_signal_among_gradients_that_are_averaged_by_hand_is_retried():
+    part = dist.new_group([0, WORLD - 1])
+    optimizer = torch.optim.SGD(network().parameters())
+    for iteration, settled in enumerate([None, part, None]):
+
+        def iterate(tries):
+            for layer in range(2):
+                count(10 * iteration + layer)
+                signal_if(LAST and layer == 0 and tries == 0)
+
+        until_done(iterate, lambda: braid.torch.settle(settled))
+        optimizer.step()
+
+
+def a_signal_beside_a_model_in_the_site_mixes_no_iterations():
+    """The other sites finish the iteration by themselves, and hear only in their next. A step in between aborts for another reason."""
+    model = DistributedDataParallel(network(), process_group=braid.torch.site_group())
+    optimizer = torch.optim.SGD(model.parameters())
+
+    def iterate(tries):
+        with abort_at_call(1, LAST and tries == 1):
+            count(iteration)
+        value = loss(model, iteration)
+        signal_if(LAST and iteration == 1 and tries == 0)
+        value.backward()
+
+    with pytest.raises(braid.JobLostError, match="may have finished" if LAST else "out of phase"):
+        for iteration in range(3):
+            until_done(iterate)
+            optimizer.step()
+    leave_together()
+
+
+def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
+    part = dist.new_group([0, WORLD - 1])
+    model = DistributedDataParallel(network(), process_group=part) if RANK in (0, WORLD - 1) else network()
+
+    def iterate(tries):
+        for i in range(2):
+            count(i)
+            value = loss(model, i)
+            value.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
+            value.backward()
+            signal_if(LAST and tries == 0)
+
+    with pytest.raises(braid.BraidError, match="outside this group" if RANK in (0, WORLD - 1) else "signal number"):
+        until_done(iterate) if RANK in (0, WORLD - 1) else iterate(0)
+    leave_together()
+
+
 # Others.
+
+
+def an_older_checkpoint_is_found_however_it_is_read():
+    def whole_module(older):
+        torch.save(older, path)
+        return torch.load(path, weights_only=False)
+
+    def as_safetensors_does(older):
+        table = json.dumps({"weight": {"dtype": "F32", "shape": [4, 4], "data_offsets": [0, 64]}, "__metadata__": {}}).encode().ljust(256)
+        Path(path).write_bytes(len(table).to_bytes(8, "little") + table + older.weight.detach().numpy().tobytes())
+        storage, model = torch.UntypedStorage.from_file(path, shared=False, nbytes=8 + 256 + 64), nn.Linear(4, 4, bias=False)
+        model.weight.data.copy_(torch.empty(0, dtype=torch.uint8).set_(storage)[-64:].view(torch.float32).view(4, 4))
+        return model
+
+    for number, (read, differs) in enumerate(itertools.product((whole_module, as_safetensors_does), (False, True))):
+        path, saved = f"{STORE}-{RANK}-{number}", nn.Linear(4, 4, bias=False)
+        saved.weight.data = torch.arange(16.0).view(4, 4) + 20 * number + (differs and RANK == 0)
+        with pytest.raises(braid.DivergedError, match="weight at west, north") if differs else contextlib.nullcontext():
+            DistributedDataParallel(read(saved))
 
 
 def an_abort_only_reads_a_broadcasts_root():

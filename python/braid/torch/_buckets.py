@@ -35,6 +35,7 @@ class Buckets:
         self._broadcasts: list[Work] = []  # of one that was cut short
         self._giver: Attempt | None = None  # the last reduced pass, as of the last reordering that was begun
         self._spent: Attempt | None = None  # and as of the last that ended, or was forgotten
+        self._first: Attempt | None = None  # the reducer's first, once a forward pass has followed it
         self._is_settled = not self.is_due
 
     @property
@@ -56,12 +57,21 @@ class Buckets:
         if not self.is_due:
             return rebuild(reducer)
         self._giver = self._watch.attempt
+        self._first = self._first or (self._giver if self.has_order else None)
         if len(self._broadcasts) != _BROADCASTS or not self._broadcasts[-1].is_success():
             self._broadcasts = []
         # No handler can run between the reordering and its count, as no line of Python does.
         self._sync.take_once(self._broadcasts, lambda: self.reorderings.extend(filter(None, map(rebuild, [reducer]))))
         self._broadcasts, self._spent = [], self._giver
         return not self.is_due
+
+    def is_learning_graph(self) -> bool:
+        """A static graph's first pass finds which parameters are used, and only its second gives an order. Whether either has yet to commit."""
+        return self._first is None or self._first.error is not None or not (self.reorderings or self.has_order)
+
+    def forget_graph(self, ddp: DistributedDataParallel) -> None:
+        _compat.forget_static_graph(ddp)
+        self._first, self._spent = None, self._watch.attempt
 
     def forget(self, ddp: DistributedDataParallel) -> None:
         """Have the reducer forget its forward passes. A rank that validates alone may be waiting for an order that is due."""

@@ -81,6 +81,11 @@ def version_of(tensor: Any) -> int:
     return tensor._version + (tensor._local_tensor._version if hasattr(tensor, "to_local") else 0)
 
 
+def has_made_optimizer(kind: type = torch.optim.Optimizer) -> bool:
+    """Whether this process has. The first of each class marks its step()."""
+    return getattr(kind.step, "hooked", False) or any(map(has_made_optimizer, kind.__subclasses__()))
+
+
 def check_on_wait(future: torch.futures.Future[Any], check: Callable[[], Any]) -> None:
     """Have whoever takes the future's value in Python call ``check`` first, which may raise."""
     future._set_unwrap_func(lambda value: check())
@@ -112,12 +117,26 @@ def after_each_file(read: Callable[[list[Any]], None]) -> None:
         def loads(*args: Any, **kwargs: Any) -> Any:
             content = load(*args, **kwargs)
             with suppress(Exception):  # as when it contains itself
-                read(tree_leaves(content))
+                read([part for leaf in tree_leaves(content) for part in (leaf.parameters() if isinstance(leaf, torch.nn.Module) else [leaf])])
             return content
 
         return loads
 
     torch.serialization._load, torch.serialization._legacy_load = map(followed, (torch.serialization._load, torch.serialization._legacy_load))
+
+
+def after_each_mapping(mapped: Callable[[torch.UntypedStorage], None]) -> None:
+    """Call it with each file that is mapped as a storage, which is how safetensors opens one."""
+    from_file = torch.UntypedStorage.from_file
+
+    @functools.wraps(from_file)
+    def mapping(*args: Any, **kwargs: Any) -> Any:
+        storage = from_file(*args, **kwargs)
+        with suppress(Exception):  # it may hold anything
+            mapped(storage)
+        return storage
+
+    torch.UntypedStorage.from_file = staticmethod(mapping)
 
 
 def is_saving_thread(thread: threading.Thread) -> bool:
@@ -298,6 +317,24 @@ def forget_forward_passes(ddp: DistributedDataParallel) -> None:
     """Have the reducer expect no gradients, and forget which parameters were used. It will also reorder its buckets again."""
     ddp.reducer._reset_state()
     ddp._has_rebuilt_buckets = False
+
+
+def forget_static_graph(ddp: DistributedDataParallel) -> None:
+    """Make the reducer anew, as unpickling does, if it has begun its first pass. That one alone finds which parameters no rank uses."""
+    if not ddp._static_graph_delay_allreduce_enqueued:
+        return
+    ddp.reducer._remove_autograd_hooks()
+    parameters, are_sparse = ddp._build_params_for_reducer()
+    ddp._ddp_init_helper(parameters, are_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)
+    ddp.reducer._set_static_graph()
+    ddp.logger._set_static_graph()
+    if ddp.mixed_precision is not None:
+        ddp.reducer._set_mixed_precision_param_dtype(ddp.mixed_precision.param_dtype)
+    if getattr(ddp, "_require_manual_backward_finalization", False):
+        ddp.reducer._set_manual_finalization_required(True)
+    for hook, state in ddp._comm_hooks:
+        dist._register_comm_hook(ddp.reducer, state, hook)
+    ddp._static_graph_delay_allreduce_enqueued = False
 
 
 def reorder_buckets(ddp: DistributedDataParallel) -> None:

@@ -229,7 +229,10 @@ class _Model:
             self._compressors.go_back(self._version())
         if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
             forget = (forget and self._expects_gradients) or cleared
-        elif not ddp.find_unused_parameters:  # a static graph would also forget which are unused
+        elif ddp.static_graph and self.buckets.is_learning_graph():
+            self.buckets.forget_graph(ddp)
+            forget = True
+        else:
             forget |= self.buckets.is_due and not self.buckets.has_order
         if forget:
             self.buckets.forget(ddp)

@@ -26,6 +26,7 @@ import numpy as np
 
 from .._connection import Connection
 from .._mail import Mailbox
+from .._threads import T
 from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
 
@@ -56,9 +57,9 @@ def _reminder(hint: str, sites: Iterable[str], *more: str) -> Iterator[None]:
         timer.cancel()
 
 
-def _in_background(call: Callable[[], Job]) -> Future[Job]:
+def in_background(call: Callable[[], T]) -> Future[T]:
     """On a thread that does not hold up the process's exit, as it may be given up."""
-    future: Future[Job] = Future()
+    future: Future[T] = Future()
 
     def run() -> None:
         try:
@@ -260,5 +261,5 @@ class Layout:
         with _reminder("waiting for ranks at %s to make the same process group: every rank must make the same groups and meshes", ranks):
             if watch is None:
                 return call()
-            watch(joining := _in_background(call))
+            watch(joining := in_background(call))
             return joining.result()

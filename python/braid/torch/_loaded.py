@@ -15,6 +15,7 @@ from __future__ import annotations
 
 import functools
 import itertools
+import json
 import weakref
 from collections import Counter
 from contextlib import contextmanager, suppress
@@ -37,6 +38,8 @@ _MASK, _MOST_LOADS = (1 << _BITS) - 1, 1 << 14
 _SAMPLE, _MOST_SAMPLES = 16, 1 << 16  # elements of a tensor, and tensors: a data set may be read in the same way
 _MOST_FILES = 127  # two such counts fit where a load's does
 _UNTOUCHED = 623, 1 << 31  # the position and the first word of NumPy's generator, until it is seeded or drawn from
+_SAFETENSORS = {"F64": torch.float64, "F32": torch.float32, "F16": torch.float16, "BF16": torch.bfloat16}
+_MOST_HEADER = 100_000_000  # bytes, as that format has it
 _ADVICE = "DDP was about to overwrite that with the weights of rank 0: resume every site from the same checkpoint, or set BRAID_GUARD=0"
 
 
@@ -59,6 +62,7 @@ _files_read: Counter[torch.Size] = Counter()  # by such a shape
 @functools.cache
 def follow_loads() -> None:
     _compat.after_each_file(_note_file)
+    _compat.after_each_mapping(_note_safetensors)
     _compat.around_state_dicts(_note_owner, _loading_module, _loading_in_place)
 
 
@@ -80,6 +84,17 @@ def _note_file(content: list[Any]) -> None:
             _samples_read[sample] = _files_read[tensor.shape] + 1
             shapes.add(tensor.shape)
     _files_read.update(shapes)
+
+
+def _note_safetensors(storage: torch.UntypedStorage) -> None:
+    """Such a file begins with the length of a table of its tensors, which is in JSON."""
+    data = torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage)
+    length = int.from_bytes(data[:8].numpy().tobytes(), "little")
+    if length > min(_MOST_HEADER, len(data)) or len(_samples_read) >= _MOST_SAMPLES:
+        return
+    table, values = json.loads(data[8 : 8 + length].numpy().tobytes()), data[8 + length :]
+    entries = [entry for entry in table.values() if entry.get("dtype") in _SAFETENSORS]
+    _note_file([values[slice(*entry["data_offsets"])].view(_SAFETENSORS[entry["dtype"]]).view(entry["shape"]) for entry in entries])
 
 
 def _copy_of_a_file(parameter: Tensor) -> tuple[int, int]:

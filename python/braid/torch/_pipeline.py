@@ -45,7 +45,6 @@ STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can ho
 
 _MOST_SHARING, _SMALL_CALL = 256, 1 << 20  # calls in a shared step, and bytes in each: they bound its memory
 _SETTLED_BYTES = 37  # reduced with "xor", as no script's own call is likely to be
-_SETTLED_ALONE = "settle() was called amid an iteration, outside any except block, and perhaps not by every rank"
 _LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
 
 
@@ -67,7 +66,8 @@ class Attempt:
     skipped: bool = False
     failing: bool = False  # it cannot commit; the caller should end it
     discordant: bool = False  # the site's own ranks made different calls
-    shows_settle: bool = False  # one of its operations does
+    shows_settle: str = ""  # one of its operations does
+    called_at: int = -1  # updates(), as of its last call
     ended: bool = False  # the outcome is known, or is in doubt
     error: Exception | None = None
     abort: AbortedError | None = None  # as every rank was told of it, whatever its own error
@@ -86,7 +86,7 @@ class Operation:
     collective: Collective
     ready: Ready | None  # if it has tensors on a GPU
     delivered: bool = False  # the outputs hold its provisional result
-    shows_settle: bool = False  # see _script.py
+    shows_settle: str = ""  # what it means if the others do not: see _script.py
 
 
 @dataclass(frozen=True)
@@ -271,7 +271,7 @@ class Pipeline:
             attempt.blanks.append((collective.outputs, collective.blank))
         self._wait_for_inputs(operation)
         if operation.shows_settle:
-            self._show_settle(attempt)
+            self._show_settle(attempt, operation.shows_settle)
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
         launched, outputs = [], None
@@ -289,11 +289,11 @@ class Pipeline:
             attempt.writers.append(operation)
             self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs)
 
-    def _show_settle(self, attempt: Attempt) -> None:
-        attempt.shows_settle = True
+    def _show_settle(self, attempt: Attempt, meaning: str) -> None:
+        attempt.shows_settle = meaning
         if attempt.step is not None and self._outcomes.spares_a_difference():
             attempt.failing = True
-            self._request_abort(attempt, _SETTLED_ALONE)
+            self._request_abort(attempt, meaning)
         if self._agree(attempt, _SETTLED):
             transfer = Transfer("all_reduce", torch.zeros(_SETTLED_BYTES, dtype=torch.uint8, device="cpu"), _SETTLED_BYTES, reduction("uint8", "xor"))
             with _unless_failed(attempt.step):
@@ -301,7 +301,9 @@ class Pipeline:
                     self._launch(attempt.step, group, transfer)
 
     def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
-        return self._undo.claim(output, _have_same_bits if collective.keeps and output.is_cpu else None) if collective.blank is None else output
+        if collective.keeps and output.is_cpu:
+            return self._undo.claim(output, _have_same_bits)
+        return self._undo.claim(output) if collective.blank is None else output
 
     def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
         source, itemsize = transfer.source, transfer.source.element_size()
@@ -387,7 +389,7 @@ class Pipeline:
             except Exception as error:
                 attempt.error = attempt.error or error
         if attempt.shows_settle and isinstance(attempt.error, (AbortedError, JobLostError)):
-            attempt.error.args = (f"{attempt.error}; {_SETTLED_ALONE}",)
+            attempt.error.args = (f"{attempt.error}; {attempt.shows_settle}",)
         self._finish(attempt)
 
     def _resolve(self, attempt: Attempt, timeout: float | None) -> None:

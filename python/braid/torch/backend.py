@@ -27,6 +27,7 @@ from ._collectives import check_tensors, flatten
 from ._compat import in_backward
 from ._futures import Callbacks, caller
 from ._layout import Layout
+from ._progress import count_updates
 from ._recovery import ShardedAcrossSites
 from ._site import Site, native_group, threads_group
 from ._staging import Ready, Streams, raw, tensor_of
@@ -87,6 +88,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._calls = Calls(layout.rank, places)
         self.set_timeout(timeout)
         _ddp.watch_new_models()
+        count_updates()
 
     @classmethod
     def connect(cls, store: Any, rank: int, size: int, timeout: timedelta) -> BraidProcessGroup:

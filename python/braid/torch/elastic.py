@@ -36,7 +36,7 @@ from ..job import _FINISH_TIMEOUT, Job, locate
 from . import _compat, _pipeline
 from ._epochs import Embargo, Epochs, Verdict
 from ._guard import Guard, digest
-from ._layout import Run, log
+from ._layout import Run, in_background, log
 from ._replica import Replica
 from ._state import Digests, State, Stateful
 from .backend import BraidProcessGroup
@@ -97,14 +97,31 @@ def _join(min_sites: int, options: Mapping[str, Any]) -> Job:
 
 
 def _await_neighbours(job: Job) -> None:
-    """Wait for the site's other ranks to join. If the job ends first they can only join the next, which needs this rank too."""
+    """Wait for the site's other ranks to join. If the job ends first they can only join the next, which needs this rank too.
+
+    The barrier may end just as a rank turns to the next job. So that rank joins in the background, and none goes on while any does.
+    """
+    joining = None
+
+    def follow() -> None:
+        nonlocal joining
+        if joining is not None and joining.done():
+            joining = joining.result()
+        if joining is None and job._is_over(job.timeout):
+            joining = in_background(job._join_anew)
+
     all_joined, pause = dist.barrier(async_op=True), 0.001
     while not all_joined.is_completed():
-        if job._is_over(job.timeout):
-            job._join_anew()
+        follow()
         time.sleep(pause)
         pause = min(2 * pause, _PAUSE)
     all_joined.wait()
+    are_joining = [False] * dist.get_world_size()
+    dist.all_gather_object(are_joining, joining is not None)
+    while any(are_joining):
+        time.sleep(_PAUSE)
+        follow()
+        dist.all_gather_object(are_joining, joining is not None)
 
 
 def _script() -> FrameType:

@@ -37,6 +37,8 @@ _PART_OF_THE_WORLD = (
     "and this one may have talked to them since its optimizer last stepped"
 )
 
+_SETTLED_ALONE = "settle() was called amid an iteration, outside any except block, and perhaps not by every rank"
+_LAGS = "a signal has sent this rank back to an iteration that others may have finished"
 _GO_BACK = "interrupted, so every group begins its iteration again, as for signal number "
 
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
@@ -144,6 +146,9 @@ class Sync:
         self._replayed: list[Work] = []
         self._user: threading.Thread | None = None  # that made its last call
         self._last_used = -1  # updates(), as of its last call
+        self._committed_at = -1  # and of the last that has committed, of those before _unreported
+        self._must_compare = False  # whether an optimizer has stepped since that, in its next call: see _script.py
+        self._compared_in: Attempt | None = None
         _futures.follow_collections()
         _syncs.add(self)
         self.script.syncs.add(self)
@@ -176,9 +181,10 @@ class Sync:
                 output.copy_(result)
             return earlier
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
-        self._last_used, shows_settle = updates(), self.script.note_call(self, repeats=not self._is_apart)
+        now = self._last_used = updates()
+        shows_settle = self.script.note_call(self, repeats=not self._is_apart)
         self._user = self._calling_thread()
-        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle), outputs)
+        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle, now), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
         """Have the backward pass wait for the work as it ends. Outside one, wait now."""
@@ -329,7 +335,7 @@ class Sync:
         if interrupted := [sync for sync in beside if sync._has_interrupted_model(by_exception)]:
             interrupted[0]._go_back_first()
         elif is_interrupted:
-            if self.is_partial or self._has_news_of_failure():
+            if self._has_model if self.is_partial else self._has_news_of_failure():
                 self.begin()  # and abort it, or this site alone would go back
             else:
                 self._go_back_first()
@@ -386,8 +392,7 @@ class Sync:
         return any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
 
     def _is_interrupted(self, by_exception: bool) -> bool:
-        in_a_model = self._has_interrupted_model(by_exception)
-        return in_a_model or (by_exception and (self._has_model or not self.is_partial) and self.script.is_between_calls(self))
+        return self._has_interrupted_model(by_exception) or (by_exception and self.script.is_between_calls(self))
 
     def _has_news_of_failure(self) -> bool:
         last = self._last
@@ -488,7 +493,7 @@ class Sync:
 
     @uninterrupted
     def _start(
-        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool
+        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool, now: int
     ) -> Work:
         joins = watched or self._in_forward is not None
         if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
@@ -498,7 +503,10 @@ class Sync:
         alone = self._open is None and not joins
         attempt = self._new_attempt() if alone else self._open or self._open_attempt()
         operations = [Operation(attempt, collective, ready) for collective in collectives]
-        operations[0].shows_settle = shows_settle
+        attempt.called_at, operations[0].shows_settle = now, _SETTLED_ALONE if shows_settle else ""
+        if self._must_compare:
+            self._must_compare, self._compared_in = False, attempt
+            operations[0].shows_settle = _LAGS if now == self._committed_at else ""
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)
@@ -515,7 +523,7 @@ class Sync:
         if self._doubted is not None:
             raise self._doubted.error or BraidError("resolve() was interrupted: call settle()")
         while self._unreported and self._unreported[0].ended and self._unreported[0].error is None:
-            self._unreported.popleft()
+            self._committed_at = max(self._committed_at, self._unreported.popleft().called_at)
         self._last = Attempt(self._round)
         self._unreported.append(self._last)
         return self._last
@@ -607,12 +615,16 @@ class Sync:
 
     @uninterrupted
     def _next_round(self) -> None:
-        first = next(attempt for attempt in self._unreported if attempt.error is not None)
+        while self._unreported[0].error is None:
+            self._committed_at = max(self._committed_at, self._unreported.popleft().called_at)
+        first = self._unreported[0]
         if isinstance(first.error, InDoubtError):
             self._doubted = first
         else:
             self._failures += 1
-        self.script.go_back(first.abort and _times_back(first.abort), self)
+        nth = first.abort and _times_back(first.abort)
+        self._must_compare |= first is self._compared_in or (bool(nth) and self.script.is_unwatched(self))
+        self.script.go_back(nth, self)
         self._unreported.clear()
         self._round += 1
 

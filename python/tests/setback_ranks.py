@@ -389,6 +389,30 @@ def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
 # Others.
 
 
+def make_a_group_while_an_agent_restarts():
+    """The test stops an agent once all ranks are ready."""
+    Path(STORE).with_name(f"ready-{RANK}").touch()
+    while not Path(STORE).with_name("stopping").exists():
+        time.sleep(0.05)
+    dist.new_group([0, WORLD - 1])
+
+
+def a_group_is_made_after_a_forward_pass():
+    training = Training()
+    training.model.module.register_forward_pre_hook(lambda module, inputs: count(1))
+    for _ in range(2):
+        training.iterate()
+    training.iterate(lambda tries: training.gradients(before_backward=lambda i: make_a_group_while_an_agent_restarts()))
+
+
+def a_group_is_made_inside_a_step():
+    with known_issue(()):
+        braid.torch.begin()
+        count(1)
+        make_a_group_while_an_agent_restarts()
+        braid.torch.commit()
+
+
 def an_older_checkpoint_is_found_however_it_is_read():
     def whole_module(older):
         torch.save(older, path)

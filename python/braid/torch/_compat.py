@@ -233,6 +233,20 @@ def collectives_made(group: dist.ProcessGroup, device: torch.device) -> int:
     return group._get_backend(device)._get_sequence_number_for_group()
 
 
+@functools.cache
+def before_each_group(prepare: Callable[[], None]) -> None:
+    """Call it wherever every rank of the world calls new_group(), whether or not it is a member."""
+    make = dist.distributed_c10d._new_group_with_tag
+
+    @functools.wraps(make)
+    def making(*args: Any, **kwargs: Any) -> Any:
+        if not inspect.signature(make).bind(*args, **kwargs).arguments.get("use_local_synchronization"):
+            prepare()
+        return make(*args, **kwargs)
+
+    dist.distributed_c10d._new_group_with_tag = making
+
+
 def _alias(name: str) -> Callable[..., Any]:
     return lambda self, *args, **kwargs: getattr(self, name)(*args, **kwargs)
 

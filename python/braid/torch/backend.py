@@ -32,7 +32,7 @@ from ._recovery import ShardedAcrossSites
 from ._site import Site, native_group, threads_group
 from ._staging import Ready, Streams, raw, tensor_of
 from ._work import MessageWork, Work
-from .sync import Sync, note_message
+from .sync import Sync, end_forward_steps, note_message
 
 Tensor = torch.Tensor
 
@@ -88,6 +88,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         self._calls = Calls(layout.rank, places)
         self.set_timeout(timeout)
         _ddp.watch_new_models()
+        _compat.before_each_group(end_forward_steps)
         count_updates()
 
     @classmethod

@@ -56,6 +56,14 @@ def note_message() -> None:
     _last_message[0] = updates()
 
 
+def end_forward_steps() -> None:
+    """As a lone call would, before the caller waits for an agent. One that is being restarted stays for an open step, and takes no new job."""
+    for sync in list(_syncs):
+        if sync._of_forward and sync._user is caller() and not in_backward():
+            sync._callbacks().wait()
+            sync._end_open()
+
+
 class Setback(NamedTuple):
     """What a recoverer is told of, on the caller's thread. It may be told twice.
 

@@ -82,7 +82,7 @@ def ddp_is_retried():
                 backward(model)
             with abort_at_call(nth, LAST), pytest.raises(braid.AbortedError):
                 backward(model)
-            for _ in range(3):
+            for _ in range(3 + (way == "static" and iteration == 0)):  # its third pass to commit reorders the buckets, as with no fault
                 before = commits()
                 backward(model)
                 check(model)

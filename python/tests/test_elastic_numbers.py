@@ -18,8 +18,9 @@ def by_number_looking_before(trainer, epoch):
     return itertools.takewhile(lambda attempt: attempt.iteration < (epoch + 1) * STEPS, trainer.kept)
 
 
-def by_adding(trainer, epoch):
-    return trainer.elastic.attempts(trainer.elastic.iteration + STEPS)
+def by_adding_to_the_state(trainer, epoch):
+    taken = max((int(state["step"]) for state in trainer.optimizer.state.values()), default=0)
+    return trainer.elastic.attempts(taken + STEPS)
 
 
 def by_one_end(trainer, epoch):
@@ -91,7 +92,7 @@ def ahead_of_the_job(rank, ahead):
 
 
 def test_a_site_that_returns_with_another_end_of_the_epoch_stops_alone(sites):
-    relaunch_north(sites, watched, loop=by_adding, leaves_at=9)
+    relaunch_north(sites, watched, loop=by_adding_to_the_state, leaves_at=9)
     assert failed(sites.ends("north"), "BraidError", "where the members called attempts(12)") and not sites.has("astray")
 
 

@@ -13,7 +13,7 @@ Where a script gives no numbers, a site that may have missed such epochs stops b
 **Also.** Four other ways into the wrong epoch are now errors, before any gradient counts.
 - Epochs that give `attempts()` the same end and change the state in between. After a resume they look like a run of one loop, which must work without numbers.
 - A second loop over one `attempts()`, which hid the epochs altogether.
-- A site that has passed over epochs and gives another end than the members, as `attempts(elastic.iteration + steps)` does. If it returns just as an epoch begins it gives the same end, as a right script would, and nothing shows: the documents rule such ends out.
+- A site that has passed over epochs and gives another end than the members, as `attempts(elastic.iteration + steps)` did. That script [has a fix of its own](ends-added-to-the-iteration.md).
 - A site whose checkpoint is ahead of the job was stopped only after its first gradient had counted. It now [takes no step](older-state-ends-an-epoch-twice.md).
 
 **Tried.** To keep the `break`s in the checkpoint would need every script to save one more thing. To load the state again after each `break` comes too late for the gradients and the checkpoint.

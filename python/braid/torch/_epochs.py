@@ -15,6 +15,8 @@ from typing import Any, Callable, Iterable
 
 import torch
 
+from ..errors import BraidError
+
 _STAMP_BITS = 31
 _STAMPS = (1 << _STAMP_BITS) - 1
 
@@ -52,6 +54,7 @@ class Epochs:
         self.number: int | None = None
         self.began = self.since = self._stamp = 0
         self._passed = False  # over the script's last epoch, with a state of the job's
+        self._passed_break = math.inf  # with which the members left the epoch that the script is in
         self._broke = False  # before the present attempt
         self._left_with: int | None = None  # the state's digest as the script left its loop
         self._breaks: list[int] = []  # the iterations at which the members ended epochs with one
@@ -86,7 +89,7 @@ class Epochs:
         self.in_loop, self.end, self.number, self._passed = False, end, number, loaded
 
     def other_end(self, iteration: int) -> int | None:
-        """The end of the members' epoch, if a script that has passed over others gives another, as when it adds to the iteration."""
+        """The end of the members' epoch, if a script that has passed over others gives another."""
         ends = self.end, self._their_end
         differs = self._passed and iteration < min(ends) < max(ends) < math.inf and self._place() == self._their_number
         return int(self._their_end) if differs else None
@@ -150,14 +153,19 @@ class Epochs:
 
     def pass_over(self, iterations: float) -> bool:
         """Go to the end of the script's epoch and return True, if the members have left it."""
+        self._passed_break = math.inf
         if self.number is not None:
             self.began = max([self.began, *self._breaks[-1:]])
             return self.number < self._their_number
         if not self._breaks or self._breaks[-1] <= self.began:
             return False
-        end = next(end for end in self._breaks if end > self.began)
-        self.began = int(min(end, iterations))
+        self._passed_break = next(end for end in self._breaks if end > self.began)
+        self.began = int(self.passed_end(iterations))
         return True
+
+    def passed_end(self, iterations: float) -> float:
+        """The iteration at which the members ended an epoch that is passed over, as far as is known."""
+        return min(self._passed_break, iterations)
 
     def stamp(self, iteration: int, digest: Callable[[], int]) -> None:
         """An attempt begins."""
@@ -194,6 +202,30 @@ class Epochs:
         if some_broke and not all_broke:
             self._counted_from = iteration
         return Verdict.AGREED if theirs == greatest else Verdict.UNEVEN
+
+
+class PassedEnd:
+    """The end of an epoch that a site passes over. A script may read it or save the state, which is of another iteration, but not both."""
+
+    def __init__(self, site: str, end: int, iteration: int) -> None:
+        self._site, self._end, self._iteration = site, end, iteration
+        self._read = self._saved = False
+
+    def read(self) -> int:
+        self._read = True
+        self._check()
+        return self._end
+
+    def save(self) -> None:
+        self._saved = True
+        self._check()
+
+    def _check(self) -> None:
+        if self._read and self._saved:
+            raise BraidError(
+                f"{self._site} passes over the epoch that ended at iteration {self._end}, and has the state of {self._iteration}, so a checkpoint "
+                "would be wrong: call state_dict() only `if not elastic.passed_over`, and launch this site again"
+            )
 
 
 class Embargo:

@@ -34,7 +34,7 @@ from .._arrays import Bytes
 from ..errors import AbortedError, BraidError, DivergedError, ExcludedError, InDoubtError, JobLostError
 from ..job import _FINISH_TIMEOUT, Job, locate
 from . import _compat, _pipeline
-from ._epochs import Embargo, Epochs, Verdict
+from ._epochs import Embargo, Epochs, PassedEnd, Verdict
 from ._guard import Guard, digest
 from ._layout import Run, log
 from ._replica import Replica
@@ -139,7 +139,6 @@ class Elastic:
     Attributes:
         site: This site's name.
         rank: A number that no other rank of any site has, to draw data by. dist.get_rank() repeats at every site.
-        iteration: How many attempts have committed. To resume from a checkpoint, set it before the first attempts().
     """
 
     def __init__(self, min_sites: int, options: Mapping[str, Any] | None = None, **state: Stateful) -> None:
@@ -150,7 +149,7 @@ class Elastic:
             raise ValueError(f"min_sites must be at least 1, not {min_sites}")
         job = self._job = _join(min_sites, options or {})
         _await_neighbours(job)
-        self.site, self.iteration = job.site, 0
+        self.site, self._iteration = job.site, 0
         self.rank = job.site_ids[job.site] * dist.get_world_size() + dist.get_rank()
         self._sync = Sync(job, dist.group.WORLD)
         self._site = self._sync.site.sending
@@ -164,6 +163,8 @@ class Elastic:
         self._loaded = False  # this site has had a state of the job's
         # Until it takes a step with that state, a site may pass over epochs. This deals with what the script does between them.
         self._after_epoch: Callable[[], None] | None = None
+        self._passed_end: PassedEnd | None = None  # of the epoch that the last attempts() passed over, if the state is of another iteration
+        self._sites_checkpoint = 0  # the greatest iteration of the site's ranks, if they begin at different epochs
         self._no_epoch_is_left = False  # the members packed the state in closing steps that followed a break
         self._unchanged: Digests | None = None  # the checkpoint's, if the first site passes over epochs too
         self._epochs, self._parts, self._embargo = Epochs(), list(state.values()), Embargo(())
@@ -183,6 +184,18 @@ class Elastic:
         self._ran_on = False  # its last call had no number, though the one before had
         self._finished = False  # the last attempts() has ended, with its closing steps
         atexit.register(self._exit, _script())
+
+    @property
+    def iteration(self) -> int:
+        """How many attempts have committed. To resume from a checkpoint, set it before the first attempts().
+
+        After an epoch that is passed over it is that epoch's end, as it was for the members, so the next end may be worked out from it.
+        """
+        return self._passed_end.read() if self._passed_end else self._iteration
+
+    @iteration.setter
+    def iteration(self, iteration: int) -> None:
+        self._iteration, self._passed_end = iteration, None
 
     def attempts(self, iterations: float = math.inf, *, epoch: int | None = None) -> Iterator[Attempt]:
         """Yield attempts until so many have committed. Between them it shares the state, or catches up.
@@ -215,9 +228,9 @@ class Elastic:
     def _attempts(self, iterations: float, epoch: int | None) -> Generator[Attempt, None, None]:
         epochs = self._epochs
         if self._unused:
-            epochs.began = self.iteration
+            epochs.began = self._iteration
         self._unused = self._finished = False
-        self._called_at = self.iteration
+        self._called_at, self._passed_end = self._iteration, None
         self._check_last_attempt()  # which the loop may have been left amid
         self._embargo.lift()
         if self._after_epoch:
@@ -227,7 +240,7 @@ class Elastic:
             self._begin_epoch(iterations, epoch)
         while self._get_ready(iterations):
             self._guard.measure(self._state.named)
-            epochs.stamp(self.iteration, lambda: digest(sorted(self._site.exchange(self._digest()))))
+            epochs.stamp(self._iteration, lambda: digest(sorted(self._site.exchange(self._digest()))))
             epochs.in_loop = True
             self._replica.begin()
             self._sync.riders[self] = self._ride
@@ -247,7 +260,9 @@ class Elastic:
         epochs.in_loop = False
         if self._after_epoch:
             self._embargo = Embargo(self._parts, functools.partial(self._refuse_to_save, iterations))
-        self._finished = self._closed_at == self.iteration != self._cut_short_at and not self._after_epoch
+            end = int(min(epochs.passed_end(iterations), self._iteration if self._loaded else self._sites_checkpoint))
+            self._passed_end = PassedEnd(self.site, end, self._iteration) if end != self._iteration else None
+        self._finished = self._closed_at == self._iteration != self._cut_short_at and not self._after_epoch
 
     @property
     def passed_over(self) -> bool:
@@ -257,6 +272,8 @@ class Elastic:
         """
         if self._after_epoch:
             self._embargo.lift()
+            if self._passed_end:
+                self._embargo = Embargo(self._parts, self._passed_end.save)
         elif self._epochs.blind and self._attempt and self._attempt.ended:  # the script may have kept the generator
             self._leave_loop(self._attempt)
         return self._after_epoch is not None
@@ -270,7 +287,7 @@ class Elastic:
     def close(self) -> None:
         """Leave the job. The process's end does so too."""
         atexit.unregister(self._exit)
-        if self._unused and self.iteration and not self._job.commits and not isinstance(sys.exc_info()[1], Exception):
+        if self._unused and self._iteration and not self._job.commits and not isinstance(sys.exc_info()[1], Exception):
             self._tell_of_checkpoint()
         self._unused = False
         self._sync.close()
@@ -285,7 +302,7 @@ class Elastic:
 
     def _tell_of_checkpoint(self) -> None:
         """A script that resumes after its last epoch has nothing to do, but the others must not start from an older state."""
-        words, deadline = _UNSHARED.format(self.iteration), time.monotonic() + _FINISH_TIMEOUT
+        words, deadline = _UNSHARED.format(self._iteration), time.monotonic() + _FINISH_TIMEOUT
         with suppress(BraidError):
             while time.monotonic() < deadline:
                 step = self._job.step()
@@ -300,11 +317,11 @@ class Elastic:
         return digest(self._state.digests())
 
     def _begin_epoch(self, iterations: float, epoch: int | None) -> None:
-        if not self._epochs.begin(self.iteration, iterations, epoch, self._digest):
+        if not self._epochs.begin(self._iteration, iterations, epoch, self._digest):
             self._refuse_the_same_end()
-        if self._loaded and self.iteration > iterations:
+        if self._loaded and self._iteration > iterations:
             self.close()
-            raise BraidError(f"attempts({iterations}) comes after {self.iteration} iterations, so {self.site} has trained for longer than it was meant to")
+            raise BraidError(f"attempts({iterations}) comes after {self._iteration} iterations, so {self.site} has trained for longer than it was meant to")
 
     def _refuse_the_same_end(self) -> None:
         self.close()
@@ -321,11 +338,11 @@ class Elastic:
                 f"{self.site} lacks the checkpoint that the run resumed from, and has left the job: if its script ends "
                 f"epochs with `break`, nothing tells it how many came before. {_ANCHOR}"
             )
-        if end := self._epochs.other_end(self.iteration):
+        if end := self._epochs.other_end(self._iteration):
             self.close()
             raise BraidError(
                 f"{self.site} has left the job: it calls attempts({self._epochs.end}) where the members called attempts({end}). "
-                "Work out each end from the epoch's number, as in attempts((epoch + 1) * steps), since elastic.iteration jumps"
+                "Work out each end from the epoch's number, as in attempts((epoch + 1) * steps)"
             )
         self._epochs.lead()
         self._after_epoch = None
@@ -338,7 +355,7 @@ class Elastic:
             self._epochs.in_loop = False
             return
         attempt._left = True
-        self._epochs.leave(self.iteration, self._digest)
+        self._epochs.leave(self._iteration, self._digest)
         if self._epochs.blind:  # a script that is epochs behind leaves its loop at the first chance
             self._embargo = Embargo(self._parts, functools.partial(self._refuse_a_changed_state, self._digest()))
 
@@ -350,9 +367,9 @@ class Elastic:
             )
 
     def _refuse_to_save(self, iterations: float) -> None:
-        if self.iteration != iterations or self._unchanged is None or self._state.digests() != self._unchanged:
+        if self._iteration != iterations or self._unchanged is None or self._state.digests() != self._unchanged:
             raise BraidError(
-                f"{self.site} has the state of iteration {self.iteration}, and passes over an earlier epoch, so a checkpoint would be wrong: "
+                f"{self.site} has the state of iteration {self._iteration}, and passes over an earlier epoch, so a checkpoint would be wrong: "
                 "put `if elastic.passed_over: continue` after the loop over attempts(), and launch this site again"
             )
 
@@ -372,13 +389,13 @@ class Elastic:
                 self._get_level(iterations)
                 if self._epochs.pass_over(iterations) or (self._after_epoch and self._no_epoch_is_left and iterations == math.inf):
                     return False
-                if self.iteration > iterations or self.iteration == iterations == self._closed_at:
+                if self._iteration > iterations or self._iteration == iterations == self._closed_at:
                     return False
                 self._enter_epoch()
-                if self.iteration < iterations or self._take_closing_steps():
-                    return self.iteration < iterations
+                if self._iteration < iterations or self._take_closing_steps():
+                    return self._iteration < iterations
             except (JobLostError, InDoubtError, TimeoutError) as error:
-                if self._loaded and self.iteration == iterations:
+                if self._loaded and self._iteration == iterations:
                     self._warn(f"it has the last iteration, but could not end with the others: {error}")
                     return False
                 if self._loaded or not isinstance(error, JobLostError) or error.replaced:
@@ -389,26 +406,34 @@ class Elastic:
     def _explain(self, error: BaseException) -> None:
         if type(error) is JobLostError and not error.replaced:
             raise JobLostError(
-                f"the job is over, and nobody has called it finished. {self.site} is at iteration {self.iteration}: if other sites got "
+                f"the job is over, and nobody has called it finished. {self.site} is at iteration {self._iteration}: if other sites got "
                 f"to the end without it, take the model from them, and otherwise resume from a checkpoint ({error})"
             ) from error
 
     def _lags_its_site(self, iterations: float) -> bool:
         """A rank with an older checkpoint than its neighbours', or none, passes over epochs until its script is in theirs."""
         end = (self._epochs.number or 0) * (_LAST_END + 1) + int(min(iterations, _LAST_END))
-        ends = self._site.exchange(end)
+        ends = self._compare_ends(end)
         while len(ends) > 1 and end == max(ends):
             self._site.group.set_timeout(timedelta(seconds=_PASSING_TIME))
             try:
-                ends = self._site.exchange(end)
+                ends = self._compare_ends(end)
             except RuntimeError as error:
                 raise BraidError(
                     f"the ranks of {self.site} begin at different epochs, and those that are behind have not come back to attempts(), "
                     "perhaps for a collective between epochs: launch it with one checkpoint at all its hosts, or at none"
                 ) from error
             self._sync.site.set_timeout(self._job.timeout)
+        if end < max(ends) and not self._after_epoch:
+            log.warning("%s, rank %d: it passes over epochs, since another rank of the site begins at a later one", self.site, self._site.rank)
         self._after_epoch = None if end == max(ends) else lambda: None
         return end < max(ends)
+
+    def _compare_ends(self, end: int) -> set[int]:
+        ends = self._site.exchange(end)
+        if len(ends) > 1:
+            self._sites_checkpoint = max(self._site.exchange(self._iteration))
+        return ends
 
     def _join_anew(self) -> None:
         """A site that has nothing of a job that is over, which may have been the last run's, does as if it had come a moment later."""
@@ -442,7 +467,7 @@ class Elastic:
             self._behind = self._behind or (_cause_of(error) == "mismatch" and (self._token != 0 or self._epochs.may_straggle()))
             return
         token, *claims = self._maxima.tolist()
-        verdict = self._epochs.judge(self.iteration, claims)
+        verdict = self._epochs.judge(self._iteration, claims)
         if verdict not in (Verdict.AGREED, Verdict.UNEVEN):
             self._discard(attempt, verdict)
             return
@@ -450,7 +475,7 @@ class Elastic:
         self._replica.apply()
         self._compare()
         self._guard.count()
-        self.iteration += 1
+        self._iteration += 1
         if token or verdict is Verdict.UNEVEN:  # a token shows that a site has returned
             self._guard.wait = 0
         if token == self._token:
@@ -466,7 +491,7 @@ class Elastic:
         if verdict is Verdict.ASTRAY:
             self.close()
             raise BraidError(
-                f"{self.site} has left the job, which goes on: its script has ended an epoch with `break`, and at iteration {self.iteration} "
+                f"{self.site} has left the job, which goes on: its script has ended an epoch with `break`, and at iteration {self._iteration} "
                 f"its state or its epoch is not the members'. Remove any checkpoint that it has just written. {_ANCHOR}"
             )
         self._note_failure(BraidError("the attempt does not count: a site that has fetched the state was in another epoch than the members"))
@@ -504,13 +529,13 @@ class Elastic:
             self._failing_since, self._late = time.monotonic(), self._late | {error.site}
         self._aborts = self._aborts + 1 if _cause_of(error) in _LASTING else 0
         if time.monotonic() - self._failing_since > self._job.timeout:
-            raise BraidError(f"iteration {self.iteration} has not committed in {self._job.timeout:g} s: {error}") from error
+            raise BraidError(f"iteration {self._iteration} has not committed in {self._job.timeout:g} s: {error}") from error
         if self._aborts >= _MOST_ABORTS:
-            raise BraidError(f"iteration {self.iteration} has aborted {self._aborts} times: {error}") from error
+            raise BraidError(f"iteration {self._iteration} has aborted {self._aborts} times: {error}") from error
 
     def _warn(self, what: object) -> None:
         if self._site.rank == 0:
-            log.warning("%s, iteration %d: %s", self.site, self.iteration, what)
+            log.warning("%s, iteration %d: %s", self.site, self._iteration, what)
 
     # The state.
 
@@ -527,18 +552,18 @@ class Elastic:
                 self.close()
                 raise BraidError(
                     f"the checkpoint of {self.site} is of iteration {self._called_at}, but the job began without it and is at "
-                    f"{self.iteration}: launch this site without the checkpoint, or all sites again"
+                    f"{self._iteration}: launch this site without the checkpoint, or all sites again"
                 )
             # Hosts hear of an exclusion at different times, and a site's ranks must load the same state.
             epochs = self._epochs
-            told = self._site.exchange(4 * (_BEHIND if self._behind else job.commits) + 2 * epochs.in_doubt + epochs.broke_at(self.iteration))
+            told = self._site.exchange(4 * (_BEHIND if self._behind else job.commits) + 2 * epochs.in_doubt + epochs.broke_at(self._iteration))
             standings = {number // 4 for number in told}
             if len(standings) > 1 or _BEHIND in standings:
                 self._catch_up()
                 continue
             epochs.in_doubt = any(number & 2 for number in told)
             if len({number & 1 for number in told}) > 1:  # only some of the ranks have left the loop
-                epochs.note_break(self.iteration)
+                epochs.note_break(self._iteration)
             if job.state_wanted:
                 # Before the start nobody's state is the job's, and a site that loaded one might overwrite the first.
                 job.share_state(self._pack() if job.commits else np.frombuffer(self._first.encode(), np.uint8))
@@ -567,10 +592,10 @@ class Elastic:
         job, source, part = self._job, self._first, np.empty(0, np.uint8)
         if not self._loaded:
             checkpoints = self._site.exchange(self._epochs.began)
-            self.iteration = max(checkpoints)
-            self._epochs.start(self.iteration)
-            self._closed_at = self.iteration or -1  # the run that wrote a checkpoint has ended its epochs
-            self._best = max(self._best, (2 * self.iteration + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
+            self._iteration = max(checkpoints)
+            self._epochs.start(self._iteration)
+            self._closed_at = self._iteration or -1  # the run that wrote a checkpoint has ended its epochs
+            self._best = max(self._best, (2 * self._iteration + (len(checkpoints) == 1)) * _MOST_SITES - job.site_ids[self.site])
         try:
             with job.step() as step:
                 step.broadcast(np.zeros(1), self._root(source))
@@ -584,7 +609,7 @@ class Elastic:
             job.settle()
             self._behind = job.behind
             unshared = re.search(_UNSHARED.replace("()", "").format(r"(\d+)"), str(error))
-            if unshared and int(unshared[1]) > self.iteration:
+            if unshared and int(unshared[1]) > self._iteration:
                 raise BraidError(
                     f"{error.site} {unshared[0]}(), so this site cannot get that state: copy the checkpoint "
                     "here, or have the script go through its last epoch even if that is done"
@@ -604,8 +629,8 @@ class Elastic:
         return self._job.sites.index(site)
 
     def _pack(self, passes_over: bool = False, closing: bool = False) -> Bytes:
-        epochs = self._epochs.shared, passes_over, closing and self._epochs.broke_at(self.iteration)
-        return self._state.pack((self.iteration, self._closed_at, self._guard.wait, epochs, self._replica.with_gradients(), self._replica.buffer_teams))
+        epochs = self._epochs.shared, passes_over, closing and self._epochs.broke_at(self._iteration)
+        return self._state.pack((self._iteration, self._closed_at, self._guard.wait, epochs, self._replica.with_gradients(), self._replica.buffer_teams))
 
     def _load(self, part: Bytes, source: list[str], first: bool) -> None:
         """A site asks for its seat only with its next step, so one that fails here has had no part in any."""
@@ -613,7 +638,7 @@ class Elastic:
         new = not self._loaded
         self._loaded = False
         try:
-            self.iteration, self._closed_at, self._guard.wait, of_epochs, with_gradients, buffer_teams = self._state.load(part, source, first)
+            self._iteration, self._closed_at, self._guard.wait, of_epochs, with_gradients, buffer_teams = self._state.load(part, source, first)
             shared, passes_over, self._no_epoch_is_left = of_epochs
             epochs.load(shared, new)
             self._replica.reset_gradients(with_gradients)
@@ -623,8 +648,8 @@ class Elastic:
         except BaseException:
             self.close()
             raise
-        self._loaded, self._is_stale = True, self.iteration < max(self._site.exchange(self._called_at))
-        epochs.since = 0 if self._site.exchange(epochs.began) == {self.iteration} and first else self._job.commits
+        self._loaded, self._is_stale = True, self._iteration < max(self._site.exchange(self._called_at))
+        epochs.since = 0 if self._site.exchange(epochs.began) == {self._iteration} and first else self._job.commits
         self._unchanged = self._state.digests() if passes_over else None
         if passes_over:
             self._after_epoch = self._refuse_changes
@@ -636,7 +661,7 @@ class Elastic:
         if any(self._site.exchange(int(self._state.digests() != self._unchanged))):
             self.close()
             raise BraidError(
-                f"the run resumes at iteration {self.iteration}, but the script has changed the state after an epoch that "
+                f"the run resumes at iteration {self._iteration}, but the script has changed the state after an epoch that "
                 "was done already: begin the loop at the epoch that elastic.iteration is in"
             )
 
@@ -645,7 +670,7 @@ class Elastic:
     def _take_closing_steps(self) -> bool:
         """Return True once they are over, or False if the site has fallen behind."""
         job, digests, began = self._job, self._state.digests(), time.monotonic()
-        straggles, error = _MOST_STRAGGLES * self._epochs.broke_at(self.iteration), None
+        straggles, error = _MOST_STRAGGLES * self._epochs.broke_at(self._iteration), None
         while True:
             # After a mismatch, the next step is the first to show that a site has gone for the state.
             more = torch.tensor([int(self._expects_a_site(began) or _cause_of(error) == "mismatch")], device="cpu")
@@ -667,16 +692,16 @@ class Elastic:
                 self._failing_since, self._aborts = None, 0
                 self._compare()
                 if not more:
-                    self._closed_at = self.iteration
+                    self._closed_at = self._iteration
                     return True
             elif any(self._site.exchange(int(_cause_of(error) == "mismatch"))):  # the others were asked for more iterations
                 straggles -= 1
                 if straggles < 0:
-                    self._closed_at = self._cut_short_at = self.iteration
+                    self._closed_at = self._cut_short_at = self._iteration
                     return True
             elif any(self._site.exchange(int(self._waits_in_vain(error, began)))):
                 self._warn(f"it ends with no last comparison: {error}")
-                self._closed_at, self._failing_since = self.iteration, None
+                self._closed_at, self._failing_since = self._iteration, None
                 return True
             else:
                 self._note_failure(error)
@@ -727,7 +752,7 @@ class Attempt:
     """
 
     def __init__(self, elastic: Elastic) -> None:
-        self.iteration = elastic.iteration
+        self.iteration = elastic._iteration
         self.committed = self.ended = False
         self.members: list[str] = []
         self._elastic = elastic

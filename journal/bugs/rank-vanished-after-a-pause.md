@@ -10,4 +10,8 @@
 In 35 runs, with about 270 faults of which 170 were pauses, each of some 340 ends was a success, a traceback, or the trial's own kill. 33 runs gave the model that one process computes.
 The other two met the trial's time limit on a starved machine, while they were still committing.
 
-**Test.** None, since there is nothing to show.
+**Fix.** None for the cause. A second reading found two ways in which a rank could end with no word, and each now says why. Neither is known to be what the trial saw.
+- `braid agent -- COMMAND` and the lab only passed on the status of a command that a signal had ended, as for want of memory or a crash in native code. A shell would have named the signal, but saw an ordinary exit.
+- A rank whose script gives lesser ends than its neighbours' passes over all its epochs, and returns.
+
+**Test.** `TestASignalThatEndsTheCommandIsNamed` in `internal/run/cli`, and `test_a_rank_that_passes_over_all_its_epochs_says_why` in `python/tests/test_elastic_relative_ends.py`.

@@ -46,11 +46,12 @@ func serveWhileRunning(ctx context.Context, serve func(ctx, hurry context.Contex
 	return cmp.Or(status, err)
 }
 
-// StatusOf returns what a shell would report, or nil for success.
+// StatusOf returns what a shell would report, or nil for success. As a shell does, it names the signal that ended a program, which had no chance to.
 func StatusOf(state *os.ProcessState) error {
 	status := state.Sys().(syscall.WaitStatus)
 	switch {
 	case status.Signaled():
+		slog.Error("the command was ended by a signal", "signal", status.Signal().String(), "pid", state.Pid())
 		return exitStatus(128 + int(status.Signal()))
 	case !state.Success():
 		return exitStatus(state.ExitCode())

@@ -16,6 +16,10 @@ import (
 const (
 	// A new partner is kept for trialTime, in which the hosts' scouts can try it.
 	trialTime = 3 * time.Second
+	// Where the link crawls, that may be the last partner's doing, and hosts fail until its rate has recovered.
+	// So a lane that loses less than soundLoss keeps its new one for crawlTrialTime.
+	crawlTrialTime = 25 * time.Second
+	soundLoss      = 0.05
 	// One that the row has led to is not blamed for ledTrialTime: the lane back must find its way too, and begins only now.
 	ledTrialTime = 20 * time.Second
 	// A host is alive if any part's row has listed it in the last two periods of seenPeriod.
@@ -44,6 +48,7 @@ type quest struct {
 	untried bool // the partner is new, and its lane has yet to report
 
 	keptUntil, ledUntil time.Time
+	soundUntil          time.Time // it is kept until then too, while it loses little
 	usedAt              time.Time
 	pleas               map[uint16]plea
 
@@ -96,7 +101,7 @@ func (o *Outlet) noteUse(now time.Time, f *wire.Frame) {
 // seek takes a frame that asks for another partner.
 func (o *Outlet) seek(now time.Time, f *wire.Frame) {
 	q, peer := &o.quest, f.Dest()
-	if now.Before(q.keptUntil) {
+	if now.Before(q.keptUntil) || (now.Before(q.soundUntil) && o.state.Loss < soundLoss) {
 		return
 	}
 	missed := f.Kind() == wire.KindPacket && o.relay.misses(now, peer)
@@ -155,7 +160,10 @@ func (o *Outlet) beginTrial(now time.Time) {
 	if !q.untried {
 		return
 	}
-	q.keptUntil, q.ledUntil = now.Add(trialTime), now
+	q.keptUntil, q.ledUntil, q.soundUntil = now.Add(trialTime), now, now
+	if o.Crawls() {
+		q.soundUntil = now.Add(crawlTrialTime)
+	}
 	if q.leading && o.Sought(now, o.partner) {
 		q.ledUntil = now.Add(ledTrialTime)
 	}

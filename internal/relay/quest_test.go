@@ -6,6 +6,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane"
 )
 
 // pair gives the lane to site 2 a partner.
@@ -75,5 +76,23 @@ func TestAQuestEndsWhenTheSiteIsWholeAgain(t *testing.T) {
 	o.noteRow(r.now)
 	if !sought || o.Sought(r.now, 0) {
 		t.Error("one side is still preferred, so lanes would not return to their own partners")
+	}
+}
+
+func TestASoundPartnerIsKeptUntilALinkThatCrawlsCanHaveRecovered(t *testing.T) {
+	for _, c := range []struct {
+		loss  float64
+		after time.Duration
+		left  bool
+	}{{0.01, 20 * time.Second, false}, {0.01, 30 * time.Second, true}, {0.3, trialTime, true}} {
+		r := newRig(t)
+		o := r.Outlet(2)
+		o.Paired(1)
+		o.pace.Capacity = 4e3
+		o.Report(r.now, lane.State{Up: true, Loss: c.loss})
+		r.askElsewhere(c.after)
+		if o.Shuns(r.now, 1) != c.left {
+			t.Errorf("losing %v, after %v it is left: %v", c.loss, c.after, !c.left)
+		}
 	}
 }

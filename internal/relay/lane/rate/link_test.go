@@ -263,3 +263,14 @@ func TestTheFirstPacketsOfAProbeDoNotShowALinkToBeFast(t *gotest.T) {
 		t.Errorf("two packets have made it %.0f bytes a second", l.capacity)
 	}
 }
+
+func TestAProbeThatWasNeverSentDoesNotShrinkALink(t *gotest.T) {
+	f := newFluid(2e6, 100*ms, 0)
+	f.run(time.Second, true)
+	f.run(time.Second, false)
+	f.become(starting) // as when it tries another way
+	for end := f.now + 2*time.Second; f.now < end; f.now += mesh.SlotTime {
+		f.decide(false, false)
+	}
+	f.wantCapacity(t, 0.2)
+}

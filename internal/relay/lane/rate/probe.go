@@ -153,6 +153,7 @@ func (l *Link) learnProbe(s *slot) {
 	l.sample = sample{}
 	rate, filled := l.measureProbe(s)
 	switch {
+	case l.peak > 0 && s.Sent+l.history.at(p.Slot-1).Sent == 0: // the link has carried work, and a stopped machine has slept through this
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
 		l.setCapacity(l.capacity / (firstGain * firstGain))
 	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue

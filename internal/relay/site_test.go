@@ -89,7 +89,13 @@ func TestADeathIsStillToldAfterALongOutage(t *testing.T) {
 	r, now := new(Relay), time.Unix(1e9, 0)
 	r.site.rows, r.site.written = make(mesh.Table, 1), make([]time.Time, 1)
 	r.HostEnded(now, mesh.Ended{Process: 7})
-	if len(r.ended(now.Add(time.Hour))) == 0 {
-		t.Error("the relay has forgotten it")
+	for _, outage := range []time.Duration{time.Hour, 24 * time.Hour, 365 * 24 * time.Hour} {
+		told := 0
+		for second := range 60 {
+			told += len(r.ended(now.Add(outage + time.Duration(second)*time.Second)))
+		}
+		if told < 3 { // a host looks once a second
+			t.Errorf("after %v the relay has forgotten it", outage)
+		}
 	}
 }

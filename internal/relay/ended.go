@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// endedLife is as long as an outage that jobs wait out by default: a far site may hear of nothing until then.
-	endedLife = 30 * time.Minute
+	// An ending is in every row for endedLife, as long as an outage that jobs wait out by default. A far end may be away for longer still,
+	// so it is then recalled for recallTime in each recallEvery. That spares the rows of a site whose hosts are idle between runs.
+	endedLife               = 30 * time.Minute
+	recallTime, recallEvery = 5 * time.Second, time.Minute
 	// unlistTime is ample for a host that has ended to leave its site's row. If it is there later, it runs again, and speaks for itself.
 	unlistTime = 10 * time.Second
 	// endingsOfHost bounds one host's, so that a crash loop hides no other's. Its first and its last are kept.
@@ -43,11 +45,14 @@ func (r *Relay) HostEnded(now time.Time, process mesh.Ended) {
 // is reported anew once that has ended too, since a far host may never have met it.
 func (r *Relay) ended(now time.Time) (list []mesh.Ended) {
 	s, row := &r.site, &r.site.rows[r.cfg.Site]
-	s.endings = slices.DeleteFunc(s.endings, func(e ending) bool { return now.Sub(e.at) > endedLife })
+	recalled := s.clock.read(now)%recallEvery < recallTime // at the same time at all the site's relays
 	for i := range slices.Backward(s.endings) {
 		e := &s.endings[i]
 		runs := row.Hosts.Has(e.Host)
 		e.ranAgain = e.ranAgain || (runs && s.written[r.cfg.Site].Sub(e.at) > unlistTime)
+		if now.Sub(e.at) > endedLife && !recalled {
+			continue
+		}
 		endedAgain := func(other mesh.Ended) bool { return other.Host == e.Host && other != e.Ended }
 		if !e.ranAgain || (!runs && slices.ContainsFunc(row.Ended, endedAgain)) {
 			list = append(list, e.Ended)

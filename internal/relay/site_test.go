@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay/lane"
@@ -85,7 +84,6 @@ func TestAWillIsKeptHoweverLongItsHeirIsAway(t *testing.T) {
 }
 
 func TestADeathIsStillToldAfterALongOutage(t *testing.T) {
-	known.Issue(t, "death-that-no-relay-saw", "has forgotten")
 	r, now := new(Relay), time.Unix(1e9, 0)
 	r.site.rows, r.site.written = make(mesh.Table, 1), make([]time.Time, 1)
 	r.HostEnded(now, mesh.Ended{Process: 7})

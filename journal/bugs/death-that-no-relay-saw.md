@@ -16,10 +16,9 @@ What is left is a machine that is up, with no relay watching. The stream is brok
 - *A port on the host, for a relay to try.* The kernel would refuse it for a dead process, and accept for a paused one. But a firewall that rejects looks the same, and so does another machine that has taken the address.
   A dead process cannot prove anything, and believing as little [has already reset the streams of a live host](killed-forwarder-never-resets.md). It would be sound only where an operator vouches for the network.
 
-Relays also forget a death after 30 minutes, so a far end that is cut off for all that time is not told. An independent reader of the limits found that.
-Keeping every death would put each host that is idle between runs in every row.
+Relays also used to [forget a death after 30 minutes](relays-forget-a-death.md), which is fixed.
 
 **Cost.** A host may hold an idle connection to each relay that it has ever been attached to.
 
-**Test.** `test_a_reader_is_told_of_a_sender_that_died_while_its_relays_were_down` in `python/tests/test_last_send.py` and `TestADeathIsStillToldAfterALongOutage` in `internal/relay`, both expected to fail. For the part that is fixed,
+**Test.** `test_a_reader_is_told_of_a_sender_that_died_while_its_relays_were_down` in `python/tests/test_last_send.py`, which is expected to fail. For the part that is fixed,
 `TestALifelineToARelayThatHasFallenSilentDoesNotCount` in `internal/sys/lan`.

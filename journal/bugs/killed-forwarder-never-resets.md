@@ -22,7 +22,7 @@ sees](death-that-no-relay-saw.md).
 Another found that a proxy between host and relay, which closed an idle lifeline or was restarted, made a live host pass for dead, and its streams were reset. The host now says from which address it calls.
 If the relay sees another, it believes only a goodbye that the host has written (`TestAProxyThatClosesALifelineIsNotTakenForItsHost`).
 
-**Cost.** A process that is killed behind a proxy, or behind NAT of its own address, is waited for as a silent one is. A change of protocol: an eighth purpose, and a list in the row, of about 6 bytes for each host that has ended in the last 30 minutes. Two
+**Cost.** A process that is killed behind a proxy, or behind NAT of its own address, is waited for as a silent one is. A change of protocol: an eighth purpose, and a list in the row, of about 6 bytes for each host that has ended in the last 30 minutes ([older ones come and go](relays-forget-a-death.md)). Two
 idle connections for each host.
 
 **Test.** `test_a_reader_waits_for_a_paused_sender_and_is_told_of_a_killed_one` in `python/tests/test_last_send.py`.

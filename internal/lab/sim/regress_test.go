@@ -181,3 +181,19 @@ func TestRivalOfTheLeadGetsPlans(t *testing.T) {
 		s.end()
 	}
 }
+
+func TestAReaderThatWasCutOffForAnHourIsToldOfADeath(t *testing.T) {
+	heavy(t)
+	s := begin(t, cluster(2, 2, 1))
+	writer := s.hostAt[0][0]
+	f := s.oneWay(writer, s.hostAt[1][0], endless)
+	s.wait(time.Second)
+	s.cutLink(0, 1, true)
+	ended, witness := mesh.Ended{Process: writer.process.host.core.Process()}, s.relayAt[0][1].process
+	s.kill(writer)
+	witness.relay.core.HostEnded(witness.now(), ended)
+	s.wait(time.Hour)
+	s.expect(!f.ends[1].readOver, "the reader was told across the cut")
+	s.cutLink(0, 1, false)
+	s.slowly("the reader is told", func() bool { return f.ends[1].readOver })
+}

@@ -113,6 +113,30 @@ func TestARunningNodeTakesNoOlderClusterFile(t *testing.T) {
 	})
 }
 
+func TestARunningNodeTakesNoOtherClusterFileOfItsOwnRevision(t *testing.T) {
+	watchTest(t, func(t *testing.T, w *watched) {
+		restore, grown, edited := backUp(t, w.Store, w.dir), testCluster(), testCluster()
+		grown.Sites[0].Hosts++
+		check(t, Init(grown, w.dir))
+		poll(1)
+		restore()
+		edited.LaneMbps = 123
+		check(t, Init(edited, w.dir))
+		poll(1)
+		if got := w.node.Latest().Sites[0].Hosts; got != grown.Sites[0].Hosts {
+			t.Errorf("a file with %d hosts is in force", got)
+		}
+		w.wantLogged(t, "differs from revision 2", 1)
+
+		edited.Sites[0].Hosts++
+		check(t, Init(edited, w.dir))
+		poll(1)
+		if w.node.Latest().LaneMbps != edited.LaneMbps {
+			t.Error("the mended file is not taken")
+		}
+	})
+}
+
 func TestARestoredAuthorityRevokesANodeThatItHasNeverHeardOf(t *testing.T) {
 	s, grown, added := testStore(t), testCluster(), pki.Identity{Role: pki.Host, Site: "east", ID: 2}
 	restore := backUp(t, s, s.dir)

@@ -105,6 +105,9 @@ func (w *watcher) loadCluster() error {
 	if next.Revision < last.Revision {
 		return fmt.Errorf("%s: revision %d is older than revision %d, which is in force; if the directory was restored, see docs/configuration.md", path, next.Revision, last.Revision)
 	}
+	if next.Revision == last.Revision && !reflect.DeepEqual(next, last) {
+		return fmt.Errorf("%s: it differs from revision %d, which is in force, but has that number; if the directory was restored, see docs/configuration.md", path, last.Revision)
+	}
 	if !next.Has(w.node.Identity) {
 		return fmt.Errorf("%s: it no longer lists %v; stop this node", path, w.node.Identity)
 	}

@@ -131,6 +131,12 @@ type Job struct {
 //
 // If ctx ends just as the others may have counted this host in, it waits up to three seconds more, since leaving would abort their first step.
 func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
+	return e.JoinPatiently(ctx, ctx, cfg)
+}
+
+// JoinPatiently is [Endpoint.Join], but those seconds are repeated until limit ends too, or another of the job's hosts has ended.
+// So a join that is given up aborts nothing, even if links fail just then.
+func (e *Endpoint) JoinPatiently(ctx, limit context.Context, cfg JobConfig) (*Job, error) {
 	j, err := e.startJob(cfg)
 	if err != nil {
 		return nil, fmt.Errorf("join job %q: %w", cfg.Name, err)
@@ -144,7 +150,7 @@ func (e *Endpoint) Join(ctx context.Context, cfg JobConfig) (*Job, error) {
 				}
 				err = fmt.Errorf("waiting for %s: %w", e.names[suspect.Site], err)
 			})
-			if j.joinsAfterAll() {
+			if j.joinsAfterAll(limit) {
 				return j, nil
 			}
 		}
@@ -181,17 +187,21 @@ func (j *Job) checkWeights(listed map[string]int) error {
 }
 
 // joinsAfterAll ends a join that has been given up.
-func (j *Job) joinsAfterAll() (joined bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), decisionTime)
-	defer cancel()
-	_ = j.await(ctx, func(now time.Time) bool { // the caller has a better error
-		joined = j.core.Joined()
-		if joined || j.core.Counted() {
-			return joined
-		}
-		j.core.Leave(now)
-		return true
-	})
+func (j *Job) joinsAfterAll(limit context.Context) (joined bool) {
+	for again := true; again; {
+		ctx, cancel := context.WithTimeout(context.Background(), decisionTime)
+		err := j.await(ctx, func(now time.Time) bool { // the caller has a better error
+			joined = j.core.Joined()
+			if joined || j.core.Counted() {
+				again = limit.Err() == nil && !j.core.Bereaved(now)
+				return joined
+			}
+			j.core.Leave(now)
+			return true
+		})
+		cancel()
+		again = again && errors.Is(err, context.DeadlineExceeded)
+	}
 	return joined
 }
 
@@ -432,6 +442,16 @@ func (j *Job) Fetch(ctx context.Context, g *Group, index int, dst []byte) error 
 // An elastic job goes on without this site at once, and aborts nothing.
 func (j *Job) Close() error {
 	j.close(closeTime)
+	return nil
+}
+
+// Shutdown is [Job.Close], but then waits until ctx ends for the other hosts to have the last outcome, with its reason.
+// Their relays could tell them only its cause. A host whose process has ended is not waited for.
+func (j *Job) Shutdown(ctx context.Context) error {
+	j.close(closeTime)
+	if err := j.endpoint.poll(ctx, func() bool { return !j.core.Owes() }); err != nil {
+		return fmt.Errorf("deliver the last outcome of job %q: %w", j.name, err)
+	}
 	return nil
 }
 

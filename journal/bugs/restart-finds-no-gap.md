@@ -18,6 +18,6 @@ A view cannot be installed before each host has noted its offer. So a join that 
 A step that one site has sealed cannot be split, and the first form never found one that was not. Hosts now hold back their votes on the next.
 
 **Cost.** Such a restart takes a few seconds more. Error feedback counts a first part as committed, even if the rest aborts. `Join` may return three seconds after its context has ended, and succeed.
-A step still aborts if links fail for longer in just that round trip, or if an agent is of an earlier build.
+[Links that fail for longer](group-forms-as-links-fail.md) came later. A step still aborts if an agent is of an earlier build.
 
 **Test.** `python/tests/test_upgrade_overlap.py`, and `TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing`.

@@ -108,12 +108,16 @@ func (j *Job) passOnLastWord(now time.Time) {
 func (e *Engine) keepClosed(j *Job) {
 	e.closed = append(e.closed, j)
 	split := max(len(e.closed)-maxClosed, 0)
-	owing := slices.DeleteFunc(slices.Clone(e.closed[:split]), func(old *Job) bool { return !old.owes() && len(old.wills(j.now)) == 0 })
+	owing := slices.DeleteFunc(slices.Clone(e.closed[:split]), func(old *Job) bool { return !old.Owes() && len(old.wills(j.now)) == 0 })
 	e.closed = append(owing, e.closed[split:]...)
 }
 
-// lacksOutcome reports whether this host is still waiting for a step that the sender of a kindHeard has seen decided.
+// lacksOutcome reports whether this host is still waiting for a step that the sender of a kindHeard has seen decided,
+// or for the reason that a will has left out.
 func (j *Job) lacksOutcome(m message) bool {
+	if j.step != nil && j.ledger.AwaitsReason(j.step.number) {
+		return true
+	}
 	view, ok := j.ledger.View()
 	return j.ledger.Err() == nil && j.ledger.Next() < m.step && (j.step != nil || (ok && view == m.view))
 }
@@ -142,13 +146,14 @@ func (j *Job) wills(now time.Time) []mesh.Will {
 		return j.elastic.ledger.Wills(func(h mesh.Host) bool { return !e.knows(h) || e.transport.Ended(now, h) }, away)
 	}
 	plain := j.joined && j.cfg.Hosts[j.rank][0] != self
-	if j.owes() || (plain && slices.ContainsFunc(j.cfg.Hosts, func(site []mesh.Host) bool { return away(site[0]) })) {
+	if j.Owes() || (plain && slices.ContainsFunc(j.cfg.Hosts, func(site []mesh.Host) bool { return away(site[0]) })) {
 		return []mesh.Will{j.ledger.(*commit.Member).Will()}
 	}
 	return nil
 }
 
-func (j *Job) owes() bool {
+// Owes reports whether a job that has closed has hosts among Engine.Owed.
+func (j *Job) Owes() bool {
 	return slices.ContainsFunc(j.engine.debts, func(d *debt) bool { return d.job == j })
 }
 

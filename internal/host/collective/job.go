@@ -261,6 +261,14 @@ func (j *Job) Counted() bool {
 	return fixed && member.Offered()
 }
 
+// Bereaved reports whether the relays of some host of the job can be heard, and have seen it end.
+func (j *Job) Bereaved(now time.Time) bool {
+	t := j.engine.transport
+	return slices.ContainsFunc(slices.Concat(j.cfg.Hosts...), func(h mesh.Host) bool {
+		return h != t.Self() && j.engine.knows(h) && t.Reaches(h.Site) && t.Vacant(now, h)
+	})
+}
+
 // Ledger is the job's past, and whom it is waiting for.
 type Ledger interface {
 	Commits() uint64

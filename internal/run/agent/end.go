@@ -30,6 +30,7 @@ var ErrCommandEnded = errors.New("the agent's command has ended")
 type ending struct {
 	ranks, sending  sync.WaitGroup
 	conns, outgoing sync.Map              // the ranks' connections; and the socket of each stream that is being sent
+	paused          sync.Map              // the library's jobs that have been handed over
 	lost            atomic.Pointer[error] // why such a stream broke, with bytes left in its socket
 
 	mu      sync.Mutex    // a leaf
@@ -79,7 +80,7 @@ func (e *ending) lastStay() time.Duration {
 }
 
 // Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no
-// longer than its ranks' timeout, or a quarter of that if it has handed them over, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
+// longer than its ranks' timeout, or a quarter of that once it has handed them over and all hosts know so, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
 // It calls finish first, for the endpoint's other users to hand over what they have.
 func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
 	a := &agent{endpoint: endpoint, log: log, folder: filepath.Dir(ln.Addr().String()), jobs: map[string]*job{}}
@@ -89,6 +90,7 @@ func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpo
 	}
 	go a.answerQuestions(questions)
 	err = a.serve(ctx, ln)
+	a.announcePauses(hurry)
 	stay, earliest := a.ending.lastStay(), time.Now().Add(leastStay)
 	staying, giveUp := context.WithTimeout(context.Background(), stay)
 	defer giveUp()
@@ -112,6 +114,18 @@ func (a *agent) seeRanksOff(ended context.Context) {
 	ctx, cancel := context.WithTimeout(context.Background(), min(a.ending.stay(), longestPatience))
 	defer cancel()
 	a.await(ctx, &a.ending.ranks, func() string { return "the news that this host's ranks have gone" })
+}
+
+// announcePauses waits until the other hosts have heard that jobs are paused. A will would show them an abort with no reason,
+// and the next agent could do nothing for those jobs before they can be reached.
+func (a *agent) announcePauses(hurry context.Context) {
+	ctx, cancel := context.WithTimeout(hurry, a.ending.stay())
+	defer cancel()
+	var telling sync.WaitGroup
+	for lib := range a.ending.paused.Range {
+		telling.Go(func() { _ = lib.(*braid.Job).Shutdown(ctx) }) // the endpoint's own names those that are left
+	}
+	a.await(ctx, &telling, func() string { return "the news that this agent is being restarted" })
 }
 
 // finishMessages waits until the streams have taken all that the ranks sent.

@@ -156,7 +156,11 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 			cfg.Layout += fmt.Sprintf(" %d ranks a host", j.spec.LocalSize)
 		}
 	}
-	j.lib, err = endpoint.Join(ctx, cfg)
+	limit := ctx
+	if j.spec.Outlasts && j.spec.Ticket == nil { // other ranks would see the abort of their first step, and not try again
+		limit = j.ctx
+	}
+	j.lib, err = endpoint.JoinPatiently(ctx, limit, cfg)
 	return err
 }
 

@@ -49,6 +49,7 @@ func (a *agent) handOver() {
 		each(jobs, func(p *pauser) {
 			if p.pause() {
 				p.giveTickets()
+				a.ending.paused.Store(p.lib, nil)
 			}
 		})
 	})

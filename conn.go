@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -230,7 +231,7 @@ func (e *Endpoint) Listen(port uint16) (*Listener, error) {
 // Accept implements [net.Listener]. The result is a [*Conn].
 func (l *Listener) Accept() (net.Conn, error) {
 	var c *Conn
-	_ = l.endpoint.await(context.Background(), &l.changed, func(time.Time) bool {
+	ended := l.endpoint.await(context.Background(), &l.changed, func(time.Time) bool {
 		if s := l.listener.Accept(); s != nil {
 			c = l.endpoint.newConn(s)
 			c.local = l.addr
@@ -238,7 +239,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return c != nil || l.listener.Closed()
 	})
 	if c == nil {
-		return nil, &net.OpError{Op: "accept", Net: l.addr.Network(), Addr: l.addr, Err: net.ErrClosed}
+		return nil, &net.OpError{Op: "accept", Net: l.addr.Network(), Addr: l.addr, Err: cmp.Or(ended, net.ErrClosed)}
 	}
 	return c, nil
 }

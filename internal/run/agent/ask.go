@@ -83,13 +83,13 @@ func (a *agent) askOnce(ctx context.Context, host braid.Addr, q question) (heard
 	return heard
 }
 
-// answerQuestions does so until the endpoint closes.
-func (a *agent) answerQuestions(questions *braid.Listener) {
+// answerQuestions does so until the endpoint closes, and returns why it has.
+func (a *agent) answerQuestions(questions *braid.Listener) error {
 	born := time.Now()
 	for {
 		conn, err := questions.Accept()
 		if err != nil {
-			return
+			return err
 		}
 		go a.answer(&line{conn.(*braid.Conn)}, born)
 	}

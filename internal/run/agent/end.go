@@ -47,6 +47,13 @@ func (e *ending) track(conn *net.UnixConn) (gone func()) {
 	}
 }
 
+func (e *ending) hasRanks() bool {
+	for range e.conns.Range {
+		return true
+	}
+	return false
+}
+
 func (e *ending) note(timeout time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -81,6 +88,7 @@ func (e *ending) lastStay() time.Duration {
 
 // Run is [Serve], but then stays until other hosts have all that this one owes them, and closes the endpoint. It stays for no
 // longer than its ranks' timeout, or a quarter of that once it has handed them over and all hosts know so, and hardly longer than hurry lasts. If it gives up, the error names the hosts.
+// An agent whose place another process has taken stops by itself, once its ranks have gone.
 // It calls finish first, for the endpoint's other users to hand over what they have.
 func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpoint, log *slog.Logger, finish func(context.Context) error) error {
 	a := &agent{endpoint: endpoint, log: log, folder: filepath.Dir(ln.Addr().String()), jobs: map[string]*job{}}
@@ -88,7 +96,15 @@ func Run(ctx, hurry context.Context, ln *net.UnixListener, endpoint *braid.Endpo
 	if err != nil {
 		return err
 	}
-	go a.answerQuestions(questions)
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() {
+		if errors.Is(a.answerQuestions(questions), braid.ErrReplaced) {
+			for a.ending.hasRanks() && sleep(ctx, 100*time.Millisecond) { // their next calls tell them why
+			}
+			end(braid.ErrReplaced)
+		}
+	}()
 	err = a.serve(ctx, ln)
 	a.announcePauses(hurry)
 	stay, earliest := a.ending.lastStay(), time.Now().Add(leastStay)

@@ -316,3 +316,36 @@ func TestAnUploadThatAStoppingFarForwarderRefusesIsNotLostInSilence(t *testing.T
 		t.Errorf("Finish returned %v", err)
 	}
 }
+
+func TestAnUploadWhoseDestinationIsDownIsNotLostInSilence(t *testing.T) {
+	u := openHalfTunnel(t, misledHost)
+	u.server.Close()
+	upload := &program{TCPConn: u.write([]byte("x")).(*net.TCPConn)}
+	upload.CloseWrite() // which is a close to the forwarder, and lets the test see the reset
+	u.startFarHost()
+	if err := upload.readRest(); errno(err) != unix.ECONNRESET {
+		t.Fatalf("the connection ended with %v", err)
+	}
+	if err := <-u.finish(); err == nil || !strings.Contains(err.Error(), "connection refused") {
+		t.Errorf("Finish returned %v", err)
+	}
+}
+
+func TestAFinishingForwarderSaysWhatItCouldNotGiveToAReaderThatWent(t *testing.T) {
+	u := openHalfTunnel(t, desertedHost)
+	u.startFarHost()
+	upload := &program{TCPConn: u.write(nil).(*net.TCPConn)}
+	store := u.accept()
+	for before := 0; upload.written == 0 || upload.written > before; time.Sleep(500 * time.Millisecond) {
+		before = upload.written
+		upload.play(flood)
+	}
+	upload.CloseWrite()
+	defer upload.Close()
+	done := u.finish()
+	eventually(func() bool { return upload.view().sent }) // only a forwarder that is finishing takes that
+	store.Close()
+	if err := <-done; err == nil {
+		t.Error("Finish reports no loss")
+	}
+}

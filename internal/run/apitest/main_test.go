@@ -53,6 +53,8 @@ const (
 	refusedHost
 	storingHost
 	busyHost
+	misledHost
+	desertedHost
 	absentHost
 	hostsPerSite
 )

@@ -55,7 +55,10 @@ where braid agent runs, use the node file alone, and the agent serves it.`,
 				return err
 			}
 			defer forwarder.Close()
-			<-cmd.Context().Done()
+			select {
+			case <-cmd.Context().Done():
+			case <-forwarder.Done():
+			}
 			staying, cancel := context.WithTimeout(context.Background(), agent.UsualTimeout) // a second signal kills it
 			defer cancel()
 			return errors.Join(forwarder.Finish(staying), endpoint.Shutdown(staying, agent.UsualTimeout))

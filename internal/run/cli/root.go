@@ -16,6 +16,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/braid-net/braid"
 )
 
 // subcommands lists every subcommand, one a line. Cobra adds help and completion.
@@ -41,6 +43,9 @@ func subcommands() []*cobra.Command {
 // daemons have work to finish, whoever reads their output.
 var daemons = []string{"agent", "forward", "relay", "controller"}
 
+// replacedStatus tells a service manager not to start a process again: it would take its host back whenever the other is restarted.
+const replacedStatus = 3
+
 // Main runs the command line, with some more subcommands, and returns the process's exit status.
 func Main(more ...*cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -51,11 +56,14 @@ func Main(more ...*cobra.Command) int {
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		return int(status)
 	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "braid:", err)
-		return 1
+	if err == nil {
+		return 0
 	}
-	return 0
+	fmt.Fprintln(os.Stderr, "braid:", err)
+	if errors.Is(err, braid.ErrReplaced) {
+		return replacedStatus
+	}
+	return 1
 }
 
 func newRootCommand(more ...*cobra.Command) *cobra.Command {

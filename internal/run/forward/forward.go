@@ -58,6 +58,7 @@ type Forwarder struct {
 	finish    context.CancelFunc
 	running   sync.WaitGroup
 	rescued   atomic.Int64 // see socket.rescue
+	replaced  atomic.Bool
 
 	awaited atomic.Pointer[[]braid.Addr] // as in braid.Stats, while finishing
 	lost    atomic.Pointer[error]        // why some program's data was first dropped
@@ -91,6 +92,9 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 // Tunnels returns the address that each tunnel listens on.
 func (f *Forwarder) Tunnels() []net.Addr { return f.tunnels }
 
+// Done is closed once the forwarder has begun to finish, as it does by itself if another process takes its host's place.
+func (f *Forwarder) Done() <-chan struct{} { return f.finishing.Done() }
+
 // Close resets the connections being carried, and waits for them to end.
 func (f *Forwarder) Close() {
 	f.stop()
@@ -116,6 +120,9 @@ func (f *Forwarder) Finish(ctx context.Context) error {
 	if !spare() {
 		return errors.New("gave up on the data of forwarded connections")
 	}
+	if f.replaced.Load() {
+		return braid.ErrReplaced
+	}
 	if lost := f.lost.Load(); lost != nil {
 		return fmt.Errorf("gave up on the data of a forwarded connection: %w", *lost)
 	}
@@ -139,6 +146,10 @@ func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 		for left := math.MaxInt; left > 0 && f.ctx.Err() == nil; {
 			conn, err := ln.Accept()
 			switch {
+			case errors.Is(err, braid.ErrReplaced): // the tunnels would take data that can go nowhere
+				f.replaced.Store(true)
+				f.finish()
+				return
 			case errors.Is(err, net.ErrClosed):
 				return
 			case errors.Is(err, os.ErrDeadlineExceeded):
@@ -172,14 +183,16 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	defer program.release()
 	stream, err := f.reach(program, tunnel)
 	if err == nil {
-		return join(f.ctx, f.finishing, program, stream)
+		return join(f.ctx, f.finishing, program, stream, f.lose)
 	}
-	// A program that has not ended learns of this by the reset. A far forwarder that is stopping refuses or resets new streams.
-	if (f.finishing.Err() != nil || errors.Is(err, braid.ErrRefused) || errors.Is(err, braid.ErrReset)) && program.owed() {
-		f.lost.CompareAndSwap(nil, &err)
+	program.rescue()    // its end may be behind a full buffer
+	if program.owed() { // one that has not ended learns of this by the reset
+		f.lose(err)
 	}
 	return err
 }
+
+func (f *Forwarder) lose(why error) { f.lost.CompareAndSwap(nil, &why) }
 
 // reach returns a stream whose far end has connected to the destination, unless the program no longer needs one.
 func (f *Forwarder) reach(program *socket, tunnel config.Tunnel) (*braid.Conn, error) {
@@ -253,7 +266,7 @@ func (f *Forwarder) deliver(stream *braid.Conn) error {
 		return err
 	}
 	abort()
-	return join(f.ctx, f.finishing, program, stream)
+	return join(f.ctx, f.finishing, program, stream, f.lose)
 }
 
 func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.TCPConn, error) {

@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -43,13 +44,15 @@ type splice struct {
 	ctx       context.Context // ends when the connection breaks, with the first reason
 	fail      context.CancelCauseFunc
 	finishing context.Context
+	lose      func(why error)
 }
 
 // join copies both ways until both have ended, or ctx does. It closes both connections.
 // Once finishing ends, it only carries what either program has written already, if its clean end follows.
-func join(ctx, finishing context.Context, program *socket, stream *braid.Conn) error {
+// If that then cannot be sent, it calls lose.
+func join(ctx, finishing context.Context, program *socket, stream *braid.Conn, lose func(why error)) error {
 	tcp := program.TCPConn
-	s := &splice{socket: program, stream: stream, finishing: finishing, received: make(chan struct{})}
+	s := &splice{socket: program, stream: stream, finishing: finishing, lose: lose, received: make(chan struct{})}
 	s.inbox = &inbox{stream: stream, finishing: finishing, looked: make(chan struct{})}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
@@ -94,6 +97,9 @@ func (s *splice) send() {
 		_ = sendCleanEnd(stream) // if the other program is gone, what it wrote is no less good
 	} else {
 		s.fail(err)
+	}
+	if err != nil && s.finishing.Err() != nil && s.socket.outcome == io.EOF { // it had ended behind a blocked stream
+		s.lose(err)
 	}
 	// After a half-close no read is waiting to be told of a reset, so look for one.
 	for wait := time.Millisecond; !s.socket.dead(); wait = min(2*wait, lookEvery) {

@@ -132,8 +132,12 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: j.spec.Hosts, Members: j.spec.Members, Weights: j.spec.Weights,
-		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: j.spec.Spares,
+	spec := j.spec
+	if spec.founding != 0 {
+		spec = spec.within(endpoint.Sites(), j.self.Site)
+	}
+	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: spec.Hosts, Members: j.spec.Members, Weights: spec.Weights,
+		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: spec.Spares,
 		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
 	cfg.Founding = j.spec.founding
 	var err error
@@ -145,12 +149,12 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	j.groups, err = groupsOf(j.self, endpoint.Sites(), j.spec)
+	j.groups, err = groupsOf(j.self, endpoint.Sites(), spec)
 	if err != nil {
 		return err
 	}
 	if j.elastic() && j.spec.Members == nil {
-		_, hosts, _ := positionOf(j.self, j.spec.Spares, endpoint.Sites(), j.spec.Hosts) // groupsOf has checked it
+		_, hosts, _ := positionOf(j.self, spec.Spares, endpoint.Sites(), spec.Hosts) // groupsOf has checked it
 		cfg.Groups = hosts * j.spec.LocalSize
 		if j.spec.LocalSize > 1 { // two hosts of two ranks have as many groups as four of one, but deal them otherwise
 			cfg.Layout += fmt.Sprintf(" %d ranks a host", j.spec.LocalSize)

@@ -90,7 +90,11 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 		}
 		launch = func(s *braid.Step) *braid.Op { return reduce(s, ctx, g, dst, src, dtype, reduction) }
 	case "broadcast":
-		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, req.Root) }
+		root, err := r.rootOf(req.Root)
+		if err != nil {
+			return nil, err
+		}
+		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, root) }
 	case "all_gather":
 		launch = func(s *braid.Step) *braid.Op { return s.AllGather(ctx, g, dst, src) }
 	case "barrier":

@@ -204,6 +204,9 @@ func (j *job) giveTickets() {
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {
 			j.agent.ending.noteWaiting(r)
+			if j.elastic() {
+				t.Sites = r.sites
+			}
 			r.notify(&t)
 		}
 	}

@@ -40,6 +40,7 @@ type rank struct {
 	job       *job
 	state     []byte // from catch_up, until take_state
 	localRank int
+	sites     []string // the job's, as it was first told them; set before it is seated
 	group     *braid.Group
 	listener  *braid.Listener
 	outlasts  bool // it will listen again at the next agent; set before its port is listed
@@ -259,7 +260,11 @@ func (r *rank) join(spec jobSpec, index int) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	return reply{Site: j.self.Site, Host: j.self.Host, Sites: j.lib.Sites(), Commits: j.seat(r),
+	r.sites = j.lib.Sites()
+	if j.elastic() && spec.Ticket != nil && spec.Ticket.Sites != nil {
+		r.sites = spec.Ticket.Sites
+	}
+	return reply{Site: j.self.Site, Host: j.self.Host, Sites: r.sites, Commits: j.seat(r),
 		Members: j.lib.Members(), Behind: j.lib.Behind()}, nil
 }
 

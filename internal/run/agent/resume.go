@@ -40,7 +40,9 @@ type ticket struct {
 	Abort    string `json:"abort"`          // why their next step must, if it must
 	Kept     tally  `json:"kept,omitempty"` // of that step, if it has been split
 
-	Founding uint64 `json:"founding,omitempty"` // of an elastic job, which needs nothing else
+	// An elastic job needs only these.
+	Founding uint64   `json:"founding,omitempty"`
+	Sites    []string `json:"sites,omitempty"` // as the rank numbers them
 }
 
 // resumption is a job's part in that. The job's lock guards it.

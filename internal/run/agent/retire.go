@@ -82,6 +82,36 @@ func (r *rank) noteStateTaken() {
 	r.noteTold(p.step.index)
 }
 
+// within leaves out the far sites whose hosts have been taken out of the cluster since the ranks first joined.
+func (s jobSpec) within(cluster []braid.Site, own string) jobSpec {
+	counts := map[string]int{}
+	for _, site := range cluster {
+		counts[site.Name] = site.Hosts
+	}
+	gone := func(site string) bool {
+		named := slices.Concat([]int{0}, s.Hosts[site], slices.Collect(maps.Values(s.Spares[site])))
+		return site != own && slices.Max(named) >= counts[site]
+	}
+	hosts, weights, spares := maps.Clone(s.Hosts), maps.Clone(s.Weights), maps.Clone(s.Spares)
+	maps.DeleteFunc(hosts, func(site string, _ []int) bool { return gone(site) })
+	maps.DeleteFunc(weights, func(site string, _ int) bool { return gone(site) })
+	maps.DeleteFunc(spares, func(site string, _ map[int]int) bool { return gone(site) })
+	s.Hosts, s.Weights, s.Spares = hosts, weights, spares
+	return s
+}
+
+// rootOf turns a rank's number for a site into the job's. They differ if the cluster has changed since the rank first joined.
+func (r *rank) rootOf(number int) (int, error) {
+	if number < 0 || number >= len(r.sites) {
+		return 0, fmt.Errorf("broadcast: the root is %d, and the job has %d sites", number, len(r.sites))
+	}
+	root := slices.Index(r.job.lib.Sites(), r.sites[number])
+	if root < 0 {
+		return 0, fmt.Errorf("broadcast: its root, %s, is no longer in the cluster", r.sites[number])
+	}
+	return root, nil
+}
+
 // checkFounding keeps ranks out of a job that has been founded anew, in which they would add up the states of different steps.
 func (j *job) checkFounding(t *ticket) error {
 	if t == nil || !j.elastic() || t.Founding == j.lib.Founding() {

@@ -49,6 +49,7 @@ func (a *agent) handOver() {
 		each(jobs, func(p *pauser) {
 			if p.pause() {
 				p.giveTickets()
+				a.ending.paused.Store(p.lib, nil)
 			}
 		})
 	})
@@ -203,6 +204,9 @@ func (j *job) giveTickets() {
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {
 			j.agent.ending.noteWaiting(r)
+			if j.elastic() {
+				t.Sites = r.sites
+			}
 			r.notify(&t)
 		}
 	}

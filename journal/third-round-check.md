@@ -97,4 +97,6 @@ A last tester attacked the fixes of e1b00dc, and found six bugs. [Two were wrong
 - With two groups, a signal that ends a stall which has already timed out leaves the ranks one abort apart, since that abort does not carry the reason to go back. So does `settle()` on the world between two passes of a model on a second group.
 - Two sites, and an outage of 13 s that begins 1.2 to 1.8 s after an agent's SIGTERM, with a timeout of 32 s. The old agent leaves after a quarter of that, and its will carries no reason, so the pause shows as an abort. Three sites are spared. [It has since been fixed.](bugs/pause-shows-as-an-abort.md)
 
+The first three have since been fixed: [the buckets](bugs/buckets-reordered-at-some-ranks.md), and [the aborts](bugs/ranks-one-abort-apart.md).
+
 The fixes to lanes and paths were only read, and those after e1b00dc have not been attacked. [An independent reader](limits.md) refuted or narrowed seven of the arguments that no fix is possible.

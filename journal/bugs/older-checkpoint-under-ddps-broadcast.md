@@ -9,10 +9,11 @@ A value that is not known to come from a file may be random, and counts only if 
 Weights that are copied by hand count in the same way, if `torch.load()` has read them, which a sample of their values shows. The first form took every copy for a checkpoint, and compared sites that had read nothing: an independent check found healthy scripts that it stopped.
 An independent reader of the limits saw that such copies were never compared with that of rank 0. Their samples now are, where ranks have read as many files and copied from the same one in order. Following `np.load()` as well was weighed and left out:
 it would take [an embedding that is read and then partly drawn](numpy-taken-for-a-checkpoint.md) for a checkpoint again. [What is left](../limits.md#beyond-any-fix) looks just like a right script.
+An independent tester found three readers that were not followed: `from_pretrained()`, safetensors by hand, and `torch.load()` of a whole module. A mapped file of safetensors, and a module's parameters, are now sampled like any that `torch.load()` reads.
 
-**Cost.** One more step in DDP's constructor. On a machine with an agent, every PyTorch program that loads a state dict reads its parameters twice more. Braid patches two methods of `Module`, one function of DCP's, and two of `torch.load()`'s.
+**Cost.** One more step in DDP's constructor. On a machine with an agent, every PyTorch program that loads a state dict reads its parameters twice more. Braid patches two methods of `Module`, one function of DCP's, two of `torch.load()`'s, and `UntypedStorage.from_file()`.
 
 **Test.** `test_an_older_checkpoint_that_is_loaded_before_wrapping_is_found`; `an_older_checkpoint_is_found_before_the_broadcast`, `a_checkpoint_that_is_copied_by_hand_is_found`, `copies_by_hand_are_compared_with_that_of_rank_0`
-and `what_the_broadcast_is_for_still_works` in `place_ranks.py`.
+and `what_the_broadcast_is_for_still_works` in `place_ranks.py`; `an_older_checkpoint_is_found_however_it_is_read` in `setback_ranks.py`.
 
 **Found by** its author, on a suspicion of the independent checks before this round; copies by hand, by an independent reader of the limits.

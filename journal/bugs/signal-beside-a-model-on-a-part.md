@@ -7,7 +7,7 @@
 
 **Cause.** A rank that was sent back with every group was let off [the rule for a part of the world](retries-that-are-refused.md), as if all heard in one iteration. And `settle()` on such a part did not look at lone calls on other groups.
 
-**Fix.** That rule holds in both cases, and `settle()` raises its refusal at once. Nobody has yet tried to break this.
+**Fix.** That rule holds in both cases, and `settle()` raises its refusal at once. An independent tester then found [three ways round it](signal-where-no-model-spans-the-world.md).
 
 **Cost.** Such a signal ends the run with an error, even where all ranks happened to be in one iteration.
 

@@ -1,0 +1,13 @@
+# A `settle()` after the handler, beside a model on a second group, loses the job
+
+**Showed.** One rank handles a signal between two passes, calls `settle()` after its `except` block, and repeats a call on the world. The others wait in the model's group. Both time out, and the retries never meet.
+
+**Found by** its author, beside [the same fault inside the handler](ranks-one-abort-apart.md).
+
+**Cause.** Such a `settle()` may want only the count, so it aborts nothing, and marks the next step. The others never come to that step, and each side hears of the other's timeout one try late.
+
+**Open.** Sending every group back when a marked step fails would mend it. But a right script, in which all ranks call `settle()` and then repeat only the call that failed, would have the open step of its forward pass undone without being told.
+
+**Cost.** The run ends with `JobLostError`, after several timeouts. No sum is wrong. Call `settle()` in the `except` block, as the reference says.
+
+**Test.** `test_a_late_settle_beside_a_model_on_a_second_group_is_retried`, expected to fail.

@@ -413,6 +413,22 @@ def a_group_is_made_inside_a_step():
         braid.torch.commit()
 
 
+def compiled_autograd_is_refused():
+    """By its public switch, which also compiles a module inside compiled code."""
+    with torch._dynamo.config.patch(optimize_ddp="python_reducer", compiled_autograd=True):
+        value = torch.compile(DistributedDataParallel(nn.Linear(4, 1)), backend="eager")(torch.ones(4)).sum()
+        with pytest.raises(braid.BraidError, match="compiled autograd"):
+            torch.compile(lambda: value.backward(), backend="eager")()
+
+
+def a_parameter_of_four_bits_is_loaded():
+    torch.save(torch.ones(3), f"{STORE}-{RANK}.pt")
+    torch.load(f"{STORE}-{RANK}.pt")
+    model, packed = nn.Module(), torch.zeros(4, 4, dtype=torch.float4_e2m1fn_x2)
+    model.weight = nn.Parameter(packed.clone(), requires_grad=False)
+    model.load_state_dict({"weight": packed})
+
+
 def an_older_checkpoint_is_found_however_it_is_read():
     def whole_module(older):
         torch.save(older, path)

@@ -23,6 +23,8 @@ CASES = {
         "a_signal_spares_the_first_async_save",
         "an_abort_only_reads_a_broadcasts_root",
         "an_older_checkpoint_is_found_however_it_is_read",
+        "a_parameter_of_four_bits_is_loaded",
+        "compiled_autograd_is_refused",
     ],
     "by hand": ["a_signal_among_gradients_that_are_averaged_by_hand_is_retried", "a_signal_beside_a_model_in_the_site_mixes_no_iterations"],
     "part": ["a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass"],

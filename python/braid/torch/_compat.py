@@ -56,6 +56,11 @@ def in_backward() -> bool:
     return backward_pass() != NO_PASS
 
 
+def in_compiled_backward() -> bool:
+    """Whether compiled autograd is running this thread's pass, and so will drop the callbacks of after_backward()."""
+    return in_backward() and getattr(sys.modules.get("torch._dynamo.compiled_autograd"), "in_compiled_autograd_region", False)
+
+
 def in_autograd_node() -> bool:
     """False in a pass's last callbacks."""
     return torch._C._current_autograd_node() is not None
@@ -184,16 +189,16 @@ def around_state_dicts(
 # torch.compile.
 
 
-def untraced(cls: type[T]) -> type[T]:
-    """Keep torch.compile out of a class's methods, and of all that they call, even when C++ calls them.
+def untraced(target: T) -> T:
+    """Keep torch.compile out of a function, or a class's methods, and of all that they call, even when C++ calls them.
 
     torch.compiler.disable would do, but takes seconds to import in a script that compiles nothing.
     """
     frames = torch._C._dynamo.eval_frame
     skip = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
-    for method in filter(inspect.isfunction, vars(cls).values()):
-        frames.set_code_exec_strategy(method.__code__, skip)
-    return cls
+    for function in filter(inspect.isfunction, [target, *vars(target).values()]):
+        frames.set_code_exec_strategy(function.__code__, skip)
+    return target
 
 
 untraced_hook = torch._disable_dynamo  # for a function that compiled Python calls

@@ -49,6 +49,7 @@ def watch_new_models() -> None:
     _compat.bracket_joined_passes(_sync_of)
 
 
+@_compat.untraced
 def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
     if isinstance(parent, DistributedDataParallel) and name == "module" and _sync_of(parent):
         parent.process_group.reserve_for_this_thread()

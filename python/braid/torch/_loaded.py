@@ -109,8 +109,10 @@ def _sample(tensor: Tensor) -> int | None:
     """What a copy or a cast leaves as it is."""
     if not tensor.is_floating_point() or not tensor.numel() or not tensor.untyped_storage().nbytes():
         return None
-    picked = tensor.detach().flatten()[:: -(-tensor.numel() // _SAMPLE)]
-    return hash((tensor.shape, *picked.bfloat16().tolist()))
+    with suppress(RuntimeError):  # a type of four bits cannot be cast
+        picked = tensor.detach().flatten()[:: -(-tensor.numel() // _SAMPLE)]
+        return hash((tensor.shape, *picked.bfloat16().tolist()))
+    return None
 
 
 def _is_from_a_file(value: Any) -> bool:

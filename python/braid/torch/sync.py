@@ -37,6 +37,7 @@ _PART_OF_THE_WORLD = (
     "and this one may have talked to them since its optimizer last stepped"
 )
 
+_COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends, so its step could never commit: turn that off, and compile only the model"
 _SETTLED_ALONE = "settle() was called amid an iteration, outside any except block, and perhaps not by every rank"
 _LAGS = "a signal has sent this rank back to an iteration that others may have finished"
 _GO_BACK = "interrupted, so every group begins its iteration again, as for signal number "
@@ -181,6 +182,8 @@ class Sync:
         """
         if not collectives:
             raise ValueError("a call needs at least one tensor")
+        if self.follows_backward and _compat.in_compiled_backward():
+            raise BraidError(_COMPILED_AUTOGRAD)
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
         if self._replayed:

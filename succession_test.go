@@ -191,6 +191,22 @@ func (s *stage) forget(members ...*pupil) (plug func()) {
 	return plug
 }
 
+// outliveAndHide kills the founder, unplugs the others, and has every relay forget the job in a way that leaves it able to go on.
+func (s *stage) outliveAndHide(sites []*pupil) (plug func()) {
+	sites[0].kill()
+	if len(sites) > 2 {
+		return s.forget(sites[1:]...)
+	}
+	// One of two goes on only once it has seen the other restart. This process never asks for a seat.
+	brief := s.boot(0, 0)
+	go func() { _, _ = brief.Join(s.within(time.Minute), elasticAt("a", 1)) }()
+	s.keepCommitting(sites[1])
+	brief.kill()
+	s.stopRelays(0, 0)()
+	s.keepCommitting(sites[1])
+	return s.hide(sites[1])
+}
+
 func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
@@ -198,9 +214,7 @@ func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 			if host != 0 {
 				cfg = withSpare(cfg, "a", 0, host)
 			}
-			sites[0].joined().Close() // or the other would need the relays to remember
-			sites[0].kill()
-			plug := s.forget(sites[1])
+			plug := s.outliveAndHide(sites)
 			second := s.train(0, host, cfg)
 			time.Sleep(20 * time.Second)
 			plug()
@@ -323,11 +337,7 @@ func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
 	for _, count := range []int{2, 3} {
 		onStage(t, count, 1, func(s *stage) {
 			sites := grown(s)
-			if count == 2 { // or the other would need the relays to remember
-				sites[0].joined().Close()
-			}
-			sites[0].kill()
-			plug := s.forget(sites[1:]...)
+			plug := s.outliveAndHide(sites)
 			second := s.train(0, 0, elasticAt("a", 1))
 			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
 			plug()

@@ -94,8 +94,8 @@ func TestASoleMemberWhoseOnlyRelayHasRestartedWaitsForASiteThatIsDown(t *testing
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
-		s.waits(sole, "take it out of the cluster file")
-		sole.list([]uint8{0}, nil)
+		s.waits(sole, "it may know of a successor")
+		s.split()
 		s.keepCommitting(sole)
 	})
 }
@@ -142,14 +142,14 @@ func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T) {
-	onStage(t, 1, 1, func(s *stage) {
+	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		start := s.stopRelays(0, 1)
 		host := s.boot(0, 0)
-		host.list([]uint8{0})
+		host.list([]uint8{0}, []uint8{0, 1})
 		sole := host.train(elasticAt("a", 1), 0)
 		s.keepCommitting(sole)
-		sole.list([]uint8{0, 1})
+		sole.list([]uint8{0, 1}, []uint8{0, 1})
 		s.keepCommitting(sole)
 		s.stopRelays(0, 0)()
 		s.keepCommitting(sole)

@@ -137,7 +137,7 @@ func TestASoleMemberThatCannotHearItsSuccessorIsToldByTheRelays(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsRelays(t *testing.T) {
-	onStage(t, 1, 1, func(s *stage) {
+	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		start := s.stopRelays(0, 0)
 		s.waits(sole, "half of its relays")

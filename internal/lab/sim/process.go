@@ -25,7 +25,8 @@ type machine struct {
 	id       int
 	process  *process // the latest, which may be dead; nil before the first
 	lives    int
-	scrapped bool // no process starts on it again
+	started  time.Duration // the latest
+	scrapped bool          // no process starts on it again
 
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool

@@ -2,12 +2,14 @@ package braid
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // staysOut plugs an old process in, and fails unless it ends with that error and commits nothing.
@@ -54,7 +56,6 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 }
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
@@ -70,7 +71,6 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -441,5 +441,252 @@ func TestARunFollowsOneThatEndedWithoutAHostThatHadCrashed(t *testing.T) {
 			p.kill()
 		}
 		s.trainAll(elasticAt("ab", 2))
+	})
+}
+
+func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, meanwhile func(s *stage)
+		after             func(s *stage, old *pupil)
+	}{
+		"all have restarted": {after: func(s *stage, _ *pupil) { s.stopRelays(1, 0)(); s.stopRelays(2, 0)() }},
+		"the only one that knew has restarted": {
+			meanwhile: func(s *stage) { s.split(2) },
+			after:     func(s *stage, _ *pupil) { s.split(); s.stopRelays(1, 0)() }},
+		"the only one that knew has left the cluster file": {
+			meanwhile: func(s *stage) { s.split(2) },
+			after:     func(s *stage, old *pupil) { s.split(1); old.list([]uint8{0}, nil, []uint8{0}) }},
+		"the only one that knows was never heard before": {
+			before:    func(s *stage) { s.split(1) },
+			meanwhile: func(s *stage) { s.split(2) },
+			after:     func(s *stage, _ *pupil) { s.split() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 3, 1, func(s *stage) {
+				cfg := elasticAt("a", 1)
+				s.passRows()
+				if c.before != nil {
+					c.before(s)
+				}
+				old := s.trainAll(cfg)[0]
+				plug := old.unplug()
+				if c.meanwhile != nil {
+					c.meanwhile(s)
+				}
+				s.hide(s.trainAll(cfg)[0])
+				c.after(s, old)
+				before := len(old.past())
+				plug()
+				s.until("it is told", func() bool { return old.err() != nil || len(old.past()) > before }, old)
+				if len(old.past()) > before {
+					s.Error("it has committed after its successor")
+				}
+			})
+		})
+	}
+}
+
+// The founder finds no mark, so it cannot know that a member counts on the other site.
+func TestAFounderOfOneRelayWaitsForSomeOtherSite(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug := s.hide(old)
+		s.passRows()
+		s.split(1)
+		next := s.train(0, 0, cfg)
+		s.waits(next, "a site of one relay founds a job")
+		s.split()
+		s.keepCommitting(next)
+		s.hide(next)
+		s.staysOut(old, plug, ErrReplaced)
+	})
+}
+
+func TestASoleMemberOfOneRelayOutlivesEveryRelayInTurn(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		for range 2 {
+			for site := range mesh.Site(3) {
+				s.stopRelays(site, 0)()
+				time.Sleep(3 * time.Second)
+			}
+		}
+		s.keepCommitting(sole)
+	})
+}
+
+func TestAFixedJobOutlivesARestartIfAnyRelayHasRunSinceItsLastCommit(t *testing.T) {
+	for spared := range mesh.Site(3) {
+		onStage(t, 3, 1, func(s *stage) {
+			s.setRelays(2)
+			cfg := elasticAt("abc", 0)
+			sites := s.trainAll(cfg)
+			for _, p := range sites {
+				s.stopRelays(p.core.Self().Site, 1)()
+				s.restartRelayOf(p.actor)
+			}
+			s.goOn(sites...)
+			sites[0].kill()
+			wake := s.pauseRelay(spared, 1)
+			for site := range mesh.Site(3) {
+				s.stopRelays(site, 0)()
+				if site != spared {
+					s.stopRelays(site, 1)()
+				}
+			}
+			sites[0] = s.train(0, 0, cfg)
+			s.waits(sites[1], "a relay that has not restarted")
+			wake()
+			s.keepCommitting(sites...)
+		})
+	}
+}
+
+// restartRelayOf restarts a site's first relay, and has a process connect to it anew.
+func (s *stage) restartRelayOf(a *actor) {
+	s.stopRelays(a.core.Self().Site, 0)()
+	a.driver.Do(func(now time.Time) {
+		a.core.Access.Attach(0, a)
+		a.core.FromRelay(now, 0, a.status.Frame(wire.Newest))
+	})
+}
+
+func TestAnIdleFixedJobOutlivesEveryRelayInTurnAndThenARestart(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg, hosts := elasticAt("ab", 0), []*actor{s.boot(0, 0), s.boot(1, 0)}
+		jobs, _ := s.joinAll(cfg, hosts...)
+		together(2, func(i int) {
+			step, err := jobs[i].Begin(s.Context())
+			if err != nil || step.Commit(s.Context()) != nil {
+				s.Error("the step has failed")
+			}
+		})
+		for _, a := range slices.Repeat(hosts, 2) {
+			s.restartRelayOf(a)
+			time.Sleep(2 * time.Second)
+		}
+		hosts[0].kill()
+		if job, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); err != nil || job.Commits() != 1 {
+			s.Errorf("it has joined with %v", err)
+		}
+	})
+}
+
+// Only plain hosts are left of the old view, so the new first hosts must find them out.
+func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		onStage(t, 1, 2, func(s *stage) {
+			cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
+			first, plain := s.train(0, 0, cfg), s.train(0, 1, cfg)
+			s.keepCommitting(first, plain)
+			time.Sleep(500 * time.Millisecond)
+			if !replaced {
+				first.kill()
+				s.keepCommitting(plain, s.train(0, 0, cfg))
+				return
+			}
+			plug, successor := plain.unplug(), s.train(0, 1, cfg)
+			s.keepCommitting(successor)
+			first.kill()
+			s.hide(successor)
+			s.train(0, 0, cfg)
+			s.staysOut(plain, plug, ErrJobLost)
+		})
+	}
+}
+
+func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		time.Sleep(500 * time.Millisecond)
+		wake := s.pauseRelay(1, 1)
+		plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+		s.keepCommitting(successor)
+		sites[0].kill()
+		s.hide(successor)
+		s.stopRelays(0, 0, 1)()
+		wake()
+		before := len(sites[1].past())
+		s.train(0, 0, cfg)
+		plug()
+		time.Sleep(time.Minute)
+		if len(sites[1].past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
+}
+
+func TestARunIsFoundedThoughAnIdleSiteKeepsAMarkFromBeforeTheLast(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		sites := s.trainAll(elasticAt("abc", 1))
+		sites[2].joined().Close()
+		for _, p := range sites {
+			p.kill()
+		}
+		for _, p := range s.trainAll(elasticAt("ab", 1)) {
+			p.joined().Close()
+			p.kill()
+		}
+		s.stopRelays(0, 0, 1)()
+		s.trainAll(elasticAt("a", 1))
+	})
+}
+
+func TestARunIsFoundedWithoutAHostWhoseCrashItsRelaysSaw(t *testing.T) {
+	known.Issue(t, "founder-waits-for-a-crashed-host", "never came true that they go on")
+	onStage(t, 2, 1, func(s *stage) {
+		sites := s.trainAll(elasticAt("ab", 1))
+		for _, p := range sites {
+			p.kill()
+		}
+		founder := s.boot(0, 0)
+		founder.driver.Do(func(time.Time) { founder.core.Access.Table[1].Ended = []mesh.Ended{{Process: sites[1].core.Process()}} })
+		s.goOn(founder.train(elasticAt("a", 1), 0))
+	})
+}
+
+func TestOneOfTwoWhoseOwnRelaysHaveForgottenNamesTheOthers(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		sites[1].kill()
+		s.stopRelays(0, 0, 1, 2)()
+		s.stopRelays(1, 0)()
+		wake := s.pauseRelay(1, 1)
+		next := s.train(1, 0, cfg)
+		s.waits(sites[0], "more than half of its relays")
+		wake()
+		s.goOn(sites[0], next)
+	})
+}
+
+// A rule that found out every old process would stop this job: see journal/limits.md.
+func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 0)
+		s.stopRelays(0, 1)
+		s.stopRelays(1, 1)
+		sites := s.trainAll(cfg)
+		sites[0].kill()
+		s.keepCommitting(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestAFixedJobOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
+	known.Issue(t, "fixed-job-loses-every-relay", "job is lost")
+	onStage(t, 3, 1, func(s *stage) {
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		sites[0].kill()
+		s.stopRelays(0, 0)()
+		s.stopRelays(1, 0)()
+		s.keepCommitting(sites[1], s.train(0, 0, cfg))
 	})
 }

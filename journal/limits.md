@@ -44,14 +44,17 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
   Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting.
 - **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
 - **If all of a sole member's relays restart at once, and no other site's can be reached, either it is lost or it may commit after a successor.** In run 1 that is all. In run 2 it was cut off, a successor founded a job beside those relays
-  and ended or was cut off, and then they restarted. It sees the same in both. Which to give up is a choice, and both are known issues: with several relays [it is lost](bugs/sole-member-loses-every-relay.md), and with one [it goes on](bugs/relays-forget-a-successor.md).
+  and ended or was cut off, and then they restarted. It sees the same in both. [It is lost](bugs/sole-member-loses-every-relay.md).
 - **Founders wait for a site that has been out of reach since before more than half of any one founder's relays started, and of which no mark tells.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, the founders' sites lost power,
   and they have come back behind a partition. They see the same. Taking the site out of the cluster file says which it is.
 - **A founder waits for a silent host that had a seat in a job of its name which is not known to have ended, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
-  That is shown only where no relay saw its end. It waits where one did too, by choice: a relay can be wrong that a process has ended.
+  That is shown only where no relay saw its end. [It waits where one did too](bugs/founder-waits-for-a-crashed-host.md), by choice.
 
-These were added later. The one on founders that restart has yet to be read by anyone else.
+These were added later. The first two, and the one on founders that restart, have yet to be read by anyone else.
 
+- **If a fixed job's host restarts along with every relay in reach, either the job is lost or an old process may be believed.** In run 1 that is all. In run 2 the survivors were first cut off and replaced, and their successors committed and died. [It is lost](bugs/fixed-job-loses-every-relay.md).
+- **If a fixed job outlives any host's restart while either of two relays is dead at each site, an old process may be believed.** Run 1: relay 0 is dead at both sites, and B restarts. Run 2: relay 1 is, and A restarts.
+  Run 3: both relays 0 and the old B are paused, and run 1 is played. Then all of that dies, they wake, and B sees run 2. Either one of the first two must stop, or the third has two pasts. [They go on](bugs/relays-forget-a-successor.md).
 - **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**
   *Every survivor had voted:* as for a fixed job, above.
   *A relay of a survivor's site has restarted:* while the survivor was cut off, another process may have taken its seat by way of that relay, committed with the others, and died with them. No living process differs from a run in which none did.

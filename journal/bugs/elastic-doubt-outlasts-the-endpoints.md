@@ -17,7 +17,7 @@ A member that had never heard the site left none. And a closed job was forgotten
 
 An independent reader of the limits found two more. Only a site's first host left wills for other sites, and it may have crashed: the others now leave one for a site that is away. And wills were dropped after a week, with room to spare.
 
-**Cost.** Once a job has ended with a site cut off, about 20 bytes in each row for good, up to 160. With more than eight wills in a cluster, an heir waits up to a minute for its turn, and may meanwhile be told that the job is lost. A fixed job's loss is said 1.5 s later.
+**Cost.** Once a job has ended with a site cut off, about 20 bytes in each row for good, up to 160. With more than eight wills in a cluster, an heir waits up to a minute for its turn, and [so does news of a loss](lost-before-its-will-is-shown.md). A fixed job's loss is said 1.5 s later.
 
 **Test.** `TestAWillEndsADoubtInAnElasticJob` and the other tests of wills in `internal/host/endpoint`; `TestManyWillsOutlastTheRestartOfEachSitesOnlyRelay` in `internal/lab/sim`; `TestAHostWhoseFirstHasCrashedLeavesAWillForASiteThatIsAway`; `TestAWillIsKeptHoweverLongItsHeirIsAway` in `internal/relay`;
 `test_a_site_hears_of_the_last_step_from_the_relays_of_agents_that_gave_up` in `python/tests/test_last_step.py`.

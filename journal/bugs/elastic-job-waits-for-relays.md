@@ -3,10 +3,11 @@
 **Showed.** On real processes (`two_one_relay`, `sole_one_relay`, `relaunch_one_relay`, `found_one_relay`). All passed before [relays became witnesses](spare-beyond-a-split-lan.md). [Two more waits are gone](no-founding-while-a-site-is-down.md).
 
 - A sole member with under half of its site's relays commits nothing, and takes no site back. One of two becomes such a member whenever the other restarts.
-- Nor does one whose only relay has restarted, while another site of the cluster is down.
+- Nor does one whose only relay has restarted, while half of the relays of another site of the cluster are silent.
+- No job is founded at a site of one relay while it can reach no other site of the cluster.
 - No job is founded at a site with under half of its relays; nor with just half, by a spare or after a crash of the last run of that name; nor, [after a sole member's crash](relays-forget-a-successor.md), without one that it counted on.
 
-The job, or `Join`'s error, names the relays. Starting them ends the wait, and so does taking them out of the cluster file. While a job waits to be founded, `braid status` shows only what is down.
+The job, or `Join`'s error, names the relays. Starting them ends the wait, and so does taking them out of the cluster file; but the second case needs those relays to remember. While a job waits to be founded, `braid status` shows only what is down.
 
 **Found by** an independent attempt to break that fix.
 

@@ -11,6 +11,7 @@ Or half of their own relays have run since before that site went, and its last r
 
 **Cost.** A row is up to 10 bytes longer. The founding comes after 30 s, in which a site that is only slow to come back is heard.
 Founders still wait for a site that had a seat when the last run of that name crashed, for which another name will do; and [if their relays have all started since it went](../limits.md#beyond-any-fix).
+One at a site of one relay [needs some other site](relays-forget-a-successor.md).
 
 **Test.** `TestAJobIsFoundedWhileAnUnlistedSiteIsDown`, `TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown`, `TestNoJobIsFoundedWithoutASiteThatMayRunIt`, `TestARunOnFewerSitesFollowsOneThatClosed`;
 simulator, `TestAJobIsFoundedWithoutASiteThatHasLostPower`, `TestRelaysKnowWhichSitesHaveSeats`. The first once had the site down before any relay started, which is the case that must wait.

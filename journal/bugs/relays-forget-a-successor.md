@@ -11,21 +11,28 @@ as the sole member of its elastic job, beside or after the successor's founding;
 
 - *A sole member with several relays* counts only lives that have been vouched for. Its mark names its panel, and a founder must have its own mark at all of those at one moment. So one relay that has not restarted is enough,
   and its answer vouches for the others' new lives. A later founding's mark at any relay stops the member. So does one at the other site's, for one of two members whose own relays have forgotten.
-- *A site of one relay* also leaves a trace of its founding with every other site's. After that relay's restart, a sole member waits for an answer from each before it commits. At first it gave them 10 s, which an independent reader of the limits found to be a timer in safety.
+- *At a site of one relay* a founder must also leave a trace with half of some other site's, at that same moment. After its relay's restart, a sole member needs most of the relays of every other site, which have kept its own trace since before.
+  At first it believed those in any life, and even beside a successor's trace if that was in their first answer, as an independent tester showed.
 - *In a fixed job* each first host tells its own relays when a view first commits. Its next process gives the job up (`ErrJobLost`) if it is offered a past without that commit, or an earlier run's. So any restarted site's relays can find the old process out.
   An independent attempt to break this lost a job beside a relay that had slept through the start of its run, and knew only the run before. Runs are now ordered by their delegates' clocks, and an earlier one's note does not count.
+  And a past is taken into a new view only on the word of some relay, at any of the job's sites, that is *attested* to have run since before its last commit (`commit/custody.go`). The first form lost seed 968, where no host had restarted.
 
-**Open.** A sole member at a site of one relay still goes on if that has restarted, and so has the relay that answers first at each other site, if there is any. So does a fixed job's old process, if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again.
-It then sees just what it would had there been no successor. So [the only fix](../limits.md#beyond-any-fix) is to give the job up in both cases: whenever a sole member's only relay restarts, or a fixed job's host restarts along with the relays.
-That would break the promise that a failed relay only delays, for a far commoner fault, and was not done.
+**Open.** A fixed job's old process still goes on if every other host has restarted, the relays that knew its successor have all restarted too or answer late, *and* one that has run throughout never heard of that.
+That one was paused or cut off for all of the successor's life; or the successor's first commit was a moment before every first host died.
 
-**Tried.** The plain strict rule, of half of the relays in lives that are known, loses the job whenever most of them crash together, or die in turn and are started again. A founder has no state to lose, so it got the larger share.
-Any strict rule for a fixed job makes a restart wait for, or be lost with, relays that it has never needed.
+**Tried.** The rule that most of one site's relays must be attested was built. It finds that old process out, and passes 1,350 seeds. But with one of two relays dead at each of two sites, any host's restart then stops the job, and loses it once they are started.
+That is 35 of chaos's 24,000 episodes at most, and it lasts for as long as the relays are dead. It would also need half of every site's relays to form a view.
+[Any rule that closes the gap stops such a job](../limits.md#beyond-any-fix), so it would trade this bug for lost jobs after far commoner faults, against the promise that a dead relay only delays. It was not kept.
+
+Notes on disk would not do. A relay that comes back with an old disk seems to have run throughout, and nobody who could correct it need be left.
+For a sole member, the plain rule of half of the relays in known lives loses the job whenever most of them crash together. A founder has no state to lose, so it got the larger share.
 
 **Cost.** A sole member with several relays is lost (`ErrJobLost`) if all that were alive restart at once: within about two seconds, or while it is cut off. That was 1 seed in 1,350 of the simulator's.
 After a sole member's crash, a founder of that name waits for every relay that was alive in the member's last 10 s, and names them; another name avoids that.
-After its only relay's restart, a sole member waits while any other site is down, and names it.
+After its only relay's restart, a sole member waits while another site is silent, and names it. It is [lost](sole-member-loses-every-relay.md) if there is no other site, or one whose relays it did not know beforehand in their present lives.
+A founder at a site of one relay waits while it can reach no other site of the cluster, and takes two more round trips to one.
+A fixed job is [lost if a host restarts along with every relay](fixed-job-loses-every-relay.md). It forms again one round trip on the LAN later, or one between sites if a survivor's relays have all restarted.
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
-For what is open, `TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing` and `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`.
+For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor`.

@@ -221,13 +221,15 @@ func (d *delegate) pursueBid(a *assembly) {
 		}
 		return f
 	}
-	// far reports whether there are enough of another site's. They may know that their site has since been in another founding.
-	far := func(inquiry uint64) bool {
-		return slices.ContainsFunc(others, func(r relays) bool {
-			return len(r.ids) > 0 && d.enough(r, func(w witness) bool {
-				return w.answered() && w.epoch <= vouched && w.number >= inquiry && len(d.rivalClaims(w)) == 0 && !d.ofAnotherFounding(w)
-			})
-		})
+	// farLack is the same for another site's. They may know that their site has since been in another founding.
+	farLack := func(r relays, inquiry uint64) Fault {
+		return d.lack(r, func(w witness) bool {
+			return w.answered() && w.epoch <= vouched && w.number >= inquiry && len(d.rivalClaims(w)) == 0 && !d.ofAnotherFounding(w)
+		}, byHalf+sameLife)
+	}
+	// far returns the first of others that lacks none, or -1.
+	far := func(inquiry uint64) int {
+		return slices.IndexFunc(others, func(r relays) bool { return len(r.ids) > 0 && !farLack(r, inquiry).exists() })
 	}
 	forgotten := near(0).exists()
 	if d.findRivalClaim(a.self, forgotten) {
@@ -237,7 +239,11 @@ func (d *delegate) pursueBid(a *assembly) {
 		d.awaited = d.recordClaim(a, listed)
 	}
 	if b.read != 0 {
-		if !far(b.read) {
+		switch {
+		case far(b.read) >= 0:
+		case forgotten && far(0) >= 0: // only those can still help
+			d.awaited = farLack(others[far(0)], b.read)
+		default:
 			d.awaited = near(b.read)
 		}
 		b.sure = !d.awaited.exists()
@@ -245,7 +251,7 @@ func (d *delegate) pursueBid(a *assembly) {
 	if b.sure {
 		d.reign.vouched = p.epoch
 	}
-	p.claim.stuck = forgotten && !far(0)
+	p.claim.stuck = forgotten && far(0) < 0
 }
 
 // recordClaim asks for the relays to be read, once all of this half have left their claim. Until then it returns what is lacking.
@@ -253,7 +259,7 @@ func (d *delegate) recordClaim(a *assembly, panels []relays) (f Fault) {
 	p, b, claim := d.host.post, &d.bid, d.claimNote()
 	if p.claim.recorded == 0 {
 		for _, r := range panels {
-			f = f.or(d.lackAtOnce(claim.Key, func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife, r))
+			f = f.or(d.lackAtOnce(everywhere(claim.Key), func(w witness) bool { return w.note(claim.Key) == claim }, byHalf+anyLife, r))
 		}
 		if f.exists() {
 			return f

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -108,7 +109,7 @@ func (m *Member) suspectWhileFree() Fault {
 			return Fault{p.host.Site, Late, "a host has not joined"}
 		}
 	}
-	return finished.fault(m.cfg.Self)
+	return cmp.Or(m.silentWitness(), finished.fault(m.cfg.Self))
 }
 
 // straggler returns this site's slowest host, with nil for the delegate itself.

@@ -30,6 +30,7 @@ type delegate struct {
 	succeeds                  bool         // as a founder, it may be taking a live process's place
 	lastPanel                 mesh.HostSet // and that one may be a sole member, which counts on these relays
 
+	bygones    *bygones
 	witnesses  witnesses
 	bid        bid
 	unclaimed  uint64 // the last epoch that its own relays have vouched for: see vouchAgainstClaims
@@ -95,8 +96,8 @@ func (d *delegate) work() (next record, chosen bool) {
 		d.site.acceptor = d.acceptor
 	}
 	if chosen || !d.hopeless(a) {
-		d.hopelessAt = time.Time{}
-	} else if d.hopelessAt.IsZero() {
+		d.hopelessAt, e.reading.seen = time.Time{}, nil
+	} else if d.hopelessAt.IsZero() || !e.reading.finish(a.now) {
 		d.hopelessAt = a.now
 	} else if a.now.Sub(d.hopelessAt) >= e.cfg.Patience { // news of a later round may have been on its way
 		return d.revive(a)

@@ -72,6 +72,7 @@ type Elastic struct {
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
+	reading    reading
 	outlived   mesh.SiteSet // see wounds
 
 	post     *post

@@ -165,6 +165,41 @@ func (d *delegate) namedSince(site mesh.Site, last wire.Note) bool {
 	return false
 }
 
+// bygones are the marks that earlier foundings have left at sites which have no part in a new one. The sites that they name have been
+// looked into. So its founders strike those names out, or every later founder would have to tell them from news.
+type bygones struct {
+	founding uint64
+	marks    [mesh.MaxSites]wire.Note
+	sent     int
+}
+
+func (d *delegate) noteBygones() {
+	d.bygones = &bygones{founding: d.site.founding}
+	for _, site := range (d.otherSites() &^ d.site.listed).Sites() {
+		if last := d.lastMark(site); last.Sites != 0 {
+			last.Sites = 0
+			d.bygones.marks[site] = last
+		}
+	}
+}
+
+// strikeOutBygones does so a few times, once the job has been founded. It needs no answer.
+func (d *delegate) strikeOutBygones() {
+	b := d.bygones
+	if b == nil || b.founding != d.host.record.job {
+		return
+	}
+	for site, mark := range b.marks {
+		if mark.Round != 0 {
+			d.host.cfg.Inquire(mesh.Site(site), wire.Inquiry{Notes: []wire.Note{mark}})
+		}
+	}
+	b.sent++
+	if b.sent > renewals {
+		d.bygones = nil
+	}
+}
+
 // foundersQuestions asks for the marks and traces in this founder's place, and whether the foundings that those are of have ended.
 func (d *delegate) foundersQuestions() []wire.Note {
 	notes := []wire.Note{{Key: d.ownMark().Key}, {Key: d.trace().Key}}
@@ -181,7 +216,7 @@ func (d *delegate) takesPlace() bool {
 	e, site := d.host, d.host.cfg.Self.Site
 	last := d.lastMark(site)
 	panel := d.panelOfTheLast()
-	d.succeeds = d.succeeds || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst() || len(panel.ids) > 0
+	d.succeeds = d.succeeds || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst() || len(panel.ids) > 0 || d.tracedAt() != 0
 	const purpose = "a job is founded" + anyLife
 	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
 	if !d.awaited.exists() && d.succeeds {
@@ -191,7 +226,10 @@ func (d *delegate) takesPlace() bool {
 			d.awaited = d.lack(panel, d.keepsMark, "a sole member is replaced; start these, take them out of the cluster file, or use another name")
 		}
 		if !d.awaited.exists() {
-			d.awaited = d.lackAtOnce(d.ownMark().Key, d.keepsMark, purpose, d.mostOf(site), panel)
+			d.awaited = d.lackAtOnce(everywhere(d.ownMark().Key), d.keepsMark, purpose, d.mostOf(site), panel)
+		}
+		if !d.awaited.exists() {
+			d.awaited = d.lackOfTrace(d.mostOf(site), panel)
 		}
 	}
 	return !d.awaited.exists()
@@ -318,6 +356,7 @@ func (d *delegate) found() (first record, chosen bool) {
 		return record{}, false
 	}
 	d.site.founding = max(job, 1)
+	d.noteBygones()
 	if slices.ContainsFunc(proposals, func(id uint64) bool { return id != d.site.founding }) {
 		return record{}, false
 	}

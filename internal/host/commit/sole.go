@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -14,8 +15,8 @@ import (
 // Half of all the site's will do too, since the founder needs most. If the whole panel restarts at once, and no such half is left, the job is lost.
 // The founder bears the stricter rule because it has no state to lose. model/sole.pml checks this.
 //
-// A site's only relay is believed in any life, or its every restart would end the job. Such a site leaves a trace of its
-// founding with the other sites' relays instead, and after that relay's restart the member waits for an answer from each.
+// A site's only relay has no other to vouch for it. So a founder there also leaves a trace with half of the relays of some other site, at that same
+// moment. After its relay's restart, the member needs most of those of every other site, which have kept its own trace since before then.
 
 // reign is what a delegate needs to be a sole member.
 type reign struct {
@@ -24,8 +25,7 @@ type reign struct {
 	declared  bool
 	overtaken uint64 // the highest round of another founding's in its place
 
-	// asking is the first inquiry since the site's only relay began a new life. It is zero once the other sites have been heard.
-	asking uint64
+	far mesh.SiteSet // the other sites, at one of which a founder would have left its trace
 }
 
 func (d *delegate) isSole() bool { return d.host.standing.seat != 0 && len(d.host.record.seats) == 1 }
@@ -59,9 +59,15 @@ func (d *delegate) declaredPanel() string {
 				all.Add(uint16(id))
 			}
 		}
+		for _, site := range d.reign.far.Sites() {
+			all.Add(placeInPanel(site))
+		}
 	}
 	return string(all)
 }
+
+// placeInPanel returns what stands for another site, beyond any relay's number.
+func placeInPanel(site mesh.Site) uint16 { return mesh.MaxRelays + uint16(site) }
 
 // vouches reports whether a relay shows that no founder had taken this member's place when an inquiry was sent.
 func (d *delegate) vouches(inquiry uint64) func(witness) bool {
@@ -81,7 +87,7 @@ func (d *delegate) vouchAgainstFounders(was, is witness) {
 	w := &d.witnesses
 	d.noteOvertaken(d.ownMark(), was, is)
 	if d.isSole() && d.vouchedBy(d.vouches(w.number)) {
-		d.reign.vouched, d.reign.declared = max(d.reign.vouched, w.epoch), true
+		d.reign.vouched, d.reign.declared, d.reign.far = max(d.reign.vouched, w.epoch), true, d.reign.far&d.otherSites()
 	}
 }
 
@@ -95,16 +101,33 @@ func (d *delegate) hasOneRelay() bool {
 
 // trace returns the note that a site of one relay leaves with the others'.
 func (d *delegate) trace() wire.Note {
-	mark := d.ownMark()
-	return wire.Note{Key: mark.Key | 1<<33 | uint64(d.host.cfg.Self.Site)<<40, Round: mark.Round, Founding: d.host.record.job}
+	n := d.foundersTrace()
+	if d.host.Knows() && n.Round != 0 {
+		n.Round, n.Founding = n.Round+1, d.host.record.job
+	}
+	return n
 }
 
-// followTraces takes in the change in what any relay has said.
-func (d *delegate) followTraces(site mesh.Site, was, is witness) {
-	if site == d.host.cfg.Self.Site && is.life != was.life && was.answered() {
-		d.reign.asking = d.witnesses.askAgain()
+// foundersTrace names this process, in place of a founding.
+func (d *delegate) foundersTrace() wire.Note {
+	mark := d.ownMark()
+	return wire.Note{Key: mark.Key | 1<<33 | uint64(d.host.cfg.Self.Site)<<40, Round: mark.Round, Founding: 1<<32 | uint64(mark.Process)}
+}
+
+func (d *delegate) keepsTrace(w witness) bool {
+	n := w.note(d.trace().Key)
+	return n.Round != 0 && (n == d.trace() || n == d.foundersTrace())
+}
+
+// otherSites returns those that have relays.
+func (d *delegate) otherSites() (sites mesh.SiteSet) {
+	cfg := &d.host.cfg
+	for site := range mesh.Site(len(cfg.Cluster.Hosts())) {
+		if site != cfg.Self.Site && len(cfg.Cluster.RelaysOf(site)) > 0 {
+			sites = sites.With(site)
+		}
 	}
-	d.noteOvertaken(d.trace(), was, is)
+	return sites
 }
 
 // noteOvertaken finds whether a relay has just come to keep a later founding's note in place of one of this delegate's.
@@ -122,23 +145,50 @@ func (d *delegate) leavesTrace(site mesh.Site) bool {
 	return !slices.ContainsFunc(d.answers(d.mostOf(site)), func(w witness) bool { return w.note(d.trace().Key).Round >= d.trace().Round })
 }
 
-// unheardSite returns one whose relays have yet to say that they know of no successor, since this site's only one restarted.
-func (d *delegate) unheardSite() Fault {
-	e, r := d.host, &d.reign
-	for site := range mesh.Site(len(e.cfg.Cluster.Hosts())) {
+// unheardSite returns one that has too few relays, of which something is true, to show that no founder has left its trace there.
+func (d *delegate) unheardSite(match func(witness) bool) Fault {
+	for _, site := range d.reign.far.Sites() {
 		far := d.mostOf(site)
-		far.need = anyOne
-		if r.asking != 0 && !d.enough(far, func(w witness) bool { return w.number >= r.asking }) {
-			return Fault{site, Silent, "it may know of a successor that the sole member's only relay has forgotten; if it is gone for good, take it out of the cluster file"}
+		if len(far.ids) == 0 || !d.enough(far, func(w witness) bool { return w.traced != 0 && w.traced <= d.reign.vouched && match(w) }) {
+			return Fault{site, Silent, "it may know of a successor that the sole member's only relay has forgotten" + sameLife}
 		}
 	}
-	r.asking = 0
 	return Fault{}
+}
+
+// awaitedSite returns one that has yet to show that, since this site's relay began its present life.
+func (d *delegate) awaitedSite() Fault {
+	var since uint64
+	for _, w := range d.answers(d.halfOfOwn()) {
+		since = max(since, w.began)
+	}
+	return d.unheardSite(func(w witness) bool { return w.number > since && d.keepsTrace(w) })
+}
+
+// askOtherSites has them vouch for the present life of this site's only relay. It reports whether they have, or still may.
+func (d *delegate) askOtherSites() bool {
+	r, lives := &d.reign, d.answers(d.halfOfOwn())
+	if !d.hasOneRelay() || r.far == 0 || d.unheardSite(witness.answered).exists() {
+		return false
+	}
+	d.awaited = d.awaitedSite()
+	for _, w := range lives {
+		if !d.awaited.exists() {
+			r.vouched = max(r.vouched, w.epoch)
+		}
+	}
+	return true
 }
 
 // reviewReign takes in what the other members vouch for, and ends a sole member's job if no relay can vouch for it any more.
 func (d *delegate) reviewReign() {
 	e, p := d.host, d.host.post
+	if !d.isSole() {
+		d.reign.far = 0
+	}
+	if d.hasOneRelay() {
+		d.reign.far |= d.otherSites()
+	}
 	if !d.isSole() {
 		d.reign.declared = false
 		for _, s := range p.record.seats { // no job is founded beside a member that answers
@@ -149,7 +199,7 @@ func (d *delegate) reviewReign() {
 	if d.reign.overtaken > d.witnesses.mark.Round {
 		e.Dismiss()
 	}
-	if len(d.halfOfOwn().ids) == 0 || d.hasOneRelay() {
+	if len(d.halfOfOwn().ids) == 0 {
 		d.reign.vouched = p.epoch
 		return
 	}
@@ -159,8 +209,8 @@ func (d *delegate) reviewReign() {
 	case p.leaving || d.vouchedBy(d.mayVouch):
 	case slices.ContainsFunc(d.answers(r), d.displaced):
 		e.Dismiss()
-	default:
-		e.failure = lost
+	case !d.askOtherSites():
+		e.failure = cmp.Or(e.failure, lost)
 	}
 }
 
@@ -177,9 +227,10 @@ func (d *delegate) mayAdopt(next record) bool {
 	d.awaited = d.lack(d.halfOfOwn(), func(w witness) bool { return w.number >= d.confirming && d.keepsMark(w) }, purpose+anyLife)
 	switch {
 	case d.awaited.exists():
-	case d.hasOneRelay():
-		d.awaited = d.unheardSite()
 	case d.vouchedBy(d.vouches(d.confirming)):
+	case d.hasOneRelay() && !d.vouchedBy(d.mayVouch):
+		d.awaited = d.awaitedSite()
+		return false
 	case d.enough(d.counted(), d.mayVouch):
 		d.awaited = d.lack(d.counted(), d.vouches(d.confirming), purpose+sameLife)
 	default:
@@ -201,4 +252,37 @@ func (d *delegate) panelOfTheLast() relays {
 		all.AddAll(mesh.HostSet(w.note(d.ownMark().Key).Panel))
 	}
 	return relays{r.site, slices.DeleteFunc(slices.Clone(r.ids), func(id uint8) bool { return !all.Has(uint16(id)) }), every}
+}
+
+// tracedAt returns the sites, at one of which this founder must leave its trace: those that the last sole member asks, or any might.
+func (d *delegate) tracedAt() (sites mesh.SiteSet) {
+	for _, site := range d.otherSites().Sites() {
+		if d.lastPanel.Has(placeInPanel(site)) {
+			sites = sites.With(site)
+		}
+	}
+	if sites == 0 && d.hasOneRelay() {
+		return d.otherSites()
+	}
+	return sites
+}
+
+// lackOfTrace returns what this founder lacks to have its trace at another site, at one moment with its mark at these relays.
+func (d *delegate) lackOfTrace(own ...relays) (f Fault) {
+	const purpose = "a site of one relay founds a job, unless another site's do" + anyLife
+	keyAt := func(site mesh.Site) uint64 {
+		if site == d.host.cfg.Self.Site {
+			return d.ownMark().Key
+		}
+		return d.trace().Key
+	}
+	keeps := func(w witness) bool { return d.keepsMark(w) || d.keepsTrace(w) }
+	for _, site := range d.tracedAt().Sites() {
+		lack := d.lackAtOnce(keyAt, keeps, purpose, append([]relays{{site, d.mostOf(site).ids, half}}, own...)...)
+		if !lack.exists() {
+			return lack
+		}
+		f = f.or(lack)
+	}
+	return f
 }

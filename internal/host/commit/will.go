@@ -35,9 +35,37 @@ func sealOf(view uint64, w mesh.Will) uint64 {
 	return view
 }
 
+// Relays show their wills a few at a time. So a job is not given up for want of an outcome while they still show new ones.
+const (
+	readingPause = 5 * time.Second // over two of their turns
+	mostRead     = 1024            // several times what a relay keeps
+)
+
+// reading is what a host has been shown.
+type reading struct {
+	shown, news time.Time       // when any will last was, and one that was not in seen
+	seen        map[uint64]bool // nil unless the job seems lost
+}
+
+func (r *reading) note(now time.Time, w mesh.Will) {
+	r.shown = now
+	if r.seen != nil && !r.seen[w.Seal] && len(r.seen) < mostRead {
+		r.seen[w.Seal], r.news = true, now
+	}
+}
+
+// finish begins to read them all, unless it has, and reports whether that is over.
+func (r *reading) finish(now time.Time) bool {
+	if r.seen == nil {
+		r.seen, r.news = map[uint64]bool{}, r.shown
+	}
+	return now.Sub(r.news) >= readingPause
+}
+
 // Inherit takes in a will of this member's view as it would its author's ledger: whatever was once true of a view stays true.
 // The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
+	m.reading.note(now, w)
 	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next || w.Seal != sealOf(m.view.id, w) {
 		return
 	}
@@ -137,6 +165,7 @@ func (e *Elastic) isHeir(w mesh.Will) bool {
 
 // Inherit takes in such a will. Outcome may then know of the step Next, and no other may begin until the record has caught up.
 func (e *Elastic) Inherit(now time.Time, w mesh.Will) {
+	e.reading.note(now, w)
 	f, _ := e.fateIn(w)
 	was := e.record.steps
 	committed := e.own.voted && w.Commits == was.commits+1

@@ -34,6 +34,8 @@ type witness struct {
 	// since has, for each note, the last inquiry that had been sent when this life first showed it.
 	since   []uint64
 	without mesh.SiteSet
+	began   uint64 // the last inquiry that had been sent when this life was first heard
+	traced  uint64 // the post's epoch since which this life has kept this delegate's trace, if it does
 }
 
 // keptAt reports whether the relay kept its present note under a key at the moment when an inquiry was sent.
@@ -99,10 +101,17 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 	}
 	w := &d.witnesses
 	was := w.answers[name]
-	is := witness{answer.Life, was.epoch, answer.Number, now, answer.Notes, nil, answer.Without}
+	is := witness{answer.Life, was.epoch, answer.Number, now, answer.Notes, nil, answer.Without, was.began, 0}
 	if is.life != was.life {
 		e.post.epoch++
-		is.epoch = e.post.epoch
+		is.epoch, is.began = e.post.epoch, w.number
+	}
+	if is.life == was.life && (d.keepsTrace(is) || is.index(d.trace().Key) < 0) {
+		is.traced = was.traced
+	}
+	if is.traced == 0 && site != e.cfg.Self.Site && d.keepsTrace(is) {
+		e.post.epoch++
+		is.traced = e.post.epoch
 	}
 	for _, n := range is.notes {
 		since := w.number
@@ -111,7 +120,7 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 		}
 		is.since = append(is.since, since)
 		anothers := site == e.cfg.Self.Site && n.Process != 0 && (n.Process != w.mark.Process || n.Round > w.mark.Round)
-		if anothers || (w.mark.Round == 0 && n.Key == d.trace().Key) {
+		if anothers || ((w.mark.Round == 0 || !e.Knows()) && n.Key == d.trace().Key && !d.keepsTrace(is)) {
 			d.noteRival(n.Round)
 		}
 	}
@@ -123,8 +132,8 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 			w.askAgain()
 		}
 	}
-	if e.standing.seat != 0 && d.hasOneRelay() {
-		d.followTraces(site, was, is)
+	if e.standing.seat != 0 && d.hasOneRelay() && !d.keepsTrace(is) {
+		d.noteOvertaken(d.trace(), was, is)
 	}
 	first := !w.kept && w.mark.Round != 0 && site == e.cfg.Self.Site && d.keepsMark(is)
 	w.kept = w.kept || first
@@ -197,26 +206,30 @@ func (d *delegate) enough(r relays, match func(witness) bool) bool {
 
 // lackAtOnce is lack, for relays that must all have kept a note at one moment. Otherwise each could forget
 // it in turn, and have its new life vouched for by one that had yet to get it.
-func (d *delegate) lackAtOnce(key uint64, keeps func(witness) bool, purpose string, sets ...relays) Fault {
-	lack := func(match func(witness) bool) (f Fault) {
+func (d *delegate) lackAtOnce(keyAt func(mesh.Site) uint64, keeps func(witness) bool, purpose string, sets ...relays) Fault {
+	lack := func(match func(a witness, key uint64) bool) (f Fault) {
 		for _, r := range sets {
-			f = f.or(d.lack(r, func(a witness) bool { return keeps(a) && match(a) }, purpose))
+			f = f.or(d.lack(r, func(a witness) bool { return keeps(a) && match(a, keyAt(r.site)) }, purpose))
 		}
 		return f
 	}
-	if f := lack(witness.answered); f.exists() {
+	if f := lack(func(a witness, key uint64) bool { return a.index(key) >= 0 }); f.exists() {
 		return f
 	}
 	w := &d.witnesses
-	lackAt := func(inquiry uint64) Fault { return lack(func(a witness) bool { return a.keptAt(key, inquiry) }) }
+	lackAt := func(inquiry uint64) Fault {
+		return lack(func(a witness, key uint64) bool { return a.keptAt(key, inquiry) })
+	}
 	if slices.ContainsFunc(d.answers(sets[0]), func(a witness) bool { return !lackAt(a.number).exists() }) {
 		return Fault{}
 	}
-	if lack(func(a witness) bool { return a.since[a.index(key)] < w.number }).exists() {
+	if lack(func(a witness, key uint64) bool { return a.since[a.index(key)] < w.number }).exists() {
 		w.askAgain()
 	}
 	return lackAt(w.number)
 }
+
+func everywhere(key uint64) func(mesh.Site) uint64 { return func(mesh.Site) uint64 { return key } }
 
 func (w witness) answered() bool { return w.life != 0 }
 
@@ -328,13 +341,14 @@ func (d *delegate) inquire() {
 		return
 	}
 	d.reviewPanel()
+	d.strikeOutBygones()
 	w.asked, w.named, w.epoch = e.post.now, d.members(), e.post.epoch
 	w.number++
 	sites, notes := mesh.SetOf(own), []wire.Note(nil)
 	switch {
 	case !e.Knows():
 		notes = d.foundersQuestions()
-		if len(d.unasked) > 0 {
+		if len(d.unasked) > 0 || d.tracedAt() != 0 {
 			sites = 1<<len(e.cfg.Cluster.Hosts()) - 1
 		}
 	case len(e.record.seats) == 0:
@@ -354,6 +368,8 @@ func (d *delegate) inquire() {
 		switch {
 		case site == own:
 			q.Notes = append(d.marks(), notes...)
+		case !e.Knows() && !w.mark.Over && d.tracedAt().Has(site):
+			q.Notes = append([]wire.Note{d.trace()}, notes...)
 		case e.standing.seat == 0 || d.bid.round == e.record.round:
 		case d.hasOneRelay():
 			q.Notes = []wire.Note{d.trace()}
@@ -373,7 +389,7 @@ func (d *delegate) farSitesDue() (due mesh.SiteSet) {
 	for _, site := range sites.Sites() {
 		far := d.answers(d.mostOf(site))
 		inTurn := (d.witnesses.number+uint64(site))%uint64(1+len(far)/farAnswers) == 0
-		if inTurn || !slices.ContainsFunc(far, witness.answered) || (traces && (d.leavesTrace(site) || (d.isSole() && d.reign.asking != 0))) {
+		if inTurn || !slices.ContainsFunc(far, witness.answered) || (traces && (d.leavesTrace(site) || (d.isSole() && !d.vouchedBy(d.mayVouch)))) {
 			due = due.With(site)
 		}
 	}

@@ -273,6 +273,38 @@ func TestAWillIsReadAtOnce(t *testing.T) {
 	}
 }
 
+func TestAJobIsNotCalledLostWhileRelaysShowWillsInTurn(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		for _, hasOwn := range []bool{true, false} {
+			o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", MinSites: minSites, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
+			cfg.Patience = 2 * time.Second
+			step, wills := o.bequeath(collective.JobConfig{MinSites: minSites, Patience: cfg.Patience})
+			job := o.sites[2].Collectives.Jobs()[0]
+			for i := range mesh.Site(2) {
+				o.sites[i] = o.start(i, 3, 2)
+				o.sites[i].Collectives.Join(o.now, cfg)
+			}
+			o.cut = 0
+			for turn := range 40 {
+				shown := make([]mesh.Will, mesh.MaxWills)
+				for i := range shown {
+					shown[i].Seal = uint64(turn%32*mesh.MaxWills + i)
+				}
+				if hasOwn && turn == 31 {
+					copy(shown, wills)
+				}
+				for _, site := range o.sites {
+					site.Access.Table[0].Wills = shown
+				}
+				o.wait(2 * time.Second)
+			}
+			if outcome, _ := step.Outcome(); outcome.Committed != hasOwn || (!hasOwn && job.Ledger().Err() == nil) {
+				t.Errorf("min sites %d, with a will %v: the outcome is %+v, and the job has had %v", minSites, hasOwn, outcome, job.Ledger().Err())
+			}
+		}
+	}
+}
+
 func TestAWillIsReadBeforeNewsOfRestartsCanLoseTheJob(t *testing.T) {
 	o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", Patience: time.Hour, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
 	step, wills := o.bequeath(collective.JobConfig{Patience: time.Hour})

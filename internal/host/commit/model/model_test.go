@@ -52,7 +52,7 @@ func TestModelHolds(t *testing.T) {
 		{"elastic.pml", "-DN=3 -DROUNDS=2 -DLED=1 -DFOUNDERS=3"},
 		{"elastic.pml", "-DN=3 -DROUNDS=1 -DLED=2 -DRESTARTS=0"},
 		{"elastic.pml", "-DN=4 -DROUNDS=1 -DLED=1 -DRESTARTS=0"},
-		{"fence.pml", ""}, {"sole.pml", ""},
+		{"fence.pml", ""}, {"sole.pml", ""}, {"sole.pml", "-DONE_RELAY"},
 	} {
 		t.Run(search.model+" "+search.defines, func(t *testing.T) {
 			t.Parallel()
@@ -95,7 +95,7 @@ func TestElasticModelCatchesPlantedBugs(t *testing.T) {
 func TestFenceModelNeedsEachOfItsRules(t *testing.T) {
 	for model, switches := range map[string][]string{
 		"fence.pml": {"NO_VOUCHING", "ONE_PASS", "HALF_OF_BOTH", "IN_TURN"},
-		"sole.pml":  {"NO_VOUCHING", "MOST_WILL_DO", "IN_TURN"},
+		"sole.pml":  {"NO_VOUCHING", "MOST_WILL_DO", "IN_TURN", "ONE_RELAY -DNO_VOUCHING", "ONE_RELAY -DANY_OTHER"},
 	} {
 		for _, without := range switches {
 			t.Run(model+" "+without, func(t *testing.T) {

@@ -4,6 +4,9 @@
  *
  * Checked: the member commits nothing that it asked about after the founder had begun its job.
  *
+ * A site of one relay is the same, with that relay and other sites' for the three: the founder needs its own and some
+ * other site's, and the member its own or every other site's. ONE_RELAY checks that, and ANY_OTHER plants a bug in it.
+ *
  * Three switches plant bugs. NO_VOUCHING believes a relay in any life. MOST_WILL_DO lets the founder begin with
  * two of the three. IN_TURN does not need them to keep its mark at one moment.
  */
@@ -21,7 +24,9 @@ bit founded, late;
 #define believed trusted
 #endif
 
-#if defined(MOST_WILL_DO)
+#if defined(ONE_RELAY)
+#define enough (taken & 1 && taken & 6)
+#elif defined(MOST_WILL_DO)
 #define enough (taken & (taken - 1))
 #elif defined(IN_TURN)
 #define enough (written == 7)
@@ -29,8 +34,15 @@ bit founded, late;
 #define enough (taken == 7)
 #endif
 
+/* Those that must answer with r. */
+#if defined(ONE_RELAY) && !defined(ANY_OTHER)
+#define with(r) (r == 1 -> 1 : 6)
+#else
+#define with(r) r
+#endif
+
 #define RELAY(r) \
-	:: d_step { believed & ~taken & r -> trusted = trusted | heard; assert(!late) } \
+	:: d_step { (believed & ~taken & with(r)) == with(r) -> trusted = trusted | heard; assert(!late) } \
 	:: d_step { taken = taken | r; written = written | r } \
 	:: d_step { taken = taken & ~r; trusted = trusted & ~r; heard = heard & ~r }
 

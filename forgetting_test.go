@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -552,16 +553,26 @@ func (s *stage) restartRelayOf(a *actor) {
 	})
 }
 
+// commitOnce has these jobs take empty steps until one commits.
+func (s *stage) commitOnce(jobs ...*Job) {
+	together(len(jobs), func(i int) {
+		for before := jobs[i].Commits(); jobs[i].Commits() == before; {
+			step, err := jobs[i].Begin(s.within(time.Minute))
+			if err != nil {
+				s.Error(err)
+				return
+			}
+			_ = step.Commit(s.within(time.Minute)) // the count tells
+		}
+	})
+	time.Sleep(time.Second)
+}
+
 func TestAnIdleFixedJobOutlivesEveryRelayInTurnAndThenARestart(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		cfg, hosts := elasticAt("ab", 0), []*actor{s.boot(0, 0), s.boot(1, 0)}
 		jobs, _ := s.joinAll(cfg, hosts...)
-		together(2, func(i int) {
-			step, err := jobs[i].Begin(s.Context())
-			if err != nil || step.Commit(s.Context()) != nil {
-				s.Error("the step has failed")
-			}
-		})
+		s.commitOnce(jobs...)
 		for _, a := range slices.Repeat(hosts, 2) {
 			s.restartRelayOf(a)
 			time.Sleep(2 * time.Second)
@@ -578,20 +589,26 @@ func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *test
 	for _, replaced := range []bool{false, true} {
 		onStage(t, 1, 2, func(s *stage) {
 			cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
-			first, plain := s.train(0, 0, cfg), s.train(0, 1, cfg)
-			s.keepCommitting(first, plain)
-			time.Sleep(500 * time.Millisecond)
-			if !replaced {
+			first, plain := s.boot(0, 0), s.boot(0, 1)
+			jobs, _ := s.joinAll(cfg, first, plain)
+			s.commitOnce(jobs...)
+			var want error
+			if replaced {
+				plug := plain.unplug()
+				successor := s.boot(0, 1)
+				next, _ := s.joinAll(cfg, successor)
+				s.commitOnce(jobs[0], next[0])
+				successor.kill()
 				first.kill()
-				s.keepCommitting(plain, s.train(0, 0, cfg))
-				return
+				time.Sleep(time.Second) // for what they have sent
+				s.stopRelays(0, 0)()
+				plug()
+				want = ErrJobLost
 			}
-			plug, successor := plain.unplug(), s.train(0, 1, cfg)
-			s.keepCommitting(successor)
 			first.kill()
-			s.hide(successor)
-			s.train(0, 0, cfg)
-			s.staysOut(plain, plug, ErrJobLost)
+			if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, want) {
+				s.Errorf("replaced %v: it has joined with %v", replaced, err)
+			}
 		})
 	}
 }

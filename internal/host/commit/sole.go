@@ -149,8 +149,12 @@ func (d *delegate) leavesTrace(site mesh.Site) bool {
 func (d *delegate) unheardSite(match func(witness) bool) Fault {
 	for _, site := range d.reign.far.Sites() {
 		far := d.mostOf(site)
-		if len(far.ids) == 0 || !d.enough(far, func(w witness) bool { return w.traced != 0 && w.traced <= d.reign.vouched && match(w) }) {
-			return Fault{site, Silent, "it may know of a successor that the sole member's only relay has forgotten" + sameLife}
+		if len(far.ids) == 0 {
+			return Fault{site, Silent, "it has left the cluster file"}
+		}
+		known := func(w witness) bool { return w.traced != 0 && w.traced <= d.reign.vouched && match(w) }
+		if f := d.lack(far, known, "a sole member commits, as it may know of a successor"+sameLife); f.exists() {
+			return f
 		}
 	}
 	return Fault{}

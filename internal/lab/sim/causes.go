@@ -304,6 +304,9 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	if members.Len() == 1 && j.lostEveryRelay(p, members.Sites()[0]) && !j.mayHearARelay(p, members.Sites()[0]) {
 		return
 	}
+	if members.Len() == 1 && j.lostOnlyRelay(p, members.Sites()[0]) && j.lacksWitnesses(p, members.Sites()[0]) {
+		return
+	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
 		j.world.violate("the job was lost with no cause at %v: its members were %v", t.process, members.Sites())
 	}
@@ -336,6 +339,23 @@ func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) bool 
 func (j *elasticJob) lostEveryRelay(p *past, site mesh.Site) bool {
 	restarted, well := j.countRelays(site, p.decided)
 	return len(j.world.relayAt[site]) > 1 && restarted > 0 && well == 0 && j.troubles.sites[site].blind >= p.decided
+}
+
+// lostOnlyRelay reports whether a site has one, which has restarted since the job last decided anything.
+func (j *elasticJob) lostOnlyRelay(p *past, site mesh.Site) bool {
+	restarted, _ := j.countRelays(site, p.decided)
+	return len(j.world.relayAt[site]) == 1 && restarted == 1
+}
+
+// lacksWitnesses reports whether, of some other site's relays, a sole member can have known no more than half in their present lives.
+func (j *elasticJob) lacksWitnesses(p *past, site mesh.Site) bool {
+	for other, relays := range j.world.relayAt {
+		restarted, _ := j.countRelays(mesh.Site(other), p.decided)
+		if mesh.Site(other) != site && (2*restarted >= len(relays) || j.neverMet(site, mesh.Site(other), p.decided)) {
+			return true
+		}
+	}
+	return len(j.world.relayAt) == 1
 }
 
 // mayHearARelay reports whether one that a sole member still counts on, or half of its site's, have not restarted, and are only silent.

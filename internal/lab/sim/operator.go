@@ -60,6 +60,9 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 			r := j.troubles.relays[m]
 			return r.failed+aftermath < w.now || r.began+panelTime+relearnTime < reigned
 		})
+	case strings.Contains(f.Detail, "it may know of a successor"):
+		alone = !founding && members.Len() == 1 && j.lostOnlyRelay(t.past, t.site)
+		tooFew = 2*well <= len(w.relayAt[f.Site])
 	case strings.Contains(f.Detail, "a sole member commits; mend"):
 		tooFew = !founding && j.lostEveryRelay(t.past, f.Site)
 	}

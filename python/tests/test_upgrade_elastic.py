@@ -109,13 +109,13 @@ def test_the_last_member_stays_for_a_site_whose_ranks_are_still_computing(lab, t
         time.sleep(12)  # more than it takes ranks to find their next agent
 
         def train(job):
-            while not restarting.done() or job.behind or job.members != SITES[:2]:
+            while True:
                 if job.behind:
                     job.catch_up()
                 with contextlib.suppress(braid.AbortedError, braid.ExcludedError):
-                    job.barrier()
+                    if job.all_reduce(np.array([int(restarting.done())]), "min")[0] and job.members == SITES[:2]:
+                        return job.close()
                 if job.state_wanted:
                     job.share_state(np.ones(1))
-            job.close()
 
         each(train, [east, west])

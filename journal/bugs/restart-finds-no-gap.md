@@ -21,3 +21,4 @@ A step that one site has sealed cannot be split, and the first form never found 
 [Links that fail for longer](group-forms-as-links-fail.md) came later. A step still aborts if an agent is of an earlier build.
 
 **Test.** `python/tests/test_upgrade_overlap.py`, and `TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing`.
+The case in which a site seals also passes if no votes are held back: on its short links a later try finds a step that is not sealed.

@@ -87,6 +87,7 @@ class Epochs:
     def follow(self, end: float, number: int | None, loaded: bool) -> None:
         """The script calls attempts(), and has passed over the last call."""
         self.in_loop, self.end, self.number, self._passed = False, end, number, loaded
+        self._passed_break = math.inf
 
     def other_end(self, iteration: int) -> int | None:
         """The end of the members' epoch, if a script that has passed over others gives another."""
@@ -126,7 +127,7 @@ class Epochs:
                     self.note_break(iteration)
                     self._reopened = iteration if iteration < end else -1
         self.in_loop, self._left_with, self._opened = False, None, iteration
-        self.end, self.number = end, number
+        self.end, self.number, self._passed_break = end, number, math.inf
         self.lead()
         return True
 
@@ -153,7 +154,6 @@ class Epochs:
 
     def pass_over(self, iterations: float) -> bool:
         """Go to the end of the script's epoch and return True, if the members have left it."""
-        self._passed_break = math.inf
         if self.number is not None:
             self.began = max([self.began, *self._breaks[-1:]])
             return self.number < self._their_number

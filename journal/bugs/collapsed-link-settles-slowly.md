@@ -12,6 +12,18 @@ The longest wait in 18 worlds fell from 297 s to about 90.
 
 **Cost.** A lane whose round trip is over a second keeps packets of 1,200 bytes. One of over half a second notices a dead partner later, by as much as it is over, up to 4 s.
 
+**Tried** since, in 12 worlds with a stream that begins at the collapse, and 12 with one that is under way. None brought every wait under a minute, so none was kept.
+
+| The longest wait, with 16 relays a site | Begins then | Under way |
+| --- | --- | --- |
+| as it is | 87 s | 90 s |
+| a host keeps its acknowledgements until it has a way to send them | 82 s | 91 s, but 55 for the median where it was 78 |
+| that, and a lane that is down pings every 5 s | 77 s | 72 s |
+| acknowledgements kept, and a partner too, for 60 s | over 500 s | over 500 s |
+| both, and a lane remembers its packets for 70 s | 77 s | 99 s |
+
+Holding on to a silent partner, or pinging less, would also slow the escape from a dead one on every link.
+
 **Open.** What is in flight at the collapse still fills the buffer. A partner is given up after 6 s, so no lane works until that has nearly drained, which takes up to a minute, since each old ping is answered.
 Chunks that arrive meanwhile cannot be acknowledged, and cross again.
 

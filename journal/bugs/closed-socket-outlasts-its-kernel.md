@@ -8,6 +8,7 @@
 
 **Fix.** While a connection is blocked, the forwarder asks the kernel about the program's own socket. If no process holds that any more, it takes the rest into memory.
 It cannot ask about a program on another machine. An independent reader refuted that nothing could be done for that: the forwarder now takes a quarter of its own buffer every minute, which keeps that kernel from giving up.
+On real processes, with the programs in another network namespace and a stall of nine minutes, all of eight uploads and downloads arrived whole. Without it none did.
 
 **Cost.** One netlink question every half second for each blocked connection, and up to 1 GiB in all. The agent's unit allows `AF_NETLINK`. Programs elsewhere that are only blocked may fill half of that, [which is the limit](../limits.md#beyond-any-fix).
 

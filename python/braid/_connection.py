@@ -9,6 +9,7 @@ import fcntl
 import hashlib
 import itertools
 import json
+import logging
 import os
 import socket
 import struct
@@ -16,10 +17,13 @@ import threading
 import time
 import weakref
 from contextlib import suppress
-from typing import Any, Callable
+from typing import Any, Callable, TypeVar
 
 from ._threads import Changes
 from .errors import AgentError, BraidError, from_reply
+
+log = logging.getLogger("braid")
+T = TypeVar("T")
 
 VERSION = 2
 DEFAULT_SOCKET = "/run/braid/agent.sock"
@@ -48,6 +52,10 @@ class Request:
         return self.reply is not None and "error" in self.reply
 
 
+def agent_path(given: str | None) -> str:
+    return given or os.environ.get("BRAID_AGENT") or DEFAULT_SOCKET
+
+
 def connect(path: str) -> socket.socket:
     agent = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     agent.settimeout(None)
@@ -74,6 +82,22 @@ def _reach(path: str) -> socket.socket:
         time.sleep(LOOK_EVERY)
 
 
+def once_started(call: Callable[[], T], timeout: float) -> T:
+    """Make a first connection. A daemon that was told to stop is waited for, unlike one that died or was never started."""
+    path, deadline, stopped, first = agent_path(None), time.monotonic() + timeout, False, True
+    while True:
+        try:
+            return call()
+        except AgentError:
+            if not stopped and os.path.exists(path + ".stopped"):
+                log.warning("the Braid agent at %s has stopped; waiting for it to be started again", path)
+                stopped = True
+            if time.monotonic() > deadline or not (stopped or first):  # the next may have come before that look
+                raise
+        first = False
+        time.sleep(LOOK_EVERY)
+
+
 def write(agent: socket.socket, packet: bytes, fd: int | None) -> None:
     if fd is None:
         agent.send(packet, socket.MSG_NOSIGNAL)
@@ -94,7 +118,7 @@ class Connection:
     """One rank's connection. Threads may share it."""
 
     def __init__(self, path: str | None) -> None:
-        self.path = path or os.environ.get("BRAID_AGENT") or DEFAULT_SOCKET
+        self.path = agent_path(path)
         self.on_restart: Callable[[], None] = lambda: None  # called by the thread that reads
         self.patience: Callable[[], float] = lambda: 0.0  # for the agent's successor
         self.sign: int | None = None  # see sign_for

@@ -19,7 +19,7 @@ from typing import Callable
 import numpy as np
 
 from ._arrays import Bytes
-from ._connection import LOOK_EVERY, Connection
+from ._connection import LOOK_EVERY, Connection, T
 from ._threads import Changes, Worker, uninterrupted
 from .errors import AgentError, BraidError
 
@@ -239,6 +239,17 @@ class Mailbox:
             self._put(route)
 
     # Moving to the next agent.
+
+    def across_restarts(self, connect: Callable[[], T]) -> T:
+        """Make another connection to the agent, and again if it fails while that is being restarted."""
+        while True:
+            before = self._connection
+            try:
+                return connect()
+            except AgentError:
+                self.changes.wait(lambda: self._closed or not self._moving, self._timeout)
+                if self._connection is before:
+                    raise
 
     def _listen(self, connection: Connection, port: int) -> str:
         connection.on_restart = threading.Thread(target=self._move, args=[connection], name="braid-move", daemon=True).start

@@ -35,6 +35,9 @@ import (
 // maxSocketPath is the size of sockaddr_un's path, less its terminator.
 const maxSocketPath = 107
 
+// stoppedSuffix names the file beside the socket which tells a launch that the next agent is worth waiting for.
+const stoppedSuffix = ".stopped"
+
 // Listen opens the agent's socket, replacing one that a dead agent left behind.
 func Listen(path string) (*net.UnixListener, error) {
 	if len(path) > maxSocketPath {
@@ -97,7 +100,14 @@ func (a *agent) serve(ctx context.Context, ln *net.UnixListener) error {
 	defer a.running.Wait()
 	defer cancel()
 	defer ln.Close()
-	context.AfterFunc(ctx, func() { ln.Close() })
+	note := ln.Addr().String() + stoppedSuffix
+	os.Remove(note) // there is none, unless this agent is a successor
+	context.AfterFunc(ctx, func() {
+		if context.Cause(ctx) != ErrCommandEnded && context.Cause(ctx) != braid.ErrReplaced {
+			_ = os.WriteFile(note, nil, 0o600) // without it a launch fails at once, and says why
+		}
+		ln.Close()
+	})
 	for {
 		conn, err := ln.AcceptUnix()
 		if err != nil {

@@ -38,6 +38,9 @@ func (r *rank) listen(req request) (reply, error) {
 	}
 	r.listener, r.outlasts = listener, req.Outlasts
 	r.agent.ports.Store(listener.Addr().(braid.Addr).Port, r)
+	if r.outlasts && r.agent.restarting.Load() { // it may be too late to be handed over, and will try the next agent
+		r.conn.Close()
+	}
 	return reply{Address: listener.Addr().String()}, nil
 }
 

@@ -24,7 +24,7 @@ from typing import Any, Callable, Iterable, Iterator, NamedTuple, Sequence
 
 import numpy as np
 
-from .._connection import Connection
+from .._connection import Connection, once_started
 from .._mail import Mailbox
 from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
@@ -113,7 +113,8 @@ class Run:
         deadline, own = time.monotonic() + timeout, np.frombuffer(json.dumps(message).encode(), np.uint8)
         hosts = {site: [host] for site, host in self.first_hosts.items()}
         with ExitStack() as stack:
-            job = stack.enter_context(self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout))
+            job = stack.enter_context(self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout, rejoin=False))  # to outlast an agent
+            last = None
             while True:
                 try:
                     with job.step() as step:
@@ -121,9 +122,10 @@ class Run:
                         rows = step.all_gather(np.resize(own, sizes.max())).wait()
                     stack.pop_all()
                     return [json.loads(row[:size].tobytes()) for row, size in zip(rows, sizes)], job
-                except AbortedError:  # a site was launched again meanwhile
-                    if time.monotonic() > deadline:
+                except AbortedError as abort:  # a site was launched again meanwhile
+                    if time.monotonic() > deadline or abort.step == last:  # a job that is over repeats its last
                         raise
+                    last = abort.step
 
 
 class Card(NamedTuple):
@@ -172,7 +174,7 @@ class Layout:
     @classmethod
     def of_store(cls, store: Any, rank: int, size: int, timeout: float) -> Layout:
         """The ranks that share a store. Its mailbox is new, and the caller's to close."""
-        mailbox = Mailbox(timeout)
+        mailbox = once_started(lambda: Mailbox(timeout), timeout)
         own = Card(mailbox.site, mailbox.host, mailbox.address, uuid.uuid4().hex)
         cards = _swap_cards(store, own, rank, size, timeout)
         return cls(f"torch-{cards[0].token}", cards, rank, mailbox)
@@ -183,7 +185,7 @@ class Layout:
             return self
         key = f"braid/{self.name}/world"
         if self.rank == 0:
-            launches, meeting = Run(self.cards[0].host).meet(self.cards, timeout)
+            launches, meeting = self.mailbox.across_restarts(lambda: Run(self.cards[0].host).meet(self.cards, timeout))
             store.set(key, json.dumps(launches))
 
         def watch(joining: Future[Job]) -> None:
@@ -255,7 +257,8 @@ class Layout:
     def join(self, purpose: str, timeout: float) -> Job:
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
         name, local_rank = self.name + purpose, self._local_rank(self.rank)
-        call = functools.partial(join, name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
+        once = functools.partial(join, name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
+        call = functools.partial(self.mailbox.across_restarts, once)
         watch, self._watch = self._watch, None
         with _reminder("waiting for ranks at %s to make the same process group: every rank must make the same groups and meshes", ranks):
             if watch is None:

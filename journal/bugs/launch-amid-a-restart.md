@@ -1,0 +1,16 @@
+# An agent's restart ended a launch that was in `init_process_group`
+
+**Showed.** A daemon agent is restarted as its ranks make their world. They raise `AgentError`, at any of five stages, and at the last the other sites raise `JobLostError`. The documents say that a restart only delays.
+
+**Found by** an independent tester.
+
+**Cause.** Only connections that were open already were [handed over](upgrade-ends-the-run.md), and of the sites' meeting [only its join](restart-ends-a-waiting-launch.md).
+
+**Fix.** An agent that is told to stop leaves a file beside its socket, and a launch that finds that waits for the next. Later connections are made again once the rank's mailbox has moved.
+The meeting's job outlasts its agents, as the world's does.
+
+**Tried.** The first form left the socket itself. But so does an agent that is killed, and a launch would have waited for one that nobody restarts.
+
+**Cost.** A launch beside a daemon that was stopped for good waits for its timeout, with a warning. `braid.join` and `Elastic` still raise if they find no agent at first.
+
+**Test.** `python/tests/test_upgrade_launch.py`.

@@ -53,15 +53,15 @@ func Run(ctx context.Context, node *config.Node, book *contact.Book, log *slog.L
 	h.Choice = cmp.Or(h.Choice, new(Choice))
 	d := &dialer{node, h, book, &holder{ctx: ctx, process: h.Process, wills: h.Wills, held: map[pki.Identity]bool{}}}
 	defer d.lifelines.running.Wait()
-	var connections drive.Crew[config.Relay]
+	var connections drive.Crew[uint8]
 	defer connections.Stop()
 	if !h.Watch {
 		defer drive.Go(ctx, d.compareRevocations)()
 	}
-	connections.Keep(ctx, node.Cluster.Site(node.SiteID()).Relays, d.keepWhileWanted)
+	connections.Keep(ctx, node.Cluster.RelayIDs(node.SiteID()), d.keepWhileWanted)
 	node.Watch(ctx, log, func(c *config.Cluster) {
 		h.Follow(c)
-		connections.Keep(ctx, c.Site(node.SiteID()).Relays, d.keepWhileWanted)
+		connections.Keep(ctx, c.RelayIDs(node.SiteID()), d.keepWhileWanted)
 	})
 }
 
@@ -84,23 +84,28 @@ func (d *dialer) compareRevocations(ctx context.Context) {
 	}
 }
 
-func (d *dialer) keepWhileWanted(ctx context.Context, r config.Relay) {
-	relay := pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: r.ID}
+func (d *dialer) keepWhileWanted(ctx context.Context, id uint8) {
+	relay := pki.Identity{Role: pki.Relay, Site: d.node.Site, ID: int(id)}
 	for ctx.Err() == nil && (relay != d.node.Identity || d.handler.Watch) {
-		wanted, until := d.handler.Choice.watch(ctx, uint8(relay.ID))
+		wanted, until := d.handler.Choice.watch(ctx, id)
 		if wanted {
-			d.keep(until, relay, r.LAN)
+			d.keep(until, relay)
 		}
 		<-until.Done()
 	}
 }
 
-func (d *dialer) keep(ctx context.Context, relay pki.Identity, addr string) {
-	call := secure.Call{From: d.node, To: relay, Addr: addr, Purpose: secure.Attach, Dialer: d.handler.Dialer}
+// keep takes up a relay's new address only once its connection has ended, since a relay moves only when it is restarted.
+func (d *dialer) keep(ctx context.Context, relay pki.Identity) {
+	call := secure.Call{From: d.node, To: relay, Purpose: secure.Attach, Dialer: d.handler.Dialer}
 	if d.handler.Watch {
 		call.Purpose = secure.Watch
 	}
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, lastRetry) {
+		listed, ok := d.node.Latest().Site(d.node.SiteID()).Relay(relay.ID)
+		if ok {
+			call.Addr = listed.LAN
+		}
 		conn, err := call.Dial(ctx)
 		if ctx.Err() == nil {
 			d.book.Note(time.Now(), relay, err)

@@ -1,13 +1,16 @@
 package braid
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 // staysOut plugs an old process in, and fails unless it ends with that error and commits nothing.
@@ -54,7 +57,6 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 }
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
@@ -70,7 +72,6 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -94,8 +95,8 @@ func TestASoleMemberWhoseOnlyRelayHasRestartedWaitsForASiteThatIsDown(t *testing
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
-		s.waits(sole, "take it out of the cluster file")
-		sole.list([]uint8{0}, nil)
+		s.waits(sole, "it may know of a successor")
+		s.split()
 		s.keepCommitting(sole)
 	})
 }
@@ -142,14 +143,14 @@ func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T) {
-	onStage(t, 1, 1, func(s *stage) {
+	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		start := s.stopRelays(0, 1)
 		host := s.boot(0, 0)
-		host.list([]uint8{0})
+		host.list([]uint8{0}, []uint8{0, 1})
 		sole := host.train(elasticAt("a", 1), 0)
 		s.keepCommitting(sole)
-		sole.list([]uint8{0, 1})
+		sole.list([]uint8{0, 1}, []uint8{0, 1})
 		s.keepCommitting(sole)
 		s.stopRelays(0, 0)()
 		s.keepCommitting(sole)
@@ -441,5 +442,268 @@ func TestARunFollowsOneThatEndedWithoutAHostThatHadCrashed(t *testing.T) {
 			p.kill()
 		}
 		s.trainAll(elasticAt("ab", 2))
+	})
+}
+
+func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, meanwhile func(s *stage)
+		after             func(s *stage, old *pupil)
+	}{
+		"all have restarted": {after: func(s *stage, _ *pupil) { s.stopRelays(1, 0)(); s.stopRelays(2, 0)() }},
+		"the only one that knew has restarted": {
+			meanwhile: func(s *stage) { s.split(2) },
+			after:     func(s *stage, _ *pupil) { s.split(); s.stopRelays(1, 0)() }},
+		"the only one that knew has left the cluster file": {
+			meanwhile: func(s *stage) { s.split(2) },
+			after:     func(s *stage, old *pupil) { s.split(1); old.list([]uint8{0}, nil, []uint8{0}) }},
+		"the only one that knows was never heard before": {
+			before:    func(s *stage) { s.split(1) },
+			meanwhile: func(s *stage) { s.split(2) },
+			after:     func(s *stage, _ *pupil) { s.split() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, 3, 1, func(s *stage) {
+				cfg := elasticAt("a", 1)
+				s.passRows()
+				if c.before != nil {
+					c.before(s)
+				}
+				old := s.trainAll(cfg)[0]
+				plug := old.unplug()
+				if c.meanwhile != nil {
+					c.meanwhile(s)
+				}
+				s.hide(s.trainAll(cfg)[0])
+				c.after(s, old)
+				before := len(old.past())
+				plug()
+				s.until("it is told", func() bool { return old.err() != nil || len(old.past()) > before }, old)
+				if len(old.past()) > before {
+					s.Error("it has committed after its successor")
+				}
+			})
+		})
+	}
+}
+
+// The founder finds no mark, so it cannot know that a member counts on the other site.
+func TestAFounderOfOneRelayWaitsForSomeOtherSite(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug := s.hide(old)
+		s.passRows()
+		s.split(1)
+		next := s.train(0, 0, cfg)
+		s.waits(next, "a site of one relay founds a job")
+		s.split()
+		s.keepCommitting(next)
+		s.hide(next)
+		s.staysOut(old, plug, ErrReplaced)
+	})
+}
+
+func TestASoleMemberOfOneRelayOutlivesEveryRelayInTurn(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		for range 2 {
+			for site := range mesh.Site(3) {
+				s.stopRelays(site, 0)()
+				time.Sleep(3 * time.Second)
+			}
+		}
+		s.keepCommitting(sole)
+	})
+}
+
+func TestAFixedJobOutlivesARestartIfAnyRelayHasRunSinceItsLastCommit(t *testing.T) {
+	for spared := range mesh.Site(3) {
+		onStage(t, 3, 1, func(s *stage) {
+			s.setRelays(2)
+			cfg := elasticAt("abc", 0)
+			sites := s.trainAll(cfg)
+			for _, p := range sites {
+				s.stopRelays(p.core.Self().Site, 1)()
+				s.restartRelayOf(p.actor)
+			}
+			s.goOn(sites...)
+			sites[0].kill()
+			wake := s.pauseRelay(spared, 1)
+			for site := range mesh.Site(3) {
+				s.stopRelays(site, 0)()
+				if site != spared {
+					s.stopRelays(site, 1)()
+				}
+			}
+			sites[0] = s.train(0, 0, cfg)
+			s.waits(sites[1], "a relay that has not restarted")
+			wake()
+			s.keepCommitting(sites...)
+		})
+	}
+}
+
+// restartRelayOf restarts a site's first relay, and has a process connect to it anew.
+func (s *stage) restartRelayOf(a *actor) {
+	s.stopRelays(a.core.Self().Site, 0)()
+	a.driver.Do(func(now time.Time) {
+		a.core.Access.Attach(0, a)
+		a.core.FromRelay(now, 0, a.status.Frame(wire.Newest))
+	})
+}
+
+// commitOnce has these jobs take empty steps until one commits.
+func (s *stage) commitOnce(jobs ...*Job) {
+	together(len(jobs), func(i int) {
+		for before := jobs[i].Commits(); jobs[i].Commits() == before; {
+			step, err := jobs[i].Begin(s.within(time.Minute))
+			if err != nil {
+				s.Error(err)
+				return
+			}
+			_ = step.Commit(s.within(time.Minute)) // the count tells
+		}
+	})
+	time.Sleep(time.Second)
+}
+
+func TestAnIdleFixedJobOutlivesEveryRelayInTurnAndThenARestart(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		cfg, hosts := elasticAt("ab", 0), []*actor{s.boot(0, 0), s.boot(1, 0)}
+		jobs, _ := s.joinAll(cfg, hosts...)
+		s.commitOnce(jobs...)
+		for _, a := range slices.Repeat(hosts, 2) {
+			s.restartRelayOf(a)
+			time.Sleep(2 * time.Second)
+		}
+		hosts[0].kill()
+		if job, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); err != nil || job.Commits() != 1 {
+			s.Errorf("it has joined with %v", err)
+		}
+	})
+}
+
+// Only plain hosts are left of the old view, so the new first hosts must find them out.
+func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		onStage(t, 1, 2, func(s *stage) {
+			cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
+			first, plain := s.boot(0, 0), s.boot(0, 1)
+			jobs, _ := s.joinAll(cfg, first, plain)
+			s.commitOnce(jobs...)
+			var want error
+			if replaced {
+				plug := plain.unplug()
+				successor := s.boot(0, 1)
+				next, _ := s.joinAll(cfg, successor)
+				s.commitOnce(jobs[0], next[0])
+				successor.kill()
+				first.kill()
+				time.Sleep(time.Second) // for what they have sent
+				s.stopRelays(0, 0)()
+				plug()
+				want = ErrJobLost
+			}
+			first.kill()
+			if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, want) {
+				s.Errorf("replaced %v: it has joined with %v", replaced, err)
+			}
+		})
+	}
+}
+
+func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		time.Sleep(500 * time.Millisecond)
+		wake := s.pauseRelay(1, 1)
+		plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+		s.keepCommitting(successor)
+		sites[0].kill()
+		s.hide(successor)
+		s.stopRelays(0, 0, 1)()
+		wake()
+		before := len(sites[1].past())
+		s.train(0, 0, cfg)
+		plug()
+		time.Sleep(time.Minute)
+		if len(sites[1].past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
+}
+
+func TestARunIsFoundedThoughAnIdleSiteKeepsAMarkFromBeforeTheLast(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		sites := s.trainAll(elasticAt("abc", 1))
+		sites[2].joined().Close()
+		for _, p := range sites {
+			p.kill()
+		}
+		for _, p := range s.trainAll(elasticAt("ab", 1)) {
+			p.joined().Close()
+			p.kill()
+		}
+		s.stopRelays(0, 0, 1)()
+		s.trainAll(elasticAt("a", 1))
+	})
+}
+
+func TestARunIsFoundedWithoutAHostWhoseCrashItsRelaysSaw(t *testing.T) {
+	known.Issue(t, "founder-waits-for-a-crashed-host", "never came true that they go on")
+	onStage(t, 2, 1, func(s *stage) {
+		sites := s.trainAll(elasticAt("ab", 1))
+		for _, p := range sites {
+			p.kill()
+		}
+		founder := s.boot(0, 0)
+		founder.driver.Do(func(time.Time) { founder.core.Access.Table[1].Ended = []mesh.Ended{{Process: sites[1].core.Process()}} })
+		s.goOn(founder.train(elasticAt("a", 1), 0))
+	})
+}
+
+func TestOneOfTwoWhoseOwnRelaysHaveForgottenNamesTheOthers(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		cfg := elasticAt("ab", 1)
+		sites := s.trainAll(cfg)
+		sites[1].kill()
+		s.stopRelays(0, 0, 1, 2)()
+		s.stopRelays(1, 0)()
+		wake := s.pauseRelay(1, 1)
+		next := s.train(1, 0, cfg)
+		s.waits(sites[0], "more than half of its relays")
+		wake()
+		s.goOn(sites[0], next)
+	})
+}
+
+// A rule that found out every old process would stop this job: see journal/limits.md.
+func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 0)
+		s.stopRelays(0, 1)
+		s.stopRelays(1, 1)
+		sites := s.trainAll(cfg)
+		sites[0].kill()
+		s.keepCommitting(sites[1], s.train(0, 0, cfg))
+	})
+}
+
+func TestAFixedJobOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
+	known.Issue(t, "fixed-job-loses-every-relay", "job is lost")
+	onStage(t, 3, 1, func(s *stage) {
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		sites[0].kill()
+		s.stopRelays(0, 0)()
+		s.stopRelays(1, 0)()
+		s.keepCommitting(sites[1], s.train(0, 0, cfg))
 	})
 }

@@ -39,3 +39,15 @@ func TestRelaysPairAgainAcrossALongRoundTrip(t *testing.T) {
 	l.do(t, "undo", delay)
 	l.finish("relay/a/0")
 }
+
+func TestATCPLaneComesUpAcrossALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	sc := pair()
+	sc.Job.Bytes = 10_000
+	l := startLoadedOn(t, sc, "--relays", "1", "--hosts", "1", "--block-udp")
+	delay := l.do(t, "fault", "delay", "link/a/b", "link/b/a", "--ms", "600")
+	l.restart("relay/a/0")
+	l.awaitSteps(2)
+	l.do(t, "undo", delay)
+	l.finish("relay/a/0")
+}

@@ -96,3 +96,18 @@ func TestASoundPartnerIsKeptUntilALinkThatCrawlsCanHaveRecovered(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartnerIsNotBlamedWhileItsLaneMayStillBeOpening(t *testing.T) {
+	r := newRig(t)
+	o := r.Outlet(2)
+	o.Paired(1)
+	o.Allow(20 * time.Second)
+	r.setLane(2, false)
+	for _, blamed := range []bool{false, true} {
+		r.now = r.now.Add(15 * time.Second)
+		r.setLane(2, false)
+		if o.Shuns(r.now, 1) != blamed {
+			t.Errorf("it is blamed: %v", !blamed)
+		}
+	}
+}

@@ -32,8 +32,9 @@ type record struct {
 	lossy        bool    // in the period before
 	falls        lane.Falls
 	failingUntil time.Time
-	mute         bool      // the lane has not been up since it was paired
-	muteSince    time.Time // its first report
+	mute         bool          // the lane has not been up since it was paired
+	muteSince    time.Time     // its first report
+	grace        time.Duration // added to muteTime
 
 	blamed map[uint8]time.Time // when each far relay last was
 }
@@ -54,7 +55,7 @@ func (o *Outlet) judge(now time.Time, s lane.State) {
 		c.muteSince = now
 	}
 	c.mute = c.mute && !s.Up
-	if c.mute && now.Sub(c.muteSince) >= muteTime { // it would be given up, and then be called first again
+	if c.mute && now.Sub(c.muteSince) >= muteTime+c.grace { // it would be given up, and then be called first again
 		c.mute = false
 		o.blamePartner(now)
 	}
@@ -63,6 +64,9 @@ func (o *Outlet) judge(now time.Time, s lane.State) {
 		o.blamePartner(now)
 	}
 }
+
+// Allow gives the lane that has just been paired more time to come up. See partner.Call.
+func (o *Outlet) Allow(grace time.Duration) { o.record.grace = grace }
 
 // blamePartner has the lane look for another.
 func (o *Outlet) blamePartner(now time.Time) {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
@@ -100,6 +102,8 @@ func (c *laneCall) tellIfAlone() {
 }
 
 func (c *laneCall) fromFar(arrived func()) { c.after(c.world.links[c.to][c.site].delay, arrived) }
+
+func (*laneCall) Grace() time.Duration { return 0 } // its lanes need no handshake
 
 func (c *laneCall) LaneUp() bool { return c.State().Up }
 

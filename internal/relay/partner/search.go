@@ -57,10 +57,17 @@ type Site[R comparable] interface {
 type Call interface {
 	// OpenLane starts a lane to a relay that has answered.
 	OpenLane()
+	// Grace returns how much longer than usual that lane may need to come up.
+	Grace() time.Duration
 	// LaneUp reports whether that lane works.
 	LaneUp() bool
 	// HangUp comes once for every call. Its lane must have stopped when it returns.
 	HangUp()
+}
+
+// GraceAfter returns the Grace of a call whose handshake took so long. A TCP lane needs two more, one after the other, and may have to try them again.
+func GraceAfter(handshake time.Duration) time.Duration {
+	return min(max(6*handshake-giveUpTime, 0), time.Minute)
 }
 
 // OwnFirst turns a far site's relays so that they begin with a relay's own partner:
@@ -143,7 +150,7 @@ func (s *Search[R]) Heard(now time.Time, call Call, alone bool) {
 	case alone && !s.round.aloneToo, s.awaitsLull(now): // a step may have begun since the call
 		s.Ended(now, call)
 	default:
-		chosen := &partner[R]{relay: s.round.relays[i], call: call, alone: alone, since: now, wasUp: now}
+		chosen := &partner[R]{relay: s.round.relays[i], call: call, alone: alone, since: now, wasUp: now.Add(call.Grace())}
 		s.round.calls[i] = nil
 		s.turns++
 		if !alone || s.partner == nil {

@@ -20,6 +20,7 @@ type script struct {
 	laneDown   bool
 	busy       bool
 	crawls     bool
+	handshake  time.Duration
 }
 
 type call struct {
@@ -67,6 +68,8 @@ func (s *script) Call(to string) Call {
 func (c *call) OpenLane()    { c.note("open") }
 func (c *call) LaneUp() bool { return !c.laneDown }
 func (c *call) HangUp()      { c.note("drop") }
+
+func (c *call) Grace() time.Duration { return GraceAfter(c.handshake) }
 
 func (c *call) note(verb string) {
 	c.log = append(c.log, fmt.Sprint(c.now.Sub(c.start), " ", verb, " ", c.to))
@@ -268,4 +271,20 @@ func TestAStandInThatCrawlsIsLeftOnlyInALull(t *testing.T) {
 	s.busy = false
 	s.wait(ReturnEvery)
 	s.expect("1m2s call a")
+}
+
+func TestANewLaneHasTimeForHandshakesAsSlowAsItsCalls(t *testing.T) {
+	s := newScript(t, "a")
+	s.laneDown, s.handshake = true, 4*time.Second
+	s.says("a", false)
+	s.wait(15 * time.Second)
+	s.expect("0s call a, 0s open a")
+	s.laneDown = false
+	s.wait(time.Second)
+	s.laneDown = true // once it has worked, it is given up as soon as any
+	s.wait(giveUpTime)
+	s.expect("22s drop a, 22s call a")
+	s.says("a", false)
+	s.wait(24 * time.Second)
+	s.expect("22s open a, 46s drop a, 46s call a")
 }

@@ -46,8 +46,9 @@ type call struct {
 	carrying sync.WaitGroup
 
 	// These are set before the search hears the greeting.
-	conn   *secure.Conn
-	laneID uint32 // for UDP packets
+	conn      *secure.Conn
+	laneID    uint32        // for UDP packets
+	handshake time.Duration // how long one takes
 }
 
 // run passes on what the far relay says, until it dies or drains.
@@ -89,6 +90,7 @@ func (r *Relay) dial(ctx context.Context, want pki.Identity, addr string, purpos
 }
 
 func (c *call) greet() (greeting, error) {
+	began := time.Now()
 	conn, err := c.dial(c.ctx, secure.Pair)
 	if err != nil {
 		return greeting{}, err
@@ -103,6 +105,7 @@ func (c *call) greet() (greeting, error) {
 		return greeting{}, cmp.Or(err, ctx.Err())
 	}
 	c.conn, c.laneID = conn, first.laneID
+	c.handshake = max(time.Since(began), 3*conn.RoundTrip()) // an offer's was made beforehand
 	return first, nil
 }
 
@@ -132,10 +135,13 @@ func (c *call) OpenLane() {
 	c.relay.log.Debug("paired", "partner", c.conn.Peer.String())
 	c.relay.driver.Do(func(time.Time) {
 		c.outlet.Paired(uint8(c.with.ID))
+		c.outlet.Allow(c.Grace())
 		c.outlet.OnReady(l.Wake)
 	})
 	c.carrying.Go(func() { l.Run(c.ctx) })
 }
+
+func (c *call) Grace() time.Duration { return partner.GraceAfter(c.handshake) }
 
 func (c *call) LaneUp() bool { return c.up.Load() }
 

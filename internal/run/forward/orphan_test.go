@@ -64,7 +64,7 @@ func TestSipsKeepAClosedSocketAliveUntilAllOfItIsTaken(t *testing.T) {
 	for range 20 {
 		time.Sleep(lookEvery / 2)
 		now = now.Add(sipEvery)
-		s.sip(now)
+		s.rescueAt(now, func(*net.TCPConn) (is, known bool) { return false, false }) // as of a program on another machine
 	}
 	if got, err := io.Copy(io.Discard, readerFunc(s.Read)); err != nil || int(got) != written || s.allRescued.Load() != 0 {
 		t.Errorf("it has %d bytes of %d, and then %v; %d still count as held", got, written, err, s.allRescued.Load())

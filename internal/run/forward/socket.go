@@ -68,14 +68,16 @@ const (
 
 // rescue takes into memory what a program has written and closed, since its kernel gives
 // that up if it cannot move for some minutes. It is for the goroutine that reads.
-func (s *socket) rescue() {
+func (s *socket) rescue() { s.rescueAt(time.Now(), orphaned) }
+
+func (s *socket) rescueAt(now time.Time, orphaned func(*net.TCPConn) (is, known bool)) {
 	if s.outcome != nil || s.allRescued.Load() >= mostRescued || !s.open() {
 		return
 	}
 	if closed, known := orphaned(s.TCPConn); closed {
 		s.keep(s.TCPConn)
 	} else if !known {
-		s.sip(time.Now())
+		s.sip(now)
 	}
 }
 

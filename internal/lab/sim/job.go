@@ -130,14 +130,16 @@ func (j *job) mostDelegatesRestarted() bool {
 }
 
 // everyRelayForgot reports whether a host has restarted, and so has each relay of the job's sites, too late for the last commit to attest it.
-func (j *job) everyRelayForgot() bool {
+func (j *job) everyRelayForgot(but func(*machine) bool) bool {
 	var lastCommit time.Duration
 	for _, r := range j.steps {
 		if r.outcome.Committed {
 			lastCommit = max(lastCommit, r.first)
 		}
 	}
-	remembers := func(m *machine) bool { return m.lives == 1 || m.started+relearnTime < lastCommit }
+	remembers := func(m *machine) bool {
+		return (m.lives == 1 || m.started+relearnTime < lastCommit) && (but == nil || !but(m))
+	}
 	return slices.ContainsFunc(j.members, func(m *machine) bool { return m.lives > 1 }) &&
 		!slices.ContainsFunc(j.cfg.Hosts, func(hosts []mesh.Host) bool { return slices.ContainsFunc(j.world.relayAt[hosts[0].Site], remembers) })
 }

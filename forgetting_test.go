@@ -538,6 +538,7 @@ func TestAFixedJobOutlivesARestartIfAnyRelayHasRunSinceItsLastCommit(t *testing.
 			}
 			sites[0] = s.train(0, 0, cfg)
 			s.waits(sites[1], "a relay that has not restarted")
+			s.waits(sites[0], "a relay that has not restarted")
 			wake()
 			s.keepCommitting(sites...)
 		})
@@ -706,4 +707,35 @@ func TestAFixedJobOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
 		s.stopRelays(1, 0)()
 		s.keepCommitting(sites[1], s.train(0, 0, cfg))
 	})
+}
+
+func TestOneOfTwoNeverGoesOnAfterAFoundingAtItsOwnSiteAlone(t *testing.T) {
+	for _, relays := range []int{1, 2} {
+		for _, forgotBefore := range []bool{false, true} {
+			onStage(t, 2, 1, func(s *stage) {
+				s.setRelays(relays)
+				own := []int{0, 1}[:relays]
+				cfg := elasticAt("ab", 1)
+				sites := s.trainAll(cfg)
+				plug := sites[0].unplug()
+				sites[1].kill()
+				if forgotBefore {
+					time.Sleep(time.Second)
+					s.stopRelays(0, own...)()
+				}
+				idle := s.boot(1, 0)
+				s.trainAll(elasticAt("a", 1))[0].kill()
+				idle.kill() // it has met the successor
+				time.Sleep(time.Second)
+				s.stopRelays(0, own...)()
+				s.boot(1, 0)
+				before := len(sites[0].past())
+				plug()
+				time.Sleep(2 * time.Minute)
+				if len(sites[0].past()) > before || sites[0].err() == nil {
+					t.Errorf("with %d relays it had %d commits: %v", relays, before, sites[0])
+				}
+			})
+		}
+	}
 }

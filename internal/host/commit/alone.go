@@ -221,11 +221,13 @@ func (d *delegate) pursueBid(a *assembly) {
 		}
 		return f
 	}
-	// farLack is the same for another site's. They may know that their site has since been in another founding.
+	// farLack is the same for another site's. They may know that their site, or this one, has since been in another founding.
 	farLack := func(r relays, inquiry uint64) Fault {
-		return d.lack(r, func(w witness) bool {
-			return w.answered() && w.epoch <= vouched && w.number >= inquiry && len(d.rivalClaims(w)) == 0 && !d.ofAnotherFounding(w)
-		}, byHalf+sameLife)
+		clear := func(w witness) bool {
+			return w.answered() && w.epoch <= vouched && w.number >= inquiry && len(d.rivalClaims(w)) == 0 && !d.ofAnotherFounding(w) && !d.keepsLaterTrace(w)
+		}
+		// A founder knows no panel, and leaves its trace with half of all the site's.
+		return d.lack(r, clear, byHalf+sameLife).or(d.lack(d.mostOf(r.site), clear, byHalf+sameLife))
 	}
 	// far returns the first of others that lacks none, or -1.
 	far := func(inquiry uint64) int {

@@ -109,7 +109,13 @@ func (m *Member) suspectWhileFree() Fault {
 			return Fault{p.host.Site, Late, "a host has not joined"}
 		}
 	}
-	return cmp.Or(m.silentWitness(), finished.fault(m.cfg.Self))
+	f := m.silentWitness()
+	for _, p := range m.remotes {
+		if p != nil && p.state.proposal == 0 {
+			f = cmp.Or(f, p.state.suspect)
+		}
+	}
+	return cmp.Or(f, finished.fault(m.cfg.Self))
 }
 
 // straggler returns this site's slowest host, with nil for the delegate itself.

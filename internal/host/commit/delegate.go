@@ -30,6 +30,7 @@ type delegate struct {
 	succeeds                  bool         // as a founder, it may be taking a live process's place
 	lastPanel                 mesh.HostSet // and that one may be a sole member, which counts on these relays
 
+	partners   mesh.SiteSet // see notePartners
 	bygones    *bygones
 	witnesses  witnesses
 	bid        bid

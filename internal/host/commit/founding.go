@@ -211,12 +211,32 @@ func (d *delegate) foundersQuestions() []wire.Note {
 	return notes
 }
 
+// notePartners finds the sites, outside this founding, that were members beside an earlier process in this founder's place.
+// That one may yet go on by half, on the word of their relays alone, so those must have this founder's trace.
+func (d *delegate) notePartners() {
+	self, hosts := d.host.cfg.Self.Site, d.host.cfg.Cluster.Hosts()
+	own := d.lastMark(self)
+	var running mesh.SiteSet
+	for site := range mesh.Site(len(hosts)) {
+		n := d.lastMark(site)
+		left := own.Over && own.Founding == n.Founding
+		if n.Founding != 0 && n.Sites.Has(self) && !left && !d.hasEnded(n) {
+			d.partners |= n.Sites
+		}
+		if hosts[site] > 0 {
+			running = running.With(site)
+		}
+	}
+	d.partners &= running &^ d.site.listed
+}
+
 // takesPlace reports whether this founder can be sure that no earlier process in its place commits alone any more.
 func (d *delegate) takesPlace() bool {
 	e, site := d.host, d.host.cfg.Self.Site
 	last := d.lastMark(site)
 	panel := d.panelOfTheLast()
-	d.succeeds = d.succeeds || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst() || len(panel.ids) > 0 || d.tracedAt() != 0
+	d.notePartners()
+	d.succeeds = d.succeeds || d.partners != 0 || (last.Round != 0 && !last.Over) || e.cfg.Self != e.ownFirst() || len(panel.ids) > 0 || d.tracedAt() != 0
 	const purpose = "a job is founded" + anyLife
 	d.awaited = d.lack(d.halfOfOwn(), witness.answered, purpose)
 	if !d.awaited.exists() && d.succeeds {
@@ -230,6 +250,10 @@ func (d *delegate) takesPlace() bool {
 		}
 		if !d.awaited.exists() {
 			d.awaited = d.lackOfTrace(d.mostOf(site), panel)
+		}
+		for _, partner := range d.partners.Sites() {
+			r := relays{partner, d.mostOf(partner).ids, half}
+			d.awaited = d.awaited.or(d.lack(r, d.keepsTrace, "a job is founded without it, where the last had it"+anyLife))
 		}
 	}
 	return !d.awaited.exists()

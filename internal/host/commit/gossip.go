@@ -257,6 +257,8 @@ func (m *Member) gossipWide() {
 			e := envelope{echo: p.incarnation}
 			if m.inView() {
 				e.suspect = m.localSuspect()
+			} else {
+				e.suspect = m.silentWitness()
 			}
 			m.send(p.host, e, m.wide)
 		}

@@ -99,7 +99,7 @@ func (d *delegate) hasOneRelay() bool {
 	return w.single
 }
 
-// trace returns the note that a site of one relay leaves with the others'.
+// trace returns the note that a delegate leaves with other sites' relays, in case its own forget.
 func (d *delegate) trace() wire.Note {
 	n := d.foundersTrace()
 	if d.host.Knows() && n.Round != 0 {
@@ -117,6 +117,10 @@ func (d *delegate) foundersTrace() wire.Note {
 func (d *delegate) keepsTrace(w witness) bool {
 	n := w.note(d.trace().Key)
 	return n.Round != 0 && (n == d.trace() || n == d.foundersTrace())
+}
+
+func (d *delegate) keepsLaterTrace(w witness) bool {
+	return w.note(d.trace().Key).Round > d.ownMark().Round && !d.keepsTrace(w)
 }
 
 // otherSites returns those that have relays.

@@ -109,7 +109,7 @@ func (e *Elastic) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
 	if is.life == was.life && (d.keepsTrace(is) || is.index(d.trace().Key) < 0) {
 		is.traced = was.traced
 	}
-	if is.traced == 0 && site != e.cfg.Self.Site && d.keepsTrace(is) {
+	if is.traced == 0 && site != e.cfg.Self.Site && d.keepsTrace(is) && d.hasOneRelay() {
 		e.post.epoch++
 		is.traced = e.post.epoch
 	}
@@ -348,13 +348,13 @@ func (d *delegate) inquire() {
 	switch {
 	case !e.Knows():
 		notes = d.foundersQuestions()
-		if len(d.unasked) > 0 || d.tracedAt() != 0 {
+		if len(d.unasked) > 0 || d.tracedAt()|d.partners != 0 {
 			sites = 1<<len(e.cfg.Cluster.Hosts()) - 1
 		}
 	case len(e.record.seats) == 0:
 		sites, notes = sites|sitesOf(e.record.delegates), []wire.Note{endOf(e.record.job)}
 	case d.bid.round == e.record.round:
-		sites, notes = sites|(e.record.sites()&^d.bid.half), append(d.claimQuestions(), wire.Note{Key: d.ownMark().Key})
+		sites, notes = sites|(e.record.sites()&^d.bid.half), append(d.claimQuestions(), wire.Note{Key: d.ownMark().Key}, wire.Note{Key: d.trace().Key})
 		notes[slices.IndexFunc(notes, func(n wire.Note) bool { return n.Key == d.claimNote().Key })] = d.claimNote()
 	case e.standing.seat != 0: // should its own relays forget, the other members' may do
 		notes = d.claimQuestions()
@@ -368,13 +368,11 @@ func (d *delegate) inquire() {
 		switch {
 		case site == own:
 			q.Notes = append(d.marks(), notes...)
-		case !e.Knows() && !w.mark.Over && d.tracedAt().Has(site):
+		case !e.Knows() && !w.mark.Over && (d.tracedAt() | d.partners).Has(site):
 			q.Notes = append([]wire.Note{d.trace()}, notes...)
 		case e.standing.seat == 0 || d.bid.round == e.record.round:
-		case d.hasOneRelay():
-			q.Notes = []wire.Note{d.trace()}
 		default:
-			q.Notes = nil // only their lives matter
+			q.Notes = []wire.Note{d.trace()}
 		}
 		e.cfg.Inquire(site, q)
 	}

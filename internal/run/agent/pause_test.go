@@ -211,3 +211,46 @@ func TestTheRanksThatWaitForTheNextAgentSayHowLongThisOneMayStay(t *testing.T) {
 		t.Errorf("it would stay for %v", stay)
 	}
 }
+
+func TestASplitThatFindsAStepSealedHoldsBackTheVotesOnTheNext(t *testing.T) {
+	e := onlyHost(t)
+	j := newJob(t.Context(), jobSpec{LocalSize: 1, Outlasts: true}, e.Addr(), quiet)
+	j.agent = &agent{endpoint: e}
+	j.current.vote(0, false)
+	over := make(chan struct{})
+	stop := drive.Go(t.Context(), func(ctx context.Context) {
+		defer close(over)
+		(&pauser{job: j}).split(ctx)
+	})
+	defer stop()
+	barred := func() bool {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		return j.noVotesFrom == 1
+	}
+	for ; !barred(); time.Sleep(time.Millisecond) {
+		if isClosed(over) {
+			t.Fatal("it gave up, and had barred no votes")
+		}
+	}
+	next := newStep(j)
+	next.index = 1
+	time.AfterFunc(100*time.Millisecond, stop)
+	next.vote(0, false)
+	if barred() {
+		t.Error("the next step is sealed too")
+	}
+}
+
+// A reset says nothing of what had arrived, so the sender would go by acknowledgements, which may have been lost.
+func TestASenderWhoseMessagesHaveAllBeenReadIsNotReset(t *testing.T) {
+	e := onlyHost(t)
+	ln, sockets := must(e.Listen(0)), socketPair(t, unix.SOCK_STREAM)
+	sender := must(e.Dial(t.Context(), ln.Addr().String()))
+	must(sender.Write([]byte("last")))
+	must(0, sender.CloseWrite())
+	idleAgent(t).carryIn(sockets[1], must(ln.Accept()).(*braid.Conn))
+	if _, err := io.ReadAll(sender); err != nil {
+		t.Error(err)
+	}
+}

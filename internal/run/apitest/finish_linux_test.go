@@ -349,3 +349,21 @@ func TestAFinishingForwarderSaysWhatItCouldNotGiveToAReaderThatWent(t *testing.T
 		t.Error("Finish reports no loss")
 	}
 }
+
+func TestADownloadThatOutlastsItsFarForwarderIsNoLoss(t *testing.T) {
+	u, data := openHalfTunnel(t, downloadingHost), noise(1000)
+	u.startFarHost()
+	download := u.write(nil)
+	store := u.accept()
+	must(store.Write(data))
+	store.Close()
+	download.SetDeadline(time.Now().Add(hang))
+	got, err := io.ReadAll(download)
+	if err := u.exit.Finish(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	download.Close()
+	if err := errors.Join(err, <-u.finish(), u.near.Shutdown(t.Context(), hang)); err != nil || !bytes.Equal(got, data) {
+		t.Errorf("got %d bytes of %d, and %v", len(got), len(data), err)
+	}
+}

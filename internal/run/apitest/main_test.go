@@ -54,6 +54,7 @@ const (
 	storingHost
 	busyHost
 	misledHost
+	downloadingHost
 	desertedHost
 	absentHost
 	hostsPerSite

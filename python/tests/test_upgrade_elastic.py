@@ -103,17 +103,19 @@ def test_the_last_member_stays_for_a_site_whose_ranks_are_still_computing(lab, t
     team.options["hosts"].pop("north")
     team.options["min_sites"] = 1
     east, west = each(team.join_one, SITES[:2])
+    each(braid.Job.barrier, team.jobs)  # before any commit, east would need no state
     restart(lab, "east/0")
     with ThreadPoolExecutor() as pool:
         restarting = pool.submit(restart, lab, "west/0")
         time.sleep(12)  # more than it takes ranks to find their next agent
 
         def train(job):
-            while not restarting.done() or job.behind or job.members != SITES[:2]:
+            after = 0  # how many sites took the last step after the restart
+            while after < 2:
                 if job.behind:
                     job.catch_up()
                 with contextlib.suppress(braid.AbortedError, braid.ExcludedError):
-                    job.barrier()
+                    after = job.all_reduce(np.array([int(restarting.done())]))[0]
                 if job.state_wanted:
                     job.share_state(np.ones(1))
             job.close()

@@ -13,4 +13,4 @@ A host that has read a will meanwhile does not say that it has heard until it ha
 
 **Cost.** In such an outage the next agent starts later, for the host's other jobs too. New: `Job.Shutdown`.
 
-**Test.** `test_a_pause_that_the_other_site_has_not_heard_of_shows_as_no_abort` in `python/tests/test_upgrade_outage.py`.
+**Test.** `test_a_pause_that_the_other_site_has_not_heard_of_shows_as_no_abort` in `python/tests/test_upgrade_outage.py`; `TestAHostThatHasReadAWillIsOwedTheReasonUntilItHasThat` in `internal/host/endpoint`.

@@ -118,6 +118,30 @@ func TestAWillEndsADoubtUnlessItIsDamaged(t *testing.T) {
 	}
 }
 
+// The message that asks whether it has heard may come before the reason, whose only keeper would then leave.
+func TestAHostThatHasReadAWillIsOwedTheReasonUntilItHasThat(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 50 * time.Millisecond {
+		o := newOverlay(t, 2)
+		jobs, steps := o.beginJob(collective.JobConfig{Patience: time.Hour})
+		o.wait(time.Second)
+		o.cut = mesh.SetOf(1)
+		steps[0].Abort(o.now, "a pause")
+		o.wait(3 * time.Second)
+		jobs[0].Leave(o.now)
+		o.sites[1].Access.Table[0].Wills = []mesh.Will{jobs[0].Ledger().(*commit.Member).Will()}
+		o.wait(delay)
+		o.cut = 0
+		jobs[0].NoteDebts(o.now)
+		jobs[0].Close()
+		o.until(30*time.Second, "paying", func() bool { return !jobs[0].Owes() })
+		o.cut = mesh.SetOf(1)
+		o.wait(10 * time.Second)
+		if outcome, _ := steps[1].Outcome(); outcome.Fault.Detail != "a pause" {
+			t.Fatalf("after %v the outcome is %+v", delay, outcome)
+		}
+	}
+}
+
 func TestAWillEndsADoubtInAnElasticJob(t *testing.T) {
 	o := newOverlay(t, 3)
 	step, wills := o.bequeath(collective.JobConfig{MinSites: 2, Patience: time.Hour})

@@ -174,7 +174,12 @@ func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
 }
 
 func (f *Forwarder) adopt(tcp *net.TCPConn) *socket {
-	return &socket{TCPConn: tcp, allRescued: &f.rescued}
+	s := &socket{TCPConn: tcp, allRescued: &f.rescued}
+	if program, ok := tcp.RemoteAddr().(*net.TCPAddr); ok && !program.IP.IsLoopback() {
+		_, known := orphaned(tcp)
+		s.elsewhere = !known
+	}
+	return s
 }
 
 // carry is the near end of a forwarded connection.
@@ -188,6 +193,8 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	program.rescue()    // its end may be behind a full buffer
 	if program.owed() { // one that has not ended learns of this by the reset
 		f.lose(err)
+	} else if program.unsure {
+		f.lose(errUnsure)
 	}
 	return err
 }

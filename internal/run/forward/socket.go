@@ -49,6 +49,10 @@ type socket struct {
 	drained    int           // bytes, since then
 	starved    time.Duration // and how long reads have waited for them
 
+	elsewhere bool      // the program is in another network namespace, so nothing shows whether it has closed
+	probed    time.Time // since when keep-alives have asked after it
+	unsure    bool      // it may have closed, with data still in its own kernel
+
 	early   bytes.Buffer // see readAhead
 	outcome error        // what follows that
 	ended   bool         // see hasEnded
@@ -121,6 +125,9 @@ func (s *socket) release() {
 // mostDrained is more than the kernel holds for one connection at both its ends.
 const mostDrained = 64 << 20
 
+// remoteLimit is how long a stopping forwarder waits in all for what a program elsewhere is still sending.
+const remoteLimit = 30 * time.Second
+
 // drain makes Read fail with errStopping once it has given what the program has written so far, unless a clean end follows that.
 func (s *socket) drain() {
 	s.draining.Store(true)
@@ -158,10 +165,28 @@ func (s *socket) readKernel(p []byte) (int, error) {
 	switch {
 	case late && (s.unread() > 0 || !s.open()): // it is this process that was slow
 		return s.readKernel(p)
-	case late, s.drained > mostDrained, s.starved > stallLimit && s.open():
+	case s.elsewhere && s.starved > remoteLimit && s.open():
+		err, s.unsure = errStopping, true
+	case late && s.elsewhere && s.mayHoldMore():
+		return s.readKernel(p)
+	case late, s.drained > mostDrained, !s.elsewhere && s.starved > stallLimit && s.open():
 		err = errStopping
 	}
 	return n, err
+}
+
+// mayHoldMore reports whether a silent program's kernel may have data on its way. One that has none answers keep-alives, and sends nothing.
+func (s *socket) mayHoldMore() bool {
+	if s.probed.IsZero() {
+		s.probed = time.Now()
+		s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(2 * remoteLimit / time.Second)})
+	}
+	info, limit := rawio.TCPInfo(s.TCPConn), uint32(stallLimit.Milliseconds())
+	if time.Since(s.probed) < stallLimit || info.Last_data_recv < limit {
+		return true
+	}
+	s.unsure = s.unsure || info.Last_ack_recv > limit // for good: when it is heard again, its next attempt may be far off
+	return s.unsure
 }
 
 func (s *socket) unread() (count int) {

@@ -25,6 +25,7 @@ const (
 var (
 	errPeerGone = errors.New("the other program's connection is gone")
 	errStopping = errors.New("the forwarder is stopping")
+	errUnsure   = errors.New("a program on another machine was still sending, or could not be heard, and may have closed")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
 
@@ -84,6 +85,9 @@ func (s *splice) send() {
 	stream := patientWriter{s.stream, s.ctx, s.whileBlocked}
 	err := sendRecords(stream, s.socket)
 	if errors.Is(err, errStopping) {
+		if s.socket.unsure {
+			s.lose(errUnsure)
+		}
 		s.stopReceiving()
 		s.stream.Abandon()
 		return

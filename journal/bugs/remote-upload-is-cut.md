@@ -1,0 +1,13 @@
+# A stopping forwarder cut an upload from another machine, and exited with 0
+
+**Showed.** A program on another machine writes to a tunnel and closes, over a link that is slow or drops packets for a second. The forwarder gets SIGTERM. The far program gets a prefix and a reset, and the writer's side sees no error.
+
+**Found by** an independent attempt to break [an earlier fix](refused-upload-is-dropped.md).
+
+**Cause.** A gap of half a second, or 3 s of waiting in all, was taken to show that a program had not ended. That holds only on loopback.
+
+**Fix.** Such a program counts as open and idle only if its kernel answers keep-alives and sends nothing for 3 s. Any other is read for up to 30 s, and to cut it off then is an error.
+
+**Cost.** A stop takes 3 s more beside an idle connection from another machine. Beside one that keeps sending, or whose machine is off, it takes 30 s and fails, though nothing may have been lost.
+
+**Test.** `internal/run/forward/drain_test.go`.

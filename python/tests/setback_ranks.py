@@ -30,7 +30,6 @@ from braid.torch import _work
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
-MOST_TRIES = 6
 
 
 class Preempted(Exception):
@@ -53,8 +52,8 @@ def count(number, group=None):
     assert total == dist.get_world_size(group) * number
 
 
-def until_done(work, settle=braid.torch.settle):
-    for tries in range(MOST_TRIES):
+def until_done(work, settle=braid.torch.settle, most=6):
+    for tries in range(most):
         try:
             return work(tries)
         except Preempted:
@@ -212,7 +211,8 @@ def buckets_in_different_orders_are_never_summed():
         in_one_step(0)
     braid.torch.settle(group)
     with contextlib.suppress(braid.JobLostError):
-        training.iterate()
+        until_done(lambda tries: training.gradients(), most=1000)  # a rank gives up only once it has seen the difference often enough itself
+        training.update()
 
 
 def one_rank_may_fail_in_its_own_validation():
@@ -296,11 +296,11 @@ def a_late_settle_beside_a_model_on_a_second_group_is_retried():
         training.iterate(iterate, lambda: None)
 
 
-def signal_beside_a_first_call(start):
+def signal_beside_a_first_call(start, patience=2):
     """Another thread makes a group's first call: at the last rank after it has handled a signal, and at the others before."""
-    group, training = dist.new_group(timeout=timedelta(seconds=30)), Training()
+    group, training = dist.new_group(timeout=timedelta(minutes=2)), Training()
     training.iterate()
-    has_called, futures, begin = threading.Event(), [], dist.group.WORLD.sync.__class__.start
+    has_called, futures, begin = threading.Event(), [], braid.torch.Sync.start
 
     def noted(sync, *args, **kwargs):
         try:
@@ -313,7 +313,7 @@ def signal_beside_a_first_call(start):
         if tries == LAST:
             futures.append(start(group))
         if not LAST and tries == 0:
-            has_called.wait(2)  # in vain, if it must first meet the last rank's thread
+            has_called.wait(patience)  # in vain, if it must first meet the last rank's thread
         training.gradients(before_backward=lambda i: count(1) or signal_if(LAST and tries == 0))
 
     with mock.patch.object(braid.torch.Sync, "start", noted):
@@ -329,8 +329,8 @@ def a_signal_spares_the_first_async_save():
 
 
 def a_signal_spares_the_first_call_of_any_thread():
-    with ThreadPoolExecutor() as pool, known_issue(braid.AbortedError):
-        signal_beside_a_first_call(lambda group: pool.submit(count, 1, group))[1].result()
+    with ThreadPoolExecutor() as pool, known_issue(()):
+        signal_beside_a_first_call(lambda group: pool.submit(known_issue(braid.AbortedError)(count), 1, group), None)[1].result()
 
 
 # No model on all the ranks. Each of these needs a process of its own.
@@ -411,6 +411,13 @@ def a_group_is_made_inside_a_step():
         count(1)
         make_a_group_while_an_agent_restarts()
         braid.torch.commit()
+
+
+def a_future_is_waited_for_by_jit():
+    assert torch.jit.wait(dist.all_reduce(torch.ones(1), async_op=True).get_future()) == [WORLD]
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        torch.jit.wait(dist.all_reduce(torch.ones(1), async_op=True).get_future())
+    assert torch.jit.wait(torch.jit.fork(torch.ones, 1)) == 1
 
 
 def compiled_autograd_is_refused():

@@ -24,6 +24,7 @@ CASES = {
         "an_abort_only_reads_a_broadcasts_root",
         "an_older_checkpoint_is_found_however_it_is_read",
         "a_parameter_of_four_bits_is_loaded",
+        "a_future_is_waited_for_by_jit",
         "compiled_autograd_is_refused",
     ],
     "by hand": ["a_signal_among_gradients_that_are_averaged_by_hand_is_retried", "a_signal_beside_a_model_in_the_site_mixes_no_iterations"],

@@ -106,6 +106,12 @@ def around_collect_all(replace: Callable[[list[Any], Any], Any]) -> None:
     torch._C._collect_all = lambda futures: replace(futures, collect_all(futures))
 
 
+def wait_by_method(kinds: tuple[type, ...]) -> None:
+    """Have torch.jit.wait() call the wait() of such futures. Its own keeps the interpreter's lock, so no thread of Python's could complete them."""
+    wait = torch._C.wait
+    torch._C.wait = functools.wraps(wait)(lambda future: future.wait() if isinstance(future, kinds) else wait(future))
+
+
 # State dicts.
 
 

@@ -266,6 +266,7 @@ def is_done(future: Future) -> bool:
 @functools.cache
 def follow_collections() -> None:
     _compat.around_collect_all(_collected)
+    _compat.wait_by_method((Eventual, Deferred))
 
 
 def _collected(futures: Sequence[Future], theirs: Future) -> Future:

@@ -9,7 +9,7 @@ A value that is not known to come from a file may be random, and counts only if 
 Weights that are copied by hand count in the same way, if `torch.load()` has read them, which a sample of their values shows. The first form took every copy for a checkpoint, and compared sites that had read nothing: an independent check found healthy scripts that it stopped.
 An independent reader of the limits saw that such copies were never compared with that of rank 0. Their samples now are, where ranks have read as many files and copied from the same one in order. Following `np.load()` as well was weighed and left out:
 it would take [an embedding that is read and then partly drawn](numpy-taken-for-a-checkpoint.md) for a checkpoint again. [What is left](../limits.md#beyond-any-fix) looks just like a right script.
-An independent tester found three readers that were not followed: `from_pretrained()`, safetensors by hand, and `torch.load()` of a whole module. A mapped file of safetensors, and a module's parameters, are now sampled like any that `torch.load()` reads.
+An independent tester found three readers that were not followed: `from_pretrained()`, safetensors by hand, and `torch.load()` of a whole module. A mapped file of safetensors, and a module's parameters, are now sampled like any that `torch.load()` reads. Each file is sampled once: the first form made every opening 20 times slower.
 
 **Cost.** One more step in DDP's constructor. On a machine with an agent, every PyTorch program that loads a state dict reads its parameters twice more. Braid patches two methods of `Module`, one function of DCP's, two of `torch.load()`'s, and `UntypedStorage.from_file()`.
 

@@ -6,9 +6,10 @@
 
 **Cause.** `settle()` took a script for a training one only if a model was on one of Braid's groups. And it left the calls inside a pass to that pass's comparison, which a model on a part does not make with the rest.
 
-**Fix.** A script trains if it has made an optimizer. Until a model is on all the ranks, any call on a group with no model counts, even in a pass. So a handler's `settle()` sends every group back, and [a model on a part refuses](signal-beside-a-model-on-a-part.md).
+**Fix.** A script trains if it has made an optimizer. Any call counts, even in a pass, but for those on the group of a model on a part. So a handler's `settle()` sends every group back, and [a model on a part refuses](signal-beside-a-model-on-a-part.md).
 The others may have finished that iteration by themselves. So each group's first step after the signal shows whether an optimizer has stepped since its last commit, and the job is lost unless all say the same (`_script.py`).
+The first form did that only where no model had been on the world. An independent attempt broke it with local SGD, and with a warm-up, so it holds for every script.
 
-**Cost.** Such a signal gives the other ranks an `AbortedError`, and ends the run if they are an iteration ahead. Every optimizer's step is counted, in any process that has a group. Iterations are told apart only by those steps: a script that updates its weights with no `torch.optim.Optimizer` must go by `settle()`'s count.
+**Cost.** Such a signal gives the other ranks an `AbortedError`, and ends the run if any optimizer of theirs has stepped meanwhile, and the signalled rank's has not. Every optimizer's step is counted, in any process that has a group. Iterations are told apart only by those steps: a script that updates its weights with no `torch.optim.Optimizer` must go by `settle()`'s count.
 
-**Test.** The three cases under "No model on all the ranks" in `setback_ranks.py`.
+**Test.** The four cases under "No pass of all the ranks" in `setback_ranks.py`.

@@ -26,7 +26,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
-from braid.torch import _work
+from braid.torch import _loaded, _work
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -333,7 +333,7 @@ def a_signal_spares_the_first_call_of_any_thread():
         signal_beside_a_first_call(lambda group: pool.submit(known_issue(braid.AbortedError)(count), 1, group), None)[1].result()
 
 
-# No model on all the ranks. Each of these needs a process of its own.
+# No pass of all the ranks. Those that end the job come last in their process.
 
 
 def a_signal_among_gradients_that_are_averaged_by_hand_is_retried():
@@ -369,7 +369,13 @@ def a_signal_beside_a_model_in_the_site_mixes_no_iterations():
     leave_together()
 
 
+def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
+    Training().iterate()
+    a_signal_beside_a_model_in_the_site_mixes_no_iterations()
+
+
 def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
+    Training().iterate()  # a model on the world, which is then left
     part = dist.new_group([0, WORLD - 1])
     model = DistributedDataParallel(network(), process_group=part) if RANK in (0, WORLD - 1) else network()
 
@@ -445,6 +451,9 @@ def an_older_checkpoint_is_found_however_it_is_read():
         table = json.dumps({"weight": {"dtype": "F32", "shape": [4, 4], "data_offsets": [0, 64]}, "__metadata__": {}}).encode().ljust(256)
         Path(path).write_bytes(len(table).to_bytes(8, "little") + table + older.weight.detach().numpy().tobytes())
         storage, model = torch.UntypedStorage.from_file(path, shared=False, nbytes=8 + 256 + 64), nn.Linear(4, 4, bias=False)
+        with mock.patch.object(_loaded, "_note_file") as sampled_again:
+            torch.UntypedStorage.from_file(filename=path, shared=False, nbytes=8 + 256 + 64)
+        assert not sampled_again.called
         model.weight.data.copy_(torch.empty(0, dtype=torch.uint8).set_(storage)[-64:].view(torch.float32).view(4, 4))
         return model
 

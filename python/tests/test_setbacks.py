@@ -28,6 +28,7 @@ CASES = {
         "compiled_autograd_is_refused",
     ],
     "by hand": ["a_signal_among_gradients_that_are_averaged_by_hand_is_retried", "a_signal_beside_a_model_in_the_site_mixes_no_iterations"],
+    "warm-up": ["a_signal_after_a_warm_up_on_the_world_mixes_no_iterations"],
     "part": ["a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass"],
 }
 

@@ -136,15 +136,15 @@ def after_each_file(read: Callable[[list[Any]], None]) -> None:
     torch.serialization._load, torch.serialization._legacy_load = map(followed, (torch.serialization._load, torch.serialization._legacy_load))
 
 
-def after_each_mapping(mapped: Callable[[torch.UntypedStorage], None]) -> None:
-    """Call it with each file that is mapped as a storage, which is how safetensors opens one."""
+def after_each_mapping(mapped: Callable[[str, torch.UntypedStorage], None]) -> None:
+    """Call it with the name of each file that is mapped, and its storage, which is how safetensors opens one."""
     from_file = torch.UntypedStorage.from_file
 
     @functools.wraps(from_file)
-    def mapping(*args: Any, **kwargs: Any) -> Any:
-        storage = from_file(*args, **kwargs)
+    def mapping(filename: str, *args: Any, **kwargs: Any) -> Any:
+        storage = from_file(filename, *args, **kwargs)
         with suppress(Exception):  # it may hold anything
-            mapped(storage)
+            mapped(filename, storage)
         return storage
 
     torch.UntypedStorage.from_file = staticmethod(mapping)

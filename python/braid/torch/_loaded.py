@@ -16,6 +16,7 @@ from __future__ import annotations
 import functools
 import itertools
 import json
+import os
 import weakref
 from collections import Counter
 from contextlib import contextmanager, suppress
@@ -57,6 +58,7 @@ _owners: weakref.WeakKeyDictionary[Any, tuple[weakref.ref[torch.nn.Module], str,
 _from_files: weakref.WeakSet[Any] = weakref.WeakSet()  # storages
 _samples_read: dict[int | None, int] = {}  # each with the number of its file, among those that held a tensor of its shape
 _files_read: Counter[torch.Size] = Counter()  # by such a shape
+_files_mapped: set[tuple[int, ...]] = set()
 
 
 @functools.cache
@@ -86,11 +88,16 @@ def _note_file(content: list[Any]) -> None:
     _files_read.update(shapes)
 
 
-def _note_safetensors(storage: torch.UntypedStorage) -> None:
-    """Such a file begins with the length of a table of its tensors, which is in JSON."""
+def _note_safetensors(path: str, storage: torch.UntypedStorage) -> None:
+    """Such a file begins with the length of a table of its tensors, which is in JSON. A data set may open one again for every sample."""
+    status = os.stat(path)
+    version = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+    if version in _files_mapped or max(len(_files_mapped), len(_samples_read)) >= _MOST_SAMPLES:
+        return
+    _files_mapped.add(version)
     data = torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage)
     length = int.from_bytes(data[:8].numpy().tobytes(), "little")
-    if length > min(_MOST_HEADER, len(data)) or len(_samples_read) >= _MOST_SAMPLES:
+    if length > min(_MOST_HEADER, len(data)):
         return
     table, values = json.loads(data[8 : 8 + length].numpy().tobytes()), data[8 + length :]
     entries = [entry for entry in table.values() if entry.get("dtype") in _SAFETENSORS]

@@ -4,7 +4,7 @@ A rank that handles a signal amid an iteration aborts the next step of all its g
 hears of that does the same, once, so that no group is left with an abort that only some of its ranks have had. A step that had aborted
 for another reason, such as a timeout, does not count: the ranks that were waiting there have not heard of the signal, and will abort one more when they do.
 
-Where no model is on all the ranks, nothing holds them in one iteration, and the others may hear only in their next. So each group's first step after
+Unless all the ranks reduce gradients in every iteration, the others may hear only in their next. So each group's first step after
 the signal carries one more operation at those ranks whose optimizers have not stepped since its last commit. Unless that is all or none, the job is lost.
 
 A script that calls settle() outside a handler may be about to begin again too, or may have wanted only the count. Both make the same calls, so Braid
@@ -81,7 +81,7 @@ class Script:
         self.to_hear: list[Sync] = []
         self._whole = _Doings()
         self._parts: weakref.WeakKeyDictionary[Sync, _Doings] = weakref.WeakKeyDictionary()
-        self._unwatched_at = -1  # updates(), as of the last call on a group with no model, even in a pass
+        self._called_at = -1  # updates(), as of the last call, even in a pass. A model on a part keeps its own ranks in line
         self._retry: _Retry | None = None
         self._told: weakref.WeakSet[Sync] = weakref.WeakSet()  # those whose ranks have all heard of a failure since its last call
         self._owed: weakref.WeakKeyDictionary[Sync, int] = weakref.WeakKeyDictionary()  # with updates(), as of the settle()
@@ -106,14 +106,14 @@ class Script:
             self.to_abort.append(sync)
 
     def is_between_calls(self, sync: Sync) -> bool:
-        """Whether it trains a model, and has made a call, on any group, that it would repeat unseen if it began the iteration again."""
+        """Whether it trains a model, and has made a call, on any group, that it would repeat if it began the iteration again."""
         every = [self._whole, *self._parts.values()]
         trains = any(doings.has_model for doings in every) or has_made_optimizer()
-        return sync not in self._told and (_is_between_calls(every) or (trains and self.is_unwatched(sync) and self._unwatched_at == updates()))
+        return sync not in self._told and (_is_between_calls(every) or (trains and self.gets_signals(sync) and self._called_at == updates()))
 
-    def is_unwatched(self, sync: Sync) -> bool:
-        """Whether a signal can reach it, and no passes compare the places of all the ranks. They all say the same."""
-        return self is _scripts.get(threading.main_thread()) and not (self._whole.has_model or sync.job.rejoin or sync.job.elastic)
+    def gets_signals(self, sync: Sync) -> bool:
+        """Whether a handler can run on its thread, and all the group's ranks will have heard of that. One that has rejoined may not."""
+        return self is _scripts.get(threading.main_thread()) and not (sync.job.rejoin or sync.job.elastic)
 
     def note_model(self, sync: Sync) -> None:
         self._on(sync).has_model = True
@@ -138,8 +138,8 @@ class Script:
         self._told.clear()
         if not repeats:
             return False
-        if not self._on(sync).has_model:
-            self._unwatched_at = updates()
+        if not (sync.is_partial and self._on(sync).has_model):
+            self._called_at = updates()
         shared, shows = self._shared_by(sync), False
         if sync in self._owed and (not in_backward() or any(doings.has_discarded for doings in shared)):
             since = self._owed.pop(sync)

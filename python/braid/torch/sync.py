@@ -634,7 +634,7 @@ class Sync:
         else:
             self._failures += 1
         nth = first.abort and _times_back(first.abort)
-        self._must_compare |= first is self._compared_in or (bool(nth) and self.script.is_unwatched(self))
+        self._must_compare |= first is self._compared_in or (bool(nth) and self.script.gets_signals(self))
         self.script.go_back(nth, self)
         self._unreported.clear()
         self._round += 1

@@ -12,4 +12,4 @@ The first form did that only where no model had been on the world. An independen
 
 **Cost.** Such a signal gives the other ranks an `AbortedError`, and ends the run if any optimizer of theirs has stepped meanwhile, and the signalled rank's has not. Every optimizer's step is counted, in any process that has a group. Iterations are told apart only by those steps: a script that updates its weights with no `torch.optim.Optimizer` must go by `settle()`'s count.
 
-**Test.** The four cases under "No pass of all the ranks" in `setback_ranks.py`.
+**Test.** The four cases of a signal under "No pass of all the ranks" in `setback_ranks.py`.

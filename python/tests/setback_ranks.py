@@ -151,6 +151,23 @@ def a_signal_in_the_first_iterations_of_a_static_graph_is_retried():
             training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and (iteration, tries) == (signalled, 0))))
 
 
+def a_static_graph_may_accumulate_from_its_second_iteration():
+    """PyTorch cannot make its first pass under no_sync(), so one that has committed must not be forgotten."""
+    training = Training(static_graph=True)
+    training.iterate()
+    training.passes, training.holds_back = 2, True
+    with at_vote(2, abort, LAST):
+        training.iterate()
+    training.iterate()
+
+
+def a_static_graph_may_be_frozen_in_part_after_it_is_wrapped():
+    training = Training(static_graph=True)
+    for model in (training.model.module, training.alone):
+        model[0].requires_grad_(False)
+    training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and tries == 0)))
+
+
 def a_static_graph_with_unused_parameters_is_right_after_an_abort():
     """Only the first rank uses the second layer, and none the third."""
     for failing, unused in itertools.product((0, 1), (False, True)):
@@ -367,6 +384,15 @@ def a_signal_beside_a_model_in_the_site_mixes_no_iterations():
             until_done(iterate)
             optimizer.step()
     leave_together()
+
+
+def a_late_settle_beside_a_model_in_the_site_repeats_no_call():
+    torch.optim.SGD(DistributedDataParallel(network(), process_group=braid.torch.site_group()).parameters())
+    count(1)
+    if LAST:
+        braid.torch.settle()  # after its handler has ended; and it begins again, while the others make their second call
+    with known_issue(AssertionError), pytest.raises(braid.BraidError):
+        count(1 if LAST else 2)
 
 
 def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():

@@ -12,6 +12,8 @@ CASES = {
     "buckets": [
         "a_signal_before_the_first_backward_pass_is_retried",
         "a_signal_in_the_first_iterations_of_a_static_graph_is_retried",
+        "a_static_graph_may_accumulate_from_its_second_iteration",
+        "a_static_graph_may_be_frozen_in_part_after_it_is_wrapped",
         "a_static_graph_with_unused_parameters_is_right_after_an_abort",
         "a_signal_while_the_buckets_are_reordered_is_retried",
         "one_rank_may_fail_in_its_own_validation",
@@ -46,6 +48,11 @@ def test_a_late_settle_beside_a_model_on_a_second_group_is_retried(lab, tmp_path
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: signal-meets-another-threads-first-call")
 def test_a_signal_spares_the_first_call_of_any_thread(lab, tmp_path):
     run_known_issue(lab, tmp_path, "a_signal_spares_the_first_call_of_any_thread")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: late-settle-where-no-model-spans-the-world")
+def test_a_late_settle_beside_a_model_in_the_site_repeats_no_call(lab, tmp_path):
+    run_known_issue(lab, tmp_path, "a_late_settle_beside_a_model_in_the_site_repeats_no_call")
 
 
 def run_known_issue(lab, tmp_path, case):

@@ -66,8 +66,8 @@ class Buckets:
         return not self.is_due
 
     def is_learning_graph(self) -> bool:
-        """A static graph's first pass finds which parameters are used, and only its second gives an order. Whether either has yet to commit."""
-        return self._first is None or self._first.error is not None or not (self.reorderings or self.has_order)
+        """Whether a static graph's first pass, which finds the parameters that are used, has yet to commit."""
+        return not (self.has_order or self.reorderings) if self._first is None else self._first.error is not None
 
     def forget_graph(self, ddp: DistributedDataParallel) -> None:
         _compat.forget_static_graph(ddp)

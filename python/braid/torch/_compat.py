@@ -345,9 +345,7 @@ def forget_forward_passes(ddp: DistributedDataParallel) -> None:
 
 
 def forget_static_graph(ddp: DistributedDataParallel) -> None:
-    """Make the reducer anew, as unpickling does, if it has begun its first pass. That one alone finds which parameters no rank uses."""
-    if not ddp._static_graph_delay_allreduce_enqueued:
-        return
+    """Make the reducer anew, as unpickling does. Only its first pass finds which parameters no rank uses."""
     ddp.reducer._remove_autograd_hooks()
     parameters, are_sparse = ddp._build_params_for_reducer()
     ddp._ddp_init_helper(parameters, are_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)

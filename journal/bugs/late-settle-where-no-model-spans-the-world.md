@@ -1,0 +1,14 @@
+# Where no model spans the world, a `settle()` after the handler does not stop a repeated call
+
+**Showed.** DDP inside each site, and one call on the world in each iteration. One site handles a signal, calls `settle()` after its `except` block, and begins again. Every later sum mixes two iterations, with no error.
+
+**Found by** an independent attempt to break [the fix for `settle()` in the handler](signal-where-no-model-spans-the-world.md).
+
+**Cause.** Such a `settle()` marks the next step only if a model is on one of Braid's groups, which all of that group's ranks know alike. Without one it is taken for a script that wants the count.
+
+**Open.** Two ways were weighed, and neither was built. Marking the step wherever a rank has an optimizer would abort a right script with no fault, if only some of its ranks have one, as a learner beside actors does.
+And the mark's abort would not be enough, as the others may be an iteration ahead: the ranks would have to compare their optimizers' steps after every abort, which would end that same script at its first timeout.
+
+**Cost.** Wrong sums, for a script that does not call `settle()` in its `except` block, as the reference tells it to.
+
+**Test.** `test_a_late_settle_beside_a_model_in_the_site_repeats_no_call`, expected to fail.

@@ -492,3 +492,16 @@ def with_an_empty_buffer_at_one_rank(rank):
 def test_one_ranks_buffers_may_all_be_empty(sites):
     sites.launch(with_an_empty_buffer_at_one_rank, hosts=(0, 0))
     assert sites.result() == alone(2, ranks=6)
+
+
+def holding_the_optimizers_groups(rank):
+    trainer = Trainer()
+    groups, (group,) = trainer.optimizer.param_groups, trainer.optimizer.param_groups
+    trainer.join(3)
+    weights = trainer.train(4, lambda attempt: group.update(lr=0.01 * (attempt.iteration < 2)))
+    return weights, groups is trainer.optimizer.param_groups
+
+
+def test_a_group_of_the_optimizer_that_the_script_holds_still_sets_the_rate(sites):
+    sites.launch(holding_the_optimizers_groups)
+    assert sites.result() == (alone(2), True)

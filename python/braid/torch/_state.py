@@ -86,7 +86,7 @@ class State:
 
         dicts = _replaced(_Taken, put_in, mine["outline"])
         for key, stateful in self._parts.items():
-            stateful.load_state_dict(dicts[key])
+            _load_in_place(stateful, dicts[key])
             if type(stateful).state_dict is torch.optim.Optimizer.state_dict:
                 _undo_casts(stateful, dicts[key])
         loaded = set(self.digests())
@@ -160,6 +160,19 @@ def _replaced(kind: type, replacement: Callable[[Any], Any], state: Any) -> Any:
         return result
 
     return _compat.map_leaves((kind, dict), visit, state, is_leaf=lambda value: isinstance(value, dict))
+
+
+def _load_in_place(stateful: Any, saved: Any) -> None:
+    """PyTorch gives an optimizer new groups, though the script may hold the old. One that loads in its own way may have passed the new ones on."""
+    if getattr(type(stateful), "load_state_dict", None) is not torch.optim.Optimizer.load_state_dict:
+        stateful.load_state_dict(saved)
+        return
+    groups = stateful.param_groups
+    stateful.load_state_dict(saved)
+    for group, loaded in zip(groups, [dict(group) for group in stateful.param_groups]):
+        group.clear()
+        group.update(loaded)
+    stateful.param_groups = groups
 
 
 def _undo_casts(optimizer: Any, saved: Mapping[str, Any]) -> None:

@@ -1,0 +1,13 @@
+# A group of the optimizer that the script held no longer set the rate
+
+**Showed** with `group = optimizer.param_groups[0]` before the loop, and `group["lr"] = ...` in it. That works on Gloo. Under `Elastic` it had no effect, at every site alike, so nothing was raised.
+
+**Found by** an independent tester of the clients.
+
+**Cause.** Every site loads the state at the start, and PyTorch's `load_state_dict()` makes new groups.
+
+**Fix.** The loaded values are put into the old groups, and the old list is put back. An optimizer that overrides `load_state_dict()` is left alone, since it may have given the new groups to one that it wraps.
+
+**Cost.** None.
+
+**Test.** `test_a_group_of_the_optimizer_that_the_script_holds_still_sets_the_rate` in `python/tests/test_elastic_state.py`.

@@ -2,7 +2,13 @@
 
 package lab_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/braid-net/braid/internal/lab/known"
+	"github.com/braid-net/braid/internal/lab/scenario"
+	"github.com/braid-net/braid/internal/lab/testbed"
+)
 
 // Lanes that stay up, or keep coming up, and deliver next to nothing.
 
@@ -50,4 +56,19 @@ func TestATCPLaneComesUpAcrossALongRoundTrip(t *testing.T) {
 	l.awaitSteps(2)
 	l.do(t, "undo", delay)
 	l.finish("relay/a/0")
+}
+
+func TestTCPLanesCarryAStepOverAVerySlowLink(t *testing.T) {
+	known.Issue(t, "tcp-lanes-drown-a-slow-link", "still waiting until 1 more steps are done")
+	sc, queueMs := pair(), 1000.0
+	sc.Job.Bytes, sc.Job.Rings = 2000, 1
+	for i := range sc.Links {
+		sc.Links[i].Mbps, sc.Links[i].QueueMs = scenario.Trace{{Mbps: 0.08}}, &queueMs
+	}
+	flags := append(flagsFor(t, sc), "--relays", "4", "--hosts", "1", "--steps", "100000", "--page", "127.0.0.1:0", "--block-udp")
+	l := &loaded{t: t, running: start(t, "watch it at", flags...)}
+	if unshaped := l.describe(t).Unshaped; unshaped != "" {
+		testbed.Lacks(t, "nodes have no machines of their own: ", unshaped)
+	}
+	l.awaitSteps(1)
 }

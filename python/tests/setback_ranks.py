@@ -389,6 +389,46 @@ def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
 # Others.
 
 
+def make_a_group_while_an_agent_restarts():
+    """The test stops an agent once all ranks are ready."""
+    Path(STORE).with_name(f"ready-{RANK}").touch()
+    while not Path(STORE).with_name("stopping").exists():
+        time.sleep(0.05)
+    dist.new_group([0, WORLD - 1])
+
+
+def a_group_is_made_after_a_forward_pass():
+    training = Training()
+    training.model.module.register_forward_pre_hook(lambda module, inputs: count(1))
+    for _ in range(2):
+        training.iterate()
+    training.iterate(lambda tries: training.gradients(before_backward=lambda i: make_a_group_while_an_agent_restarts()))
+
+
+def a_group_is_made_inside_a_step():
+    with known_issue(()):
+        braid.torch.begin()
+        count(1)
+        make_a_group_while_an_agent_restarts()
+        braid.torch.commit()
+
+
+def compiled_autograd_is_refused():
+    """By its public switch, which also compiles a module inside compiled code."""
+    with torch._dynamo.config.patch(optimize_ddp="python_reducer", compiled_autograd=True):
+        value = torch.compile(DistributedDataParallel(nn.Linear(4, 1)), backend="eager")(torch.ones(4)).sum()
+        with pytest.raises(braid.BraidError, match="compiled autograd"):
+            torch.compile(lambda: value.backward(), backend="eager")()
+
+
+def a_parameter_of_four_bits_is_loaded():
+    torch.save(torch.ones(3), f"{STORE}-{RANK}.pt")
+    torch.load(f"{STORE}-{RANK}.pt")
+    model, packed = nn.Module(), torch.zeros(4, 4, dtype=torch.float4_e2m1fn_x2)
+    model.weight = nn.Parameter(packed.clone(), requires_grad=False)
+    model.load_state_dict({"weight": packed})
+
+
 def an_older_checkpoint_is_found_however_it_is_read():
     def whole_module(older):
         torch.save(older, path)

@@ -118,6 +118,30 @@ func TestAWillEndsADoubtUnlessItIsDamaged(t *testing.T) {
 	}
 }
 
+// The message that asks whether it has heard may come before the reason, whose only keeper would then leave.
+func TestAHostThatHasReadAWillIsOwedTheReasonUntilItHasThat(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 50 * time.Millisecond {
+		o := newOverlay(t, 2)
+		jobs, steps := o.beginJob(collective.JobConfig{Patience: time.Hour})
+		o.wait(time.Second)
+		o.cut = mesh.SetOf(1)
+		steps[0].Abort(o.now, "a pause")
+		o.wait(3 * time.Second)
+		jobs[0].Leave(o.now)
+		o.sites[1].Access.Table[0].Wills = []mesh.Will{jobs[0].Ledger().(*commit.Member).Will()}
+		o.wait(delay)
+		o.cut = 0
+		jobs[0].NoteDebts(o.now)
+		jobs[0].Close()
+		o.until(30*time.Second, "paying", func() bool { return !jobs[0].Owes() })
+		o.cut = mesh.SetOf(1)
+		o.wait(10 * time.Second)
+		if outcome, _ := steps[1].Outcome(); outcome.Fault.Detail != "a pause" {
+			t.Fatalf("after %v the outcome is %+v", delay, outcome)
+		}
+	}
+}
+
 func TestAWillEndsADoubtInAnElasticJob(t *testing.T) {
 	o := newOverlay(t, 3)
 	step, wills := o.bequeath(collective.JobConfig{MinSites: 2, Patience: time.Hour})
@@ -269,6 +293,38 @@ func TestAWillIsReadAtOnce(t *testing.T) {
 		o.wait(time.Second)
 		if outcome, _ := step.Outcome(); !outcome.Committed {
 			t.Errorf("min sites %d: after a second the outcome is %+v", minSites, outcome)
+		}
+	}
+}
+
+func TestAJobIsNotCalledLostWhileRelaysShowWillsInTurn(t *testing.T) {
+	for _, minSites := range []int{0, 2} {
+		for _, hasOwn := range []bool{true, false} {
+			o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", MinSites: minSites, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
+			cfg.Patience = 2 * time.Second
+			step, wills := o.bequeath(collective.JobConfig{MinSites: minSites, Patience: cfg.Patience})
+			job := o.sites[2].Collectives.Jobs()[0]
+			for i := range mesh.Site(2) {
+				o.sites[i] = o.start(i, 3, 2)
+				o.sites[i].Collectives.Join(o.now, cfg)
+			}
+			o.cut = 0
+			for turn := range 40 {
+				shown := make([]mesh.Will, mesh.MaxWills)
+				for i := range shown {
+					shown[i].Seal = uint64(turn%32*mesh.MaxWills + i)
+				}
+				if hasOwn && turn == 31 {
+					copy(shown, wills)
+				}
+				for _, site := range o.sites {
+					site.Access.Table[0].Wills = shown
+				}
+				o.wait(2 * time.Second)
+			}
+			if outcome, _ := step.Outcome(); outcome.Committed != hasOwn || (!hasOwn && job.Ledger().Err() == nil) {
+				t.Errorf("min sites %d, with a will %v: the outcome is %+v, and the job has had %v", minSites, hasOwn, outcome, job.Ledger().Err())
+			}
 		}
 	}
 }

@@ -8,6 +8,7 @@ from __future__ import annotations
 import functools
 import inspect
 import sys
+import threading
 import warnings
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from datetime import timedelta
@@ -55,6 +56,11 @@ def in_backward() -> bool:
     return backward_pass() != NO_PASS
 
 
+def in_compiled_backward() -> bool:
+    """Whether compiled autograd is running this thread's pass, and so will drop the callbacks of after_backward()."""
+    return in_backward() and getattr(sys.modules.get("torch._dynamo.compiled_autograd"), "in_compiled_autograd_region", False)
+
+
 def in_autograd_node() -> bool:
     """False in a pass's last callbacks."""
     return torch._C._current_autograd_node() is not None
@@ -78,6 +84,11 @@ def after_node(callback: Callable[[], None]) -> None:
 def version_of(tensor: Any) -> int:
     """A number that grows whenever the tensor, or this rank's shard of it, is changed in place."""
     return tensor._version + (tensor._local_tensor._version if hasattr(tensor, "to_local") else 0)
+
+
+def has_made_optimizer(kind: type = torch.optim.Optimizer) -> bool:
+    """Whether this process has. The first of each class marks its step()."""
+    return getattr(kind.step, "hooked", False) or any(map(has_made_optimizer, kind.__subclasses__()))
 
 
 def check_on_wait(future: torch.futures.Future[Any], check: Callable[[], Any]) -> None:
@@ -111,12 +122,31 @@ def after_each_file(read: Callable[[list[Any]], None]) -> None:
         def loads(*args: Any, **kwargs: Any) -> Any:
             content = load(*args, **kwargs)
             with suppress(Exception):  # as when it contains itself
-                read(tree_leaves(content))
+                read([part for leaf in tree_leaves(content) for part in (leaf.parameters() if isinstance(leaf, torch.nn.Module) else [leaf])])
             return content
 
         return loads
 
     torch.serialization._load, torch.serialization._legacy_load = map(followed, (torch.serialization._load, torch.serialization._legacy_load))
+
+
+def after_each_mapping(mapped: Callable[[torch.UntypedStorage], None]) -> None:
+    """Call it with each file that is mapped as a storage, which is how safetensors opens one."""
+    from_file = torch.UntypedStorage.from_file
+
+    @functools.wraps(from_file)
+    def mapping(*args: Any, **kwargs: Any) -> Any:
+        storage = from_file(*args, **kwargs)
+        with suppress(Exception):  # it may hold anything
+            mapped(storage)
+        return storage
+
+    torch.UntypedStorage.from_file = staticmethod(mapping)
+
+
+def is_saving_thread(thread: threading.Thread) -> bool:
+    """Whether it is one that dcp.async_save() has started."""
+    return thread.name.startswith("AsyncCheckpointExecutor")
 
 
 def around_state_dicts(
@@ -159,16 +189,16 @@ def around_state_dicts(
 # torch.compile.
 
 
-def untraced(cls: type[T]) -> type[T]:
-    """Keep torch.compile out of a class's methods, and of all that they call, even when C++ calls them.
+def untraced(target: T) -> T:
+    """Keep torch.compile out of a function, or a class's methods, and of all that they call, even when C++ calls them.
 
     torch.compiler.disable would do, but takes seconds to import in a script that compiles nothing.
     """
     frames = torch._C._dynamo.eval_frame
     skip = frames._FrameExecStrategy(frames._FrameAction.SKIP, frames._FrameAction.SKIP)
-    for method in filter(inspect.isfunction, vars(cls).values()):
-        frames.set_code_exec_strategy(method.__code__, skip)
-    return cls
+    for function in filter(inspect.isfunction, [target, *vars(target).values()]):
+        frames.set_code_exec_strategy(function.__code__, skip)
+    return target
 
 
 untraced_hook = torch._disable_dynamo  # for a function that compiled Python calls
@@ -206,6 +236,20 @@ def native_groups() -> dict[dist.ProcessGroup, list[int]]:
 def collectives_made(group: dist.ProcessGroup, device: torch.device) -> int:
     """How many this rank has started on a group of PyTorch's own."""
     return group._get_backend(device)._get_sequence_number_for_group()
+
+
+@functools.cache
+def before_each_group(prepare: Callable[[], None]) -> None:
+    """Call it wherever every rank of the world calls new_group(), whether or not it is a member."""
+    make = dist.distributed_c10d._new_group_with_tag
+
+    @functools.wraps(make)
+    def making(*args: Any, **kwargs: Any) -> Any:
+        if not inspect.signature(make).bind(*args, **kwargs).arguments.get("use_local_synchronization"):
+            prepare()
+        return make(*args, **kwargs)
+
+    dist.distributed_c10d._new_group_with_tag = making
 
 
 def _alias(name: str) -> Callable[..., Any]:
@@ -284,8 +328,8 @@ def comm_hook_states(ddp: DistributedDataParallel) -> list[Any]:
     return [state for _, state in ddp._comm_hooks]
 
 
-def may_reorder_buckets(ddp: DistributedDataParallel) -> bool:
-    return not ddp._has_rebuilt_buckets and (ddp.static_graph or not ddp.find_unused_parameters)
+def reorders_buckets(ddp: DistributedDataParallel) -> bool:
+    return ddp.static_graph or not ddp.find_unused_parameters
 
 
 def forget_forward_passes(ddp: DistributedDataParallel) -> None:
@@ -294,10 +338,34 @@ def forget_forward_passes(ddp: DistributedDataParallel) -> None:
     ddp._has_rebuilt_buckets = False
 
 
+def forget_static_graph(ddp: DistributedDataParallel) -> None:
+    """Make the reducer anew, as unpickling does, if it has begun its first pass. That one alone finds which parameters no rank uses."""
+    if not ddp._static_graph_delay_allreduce_enqueued:
+        return
+    ddp.reducer._remove_autograd_hooks()
+    parameters, are_sparse = ddp._build_params_for_reducer()
+    ddp._ddp_init_helper(parameters, are_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)
+    ddp.reducer._set_static_graph()
+    ddp.logger._set_static_graph()
+    if ddp.mixed_precision is not None:
+        ddp.reducer._set_mixed_precision_param_dtype(ddp.mixed_precision.param_dtype)
+    if getattr(ddp, "_require_manual_backward_finalization", False):
+        ddp.reducer._set_manual_finalization_required(True)
+    for hook, state in ddp._comm_hooks:
+        dist._register_comm_hook(ddp.reducer, state, hook)
+    ddp._static_graph_delay_allreduce_enqueued = False
+
+
 def reorder_buckets(ddp: DistributedDataParallel) -> None:
     """If that is due, as a forward pass with gradients would first."""
     with torch.inference_mode(False), torch.enable_grad():
         ddp._has_rebuilt_buckets |= ddp.reducer._rebuild_buckets()
+
+
+def around_reorderings(reorder: Callable[[Callable[[Any], bool], Any], bool]) -> None:
+    """Have ``reorder`` call what reorders a reducer's buckets, if that is due. It is given that, and the reducer."""
+    rebuild = dist.Reducer._rebuild_buckets
+    dist.Reducer._rebuild_buckets = lambda reducer: reorder(rebuild, reducer)
 
 
 def is_joining(ddp: DistributedDataParallel) -> bool:

@@ -33,10 +33,10 @@ from .._undo import Undo
 from ..errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, JobLostError
 from ..job import Job
 from ..step import Handle, Step
-from ._collectives import Collective, Transfer
+from ._collectives import Collective, Transfer, flatten
 from ._outcomes import Outcomes
 from ._site import Site
-from ._staging import Arrival, Ready, Streams, copy_in, shaped_like
+from ._staging import Arrival, Ready, Streams, copy_in, raw, shaped_like
 
 # What a rank tells its neighbours, besides a signature's checksum, which is never negative.
 _END, _FAILED, _COUNT, _SETTLED = -1, -2, -3, -4
@@ -45,7 +45,6 @@ STOP_TIMEOUT = 1.0  # once the job is closed, only a neighbour that hangs can ho
 
 _MOST_SHARING, _SMALL_CALL = 256, 1 << 20  # calls in a shared step, and bytes in each: they bound its memory
 _SETTLED_BYTES = 37  # reduced with "xor", as no script's own call is likely to be
-_SETTLED_ALONE = "settle() was called amid an iteration, outside any except block, and perhaps not by every rank"
 _LINGER = 0.01  # seconds in which a caller that is not waiting may queue more; a dozen calls take 3 ms
 
 
@@ -67,9 +66,11 @@ class Attempt:
     skipped: bool = False
     failing: bool = False  # it cannot commit; the caller should end it
     discordant: bool = False  # the site's own ranks made different calls
-    shows_settle: bool = False  # one of its operations does
+    shows_settle: str = ""  # one of its operations does
+    called_at: int = -1  # updates(), as of its last call
     ended: bool = False  # the outcome is known, or is in doubt
     error: Exception | None = None
+    abort: AbortedError | None = None  # as every rank was told of it, whatever its own error
     sending: bool = True  # the site's senders are still in line
     receiving: bool = True  # and its receivers
     writers: list[Operation] = field(default_factory=list)  # those that may have yet to write
@@ -85,7 +86,7 @@ class Operation:
     collective: Collective
     ready: Ready | None  # if it has tensors on a GPU
     delivered: bool = False  # the outputs hold its provisional result
-    shows_settle: bool = False  # see _script.py
+    shows_settle: str = ""  # what it means if the others do not: see _script.py
 
 
 @dataclass(frozen=True)
@@ -108,6 +109,10 @@ def _extent(tensor: torch.Tensor) -> range:
     last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride()))
     length = (last + 1) * tensor.element_size() if tensor.numel() else 0
     return range(tensor.data_ptr(), tensor.data_ptr() + length)
+
+
+def _have_same_bits(a: torch.Tensor, b: torch.Tensor) -> bool:
+    return torch.equal(raw(flatten([a])), raw(flatten([b])))
 
 
 def _is_small(attempt: Attempt) -> bool:
@@ -266,7 +271,7 @@ class Pipeline:
             attempt.blanks.append((collective.outputs, collective.blank))
         self._wait_for_inputs(operation)
         if operation.shows_settle:
-            self._show_settle(attempt)
+            self._show_settle(attempt, operation.shows_settle)
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
         launched, outputs = [], None
@@ -284,11 +289,11 @@ class Pipeline:
             attempt.writers.append(operation)
             self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs)
 
-    def _show_settle(self, attempt: Attempt) -> None:
-        attempt.shows_settle = True
+    def _show_settle(self, attempt: Attempt, meaning: str) -> None:
+        attempt.shows_settle = meaning
         if attempt.step is not None and self._outcomes.spares_a_difference():
             attempt.failing = True
-            self._request_abort(attempt, _SETTLED_ALONE)
+            self._request_abort(attempt, meaning)
         if self._agree(attempt, _SETTLED):
             transfer = Transfer("all_reduce", torch.zeros(_SETTLED_BYTES, dtype=torch.uint8, device="cpu"), _SETTLED_BYTES, reduction("uint8", "xor"))
             with _unless_failed(attempt.step):
@@ -296,6 +301,8 @@ class Pipeline:
                     self._launch(attempt.step, group, transfer)
 
     def _claim(self, collective: Collective, output: torch.Tensor) -> torch.Tensor:
+        if collective.keeps and output.is_cpu:
+            return self._undo.claim(output, _have_same_bits)
         return self._undo.claim(output) if collective.blank is None else output
 
     def _launch(self, step: Step, group: int | None, transfer: Transfer) -> Launched:
@@ -377,10 +384,12 @@ class Pipeline:
                     raise BraidError("a step committed though this rank did not finish it")
             except JobLostError as lost:
                 attempt.error, self._broken = attempt.error or lost, lost
+            except AbortedError as abort:
+                attempt.error, attempt.abort = attempt.error or abort, abort
             except Exception as error:
                 attempt.error = attempt.error or error
         if attempt.shows_settle and isinstance(attempt.error, (AbortedError, JobLostError)):
-            attempt.error.args = (f"{attempt.error}; {_SETTLED_ALONE}",)
+            attempt.error.args = (f"{attempt.error}; {attempt.shows_settle}",)
         self._finish(attempt)
 
     def _resolve(self, attempt: Attempt, timeout: float | None) -> None:

@@ -37,21 +37,32 @@ _PART_OF_THE_WORLD = (
     "and this one may have talked to them since its optimizer last stepped"
 )
 
+_COMPILED_AUTOGRAD = "compiled autograd does not tell when a backward pass ends, so its step could never commit: turn that off, and compile only the model"
+_SETTLED_ALONE = "settle() was called amid an iteration, outside any except block, and perhaps not by every rank"
+_LAGS = "a signal has sent this rank back to an iteration that others may have finished"
 _GO_BACK = "interrupted, so every group begins its iteration again, as for signal number "
 
 _syncs: weakref.WeakSet[Sync] = weakref.WeakSet()  # one backward pass may make steps in several
 _last_message = [-1]  # updates(), when this process last sent or received one
 
 
-def _times_back(error: Exception | None) -> int:
+def _times_back(abort: AbortedError) -> int:
     """The number in an abort that sends every group back, or 0. Only its reason reaches the other sites."""
-    found = isinstance(error, AbortedError) and re.search(rf"{_GO_BACK}(\d+)", str(error))
+    found = re.search(rf"{_GO_BACK}(\d+)", str(abort))
     return int(found[1]) if found else 0
 
 
 def note_message() -> None:
     Script.of(caller()).check_retry(None)
     _last_message[0] = updates()
+
+
+def end_forward_steps() -> None:
+    """As a lone call would, before the caller waits for an agent. One that is being restarted stays for an open step, and takes no new job."""
+    for sync in list(_syncs):
+        if sync._of_forward and sync._user is caller() and not in_backward():
+            sync._callbacks().wait()
+            sync._end_open()
 
 
 class Setback(NamedTuple):
@@ -140,8 +151,13 @@ class Sync:
         self._turns: deque[bool | None] = deque()  # for each call that is queued behind callbacks, whether it begins a step or ends one
         self._has_model = False
         self._is_apart = False  # see take_apart()
+        self._kept: list[Work] | None = None  # see take_once()
+        self._replayed: list[Work] = []
         self._user: threading.Thread | None = None  # that made its last call
         self._last_used = -1  # updates(), as of its last call
+        self._committed_at = -1  # and of the last that has committed, of those before _unreported
+        self._must_compare = False  # whether an optimizer has stepped since that, in its next call: see _script.py
+        self._compared_in: Attempt | None = None
         _futures.follow_collections()
         _syncs.add(self)
         self.script.syncs.add(self)
@@ -166,12 +182,20 @@ class Sync:
         """
         if not collectives:
             raise ValueError("a call needs at least one tensor")
+        if self.follows_backward and _compat.in_compiled_backward():
+            raise BraidError(_COMPILED_AUTOGRAD)
         if outputs is None:
             outputs = [output for collective in collectives for output in collective.outputs]
+        if self._replayed:
+            earlier = self._replayed.pop(0)
+            for output, result in zip(outputs, earlier.outputs, strict=True):
+                output.copy_(result)
+            return earlier
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
-        self._last_used, shows_settle = updates(), self.script.note_call(self, repeats=not self._is_apart)
+        now = self._last_used = updates()
+        shows_settle = self.script.note_call(self, repeats=not self._is_apart)
         self._user = self._calling_thread()
-        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle), outputs)
+        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle, now), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
         """Have the backward pass wait for the work as it ends. Outside one, wait now."""
@@ -231,6 +255,15 @@ class Sync:
         finally:
             self._is_apart = False
         self.commit()
+
+    def take_once(self, works: list[Work], calls: Callable[[], None]) -> None:
+        """Make the calls, and add their Works to the list. If it has them already, the calls only get those results again."""
+        self._callbacks().wait()
+        try:
+            self._kept, self._replayed = works, list(works)
+            calls()
+        finally:
+            self._kept, self._replayed = None, []
 
     @contextmanager
     def waiting_futures(self) -> Iterator[None]:
@@ -303,15 +336,19 @@ class Sync:
         In an elastic job it may raise InDoubtError: call it again.
         """
         self._callbacks().wait()
-        self._in_forward = None
+        self._in_forward, self._kept, self._replayed = None, None, []
         self._send_groups_back()
-        if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
-            self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
         by_exception = not isinstance(sys.exc_info()[1], (type(None), BraidError))
-        if not self.job.elastic and self._is_interrupted(by_exception):
-            is_first = not self.is_partial and not self._has_news_of_failure()
-            self.begin()  # and abort it, or this site alone would go back
-            if is_first:
+        beside = self._others_of_all_ranks() if by_exception and not (self.job.elastic or self.job.rejoin) else []
+        for sync in (self, *beside):
+            sync._forget_committed_pass()
+        is_interrupted = not self.job.elastic and self._is_interrupted(by_exception)
+        if interrupted := [sync for sync in beside if sync._has_interrupted_model(by_exception)]:
+            interrupted[0]._go_back_first()
+        elif is_interrupted:
+            if self._has_model if self.is_partial else self._has_news_of_failure():
+                self.begin()  # and abort it, or this site alone would go back
+            else:
                 self._go_back_first()
         self._end_open(abort="interrupted")
         is_news = self._last is not None and self._last.round == self._round
@@ -353,9 +390,20 @@ class Sync:
             self.close()  # leaving would abort the step, and other ranks may still need its results
         self._stop_threads()  # one left inside PyTorch would crash the exit
 
+    def _others_of_all_ranks(self) -> list[Sync]:
+        """Those that this thread uses, and whose models a signal sends back whichever group settle() is called on."""
+        others = [sync for sync in list(self.script.syncs) if sync is not self and not (sync.is_partial or sync.job.rejoin or sync.job.elastic)]
+        return [sync for sync in others if sync._has_model and sync._user is self._calling_thread() and sync._can_go_on()]
+
+    def _forget_committed_pass(self) -> None:
+        if self._passes and self._open is None and self._last is not None and self.has_committed(self._last):
+            self._passes.clear()  # it was only waiting for that, so an abort now spoils nothing
+
+    def _has_interrupted_model(self, by_exception: bool) -> bool:
+        return any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
+
     def _is_interrupted(self, by_exception: bool) -> bool:
-        in_a_model = any([recoverer.is_interrupted(by_exception) for recoverer in list(self.recoverers)])  # ask them all
-        return in_a_model or (by_exception and (self._has_model or not self.is_partial) and self.script.is_between_calls(self))
+        return self._has_interrupted_model(by_exception) or (by_exception and self.script.is_between_calls(self))
 
     def _has_news_of_failure(self) -> bool:
         last = self._last
@@ -365,10 +413,16 @@ class Sync:
         @uninterrupted
         def abort_own() -> None:
             self.script.go_back(self.script.times_back + 1, self)
-            self._end_open(abort=f"{_GO_BACK}{self.script.times_back}")
+            self._abort_to_go_back()
 
         abort_own()
         self._send_groups_back()
+
+    def _abort_to_go_back(self) -> None:
+        self._in_forward = None
+        self._begin()
+        self._end_open(abort=f"{_GO_BACK}{self.script.times_back}")
+        self.script.to_hear.append(self)
 
     def _send_groups_back(self) -> None:
         """Abort the next step of this thread's groups, if the script has that to do. A signal may have cut an earlier call short.
@@ -381,10 +435,7 @@ class Sync:
         def abort_all() -> None:
             due, script.to_abort = script.to_abort, []
             for sync in [sync for sync in due if sync._user in users and not sync.job.rejoin and sync._can_go_on()]:
-                sync._in_forward = None
-                sync._begin()
-                sync._end_open(abort=f"{_GO_BACK}{script.times_back}")
-                script.to_hear.append(sync)
+                sync._abort_to_go_back()
 
         if script.to_abort:
             abort_all()
@@ -453,7 +504,7 @@ class Sync:
 
     @uninterrupted
     def _start(
-        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool
+        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool, now: int
     ) -> Work:
         joins = watched or self._in_forward is not None
         if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
@@ -463,7 +514,10 @@ class Sync:
         alone = self._open is None and not joins
         attempt = self._new_attempt() if alone else self._open or self._open_attempt()
         operations = [Operation(attempt, collective, ready) for collective in collectives]
-        operations[0].shows_settle = shows_settle
+        attempt.called_at, operations[0].shows_settle = now, _SETTLED_ALONE if shows_settle else ""
+        if self._must_compare:
+            self._must_compare, self._compared_in = False, attempt
+            operations[0].shows_settle = _LAGS if now == self._committed_at else ""
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)
@@ -471,13 +525,16 @@ class Sync:
             self._of_forward = self._forward_has_calls = not (watched or self._explicit)
             for operation in operations:
                 self._pipeline.start(operation)
-        return Work(self, operations[-1], outputs, alone)
+        work = Work(self, operations[-1], outputs, alone)
+        if self._kept is not None:
+            self._kept.append(work)
+        return work
 
     def _new_attempt(self) -> Attempt:
         if self._doubted is not None:
             raise self._doubted.error or BraidError("resolve() was interrupted: call settle()")
         while self._unreported and self._unreported[0].ended and self._unreported[0].error is None:
-            self._unreported.popleft()
+            self._committed_at = max(self._committed_at, self._unreported.popleft().called_at)
         self._last = Attempt(self._round)
         self._unreported.append(self._last)
         return self._last
@@ -569,12 +626,16 @@ class Sync:
 
     @uninterrupted
     def _next_round(self) -> None:
-        first = next(attempt for attempt in self._unreported if attempt.error is not None)
+        while self._unreported[0].error is None:
+            self._committed_at = max(self._committed_at, self._unreported.popleft().called_at)
+        first = self._unreported[0]
         if isinstance(first.error, InDoubtError):
             self._doubted = first
         else:
             self._failures += 1
-        self.script.go_back(_times_back(first.error), self)
+        nth = first.abort and _times_back(first.abort)
+        self._must_compare |= first is self._compared_in or (bool(nth) and self.script.is_unwatched(self))
+        self.script.go_back(nth, self)
         self._unreported.clear()
         self._round += 1
 

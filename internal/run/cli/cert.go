@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -128,7 +129,20 @@ func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Iden
 		}
 	}
 	fmt.Fprintf(out, "Renewed %d of %d. Copy each one's cert.pem to its machine; no restart is needed.\n", len(nodes)-len(failures), len(nodes))
+	if c.all {
+		failures = append(failures, checkAllOnRecord(store))
+	}
 	return errors.Join(failures...)
+}
+
+// checkAllOnRecord names the cluster's nodes whose certificates would lapse unseen, as after a restore.
+func checkAllOnRecord(store *config.Store) error {
+	recorded, err := store.Nodes()
+	lacking := slices.DeleteFunc(store.Cluster().Nodes(), func(id pki.Identity) bool { return slices.Contains(recorded, id) })
+	if err == nil && len(lacking) > 0 {
+		return fmt.Errorf("the cluster file lists %v, of which this directory has no certificate; copy their folders here, or run braid cert issue", lacking)
+	}
+	return err
 }
 
 func (c *certCommand) revoke(out io.Writer, store *config.Store, nodes []pki.Identity) error {
@@ -164,10 +178,13 @@ func (c *certCommand) show(out io.Writer, store *config.Store, nodes []pki.Ident
 	if err := c.print(out, rows); err != nil {
 		return err
 	}
-	if due > 0 {
-		return fmt.Errorf("%d of %d certificates need braid cert renew", due, len(rows))
+	if len(nodes) == 0 {
+		err = checkAllOnRecord(store)
 	}
-	return nil
+	if due > 0 {
+		return errors.Join(fmt.Errorf("%d of %d certificates need braid cert renew", due, len(rows)), err)
+	}
+	return err
 }
 
 func (c *certCommand) print(out io.Writer, rows []certificateRow) error {

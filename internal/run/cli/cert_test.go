@@ -3,8 +3,11 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -113,5 +116,29 @@ func TestRevocationsAtOnceAreAllKept(t *testing.T) {
 	}
 	if revoked := store.Keyless(); len(revoked) != len(hosts) {
 		t.Errorf("only %v are revoked", revoked)
+	}
+}
+
+func TestAListedNodeWhoseCertificateTheDirectoryLacksIsNamed(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	dir := t.TempDir()
+	run := func(line string) error {
+		root := newRootCommand()
+		root.SetArgs(append(strings.Fields(line), dir))
+		root.SetOut(io.Discard)
+		return root.ExecuteContext(t.Context())
+	}
+	err := run("init ../../../examples/cluster.yaml --out")
+	records, _ := filepath.Glob(filepath.Join(dir, "ca", "issued", "host-tokyo-1*"))
+	for _, path := range append(records, filepath.Join(dir, "host-tokyo-1")) { // as if it were added after the backup
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, line := range []string{"cert renew --all --dir", "cert show --dir"} {
+		if err := run(line); err == nil || !strings.Contains(err.Error(), "[host-tokyo-1]") {
+			t.Errorf("braid %s: got error %v", line, err)
+		}
 	}
 }

@@ -6,8 +6,10 @@
 
 **Cause.** A node's connections were kept by a relay's whole entry, so any change to that ended them.
 
-**Fix.** They are kept by the relay's id, and each attempt to connect takes the newest address.
+**Fix.** They are kept by the relay's id, and each attempt to connect takes the newest address. A connection is left once the relay answers at that.
+
+The first form kept it for as long as it lasted. An independent attempt to break the fix started the new relays beside the old, and the far sites went over to those while the hosts did not.
 
 **Cost.** A connection that breaks before the relay has been restarted is not made again until then.
 
-**Test.** `TestAHostKeepsToARelayUntilThatIsRestartedAtItsNewAddress` in `internal/run/node`.
+**Test.** `TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress` in `internal/run/node`.

@@ -15,20 +15,19 @@ import (
 	"github.com/braid-net/braid/internal/sys/lan"
 )
 
-func TestAHostKeepsToARelayUntilThatIsRestartedAtItsNewAddress(t *testing.T) {
+func TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress(t *testing.T) {
 	e, quiet := newEstate(t), slog.New(slog.DiscardHandler)
 	e.machines = e.store // so that what is published arrives
-	run := func() (stop func()) {
+	run := func() {
 		e.ports["relay-b-0"]()
 		relay := e.load("relay-b-0")
 		relay.Listen = relay.Cluster.Sites[1].Relays[0].LAN
 		r, err := NewRelay(relay, quiet)
 		e.must(err)
-		stop = drive.Go(context.Background(), r.Run)
-		t.Cleanup(stop)
-		return stop
+		t.Cleanup(drive.Go(context.Background(), r.Run))
 	}
-	stop, host := run(), e.load("host-b-0")
+	run()
+	host := e.load("host-b-0")
 	var changes, revision atomic.Uint32
 	t.Cleanup(drive.Go(context.Background(), func(ctx context.Context) {
 		lan.Run(ctx, host, contact.NewBook(host, quiet), quiet, lan.Handler{
@@ -51,8 +50,6 @@ func TestAHostKeepsToARelayUntilThatIsRestartedAtItsNewAddress(t *testing.T) {
 	if !attached() {
 		t.Fatal("the host has left a relay that works, for an address where none listens")
 	}
-	stop()
-	e.until("the host noticed", func() bool { return !attached() })
-	run()
-	e.until("the host followed", attached)
+	run() // beside the old one, which other sites' relays will now pass over
+	e.until("the host followed", func() bool { return changes.Load() > 1 && attached() })
 }

@@ -95,17 +95,13 @@ func (d *dialer) keepWhileWanted(ctx context.Context, id uint8) {
 	}
 }
 
-// keep takes up a relay's new address only once its connection has ended, since a relay moves only when it is restarted.
 func (d *dialer) keep(ctx context.Context, relay pki.Identity) {
 	call := secure.Call{From: d.node, To: relay, Purpose: secure.Attach, Dialer: d.handler.Dialer}
 	if d.handler.Watch {
 		call.Purpose = secure.Watch
 	}
 	for wait := firstRetry; ctx.Err() == nil; wait = min(2*wait, lastRetry) {
-		listed, ok := d.node.Latest().Site(d.node.SiteID()).Relay(relay.ID)
-		if ok {
-			call.Addr = listed.LAN
-		}
+		call = d.readdress(call)
 		conn, err := call.Dial(ctx)
 		if ctx.Err() == nil {
 			d.book.Note(time.Now(), relay, err)
@@ -118,10 +114,31 @@ func (d *dialer) keep(ctx context.Context, relay pki.Identity) {
 	}
 }
 
+// readdress gives a call the address that its relay has in the newest cluster file.
+func (d *dialer) readdress(call secure.Call) secure.Call {
+	if listed, ok := d.node.Latest().Site(d.node.SiteID()).Relay(call.To.ID); ok {
+		call.Addr = listed.LAN
+	}
+	return call
+}
+
+// awaitMove returns once the relay answers at a new address, or ctx ends. Its file may have changed long before it is started there.
+func (d *dialer) awaitMove(ctx context.Context, call secure.Call) {
+	for answered := false; !answered && drive.Sleep(ctx, lastRetry) == nil; {
+		if moved := d.readdress(call); moved.Addr != call.Addr {
+			answered, _ = moved.CompareRevocations(ctx)
+		}
+	}
+}
+
 func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer conn.CloseWith(ctx)()
+	defer drive.Go(ctx, func(ctx context.Context) {
+		d.awaitMove(ctx, call)
+		cancel()
+	})()
 	if conn.Narrowed > 0 {
 		defer drive.Go(ctx, func(ctx context.Context) {
 			d.recheck(ctx, call)

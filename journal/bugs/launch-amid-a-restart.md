@@ -7,10 +7,14 @@
 **Cause.** Only connections that were open already were [handed over](upgrade-ends-the-run.md), and of the sites' meeting [only its join](restart-ends-a-waiting-launch.md).
 
 **Fix.** An agent that is told to stop leaves a file beside its socket, and a launch that finds that waits for the next. Later connections are made again once the rank's mailbox has moved.
-The meeting's job outlasts its agents, as the world's does.
+A meeting that is cut short is begun again.
 
 **Tried.** The first form left the socket itself. But so does an agent that is killed, and a launch would have waited for one that nobody restarts.
+It also had the meeting's job outlast its agents, as the world's does, which passed every stage. An independent attempt to break that launched a site again during the pause.
+Its rank had no ticket and took no roll call, so every site hung until its timeout. That was worse, and was undone.
+
+**Open.** From the meeting's commit until all have joined the world, about a second, [the meeting's job watches for deaths](death-after-the-meeting.md), and takes an agent's restart for one. The sites raise `JobLostError`, and must be launched again.
 
 **Cost.** A launch beside a daemon that was stopped for good waits for its timeout, with a warning. `braid.join` and `Elastic` still raise if they find no agent at first.
 
-**Test.** `python/tests/test_upgrade_launch.py`.
+**Test.** `python/tests/test_upgrade_launch.py`, where `test_a_restart_only_delays_the_joining_of_the_world` is expected to fail.

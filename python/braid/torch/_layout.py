@@ -114,8 +114,7 @@ class Run:
         deadline, own = time.monotonic() + timeout, np.frombuffer(json.dumps(message).encode(), np.uint8)
         hosts = {site: [host] for site, host in self.first_hosts.items()}
         with ExitStack() as stack:
-            job = stack.enter_context(self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout, rejoin=False))  # to outlast an agent
-            last = None
+            job = stack.enter_context(self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout))
             while True:
                 try:
                     with job.step() as step:
@@ -123,10 +122,9 @@ class Run:
                         rows = step.all_gather(np.resize(own, sizes.max())).wait()
                     stack.pop_all()
                     return [json.loads(row[:size].tobytes()) for row, size in zip(rows, sizes)], job
-                except AbortedError as abort:  # a site was launched again meanwhile
-                    if time.monotonic() > deadline or abort.step == last:  # a job that is over repeats its last
+                except AbortedError:  # a site was launched again meanwhile
+                    if time.monotonic() > deadline:
                         raise
-                    last = abort.step
 
 
 class Card(NamedTuple):

@@ -218,7 +218,7 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 			return true
 		}
 		elastic.CatchUp(now, groups)
-		fetched, j.doubt = elastic.TakeStates(), nil
+		fetched, j.doubt, j.untold = elastic.TakeStates(), nil, untoldStep{}
 		return fetched != nil
 	})
 	err = cmp.Or(err, refusal)
@@ -233,17 +233,23 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 }
 
 // StateWanted reports whether a site that is catching up waits for [Group.ShareState].
-// Ask after every step, committed or aborted, once its results have been applied.
+// Ask after every step, committed or aborted, once its results have been applied. It is false
+// while a sealed step has committed and [Step.Commit] has yet to say so.
 func (g *Group) StateWanted() bool {
 	j := g.job
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()
 	elastic := j.core.Elastic()
-	if elastic == nil || !elastic.StateWanted(g.number) {
+	if elastic == nil || !elastic.StateWanted(g.number) || j.committedUnheardLocked() {
 		return false
 	}
 	j.wanted[g.number] = elastic.Applied()
 	return true
+}
+
+// committedUnheardLocked reports whether Commits counts a step whose results the caller cannot have applied.
+func (j *Job) committedUnheardLocked() bool {
+	return j.untold.exists && j.untold.applied != j.core.Elastic().Applied()
 }
 
 // Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching
@@ -258,14 +264,18 @@ func (j *Job) Returning() bool {
 // steps: say, its shard of the model and of the optimizer. It should be the same at every
 // site. The job keeps state, which must not be modified again. The call waits for no other site.
 //
-// If a step has committed since [Group.StateWanted] last said so, it cannot know which state this is. It then drops it, and
+// If a step has committed since [Group.StateWanted] last said so, or one has that [Step.Commit] has yet to tell of, it cannot know which state this is. It then drops it, and
 // returns an error. For a state that is written while steps go on, call [Group.ShareStateAfter].
 func (g *Group) ShareState(state []byte) error {
 	j := g.job
 	present := j.Commits()
 	j.endpoint.driver.Lock()
 	wanted, asked := j.wanted[g.number]
+	unheard := j.committedUnheardLocked()
 	j.endpoint.driver.Unlock()
+	if unheard {
+		return fmt.Errorf("share the state of group %d: a step has committed whose results it cannot include; call Commit first, or ShareStateAfter", g.number)
+	}
 	if asked && wanted != present {
 		return fmt.Errorf("share the state of group %d: it was wanted after %d commits, and there are now %d; ask again, or call ShareStateAfter", g.number, wanted, present)
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -738,4 +740,18 @@ func TestOneOfTwoNeverGoesOnAfterAFoundingAtItsOwnSiteAlone(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFixedJobsHostOutlivesALateMarkOfAPredecessorWhoseClockWasAhead(t *testing.T) {
+	known.Issue(t, "late-mark-stops-a-successor", "another process has taken")
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		late := wire.Note{Key: 1 << 32, Round: uint64(time.Now().Add(time.Hour).Unix()), Process: 1}
+		s.mu.Lock()
+		s.books[0][0].Answer(time.Now(), 0, wire.Inquiry{Job: xxh3.HashString(cfg.Name), Notes: []wire.Note{late}})
+		s.mu.Unlock()
+		sites[1].kill()
+		s.keepCommitting(sites[0], s.train(1, 0, cfg))
+	})
 }

@@ -121,8 +121,15 @@ type Job struct {
 	groups  []uint32          // that have been opened, ascending
 	doubt   *InDoubtError     // the last that was returned; nil once the state has been fetched anew
 	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so
+	untold  untoldStep
 	changed broadcast
 	closed  bool
+}
+
+// untoldStep is an elastic job's last step, while no call has returned its outcome.
+type untoldStep struct {
+	exists          bool
+	number, applied uint64 // the commits when it began
 }
 
 // Join enters a job, and waits until all its hosts have. A host that has
@@ -387,6 +394,9 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 		refusal, s.core = ErrExcluded, j.core.Begin(now)
 		if s.core != nil {
 			s.number = s.core.Number()
+			if elastic := j.core.Elastic(); elastic != nil {
+				j.untold = untoldStep{true, s.number, elastic.Applied()}
+			}
 		}
 		return s.core != nil || j.behindLocked()
 	})

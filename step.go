@@ -300,6 +300,9 @@ func (s *Step) awaitDecision(ctx context.Context) error {
 	names := j.endpoint.names
 	outcome, decided := s.core.Outcome()
 	s.told = decided
+	if decided && j.untold.number == s.number {
+		j.untold = untoldStep{}
+	}
 	switch {
 	case decided && outcome.Committed:
 		return nil

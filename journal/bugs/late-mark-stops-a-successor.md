@@ -1,0 +1,11 @@
+# A predecessor's late mark stops a host whose clock is behind
+
+**Showed.** Seed 14959. A fixed job's host restarts just after it has joined, while a relay is paused. The new process gets `ErrReplaced`, though it is the only one. Its clock was behind the old one's, by more than the time between them.
+
+**Found by** the simulator, whose processes' clocks differ by up to an hour.
+
+**Cause.** [Marks](old-process-revives-a-fixed-job.md) that have not seen each other are ordered by clocks. The relay takes the old one late, and it seems to be a successor's.
+
+**Open.** A real successor that never saw this one's mark leaves just the same, so to ignore it would trade an error for a wrong answer. Clocks that agree to a second avoid it, and the host can be started again.
+
+**Test.** `TestAFixedJobsHostOutlivesALateMarkOfAPredecessorWhoseClockWasAhead`.

@@ -162,7 +162,7 @@ def a_static_graph_may_accumulate_from_its_second_iteration():
 
 
 def a_static_graph_may_be_frozen_in_part_after_it_is_wrapped():
-    training = Training(static_graph=True)
+    training = Training(static_graph=True, broadcast_buffers=False)
     for model in (training.model.module, training.alone):
         model[0].requires_grad_(False)
     training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and tries == 0)))

@@ -488,6 +488,20 @@ def an_older_checkpoint_is_found_however_it_is_read():
         saved.weight.data = torch.arange(16.0).view(4, 4) + 20 * number + (differs and RANK == 0)
         with pytest.raises(braid.DivergedError, match="weight at west, north") if differs else contextlib.nullcontext():
             DistributedDataParallel(read(saved))
+    redrawn, model = whole_module(nn.Linear(4, 4)), nn.Linear(4, 4)
+    torch.manual_seed(RANK)
+    redrawn.reset_parameters()
+    model.load_state_dict(dict(redrawn.named_parameters()))
+    DistributedDataParallel(model)
+
+
+def an_older_checkpoint_that_is_read_as_bytes_is_found():
+    """As safetensors.torch.load() makes its tensors."""
+    model, path = network(), Path(f"{STORE}-{RANK}")
+    path.write_bytes((torch.arange(16.0) + (RANK == 0)).numpy().tobytes())
+    model[0].weight.data.copy_(torch.frombuffer(bytearray(path.read_bytes()), dtype=torch.float32).view(4, 4))
+    with known_issue(pytest.fail.Exception), pytest.raises(braid.DivergedError):
+        DistributedDataParallel(model)
 
 
 def an_abort_only_reads_a_broadcasts_root():

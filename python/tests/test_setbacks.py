@@ -55,6 +55,11 @@ def test_a_late_settle_beside_a_model_in_the_site_repeats_no_call(lab, tmp_path)
     run_known_issue(lab, tmp_path, "a_late_settle_beside_a_model_in_the_site_repeats_no_call")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: older-checkpoint-under-ddps-broadcast")
+def test_an_older_checkpoint_that_is_read_as_bytes_is_found(lab, tmp_path):
+    run_known_issue(lab, tmp_path, "an_older_checkpoint_that_is_read_as_bytes_is_found")
+
+
 def run_known_issue(lab, tmp_path, case):
     run_ranks(lab, ["setback_ranks.py", case, tmp_path / "store"], seats(1), patience=300, env=lambda rank: {"BRAID_JOB": case})
     if (tmp_path / "shown").exists():

@@ -128,7 +128,7 @@ def after_each_file(read: Callable[[list[Any]], None]) -> None:
         def loads(*args: Any, **kwargs: Any) -> Any:
             content = load(*args, **kwargs)
             with suppress(Exception):  # as when it contains itself
-                read([part for leaf in tree_leaves(content) for part in (leaf.parameters() if isinstance(leaf, torch.nn.Module) else [leaf])])
+                read(tree_leaves(content))
             return content
 
         return loads

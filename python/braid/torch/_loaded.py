@@ -79,9 +79,11 @@ def _digest(value: Any) -> int:
 
 
 def _note_file(content: list[Any]) -> None:
-    shapes = set()
-    for tensor in filter(_is_plain, content):
-        _from_files.add(tensor.untyped_storage())
+    """A whole module's parameters are only sampled, as the script may draw them anew in place."""
+    shapes, tensors = set(), list(filter(_is_plain, content))
+    _from_files.update(tensor.untyped_storage() for tensor in tensors)
+    parameters = [parameter for module in content if isinstance(module, torch.nn.Module) for parameter in module.parameters()]
+    for tensor in (*tensors, *filter(_is_plain, parameters)):
         if len(_samples_read) < _MOST_SAMPLES and (sample := _sample(tensor)) is not None:
             _samples_read[sample] = _files_read[tensor.shape] + 1
             shapes.add(tensor.shape)

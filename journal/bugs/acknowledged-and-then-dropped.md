@@ -15,4 +15,4 @@ An independent tester then saw a forwarder report a loss of nothing but its own 
 
 **Cost.** `Conn` gains `CloseRead` and `Forgo`, and *stop* gains a number. At the end a connection may take all of its stream's window into memory. A refused upload that was closed makes the near forwarder exit with an error, however much later.
 
-**Test.** `TestWhatAReaderGaveUpOnIsReportedLost` and `TestBytesThatWereForgoneAreNoLoss` in `internal/host/stream`; `TestAnUploadThatEndsWhileItsFarForwarderFinishesIsNotLostInSilence` and `TestAnUploadThatAStoppingFarForwarderRefusesIsNotLostInSilence`.
+**Test.** `TestWhatAReaderGaveUpOnIsReportedLost` and `TestBytesThatWereForgoneAreNoLoss` in `internal/host/stream`; `TestAnUploadThatEndsWhileItsFarForwarderFinishesIsNotLostInSilence` and `TestAnUploadThatAStoppingFarForwarderRefusesIsNotLostInSilence`. Also `TestADownloadThatOutlastsItsFarForwarderIsNoLoss`.

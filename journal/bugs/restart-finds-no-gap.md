@@ -20,5 +20,5 @@ A step that one site has sealed cannot be split, and the first form never found 
 **Cost.** Such a restart takes a few seconds more. Error feedback counts a first part as committed, even if the rest aborts. `Join` may return three seconds after its context has ended, and succeed.
 [Links that fail for longer](group-forms-as-links-fail.md) came later. A step still aborts if an agent is of an earlier build.
 
-**Test.** `python/tests/test_upgrade_overlap.py`, and `TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing`.
+**Test.** `python/tests/test_upgrade_overlap.py`, and `TestAJoinThatIsGivenUpAndMadeAgainAbortsNothing`. Also `TestASplitThatFindsAStepSealedHoldsBackTheVotesOnTheNext`.
 The case in which a site seals also passes if no votes are held back: on its short links a later try finds a step that is not sealed.

@@ -14,4 +14,4 @@ The agent at first aborted such a stream, so that a sender whose outage had only
 
 **Cost.** One more small message for each direction of a stream that carried data. A far process that is killed just as the last bytes arrive is reported, though it had them.
 
-**Test.** `TestShutdownSaysThatTheFarEndEndedWithoutItsData` and `TestShutdownSaysThatAStreamWasNeverAccepted` in `internal/run/apitest`; `TestBytesThatDieWithTheFarProcessAreReported` and `TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss` in `internal/host/stream`.
+**Test.** `TestShutdownSaysThatTheFarEndEndedWithoutItsData` and `TestShutdownSaysThatAStreamWasNeverAccepted` in `internal/run/apitest`; `TestBytesThatDieWithTheFarProcessAreReported` and `TestAReaderThatEndsAsSoonAsItHasAllIsNoLoss` in `internal/host/stream`. Also `TestASenderWhoseMessagesHaveAllBeenReadIsNotReset`.

@@ -26,11 +26,10 @@ from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
-from braid.torch import _work
+from braid.torch import _loaded, _work
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
-MOST_TRIES = 6
 
 
 class Preempted(Exception):
@@ -53,8 +52,8 @@ def count(number, group=None):
     assert total == dist.get_world_size(group) * number
 
 
-def until_done(work, settle=braid.torch.settle):
-    for tries in range(MOST_TRIES):
+def until_done(work, settle=braid.torch.settle, most=6):
+    for tries in range(most):
         try:
             return work(tries)
         except Preempted:
@@ -152,6 +151,23 @@ def a_signal_in_the_first_iterations_of_a_static_graph_is_retried():
             training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and (iteration, tries) == (signalled, 0))))
 
 
+def a_static_graph_may_accumulate_from_its_second_iteration():
+    """PyTorch cannot make its first pass under no_sync(), so one that has committed must not be forgotten."""
+    training = Training(static_graph=True)
+    training.iterate()
+    training.passes, training.holds_back = 2, True
+    with at_vote(2, abort, LAST):
+        training.iterate()
+    training.iterate()
+
+
+def a_static_graph_may_be_frozen_in_part_after_it_is_wrapped():
+    training = Training(static_graph=True, broadcast_buffers=False)
+    for model in (training.model.module, training.alone):
+        model[0].requires_grad_(False)
+    training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and tries == 0)))
+
+
 def a_static_graph_with_unused_parameters_is_right_after_an_abort():
     """Only the first rank uses the second layer, and none the third."""
     for failing, unused in itertools.product((0, 1), (False, True)):
@@ -212,7 +228,8 @@ def buckets_in_different_orders_are_never_summed():
         in_one_step(0)
     braid.torch.settle(group)
     with contextlib.suppress(braid.JobLostError):
-        training.iterate()
+        until_done(lambda tries: training.gradients(), most=1000)  # a rank gives up only once it has seen the difference often enough itself
+        training.update()
 
 
 def one_rank_may_fail_in_its_own_validation():
@@ -296,11 +313,11 @@ def a_late_settle_beside_a_model_on_a_second_group_is_retried():
         training.iterate(iterate, lambda: None)
 
 
-def signal_beside_a_first_call(start):
+def signal_beside_a_first_call(start, patience=2):
     """Another thread makes a group's first call: at the last rank after it has handled a signal, and at the others before."""
-    group, training = dist.new_group(timeout=timedelta(seconds=30)), Training()
+    group, training = dist.new_group(timeout=timedelta(minutes=2)), Training()
     training.iterate()
-    has_called, futures, begin = threading.Event(), [], dist.group.WORLD.sync.__class__.start
+    has_called, futures, begin = threading.Event(), [], braid.torch.Sync.start
 
     def noted(sync, *args, **kwargs):
         try:
@@ -313,7 +330,7 @@ def signal_beside_a_first_call(start):
         if tries == LAST:
             futures.append(start(group))
         if not LAST and tries == 0:
-            has_called.wait(2)  # in vain, if it must first meet the last rank's thread
+            has_called.wait(patience)  # in vain, if it must first meet the last rank's thread
         training.gradients(before_backward=lambda i: count(1) or signal_if(LAST and tries == 0))
 
     with mock.patch.object(braid.torch.Sync, "start", noted):
@@ -329,11 +346,11 @@ def a_signal_spares_the_first_async_save():
 
 
 def a_signal_spares_the_first_call_of_any_thread():
-    with ThreadPoolExecutor() as pool, known_issue(braid.AbortedError):
-        signal_beside_a_first_call(lambda group: pool.submit(count, 1, group))[1].result()
+    with ThreadPoolExecutor() as pool, known_issue(()):
+        signal_beside_a_first_call(lambda group: pool.submit(known_issue(braid.AbortedError)(count), 1, group), None)[1].result()
 
 
-# No model on all the ranks. Each of these needs a process of its own.
+# No pass of all the ranks. Those that end the job come last in their process.
 
 
 def a_signal_among_gradients_that_are_averaged_by_hand_is_retried():
@@ -369,7 +386,22 @@ def a_signal_beside_a_model_in_the_site_mixes_no_iterations():
     leave_together()
 
 
+def a_late_settle_beside_a_model_in_the_site_repeats_no_call():
+    torch.optim.SGD(DistributedDataParallel(network(), process_group=braid.torch.site_group()).parameters())
+    count(1)
+    if LAST:
+        braid.torch.settle()  # after its handler has ended; and it begins again, while the others make their second call
+    with known_issue(AssertionError), pytest.raises(braid.BraidError):
+        count(1 if LAST else 2)
+
+
+def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
+    Training().iterate()
+    a_signal_beside_a_model_in_the_site_mixes_no_iterations()
+
+
 def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
+    Training().iterate()  # a model on the world, which is then left
     part = dist.new_group([0, WORLD - 1])
     model = DistributedDataParallel(network(), process_group=part) if RANK in (0, WORLD - 1) else network()
 
@@ -413,6 +445,13 @@ def a_group_is_made_inside_a_step():
         braid.torch.commit()
 
 
+def a_future_is_waited_for_by_jit():
+    assert torch.jit.wait(dist.all_reduce(torch.ones(1), async_op=True).get_future()) == [WORLD]
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        torch.jit.wait(dist.all_reduce(torch.ones(1), async_op=True).get_future())
+    assert torch.jit.wait(torch.jit.fork(torch.ones, 1)) == 1
+
+
 def compiled_autograd_is_refused():
     """By its public switch, which also compiles a module inside compiled code."""
     with torch._dynamo.config.patch(optimize_ddp="python_reducer", compiled_autograd=True):
@@ -438,6 +477,9 @@ def an_older_checkpoint_is_found_however_it_is_read():
         table = json.dumps({"weight": {"dtype": "F32", "shape": [4, 4], "data_offsets": [0, 64]}, "__metadata__": {}}).encode().ljust(256)
         Path(path).write_bytes(len(table).to_bytes(8, "little") + table + older.weight.detach().numpy().tobytes())
         storage, model = torch.UntypedStorage.from_file(path, shared=False, nbytes=8 + 256 + 64), nn.Linear(4, 4, bias=False)
+        with mock.patch.object(_loaded, "_note_file") as sampled_again:
+            torch.UntypedStorage.from_file(filename=path, shared=False, nbytes=8 + 256 + 64)
+        assert not sampled_again.called
         model.weight.data.copy_(torch.empty(0, dtype=torch.uint8).set_(storage)[-64:].view(torch.float32).view(4, 4))
         return model
 

@@ -106,6 +106,12 @@ def around_collect_all(replace: Callable[[list[Any], Any], Any]) -> None:
     torch._C._collect_all = lambda futures: replace(futures, collect_all(futures))
 
 
+def wait_by_method(kinds: tuple[type, ...]) -> None:
+    """Have torch.jit.wait() call the wait() of such futures. Its own keeps the interpreter's lock, so no thread of Python's could complete them."""
+    wait = torch._C.wait
+    torch._C.wait = functools.wraps(wait)(lambda future: future.wait() if isinstance(future, kinds) else wait(future))
+
+
 # State dicts.
 
 
@@ -130,15 +136,15 @@ def after_each_file(read: Callable[[list[Any]], None]) -> None:
     torch.serialization._load, torch.serialization._legacy_load = map(followed, (torch.serialization._load, torch.serialization._legacy_load))
 
 
-def after_each_mapping(mapped: Callable[[torch.UntypedStorage], None]) -> None:
-    """Call it with each file that is mapped as a storage, which is how safetensors opens one."""
+def after_each_mapping(mapped: Callable[[str, torch.UntypedStorage], None]) -> None:
+    """Call it with the name of each file that is mapped, and its storage, which is how safetensors opens one."""
     from_file = torch.UntypedStorage.from_file
 
     @functools.wraps(from_file)
-    def mapping(*args: Any, **kwargs: Any) -> Any:
-        storage = from_file(*args, **kwargs)
+    def mapping(filename: str, *args: Any, **kwargs: Any) -> Any:
+        storage = from_file(filename, *args, **kwargs)
         with suppress(Exception):  # it may hold anything
-            mapped(storage)
+            mapped(filename, storage)
         return storage
 
     torch.UntypedStorage.from_file = staticmethod(mapping)
@@ -339,9 +345,7 @@ def forget_forward_passes(ddp: DistributedDataParallel) -> None:
 
 
 def forget_static_graph(ddp: DistributedDataParallel) -> None:
-    """Make the reducer anew, as unpickling does, if it has begun its first pass. That one alone finds which parameters no rank uses."""
-    if not ddp._static_graph_delay_allreduce_enqueued:
-        return
+    """Make the reducer anew, as unpickling does. Only its first pass finds which parameters no rank uses."""
     ddp.reducer._remove_autograd_hooks()
     parameters, are_sparse = ddp._build_params_for_reducer()
     ddp._ddp_init_helper(parameters, are_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)

@@ -313,6 +313,24 @@ def a_late_settle_beside_a_model_on_a_second_group_is_retried():
         training.iterate(iterate, lambda: None)
 
 
+def an_optimizer_of_one_ranks_own_ends_no_retry():
+    training, own = Training(broadcast_buffers=False), torch.optim.SGD([torch.ones(1)])
+    for iteration in range(4):
+        training.iterate(lambda tries: training.gradients(before_backward=lambda i: signal_if(LAST and (iteration, tries) == (3, 0))))
+        count(iteration)
+        if RANK == 0:
+            own.step()
+
+
+def a_signal_after_an_update_by_hand_stops_nobody():
+    training = Training(broadcast_buffers=False)
+    training.gradients()
+    for parameter in training.model.parameters():
+        parameter.data.sub_(parameter.grad)
+    until_done(lambda tries: signal_if(LAST and tries == 0))
+    dist.barrier()
+
+
 def signal_beside_a_first_call(start, patience=2):
     """Another thread makes a group's first call: at the last rank after it has handled a signal, and at the others before."""
     group, training = dist.new_group(timeout=timedelta(minutes=2)), Training()

@@ -22,6 +22,8 @@ CASES = {
     "groups": [
         "a_signal_that_ends_a_timed_out_stall_sends_back_every_group",
         "settle_finds_a_model_on_any_group",
+        "an_optimizer_of_one_ranks_own_ends_no_retry",
+        "a_signal_after_an_update_by_hand_stops_nobody",
         "a_signal_spares_the_first_async_save",
         "an_abort_only_reads_a_broadcasts_root",
         "an_older_checkpoint_is_found_however_it_is_read",

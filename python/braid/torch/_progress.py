@@ -10,8 +10,9 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from . import _compat
 
-_counts = {"updates": 0, "setbacks": 0}
+_counts = {"updates": 0, "setbacks": 0, "repeated": 0}
 _last_updates: dict[int, int] = {}  # by the id of a parameter
+_last_steps: dict[int, int] = {}  # by that of an optimizer
 
 
 @functools.cache
@@ -20,6 +21,7 @@ def count_updates() -> None:
 
     def count(optimizer: torch.optim.Optimizer, *unused: Any) -> None:
         _counts["updates"] += 1
+        _counts["repeated"], _last_steps[id(optimizer)] = max(_counts["repeated"], _last_steps.get(id(optimizer), 0)), updates()
         _last_updates.update(dict.fromkeys(held_by(optimizer), updates()))
 
     register_optimizer_step_post_hook(_compat.untraced_hook(count))
@@ -38,6 +40,11 @@ def held_by(optimizer: torch.optim.Optimizer) -> set[int]:
 def has_updated(parameters: Iterable[int], since: int) -> bool:
     """Whether an optimizer of a parameter with one of these ids has stepped since updates() gave that number."""
     return any(_last_updates.get(parameter, 0) > since for parameter in parameters)
+
+
+def has_stepped_twice(since: int) -> bool:
+    """Whether any one optimizer has."""
+    return _counts["repeated"] > since
 
 
 def count_setback() -> None:

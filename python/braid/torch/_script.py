@@ -23,7 +23,7 @@ from typing import TYPE_CHECKING, Iterable, NamedTuple
 
 from ..errors import BraidError
 from ._compat import backward_pass, has_made_optimizer, in_backward
-from ._progress import has_updated, updates
+from ._progress import has_stepped_twice, has_updated, updates
 
 if TYPE_CHECKING:
     from ._place import Place
@@ -82,6 +82,7 @@ class Script:
         self._whole = _Doings()
         self._parts: weakref.WeakKeyDictionary[Sync, _Doings] = weakref.WeakKeyDictionary()
         self._called_at = -1  # updates(), as of the last call, even in a pass. A model on a part keeps its own ranks in line
+        self._shared_parameters: set[int] = set()  # the ids of those of the models on all the ranks
         self._retry: _Retry | None = None
         self._told: weakref.WeakSet[Sync] = weakref.WeakSet()  # those whose ranks have all heard of a failure since its last call
         self._owed: weakref.WeakKeyDictionary[Sync, int] = weakref.WeakKeyDictionary()  # with updates(), as of the settle()
@@ -108,8 +109,17 @@ class Script:
     def is_between_calls(self, sync: Sync) -> bool:
         """Whether it trains a model, and has made a call, on any group, that it would repeat if it began the iteration again."""
         every = [self._whole, *self._parts.values()]
-        trains = any(doings.has_model for doings in every) or has_made_optimizer()
-        return sync not in self._told and (_is_between_calls(every) or (trains and self.gets_signals(sync) and self._called_at == updates()))
+        trains_apart = not self._trains_on_all_ranks() and (any(doings.has_model for doings in every) or has_made_optimizer())
+        return sync not in self._told and (_is_between_calls(every) or (trains_apart and self.gets_signals(sync) and self._called_at == updates()))
+
+    def has_stepped(self, since: int) -> bool:
+        """Whether it has finished an iteration. Beside a model on all the ranks, some may have optimizers of their own, which do not count."""
+        return has_updated(self._shared_parameters, since) if self._trains_on_all_ranks() else updates() != since
+
+    def _trains_on_all_ranks(self) -> bool:
+        """Not if that model has been left, as after a warm-up."""
+        last = self._whole.last_pass
+        return last is not None and last.place() is not None and not has_stepped_twice(last.updates)
 
     def gets_signals(self, sync: Sync) -> bool:
         """Whether a handler can run on its thread, and all the group's ranks will have heard of that. One that has rejoined may not."""
@@ -128,6 +138,8 @@ class Script:
     def note_pass(self, sync: Sync, place: Place, parameters: Iterable[object], nth: int, discarded: bool) -> None:
         self._on(sync).last_pass = _Pass(weakref.ref(place), set(map(id, parameters)), updates(), backward_pass(), nth)
         self._on(sync).has_discarded |= discarded
+        if not sync.is_partial:
+            self._shared_parameters |= self._whole.last_pass.parameters
 
     def note_call(self, sync: Sync, repeats: bool) -> bool:
         """Returns whether it must show the settle(). A pass that adds to the gradients which were there is no repeat.

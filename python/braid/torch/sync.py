@@ -517,7 +517,7 @@ class Sync:
         attempt.called_at, operations[0].shows_settle = now, _SETTLED_ALONE if shows_settle else ""
         if self._must_compare:
             self._must_compare, self._compared_in = False, attempt
-            operations[0].shows_settle = _LAGS if now == self._committed_at else ""
+            operations[0].shows_settle = "" if self.script.has_stepped(self._committed_at) else _LAGS
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)

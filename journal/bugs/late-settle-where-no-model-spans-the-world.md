@@ -6,8 +6,10 @@
 
 **Cause.** Such a `settle()` marks the next step only if a model is on one of Braid's groups, which all of that group's ranks know alike. Without one it is taken for a script that wants the count.
 
-**Open.** Two ways were weighed, and neither was built. Marking the step wherever a rank has an optimizer would abort a right script with no fault, if only some of its ranks have one, as a learner beside actors does.
-And the mark's abort would not be enough, as the others may be an iteration ahead: the ranks would have to compare their optimizers' steps after every abort, which would end that same script at its first timeout.
+**Tried.** Marking the step wherever a rank has an optimizer, and comparing the optimizers' steps after any mismatch. That turned the case above into `JobLostError`. But it aborted a right script with no fault, in which only one rank
+has an optimizer, as a learner beside actors does, and all call `settle()` for the count, as the reference offers. It was taken out.
+
+**Open.** It would not have been enough either. A marked step that times out shows the others no mismatch, so the ranks would have to compare after every abort, which would end that same script at its first timeout.
 
 **Cost.** Wrong sums, for a script that does not call `settle()` in its `except` block, as the reference tells it to.
 

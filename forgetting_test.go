@@ -1,7 +1,6 @@
 package braid
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -74,6 +73,7 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -519,34 +519,6 @@ func TestASoleMemberOfOneRelayOutlivesEveryRelayInTurn(t *testing.T) {
 	})
 }
 
-func TestAFixedJobOutlivesARestartIfAnyRelayHasRunSinceItsLastCommit(t *testing.T) {
-	for spared := range mesh.Site(3) {
-		onStage(t, 3, 1, func(s *stage) {
-			s.setRelays(2)
-			cfg := elasticAt("abc", 0)
-			sites := s.trainAll(cfg)
-			for _, p := range sites {
-				s.stopRelays(p.core.Self().Site, 1)()
-				s.restartRelayOf(p.actor)
-			}
-			s.goOn(sites...)
-			sites[0].kill()
-			wake := s.pauseRelay(spared, 1)
-			for site := range mesh.Site(3) {
-				s.stopRelays(site, 0)()
-				if site != spared {
-					s.stopRelays(site, 1)()
-				}
-			}
-			sites[0] = s.train(0, 0, cfg)
-			s.waits(sites[1], "a relay that has not restarted")
-			s.waits(sites[0], "a relay that has not restarted")
-			wake()
-			s.keepCommitting(sites...)
-		})
-	}
-}
-
 // restartRelayOf restarts a site's first relay, and has a process connect to it anew.
 func (s *stage) restartRelayOf(a *actor) {
 	s.stopRelays(a.core.Self().Site, 0)()
@@ -583,59 +555,6 @@ func TestAnIdleFixedJobOutlivesEveryRelayInTurnAndThenARestart(t *testing.T) {
 		hosts[0].kill()
 		if job, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); err != nil || job.Commits() != 1 {
 			s.Errorf("it has joined with %v", err)
-		}
-	})
-}
-
-// Only plain hosts are left of the old view, so the new first hosts must find them out.
-func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *testing.T) {
-	for _, replaced := range []bool{false, true} {
-		onStage(t, 1, 2, func(s *stage) {
-			cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
-			first, plain := s.boot(0, 0), s.boot(0, 1)
-			jobs, _ := s.joinAll(cfg, first, plain)
-			s.commitOnce(jobs...)
-			var want error
-			if replaced {
-				plug := plain.unplug()
-				successor := s.boot(0, 1)
-				next, _ := s.joinAll(cfg, successor)
-				s.commitOnce(jobs[0], next[0])
-				successor.kill()
-				first.kill()
-				time.Sleep(time.Second) // for what they have sent
-				s.stopRelays(0, 0)()
-				plug()
-				want = ErrJobLost
-			}
-			first.kill()
-			if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, want) {
-				s.Errorf("replaced %v: it has joined with %v", replaced, err)
-			}
-		})
-	}
-}
-
-func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
-	onStage(t, 2, 1, func(s *stage) {
-		s.setRelays(2)
-		cfg := elasticAt("ab", 0)
-		sites := s.trainAll(cfg)
-		time.Sleep(500 * time.Millisecond)
-		wake := s.pauseRelay(1, 1)
-		plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
-		s.keepCommitting(successor)
-		sites[0].kill()
-		s.hide(successor)
-		s.stopRelays(0, 0, 1)()
-		wake()
-		before := len(sites[1].past())
-		s.train(0, 0, cfg)
-		plug()
-		time.Sleep(time.Minute)
-		if len(sites[1].past()) > before {
-			s.Error("it has committed after its successor")
 		}
 	})
 }
@@ -686,7 +605,7 @@ func TestOneOfTwoWhoseOwnRelaysHaveForgottenNamesTheOthers(t *testing.T) {
 	})
 }
 
-// A rule that found out every old process would stop this job: see journal/limits.md.
+// A rule that found out every old process would stop this job, and the next: see journal/limits.md.
 func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
@@ -699,8 +618,7 @@ func TestAFixedJobOutlivesARestartWithOneOfTwoRelaysDeadAtEachSite(t *testing.T)
 	})
 }
 
-func TestAFixedJobOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
-	known.Issue(t, "fixed-job-loses-every-relay", "job is lost")
+func TestAFixedJobOutlivesARestartAlongWithAllItsRelays(t *testing.T) {
 	onStage(t, 3, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -753,5 +671,56 @@ func TestAFixedJobsHostOutlivesALateMarkOfAPredecessorWhoseClockWasAhead(t *test
 		s.mu.Unlock()
 		sites[1].kill()
 		s.keepCommitting(sites[0], s.train(1, 0, cfg))
+	})
+}
+
+// wakeTogether has a new run take the places of a and b, and end. It returns how many steps the old two then commit.
+func wakeTogether(s *stage, cfg JobConfig) (old []*pupil, commits int) {
+	old = s.trainAll(cfg)
+	time.Sleep(500 * time.Millisecond)
+	plugs := []func(){old[0].unplug(), old[1].unplug()}
+	for _, p := range old[2:] {
+		p.kill()
+	}
+	for _, p := range s.trainAll(cfg) {
+		p.kill()
+	}
+	before := len(old[0].past())
+	for _, plug := range plugs {
+		plug()
+	}
+	time.Sleep(time.Minute)
+	return old[:2], len(old[0].past()) - before
+}
+
+func TestOldMembersThatWakeTogetherAreStoppedByTheirRelays(t *testing.T) {
+	for _, sites := range []string{"ab", "abc"} {
+		onStage(t, len(sites), 1, func(s *stage) {
+			s.setRelays(2)
+			old, _ := wakeTogether(s, elasticAt(sites, 1))
+			s.ends(old[0], ErrReplaced)
+			s.ends(old[1], ErrReplaced)
+		})
+	}
+}
+
+func TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing(t *testing.T) {
+	known.Issue(t, "old-processes-wake-together", "after their successors")
+	onStage(t, 2, 1, func(s *stage) {
+		if _, commits := wakeTogether(s, elasticAt("ab", 0)); commits > 0 {
+			s.Error("they have committed after their successors")
+		}
+	})
+}
+
+func TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays(t *testing.T) {
+	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		sites := s.trainAll(elasticAt("ab", 1))
+		start := s.stopRelays(0, 0, 1)
+		sites[1].joined().Close()
+		start()
+		s.keepCommitting(sites[0])
 	})
 }

@@ -30,7 +30,7 @@ Independent readers agreed with these, unless it says otherwise. Wider forms tha
   And since a silent host may return at any time, a relay of finite memory must drop some will that is still wanted: ours do after 256 newer ones.
 - **A fixed job is lost if most first hosts restart together and every survivor had voted.** That majority may have committed, or aborted on a deadline, and told its callers. The survivors see the same in both cases, so either answer could split the step.
 - **An elastic job is lost if most first hosts restart together, and they could have reached `MinSites` without the survivors.** They may have left those out and committed more. To go on could make two pasts.
-- **An old process is believed if every process that knew its successor has died too.** Nothing is left that differs from a run in which there was no successor.
+- **An old process is believed if every process that knew its successor has died too,** relays included. Nothing is left that differs from a run in which there was no successor. Where relays remember, it is [a known issue](bugs/old-processes-wake-together.md).
 - **A replayed step may commit at only some of a site's hosts if its first host dies or is replaced.** It may go between telling one and the next. Nothing counts on that step, since every host of the site then fetches the state again.
 - **Damage to `src` before Braid first reads it, or to `dst` after it last does.** It reads them as the step's first and last acts. It cannot know what the caller meant to give, nor watch memory that it has handed back. That `dst` is handed back at a doubt, unchecked, is by design and not of necessity.
 - **A processor that errs alike in a sum and in every check of it.** To the other hosts, a wrong partial sum is the right one of another input, which only that host has seen. Its own checks, however many, run on that processor.
@@ -52,7 +52,7 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 
 These were added later. The first two, and the one on founders that restart, have yet to be read by anyone else.
 
-- **If a fixed job's host restarts along with every relay in reach, either the job is lost or an old process may be believed.** In run 1 that is all. In run 2 the survivors were first cut off and replaced, and their successors committed and died. [It is lost](bugs/fixed-job-loses-every-relay.md).
+- **If a fixed job's host restarts along with every relay in reach, either the job is lost or an old process may be believed.** In run 1 that is all. In run 2 the survivors were first cut off and replaced, and their successors committed and died. [It goes on](bugs/relays-forget-a-successor.md).
 - **If a fixed job outlives any host's restart while either of two relays is dead at each site, an old process may be believed.** Run 1: relay 0 is dead at both sites, and B restarts. Run 2: relay 1 is, and A restarts.
   Run 3: both relays 0 and the old B are paused, and run 1 is played. Then all of that dies, they wake, and B sees run 2. Either one of the first two must stop, or the third has two pasts. [They go on](bugs/relays-forget-a-successor.md).
 - **Where `MinSites` shows that they could not, an elastic job is still lost with most first hosts in three cases.**

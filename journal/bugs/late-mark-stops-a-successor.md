@@ -1,6 +1,6 @@
 # A predecessor's late mark stops a host whose clock is behind
 
-**Showed.** Seed 14959. A fixed job's host restarts just after it has joined, while a relay is paused. The new process gets `ErrReplaced`, though it is the only one. Its clock was behind the old one's, by more than the time between them.
+**Showed.** Seed 14959, on a8ce94b. A fixed job's host restarts just after it has joined, while a relay is paused. The new process gets `ErrReplaced`, though it is the only one. Its clock was behind the old one's, by more than the time between them.
 
 **Found by** the simulator, whose processes' clocks differ by up to an hour.
 

@@ -15,14 +15,15 @@ as the sole member of its elastic job, beside or after the successor's founding;
   At first it believed those in any life, and even beside a successor's trace if that was in their first answer, as an independent tester showed.
 - *In a fixed job* each first host tells its own relays when a view first commits. Its next process gives the job up (`ErrJobLost`) if it is offered a past without that commit, or an earlier run's. So any restarted site's relays can find the old process out.
   An independent attempt to break this lost a job beside a relay that had slept through the start of its run, and knew only the run before. Runs are now ordered by their delegates' clocks, and an earlier one's note does not count.
-  And a past is taken into a new view only on the word of some relay, at any of the job's sites, that is *attested* to have run since before its last commit (`commit/custody.go`). The first form lost seed 968, where no host had restarted.
 
-**Open.** A fixed job's old process still goes on if every other host has restarted, the relays that knew its successor have all restarted too or answer late, *and* one that has run throughout never heard of that.
-That one was paused or cut off for all of the successor's life; or the successor's first commit was a moment before every first host died.
+**Open.** A fixed job's old process still goes on if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again. It then sees just what it would had there been no successor.
 
-**Tried.** The rule that most of one site's relays must be attested was built. It finds that old process out, and passes 1,350 seeds. But with one of two relays dead at each of two sites, any host's restart then stops the job, and loses it once they are started.
-That is 35 of chaos's 24,000 episodes at most, and it lasts for as long as the relays are dead. It would also need half of every site's relays to form a view.
-[Any rule that closes the gap stops such a job](../limits.md#beyond-any-fix), so it would trade this bug for lost jobs after far commoner faults, against the promise that a dead relay only delays. It was not kept.
+**Tried.** The strict rule was built for a fixed job (`commit/custody.go` in a8ce94b): it formed again only on the word of some relay that had run since its last commit. That passed the open test, and was undone.
+- It did not close the bug. A relay that had slept through the successor still gave its word.
+- An independent tester lost jobs by it with no fault. One was the documented upgrade, between two steps, of sites with one relay each. Another was the upgrade of hosts from the build before. Two of 30,000 seeds waited for ever for a dead relay.
+- To need most of one site's relays found that sleeper out too. But with one of two relays dead at each of two sites, any host's restart then stopped the job.
+
+[Any rule that closes the gap does that](../limits.md#beyond-any-fix). It trades this bug for lost jobs after far commoner faults, against the promise that a failed relay only delays.
 
 Notes on disk would not do. A relay that comes back with an old disk seems to have run throughout, and nobody who could correct it need be left.
 For a sole member, the plain rule of half of the relays in known lives loses the job whenever most of them crash together. A founder has no state to lose, so it got the larger share.
@@ -31,8 +32,7 @@ For a sole member, the plain rule of half of the relays in known lives loses the
 After a sole member's crash, a founder of that name waits for every relay that was alive in the member's last 10 s, and names them; another name avoids that.
 After its only relay's restart, a sole member waits while another site is silent, and names it. It is [lost](sole-member-loses-every-relay.md) if there is no other site, or one whose relays it did not know beforehand in their present lives.
 A founder at a site of one relay waits while it can reach no other site of the cluster, and takes two more round trips to one.
-A fixed job is [lost if a host restarts along with every relay](fixed-job-loses-every-relay.md). It forms again one round trip on the LAN later, or one between sites if a survivor's relays have all restarted.
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
-For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor`.
+For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`.

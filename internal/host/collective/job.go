@@ -146,7 +146,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
 		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(), Connections: e.transport.Access.Connections,
-		RelaysOf: e.transport.RelaysOf,
+		Witnessed: func() bool { return len(e.transport.RelaysOf(self.Site)) > 0 },
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -109,13 +108,7 @@ func (m *Member) suspectWhileFree() Fault {
 			return Fault{p.host.Site, Late, "a host has not joined"}
 		}
 	}
-	f := m.silentWitness()
-	for _, p := range m.remotes {
-		if p != nil && p.state.proposal == 0 {
-			f = cmp.Or(f, p.state.suspect)
-		}
-	}
-	return cmp.Or(f, finished.fault(m.cfg.Self))
+	return finished.fault(m.cfg.Self)
 }
 
 // straggler returns this site's slowest host, with nil for the delegate itself.

@@ -9,8 +9,8 @@
 //   - A majority of sites that can talk always decides. A minority waits, and
 //     learns the outcome when it is heard again.
 //   - A host that restarts has no say in any step of its former life.
-//   - Only if more than half of the delegates restart, or a host along with every
-//     relay (custody.go), can the job be lost, and then it says so (ErrLost).
+//   - Only if more than half of the delegates restart can the job be lost, and
+//     then it says so (ErrLost).
 //
 // They rest on one assumption: once a host's new Member has been heard, no message of its old
 // one is passed on, which package transport sees to. One that finds commits which it never

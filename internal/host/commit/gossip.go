@@ -257,8 +257,6 @@ func (m *Member) gossipWide() {
 			e := envelope{echo: p.incarnation}
 			if m.inView() {
 				e.suspect = m.localSuspect()
-			} else {
-				e.suspect = m.silentWitness()
 			}
 			m.send(p.host, e, m.wide)
 		}

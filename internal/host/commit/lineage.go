@@ -3,7 +3,6 @@ package commit
 import (
 	"time"
 
-	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -30,13 +29,8 @@ func (l *lineage) hear(n wire.Note) {
 
 func (m *Member) lineageNote() wire.Note {
 	n := m.lineage.told
-	n.Key = m.lineageKey(m.cfg.Self)
+	n.Key = mix(m.settings, tenureKey(m.cfg.Self))>>2 | 1<<62 // a job of other hosts is another
 	return n
-}
-
-// lineageKey has the settings in it, since a job of other hosts is another.
-func (m *Member) lineageKey(delegate mesh.Host) uint64 {
-	return mix(m.settings, tenureKey(delegate))>>2 | 1<<62
 }
 
 // extendLineage reports whether there is more to tell. Only a process that has just entered a view or committed has any, so an old one never displaces a later.
@@ -69,7 +63,7 @@ func (l *lineage) outdates(past memory) bool {
 
 // mayInherit reports whether this delegate may help to form a view with that past.
 func (m *Member) mayInherit(past memory) bool {
-	if m.hasJoined || !past.hasJoined || !m.hasWitnesses() {
+	if m.hasJoined || !past.hasJoined || m.cfg.Inquire == nil || !m.cfg.Witnessed() {
 		return true
 	}
 	return m.lineage.heard && !m.lineage.outdates(past)

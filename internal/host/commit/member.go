@@ -30,8 +30,8 @@ type Config struct {
 	Process uint32 // names this host's process to them
 	// Connections, if Inquire is set, counts those that this host has made to its relays.
 	Connections func() uint64
-	// RelaysOf, if Inquire is set, lists a site's.
-	RelaysOf func(mesh.Site) []uint8
+	// Witnessed, if Inquire is set, reports whether the site has any relays to ask.
+	Witnessed func() bool
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }
@@ -78,7 +78,6 @@ type Member struct {
 	round   round
 	tenure  tenure
 	lineage lineage
-	custody custody
 	reading reading
 	offers
 
@@ -103,7 +102,7 @@ func New(cfg Config, now time.Time) *Member {
 	}
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
 	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{before: map[uint8]earlier{}}}
-	m.calls, m.site, m.custody.relays = calls{m.act}, cfg.position(), map[relayName]testimony{}
+	m.calls, m.site = calls{m.act}, cfg.position()
 	m.settings = mix(0, cfg.Settings)
 	for _, hosts := range cfg.Hosts {
 		m.sites = m.sites.With(hosts[0].Site)
@@ -144,7 +143,6 @@ func (m *Member) Tick(now time.Time) {
 		m.follow()
 	}
 	m.inquire()
-	m.askWitnesses()
 	m.history.ask(now, &m.cfg, m.view.id, m.informants)
 	m.gossip()
 }
@@ -257,7 +255,6 @@ func (m *Member) lead() bool {
 		m.judgeLoss()
 		m.judgeOffers()
 		m.judgeInheritance()
-		m.judgeCustody()
 		return m.formView()
 	}
 	if f := m.stranded(); f.exists() {

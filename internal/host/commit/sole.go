@@ -191,6 +191,9 @@ func (d *delegate) askOtherSites() bool {
 // reviewReign takes in what the other members vouch for, and ends a sole member's job if no relay can vouch for it any more.
 func (d *delegate) reviewReign() {
 	e, p := d.host, d.host.post
+	if d.reign.overtaken > d.witnesses.mark.Round { // the members that answer it may all have been replaced too
+		e.Dismiss()
+	}
 	if !d.isSole() {
 		d.reign.far = 0
 	}
@@ -203,9 +206,6 @@ func (d *delegate) reviewReign() {
 			d.reign.vouched = max(d.reign.vouched, p.vouchers[s.delegate].acked)
 		}
 		return
-	}
-	if d.reign.overtaken > d.witnesses.mark.Round {
-		e.Dismiss()
 	}
 	if len(d.halfOfOwn().ids) == 0 {
 		d.reign.vouched = p.epoch

@@ -102,13 +102,9 @@ func (m *Member) askRelays() {
 // tenureKey is never that of an elastic job's mark or claim.
 func tenureKey(h mesh.Host) uint64 { return markKey(h) | 1<<32 }
 
-// Answered takes in the answer of one of a site's relays.
-func (m *Member) Answered(now time.Time, site mesh.Site, answer wire.Inquiry) {
+// Answered takes in the answer of one of this site's relays.
+func (m *Member) Answered(now time.Time, _ mesh.Site, answer wire.Inquiry) {
 	t := &m.tenure
-	if answer.Asker == ^m.cfg.Incarnation {
-		m.hearTestimony(site, answer)
-		m.Tick(now)
-	}
 	if answer.Asker != m.cfg.Incarnation || len(answer.Notes) == 0 {
 		return
 	}

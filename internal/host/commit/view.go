@@ -111,7 +111,7 @@ func (m *Member) candidate() view {
 // all its hosts have noted the offer (offer.go).
 func (m *Member) proposal() view {
 	v := m.candidate()
-	if v.id == 0 || !m.mayPropose(v) || slices.ContainsFunc(m.locals, func(p *peer) bool { return !p.state.covers(v) }) {
+	if v.id == 0 || slices.ContainsFunc(m.locals, func(p *peer) bool { return !p.state.covers(v) }) {
 		return view{}
 	}
 	return v

@@ -129,21 +129,6 @@ func (j *job) mostDelegatesRestarted() bool {
 	return 2*restarted > len(j.cfg.Hosts)
 }
 
-// everyRelayForgot reports whether a host has restarted, and so has each relay of the job's sites, too late for the last commit to attest it.
-func (j *job) everyRelayForgot(but func(*machine) bool) bool {
-	var lastCommit time.Duration
-	for _, r := range j.steps {
-		if r.outcome.Committed {
-			lastCommit = max(lastCommit, r.first)
-		}
-	}
-	remembers := func(m *machine) bool {
-		return (m.lives == 1 || m.started+relearnTime < lastCommit) && (but == nil || !but(m))
-	}
-	return slices.ContainsFunc(j.members, func(m *machine) bool { return m.lives > 1 }) &&
-		!slices.ContainsFunc(j.cfg.Hosts, func(hosts []mesh.Host) bool { return slices.ContainsFunc(j.world.relayAt[hosts[0].Site], remembers) })
-}
-
 // forgotten reports whether the job may use a step's number again. A job's past
 // ends only when every host has restarted, and none is left that took part in the step.
 func (j *job) forgotten(r *record) bool {

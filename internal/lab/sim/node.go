@@ -70,7 +70,7 @@ func (w *world) start(m *machine) {
 	w.logf("%v starts", m)
 	p := &process{machine: m, world: w, epoch: time.Unix(1.8e9, 0).Add(w.between(0, time.Hour))}
 	m.process, m.dark = p, false
-	m.lives, m.started = m.lives+1, w.now
+	m.lives++
 	ids := w.relaysOfSites()[m.site]
 	p.run(func() {
 		switch m.role {

@@ -92,22 +92,3 @@ func (j *elasticJob) namedIn(f commit.Fault) []*machine {
 	_, named, _ := strings.Cut(strings.TrimSuffix(f.Detail, "]"), "[")
 	return slices.DeleteFunc(slices.Clone(j.world.relayAt[f.Site]), func(m *machine) bool { return !slices.Contains(strings.Fields(named), fmt.Sprint(m.id)) })
 }
-
-// operate does the same for a fixed job that waits for a relay, if every one that is well has restarted since its last commit.
-func (j *job) operate() {
-	w := j.world
-	asks := func(m *machine) bool {
-		t := j.trainers[m]
-		return t != nil && !t.dead && !t.lost && strings.Contains(t.core.Ledger().Suspect(t.now()).Detail, "a relay that has not restarted")
-	}
-	unwell := func(m *machine) bool { return !m.running() || m.process.paused || m.lanCut || m.wanCut }
-	if !slices.ContainsFunc(j.members, asks) || !j.everyRelayForgot(unwell) {
-		return
-	}
-	w.logf("the operator mends the relays of %v", j)
-	for _, hosts := range j.cfg.Hosts {
-		for _, m := range w.relayAt[hosts[0].Site] {
-			w.restore(m)
-		}
-	}
-}

@@ -25,8 +25,7 @@ type machine struct {
 	id       int
 	process  *process // the latest, which may be dead; nil before the first
 	lives    int
-	started  time.Duration // the latest
-	scrapped bool          // no process starts on it again
+	scrapped bool // no process starts on it again
 
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool

@@ -14,9 +14,6 @@ const patience = time.Minute
 // finish demands that all work ends, and that nothing is left behind.
 func (w *world) finish() {
 	w.elastic.operate()
-	for _, j := range w.jobs {
-		w.after(2*operatorTime, j.operate)
-	}
 	w.await(patience, w.workPending)
 	w.await(patience, w.planPending)
 	w.closeJobs()

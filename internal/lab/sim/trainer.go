@@ -92,7 +92,7 @@ func (t *trainer) work() {
 	}
 	if err := ledger.Err(); err != nil && !t.lost {
 		t.lost = true
-		if !errors.Is(err, commit.ErrLost) || (!j.mostDelegatesRestarted() && !j.everyRelayForgot(nil)) {
+		if !errors.Is(err, commit.ErrLost) || !j.mostDelegatesRestarted() {
 			w.violate("%v failed at %v, with most delegates still in their first life: %v", j, t.process, err)
 		}
 	}

@@ -1,0 +1,15 @@
+# Replaced processes that woke together committed on
+
+**Showed.** Most of an elastic job's first hosts, or all of a fixed job's hosts, are paused. A new run of that name takes their places, commits, and ends. The old ones wake, and commit on in their own run, with no error, though every relay knows of their successors.
+
+**Found by** an independent tester.
+
+**Cause.** Members that make a quorum never asked their relays before a commit, and an elastic one heeded them only if it was alone or half.
+
+**Fix.** An elastic member now stops (`ErrReplaced`) as soon as one of its relays shows a later founding's mark in place of its own. It asks once a second.
+
+**Open.** It may commit a step before that answer comes. A fixed job's hosts ask only when a view ends or a connection is new, so they go on. To close that, every commit would have to wait for relays, and would need the [rules that lost jobs](relays-forget-a-successor.md) when those fail. That was not built.
+
+**Cost.** None in a run with no second founding.
+
+**Test.** `TestOldMembersThatWakeTogetherAreStoppedByTheirRelays`; for what is open, `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`.

@@ -7,10 +7,12 @@ from pathlib import Path
 
 import pytest
 from conftest import PATIENT, PYTHON, eventually, together
-from test_forward import TUNNEL, forward
+from test_forward import forward
 from test_launch import await_line
 
 import braid
+
+TUNNEL = 15212
 
 
 class Daemon:

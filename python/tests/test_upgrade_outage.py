@@ -8,18 +8,22 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from conftest import PATIENT, each, eventually
+from conftest import PATIENT, each, eventually, together
 from test_upgrade import has_stopped_listening, restart
 
 import braid
 
 
-def joiner(lab, hosts, timeout=PATIENT):
-    """The hosts' sockets, and a function that joins one of them to a new job."""
+def joiner(lab, hosts):
+    """Two seats at each site, and a function that joins one of them to a new job."""
     name, sockets = uuid.uuid4().hex, [lab.env(site, host)["BRAID_AGENT"] for site in hosts for host in hosts[site]]
     ranks = {site: (its * 2)[:2] for site, its in hosts.items()}
     seats = [(socket, i) for socket, size in zip(sockets, [2 // len(its) for its in hosts.values() for _ in its]) for i in range(size)]
-    return seats, lambda seat: braid.join(name, ranks=ranks, rejoin=False, timeout=timeout, agent=seat[0], local_rank=seat[1])
+    return seats, lambda seat: braid.join(name, ranks=ranks, rejoin=False, timeout=PATIENT, agent=seat[0], local_rank=seat[1])
+
+
+def await_agent(lab, site):
+    eventually(lambda: isinstance(together(braid.locate, [lab.env(site)["BRAID_AGENT"]])[0], tuple))
 
 
 @contextmanager
@@ -36,8 +40,11 @@ def outage(lab, restarting, seconds):
 @pytest.mark.parametrize("hosts", [[0], [0, 1]], ids=["one host", "two hosts"])
 def test_a_pause_that_the_other_site_has_not_heard_of_shows_as_no_abort(lab, hosts):
     """A step of another job delays the pause until east, which has answered the hold, is cut off."""
-    jobs, others = (each(join, seats) for seats, join in [joiner(lab, {site: hosts, "west": hosts}, 20) for site in ("east", "north")])
-    each(braid.Job.barrier, jobs)
+    jobs, others = (each(join, seats) for seats, join in [joiner(lab, {site: hosts, "west": hosts}) for site in ("east", "north")])
+    for timeout in PATIENT, 20:  # a stopping agent stays for the longest, or for a quarter of the last
+        for job in jobs:
+            job.timeout = timeout
+        each(braid.Job.barrier, jobs)
     steps = [job.step() for job in others]
     each(braid.Handle.wait, [step.barrier() for step in steps])
     socket = lab.env("west", hosts[-1])["BRAID_AGENT"]
@@ -55,7 +62,9 @@ def test_a_pause_that_the_other_site_has_not_heard_of_shows_as_no_abort(lab, hos
 
 def test_a_group_that_forms_as_links_fail_sees_no_abort(lab):
     """West has agreed to the job's first view, which east installs once its second host wakes."""
+    await_agent(lab, "east")
     restart(lab, "east/0")  # its relays have now seen a process end
+    await_agent(lab, "east")
     seats, join = joiner(lab, {"east": [0, 1], "west": [0]})
     sleeper = lab.nodes()["host/east/1"]["pid"]
     with ThreadPoolExecutor(len(seats) + 1) as pool:

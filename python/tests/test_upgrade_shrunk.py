@@ -12,7 +12,7 @@ import braid
 
 
 def test_elastic_ranks_outlast_their_agents_once_a_site_has_been_taken_out(lab, team, tmp_path):
-    east, *rest = team.join(min_sites=1, weights=dict.fromkeys(SITES, 1), timeout=30)
+    east, *rest = team.join(min_sites=1, weights=dict.fromkeys(SITES, 1), patience=60)
     each(braid.Job.barrier, team.jobs)
     east.close()
     folder = Path(lab.env("east")["BRAID_CONFIG"]).parent
@@ -25,15 +25,15 @@ def test_elastic_ranks_outlast_their_agents_once_a_site_has_been_taken_out(lab, 
                 job.catch_up()
             whole = False
             with suppress(braid.AbortedError, braid.ExcludedError):
-                count = job.all_reduce(np.array([1]))
-                whole = count[0] == 2 and job.members == SITES[1:]
+                count = job.all_reduce(np.array([turn]))
+                whole = count[0] == 2 * turn and job.members == SITES[1:]
             if job.state_wanted:
                 job.share_state(np.ones(1))
             return whole
 
         eventually(both_have, 60)
 
-    for site in "west", "north", "west":
+    for turn, site in enumerate(["west", "north", "west"], 1):
         restart(lab, f"{site}/0")
         each(step_until_both_take_part, rest)
         for root in 1, 2:  # as the ranks number the sites

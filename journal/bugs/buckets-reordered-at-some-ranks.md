@@ -9,7 +9,7 @@ And a signal during the reordering's second broadcast, with a retry under `no_sy
 and left the buckets as they were: new at the ranks that had seen both broadcasts, and old at the one that had not.
 
 **Fix.** The commits decide (`_buckets.py`). After a failure every rank forgets an order, unless it is that of a pass which has committed; that one is adopted before any reset. A rank that was cut short in the second broadcast
-takes the results that it has kept, if they committed. Between `begin()` and `commit()` they are provisional, so each reduced pass also compares how often the ranks have reordered, and the job is lost if they differ. Inside `join()` no pass compares.
+takes the results that it has kept, if they committed. Between `begin()` and `commit()` they are provisional, so each reduced pass also compares how often the ranks have reordered, and the job is lost as soon as any rank sees them differ. Inside `join()` no pass compares.
 
 **Tried.** Nothing else. A reset at every rank, with no regard to commits, would have made the wrong sum common.
 

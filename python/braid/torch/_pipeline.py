@@ -66,6 +66,7 @@ class Attempt:
     skipped: bool = False
     failing: bool = False  # it cannot commit; the caller should end it
     discordant: bool = False  # the site's own ranks made different calls
+    hopeless: str = ""  # why no retry can work, if one of its results shows that
     shows_settle: str = ""  # one of its operations does
     called_at: int = -1  # updates(), as of its last call
     ended: bool = False  # the outcome is known, or is in doubt
@@ -386,6 +387,8 @@ class Pipeline:
                 attempt.error, self._broken = attempt.error or lost, lost
             except AbortedError as abort:
                 attempt.error, attempt.abort = attempt.error or abort, abort
+                if attempt.hopeless:
+                    attempt.error = self.give_up(attempt.hopeless, abort)
             except Exception as error:
                 attempt.error = attempt.error or error
         if attempt.shows_settle and isinstance(attempt.error, (AbortedError, JobLostError)):

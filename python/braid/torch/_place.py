@@ -24,6 +24,7 @@ from .sync import Setback, Sync
 Tensor = torch.Tensor
 
 _WITNESSES, _SAMPLE = 16, 256  # about so many parameters are looked at, and so many elements of each one's weights
+_REORDERING = 1 << 32  # each counts as so many passes, to be compared with them
 _WHOLE = -1  # all the parameters as one more witness, since every other's gradient may be zero
 
 
@@ -135,7 +136,7 @@ class Place:
             int(moved) if not compared and (self._teams or moved or is_suspect) else None,
         )
         suspect = torch.tensor([self._sync.job.rank if is_suspect else -1], device="cpu")
-        held = passes[_WHOLE] + (len(self._reorderings) << 32) if self._teams else None
+        held = passes[_WHOLE] + _REORDERING * len(self._reorderings) if self._teams else None
         self._send(attempt, torch.cat([suspect, *(bounds_by_team(self._sync, self._teams or 1, number) for number in (held, *numbers))]))
         self._sync.script.note_comparison(self._sync)
 
@@ -148,6 +149,8 @@ class Place:
 
         def check(total: Tensor) -> list[Tensor]:
             differences = total[1:].view(-1, 2).sum(1)
+            if (differences[: self._teams] >= _REORDERING // 2).any():
+                attempt.hopeless = "a step has aborted while DDP reordered its buckets, and only some ranks have the new order"
             if differences[: self._teams].any() or (total[0] >= 0 and differences.any()):
                 attempt.discordant, self._has_differed = self._has_differed, True  # beginning again has not helped
                 site = sites[int(total[0])] if total[0] >= 0 else ""

@@ -82,7 +82,12 @@ def ddp_is_retried():
                 backward(model)
             with abort_at_call(nth, LAST), pytest.raises(braid.AbortedError):
                 backward(model)
-            for _ in range(3 + (way == "static" and iteration == 0)):  # its third pass to commit reorders the buckets, as with no fault
+            for _ in range(3):
+                before = commits()
+                backward(model)
+                check(model)
+            if way == "static" and iteration == 0:
+                assert commits() == before + 3, "its third pass to commit follows the two broadcasts that reorder the buckets, as with no fault"
                 before = commits()
                 backward(model)
                 check(model)

@@ -30,6 +30,7 @@ from braid.torch import _loaded, _work
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
+MOST_TRIES = 6
 
 
 class Preempted(Exception):
@@ -52,8 +53,8 @@ def count(number, group=None):
     assert total == dist.get_world_size(group) * number
 
 
-def until_done(work, settle=braid.torch.settle, most=6):
-    for tries in range(most):
+def until_done(work, settle=braid.torch.settle):
+    for tries in range(MOST_TRIES):
         try:
             return work(tries)
         except Preempted:
@@ -228,8 +229,7 @@ def buckets_in_different_orders_are_never_summed():
         in_one_step(0)
     braid.torch.settle(group)
     with contextlib.suppress(braid.JobLostError):
-        until_done(lambda tries: training.gradients(), most=1000)  # a rank gives up only once it has seen the difference often enough itself
-        training.update()
+        training.iterate()
 
 
 def one_rank_may_fail_in_its_own_validation():
@@ -333,7 +333,7 @@ def a_signal_after_an_update_by_hand_stops_nobody():
 
 def signal_beside_a_first_call(start, patience=2):
     """Another thread makes a group's first call: at the last rank after it has handled a signal, and at the others before."""
-    group, training = dist.new_group(timeout=timedelta(minutes=2)), Training()
+    group, training = dist.new_group(timeout=timedelta(seconds=30)), Training()
     training.iterate()
     has_called, futures, begin = threading.Event(), [], braid.torch.Sync.start
 

@@ -218,7 +218,7 @@ func (j *Job) CatchUp(ctx context.Context) (states map[int][]byte, err error) {
 			return true
 		}
 		elastic.CatchUp(now, groups)
-		fetched, j.doubt, j.untold = elastic.TakeStates(), nil, untoldStep{}
+		fetched, j.doubt, j.untold, j.passed = elastic.TakeStates(), nil, untoldStep{}, untoldStep{}
 		return fetched != nil
 	})
 	err = cmp.Or(err, refusal)
@@ -249,7 +249,7 @@ func (g *Group) StateWanted() bool {
 
 // committedUnheardLocked reports whether Commits counts a step whose results the caller cannot have applied.
 func (j *Job) committedUnheardLocked() bool {
-	return j.untold.exists && j.untold.applied != j.core.Elastic().Applied()
+	return j.passed.exists || (j.untold.exists && j.untold.applied != j.core.Elastic().Applied())
 }
 
 // Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching

@@ -63,12 +63,7 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.
 		old := s.trainAll(cfg)[0]
 		plug := old.unplug()
 		s.hide(s.trainAll(cfg)[0])
-		before := len(old.past())
-		plug()
-		time.Sleep(time.Minute)
-		if len(old.past()) > before {
-			s.Error("it has committed after its successor")
-		}
+		s.staysOut(old, plug, ErrJobLost)
 	})
 }
 
@@ -722,5 +717,58 @@ func TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays(t *testing.T) {
 		sites[1].joined().Close()
 		start()
 		s.keepCommitting(sites[0])
+	})
+}
+
+func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyRelay(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.stopRelays(0, 0)()
+		s.ends(sole, ErrJobLost)
+	})
+}
+
+func TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard(t *testing.T) {
+	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+	onStage(t, 3, 1, func(s *stage) {
+		s.passRows()
+		s.split(2)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.stopRelays(0, 0)()
+		time.Sleep(5 * time.Second)
+		s.split()
+		s.keepCommitting(sole)
+	})
+}
+
+func TestASoleMemberOutlivesItsOnlyRelayThoughTheSiteThatItWaitsForIsTakenOut(t *testing.T) {
+	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+	onStage(t, 2, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.split(1)
+		s.stopRelays(0, 0)()
+		s.waits(sole, "it may know of a successor")
+		sole.list([]uint8{0}, nil)
+		s.keepCommitting(sole)
+	})
+}
+
+func TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("a", 1)
+		old := s.trainAll(cfg)[0]
+		plug, wake := old.unplug(), s.pauseRelay(0, 1)
+		time.Sleep(time.Second)
+		s.stopRelays(0, 0)()
+		s.hide(s.trainAll(cfg)[0])
+		wake()
+		before := len(old.past())
+		plug()
+		time.Sleep(time.Minute)
+		if len(old.past()) > before {
+			s.Error("it has committed after its successor")
+		}
 	})
 }

@@ -122,6 +122,7 @@ type Job struct {
 	doubt   *InDoubtError     // the last that was returned; nil once the state has been fetched anew
 	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so
 	untold  untoldStep
+	passed  untoldStep // an earlier one, which has committed
 	changed broadcast
 	closed  bool
 }
@@ -395,6 +396,9 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 		if s.core != nil {
 			s.number = s.core.Number()
 			if elastic := j.core.Elastic(); elastic != nil {
+				if j.untold.exists && j.untold.applied != elastic.Applied() {
+					j.passed = j.untold
+				}
 				j.untold = untoldStep{true, s.number, elastic.Applied()}
 			}
 		}

@@ -141,6 +141,37 @@ func TestAStateIsNotDatedByASealedStepThatItsCallerHasYetToHearOf(t *testing.T) 
 	}
 }
 
+func TestAStateIsNotDatedByAnUnheardStepThoughTheNextHasBegun(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		jobs, groups := s.joinAll(elasticAt("a", 1), s.boot(0, 0))
+		late, _ := s.boot(1, 0).Join(s.Context(), elasticAt("ab", 1))
+		_, _ = late.Group(0)
+		go func() {
+			var last *Step
+			applied := 0
+			share := func() {
+				if groups[0].StateWanted() {
+					_ = groups[0].ShareState(fmt.Append(nil, applied))
+				}
+			}
+			for step, err := jobs[0].Begin(s.Context()); err == nil; step, err = jobs[0].Begin(s.Context()) {
+				share()
+				if last != nil && last.Commit(s.Context()) == nil {
+					applied++
+				}
+				share()
+				step.Seal()
+				last = step
+				time.Sleep(time.Second)
+			}
+		}()
+		states, err := late.CatchUp(s.within(time.Minute))
+		if want := fmt.Sprint(late.Commits()); err != nil || string(states[0]) != want {
+			s.Errorf("the state after %s commits came as that after %s: %v", states[0], want, err)
+		}
+	})
+}
+
 // One hears of the end only from the other.
 func TestSitesThatWereCutOffTogetherAreToldThatTheJobIsFinished(t *testing.T) {
 	onStage(t, 5, 1, func(s *stage) {

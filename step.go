@@ -303,6 +303,9 @@ func (s *Step) awaitDecision(ctx context.Context) error {
 	if decided && j.untold.number == s.number {
 		j.untold = untoldStep{}
 	}
+	if decided && j.passed.number <= s.number {
+		j.passed = untoldStep{}
+	}
 	switch {
 	case decided && outcome.Committed:
 		return nil

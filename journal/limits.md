@@ -40,9 +40,9 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 
 - **If B goes together with half of its relays, either A waits, or B must in another case.** Run 1: they have died, and a successor of B runs beside the other half. Run 2: B's half of the relays is well, the other half has died, and all of A's site has restarted.
   Run 3: B's site has split; A sees run 1; then all of A's site restarts and the successor dies, and B sees run 2. If both go on, run 3 has two pasts. A waits, and says for which relays.
-- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives, most of A's at once.** In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
+- **A job of two is lost if B restarts, and the relays of both sites forget before B could vouch for their new lives, most of A's at once,** and no other site's can be reached. In run 1 that is all. In run 2, A was first cut off and replaced, B went on, and then A's successor was cut off. Nothing that A can reach differs, and in run 2 it must not decide.
   Relays that are only silent are waited for. A life that A never heard of in time, say behind a cut, counts as forgetting.
-- **A sole member waits if more than half of its relays fall silent at once.** They may have died, or have a successor beside them which sees only that the rest have.
+- **A sole member waits if more than half of its relays fall silent at once,** and no other site's can be reached. They may have died, or have a successor beside them which sees only that the rest have.
 - **If all of a sole member's relays restart at once, and no other site's can be reached, either it is lost or it may commit after a successor.** In run 1 that is all. In run 2 it was cut off, a successor founded a job beside those relays
   and ended or was cut off, and then they restarted. It sees the same in both. [It is lost](bugs/sole-member-loses-every-relay.md).
 - **Founders wait for a site that has been out of reach since before more than half of any one founder's relays started, and of which no mark tells.** In run 1 the cluster is new, and that site is down. In run 2 the job grew to it, the founders' sites lost power,
@@ -50,7 +50,7 @@ These follow from [making relays the witnesses](bugs/spare-beyond-a-split-lan.md
 - **A founder waits for a silent host that had a seat in a job of its name which is not known to have ended, unless a spare is named for that very host.** It may be dead, or paused with the only state, and then a founding is a second job. `Join` names it.
   That is shown only where no relay saw its end. [It waits where one did too](bugs/founder-waits-for-a-crashed-host.md), by choice.
 
-These were added later. The first two, and the one on founders that restart, have yet to be read by anyone else.
+These were added later. The first two show only that one of two things must be given up. Which is a choice, and is listed as a known issue.
 
 - **If a fixed job's host restarts along with every relay in reach, either the job is lost or an old process may be believed.** In run 1 that is all. In run 2 the survivors were first cut off and replaced, and their successors committed and died. [It goes on](bugs/relays-forget-a-successor.md).
 - **If a fixed job outlives any host's restart while either of two relays is dead at each site, an old process may be believed.** Run 1: relay 0 is dead at both sites, and B restarts. Run 2: relay 1 is, and A restarts.
@@ -66,7 +66,7 @@ These were added later. The first two, and the one on founders that restart, hav
   [`ShareStateAfter`](bugs/state-dated-wrongly.md) takes the date from a caller that writes its state while steps go on.
 - **Founders that restart begin a second job if no process that they can reach knows of the first:** its remaining first hosts are at sites that they do not list, and are cut off or paused, and every relay that answers, at every site, has restarted since it was told of them.
   All that they see is what they would in a new cluster with idle hosts, where a job must begin. [The younger ends when the two meet](bugs/second-job-behind-a-partition.md).
-  So too if the first is a sole member at their own site, cut off with up to half of its relays, and the rest have restarted since it told them so. It goes on without hearing of the second if they then restart again, or while it has just half.
+  So too if the first is a sole member at their own site, cut off with up to half of its relays, the rest have restarted since it told them so, and no other site can be reached. Where one can, that is [a known issue](bugs/relays-forget-a-successor.md).
 - **A second run of one name joins the first if it lists the same first host wherever both have a site.** It has then been given, word for word, what a new or returning site of the first would be, and that must join.
 - **A site that closes a job and joins its name again enters that job, if it takes another step and does not say `Finished`.** It sees the same whether its caller meant to come back or to begin the next. If the job then ends, one that meant to come back must get an error, and not a job at step 0.
 - **A site whose first host has restarted cannot make a majority for a step that the others in it have voted on.** Its old process and the silent sites were a majority too. In one run they have committed, and in another aborted on a deadline. Those who can talk see the same in both. One that has not voted [aborts alone](../docs/promises.md#2-a-step-is-all-or-nothing).

@@ -17,13 +17,15 @@ as the sole member of its elastic job, beside or after the successor's founding;
   An independent attempt to break this lost a job beside a relay that had slept through the start of its run, and knew only the run before. Runs are now ordered by their delegates' clocks, and an earlier one's note does not count.
 
 **Open.** A fixed job's old process still goes on if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again. It then sees just what it would had there been no successor.
+So does a sole member with several relays, if up to half were cut off with it and the rest restart before its successor's founding and again after. Traces at other sites would tell, at the cost that every founder needs another site. That was not built.
 
 **Tried.** The strict rule was built for a fixed job (`commit/custody.go` in a8ce94b): it formed again only on the word of some relay that had run since its last commit. That passed the open test, and was undone.
 - It did not close the bug. A relay that had slept through the successor still gave its word.
 - An independent tester lost jobs by it with no fault. One was the documented upgrade, between two steps, of sites with one relay each. Another was the upgrade of hosts from the build before. Two of 30,000 seeds waited for ever for a dead relay.
 - To need most of one site's relays found that sleeper out too. But with one of two relays dead at each of two sites, any host's restart then stopped the job.
 
-[Any rule that closes the gap does that](../limits.md#beyond-any-fix). It trades this bug for lost jobs after far commoner faults, against the promise that a failed relay only delays.
+[Any rule that closes the gap does that](../limits.md#beyond-any-fix) at sites of two relays. So this is a choice, and no impossibility: the strict rule trades a wrong answer after five or more faults for lost jobs after none or three,
+against the promise that a failed relay only delays. With three relays or more at each site a rule of majorities would cost less, and was not tried.
 
 Notes on disk would not do. A relay that comes back with an old disk seems to have run throughout, and nobody who could correct it need be left.
 For a sole member, the plain rule of half of the relays in known lives loses the job whenever most of them crash together. A founder has no state to lose, so it got the larger share.
@@ -35,4 +37,4 @@ A founder at a site of one relay waits while it can reach no other site of the c
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
-For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`.
+For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten` and `TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt`.

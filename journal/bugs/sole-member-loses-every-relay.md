@@ -2,7 +2,7 @@
 
 **Showed.** Elastic seed 213. A job has one member, whose site has several relays. All that are alive restart within about two seconds, or while its first host is cut off. Or all are replaced in one change of the cluster file. It gets `ErrJobLost`, with its state intact.
 An independent check also lost it by one restart, beside a relay that slept or had yet to be started. Those are mended: relays that have left the panel count if they make half, and a site has one relay until a second has answered.
-At a site of one relay it is lost if that restarts, and some other site's cannot vouch for it: they have restarted too, or have never been heard, or the cluster has no other site.
+At a site of one relay it is lost if that restarts, and some other site's cannot vouch for it: they have restarted too, or have never been heard, or are taken out of the cluster file meanwhile, or the cluster has no other site.
 In the moment after it has been left alone, more than half of its relays are enough to lose it, or to make it wait (succession seed 2122, elastic seed 2578). Its mark has yet to name them, so a founder might need only those.
 
 **Found by** the simulator, as the cost of [never committing after a successor that the relays have forgotten](relays-forget-a-successor.md), which was worse.
@@ -11,4 +11,4 @@ In the moment after it has been left alone, more than half of its relays are eno
 
 **Open.** Where no other site can be reached, [nothing can tell](../limits.md#beyond-any-fix). Elsewhere a sole member with several relays could count on other sites', as one with a single relay does. Every founder would then wait for another site too. That was not built.
 
-**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`; for what is mended, `TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps` and `TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed`.
+**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`, and the two of `TestASoleMemberOutlivesItsOnlyRelayThough` that are marked; for what is mended, `TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps` and `TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed`.

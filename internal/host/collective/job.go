@@ -62,6 +62,7 @@ type Job struct {
 	rank    int
 	weights weights
 	ledger  protocol
+	reading *commit.Reading
 	elastic *Elastic    // nil unless the members can change
 	local   []mesh.Host // this site's, as listed
 	groups  []uint32    // that have been prepared
@@ -142,9 +143,15 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	j.local = j.dealtTo(j.rank)
 	j.residuals = make(map[residualName]*residual)
 	e.joins++
+	j.reading = new(commit.Reading)
+	for _, old := range e.closed {
+		if old.id == j.id {
+			j.reading = old.reading
+		}
+	}
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
-		Incarnation: e.rand.Uint64(), Generation: e.joins, Protocol: e.transport.Protocol,
+		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading, Protocol: e.transport.Protocol,
 		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(), Connections: e.transport.Access.Connections,
 		Witnessed: func() bool { return len(e.transport.RelaysOf(self.Site)) > 0 },
 	}

@@ -97,8 +97,11 @@ func (d *delegate) work() (next record, chosen bool) {
 		d.site.acceptor = d.acceptor
 	}
 	if chosen || !d.hopeless(a) {
-		d.hopelessAt, e.reading.seen = time.Time{}, nil
-	} else if d.hopelessAt.IsZero() || !e.reading.finish(a.now) {
+		d.hopelessAt = time.Time{}
+		if e.standing.seat != 0 {
+			e.cfg.Reading.seen = nil
+		}
+	} else if d.hopelessAt.IsZero() || !e.cfg.Reading.finish(a.now) {
 		d.hopelessAt = a.now
 	} else if a.now.Sub(d.hopelessAt) >= e.cfg.Patience { // news of a later round may have been on its way
 		return d.revive(a)

@@ -72,7 +72,6 @@ type Elastic struct {
 	learnt     time.Time // when it first knew of the job
 	fate       fate      // of its seat, if a will has said more than its record does
 	clash      clash
-	reading    reading
 	outlived   mesh.SiteSet // see wounds
 
 	post     *post
@@ -122,6 +121,7 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 	if cfg.Patience <= 0 {
 		cfg.Patience = DefaultElasticPatience
 	}
+	cfg.Reading = cmp.Or(cfg.Reading, new(Reading))
 	if cfg.Firsts == nil {
 		for _, hosts := range cfg.Hosts {
 			cfg.Firsts = append(cfg.Firsts, hosts[0])

@@ -32,6 +32,8 @@ type Config struct {
 	Connections func() uint64
 	// Witnessed, if Inquire is set, reports whether the site has any relays to ask.
 	Witnessed func() bool
+	// Reading, if set, is shared with the host's earlier Members of this job, so that a Join which is tried again need not begin it anew.
+	Reading *Reading
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
 }
@@ -78,7 +80,6 @@ type Member struct {
 	round   round
 	tenure  tenure
 	lineage lineage
-	reading reading
 	offers
 
 	// Neighbours. A delegate has locals and remotes, a plain host its head.
@@ -100,6 +101,7 @@ func New(cfg Config, now time.Time) *Member {
 	if cfg.Patience <= 0 {
 		cfg.Patience = DefaultPatience
 	}
+	cfg.Reading = cmp.Or(cfg.Reading, new(Reading))
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
 	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{before: map[uint8]earlier{}}}
 	m.calls, m.site = calls{m.act}, cfg.position()

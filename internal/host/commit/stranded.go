@@ -96,14 +96,16 @@ func (m *Member) givenUp(p *peer) bool {
 func (m *Member) spentAt() uint64 {
 	k := m.pooled(m.neighbours)
 	if !k.inView() || !m.quorumLost(m.gone(k.view)) || (m.hasJoined && !m.round.sites[m.site].voted) {
-		m.reading.seen = nil
+		if m.inView() {
+			m.cfg.Reading.seen = nil
+		}
 		return 0
 	}
 	// A site that has just been reconnected may hear of the restarts before its relays have the wills.
 	if m.inView() && !m.reachedOrWakeAt(m.round.brokenAt.Add(m.cfg.quietTime())) {
 		return 0
 	}
-	if !m.reading.finish(m.now) {
+	if !m.cfg.Reading.finish(m.now) {
 		return 0
 	}
 	for _, p := range m.locals {

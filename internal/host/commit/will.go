@@ -41,13 +41,13 @@ const (
 	mostRead     = 1024            // several times what a relay keeps
 )
 
-// reading is what a host has been shown.
-type reading struct {
+// Reading is what a host has been shown. The zero value is nothing.
+type Reading struct {
 	shown, news time.Time       // when any will last was, and one that was not in seen
-	seen        map[uint64]bool // nil unless the job seems lost
+	seen        map[uint64]bool // nil unless the job has seemed lost since it last ran
 }
 
-func (r *reading) note(now time.Time, w mesh.Will) {
+func (r *Reading) note(now time.Time, w mesh.Will) {
 	r.shown = now
 	if r.seen != nil && !r.seen[w.Seal] && len(r.seen) < mostRead {
 		r.seen[w.Seal], r.news = true, now
@@ -55,7 +55,7 @@ func (r *reading) note(now time.Time, w mesh.Will) {
 }
 
 // finish begins to read them all, unless it has, and reports whether that is over.
-func (r *reading) finish(now time.Time) bool {
+func (r *Reading) finish(now time.Time) bool {
 	if r.seen == nil {
 		r.seen, r.news = map[uint64]bool{}, r.shown
 	}
@@ -65,7 +65,7 @@ func (r *reading) finish(now time.Time) bool {
 // Inherit takes in a will of this member's view as it would its author's ledger: whatever was once true of a view stays true.
 // The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
-	m.reading.note(now, w)
+	m.cfg.Reading.note(now, w)
 	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next || w.Seal != sealOf(m.view.id, w) {
 		return
 	}
@@ -165,7 +165,7 @@ func (e *Elastic) isHeir(w mesh.Will) bool {
 
 // Inherit takes in such a will. Outcome may then know of the step Next, and no other may begin until the record has caught up.
 func (e *Elastic) Inherit(now time.Time, w mesh.Will) {
-	e.reading.note(now, w)
+	e.cfg.Reading.note(now, w)
 	f, _ := e.fateIn(w)
 	was := e.record.steps
 	committed := e.own.voted && w.Commits == was.commits+1

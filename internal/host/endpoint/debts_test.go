@@ -329,6 +329,29 @@ func TestAJobIsNotCalledLostWhileRelaysShowWillsInTurn(t *testing.T) {
 	}
 }
 
+func TestALossIsSaidThoughRestartedHostsKeepJoiningAnewWhileWillsAreRead(t *testing.T) {
+	o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", Patience: time.Hour, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
+	o.bequeath(collective.JobConfig{Patience: time.Hour})
+	job := o.sites[2].Collectives.Jobs()[0]
+	for i := range mesh.Site(2) {
+		o.sites[i] = o.start(i, 3, 2)
+	}
+	for _, site := range o.sites {
+		site.Access.Table[0].Wills = []mesh.Will{{Seal: 1}}
+	}
+	o.cut = 0
+	for range 6 {
+		a, _ := o.sites[0].Collectives.Join(o.now, cfg)
+		b, _ := o.sites[1].Collectives.Join(o.now, cfg)
+		o.wait(4 * time.Second)
+		a.Close()
+		b.Close()
+	}
+	if job.Ledger().Err() == nil {
+		t.Error("the host in doubt has not been told")
+	}
+}
+
 func TestAWillIsReadBeforeNewsOfRestartsCanLoseTheJob(t *testing.T) {
 	o, cfg := newOverlay(t, 3), collective.JobConfig{Name: "job", Patience: time.Hour, Hosts: [][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}}}
 	step, wills := o.bequeath(collective.JobConfig{Patience: time.Hour})

@@ -6,7 +6,9 @@
 
 **Cause.** Every site loads the state at the start, and PyTorch's `load_state_dict()` makes new groups.
 
-**Fix.** The loaded values are put into the old groups, and the old list is put back. An optimizer that overrides `load_state_dict()` is left alone, since it may have given the new groups to one that it wraps.
+**Fix.** The loaded values are put into the old groups, and the optimizer's `__setstate__()` is given those in place of the new. An optimizer that overrides `load_state_dict()` is left alone, since it may have given the new groups to one that it wraps.
+
+**Tried.** To put the old list back after the load [broke some wrappers](wrapper-loses-its-inner-groups.md).
 
 **Cost.** None.
 

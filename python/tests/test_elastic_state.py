@@ -505,3 +505,44 @@ def holding_the_optimizers_groups(rank):
 def test_a_group_of_the_optimizer_that_the_script_holds_still_sets_the_rate(sites):
     sites.launch(holding_the_optimizers_groups)
     assert sites.result() == (alone(2), True)
+
+
+class Wrapper(torch.optim.Optimizer):
+    """Shares its groups with the optimizer inside, as SAM and Lookahead do."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+        self.base = torch.optim.SGD(self.param_groups, lr=lr)
+        self.link()
+
+    def link(self):
+        self.base.param_groups = self.param_groups
+
+    def step(self):
+        self.base.step()
+
+
+class LinksInAHook(Wrapper):
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, lr)
+        self.register_load_state_dict_post_hook(Wrapper.link)
+
+
+class LinksInSetstate(Wrapper):
+    def __setstate__(self, state):
+        super().__setstate__(state)
+        self.link()
+
+
+def wrapping_an_optimizer(rank, optimizer):
+    trainer = Trainer(optimizer=optimizer)
+    (group,) = trainer.optimizer.param_groups
+    before = trainer.join(3).train(2)
+    trainer.optimizer.param_groups[0]["lr"] = 0.0
+    return trainer.train(4) == before, group is trainer.optimizer.base.param_groups[0]
+
+
+@pytest.mark.parametrize("optimizer", [LinksInAHook, LinksInSetstate])
+def test_a_wrapper_still_sets_the_rate_of_the_optimizer_inside(sites, optimizer):
+    sites.launch(wrapping_an_optimizer, optimizer=optimizer)
+    assert sites.result() == (True, True)

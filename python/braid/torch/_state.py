@@ -167,12 +167,20 @@ def _load_in_place(stateful: Any, saved: Any) -> None:
     if getattr(type(stateful), "load_state_dict", None) is not torch.optim.Optimizer.load_state_dict:
         stateful.load_state_dict(saved)
         return
-    groups = stateful.param_groups
-    stateful.load_state_dict(saved)
-    for group, loaded in zip(groups, [dict(group) for group in stateful.param_groups]):
-        group.clear()
-        group.update(loaded)
-    stateful.param_groups = groups
+
+    def set_state(state: dict[str, Any]) -> None:
+        groups = stateful.param_groups
+        for group, loaded in zip(groups, [dict(group) for group in state["param_groups"]]):
+            group.clear()
+            group.update(loaded)
+        type(stateful).__setstate__(stateful, state | {"param_groups": groups})
+
+    # The new groups arrive through __setstate__(). They must go no further, since it or a hook may hand them to another optimizer.
+    vars(stateful)["__setstate__"] = set_state
+    try:
+        stateful.load_state_dict(saved)
+    finally:
+        vars(stateful).pop("__setstate__", None)
 
 
 def _undo_casts(optimizer: Any, saved: Mapping[str, Any]) -> None:

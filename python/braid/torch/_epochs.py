@@ -58,6 +58,7 @@ class Epochs:
         self._broke = False  # before the present attempt
         self._left_with: int | None = None  # the state's digest as the script left its loop
         self._breaks: list[int] = []  # the iterations at which the members ended epochs with one
+        self._numbered: list[tuple[int, int]] = []  # their epochs' numbers, each with the iteration at which they first gave it
         self._counted_from = 0  # there may have been others until then
         self._started = 0  # the iteration of the checkpoint that the job began with
         self._opened = 0  # the iteration of their last call of attempts()
@@ -66,21 +67,24 @@ class Epochs:
 
     @property
     def shared(self) -> tuple[Any, ...]:
-        return self._breaks, self._started, self._counted_from, self._opened, self.in_doubt, self._their_end, self._their_number
+        return self._breaks, self._numbered, self._started, self._counted_from, self._opened, self.in_doubt, self._their_end, self._their_number
 
     def load(self, shared: tuple[Any, ...], first: bool) -> None:
         """Take in the members' word, for the ``first`` time or again."""
-        self._breaks, self._started, self._counted_from, self._opened, self.in_doubt, self._their_end, self._their_number = shared
+        self._breaks, self._numbered, self._started, self._counted_from, self._opened, self.in_doubt, self._their_end, self._their_number = shared
         if first and self.number is None:
             self.blind, self.uncounted = self.began < self._counted_from, self.began < self._started
 
     def start(self, iteration: int) -> None:
         """The job may start from this site's checkpoint."""
         self._started = self._counted_from = self._opened = iteration
-        self.lead()
+        self._numbered = []
+        self.lead(iteration)
 
-    def lead(self) -> None:
+    def lead(self, iteration: int) -> None:
         """The script's present epoch is the job's."""
+        if self.number is not None and (not self._numbered or self._numbered[-1][0] < self.number):
+            self._numbered.append((self.number, iteration))
         self._their_end, self._their_number = float(self.end), self._place()
         self.uncounted = self._passed = False
 
@@ -128,7 +132,7 @@ class Epochs:
                     self._reopened = iteration if iteration < end else -1
         self.in_loop, self._left_with, self._opened = False, None, iteration
         self.end, self.number, self._passed_break = end, number, math.inf
-        self.lead()
+        self.lead(iteration)
         return True
 
     def may_straggle(self) -> bool:
@@ -156,7 +160,10 @@ class Epochs:
         """Go to the end of the script's epoch and return True, if the members have left it."""
         if self.number is not None:
             self.began = max([self.began, *self._breaks[-1:]])
-            return self.number < self._their_number
+            if self.number >= self._their_number:
+                return False
+            self._passed_break = next(began for number, began in self._numbered if number > self.number)
+            return True
         if not self._breaks or self._breaks[-1] <= self.began:
             return False
         self._passed_break = next(end for end in self._breaks if end > self.began)

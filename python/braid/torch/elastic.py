@@ -361,7 +361,7 @@ class Elastic:
                 f"{self.site} has left the job: it calls attempts({self._epochs.end}) where the members called attempts({end}). "
                 "Work out each end from the epoch's number, as in attempts((epoch + 1) * steps)"
             )
-        self._epochs.lead()
+        self._epochs.lead(self._iteration)
         self._after_epoch = None
 
     def _leave_loop(self, attempt: Attempt) -> None:

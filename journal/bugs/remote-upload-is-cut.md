@@ -6,8 +6,11 @@
 
 **Cause.** A gap of half a second, or 3 s of waiting in all, was taken to show that a program had not ended. That holds only on loopback.
 
-**Fix.** Such a program counts as open and idle only if its kernel answers keep-alives and sends nothing for 3 s. Any other is read for up to 30 s, and to cut it off then is an error.
+**Fix.** Such a program is read for up to 30 s, and to cut it off then is an error.
 
-**Cost.** A stop takes 3 s more beside an idle connection from another machine. Beside one that keeps sending, or whose machine is off, it takes 30 s and fails, though nothing may have been lost.
+The first form spared one whose kernel answered keep-alives and sent nothing for 3 s. An independent attempt to break that showed that a kernel does just so after an outage, while it waits to send again.
+Now only a destination is spared: those are usually elsewhere, with idle connections, and the client that asked sees the reset.
+
+**Cost.** A stop takes 3 s more beside an idle destination. Beside any open client on another machine, or a destination that keeps sending, does not read or is off, it takes 30 s and fails, though nothing may have been lost.
 
 **Test.** `internal/run/forward/drain_test.go`.

@@ -47,7 +47,7 @@ func TestAStoppingForwarderWaitsForWhatIsStillComingFromAnotherMachine(t *testin
 	}
 }
 
-func TestAnIdleProgramOnAnotherMachineIsNoLoss(t *testing.T) {
+func TestAnIdleDestinationOnAnotherMachineIsNoLoss(t *testing.T) {
 	_, s := drainedElsewhere(t)
 	if _, err := s.Read(make([]byte, 1)); !errors.Is(err, errStopping) || s.unsure {
 		t.Errorf("it gives %v; unsure: %v", err, s.unsure)
@@ -57,6 +57,24 @@ func TestAnIdleProgramOnAnotherMachineIsNoLoss(t *testing.T) {
 func TestAProgramOnAnotherMachineThatIsCutOffAsItSendsMayBeALoss(t *testing.T) {
 	program, s := drainedElsewhere(t)
 	s.starved = remoteLimit + 1
+	program.Write([]byte("x"))
+	if _, err := s.Read(make([]byte, 1)); !errors.Is(err, errStopping) || !s.unsure {
+		t.Errorf("it gives %v; unsure: %v", err, s.unsure)
+	}
+}
+
+// Its kernel may answer keep-alives, and yet be waiting to send again after an outage.
+func TestASilentClientOnAnotherMachineMayBeALoss(t *testing.T) {
+	_, s := drainedElsewhere(t)
+	s.calls, s.starved = true, remoteLimit-2*stallLimit
+	if _, err := s.Read(make([]byte, 1)); !errors.Is(err, errStopping) || !s.unsure {
+		t.Errorf("it gives %v; unsure: %v", err, s.unsure)
+	}
+}
+
+func TestAProgramOnAnotherMachineThatSendsTooMuchMayBeALoss(t *testing.T) {
+	program, s := drainedElsewhere(t)
+	s.drained = mostDrained
 	program.Write([]byte("x"))
 	if _, err := s.Read(make([]byte, 1)); !errors.Is(err, errStopping) || !s.unsure {
 		t.Errorf("it gives %v; unsure: %v", err, s.unsure)

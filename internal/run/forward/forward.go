@@ -185,6 +185,7 @@ func (f *Forwarder) adopt(tcp *net.TCPConn) *socket {
 // carry is the near end of a forwarded connection.
 func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	program := f.adopt(tcp)
+	program.calls = true
 	defer program.release()
 	stream, err := f.reach(program, tunnel)
 	if err == nil {

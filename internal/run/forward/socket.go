@@ -50,6 +50,7 @@ type socket struct {
 	starved    time.Duration // and how long reads have waited for them
 
 	elsewhere bool      // the program is in another network namespace, so nothing shows whether it has closed
+	calls     bool      // it is a tunnel's client, and nobody who asked for its data would see the reset
 	probed    time.Time // since when keep-alives have asked after it
 	unsure    bool      // it may have closed, with data still in its own kernel
 
@@ -165,11 +166,11 @@ func (s *socket) readKernel(p []byte) (int, error) {
 	switch {
 	case late && (s.unread() > 0 || !s.open()): // it is this process that was slow
 		return s.readKernel(p)
-	case s.elsewhere && s.starved > remoteLimit && s.open():
+	case s.elsewhere && (s.starved > remoteLimit || s.drained > mostDrained) && s.open():
 		err, s.unsure = errStopping, true
-	case late && s.elsewhere && s.mayHoldMore():
+	case late && s.elsewhere && (s.calls || s.mayHoldMore()):
 		return s.readKernel(p)
-	case late, s.drained > mostDrained, !s.elsewhere && s.starved > stallLimit && s.open():
+	case late, !s.elsewhere && (s.drained > mostDrained || (s.starved > stallLimit && s.open())):
 		err = errStopping
 	}
 	return n, err

@@ -25,7 +25,7 @@ const (
 var (
 	errPeerGone = errors.New("the other program's connection is gone")
 	errStopping = errors.New("the forwarder is stopping")
-	errUnsure   = errors.New("a program on another machine was still sending, or could not be heard, and may have closed")
+	errUnsure   = errors.New("a program on another machine had not been seen to end, and may have closed with data unsent")
 	errStalled  = errors.New("the last data of a broken connection was not read")
 )
 

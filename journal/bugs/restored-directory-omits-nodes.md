@@ -7,6 +7,7 @@
 **Cause.** Both went by the certificates on record, and not by the cluster file.
 
 **Fix.** Both do their work, and then fail, naming each listed node that has no certificate on record.
+A node that was given a new key since the backup looks like any that is revoked, so `renew --all` can only name it. `braid status` warns of its certificate in time.
 
 **Cost.** None.
 

@@ -131,6 +131,9 @@ func (c *certCommand) renew(out io.Writer, store *config.Store, nodes []pki.Iden
 	fmt.Fprintf(out, "Renewed %d of %d. Copy each one's cert.pem to its machine; no restart is needed.\n", len(nodes)-len(failures), len(nodes))
 	if c.all {
 		failures = append(failures, checkAllOnRecord(store))
+		for _, id := range store.Keyless() {
+			fmt.Fprintf(out, "Passed over %s, which is revoked. If it has a newer key than this directory knows of, copy its folder here and renew it.\n", id)
+		}
 	}
 	return errors.Join(failures...)
 }

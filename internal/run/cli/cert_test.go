@@ -31,6 +31,7 @@ func TestCertificateLifecycle(t *testing.T) {
 		{"cert show relay-tokyo-2 --dir DIR", "valid", ""},
 		{"cert revoke relay-tokyo-2 --dir DIR", "EVERY node", ""},
 		{"cert renew --all --dir DIR", "Renewed 18 of 18", ""},
+		{"cert renew --all --dir DIR", "Passed over relay-tokyo-2", ""},
 		{"cert show --dir DIR", "revoked", ""},
 		{"cert issue relay-tokyo-2 operator-tokyo-0 --dir DIR", "Issued operator-tokyo-0", ""},
 		{"cert show relay-tokyo-2 --dir DIR", "valid", ""},

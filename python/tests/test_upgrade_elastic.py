@@ -103,6 +103,7 @@ def test_the_last_member_stays_for_a_site_whose_ranks_are_still_computing(lab, t
     team.options["hosts"].pop("north")
     team.options["min_sites"] = 1
     east, west = each(team.join_one, SITES[:2])
+    each(braid.Job.barrier, team.jobs)  # so that east needs a state
     restart(lab, "east/0")
     with ThreadPoolExecutor() as pool:
         restarting = pool.submit(restart, lab, "west/0")

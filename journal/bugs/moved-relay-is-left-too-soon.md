@@ -9,7 +9,11 @@
 **Fix.** They are kept by the relay's id, and each attempt to connect takes the newest address. A connection is left once the relay answers at that.
 
 The first form kept it for as long as it lasted. An independent attempt to break the fix started the new relays beside the old, and the far sites went over to those while the hosts did not.
+A second found that a host's lifeline stayed with the old process, so that its death went untold. Lifelines are now kept by address too.
+
+**Open.** A site that only dials out is cut off while its only relay runs at both addresses: hosts go over to the new process, and far relays, which have no address to follow, keep to the old. Stop the old one first.
+Having that stop once its own name answers at the new address was weighed. It may be answering there itself.
 
 **Cost.** A connection that breaks before the relay has been restarted is not made again until then.
 
-**Test.** `TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress` in `internal/run/node`.
+**Test.** `TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress` in `internal/run/node`; `TestAMovedRelayThatOnlyDialsOutGetsTheLanesOfItsOldProcess` beside it, expected to fail.

@@ -3,43 +3,71 @@ package node
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
 )
 
-func TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress(t *testing.T) {
-	e, quiet := newEstate(t), slog.New(slog.DiscardHandler)
-	e.machines = e.store // so that what is published arrives
-	run := func() {
-		e.ports["relay-b-0"]()
-		relay := e.load("relay-b-0")
-		relay.Listen = relay.Cluster.Sites[1].Relays[0].LAN
-		r, err := NewRelay(relay, quiet)
-		e.must(err)
-		t.Cleanup(drive.Go(context.Background(), r.Run))
+// start runs a site's only relay, at the address that its file has now.
+func (e *estate) start(name string) (r *Relay, stop func()) {
+	e.ports[name]()
+	relay := e.load(name)
+	relay.Listen = relay.Cluster.Site(relay.SiteID()).Relays[0].LAN
+	r, err := NewRelay(relay, slog.New(slog.DiscardHandler))
+	e.must(err)
+	stop = drive.Go(context.Background(), r.Run)
+	e.Cleanup(stop)
+	return r, stop
+}
+
+func (e *estate) published() *config.Cluster {
+	c, err := config.LoadCluster(filepath.Join(e.store, "host-b-0", "cluster.yaml"))
+	e.must(err)
+	return c
+}
+
+// rowSays returns a test of what a relay knows of a site.
+func rowSays(r *Relay, site mesh.Site, test func(*mesh.Row) bool) func() bool {
+	return func() (ok bool) {
+		r.driver.Do(func(now time.Time) { ok = test(&r.core.Table(now)[site]) })
+		return ok
 	}
-	run()
-	host := e.load("host-b-0")
+}
+
+func TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress(t *testing.T) {
+	t.Parallel()
+	t.Run("the old one stops first", func(t *testing.T) { moveRelay(newEstate(t), true) })
+	t.Run("the old one runs on", func(t *testing.T) { moveRelay(newEstate(t), false) })
+}
+
+func moveRelay(e *estate, stopsFirst bool) {
+	e.machines = e.store // so that what is published arrives
+	_, stopOld := e.start("relay-b-0")
+	host, quiet := e.load("host-b-0"), slog.New(slog.DiscardHandler)
 	var changes, revision atomic.Uint32
-	t.Cleanup(drive.Go(context.Background(), func(ctx context.Context) {
+	endHost := drive.Go(context.Background(), func(ctx context.Context) {
 		lan.Run(ctx, host, contact.NewBook(host, quiet), quiet, lan.Handler{
+			Process: 1,
 			Attach:  func(uint8, access.Port) { changes.Add(1) },
 			Receive: func(_ uint8, f *wire.Frame) { f.Release() },
 			Follow:  func(c *config.Cluster) { revision.Store(c.Revision) },
 		})
-	}))
+	})
+	defer endHost()
 	e.until("the host attached", func() bool { return changes.Load() > 0 })
 
-	c, err := config.LoadCluster(filepath.Join(e.store, "host-b-0", "cluster.yaml"))
-	e.must(err)
+	c := e.published()
 	c.Sites[1].Relays[0] = config.Relay{Addr: e.reserve("relay-b-0")}
 	for published := range uint32(2) { // the second shows that the first has been acted on
 		c.LaneMbps++
@@ -48,8 +76,37 @@ func TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress(t *testing.T) {
 	}
 	attached := func() bool { return changes.Load()%2 == 1 }
 	if !attached() {
-		t.Fatal("the host has left a relay that works, for an address where none listens")
+		e.Fatal("the host has left a relay that works, for an address where none listens")
 	}
-	run() // beside the old one, which other sites' relays will now pass over
-	e.until("the host followed", func() bool { return changes.Load() > 1 && attached() })
+	if stopsFirst {
+		stopOld()
+		e.until("the host noticed", func() bool { return !attached() })
+	}
+	before := changes.Load()
+	moved, _ := e.start("relay-b-0")
+	e.until("the host followed", func() bool { return changes.Load() > before && attached() })
+	endHost()
+	e.until("the new relay saw the host end", rowSays(moved, 1, func(row *mesh.Row) bool { return len(row.Ended) > 0 }))
+}
+
+func TestAMovedRelayThatOnlyDialsOutGetsTheLanesOfItsOldProcess(t *testing.T) {
+	known.Issue(t, "moved-relay-is-left-too-soon", "the lane has not gone over")
+	e := newEstate(t)
+	e.run("relay-b-0")
+	old, _ := e.start("relay-c-0")
+	hearsB := func(row *mesh.Row) bool { return row.Age < mesh.RowLife }
+	e.until("the old process had a lane", rowSays(old, 1, hearsB))
+
+	c := e.published()
+	c.Sites[2].Relays[0] = config.Relay{LAN: e.reserve("relay-c-0")}
+	e.must(config.Init(c, e.store))
+	file, err := os.ReadFile(filepath.Join(e.store, "relay-c-0", "cluster.yaml"))
+	e.must(err)
+	e.must(os.WriteFile(filepath.Join(e.machines, "relay-c-0", "cluster.yaml"), file, 0o600))
+	moved, _ := e.start("relay-c-0")
+	for end := time.Now().Add(mesh.RowLife + 5*time.Second); !rowSays(moved, 1, hearsB)() || rowSays(old, 1, hearsB)(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the lane has not gone over to the new process")
+		}
+	}
 }

@@ -51,7 +51,7 @@ type dialer struct {
 // its folder (config.Node.Watch). It returns when every connection has ended, after the context has.
 func Run(ctx context.Context, node *config.Node, book *contact.Book, log *slog.Logger, h Handler) {
 	h.Choice = cmp.Or(h.Choice, new(Choice))
-	d := &dialer{node, h, book, &holder{ctx: ctx, process: h.Process, wills: h.Wills, held: map[pki.Identity]bool{}}}
+	d := &dialer{node, h, book, &holder{ctx: ctx, process: h.Process, wills: h.Wills, held: map[place]bool{}}}
 	defer d.lifelines.running.Wait()
 	var connections drive.Crew[uint8]
 	defer connections.Stop()
@@ -146,7 +146,7 @@ func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn)
 		})()
 	}
 	if d.handler.Process != 0 {
-		defer d.lifelines.detach(call.To)
+		defer d.lifelines.detach(placeOf(call))
 		d.lifelines.open(ctx, call) // first, so that no host hears of a process whose end could go unseen
 		defer drive.Go(ctx, func(ctx context.Context) {
 			for drive.Sleep(ctx, lifelineEvery) == nil {

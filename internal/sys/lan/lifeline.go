@@ -29,6 +29,14 @@ const (
 	lifelineEvery = 2 * time.Second
 )
 
+// place is a relay at one address. Its process at an earlier one may run on, or hang, with a lifeline that tells nobody.
+type place struct {
+	relay pki.Identity
+	addr  string
+}
+
+func placeOf(call secure.Call) place { return place{call.To, call.Addr} }
+
 // holder keeps a host's lifelines, to relays that it has attached to.
 type holder struct {
 	ctx     context.Context // ends when the endpoint closes
@@ -36,25 +44,26 @@ type holder struct {
 	wills   func() []mesh.Will // may be nil
 	running sync.WaitGroup
 
-	mu   sync.Mutex            // a leaf
-	held map[pki.Identity]bool // true while the host is attached to that relay; only those count
+	mu   sync.Mutex     // a leaf
+	held map[place]bool // true while the host is attached to that relay; only those count
 }
 
 // open makes a lifeline to the relay of a call, unless there is one or there are enough.
 func (h *holder) open(ctx context.Context, call secure.Call) {
-	if !h.reserve(call.To) {
+	relay := placeOf(call)
+	if !h.reserve(relay) {
 		return
 	}
 	call.Purpose = secure.Lifeline
 	conn, err := call.Dial(ctx)
 	if err != nil {
-		h.release(call.To)
+		h.release(relay)
 		return
 	}
 	from := nameOf(conn.Socket().LocalAddr())
 	_, _ = conn.Write(append(binary.BigEndian.AppendUint32(nil, h.process), from[:]...)) // if this fails, so does the read
 	h.running.Go(func() {
-		defer h.release(call.To)
+		defer h.release(relay)
 		defer conn.Close()
 		defer context.AfterFunc(h.ctx, func() {
 			last := []byte{0} // the goodbye
@@ -73,7 +82,7 @@ func (h *holder) open(ctx context.Context, call secure.Call) {
 	})
 }
 
-func (h *holder) reserve(relay pki.Identity) bool {
+func (h *holder) reserve(relay place) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	counted := 0
@@ -90,7 +99,7 @@ func (h *holder) reserve(relay pki.Identity) bool {
 }
 
 // detach lets another relay have a lifeline too. This one may have lost power, which TCP takes minutes to find, or may only be paused.
-func (h *holder) detach(relay pki.Identity) {
+func (h *holder) detach(relay place) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.held[relay] {
@@ -98,7 +107,7 @@ func (h *holder) detach(relay pki.Identity) {
 	}
 }
 
-func (h *holder) release(relay pki.Identity) {
+func (h *holder) release(relay place) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.held, relay)

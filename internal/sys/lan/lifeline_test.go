@@ -7,8 +7,8 @@ import (
 )
 
 func TestALifelineToARelayThatHasFallenSilentDoesNotCount(t *testing.T) {
-	h := &holder{held: map[pki.Identity]bool{}}
-	relay := func(id int) pki.Identity { return pki.Identity{Role: pki.Relay, ID: id} }
+	h := &holder{held: map[place]bool{}}
+	relay := func(id int) place { return place{relay: pki.Identity{Role: pki.Relay, ID: id}} }
 	if !h.reserve(relay(0)) || !h.reserve(relay(1)) || h.reserve(relay(2)) {
 		t.Fatal("a host does not begin with two lifelines")
 	}

@@ -93,6 +93,7 @@ type partner[R comparable] struct {
 	relay        R
 	call         Call
 	alone        bool
+	quick        bool // its lane came up without its grace, as UDP does, and may yet need that to change to TCP
 	since, wasUp time.Time
 }
 
@@ -127,7 +128,10 @@ func (s *Search[R]) Tick(now time.Time) {
 		switch p := s.partner; {
 		case p == nil:
 		case p.call.LaneUp(): // first, so that a relay that has slept keeps its partners
-			p.wasUp = now
+			p.quick = p.quick || now.Sub(p.since) < giveUpTime
+			if !p.quick || now.After(p.wasUp) {
+				p.wasUp = now
+			}
 		case now.Sub(p.wasUp) >= giveUpTime:
 			s.startOver(now)
 		}

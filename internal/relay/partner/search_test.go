@@ -288,3 +288,19 @@ func TestANewLaneHasTimeForHandshakesAsSlowAsItsCalls(t *testing.T) {
 	s.wait(24 * time.Second)
 	s.expect("22s open a, 46s drop a, 46s call a")
 }
+
+func TestALaneThatIsUpAtOnceAndThenChokesKeepsItsGrace(t *testing.T) {
+	s := newScript(t, "a")
+	s.handshake = 4 * time.Second
+	s.says("a", false)
+	s.wait(2 * time.Second)
+	s.laneDown = true
+	s.wait(22 * time.Second)
+	s.expect("0s call a, 0s open a, 24s drop a, 24s call a")
+	s.laneDown = false
+	s.says("a", false)
+	s.wait(20 * time.Second)
+	s.laneDown = true // the grace has run out
+	s.wait(giveUpTime)
+	s.expect("24s open a, 50s drop a, 50s call a")
+}

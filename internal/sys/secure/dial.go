@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -67,6 +69,7 @@ func (c Call) DialWide(ctx context.Context) (*Conn, error) {
 }
 
 // race returns the outcome of the first attempt that ends, and starts another whenever the newest hangs.
+// An older attempt that is hung up on does not count: the relay's HandshakeTime for it may run out before the newest is through.
 func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) {
 	ctx, expire := context.WithCancelCause(ctx)
 	cancel := func() { expire(nil) }
@@ -76,10 +79,15 @@ func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) 
 	connected := func(raw net.Conn) { limit.Reset(HandshakeLimit(roundTripOf(raw)) - time.Since(began)) }
 	var attempts sync.WaitGroup
 	var first sync.Once
+	var newest atomic.Int64
 	for i, segment := range segments {
+		newest.Store(int64(i))
 		hung := make(chan struct{})
 		attempts.Go(func() {
 			opened, failure := c.attempt(ctx, segment, connected, func() { close(hung) })
+			if int64(i) < newest.Load() && hungUp(failure) {
+				return
+			}
 			if opened != nil && i > 0 {
 				opened.Narrowed = segment
 			}
@@ -99,6 +107,10 @@ func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) 
 	}
 	attempts.Wait()
 	return conn, err
+}
+
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 func (c Call) attempt(ctx context.Context, segment int, connected func(net.Conn), hung func()) (*Conn, error) {

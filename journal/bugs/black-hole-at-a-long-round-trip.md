@@ -10,6 +10,7 @@
 - A relay hangs up on a handshake after 4 s. That ended the caller's second attempt too, which had smaller segments and was about to succeed. From about 470 ms no connection could open.
 
 **Fix.** A lane that is up within 6 s of pairing keeps its grace (`partner.Search.Tick`). An attempt that is hung up on ends a call only if it is the newest (`secure.Call.race`).
+When the hole opens, a stream and a job now stand still for up to 22 s at 200 ms, 29 s at 300 and 43 s at 600 (one run each).
 
 **Cost.** If a partner took over a second to answer, and its lane fails soon after coming up, it is left only when the grace has run out: 24 s after pairing if it took 4.
 A lane that was paired before the hole opened has no grace, so it is still given up once.

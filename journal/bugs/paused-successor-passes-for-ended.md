@@ -1,7 +1,5 @@
 # A host that falls silent just after a restart passes for ended
 
-**Open.**
-
 **Showed** in the simulator. A host was killed, started again, and paused 5 s later. A far host then held it to have ended (`Transport.Vacant`): all the time at first, and for 5 s in each minute
 [after half an hour](relays-forget-a-death.md). If it was paused after 30 s, that never happened.
 

@@ -772,3 +772,40 @@ func TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt(t *testing.T
 		}
 	})
 }
+
+func TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone(t *testing.T) {
+	for _, relays := range []int{1, 2} {
+		onStage(t, 2, 1, func(s *stage) {
+			s.setRelays(relays)
+			sites := s.trainAll(elasticAt("ab", 1))
+			plug := sites[0].unplug()
+			sites[1].kill()
+			idle := s.boot(0, 0)
+			next := s.train(1, 0, JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"b": {0}}})
+			s.keepCommitting(next)
+			next.kill()
+			idle.kill()
+			s.boot(1, 0)
+			s.staysOut(sites[0], plug, ErrReplaced)
+		})
+	}
+}
+
+func TestASiteWhoseMarkWasPassedOverFoundsAndJoinsAgain(t *testing.T) {
+	for _, joins := range []bool{true, false} {
+		onStage(t, 2, 1, func(s *stage) {
+			for _, p := range s.trainAll(elasticAt("ab", 1)) {
+				p.kill()
+			}
+			idle := s.boot(1, 0)
+			next := s.trainAll(elasticAt("a", 1))[0]
+			if joins {
+				s.goOn(next, idle.train(elasticAt("ab", 1), 0))
+				return
+			}
+			next.joined().Close()
+			idle.kill()
+			s.keepCommitting(s.train(1, 0, JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"b": {0}}}))
+		})
+	}
+}

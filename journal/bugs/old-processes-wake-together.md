@@ -7,9 +7,10 @@
 **Cause.** Members that make a quorum never asked their relays before a commit, and an elastic one heeded them only if it was alone or half.
 
 **Fix.** An elastic member now stops (`ErrReplaced`) as soon as one of its relays shows a later founding's mark in place of its own. It asks once a second.
+Another independent tester found that a run which did not list the old one's site left no such mark there, once an idle process had answered for that host. Its founders now put one in place of any that they have passed over.
 
-**Open.** It may commit a step before that answer comes. A fixed job's hosts ask only when a view ends or a connection is new, so they go on. To close that, every commit would have to wait for relays, and would need the [rules that lost jobs](relays-forget-a-successor.md) when those fail. That was not built.
+**Open.** It may commit a step before that answer comes. It is not stopped if it was a spare at a site that the new run does not list, or if the founders' three tries to leave their mark there are lost. A fixed job's hosts ask only when a view ends or a connection is new, so they go on. To close that, every commit would have to wait for relays, and would need the [rules that lost jobs](relays-forget-a-successor.md) when those fail. That was not built.
 
-**Cost.** None in a run with no second founding.
+**Cost.** A site that was passed over counts as having had a seat until that name is next run there.
 
-**Test.** `TestOldMembersThatWakeTogetherAreStoppedByTheirRelays`; for what is open, `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`.
+**Test.** `TestOldMembersThatWakeTogetherAreStoppedByTheirRelays`, `TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone`; for what is open, `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`.

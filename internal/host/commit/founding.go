@@ -169,7 +169,7 @@ func (d *delegate) namedSince(site mesh.Site, last wire.Note) bool {
 // looked into. So its founders strike those names out, or every later founder would have to tell them from news.
 type bygones struct {
 	founding uint64
-	marks    [mesh.MaxSites]wire.Note
+	marks    [mesh.MaxSites][]wire.Note
 	sent     int
 }
 
@@ -178,7 +178,11 @@ func (d *delegate) noteBygones() {
 	for _, site := range (d.otherSites() &^ d.site.listed).Sites() {
 		if last := d.lastMark(site); last.Sites != 0 {
 			last.Sites = 0
-			d.bygones.marks[site] = last
+			d.bygones.marks[site] = []wire.Note{last}
+			if !last.Over && !d.hasEnded(last) { // that process has been passed over, and may yet wake: it reads only its own key
+				later := wire.Note{Key: markKey(mesh.Host{Site: site, ID: last.Host}), Round: last.Round + 1, Host: last.Host, Process: d.host.cfg.Process, Founding: d.site.founding}
+				d.bygones.marks[site] = append(d.bygones.marks[site], later)
+			}
 		}
 	}
 }
@@ -189,9 +193,9 @@ func (d *delegate) strikeOutBygones() {
 	if b == nil || b.founding != d.host.record.job {
 		return
 	}
-	for site, mark := range b.marks {
-		if mark.Round != 0 {
-			d.host.cfg.Inquire(mesh.Site(site), wire.Inquiry{Notes: []wire.Note{mark}})
+	for site, marks := range b.marks {
+		if marks != nil {
+			d.host.cfg.Inquire(mesh.Site(site), wire.Inquiry{Notes: marks})
 		}
 	}
 	b.sent++

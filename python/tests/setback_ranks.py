@@ -385,7 +385,7 @@ def a_signal_among_gradients_that_are_averaged_by_hand_is_retried():
         optimizer.step()
 
 
-def a_signal_beside_a_model_in_the_site_mixes_no_iterations():
+def a_signal_beside_a_model_in_the_site_mixes_no_iterations(signalled=1):
     """The other sites finish the iteration by themselves, and hear only in their next. A step in between aborts for another reason."""
     model = DistributedDataParallel(network(), process_group=braid.torch.site_group())
     optimizer = torch.optim.SGD(model.parameters())
@@ -394,7 +394,7 @@ def a_signal_beside_a_model_in_the_site_mixes_no_iterations():
         with abort_at_call(1, LAST and tries == 1):
             count(iteration)
         value = loss(model, iteration)
-        signal_if(LAST and iteration == 1 and tries == 0)
+        signal_if(LAST and iteration == signalled and tries == 0)
         value.backward()
 
     with pytest.raises(braid.JobLostError, match="may have finished" if LAST else "out of phase"):
@@ -414,8 +414,9 @@ def a_late_settle_beside_a_model_in_the_site_repeats_no_call():
 
 
 def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
-    Training().iterate()
-    a_signal_beside_a_model_in_the_site_mixes_no_iterations()
+    kept = Training()
+    kept.iterate()
+    a_signal_beside_a_model_in_the_site_mixes_no_iterations(signalled=0)
 
 
 def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():

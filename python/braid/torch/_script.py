@@ -82,7 +82,6 @@ class Script:
         self._whole = _Doings()
         self._parts: weakref.WeakKeyDictionary[Sync, _Doings] = weakref.WeakKeyDictionary()
         self._called_at = -1  # updates(), as of the last call, even in a pass. A model on a part keeps its own ranks in line
-        self._shared_parameters: set[int] = set()  # the ids of those of the models on all the ranks
         self._retry: _Retry | None = None
         self._told: weakref.WeakSet[Sync] = weakref.WeakSet()  # those whose ranks have all heard of a failure since its last call
         self._owed: weakref.WeakKeyDictionary[Sync, int] = weakref.WeakKeyDictionary()  # with updates(), as of the settle()
@@ -112,9 +111,10 @@ class Script:
         trains_apart = not self._trains_on_all_ranks() and (any(doings.has_model for doings in every) or has_made_optimizer())
         return sync not in self._told and (_is_between_calls(every) or (trains_apart and self.gets_signals(sync) and self._called_at == updates()))
 
-    def has_stepped(self, since: int) -> bool:
-        """Whether it has finished an iteration. Beside a model on all the ranks, some may have optimizers of their own, which do not count."""
-        return has_updated(self._shared_parameters, since) if self._trains_on_all_ranks() else updates() != since
+    def will_compare_places(self, sync: Sync) -> bool:
+        """Whether the pass that is under way does so among all the ranks. It then needs no word of optimizers, of which a rank may have its own."""
+        last = self._whole.last_pass
+        return not sync.is_partial and last is not None and last.number == backward_pass() and last.place() in sync.riders
 
     def _trains_on_all_ranks(self) -> bool:
         """Not if that model has been left, as after a warm-up."""
@@ -138,8 +138,6 @@ class Script:
     def note_pass(self, sync: Sync, place: Place, parameters: Iterable[object], nth: int, discarded: bool) -> None:
         self._on(sync).last_pass = _Pass(weakref.ref(place), set(map(id, parameters)), updates(), backward_pass(), nth)
         self._on(sync).has_discarded |= discarded
-        if not sync.is_partial:
-            self._shared_parameters |= self._whole.last_pass.parameters
 
     def note_call(self, sync: Sync, repeats: bool) -> bool:
         """Returns whether it must show the settle(). A pass that adds to the gradients which were there is no repeat.

@@ -193,6 +193,7 @@ class Sync:
             return earlier
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
         now = self._last_used = updates()
+        self._must_compare = self._must_compare and not self.script.will_compare_places(self)
         shows_settle = self.script.note_call(self, repeats=not self._is_apart)
         self._user = self._calling_thread()
         return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle, now), outputs)
@@ -517,7 +518,7 @@ class Sync:
         attempt.called_at, operations[0].shows_settle = now, _SETTLED_ALONE if shows_settle else ""
         if self._must_compare:
             self._must_compare, self._compared_in = False, attempt
-            operations[0].shows_settle = "" if self.script.has_stepped(self._committed_at) else _LAGS
+            operations[0].shows_settle = _LAGS if now == self._committed_at else ""
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)

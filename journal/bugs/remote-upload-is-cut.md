@@ -11,6 +11,10 @@
 The first form spared one whose kernel answered keep-alives and sent nothing for 3 s. An independent attempt to break that showed that a kernel does just so after an outage, while it waits to send again.
 Now only a destination is spared: those are usually elsewhere, with idle connections, and the client that asked sees the reset.
 
-**Cost.** A stop takes 3 s more beside an idle destination. Beside any open client on another machine, or a destination that keeps sending, does not read or is off, it takes 30 s and fails, though nothing may have been lost.
+An independent tester then showed the same loss when the *far* forwarder stops, alone or as well. Now the near one counts every break of such a client's connection before its end,
+a keep-alive's timeout included, unless the client's side broke it while the near one was running.
 
-**Test.** `internal/run/forward/drain_test.go`.
+**Cost.** A stop takes 3 s more beside an idle destination. Beside any open client on another machine, or a destination that keeps sending, does not read or is off, it takes 30 s and fails, though nothing may have been lost.
+If a destination ever refuses or resets an open client on another machine, the near forwarder, or its agent, exits with an error when it stops.
+
+**Test.** `internal/run/forward/drain_test.go` and `cut_test.go`.

@@ -84,7 +84,7 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 		}
 		f.tunnels = append(f.tunnels, ln.Addr())
 		log.Info("tunnel open", "listen", ln.Addr(), "via", tunnel.Via, "to", tunnel.To)
-		f.serve(ln, func(conn net.Conn) error { return f.carry(conn.(*net.TCPConn), tunnel) })
+		f.serve(ln, func(conn net.Conn) error { return f.carry(f.adopt(conn.(*net.TCPConn)), tunnel) })
 	}
 	return f, nil
 }
@@ -183,8 +183,7 @@ func (f *Forwarder) adopt(tcp *net.TCPConn) *socket {
 }
 
 // carry is the near end of a forwarded connection.
-func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
-	program := f.adopt(tcp)
+func (f *Forwarder) carry(program *socket, tunnel config.Tunnel) error {
 	program.calls = true
 	defer program.release()
 	stream, err := f.reach(program, tunnel)
@@ -194,7 +193,7 @@ func (f *Forwarder) carry(tcp *net.TCPConn, tunnel config.Tunnel) error {
 	program.rescue()    // its end may be behind a full buffer
 	if program.owed() { // one that has not ended learns of this by the reset
 		f.lose(err)
-	} else if program.unsure {
+	} else if !program.hasEnded() && program.cutMayLose(f.finishing, errors.Is(err, errProgramGone)) {
 		f.lose(errUnsure)
 	}
 	return err

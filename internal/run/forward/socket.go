@@ -237,6 +237,13 @@ func (s *socket) hasEnded() bool {
 // owed reports whether a program has written something, and ended, before any of it was sent.
 func (s *socket) owed() bool { return s.hasEnded() && s.early.Len()+s.unread() > 0 }
 
+// cutMayLose reports whether a connection that breaks before its program's end is carried counts as lost data. A client elsewhere
+// may have closed, and would never see the reset. Nothing shows whether the far forwarder broke it by stopping, so the
+// only one spared is one that left by itself while this forwarder was running.
+func (s *socket) cutMayLose(finishing context.Context, left bool) bool {
+	return s.calls && s.elsewhere && (finishing.Err() != nil || !left)
+}
+
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.read(p)
 	s.wrote = s.wrote || n > 0

@@ -84,6 +84,10 @@ func join(ctx, finishing context.Context, program *socket, stream *braid.Conn, l
 func (s *splice) send() {
 	stream := patientWriter{s.stream, s.ctx, s.whileBlocked}
 	err := sendRecords(stream, s.socket)
+	left := s.socket.unreadable.Load() && !errors.Is(err, net.ErrClosed) // it was not cut from this side
+	if err != nil && s.socket.cutMayLose(s.finishing, left) {
+		s.lose(errUnsure)
+	}
 	if errors.Is(err, errStopping) {
 		if s.socket.unsure {
 			s.lose(errUnsure)

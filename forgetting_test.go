@@ -670,7 +670,7 @@ func TestAFixedJobsHostOutlivesALateMarkOfAPredecessorWhoseClockWasAhead(t *test
 }
 
 // wakeTogether has a new run take the places of a and b, and end. It returns how many steps the old two then commit.
-func wakeTogether(s *stage, cfg JobConfig) (old []*pupil, commits int) {
+func wakeTogether(s *stage, cfg JobConfig, meanwhile ...func()) (old []*pupil, commits int) {
 	old = s.trainAll(cfg)
 	time.Sleep(500 * time.Millisecond)
 	plugs := []func(){old[0].unplug(), old[1].unplug()}
@@ -679,6 +679,9 @@ func wakeTogether(s *stage, cfg JobConfig) (old []*pupil, commits int) {
 	}
 	for _, p := range s.trainAll(cfg) {
 		p.kill()
+	}
+	for _, fault := range meanwhile {
+		fault()
 	}
 	before := len(old[0].past())
 	for _, plug := range plugs {
@@ -808,4 +811,108 @@ func TestASiteWhoseMarkWasPassedOverFoundsAndJoinsAgain(t *testing.T) {
 			s.keepCommitting(s.train(1, 0, JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"b": {0}}}))
 		})
 	}
+}
+
+func TestARunThatFollowsACleanEndNeedsHalfOfItsRelaysThoughTheOneBeforeCrashed(t *testing.T) {
+	for _, joined := range []bool{false, true} {
+		t.Run(fmt.Sprint(joined), func(t *testing.T) {
+			onStage(t, 3, 1, func(s *stage) {
+				s.setRelays(2)
+				for _, p := range s.trainAll(elasticAt("abc", 1)) {
+					p.kill()
+				}
+				s.boot(2, 0)
+				cfg := elasticAt("ab", 1)
+				var sites []*pupil
+				if joined {
+					idle := s.boot(0, 0)
+					founder := s.train(1, 0, JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"b": {0}}})
+					s.keepCommitting(founder)
+					sites = []*pupil{idle.train(cfg, 0), founder}
+					s.goOn(sites...)
+				} else {
+					wake := s.pauseRelay(2, 1)
+					sites = s.trainAll(cfg)
+					time.Sleep(10 * time.Second)
+					wake()
+				}
+				for _, p := range sites {
+					p.joined().Close()
+					p.kill()
+				}
+				s.stopRelays(0, 1)
+				s.trainAll(cfg)
+			})
+		})
+	}
+}
+
+// The two jobs list different hosts at c, so they share only a name, and a host that has left the first.
+func TestFoundersLeaveAloneTheMarkOfAHostThatRunsAnotherJob(t *testing.T) {
+	onStage(t, 3, 2, func(s *stage) {
+		sites := s.trainAll(elasticAt("abc", 1))
+		sites[1].joined().Close()
+		sites[1].kill()
+		s.goOn(sites[0], sites[2])
+		other := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"b": {0}, "c": {1}}}
+		s.goOn(s.train(1, 0, other), s.train(2, 1, other))
+		time.Sleep(10 * time.Second)
+		s.goOn(sites[0], sites[2])
+	})
+}
+
+func TestOldMembersThatWakeTogetherCommitNothing(t *testing.T) {
+	known.Issue(t, "old-processes-wake-together", "after their successors")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		if _, commits := wakeTogether(s, elasticAt("ab", 1), func() {
+			for site := range mesh.Site(2) {
+				for id := range 2 {
+					time.AfterFunc(10*time.Second, s.pauseRelay(site, id)) // their answers are late
+				}
+			}
+		}); commits > 0 {
+			s.Error("they have committed after their successors")
+		}
+	})
+}
+
+func TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites(t *testing.T) {
+	known.Issue(t, "old-processes-wake-together", "never came true that it is told")
+	onStage(t, 3, 1, func(s *stage) {
+		s.setRelays(2)
+		old, _ := wakeTogether(s, elasticAt("abc", 1), func() {
+			s.stopRelays(0, 0, 1)()
+			s.stopRelays(1, 0, 1)()
+		})
+		s.ends(old[0], ErrReplaced)
+	})
+}
+
+func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(3)
+		sites := s.trainAll(elasticAt("ab", 1))
+		plug := sites[0].unplug()
+		sites[1].kill()
+		time.Sleep(time.Second)
+		s.stopRelays(0, 0, 1, 2)()
+		s.stopRelays(1, 0)()
+		wake1, wake2 := s.pauseRelay(1, 1), s.pauseRelay(1, 2)
+		idle := s.boot(1, 0)
+		s.trainAll(elasticAt("a", 1))[0].kill()
+		idle.kill()
+		time.Sleep(time.Second)
+		wake1()
+		wake2()
+		s.stopRelays(0, 0, 1, 2)()
+		s.boot(1, 0)
+		before := len(sites[0].past())
+		plug()
+		time.Sleep(time.Minute)
+		if len(sites[0].past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
 }

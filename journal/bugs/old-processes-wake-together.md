@@ -8,9 +8,14 @@
 
 **Fix.** An elastic member now stops (`ErrReplaced`) as soon as one of its relays shows a later founding's mark in place of its own. It asks once a second.
 Another independent tester found that a run which did not list the old one's site left no such mark there, once an idle process had answered for that host. Its founders now put one in place of any that they have passed over.
+At first that also stopped a healthy member of another job of the same name, which the founder's host had left. So a host that answers from a job keeps its mark.
 
-**Open.** It may commit a step before that answer comes. It is not stopped if it was a spare at a site that the new run does not list, or if the founders' three tries to leave their mark there are lost. A fixed job's hosts ask only when a view ends or a connection is new, so they go on. To close that, every commit would have to wait for relays, and would need the [rules that lost jobs](relays-forget-a-successor.md) when those fail. That was not built.
+**Open.** It may commit a step before that answer comes. It is not stopped if it was a spare at a site that the new run does not list, or if the founders' three tries to leave their mark there are lost.
+Nor is it if its own site's relays have all restarted since the new run, even in turn, though a third member's keep that run's marks. If the new run is still going, that is the one that ends, as founded twice.
+To heed other sites' marks would let a younger second founding, or an earlier one whose clock was ahead, stop a healthy job. That was judged by reading, and not tried.
+A fixed job's hosts ask only when a view ends or a connection is new, so they go on. To close that, every commit would have to wait for relays, and would need the [rules that lost jobs](relays-forget-a-successor.md) when those fail. That was not built.
 
 **Cost.** A site that was passed over counts as having had a seat until that name is next run there.
 
-**Test.** `TestOldMembersThatWakeTogetherAreStoppedByTheirRelays`, `TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone`; for what is open, `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`.
+**Test.** `TestOldMembersThatWakeTogetherAreStoppedByTheirRelays`, `TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone`, `TestFoundersLeaveAloneTheMarkOfAHostThatRunsAnotherJob`.
+For what is open, `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`, `TestOldMembersThatWakeTogetherCommitNothing` and `TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites`.

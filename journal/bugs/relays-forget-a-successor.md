@@ -18,6 +18,8 @@ as the sole member of its elastic job, beside or after the successor's founding;
 
 **Open.** A fixed job's old process still goes on if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again. It then sees just what it would had there been no successor.
 So does a sole member with several relays, if up to half were cut off with it and the rest restart before its successor's founding and again after. Traces at other sites would tell, at the cost that every founder needs another site. That was not built.
+So does one of two members, if all its own relays restart before and after, and the founder hears only those of the other site's that have restarted too. It then finds no mark, and leaves no trace. An independent tester showed that.
+Every founder would have to wait for most relays of each site that it does not list, and a dead relay there would hold up a first launch. That was not built either.
 
 **Tried.** The strict rule was built for a fixed job (`commit/custody.go` in a8ce94b): it formed again only on the word of some relay that had run since its last commit. That passed the open test, and was undone.
 - It did not close the bug. A relay that had slept through the successor still gave its word.
@@ -37,4 +39,5 @@ A founder at a site of one relay waits while it can reach no other site of the c
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
-For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten` and `TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt`.
+For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`, `TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt`
+and `TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten`.

@@ -23,6 +23,7 @@ type roll struct {
 	began, asked, askedAll time.Time
 	over                   bool // the silent have had their time, and are asked less often: there may be hundreds
 	answered               map[mesh.Host]bool
+	busy                   map[mesh.Host]bool // by its last answer, it is in some job of this name
 	reachable              map[mesh.Site]time.Time
 }
 
@@ -30,7 +31,7 @@ type roll struct {
 func (d *delegate) callRoll(called func(mesh.Host) bool) (silent []mesh.Host) {
 	e, p, r := d.host, d.host.post, &d.roll
 	if r.token != p.token() {
-		*r = roll{token: p.token(), began: p.now, answered: map[mesh.Host]bool{}, reachable: map[mesh.Site]time.Time{}}
+		*r = roll{token: p.token(), began: p.now, answered: map[mesh.Host]bool{}, busy: map[mesh.Host]bool{}, reachable: map[mesh.Site]time.Time{}}
 	}
 	for site, count := range e.cfg.Cluster.Hosts() {
 		for id := range count {
@@ -70,6 +71,7 @@ func (d *delegate) noteAnswer(from mesh.Host, n *notice) {
 		contends := from.Site == self.Site && n.place == 0 && !n.vacant && n.failure == healthy && knowsOfThis
 		runsIt := !d.host.Knows() && d.host.related(from, n) && !n.leaving && n.failure == healthy
 		r.answered[from] = !contends && !runsIt && d.count(from, n)
+		r.busy[from] = n.record.exists() && !n.vacant && !n.leaving && n.failure == healthy
 	}
 }
 
@@ -179,8 +181,9 @@ func (d *delegate) noteBygones() {
 		if last := d.lastMark(site); last.Sites != 0 {
 			last.Sites = 0
 			d.bygones.marks[site] = []wire.Note{last}
-			if !last.Over && !d.hasEnded(last) { // that process has been passed over, and may yet wake: it reads only its own key
-				later := wire.Note{Key: markKey(mesh.Host{Site: site, ID: last.Host}), Round: last.Round + 1, Host: last.Host, Process: d.host.cfg.Process, Founding: d.site.founding}
+			// A process that has been passed over may yet wake, and reads only its own key. One that answered from another job needs that.
+			if h := (mesh.Host{Site: site, ID: last.Host}); !last.Over && !d.hasEnded(last) && !d.roll.busy[h] {
+				later := wire.Note{Key: markKey(h), Round: last.Round + 1, Host: last.Host, Process: d.host.cfg.Process, Founding: d.site.founding}
 				d.bygones.marks[site] = append(d.bygones.marks[site], later)
 			}
 		}
@@ -223,7 +226,7 @@ func (d *delegate) notePartners() {
 	var running mesh.SiteSet
 	for site := range mesh.Site(len(hosts)) {
 		n := d.lastMark(site)
-		left := own.Over && own.Founding == n.Founding
+		left := own.Over && (own.Founding == n.Founding || (own.Founding != 0 && n.Round < own.Round)) // that founding, or one since
 		if n.Founding != 0 && n.Sites.Has(self) && !left && !d.hasEnded(n) {
 			d.partners |= n.Sites
 		}

@@ -916,3 +916,18 @@ func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten
 		}
 	})
 }
+
+// Every relay had forgotten the predecessor, so its founder could not go above its round. Then it wakes, and leaves its trace.
+func TestASoleMemberOutlivesALateTraceOfAPredecessorWhoseClockWasAhead(t *testing.T) {
+	known.Issue(t, "late-mark-stops-a-successor", "another process has taken")
+	onStage(t, 2, 1, func(s *stage) {
+		cfg := elasticAt("a", 1)
+		sole := s.trainAll(cfg)[0]
+		late := wire.Note{Key: 1 << 33, Round: uint64(time.Now().Add(time.Hour).Unix()), Founding: 1}
+		s.mu.Lock()
+		s.books[1][0].Answer(time.Now(), 0, wire.Inquiry{Job: xxh3.HashString(cfg.Name), Notes: []wire.Note{late}})
+		s.mu.Unlock()
+		time.Sleep(5 * time.Second)
+		s.keepCommitting(sole)
+	})
+}

@@ -21,7 +21,7 @@ import torch.distributed.checkpoint as dcp
 from faults import abort, abort_at_call, at_vote
 from launch import init_at_site
 from torch import nn
-from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook, fp16_compress_hook
 from torch.nn.parallel import DistributedDataParallel
 
 import braid
@@ -479,6 +479,19 @@ def compiled_autograd_is_refused():
             torch.compile(lambda: value.backward(), backend="eager")()
 
 
+def the_builtin_fp16_hook_is_refused():
+    for kind in (dist.BuiltinCommHookType.FP16_COMPRESS, dist.BuiltinCommHookType.ALLREDUCE):
+        model = DistributedDataParallel(nn.Linear(1, 1, bias=False))
+        if kind == dist.BuiltinCommHookType.ALLREDUCE:
+            model._register_builtin_comm_hook(kind)
+        else:
+            with pytest.raises(braid.BraidError, match="fp16_compress_hook"):
+                model._register_builtin_comm_hook(kind)
+            model.register_comm_hook(model.process_group, fp16_compress_hook)
+        model(torch.tensor([float(WORLD * RANK)])).backward()
+        assert model.module.weight.grad.item() == pytest.approx(sum(range(WORLD)))
+
+
 def a_parameter_of_four_bits_is_loaded():
     torch.save(torch.ones(3), f"{STORE}-{RANK}.pt")
     torch.load(f"{STORE}-{RANK}.pt")
@@ -512,6 +525,23 @@ def an_older_checkpoint_is_found_however_it_is_read():
     redrawn.reset_parameters()
     model.load_state_dict(dict(redrawn.named_parameters()))
     DistributedDataParallel(model)
+
+
+def from_pretrained_may_read_bytes():
+    from safetensors.torch import save_model
+    from transformers import GPT2Config, GPT2LMHeadModel
+
+    for number, differs in enumerate((False, True)):
+        torch.manual_seed(2 * number + (differs and RANK == 0))
+        path = f"{STORE}-{RANK}-{number}"
+        saved = GPT2LMHeadModel(GPT2Config(n_layer=1, n_embd=16, n_head=2, vocab_size=32, n_positions=8))
+        saved.config.save_pretrained(path)
+        save_model(saved.transformer, f"{path}/model.safetensors")  # save_pretrained() would write at rank 0 alone
+        torch.manual_seed(RANK)
+        model = GPT2LMHeadModel.from_pretrained(path, disable_mmap=True)
+        nn.init.normal_(model.transformer.wpe.weight)  # as a new head is drawn
+        with pytest.raises(braid.DivergedError, match="wte.weight at west, north") if differs else contextlib.nullcontext():
+            DistributedDataParallel(model)
 
 
 def an_older_checkpoint_that_is_read_as_bytes_is_found():

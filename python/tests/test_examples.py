@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from conftest import PATIENT, PYTHON, each, seats
+from conftest import PATIENT, PYTHON, each, run_ranks, seats
 
 SLOW = 5 * PATIENT  # these packages take long to import
 
@@ -53,3 +53,8 @@ def test_the_loss_is_the_same_as_on_gloo(lab, script, layout):
     runs = [(["--backend=braid"], layout), (["--backend=gloo"], {"north": sum(layout.values(), [])})]
     on_braid, on_gloo = each(lambda run: train(lab, script, ["--steps=5", *run[0]], run[1]), runs)
     assert [record["loss"] for record in on_braid] == pytest.approx([record["loss"] for record in on_gloo], abs=1e-3)
+
+
+def test_an_older_checkpoint_that_from_pretrained_does_not_map_is_found(lab, tmp_path):
+    case = "from_pretrained_may_read_bytes"
+    run_ranks(lab, ["setback_ranks.py", case, tmp_path / "store"], seats(1), patience=300, env=lambda rank: {"BRAID_JOB": case})

@@ -30,6 +30,7 @@ CASES = {
         "a_parameter_of_four_bits_is_loaded",
         "a_future_is_waited_for_by_jit",
         "compiled_autograd_is_refused",
+        "the_builtin_fp16_hook_is_refused",
     ],
     "by hand": ["a_signal_among_gradients_that_are_averaged_by_hand_is_retried", "a_signal_beside_a_model_in_the_site_mixes_no_iterations"],
     "warm-up": ["a_signal_after_a_warm_up_on_the_world_mixes_no_iterations"],

@@ -150,6 +150,23 @@ def after_each_mapping(mapped: Callable[[str, torch.UntypedStorage], None]) -> N
     torch.UntypedStorage.from_file = staticmethod(mapping)
 
 
+def after_each_unpacking(read: Callable[[list[Any]], None]) -> None:
+    """Call it with the tensors that from_pretrained() makes of a file that it does not map, if transformers has been imported by now."""
+    module = sys.modules.get("transformers.modeling_utils")
+    unpack = getattr(module, "_safe_load_bytes", None)
+    if unpack is None or hasattr(unpack, "__wrapped__"):
+        return
+
+    @functools.wraps(unpack)
+    def unpacking(*args: Any, **kwargs: Any) -> Any:
+        content = unpack(*args, **kwargs)
+        with suppress(Exception):
+            read(list(content.values()))
+        return content
+
+    module._safe_load_bytes = unpacking
+
+
 def is_saving_thread(thread: threading.Thread) -> bool:
     """Whether it is one that dcp.async_save() has started."""
     return thread.name.startswith("AsyncCheckpointExecutor")
@@ -332,6 +349,18 @@ def comm_hooks(ddp: DistributedDataParallel) -> list[Callable[..., Any]]:
 
 def comm_hook_states(ddp: DistributedDataParallel) -> list[Any]:
     return [state for _, state in ddp._comm_hooks]
+
+
+def before_builtin_hooks(check: Callable[[DistributedDataParallel, Any], None]) -> None:
+    """Call it with the kind of each hook of C++'s that is about to be registered."""
+    register = DistributedDataParallel._register_builtin_comm_hook
+
+    @functools.wraps(register)
+    def registering(ddp: Any, comm_hook_type: Any) -> None:
+        check(ddp, comm_hook_type)
+        register(ddp, comm_hook_type)
+
+    DistributedDataParallel._register_builtin_comm_hook = registering
 
 
 def reorders_buckets(ddp: DistributedDataParallel) -> bool:

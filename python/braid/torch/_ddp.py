@@ -12,6 +12,7 @@ import torch
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils.weak import WeakIdKeyDictionary
 
+from ..errors import BraidError
 from . import _compat, _guard, _loaded
 from ._buckets import Buckets
 from ._guard import Named, Watch, digest
@@ -45,6 +46,7 @@ def watch_new_models() -> None:
     _compat.around_buffer_broadcasts(_broadcast_buffers)
     _compat.before_each_reduction(_expect_gradients)
     _compat.around_reorderings(_reorder_buckets)
+    _compat.before_builtin_hooks(_check_builtin_hook)
     _compat.around_joins(_note_join)
     _compat.bracket_joined_passes(_sync_of)
 
@@ -65,6 +67,12 @@ def _compare_starts(ddp: DistributedDataParallel) -> None:
     if start := _starts.pop(ddp, None):
         renormed, named = renormed_in(ddp.module), ddp.module.named_parameters()
         start.compare(ddp.process_group, [(n, p) for n, p in named if p.requires_grad and id(p) not in renormed and n not in ddp.parameters_to_ignore])
+
+
+def _check_builtin_hook(ddp: DistributedDataParallel, kind: Any) -> None:
+    """That one takes only a future whose value was made in C++."""
+    if _sync_of(ddp) and kind == torch.distributed.BuiltinCommHookType.FP16_COMPRESS:
+        raise BraidError("DDP's built-in FP16 hook cannot run between sites: use register_comm_hook(model.process_group, default_hooks.fp16_compress_hook)")
 
 
 def _model_of(ddp: Any) -> _Model | None:

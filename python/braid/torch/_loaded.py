@@ -80,10 +80,16 @@ def _digest(value: Any) -> int:
 
 def _note_file(content: list[Any]) -> None:
     """A whole module's parameters are only sampled, as the script may draw them anew in place."""
-    shapes, tensors = set(), list(filter(_is_plain, content))
+    tensors = list(filter(_is_plain, content))
     _from_files.update(tensor.untyped_storage() for tensor in tensors)
     parameters = [parameter for module in content if isinstance(module, torch.nn.Module) for parameter in module.parameters()]
-    for tensor in (*tensors, *filter(_is_plain, parameters)):
+    _note_samples([*tensors, *filter(_is_plain, parameters)])
+
+
+def _note_samples(tensors: list[Tensor]) -> None:
+    """Of one file."""
+    shapes = set()
+    for tensor in tensors:
         if len(_samples_read) < _MOST_SAMPLES and (sample := _sample(tensor)) is not None:
             _samples_read[sample] = _files_read[tensor.shape] + 1
             shapes.add(tensor.shape)
@@ -149,6 +155,7 @@ def _seed() -> int:
 
 
 def _note_owner(module: torch.nn.Module) -> None:
+    _compat.after_each_unpacking(_note_samples)  # from_pretrained() calls state_dict() before it reads
     for name, parameter in own_parameters(module).items():
         if _is_plain(parameter):
             _owners[parameter.untyped_storage()] = weakref.ref(module), name, _loads.setdefault(module, {})

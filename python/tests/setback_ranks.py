@@ -538,7 +538,7 @@ def from_pretrained_may_read_bytes():
         saved.config.save_pretrained(path)
         save_model(saved.transformer, f"{path}/model.safetensors")  # save_pretrained() would write at rank 0 alone
         torch.manual_seed(RANK)
-        model = GPT2LMHeadModel.from_pretrained(path, disable_mmap=True)
+        model = GPT2LMHeadModel.from_pretrained(path, disable_mmap=True, dtype=torch.float32)  # it would map the file to find the type
         nn.init.normal_(model.transformer.wpe.weight)  # as a new head is drawn
         with pytest.raises(braid.DivergedError, match="wte.weight at west, north") if differs else contextlib.nullcontext():
             DistributedDataParallel(model)

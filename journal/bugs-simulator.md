@@ -18,12 +18,12 @@ day; a change to the system changes what a seed does, so most bugs have a script
 | 10 | A lane on a 4 MB/s link sent 78 kB/s for good, all of it control frames (62284) | The receiver's clock jumped 67 ms, less than the round trip, while the lane was slow. That looked like a queue; the lane settled under it, and took itself to be yielding to other lanes, so never doubted it | The routine check, every 10 s, may raise the floor if the queue is long and does not fall | that seed, on `247efd0`; 84 scripted jumps did not reproduce it |
 | 11 | A host that reached one relay of three got nothing (63797) | A relay without the host always passed its frames to the same sibling, which lacked it too | It scatters them over its siblings | `TestHostReachesOneRelayOfThree` |
 | 12 | A site got gossip but no plans (35467) | Two of its relays could not hear each other, so both led, and plans arrived at the wrong one | A relay that hears both carries the rival's gossip and plans to the true lead | that seed, on `e9a5f95` |
-| 13 | Both lanes of a trunk stayed under 9 kB/s on a healthy link (5490) | A probe filled a trunk that carried only gossip. Since `09e32e6` it was then bounded by three times that trickle, and so were its probes | The bound is never below what one lane found (`ca478ce`) | `TestATrickleDoesNotBoundATrunkBelowWhatOneLaneFound` |
+| 13 | Both lanes of a trunk stayed under 9 kB/s on a healthy link (5490) | A probe filled a trunk that carried only gossip. Since `09e32e6` it was then bounded by three times that trickle, and so were its probes | The bound is never below what one lane found (`ca478ce`) | `TestATrickleDoesNotBoundATrunkBelowWhatOneLaneFound` (since removed) |
 | 14 | An abort named an innocent site (22814) | A host that had missed more than six different aborts was told the first one's reason for the middle ones | It is told that it fell too far behind, and its own site is named (`a26d0bf`) | `TestAHostFarBehindIsToldNoOtherStepsFault` |
 | 15 | A site never learnt of a path through a third (59412) | Gossip came to a relay that could not reach the lead. It passed it to a sibling, and nothing was passed twice | Gossip and plans go on until they reach a lead (`ee93629`) | `TestGossipArrivesAtARelayThatCannotReachTheLead` |
 | 16 | One host never heard another, and streams between them hung (83555) | Their link led only to a secluded relay. Acknowledgements are sent once, by the shortest path, and all took it | A link that the far site says is down is used only if there is no other way (`54dde59`) | `TestALinkLeadsOnlyToARelayThatIsCutOffFromItsSite` |
-| 17 | A lane stayed at 4 kB/s (26628) | Before it had measured anything it adopted a damaged figure. With no better past it did not count as slumped, so it was not probed | A capacity under 1 kB/s is not adopted (`49db0ec`). One damaged to a few kB/s still would be | `TestALaneAdoptsNoCapacityThatNoneCouldHaveMeasured` |
-| 18 | A lane was up, but its queue did not move for over a minute (4710) | A damaged figure capped it at 4 bytes a second for a moment. What it sent then put its pace minutes ahead | A bound below a lane's least rate is no cap (`d2fcc09`) | `TestADamagedCapacityDoesNotCapALane` |
+| 17 | A lane stayed at 4 kB/s (26628) | Before it had measured anything it adopted a damaged figure. With no better past it did not count as slumped, so it was not probed | A capacity under 1 kB/s is not adopted (`49db0ec`). One damaged to a few kB/s still would be | `TestALaneAdoptsNoCapacityThatNoneCouldHaveMeasured` (since removed) |
+| 18 | A lane was up, but its queue did not move for over a minute (4710) | A damaged figure capped it at 4 bytes a second for a moment. What it sent then put its pace minutes ahead | A bound below a lane's least rate is no cap (`d2fcc09`) | `TestADamagedCapacityDoesNotCapALane` (since removed) |
 
 Bugs 3 and 5 came from scripts, written on a suspicion from reading the code: random runs were too small to fill a
 192 MB pool, and have at most 6 sites. Half the seeds now shrink the pools, down to one byte.

@@ -68,3 +68,17 @@ It found two of the later changes looser than what they replaced, and one old ea
 | `82d0e5a`, **missed above** | It also counted a lost job as a breach of *one outcome*, so the planted `no-quorum` is "caught" with no split seen. In four runs of six, the five breaches shown were all lost jobs. It is left so: a host that hears of a past unlike its own stops, and may never report the other outcome, and any breach fails a run |
 
 Reading `6093509` and `9452b77` showed no split outcome, reused number or hang.
+
+## In the last fixes
+
+Independent readers went through every change from 596afaa to 351246b. These were looser.
+
+| Commit | What it eased | Now |
+| --- | --- | --- |
+| `3cf75b3`, `b1a8e16` | The simulator let a fixed job be lost, or wait, when every relay had restarted | **Restored** in `c71d86a`, which undid the rule that needed it |
+| `3cf75b3`, `4f4fbc0` | A sole member may be lost with its only relay, and two tests got a second site | **Looser,** by [the cost of a fix](bugs/sole-member-loses-every-relay.md). The old cases are expected to fail |
+| `4751a35` | A retry was allowed 1,000 tries, not 6, and two minutes, not 30 s | **Restored** in `0c45787`, once the system was mended |
+| `0e0e887` | A death may be told a minute after an outage, and not at once | Looser by that cost, but it now asks after a day and a year too |
+| `fedacd5`, `75702fd` | Each swapped one case for another | **Restored** beside the new |
+| `ecbdfdd` | `test_upgrade_shrunk.py` got a longer timeout and `Patience` | **Restored** |
+| `ecbdfdd` | In `test_upgrade_outage.py` an agent may stay for 120 s, not 20, beside an outage of 17 | **Looser, and not restored** |

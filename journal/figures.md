@@ -43,7 +43,16 @@ And once [the first step](bugs/first-step-starts-half-measured.md) had been mend
 | relays' CPU in the whole run, s | 195 to 230 | 207 to 228 |
 | hosts' CPU in the whole run, s | 71 to 100 | 74 to 84 |
 
-So the main job is as fast as before the fixes. It sends 0.8% more, mostly in probes.
+And at the end. No later commit changes how data travels.
+
+| | 3e9c037 | 351246b |
+| --- | --- | --- |
+| mean sync, s | 2.61, 2.55, 2.51, 2.53, 2.55 | **2.52, 2.49, 2.53, 2.56, 2.57** |
+| bytes | 0.983 to 0.985 | 0.986 to 0.996 |
+| relays' CPU in the whole run, s | 199 to 224 | 211 to 233 |
+| hosts' CPU in the whole run, s | 73 to 97 | 77 to 86 |
+
+So the main job is as fast as before the fixes. It sends 0.7% more, mostly in probes, and the medians of CPU are about 7% higher.
 Of the PyTorch client's changes only [one was timed](bugs/nccl-from-three-threads.md). A DDP model with buffers now takes [one more commit](bugs/one-rank-validates-alone.md) in each iteration.
 What each fix costs in availability or protocol is in [its own file](bugs).
 

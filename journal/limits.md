@@ -97,6 +97,8 @@ And these are of [a signal at one rank](bugs/one-rank-begins-again.md). An indep
 
 - Under PyTorch, a script that leaves out `zero_grad()` after a failure, skips other layers than its peers under FSDP2, or does not wrap DDP anew after a signal [gets an error](bugs/rules-for-pytorch-scripts.md).
   `full_tensor()` on a GPU crashes inside Gloo, with or without Braid.
+- [Compiled autograd](bugs/compiled-autograd-never-commits.md) and [DDP's built-in FP16 hook](bugs/builtin-fp16-hook.md) are refused.
+- A forwarder with a client on another machine [may exit with an error though nothing was lost](bugs/remote-upload-is-cut.md).
 - A relay that loses power costs up to 8 s, and a loss may be said 30 s late. Both only delay.
 - A lossy codec's error within its bound gives a result that is within the bound, and the same everywhere.
 - `Fetch` fails for a reduce-scatter, and where every peer has overwritten its `dst`. No live host then holds that result. It was never offered, and the error says what to do.
@@ -104,4 +106,4 @@ And these are of [a signal at one rank](bugs/one-rank-begins-again.md). An indep
 
 ## Known issues
 
-All the other limits are in [the README](../README.md#known-issues), each with its test.
+All the other limits are in [the README](../README.md#known-issues).

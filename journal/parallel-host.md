@@ -38,7 +38,7 @@ see assembly, so `TestBuffersMayBeUnmappedAsSoonAsAStepEnds` also takes the page
 | into TLS's buffer, and from there into a frame | 2 | 0: it is opened into the frame |
 | into `dst` | 1 | 1 |
 
-TLS's copies went by sealing each frame as [one record of our own](../docs/wire.md#connections-internalsecure), under a key that TLS
+TLS's copies went by sealing each frame as [one record of our own](../docs/wire.md#connections-internalsyssecure), under a key that TLS
 exports, as UDP lanes always did. [Earlier](cpu.md#one-relay-at-full-rate) we thought that not worth its risk. The format is small, though: a length, a counter for a nonce, and no negotiation.
 A compressed chunk is copied once more, from the encoder's memory into its frame.
 

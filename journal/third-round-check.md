@@ -100,3 +100,39 @@ A last tester attacked the fixes of e1b00dc, and found six bugs. [Two were wrong
 The first three have since been fixed: [the buckets](bugs/buckets-reordered-at-some-ranks.md), and [the aborts](bugs/ranks-one-abort-apart.md).
 
 The fixes to lanes and paths were only read, and those after e1b00dc have not been attacked. [An independent reader](limits.md) refuted or narrowed seven of the arguments that no fix is possible.
+
+## The last time
+
+Three independent testers began on 79366a2, and ten more attacked the fixes. The machine was busy, so verdicts on time and on the causes of aborts are weak.
+
+| Part | Finds | Of those, a wrong answer or a silent loss |
+| --- | --- | --- |
+| the core | 4 | [a replaced process that committed](bugs/relays-forget-a-successor.md), in two ways |
+| the clients | 8 | [sums of two iterations](bugs/signal-where-no-model-spans-the-world.md), twice; [compiled autograd](bugs/compiled-autograd-never-commits.md); [an older checkpoint](bugs/older-checkpoint-under-ddps-broadcast.md); [a learning rate](bugs/optimizers-groups-are-replaced.md) |
+| the operator's tools | 4 | two uploads that a forwarder dropped, with exit 0 |
+| the fixes to jobs | 10 | [old processes that went on](bugs/old-processes-wake-together.md), in five ways; a stale state; two jobs lost by a fix, which was undone |
+| the fixes to PyTorch | 10 | seven wrong sums, five of them caused by a fix; an older checkpoint |
+| the fixes to elastic training | 3 | the wrong batches, twice; a learning rate, by a fix |
+| the fixes to agents, tunnels and keys | 7 | [an upload from another machine](bugs/remote-upload-is-cut.md), three times |
+| the fixes to lanes and paths | 3 | none |
+
+So the testers never ran dry, and **the last fixes of each part have not been attacked.** The rules for signals under PyTorch broke under every attack.
+
+| What ran | On | Faults | Commits | Result |
+| --- | --- | --- | --- | --- |
+| the check's own clusters: 6 seeds from 106001, and 4 of chaos | 79366a2 | 644 | 22,404 | all kept |
+| the same: 10 seeds from 107001, with all 30 kinds of bout | 1de7b45 to 44230fb | 786 | 32,948 | all kept |
+| `make chaos`, 8 seeds from 107201 | d206dcc to 34219b9 | 241 | 6,857 | all kept |
+| a trial of elastic training: 57 runs of scripts written from the documents | 2de6540 | 380 | | every model right, and no hang. Two runs went back to a checkpoint when two sites of three were killed together |
+| the 116 reproductions | 44230fb, 56a391d | | | 113 passed. `revoked_connections` passes as an adapted copy, `torchrun_restart_never_meets` could not tell and passed alone, and `allocator_deadlock` had no GPU |
+
+| Verdict | Promises |
+| --- | --- |
+| **broken**, by [the known issues](../README.md#known-issues) | P2, P3, P5 to P7, P9, P25, P30, P32, P35, P41 to P43, P45, P47 to P51, P57 |
+| held | P1, P8, P15, P16, P20 to P23, P26, P28, P33, P36 to P40, P59 |
+| held, in the part that was tried | P4, P10 to P14, P17 to P19, P24, P27, P29, P31, P44, P46, P52, P54 to P56, P58, P60, P61, P63 to P65, P67 to P69 |
+| not checked | P34, P53, P62, P66 |
+
+**No long campaign has passed.** Of 100,000 ordinary seeds on 318aba5, four failed: two by [a rule that was then undone](bugs/relays-forget-a-successor.md), and two by [a known issue](bugs/late-mark-stops-a-successor.md).
+Of 50,000 elastic seeds on three commits, six failed: [three on 79366a2](bugs-simulator.md#three-seeds-that-pass-only-by-luck), one more there that has been mended, and two by [a known issue](bugs/sole-member-loses-every-relay.md).
+None showed a wrong sum or a split outcome. A few hundred drawn loops ran, of the 2,000.

@@ -4,10 +4,10 @@
 
 - A sole member with under half of its site's relays commits nothing, and takes no site back. One of two becomes such a member whenever the other restarts.
 - Nor does one whose only relay has restarted, while half of the relays of another site of the cluster are silent.
-- No job is founded at a site of one relay while it can reach no other site of the cluster.
+- No job is founded at a site of one relay while it can reach no other site of the cluster; nor, after a crash, without half of the relays of each site that the last run had and this has not.
 - No job is founded at a site with under half of its relays; nor with just half, by a spare or after a crash of the last run of that name; nor, [after a sole member's crash](relays-forget-a-successor.md), without one that it counted on.
 
-The job, or `Join`'s error, names the relays. Starting them ends the wait, and so does taking them out of the cluster file; but the second case needs those relays to remember. While a job waits to be founded, `braid status` shows only what is down.
+The job, or `Join`'s error, names the relays. Starting them ends the wait, and so does taking them out of the cluster file; but in the second case, restarting them or taking their site out [loses the job](sole-member-loses-every-relay.md). While a job waits to be founded, `braid status` shows only what is down.
 
 **Found by** an independent attempt to break that fix.
 

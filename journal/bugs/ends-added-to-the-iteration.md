@@ -14,4 +14,4 @@ The state is further on, and a checkpoint of both would be wrong. So a script th
 
 **Cost.** A script that looked at `passed_over`, and saved a checkpoint with its iteration all the same, now stops at that site. [One case is left.](ends-added-after-a-break.md)
 
-**Test.** `python/tests/test_elastic_relative_ends.py`.
+**Test.** `python/tests/test_elastic_relative_ends.py`. That each call forgets the last `break` that it passed over (586306c) has none.

@@ -10,6 +10,6 @@
 
 **Tried.** To put the old list back after the load [broke some wrappers](wrapper-loses-its-inner-groups.md).
 
-**Cost.** None.
+**Cost.** None. But if an optimizer overrides `load_state_dict()`, a group that the script holds is still replaced, as PyTorch does it, with no error.
 
 **Test.** `test_a_group_of_the_optimizer_that_the_script_holds_still_sets_the_rate` in `python/tests/test_elastic_state.py`.

@@ -10,6 +10,6 @@
 **What follows,** by reading. A forwarder that is stopping gives up, with an error, on a connection that is still dialling that host. A `Join` that has timed out gives up without waiting to hear whether it was counted.
 A closing host may leave no will for that one, which stays in doubt if nobody else can tell it. Open streams, steps and debts go by `Transport.Ended`, which names the process, and are not touched.
 
-**Fix.** None has been tried. A row would have to say which process of a host came last, since the old end must still be told to those who knew that process.
+**Open.** No fix has been tried. A row would have to say which process of a host came last, since the old end must still be told to those who knew that process.
 
 **Test.** `TestAHostThatIsPausedSoonAfterItsRestartHasNotEnded` in `internal/lab/sim`, which is expected to fail.

@@ -11,4 +11,4 @@ In the moment after it has been left alone, more than half of its relays are eno
 
 **Open.** Where no other site can be reached, [nothing can tell](../limits.md#beyond-any-fix). Elsewhere a sole member with several relays could count on other sites', as one with a single relay does. Every founder would then wait for another site too. That was not built.
 
-**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`, and the two of `TestASoleMemberOutlivesItsOnlyRelayThough` that are marked; for what is mended, `TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps` and `TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed`.
+**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`, `TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard` and `TestASoleMemberOutlivesItsOnlyRelayThoughTheSiteThatItWaitsForIsTakenOut`; for what is mended, `TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps` and `TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed`.

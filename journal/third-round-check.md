@@ -103,7 +103,7 @@ The fixes to lanes and paths were only read, and those after e1b00dc have not be
 
 ## The last time
 
-Three independent testers began on 79366a2, and ten more attacked the fixes. The machine was busy, so verdicts on time and on the causes of aborts are weak.
+Three independent testers began on 79366a2, and nine more attacked the fixes. The machine was busy, so verdicts on time and on the causes of aborts are weak.
 
 | Part | Finds | Of those, a wrong answer or a silent loss |
 | --- | --- | --- |

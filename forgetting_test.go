@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -929,5 +930,52 @@ func TestASoleMemberOutlivesALateTraceOfAPredecessorWhoseClockWasAhead(t *testin
 		s.mu.Unlock()
 		time.Sleep(5 * time.Second)
 		s.keepCommitting(sole)
+	})
+}
+
+func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "after its successor")
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		cfg := elasticAt("ab", 0)
+		sites := s.trainAll(cfg)
+		time.Sleep(500 * time.Millisecond)
+		wake := s.pauseRelay(1, 1)
+		plug, successor := sites[1].unplug(), s.train(1, 0, cfg)
+		s.keepCommitting(successor)
+		sites[0].kill()
+		s.hide(successor)
+		s.stopRelays(0, 0, 1)()
+		wake()
+		before := len(sites[1].past())
+		s.train(0, 0, cfg)
+		plug()
+		time.Sleep(time.Minute)
+		if len(sites[1].past()) > before {
+			s.Error("it has committed after its successor")
+		}
+	})
+}
+
+// Only plain hosts are left of the old view, so the new first hosts must find them out.
+func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *testing.T) {
+	known.Issue(t, "relays-forget-a-successor", "it has joined with <nil>")
+	onStage(t, 1, 2, func(s *stage) {
+		cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
+		first, plain := s.boot(0, 0), s.boot(0, 1)
+		jobs, _ := s.joinAll(cfg, first, plain)
+		s.commitOnce(jobs...)
+		plug := plain.unplug()
+		successor := s.boot(0, 1)
+		next, _ := s.joinAll(cfg, successor)
+		s.commitOnce(jobs[0], next[0])
+		successor.kill()
+		first.kill()
+		time.Sleep(time.Second) // for what they have sent
+		s.stopRelays(0, 0)()
+		plug()
+		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, ErrJobLost) {
+			s.Errorf("it has joined with %v", err)
+		}
 	})
 }

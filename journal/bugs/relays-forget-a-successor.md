@@ -39,5 +39,6 @@ A founder at a site of one relay waits while it can reach no other site of the c
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
 **Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
-For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`, `TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt`
+For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`, `TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt`,
+`TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor`, `TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten`
 and `TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten`.

@@ -85,6 +85,7 @@ type siteTroubles struct {
 	halved   time.Duration // that, or half of its relays were failing or strange at once
 	blind    time.Duration // that, or all were
 	reigned  time.Duration // unlike the others: it was the sole member, and was not blind
+	known    time.Duration // unlike the others: its first host had been in touch with every site's relays for relearnTime
 	relays   time.Duration // one of them, or the way to them, was failing
 
 	frozen    time.Duration // some host had been stopped for half the job's patience
@@ -107,7 +108,7 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, reigned: never, relays: never, frozen: never}}, n),
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, reigned: never, known: never, relays: never, frozen: never}}, n),
 		relays: map[*machine]relayTroubles{}, epochs: map[*process]time.Time{}}
 	for range n {
 		for _, table := range []*[][]time.Duration{&j.troubles.links, &j.troubles.cuts, &j.troubles.spoke} {
@@ -167,11 +168,17 @@ func (j *elasticJob) inspect(period time.Duration) {
 		}
 	}
 	for a, spoke := range j.troubles.spoke {
+		since := w.now - relearnTime
+		inTouch := j.troubles.sites[a].away < since
 		for b := range spoke {
-			since := w.now - relearnTime
-			if max(j.troubles.sites[a].away, j.troubles.sites[b].away) < since && !j.wayFailed(mesh.Site(a), mesh.Site(b), since) {
+			well := !j.wayFailed(mesh.Site(a), mesh.Site(b), since)
+			inTouch = inTouch && (well || a == b)
+			if max(j.troubles.sites[a].away, j.troubles.sites[b].away) < since && well {
 				spoke[b] = w.now
 			}
+		}
+		if inTouch {
+			j.troubles.sites[a].known = w.now
 		}
 	}
 }
@@ -348,10 +355,15 @@ func (j *elasticJob) lostOnlyRelay(p *past, site mesh.Site) bool {
 }
 
 // lacksWitnesses reports whether, of some other site's relays, a sole member can have known no more than half in their present lives.
+// Restarts with a calm spell between them are no cause.
 func (j *elasticJob) lacksWitnesses(p *past, site mesh.Site) bool {
+	since := max(p.decided, j.troubles.sites[site].known)
+	if own, _ := j.countRelays(site, since); own == 0 && len(j.world.relayAt) > 1 {
+		return false
+	}
 	for other, relays := range j.world.relayAt {
-		restarted, _ := j.countRelays(mesh.Site(other), p.decided)
-		if mesh.Site(other) != site && (2*restarted >= len(relays) || j.neverMet(site, mesh.Site(other), p.decided)) {
+		restarted, _ := j.countRelays(mesh.Site(other), since)
+		if mesh.Site(other) != site && (2*restarted >= len(relays) || j.neverMet(site, mesh.Site(other), since)) {
 			return true
 		}
 	}

@@ -12,7 +12,7 @@ import braid
 
 
 def test_elastic_ranks_outlast_their_agents_once_a_site_has_been_taken_out(lab, team, tmp_path):
-    east, *rest = team.join(min_sites=1, weights=dict.fromkeys(SITES, 1), patience=60)
+    east, *rest = team.join(min_sites=1, weights=dict.fromkeys(SITES, 1), timeout=30)
     each(braid.Job.barrier, team.jobs)
     east.close()
     folder = Path(lab.env("east")["BRAID_CONFIG"]).parent

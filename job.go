@@ -463,6 +463,7 @@ func (j *Job) Close() error {
 // Their relays could tell them only its cause. A host whose process has ended is not waited for.
 func (j *Job) Shutdown(ctx context.Context) error {
 	j.close(closeTime)
+	j.endpoint.driver.Do(j.core.NoteFarDebts)
 	if err := j.endpoint.poll(ctx, func() bool { return !j.core.Owes() }); err != nil {
 		return fmt.Errorf("deliver the last outcome of job %q: %w", j.name, err)
 	}

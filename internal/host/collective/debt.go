@@ -22,6 +22,7 @@ type debt struct {
 	job     *Job
 	message transport.Message
 	paid    bool
+	far     bool // the host is no neighbour, so this one may never have met its process
 }
 
 func (*debt) Sending(time.Time) {}
@@ -29,16 +30,34 @@ func (d *debt) Acked(time.Time) { d.paid = true }
 
 // NoteDebts is for a job that is about to be closed. Engine.Owed then lists the hosts that lack its last outcome.
 func (j *Job) NoteDebts(now time.Time) {
-	e := j.engine
-	view, _ := j.ledger.View()
-	m := message{kind: kindHeard, job: j.id, opName: opName{view: view, step: j.ledger.Next()}}
+	var word []byte
 	hosts := j.ledger.Untold()
 	if s := j.step; j.elastic == nil && s != nil && s.request.Detail != "" && j.ledger.Err() == nil {
-		m.body, hosts = []byte(s.request.Detail), j.neighbours()
+		word, hosts = []byte(s.request.Detail), j.neighbours()
 	}
+	j.owe(now, hosts, word, false)
+}
+
+// NoteFarDebts is for a closed job whose last reason matters. A host that is not its site's first then owes the other
+// sites' first hosts too. Otherwise its will, which has no reason, might reach them before its own site's first host does.
+func (j *Job) NoteFarDebts(now time.Time) {
+	if j.elastic != nil || !j.joined || j.ledger.Err() != nil || j.cfg.Hosts[j.rank][0] == j.engine.transport.Self() {
+		return
+	}
+	for rank, site := range j.cfg.Hosts {
+		if rank != j.rank {
+			j.owe(now, site[:1], nil, true)
+		}
+	}
+}
+
+func (j *Job) owe(now time.Time, hosts []mesh.Host, word []byte, far bool) {
+	e := j.engine
+	view, _ := j.ledger.View()
+	m := message{kind: kindHeard, job: j.id, opName: opName{view: view, step: j.ledger.Next()}, body: word}
 	for _, h := range hosts {
 		if e.knows(h) {
-			d := &debt{job: j}
+			d := &debt{job: j, far: far}
 			d.message = transport.Message{To: h, Type: transport.TypeCollective, Class: wire.Control, Owner: d,
 				Head: m.appendHead(nil, e.transport.Protocol(h)), Body: m.body}
 			e.debts = append(e.debts, d)
@@ -170,7 +189,8 @@ func (j *Job) inherit(now time.Time) {
 // tickDebts forgets those that are paid, or never can be.
 func (e *Engine) tickDebts(now time.Time) {
 	e.dropDebts(func(d *debt) bool {
-		return d.paid || !slices.Contains(e.closed, d.job) || !e.knows(d.message.To) || e.transport.Ended(now, d.message.To)
+		to := d.message.To
+		return d.paid || !slices.Contains(e.closed, d.job) || !e.knows(to) || e.transport.Ended(now, to) || (d.far && e.transport.Vacant(now, to))
 	})
 }
 

@@ -419,6 +419,84 @@ def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
     a_signal_beside_a_model_in_the_site_mixes_no_iterations(signalled=0)
 
 
+def lose_the_job(iterate, optimizers, at=2):
+    """The last rank has a signal in that iteration, which the others finish by themselves."""
+    with pytest.raises(braid.JobLostError, match="may have finished" if LAST else "out of phase"):
+        for iteration in range(4):
+            until_done(lambda tries: iterate(iteration, LAST and (iteration, tries) == (at, 0)))
+            for optimizer in optimizers:
+                optimizer.step()
+    leave_together()
+
+
+def optimizer_of(model, masters=False):
+    """It moves no weight, as at the start of a warm-up."""
+    return torch.optim.SGD([parameter.detach().clone() if masters else parameter for parameter in model.parameters()], lr=0)
+
+
+def local_sgd_after_another_optimizer(masters=False, at=2):
+    model, earlier = DistributedDataParallel(network(), broadcast_buffers=False), optimizer_of(network())
+
+    def iterate(iteration, signalled):
+        count(iteration)
+        earlier.step()
+        earlier.step()
+        with model.no_sync():
+            value = loss(model, iteration)
+            signal_if(signalled)
+            value.backward()
+
+    lose_the_job(iterate, [optimizer_of(model, masters)], at)
+
+
+def the_first_iteration_of_local_sgd():
+    local_sgd_after_another_optimizer(at=0)
+
+
+def a_script_with_no_optimizer_repeats_no_call():
+    def iterate(tries):
+        count(1)
+        signal_if(LAST and tries == 0)
+        count(2)
+
+    with known_issue(AssertionError):
+        until_done(iterate)
+
+
+def local_sgd_on_masters_after_another_optimizer():
+    with known_issue(AssertionError):
+        local_sgd_after_another_optimizer(masters=True)
+
+
+def weights_that_stand_still(masters=False):
+    model = DistributedDataParallel(network(), broadcast_buffers=False)
+
+    def iterate(iteration, signalled):
+        model.zero_grad()
+        loss(model, iteration).backward()
+        signal_if(signalled)
+
+    lose_the_job(iterate, [optimizer_of(model, masters)])
+
+
+def weights_that_stand_still_under_masters():
+    weights_that_stand_still(masters=True)
+
+
+def a_call_in_the_pass_of_a_second_model():
+    first, second = Training(broadcast_buffers=False), network()
+
+    def iterate(iteration, signalled):
+        if iteration < 2:
+            return first.iterate()
+        value = loss(second, iteration)
+        value.register_hook(lambda gradient: dist.all_reduce(torch.ones(1)))
+        value.backward()
+        signal_if(signalled)
+
+    lose_the_job(iterate, [optimizer_of(second)])
+
+
 def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
     Training().iterate()  # a model on the world, which is then left
     part = dist.new_group([0, WORLD - 1])

@@ -28,3 +28,23 @@ def test_a_site_that_returns_sees_where_each_epoch_began(sites, most, saved, lea
     relaunch_north(sites, from_each_start, most=most, saved=saved, leaves_at=leaves_at)
     assert not failed(sites.ends("north"), "AssertionError", "begins at")
     assert sites.result()
+
+
+def two_loops_with_one_number(rank):
+    """Returns the loop in which it took the iteration at which north returns."""
+    trainer, loops = scheduled(), {}
+    for loop in range(2):
+        for attempt in trainer.elastic.attempts(epoch=0):
+            if rank.site == "north" and attempt.iteration == STEPS + 1:
+                rank.stop_once("there-0")
+            loops[attempt.iteration] = loop
+            if trainer.take(attempt) and trainer.elastic.iteration >= (loop + 1) * STEPS:
+                break
+    trainer.train(3 * STEPS)
+    return loops[STEPS + 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: two-loops-with-one-number")
+def test_a_site_that_returns_gives_no_gradient_in_a_loop_that_the_others_have_left(sites):
+    relaunch_north(sites, two_loops_with_one_number)
+    assert sites.ends("north") == [1] or failed(sites.ends("north"), "BraidError", "")

@@ -88,6 +88,7 @@ class Operation:
     ready: Ready | None  # if it has tensors on a GPU
     delivered: bool = False  # the outputs hold its provisional result
     shows_settle: str = ""  # what it means if the others do not: see _script.py
+    shown_times: int = 1
 
 
 @dataclass(frozen=True)
@@ -272,7 +273,7 @@ class Pipeline:
             attempt.blanks.append((collective.outputs, collective.blank))
         self._wait_for_inputs(operation)
         if operation.shows_settle:
-            self._show_settle(attempt, operation.shows_settle)
+            self._show_settle(attempt, operation.shows_settle, operation.shown_times)
         if not self._agree(attempt, zlib.crc32(collective.signature.encode())):
             return
         launched, outputs = [], None
@@ -290,12 +291,14 @@ class Pipeline:
             attempt.writers.append(operation)
             self._receiver.submit(self._guard, attempt, self._receive, operation, launched, outputs)
 
-    def _show_settle(self, attempt: Attempt, meaning: str) -> None:
+    def _show_settle(self, attempt: Attempt, meaning: str, times: int) -> None:
         attempt.shows_settle = meaning
         if attempt.step is not None and self._outcomes.spares_a_difference():
             attempt.failing = True
             self._request_abort(attempt, meaning)
-        if self._agree(attempt, _SETTLED):
+        for _ in range(times):
+            if not self._agree(attempt, _SETTLED):
+                return
             transfer = Transfer("all_reduce", torch.zeros(_SETTLED_BYTES, dtype=torch.uint8, device="cpu"), _SETTLED_BYTES, reduction("uint8", "xor"))
             with _unless_failed(attempt.step):
                 for group in self._site.groups:

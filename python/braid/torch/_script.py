@@ -5,7 +5,7 @@ hears of that does the same, once, so that no group is left with an abort that o
 for another reason, such as a timeout, does not count: the ranks that were waiting there have not heard of the signal, and will abort one more when they do.
 
 Unless all the ranks reduce gradients in every iteration, the others may hear only in their next. So each group's first step after
-the signal carries one more operation at those ranks whose optimizers have not stepped since its last commit. Unless that is all or none, the job is lost.
+the signal carries more operations at those ranks whose optimizers have not stepped since its last commit: see lag(). Unless all carry as many, the job is lost.
 
 A script that calls settle() outside a handler may be about to begin again too, or may have wanted only the count. Both make the same calls, so Braid
 does not guess. The rank's next step that could be a repeat carries one more operation. That commits if every rank has settled there, and otherwise aborts at them all.
@@ -82,6 +82,7 @@ class Script:
         self._whole = _Doings()
         self._parts: weakref.WeakKeyDictionary[Sync, _Doings] = weakref.WeakKeyDictionary()
         self._called_at = -1  # updates(), as of the last call, even in a pass. A model on a part keeps its own ranks in line
+        self._shared_parameters: set[int] = set()  # the ids of those of the models on all the ranks
         self._retry: _Retry | None = None
         self._told: weakref.WeakSet[Sync] = weakref.WeakSet()  # those whose ranks have all heard of a failure since its last call
         self._owed: weakref.WeakKeyDictionary[Sync, int] = weakref.WeakKeyDictionary()  # with updates(), as of the settle()
@@ -108,13 +109,20 @@ class Script:
     def is_between_calls(self, sync: Sync) -> bool:
         """Whether it trains a model, and has made a call, on any group, that it would repeat if it began the iteration again."""
         every = [self._whole, *self._parts.values()]
-        trains_apart = not self._trains_on_all_ranks() and (any(doings.has_model for doings in every) or has_made_optimizer())
+        is_judged = self._trains_on_all_ranks() and self._called_at <= self._whole.last_pass.updates  # by that model, in whose iteration it was
+        trains_apart = not is_judged and (any(doings.has_model for doings in every) or has_made_optimizer())
         return sync not in self._told and (_is_between_calls(every) or (trains_apart and self.gets_signals(sync) and self._called_at == updates()))
 
-    def will_compare_places(self, sync: Sync) -> bool:
-        """Whether the pass that is under way does so among all the ranks. It then needs no word of optimizers, of which a rank may have its own."""
+    def lag(self, since: int, now: int, in_own_pass: bool) -> int:
+        """One if no optimizer has stepped between these values of updates(), and one more if none has of a model on all the ranks."""
+        return (now == since and not in_own_pass) + (not has_updated(self._shared_parameters, since))
+
+    def is_in_own_pass(self, sync: Sync) -> bool:
+        """Whether a model on all the ranks is reducing gradients, and an optimizer is known to hold it. Others, which may be one rank's own, then do not count."""
         last = self._whole.last_pass
-        return not sync.is_partial and last is not None and last.number == backward_pass() and last.place() in sync.riders
+        if sync.is_partial or last is None or last.number != backward_pass():
+            return False
+        return (place := last.place()) in sync.riders and has_updated(last.parameters, place.born)
 
     def _trains_on_all_ranks(self) -> bool:
         """Not if that model has been left, as after a warm-up."""
@@ -138,6 +146,8 @@ class Script:
     def note_pass(self, sync: Sync, place: Place, parameters: Iterable[object], nth: int, discarded: bool) -> None:
         self._on(sync).last_pass = _Pass(weakref.ref(place), set(map(id, parameters)), updates(), backward_pass(), nth)
         self._on(sync).has_discarded |= discarded
+        if not sync.is_partial:
+            self._shared_parameters |= self._whole.last_pass.parameters
 
     def note_call(self, sync: Sync, repeats: bool) -> bool:
         """Returns whether it must show the settle(). A pass that adds to the gradients which were there is no repeat.

@@ -193,10 +193,10 @@ class Sync:
             return earlier
         ready = Ready.now([tensor for collective in collectives for tensor in (*collective.inputs, *collective.outputs)])
         now = self._last_used = updates()
-        self._must_compare = self._must_compare and not self.script.will_compare_places(self)
+        in_own_pass = self._must_compare and self.script.is_in_own_pass(self)
         shows_settle = self.script.note_call(self, repeats=not self._is_apart)
         self._user = self._calling_thread()
-        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle, now), outputs)
+        return self._in_turn(lambda: self._start(collectives, outputs, ready, self._watch_backward(), shows_settle, now, in_own_pass), outputs)
 
     def finish_with_backward(self, work: Work) -> None:
         """Have the backward pass wait for the work as it ends. Outside one, wait now."""
@@ -505,7 +505,7 @@ class Sync:
 
     @uninterrupted
     def _start(
-        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool, now: int
+        self, collectives: Sequence[Collective], outputs: Sequence[torch.Tensor], ready: Ready | None, watched: bool, shows_settle: bool, now: int, in_own_pass: bool
     ) -> Work:
         joins = watched or self._in_forward is not None
         if self._of_forward and not watched and (self._in_forward is None or self._in_forward in self._forwarded):
@@ -518,7 +518,8 @@ class Sync:
         attempt.called_at, operations[0].shows_settle = now, _SETTLED_ALONE if shows_settle else ""
         if self._must_compare:
             self._must_compare, self._compared_in = False, attempt
-            operations[0].shows_settle = _LAGS if now == self._committed_at else ""
+            lag = operations[0].shown_times = self.script.lag(self._committed_at, now, in_own_pass)
+            operations[0].shows_settle = _LAGS if lag else ""
         if alone:
             attempt.alone = operations
             self._pipeline.take_alone(attempt)

@@ -413,6 +413,11 @@ def a_late_settle_beside_a_model_in_the_site_repeats_no_call():
         count(1 if LAST else 2)
 
 
+def a_signal_after_a_dropped_warm_up_mixes_no_iterations():
+    Training().iterate()
+    a_signal_beside_a_model_in_the_site_mixes_no_iterations()
+
+
 def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
     kept = Training()
     kept.iterate()

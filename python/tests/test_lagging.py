@@ -5,6 +5,7 @@ from conftest import run_ranks, seats
 from test_setbacks import run_known_issue
 
 CASES = [
+    "a_signal_after_a_dropped_warm_up_mixes_no_iterations",
     "local_sgd_after_another_optimizer",
     "the_first_iteration_of_local_sgd",
     "weights_that_stand_still",

@@ -71,7 +71,7 @@ Reading `6093509` and `9452b77` showed no split outcome, reused number or hang.
 
 ## In the last fixes
 
-Independent readers went through every change from 596afaa to 351246b. These were looser.
+Independent readers went through every change from 596afaa to 351246b. These were looser. Nobody else has read the later ones, which restore cases or tighten a judge.
 
 | Commit | What it eased | Now |
 | --- | --- | --- |

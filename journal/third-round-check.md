@@ -116,13 +116,14 @@ Three independent testers began on 79366a2, and nine more attacked the fixes. Th
 | the fixes to agents, tunnels and keys | 7 | [an upload from another machine](bugs/remote-upload-is-cut.md), three times |
 | the fixes to lanes and paths | 3 | none |
 
-So the testers never ran dry, and **the last fixes of each part have not been attacked.** The rules for signals under PyTorch broke under every attack.
+CI found two more, in tests that failed only now and then. So the testers never ran dry, and **the last fixes of each part have not been attacked.** The rules for signals under PyTorch broke under every attack.
 
 | What ran | On | Faults | Commits | Result |
 | --- | --- | --- | --- | --- |
 | the check's own clusters: 6 seeds from 106001, and 4 of chaos | 79366a2 | 644 | 22,404 | all kept |
 | the same: 10 seeds from 107001, with all 30 kinds of bout | 1de7b45 to 44230fb | 786 | 32,948 | all kept |
 | `make chaos`, 8 seeds from 107201 | d206dcc to 34219b9 | 241 | 6,857 | all kept |
+| `make audit`, seed 107101 | 7028405 | 96 | 2,832 | all 21 rules kept. An earlier start was void: at a load of 180 its PyTorch ranks took a minute to join |
 | a trial of elastic training: 57 runs of scripts written from the documents | 2de6540 | 380 | | every model right, and no hang. Two runs went back to a checkpoint when two sites of three were killed together |
 | the 116 reproductions | 44230fb, 56a391d | | | 113 passed. `revoked_connections` passes as an adapted copy, `torchrun_restart_never_meets` could not tell and passed alone, and `allocator_deadlock` had no GPU |
 

@@ -201,6 +201,11 @@ func (s *socket) open() bool {
 	return state == unix.BPF_TCP_ESTABLISHED || state == unix.BPF_TCP_FIN_WAIT1 || state == unix.BPF_TCP_FIN_WAIT2
 }
 
+// halfClosed reports whether the program's end has come, and it has been sent none. Any goroutine may ask.
+func (s *socket) halfClosed() bool {
+	return rawio.TCPInfo(s.TCPConn).State == unix.BPF_TCP_CLOSE_WAIT
+}
+
 // readAhead drains the socket into memory, and returns how its data ends. A program's end may be waiting behind
 // a full buffer, and its kernel keeps a closed socket's data for only some minutes. It is for the goroutine that reads.
 func (s *socket) readAhead() error {

@@ -75,8 +75,12 @@ func join(ctx, finishing context.Context, program *socket, stream *braid.Conn, l
 		tcp.SetLinger(-1) // a clean end, even if this process dies now
 	}
 	s.flush()
+	halfClosed := program.halfClosed() // send may not have read as far as that end, and now never will
 	tcp.Close()
 	sending.Wait()
+	if err != nil && halfClosed && program.wrote && !s.programEnded.Load() && finishing.Err() != nil {
+		lose(err)
+	}
 	return err
 }
 

@@ -43,7 +43,7 @@ And once [the first step](bugs/first-step-starts-half-measured.md) had been mend
 | relays' CPU in the whole run, s | 195 to 230 | 207 to 228 |
 | hosts' CPU in the whole run, s | 71 to 100 | 74 to 84 |
 
-And at the end. No later commit changes how data travels.
+And near the end. Later commits changed only how agents and forwarders stop, retries under PyTorch, and turns behind a policer.
 
 | | 3e9c037 | 351246b |
 | --- | --- | --- |

@@ -116,7 +116,7 @@ Three independent testers began on 79366a2, and nine more attacked the fixes. Th
 | the fixes to agents, tunnels and keys | 7 | [an upload from another machine](bugs/remote-upload-is-cut.md), three times |
 | the fixes to lanes and paths | 3 | none |
 
-CI found two more, in tests that failed only now and then. So the testers never ran dry, and **the last fixes of each part have not been attacked.** The rules for signals under PyTorch broke under every attack.
+CI found three more, in tests that failed only now and then. So the testers never ran dry, and **the last fixes of each part have not been attacked.** The rules for signals under PyTorch broke under every attack.
 
 | What ran | On | Faults | Commits | Result |
 | --- | --- | --- | --- | --- |

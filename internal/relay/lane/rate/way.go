@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -35,6 +36,12 @@ type ways struct {
 	peaks  [mesh.OverTCP + 1]float64 // of that, in each way's turn
 }
 
+// telling returns the rate from which a turn counts though the link is not full. Once many ports have won,
+// it is the one that they needed: the work may never offer TCP more, and its turn would not end.
+func (w *ways) telling() float64 {
+	return cmp.Or(worthIt[w.best], worthIt[w.present]) * w.peaks[mesh.FewPorts]
+}
+
 // Compare takes the rate at which the lanes are delivering frames, and whether they do so over TCP. Call it after Learn or Carried.
 func (l *Link) Compare(delivered float64, overTCP bool) {
 	w, now := &l.ways, l.trunk.Clock
@@ -56,7 +63,7 @@ func (l *Link) Compare(delivered float64, overTCP bool) {
 		l.setCapacity(2 * worthIt[mesh.OverTCP] * w.policed)
 	case w.policed == 0 && w.chosen == 0 && l.queueless() && now-w.paused > longWork:
 		w.policed = l.capacity
-	case w.present != mesh.FewPorts && now-l.fullAt > turnTime/4 && w.recent < worthIt[w.present]*w.peaks[mesh.FewPorts]:
+	case w.present != mesh.FewPorts && now-l.fullAt > turnTime/4 && w.recent < w.telling():
 		// Neither full nor faster shows nothing: results go back only as fast as sums come, through a policer of their own.
 	case w.policed > 0 && w.recent > min(l.capacity, w.policed)/4: // less is a pause in the work
 		w.worked += elapsed

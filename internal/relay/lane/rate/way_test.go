@@ -108,3 +108,22 @@ func TestWhatTCPCarriesInAnotherWaysTurnCountsForNothing(t *gotest.T) {
 		t.Errorf("it chose way %v", l.ways.best)
 	}
 }
+
+// Where the work is the limit, TCP may be as fast as many ports, and yet neither full nor thrice as fast as few.
+func TestTCPsTurnEndsOnceManyPortsHaveWon(t *gotest.T) {
+	l := NewLink(mesh.Link{}, new(Budget))
+	for ; l.trunk.Clock < time.Minute; l.trunk.Clock += decideTime {
+		way, delivered := l.ways.present, 5e6
+		if way == mesh.FewPorts {
+			delivered = 2e6
+		}
+		l.capacity, l.mode, l.dropping = delivered, own, time.Second
+		if way != mesh.OverTCP {
+			l.fullAt = l.trunk.Clock
+		}
+		l.Compare(delivered, way == mesh.OverTCP)
+	}
+	if l.ways.present != mesh.ManyPorts || l.ways.chosen == 0 {
+		t.Errorf("after a minute it is on way %v", l.ways.present)
+	}
+}

@@ -20,10 +20,21 @@ CORPUS_FIRST ?= 1000
 PROGRAMS ?= 10000
 # And of drawn training loops.
 LOOPS ?= 2000
-# How many files of Python tests run at once; 0 runs them in turn. Each keeps about four cores busy.
-PYTEST_WORKERS ?= $(shell expr $$(env -u OMP_NUM_THREADS nproc) / 4)
+CORES := $(shell env -u OMP_NUM_THREADS nproc)
+# How many files of Python tests run at once; 0 runs them in turn. Each keeps up to three cores busy.
+PYTEST_WORKERS ?= $(shell expr $(CORES) / 3)
+# How many suites run side by side. Each keeps about eight cores busy.
+SUITES ?= $(shell expr 1 + $(CORES) / 8)
+# What they need is made first, so that they start in the order given: the longest first.
+SET_UP = build test-deps venv venv-oldest
+SIDE_BY_SIDE = --no-print-directory --keep-going --jobs=$(SUITES) $(SET_UP:%=--old-file=%)
+# These packages' tests run in virtual time, so they can give way to those that watch a real clock.
+SIM = ./internal/lab/sim
+MODELS = ./internal/host/.../model
+TIMELESS = $(SIM) $(MODELS) ./internal/host/commit ./internal/host/succession ./internal/host/endpoint ./internal/host/codec/...
+TIMED = $(filter-out $(shell go list $(TIMELESS)),$(shell go list ./...))
 
-.PHONY: help build dist image deploy-check demo example test unit sim corpus e2e chaos audit soak racks python programs loops lint portable check fuzz bench bench-torch bench-small bench-gpu loss-curves peers chart venv venv-oldest pins test-deps bench-deps
+.PHONY: help build dist image deploy-check demo example test unit unit-timeless unit-timed race race-timeless race-timed race-sim sim models corpus e2e e2e-chaos e2e-lab chaos audit soak racks python programs loops lint lint-go lint-python portable fuzz bench bench-torch bench-small bench-queued bench-site bench-gpu loss-curves diloco-curves peers chart venv venv-oldest pins test-deps bench-deps
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z0-9-]+:.*## / { printf "  %-13s %s\n", $$1, $$2 }' Makefile
@@ -31,7 +42,9 @@ help: ## List the targets
 build: ## Write bin/braid
 	CGO_ENABLED=0 go build -o bin/braid ./cmd/braid
 
-dist: venv ## Write a release to dist/: wheels and archives for amd64 and arm64, and their checksums
+dist: ## Write a release to dist/: wheels and archives for amd64 and arm64, and their checksums
+	@scripts/install.sh python3 python3-venv util-linux
+	@scripts/venv.sh -build
 	scripts/dist.sh
 
 image: build ## Build the image braid:VERSION from the static binary, with ENGINE
@@ -47,19 +60,44 @@ demo: build ## Run the main job on direct paths and then on Braid's (about a min
 example: build test-deps ## Train a transformer with HSDP across the lab while relays are killed, and plot the time
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/examples/hsdp_in_lab.py
 
-test: unit e2e python ## Run every test, installing what they need
+test: $(SET_UP) ## Run every test and linter, installing what they need; this is what CI runs
+	@$(MAKE) $(SIDE_BY_SIDE) python unit-timeless e2e unit race-timeless lint portable
+	@$(MAKE) $(SIDE_BY_SIDE) race-timed race-sim
 
-unit: test-deps ## Run the Go tests, the simulator and the model check among them
-	go test ./...
+unit: unit-timeless unit-timed ## Run the Go tests, the simulator and the model check among them
+
+unit-timeless: test-deps
+	nice go test -timeout 40m $(TIMELESS)
+
+unit-timed: test-deps
+	@go test $(TIMED)
+
+race: race-timeless race-timed race-sim ## Run the short Go tests under the race detector
+
+# The models are searched by spin, and each world of the sweep that is skipped is one goroutine.
+race-timeless: test-deps
+	nice go test -race -short -timeout 40m $(filter-out $(SIM) $(MODELS),$(TIMELESS)) -skip TestPartitionAtEveryMessage
+
+race-timed: test-deps
+	@go test -race -short -timeout 20m $(TIMED)
+
+# A simulated world is one goroutine, so only worlds that run side by side can race, as the seeds' do.
+race-sim: test-deps
+	nice go test -race -short -timeout 40m $(SIM) -run Seed
 
 sim: ## Run the simulator's long campaign: SEEDS seeds from FIRST (about two hours of CPU)
-	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Succession|Casualty|Circle|Lasting)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+	go test -count=1 -v -timeout 0 ./internal/lab/sim -run 'Test(Elastic|Launch|Succession|Casualty|Circle|Lasting|Grace|Kind)?Seeds' -seeds $(SEEDS) -first $(FIRST)
+
+models: test-deps ## Search the models of agreement to their largest sizes (minutes)
+	go test -timeout 0 $(MODELS) -states 5000000
 
 corpus: ## Measure the data path on CORPUS generated networks, in virtual time (a few minutes on 32 cores)
 	go test -count=1 -timeout 0 -v ./internal/lab/sim -run TestCorpus -corpus $(CORPUS) -corpus-first $(CORPUS_FIRST) | grep -v '^ *\(===\|--- PASS\)'
 
-e2e: test-deps ## Run real processes on emulated links
-	go test -count=1 -tags e2e -p 1 -timeout 15m ./e2e/...
+e2e: e2e-chaos e2e-lab ## Run real processes on emulated links
+
+e2e-chaos e2e-lab: e2e-%: test-deps
+	go test -count=1 -tags e2e -timeout 15m ./e2e/$*
 
 chaos: build ## Check every promise under hundreds of random faults (minutes)
 	bin/braid lab chaos --runs 30 --parallel 4 --min-steps 2000 --min-faults 500
@@ -74,7 +112,7 @@ racks: build test-deps ## Train on six sites of 40 relays while a rack, relays a
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) e2e/racks/racks.py
 
 python: build test-deps venv-oldest ## Test the Python package
-	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile
+	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -n $(PYTEST_WORKERS) --dist loadfile --durations 5
 
 programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo, under aborts and signals
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_programs.py \
@@ -83,7 +121,12 @@ programs: build venv ## Compare PROGRAMS drawn programs of collectives with Gloo
 loops: build venv ## Compare LOOPS drawn training loops, fixed and elastic, with one process
 	cd python && BRAID_BINARY="$(CURDIR)/bin/braid" $(PYTHON) -m pytest -q -s tests/test_loops.py tests/test_failing_loops.py --loops $(LOOPS) --first $(FIRST)
 
-lint: ## Run gofmt, vet, staticcheck, and our own check for plain statements
+lint: lint-go lint-python ## Run gofmt, vet, staticcheck, our own check for plain statements, ruff and mypy
+
+lint-python: venv
+	scripts/lint-python.sh $(PYTHON)
+
+lint-go:
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet -tags e2e ./...
 	go tool -modfile=tools/go.mod staticcheck -tags e2e ./...
@@ -94,9 +137,6 @@ portable: ## Test the arithmetic and the codecs without assembly, and on arm64 u
 	@scripts/install.sh qemu-user
 	go test -short -tags purego ./internal/host/codec/... ./internal/host/tensor
 	GOARCH=arm64 go test -short -exec qemu-aarch64 ./internal/host/codec/... ./internal/host/tensor
-
-check: lint test portable ## Run what CI runs
-	go test -race -short -timeout 20m ./...
 
 fuzz: ## Run every fuzz target for FUZZTIME
 	scripts/fuzz.sh $(FUZZTIME)
@@ -110,12 +150,21 @@ bench-torch: build venv ## Time the main job under DDP and HSDP against Go and G
 bench-small: build venv ## Time small calls on links of 100 ms, on Braid and on Gloo (two minutes)
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/small.py
 
+bench-queued: build venv ## Time queued asynchronous calls against one step of the same bytes (two minutes)
+	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/queued.py
+
+bench-site: build venv ## Time the work inside a site, and a real model on six sites of eight ranks (ten minutes)
+	for name in in_site fanout real_model; do BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/$$name.py || exit; done
+
 bench-gpu: build venv ## Measure the memory and the time that a GPU's tensors take
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/memory.py
 	BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/gpu.py
 
 loss-curves: build venv ## Train a small language model with every codec, and draw its losses (ten minutes on six cores)
 	OMP_NUM_THREADS=1 BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/loss_curves.py
+
+diloco-curves: build venv ## Train it with DDP and DiLoCo, through a site's loss and return (half an hour)
+	OMP_NUM_THREADS=1 BRAID_BINARY=bin/braid PYTHONPATH=python $(PYTHON) python/benchmarks/diloco_curves.py
 
 peers: bench-deps ## Time Gloo and Open MPI on the same emulated links
 	go run ./bench/peers -report bench/results/peers.json
@@ -131,12 +180,12 @@ venv-oldest: venv ## Install the oldest PyTorch that the package declares into .
 	@scripts/venv.sh -oldest
 
 pins: venv ## Write python/requirements*.txt, after a change to a requirements*.in
-	for pins in python/requirements python/requirements-oldest; do \
+	for pins in python/requirements python/requirements-oldest python/requirements-build; do \
 		.venv/bin/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
 			$$pins.in --output-file $$pins.txt || exit; done
 
 test-deps: venv
-	@scripts/install.sh gcc libc6-dev spin iperf3 iputils-ping iproute2 nftables util-linux prometheus chromium curl slurm-wlm munge
+	@scripts/install.sh gcc g++ libc6-dev python3-dev spin iperf3 iputils-ping iproute2 nftables util-linux prometheus chromium curl slurm-wlm munge
 
 bench-deps: venv
 	@scripts/install.sh gcc libc6-dev openmpi-bin libopenmpi-dev

@@ -38,4 +38,5 @@ func (e *Endpoint) metrics(m *admin.Metrics) {
 	for _, p := range s.Paths {
 		m.Counter("host_sent_bytes", "Bytes sent, by destination and the sites between.", float64(p.Bytes), "to", p.To, "via", strings.Join(p.Via, ","))
 	}
+	e.recordMetrics(m)
 }

@@ -154,6 +154,12 @@ func (c *Conn) Abort() { c.end(c.stream.Abort) }
 // Abandon is [Conn.Abort], but a far end that has closed the stream with bytes under way reports them lost as it shuts down.
 func (c *Conn) Abandon() { c.end(c.stream.Abandon) }
 
+// SetBackground makes what this end writes background traffic, or ordinary again. Background traffic
+// takes a twentieth of any link or uplink that steps or other streams are waiting for, and all that they leave idle.
+func (c *Conn) SetBackground(background bool) {
+	c.endpoint.driver.Do(func(time.Time) { c.stream.SetBackground(background) })
+}
+
 // Forgo keeps [Endpoint.Shutdown] from reporting this stream's bytes as lost, if the far end goes without them. Call it before Close.
 func (c *Conn) Forgo() { c.endpoint.driver.Do(c.stream.Forgo) }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
-	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
@@ -20,6 +19,10 @@ func (cfg *JobConfig) checkElastic() error {
 	switch {
 	case cfg.MinSites < 0 || cfg.MinSites > mesh.MaxSites:
 		return fmt.Errorf("MinSites is %d; give 0 for all sites or none, or up to %d", cfg.MinSites, mesh.MaxSites)
+	case cfg.Grace < 0:
+		return fmt.Errorf("the grace is %v; give 0 to wait for every site", cfg.Grace)
+	case cfg.MinSites == 0 && cfg.Grace > 0:
+		return errors.New("only an elastic job can have a grace; set MinSites")
 	case cfg.MinSites == 0 && len(cfg.Spares) > 0:
 		return errors.New("only an elastic job can have spares; set MinSites")
 	case cfg.MinSites > 0 && len(cfg.Members) > 0:
@@ -71,7 +74,7 @@ func (e *Endpoint) firsts(roster [][]mesh.Host, listed map[string][]int) (firsts
 // elasticSpec returns an operation as an elastic job runs it.
 func (j *Job) elasticSpec(spec collective.Spec) (collective.Spec, error) {
 	switch spec.Kind {
-	case collective.AllGather, collective.ReduceScatter:
+	case collective.AllGather, collective.ReduceScatter, collective.Reduce, collective.Gather, collective.Scatter, collective.AllToAll:
 		return spec, fmt.Errorf("%v: its shape depends on who takes part, so an elastic job has none; use an all-reduce", spec.Kind)
 	case collective.Broadcast:
 		spec.Root = uint8(j.siteIDs[spec.Root])
@@ -81,7 +84,7 @@ func (j *Job) elasticSpec(spec collective.Spec) (collective.Spec, error) {
 
 // Members lists the sites whose inputs are in the step's results. Once the step has
 // committed it is the same at every site. In a replay it is those of the time,
-// so it lacks this site unless the state that it fetched is from before it left.
+// so it lacks this site unless the state that it fetched is from before it left. It also lacks a site that missed the [JobConfig.Grace].
 func (s *Step) Members() []string {
 	e := s.job.endpoint
 	e.driver.Lock()
@@ -152,7 +155,7 @@ func (j *Job) Err() error {
 }
 
 // Replayed reports whether the others committed the step while this site was catching
-// up. Its operations then read no input, so the caller need not compute any.
+// up. Its operations then read no input, so the caller need not compute any. With a [JobConfig.Grace] it may turn true in a step that has begun.
 func (s *Step) Replayed() bool {
 	s.job.endpoint.driver.Lock()
 	defer s.job.endpoint.driver.Unlock()
@@ -173,9 +176,9 @@ func (s *Step) AwaitWatch(ctx context.Context) (watched bool) {
 	return watched
 }
 
-// Finished is the reason to give [Step.Abort] when an elastic job's work is done, just before closing it.
+// Finished is the reason to give [Step.Abort] when an elastic job's work is done, just before closing it. It stands for the cause [Ended].
 // Unless another step commits, a site that comes back after all have left then gets [ErrJobEnded].
-const Finished = commit.Finished
+const Finished = "the job is finished"
 
 // Behind reports whether this host must call [Job.CatchUp] before it can begin a step.
 func (j *Job) Behind() bool {
@@ -252,8 +255,8 @@ func (j *Job) committedUnheardLocked() bool {
 	return j.passed.exists || (j.untold.exists && j.untold.applied != j.core.Elastic().Applied())
 }
 
-// Returning reports whether, as of the last step's outcome, the members keep a state for a site that is catching
-// up. They should take steps until it is false before they all close the job, or that site never gets their state.
+// Returning reports whether, as of the last step's outcome, the members keep a state or results for a site that is catching
+// up, or was late. They should take steps until it is false before they all close the job, or that site never gets their state.
 func (j *Job) Returning() bool {
 	j.endpoint.driver.Lock()
 	defer j.endpoint.driver.Unlock()

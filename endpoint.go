@@ -43,18 +43,23 @@ import (
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
 	"github.com/braid-net/braid/internal/sys/pki"
+	"github.com/braid-net/braid/internal/sys/steplog"
 )
 
 // Endpoint is one host's presence on the overlay.
 type Endpoint struct {
 	node    *config.Node
 	log     *slog.Logger
+	book    *contact.Book
 	names   mesh.Numbering  // guarded by driver; it keeps removed sites
 	cluster *config.Cluster // guarded by driver
 	driver  *drive.Driver
 	workers *workers.Pool
-	core    *endpoint.Endpoint // guarded by driver
-	jobs    map[*Job]bool      // guarded by driver
+	core    *endpoint.Endpoint     // guarded by driver
+	jobs    map[*Job]bool          // guarded by driver
+	checked map[pki.Identity]error // guarded by driver: the verdicts on hosts' certificates that the book lacks
+	tallies tallies                // guarded by driver
+	stepLog *steplog.Log           // may be nil
 	closed  context.Context
 	stop    func()
 	closing sync.Once
@@ -65,8 +70,10 @@ type Endpoint struct {
 type Option func(*options)
 
 type options struct {
-	log   *slog.Logger
-	admin string
+	log          *slog.Logger
+	admin        string
+	stepLog      string
+	stepLogBytes int64
 }
 
 // WithLogger sends the endpoint's log somewhere other than [slog.Default].
@@ -122,16 +129,22 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	var seed [32]byte
 	crand.Read(seed[:])
 	c, site := node.Cluster, node.SiteID()
-	e := &Endpoint{node: node, log: o.log, cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool)}
+	e := &Endpoint{node: node, log: o.log, book: contact.NewBook(node, o.log), cluster: c, names: c.Numbering(), jobs: make(map[*Job]bool),
+		checked: make(map[pki.Identity]error)}
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, node.ID), Hosts: c.HostCounts(), Relays: c.RelayIDs(site),
-		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed))}, e.names[:], time.Now())
+		Multipath: c.Paths != config.PathsDirect, Lend: true, Rand: rand.New(rand.NewChaCha8(seed)), Credentials: e.credentials()}, e.names[:], time.Now())
 	e.core.SetRelaysOfSites(c.RelaysOfSites())
 	e.core.Access.Revision = c.Revision
 	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
+	e.core.AddStatuses = e.addStatusesLocked
+	if err := e.openStepLog(o); err != nil {
+		return nil, err
+	}
 	e.driver = drive.New(e.core, e.core.Flush)
 	stopAdmin, err := admin.Serve(node, o.log, admin.Source{Health: e.health, Metrics: e.metrics})
 	if err != nil {
 		e.driver.Stop()
+		e.closeStepLog()
 		return nil, err
 	}
 	e.workers = workers.Start(e.driver, e.core.Collectives)
@@ -146,18 +159,32 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 		}
 		e.workers.Stop()
 		stopAdmin()
+		e.closeStepLog()
 	})
 	return e, nil
 }
 
+// credentials are used with the endpoint locked, so what they find is logged by connect.
+func (e *Endpoint) credentials() pki.Hosts {
+	return pki.Hosts{Credentials: e.node.Credentials, SiteName: func(s mesh.Site) string { return e.names[s] },
+		Checked: func(peer pki.Identity, err error) { e.checked[peer] = err }}
+}
+
 // connect keeps the endpoint attached to its relays until it is closed.
 func (e *Endpoint) connect() {
-	book, choice := contact.NewBook(e.node, e.log), new(lan.Choice)
+	choice := new(lan.Choice)
 	defer drive.Every(contact.Period, func() {
-		e.driver.Do(func(now time.Time) { book.Raise(now, &e.core.Access.Findings, e.core.Access.Table.Revision()) })
+		checked := make(map[pki.Identity]error)
+		e.driver.Do(func(now time.Time) {
+			e.book.Raise(now, &e.core.Access.Findings, e.core.Access.Table.Revision())
+			checked, e.checked = e.checked, checked
+		})
+		for peer, err := range checked {
+			e.book.Note(time.Now(), peer, err)
+		}
 	})()
 	e.driver.Do(func(now time.Time) { e.core.Access.Choose(now, uint16(e.node.ID), choice.Set) })
-	lan.Run(e.closed, e.node, book, e.log, lan.Handler{
+	lan.Run(e.closed, e.node, e.book, e.log, lan.Handler{
 		Choice:  choice,
 		Process: e.core.Process(),
 		Wills: func() (wills []mesh.Will) {
@@ -181,10 +208,12 @@ func (e *Endpoint) connect() {
 
 // receive takes a frame from a relay. It returns late if the workers have fallen behind.
 func (e *Endpoint) receive(relay uint8, f *wire.Frame) {
-	f.Verify()
-	e.core.FromRelay(e.driver.Lock(), relay, f)
-	relief := e.workers.Relief()
-	e.driver.Unlock()
+	e.core.Keys.Decrypt(f)
+	var relief <-chan struct{}
+	e.driver.Do(func(now time.Time) {
+		e.core.FromRelay(now, relay, f)
+		relief = e.workers.Relief()
+	})
 	if relief != nil {
 		<-relief
 	}
@@ -254,12 +283,15 @@ func (e *Endpoint) await(ctx context.Context, changed *broadcast, try func(now t
 		if err := e.ended(); err != nil {
 			return err
 		}
-		if try(e.driver.Lock()) {
-			e.driver.Unlock()
+		var wake <-chan struct{}
+		e.driver.Do(func(now time.Time) {
+			if !try(now) {
+				wake = changed.next()
+			}
+		})
+		if wake == nil {
 			return nil
 		}
-		wake := changed.next()
-		e.driver.Unlock()
 		select {
 		case <-wake:
 		case <-e.closed.Done():

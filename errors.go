@@ -25,6 +25,8 @@ var (
 	// ErrExcluded means that this site is not a member of an elastic job: it is new, or the
 	// others went on without it. It must apply nothing of the step, and call [Job.CatchUp].
 	ErrExcluded = errors.New("this site is not a member of the job, and must catch up")
+	// ErrSettings means that the hosts of a job were not all given the same [JobConfig].
+	ErrSettings = commit.ErrSettings
 	// ErrNoResult means that no peer holds the result that [Job.Fetch] asked for.
 	ErrNoResult = transfer.ErrUnavailable
 )
@@ -36,12 +38,13 @@ type AbortedError struct {
 	Site   string // at fault
 	Cause  Cause
 	Reason string // the cause and its particulars, for people
+	Detail string // the particulars alone: what a caller gave, cut to 200 bytes. Empty if only the cause is remembered
 }
 
 // Cause is the kind of reason for an abort.
 type Cause uint8
 
-// The causes. Trying again cannot help with Mismatch; with Diverged it may hide a failing machine.
+// The causes. Trying again cannot help with Mismatch or Mislabelled; with Diverged it may hide a failing machine.
 const (
 	Restarted = Cause(commit.Restarted) // a host lost its memory
 	Mismatch  = Cause(commit.Mismatch)  // members made different calls
@@ -51,6 +54,15 @@ const (
 	Late      = Cause(commit.Late)      // a host had not finished when a caller's context ended
 	Regrouped = Cause(commit.Regrouped) // an elastic job's members changed, and the step could not be run again
 	TooFew    = Cause(commit.TooFew)    // fewer than MinSites could take part
+
+	Mislabelled = Cause(commit.Mislabelled) // two hosts gave [Step.Label] different texts
+	Forgotten   = Cause(commit.Forgotten)   // this host fell so far behind that nobody could tell it the true cause
+
+	// These come only from [Step.AbortAs].
+	Left      = Cause(commit.Left)      // a caller has gone, and nobody will take its place
+	Paused    = Cause(commit.Paused)    // a host is about to be restarted, and will take the step again
+	Ended     = Cause(commit.Ended)     // the job's work is done: see [Finished]
+	Announced = Cause(commit.Announced) // a caller has something to tell the others: the Detail is data, for programs
 )
 
 func (c Cause) String() string { return commit.Cause(c).String() }

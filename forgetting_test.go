@@ -12,6 +12,7 @@ import (
 
 	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -26,12 +27,37 @@ func (s *stage) staysOut(old *pupil, plug func(), want error) {
 	}
 }
 
+// goOnUnless is goOn, but if so many disks are wiped that the job must be lost, the pupils must be told that.
+func (s *stage) goOnUnless(lost bool, pupils ...*pupil) {
+	s.Helper()
+	if !lost {
+		s.goOn(pupils...)
+		return
+	}
+	for _, p := range pupils {
+		s.ends(p, ErrJobLost)
+	}
+}
+
+func (s *stage) skipIfOnlyDiskIsOld() {
+	if s.old && s.bad[0].Site == 0 {
+		s.Skip("the job hears only a relay with an old disk, which the promises assume that it does not")
+	}
+}
+
+// replacedUnlessWiped returns what an old process is told: that the job is lost, if all the relays of these sites have lost their disks.
+func (s *stage) replacedUnlessWiped(sites ...mesh.Site) error {
+	if s.wipes(sites...) {
+		return ErrJobLost
+	}
+	return ErrReplaced
+}
+
 func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T) {
 	for _, c := range []struct {
 		relays    int
 		restarted []int
-		want      error
-	}{{2, []int{0}, ErrReplaced}, {2, []int{0, 1}, ErrJobLost}, {3, []int{0, 2}, ErrReplaced}, {3, []int{0, 1, 2}, ErrJobLost}} {
+	}{{2, []int{0}}, {2, []int{0, 1}}, {3, []int{0, 2}}, {3, []int{0, 1, 2}}} {
 		t.Run(fmt.Sprint(c.relays, c.restarted), func(t *testing.T) {
 			onStage(t, 1, 1, func(s *stage) {
 				s.setRelays(c.relays)
@@ -40,7 +66,7 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 				plug := old.unplug()
 				s.trainAll(cfg)[0].kill()
 				s.stopRelays(0, c.restarted...)()
-				s.staysOut(old, plug, c.want)
+				s.staysOut(old, plug, s.replacedUnlessWiped(0))
 			})
 		})
 	}
@@ -48,6 +74,7 @@ func TestAReplacedSoleMemberWhoseRelaysHaveForgottenCommitsNothing(t *testing.T)
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
+		s.skipIfOnlyDiskIsOld()
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
 		plug := old.unplug()
@@ -60,16 +87,16 @@ func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenIsToldByAnotherSites(t *te
 
 func TestAReplacedSoleMemberWhoseOnlyRelayHasForgottenCommitsNothing(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
+		s.skipIfOnlyDiskIsOld()
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
 		plug := old.unplug()
 		s.hide(s.trainAll(cfg)[0])
-		s.staysOut(old, plug, ErrJobLost)
+		s.staysOut(old, plug, s.replacedUnlessWiped(0))
 	})
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
@@ -88,13 +115,15 @@ func TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotte
 	})
 }
 
-func TestASoleMemberWhoseOnlyRelayHasRestartedWaitsForASiteThatIsDown(t *testing.T) {
+func TestASoleMemberWhoseOnlyRelayIsWipedWaitsForASiteThatIsDown(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
-		s.waits(sole, "it may know of a successor")
-		s.split()
+		if s.wipes(0) {
+			s.waits(sole, "relay 0 of b")
+			s.split()
+		}
 		s.keepCommitting(sole)
 	})
 }
@@ -118,7 +147,6 @@ func TestASoleMemberOutlivesRelaysThatRestartInTurn(t *testing.T) {
 }
 
 func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) {
-	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -127,14 +155,46 @@ func TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember(t *testing.T) 
 	})
 }
 
+func TestASoleMemberOutlivesAllItsDisksWhileAnotherSiteRemembers(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.emptyDisks(0)
+		s.keepCommitting(sole)
+	})
+}
+
 func TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps(t *testing.T) {
+	onStage(t, 2, 1, restartBesideASleeper)
+	perform(t, 1, 1, restartBesideASleeper)
+}
+
+func TestASoleMemberOutlivesItsVotersDiskInAClusterOfOneSite(t *testing.T) {
+	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+	perform(t, 1, 1, func(s *stage) {
+		s.bad = []panel.Address{{}}
+		restartBesideASleeper(s)
+	})
+}
+
+func restartBesideASleeper(s *stage) {
+	s.setRelays(2)
+	sole := s.trainAll(elasticAt("a", 1))[0]
+	wake := s.pauseRelay(0, 1)
+	time.Sleep(15 * time.Second) // it leaves the panel
+	s.stopRelays(0, 0)()
+	time.Sleep(time.Minute)
+	wake()
+	s.keepCommitting(sole)
+}
+
+func TestASoleMemberWhoseRelayIsWipedWaitsForAVoterThatSleeps(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(2)
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		wake := s.pauseRelay(0, 1)
-		time.Sleep(15 * time.Second)
-		s.stopRelays(0, 0)()
-		s.waits(sole, "mend the way")
+		s.emptyDisks(0, 0)
+		s.waits(sole, "relay 1 of a")
 		wake()
 		s.keepCommitting(sole)
 	})
@@ -158,7 +218,6 @@ func TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed(t *testing.T)
 }
 
 func TestOneOfTwoCountsOnARelayThatCameBackWhileTheOtherWasDown(t *testing.T) {
-	known.Issue(t, "returned-relay-is-no-witness", "job is lost")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 1)
@@ -172,7 +231,7 @@ func TestOneOfTwoCountsOnARelayThatCameBackWhileTheOtherWasDown(t *testing.T) {
 		s.stopRelays(0, 0)()
 		time.Sleep(10 * time.Second)
 		power()
-		s.goOn(sites[0], s.train(1, 0, cfg))
+		s.goOnUnless(len(s.bad) == 3, sites[0], s.train(1, 0, cfg))
 	})
 }
 
@@ -181,58 +240,67 @@ func TestASoleMemberOutlivesAllButOneOfItsRelays(t *testing.T) {
 		s.setRelays(5)
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		start := s.stopRelays(0, 0, 1, 3, 4)
-		s.waits(sole, "half of its relays")
+		s.keepCommitting(sole)
 		start()
 		s.keepCommitting(sole)
 	})
 }
 
-func TestAFounderNeedsEveryRelayThatASoleMemberCountedOn(t *testing.T) {
-	for _, longDead := range []bool{false, true} {
+func TestAFounderNeedsEveryRelayOfASoleMemberThatMayBeAlive(t *testing.T) {
+	for _, dead := range []time.Duration{0, 15 * time.Second} {
 		onStage(t, 1, 1, func(s *stage) {
 			s.setRelays(3)
 			cfg := elasticAt("a", 1)
 			old := s.trainAll(cfg)[0]
 			resume := s.pauseRelay(0, 2)
-			if longDead {
-				time.Sleep(15 * time.Second)
-			}
-			plug := old.unplug()
-			if !longDead {
-				first := s.train(0, 0, cfg)
-				s.waits(first, "use another name: [2]")
-				first.kill() // and the next finds only its mark
-			}
+			time.Sleep(dead)
+			plug, first := old.unplug(), s.train(0, 0, cfg)
+			s.waits(first, "cluster file: relay 2 of a")
+			first.kill() // and the next finds its claim too
 			next := s.train(0, 0, cfg)
-			if !longDead {
-				s.waits(next, "use another name: [2]")
-				s.stopRelays(0, 0, 1)()
-				s.waits(next, "use another name: [2]")
-				resume()
-			}
+			s.waits(next, "cluster file: relay 2 of a")
+			s.stopRelays(0, 0, 1)()
+			s.waits(next, "cluster file: relay 2 of a")
+			resume()
 			s.keepCommitting(next)
 			next.kill()
 			s.stopRelays(0, 0, 1)()
-			if longDead {
-				resume()
-				s.staysOut(old, plug, ErrJobLost)
-			} else {
-				s.staysOut(old, plug, ErrReplaced)
-			}
+			s.staysOut(old, plug, ErrReplaced)
 		})
 	}
 }
 
-func TestASoleMemberNeverGoesOnBesideAnotherFoundingsMark(t *testing.T) {
-	onStage(t, 1, 1, func(s *stage) {
+// foundBeside founds a job at a, whose relay 0 has restarted and whose relay 1 sleeps. The last run may be alive beside that one, so it is waited for.
+func (s *stage) foundBeside(cfg JobConfig, wake func()) *pupil {
+	s.Helper()
+	founder := s.train(0, 0, cfg)
+	s.waits(founder, "relay 1 of a")
+	wake()
+	s.keepCommitting(founder)
+	return founder
+}
+
+func TestASoleMemberNeverGoesOnBesideAnotherFounding(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
 		plug, resume := old.unplug(), s.pauseRelay(0, 1)
 		s.stopRelays(0, 0)()
-		s.trainAll(cfg)[0].kill() // it finds no mark, so half will do
+		s.foundBeside(cfg, resume).kill()
 		resume()
 		s.staysOut(old, plug, ErrReplaced)
+	})
+}
+
+// The founder sees what it would in a new cluster with one relay down. So it begins, and the promises' assumption is needed: see journal/limits.md.
+func TestAFounderThatHearsNoRelayWhichKnowsTheLastRunBegins(t *testing.T) {
+	onStage(t, 1, 1, func(s *stage) {
+		s.setRelays(2)
+		s.trainAll(elasticAt("a", 1))[0].unplug()
+		s.pauseRelay(0, 1)
+		s.emptyDisks(0, 0)
+		s.trainAll(elasticAt("a", 1))
 	})
 }
 
@@ -248,7 +316,7 @@ func TestOneOfTwoNeverGoesOnAfterAnotherFoundingThatOnlyTheFarRelaysKnowOf(t *te
 		}
 		s.stopRelays(0, 0, 1)()
 		s.train(1, 0, cfg)
-		s.staysOut(sites[0], plug, ErrJobLost)
+		s.staysOut(sites[0], plug, ErrReplaced)
 	})
 }
 
@@ -271,7 +339,7 @@ func TestAnOldProcessOfAFixedJobIsFoundOutByAnotherSitesRelays(t *testing.T) {
 			s.stopRelays(1, 0, 1)()
 			s.stopRelays(0, 0)()
 			s.train(0, 0, cfg)
-			s.staysOut(sites[1], plug, ErrJobLost)
+			s.staysOut(sites[1], plug, ErrReplaced)
 		})
 	}
 }
@@ -282,6 +350,7 @@ func TestAFixedJobOutlivesARestartBesideARelayThatKnowsOnlyTheLastRun(t *testing
 		cfg := elasticAt("ab", 0)
 		for _, p := range s.trainAll(cfg) {
 			p.kill()
+			s.endLifeline(p.actor)
 		}
 		stale := s.pauseRelay(0, 0)
 		sites := s.trainAll(cfg)
@@ -355,7 +424,7 @@ func TestAnOldProcessThatHearsOldNoticesLeavesItsSuccessorsMark(t *testing.T) {
 func TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown(t *testing.T) {
 	onStage(t, 3, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("abc", 2))
-		s.passRows()
+		s.letRelaysMeet()
 		s.split(2)
 		s.goOn(sites[:2]...)
 		for _, p := range sites[:2] {
@@ -373,7 +442,7 @@ func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
 		"they restarted before, while its host was away": func(s *stage) {
 			s.stopRelays(0, 0)()
 			s.stopRelays(1, 0)()
-			s.passRows()
+			s.letRelaysMeet()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -384,7 +453,7 @@ func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
 				a.kill()
 				c := s.train(2, 0, elasticAt("abc", 1))
 				s.goOn(b, c)
-				s.passRows()
+				s.letRelaysMeet()
 				b.joined().Close()
 				b.kill()
 				c.unplug()
@@ -393,7 +462,7 @@ func TestNoJobIsFoundedWithoutASiteThatMayRunIt(t *testing.T) {
 				for site := range mesh.Site(2) {
 					founder := s.boot(site, 0)
 					go func() {
-						if _, err := founder.Join(s.within(time.Minute), elasticAt("ab", 1)); !strings.Contains(fmt.Sprint(err), "c: it cannot be reached") {
+						if _, err := founder.Join(s.within(time.Minute), elasticAt("ab", 1)); !strings.Contains(fmt.Sprint(err), "waiting for c: ") {
 							s.Errorf("its Join ends with %v", err)
 						}
 					}()
@@ -462,8 +531,11 @@ func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *te
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, 3, 1, func(s *stage) {
+				if strings.Contains(name, "has left") {
+					s.skipIfOnlyDiskIsOld()
+				}
 				cfg := elasticAt("a", 1)
-				s.passRows()
+				s.letRelaysMeet()
 				if c.before != nil {
 					c.before(s)
 				}
@@ -485,16 +557,15 @@ func TestAReplacedSoleMemberOfOneRelayCommitsNothingWhateverOtherSitesKnow(t *te
 	}
 }
 
-// The founder finds no mark, so it cannot know that a member counts on the other site.
 func TestAFounderOfOneRelayWaitsForSomeOtherSite(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		old := s.trainAll(cfg)[0]
 		plug := s.hide(old)
-		s.passRows()
+		s.letRelaysMeet()
 		s.split(1)
 		next := s.train(0, 0, cfg)
-		s.waits(next, "a site of one relay founds a job")
+		s.waits(next, "relay 0 of b")
 		s.split()
 		s.keepCommitting(next)
 		s.hide(next)
@@ -573,19 +644,17 @@ func TestARunIsFoundedThoughAnIdleSiteKeepsAMarkFromBeforeTheLast(t *testing.T) 
 }
 
 func TestARunIsFoundedWithoutAHostWhoseCrashItsRelaysSaw(t *testing.T) {
-	known.Issue(t, "founder-waits-for-a-crashed-host", "never came true that they go on")
 	onStage(t, 2, 1, func(s *stage) {
 		sites := s.trainAll(elasticAt("ab", 1))
 		for _, p := range sites {
 			p.kill()
 		}
-		founder := s.boot(0, 0)
-		founder.driver.Do(func(time.Time) { founder.core.Access.Table[1].Ended = []mesh.Ended{{Process: sites[1].core.Process()}} })
-		s.goOn(founder.train(elasticAt("a", 1), 0))
+		s.endLifeline(sites[1].actor)
+		s.goOn(s.train(0, 0, elasticAt("a", 1)))
 	})
 }
 
-func TestOneOfTwoWhoseOwnRelaysHaveForgottenNamesTheOthers(t *testing.T) {
+func TestOneOfTwoGoesOnBesideRestartedRelaysAndOneThatSleeps(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("ab", 1)
@@ -593,11 +662,9 @@ func TestOneOfTwoWhoseOwnRelaysHaveForgottenNamesTheOthers(t *testing.T) {
 		sites[1].kill()
 		s.stopRelays(0, 0, 1, 2)()
 		s.stopRelays(1, 0)()
-		wake := s.pauseRelay(1, 1)
+		s.pauseRelay(1, 1)
 		next := s.train(1, 0, cfg)
-		s.waits(sites[0], "more than half of its relays")
-		wake()
-		s.goOn(sites[0], next)
+		s.goOnUnless(s.wipes(0), sites[0], next)
 	})
 }
 
@@ -621,7 +688,11 @@ func TestAFixedJobOutlivesARestartAlongWithAllItsRelays(t *testing.T) {
 		sites[0].kill()
 		s.stopRelays(0, 0)()
 		s.stopRelays(1, 0)()
-		s.keepCommitting(sites[1], s.train(0, 0, cfg))
+		if next := s.train(0, 0, cfg); s.wipes(0, 1) {
+			s.goOnUnless(true, sites[1], next)
+		} else {
+			s.keepCommitting(sites[1], next)
+		}
 	})
 }
 
@@ -656,15 +727,19 @@ func TestOneOfTwoNeverGoesOnAfterAFoundingAtItsOwnSiteAlone(t *testing.T) {
 	}
 }
 
-func TestAFixedJobsHostOutlivesALateMarkOfAPredecessorWhoseClockWasAhead(t *testing.T) {
-	known.Issue(t, "late-mark-stops-a-successor", "another process has taken")
+// claimLate has a site's relays take the claim of a founder that died long ago.
+func (s *stage) claimLate(site mesh.Site, cfg JobConfig) {
+	first := hostOf(0, 0)
+	q := panel.Question{Ticket: panel.Ticket{Name: xxh3.HashString(cfg.Name), Run: panel.RunID{0xff}, Verb: panel.Claim}, Elastic: cfg.MinSites > 0,
+		View: panel.View{Firsts: []mesh.Host{first}, Seats: []panel.Seat{{Delegate: panel.Process{Host: first, ID: 1}}}}}
+	s.eachRelay(site, nil, func(r *stagedRelay) { r.desk.Ask(time.Now(), q, func(time.Time, panel.Answer) {}) })
+}
+
+func TestAFixedJobsHostOutlivesALateClaimOfAPredecessor(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("ab", 0)
 		sites := s.trainAll(cfg)
-		late := wire.Note{Key: 1 << 32, Round: uint64(time.Now().Add(time.Hour).Unix()), Process: 1}
-		s.mu.Lock()
-		s.books[0][0].Answer(time.Now(), 0, wire.Inquiry{Job: xxh3.HashString(cfg.Name), Notes: []wire.Note{late}})
-		s.mu.Unlock()
+		s.claimLate(0, cfg)
 		sites[1].kill()
 		s.keepCommitting(sites[0], s.train(1, 0, cfg))
 	})
@@ -704,7 +779,6 @@ func TestOldMembersThatWakeTogetherAreStoppedByTheirRelays(t *testing.T) {
 }
 
 func TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing(t *testing.T) {
-	known.Issue(t, "old-processes-wake-together", "after their successors")
 	onStage(t, 2, 1, func(s *stage) {
 		if _, commits := wakeTogether(s, elasticAt("ab", 0)); commits > 0 {
 			s.Error("they have committed after their successors")
@@ -713,7 +787,6 @@ func TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing(t *testing.T) {
 }
 
 func TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays(t *testing.T) {
-	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		sites := s.trainAll(elasticAt("ab", 1))
@@ -724,41 +797,38 @@ func TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays(t *testing.T) {
 	})
 }
 
-func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyRelay(t *testing.T) {
+func TestASoleMemberIsToldThatItIsLostWithTheClustersOnlyDisk(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.stopRelays(0, 0)()
-		s.ends(sole, ErrJobLost)
+		s.goOnUnless(s.wipes(0), sole)
 	})
 }
 
 func TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard(t *testing.T) {
-	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
 	onStage(t, 3, 1, func(s *stage) {
-		s.passRows()
+		s.letRelaysMeet()
 		s.split(2)
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.stopRelays(0, 0)()
 		time.Sleep(5 * time.Second)
 		s.split()
-		s.keepCommitting(sole)
+		s.goOnUnless(s.wipes(0), sole)
 	})
 }
 
-func TestASoleMemberOutlivesItsOnlyRelayThoughTheSiteThatItWaitsForIsTakenOut(t *testing.T) {
-	known.Issue(t, "sole-member-loses-every-relay", "job is lost")
+func TestASoleMemberOutlivesItsOnlyRelayThoughASilentSiteIsTakenOut(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		s.split(1)
 		s.stopRelays(0, 0)()
-		s.waits(sole, "it may know of a successor")
+		time.Sleep(time.Minute)
 		sole.list([]uint8{0}, nil)
-		s.keepCommitting(sole)
+		s.goOnUnless(s.wipes(0), sole)
 	})
 }
 
 func TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("a", 1)
@@ -766,8 +836,7 @@ func TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt(t *testing.T
 		plug, wake := old.unplug(), s.pauseRelay(0, 1)
 		time.Sleep(time.Second)
 		s.stopRelays(0, 0)()
-		s.hide(s.trainAll(cfg)[0])
-		wake()
+		s.hide(s.foundBeside(cfg, wake))
 		before := len(old.past())
 		plug()
 		time.Sleep(time.Minute)
@@ -849,8 +918,9 @@ func TestARunThatFollowsACleanEndNeedsHalfOfItsRelaysThoughTheOneBeforeCrashed(t
 }
 
 // The two jobs list different hosts at c, so they share only a name, and a host that has left the first.
-func TestFoundersLeaveAloneTheMarkOfAHostThatRunsAnotherJob(t *testing.T) {
+func TestFoundersLeaveAloneAnotherJobOfTheirName(t *testing.T) {
 	onStage(t, 3, 2, func(s *stage) {
+		s.overlapping = true
 		sites := s.trainAll(elasticAt("abc", 1))
 		sites[1].joined().Close()
 		sites[1].kill()
@@ -863,7 +933,6 @@ func TestFoundersLeaveAloneTheMarkOfAHostThatRunsAnotherJob(t *testing.T) {
 }
 
 func TestOldMembersThatWakeTogetherCommitNothing(t *testing.T) {
-	known.Issue(t, "old-processes-wake-together", "after their successors")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		if _, commits := wakeTogether(s, elasticAt("ab", 1), func() {
@@ -879,7 +948,6 @@ func TestOldMembersThatWakeTogetherCommitNothing(t *testing.T) {
 }
 
 func TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites(t *testing.T) {
-	known.Issue(t, "old-processes-wake-together", "never came true that it is told")
 	onStage(t, 3, 1, func(s *stage) {
 		s.setRelays(2)
 		old, _ := wakeTogether(s, elasticAt("abc", 1), func() {
@@ -891,7 +959,6 @@ func TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites(t *testing
 }
 
 func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		sites := s.trainAll(elasticAt("ab", 1))
@@ -902,11 +969,14 @@ func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten
 		s.stopRelays(1, 0)()
 		wake1, wake2 := s.pauseRelay(1, 1), s.pauseRelay(1, 2)
 		idle := s.boot(1, 0)
-		s.trainAll(elasticAt("a", 1))[0].kill()
-		idle.kill()
-		time.Sleep(time.Second)
+		next := s.train(0, 0, elasticAt("a", 1))
+		time.Sleep(time.Minute) // it may wait for those two
 		wake1()
 		wake2()
+		s.keepCommitting(next)
+		next.kill()
+		idle.kill()
+		time.Sleep(time.Second)
 		s.stopRelays(0, 0, 1, 2)()
 		s.boot(1, 0)
 		before := len(sites[0].past())
@@ -918,23 +988,18 @@ func TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten
 	})
 }
 
-// Every relay had forgotten the predecessor, so its founder could not go above its round. Then it wakes, and leaves its trace.
-func TestASoleMemberOutlivesALateTraceOfAPredecessorWhoseClockWasAhead(t *testing.T) {
-	known.Issue(t, "late-mark-stops-a-successor", "another process has taken")
+func TestASoleMemberOutlivesALateClaimOfAPredecessor(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		sole := s.trainAll(cfg)[0]
-		late := wire.Note{Key: 1 << 33, Round: uint64(time.Now().Add(time.Hour).Unix()), Founding: 1}
-		s.mu.Lock()
-		s.books[1][0].Answer(time.Now(), 0, wire.Inquiry{Job: xxh3.HashString(cfg.Name), Notes: []wire.Note{late}})
-		s.mu.Unlock()
+		s.claimLate(0, cfg)
+		s.claimLate(1, cfg)
 		time.Sleep(5 * time.Second)
 		s.keepCommitting(sole)
 	})
 }
 
 func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "after its successor")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("ab", 0)
@@ -959,7 +1024,6 @@ func TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuc
 
 // Only plain hosts are left of the old view, so the new first hosts must find them out.
 func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *testing.T) {
-	known.Issue(t, "relays-forget-a-successor", "it has joined with <nil>")
 	onStage(t, 1, 2, func(s *stage) {
 		cfg := JobConfig{Name: "run", Hosts: map[string][]int{"a": {0, 1}}}
 		first, plain := s.boot(0, 0), s.boot(0, 1)
@@ -974,8 +1038,11 @@ func TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten(t *test
 		time.Sleep(time.Second) // for what they have sent
 		s.stopRelays(0, 0)()
 		plug()
-		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); !errors.Is(err, ErrJobLost) {
+		if _, err := s.boot(0, 0).Join(s.within(time.Minute), cfg); err == nil || errors.Is(err, ErrJobLost) != (s.bad != nil) {
 			s.Errorf("it has joined with %v", err)
+		}
+		if _, err := jobs[1].Begin(s.within(time.Minute)); !errors.Is(err, map[bool]error{true: ErrReplaced, false: ErrJobLost}[s.bad == nil]) {
+			s.Errorf("the old host is told %v", err)
 		}
 	})
 }

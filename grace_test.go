@@ -11,6 +11,7 @@ import (
 
 	"github.com/braid-net/braid/internal/host/endpoint"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -28,7 +29,7 @@ func newPatchCable(t *testing.T) *patchCable {
 	for i, host := range []mesh.Host{{Site: 0}, {Site: 0, ID: 1}, {Site: 1}} {
 		e := &Endpoint{names: mesh.Numbering{"near", "far"}, jobs: make(map[*Job]bool), closed: t.Context()}
 		e.core = endpoint.New(transport.Config{Self: host, Hosts: []int{2, 1}, Relays: []uint8{0},
-			Rand: rand.New(rand.NewPCG(1, uint64(i)))}, e.names[:], time.Now())
+			Credentials: badge.Of(host), Rand: rand.New(rand.NewPCG(1, uint64(i)))}, e.names[:], time.Now())
 		e.core.Access.Attach(0, c)
 		e.core.FromRelay(time.Now(), 0, (&wire.Status{{Up: true, Rate: 1e9}, {Up: true, Rate: 1e9}}).Frame(wire.Newest))
 		e.driver = drive.New(e.core, e.core.Flush)

@@ -17,7 +17,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// Schedule says how a job's all-reduces use the links.
+// Schedule says how a job's operations use the links.
 type Schedule uint8
 
 const (
@@ -99,6 +99,11 @@ type JobConfig struct {
 	// With it they lose one deadline; no other gain was measured. It is off because a deadline may be short on purpose, and a site that
 	// was only slow must then catch up. Turn it on when only a hang can outlast the deadlines (journal/bugs/hung-rank-ends-the-run.md).
 	ExcludeLate bool
+	// Grace, if not zero, is how long a step of an elastic job waits for a late site, once MinSites have sealed it or wait for
+	// a result. It then commits without that site's inputs. The site keeps its state and is given the results, so for its caller
+	// the step commits too, and [Step.Members] lacks it. It gains all of a long delay but the grace and the time to fetch one result (journal/grace.md).
+	// It is off because it changes what is trained. Turn it on when sites are now and then later than a step's sync takes.
+	Grace time.Duration
 	// Founding, if not zero, is the [Job.Founding] of the elastic job that this host was in before it restarted.
 	// If that has ended, the host gets [ErrJobLost], and does not wait for the next of its name.
 	Founding uint64
@@ -123,6 +128,7 @@ type Job struct {
 	wanted  map[uint32]uint64 // by group: the commits when StateWanted last said so
 	untold  untoldStep
 	passed  untoldStep // an earlier one, which has committed
+	record  jobRecord
 	changed broadcast
 	closed  bool
 }
@@ -240,7 +246,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	core, err := e.core.Collectives.Join(now, collective.JobConfig{Name: cfg.Name, Hosts: hosts, Members: members, Weights: weights,
 		Schedule: collective.Schedule(cfg.Schedule), Reproducible: cfg.Reproducible,
 		Codec: codec.Codec(cfg.Codec), ErrorFeedback: cfg.ErrorFeedback, Patience: cfg.Patience,
-		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate,
+		Groups: cfg.Groups, Layout: cfg.Layout, ExcludeLate: cfg.ExcludeLate, Grace: cfg.Grace,
 		MinSites: cfg.MinSites, Founding: cfg.Founding, Replaces: e.replaced(cfg.Spares), Firsts: e.firsts(hosts, cfg.Hosts)})
 	if err != nil {
 		return nil, err
@@ -249,6 +255,7 @@ func (e *Endpoint) startJob(cfg JobConfig) (*Job, error) {
 	for _, site := range core.Sites() {
 		j.sites = append(j.sites, e.names[site])
 	}
+	j.openRecordLocked(now, hosts)
 	core.Notify, e.jobs[j] = j.changed.send, true
 	return j, nil
 }
@@ -338,6 +345,14 @@ func (j *Job) Sites() []string { return slices.Clone(j.sites) }
 // Rank returns this site's position in [Job.Sites].
 func (j *Job) Rank() int { return j.rank }
 
+// Expect says that this host will begin its next large operation in about so long; 0 means at once, or that it cannot tell.
+// The relays then measure the links just before it, so that the step starts on a true plan. Without it they
+// guess from the last gap between steps. A second's notice is best. It never blocks, the latest call stands,
+// any or all hosts may call it, and a wrong one costs only the probes.
+func (j *Job) Expect(in time.Duration) {
+	j.endpoint.driver.Do(func(now time.Time) { j.endpoint.core.Expect(now, in) })
+}
+
 // Commits returns how many of the job's steps have committed, which is the
 // number of the training iteration to do next. In an elastic job it counts those that
 // this host has seen commit, or that were in the state which it caught up with.
@@ -370,7 +385,7 @@ func (j *Job) LastAbort() error {
 }
 
 func (j *Job) abortedLocked(step uint64, f commit.Fault) error {
-	return &AbortedError{Step: step, Site: j.endpoint.names[f.Site], Cause: Cause(f.Cause), Reason: f.String()}
+	return &AbortedError{Step: step, Site: j.endpoint.names[f.Site], Cause: Cause(f.Cause), Reason: f.String(), Detail: f.Detail}
 }
 
 // Begin opens the job's next step. One step is open at a time, so it waits for
@@ -402,6 +417,7 @@ func (j *Job) Begin(ctx context.Context) (*Step, error) {
 				j.untold = untoldStep{true, s.number, elastic.Applied()}
 			}
 		}
+		j.recordBeginLocked(now, s)
 		return s.core != nil || j.behindLocked()
 	})
 	if err == nil && s.core == nil {
@@ -483,6 +499,7 @@ func (j *Job) close(patience time.Duration) {
 	e.driver.Do(func(now time.Time) {
 		if !j.closed {
 			j.closed = true
+			j.closeRecordLocked(now)
 			j.core.NoteDebts(now)
 			j.core.Close()
 			j.changed.send()

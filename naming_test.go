@@ -203,6 +203,7 @@ func TestHostsThatWereGivenOtherSettingsDoNotJoin(t *testing.T) {
 		"a fixed job's patience": {Patience: time.Minute},
 		"patience":               {MinSites: 2, Patience: time.Minute},
 		"lateness":               {MinSites: 2, ExcludeLate: true},
+		"grace":                  {MinSites: 2, Grace: time.Second},
 		"weights":                {MinSites: 2, Weights: map[string]int{"a": 3, "b": 1}},
 	} {
 		onStage(t, 2, 1, func(s *stage) {
@@ -212,5 +213,53 @@ func TestHostsThatWereGivenOtherSettingsDoNotJoin(t *testing.T) {
 				s.Errorf("with other %s it joins with %v", name, err)
 			}
 		})
+	}
+}
+
+func TestFoundersForgetTheLongerListOfOneThatHasDied(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
+		cfg := elasticAt("abc", 1)
+		a, b, c := s.train(0, 0, cfg), s.train(1, 0, cfg), s.train(2, 0, elasticAt("abcd", 1))
+		time.Sleep(5 * time.Second)
+		c.kill()
+		s.goOn(a, b, s.train(2, 0, cfg))
+	})
+}
+
+func TestAHostThatOutlivesItsDelegateAndItsRunIsNotToldThatItWasReplaced(t *testing.T) {
+	onStage(t, 2, 2, func(s *stage) {
+		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {0, 1}, "b": {0, 1}}}
+		other, plain := s.train(0, 1, cfg), s.train(1, 1, cfg)
+		firsts := s.trainAll(cfg)
+		plug := plain.unplug()
+		for _, p := range append(firsts, other) {
+			p.kill()
+			s.endLifeline(p.actor)
+		}
+		s.trainAll(elasticAt("a", 1))[0].kill()
+		plug()
+		s.train(1, 0, cfg)
+		s.ends(plain, ErrJobLost)
+	})
+}
+
+func TestALaunchThatSleptInJoinLeavesItsSuccessorAloneWhileThatRuns(t *testing.T) {
+	for minSites := range 2 {
+		for _, runs := range []bool{true, false} {
+			onStage(t, 1, 1, func(s *stage) {
+				cfg, host := elasticAt("a", minSites), s.boot(0, 0)
+				plug := host.unplug()
+				old := host.train(cfg, 0)
+				successor := s.trainAll(cfg)[0]
+				if !runs { // and so it may as well be a predecessor
+					successor.kill()
+					plug()
+					s.keepCommitting(old)
+					return
+				}
+				s.staysOut(old, plug, ErrReplaced)
+				s.keepCommitting(successor)
+			})
+		}
 	}
 }

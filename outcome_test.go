@@ -95,7 +95,7 @@ func TestAHostThatIsCutOffAsTheJobFormsSeesEveryAbort(t *testing.T) {
 		onStage(t, 3, 1, func(s *stage) {
 			s.far = mesh.SetOf(2)
 			actors := []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0)}
-			time.AfterFunc(cutAt, func() { s.split(2) })
+			time.AfterFunc(max(cutAt, time.Nanosecond), func() { s.split(2) })
 			time.AfterFunc(10*time.Second, func() { s.split() })
 			var seen [3][]uint64
 			together(3, func(site int) {

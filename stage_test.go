@@ -14,9 +14,10 @@ import (
 
 	"github.com/braid-net/braid/internal/host/endpoint"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/notebook"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/config"
 )
@@ -25,13 +26,18 @@ import (
 type stage struct {
 	*testing.T
 	hosts []int
-	far   mesh.SiteSet // these are on another continent
+	far   mesh.SiteSet    // these are on another continent
+	bad   []panel.Address // these relays restart with empty disks
+	old   bool            // or with old ones
 
-	mu     sync.Mutex
-	actors []*actor // every process so far; a host's traffic goes to the last that is plugged in
-	held   map[[2]mesh.Site]time.Time
-	cut    func(from, to mesh.Host) bool
-	books  [][]*notebook.Book // by site and relay; nil while that is down
+	mu        sync.Mutex
+	actors    []*actor // every process so far; a host's traffic goes to the last that is plugged in
+	held      map[[2]mesh.Site]time.Time
+	cut       func(from, to mesh.Host) bool
+	relays    [][]*stagedRelay // by site and id
+	lives     uint64           // that they have begun
+	restarted []panel.Address
+	annals
 }
 
 // actor is one process of a host.
@@ -43,19 +49,23 @@ type actor struct {
 	unplugged bool // guarded by the stage's lock
 }
 
-func onStage(t *testing.T, sites, hostsPerSite int, play func(*stage)) {
+func perform(t *testing.T, sites, hostsPerSite int, play func(*stage)) (s *stage) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		s := &stage{T: t, hosts: slices.Repeat([]int{hostsPerSite}, sites)}
+		s = &stage{T: t, hosts: slices.Repeat([]int{hostsPerSite}, sites), annals: annals{runs: map[uint64]*run{}}}
 		s.setRelays(1)
 		defer func() {
 			for _, a := range s.actors {
 				a.kill()
 			}
+			for site := range s.relays {
+				s.eachRelay(mesh.Site(site), nil, func(r *stagedRelay) { r.desk = nil })
+			}
 			time.Sleep(time.Minute)
 		}()
 		play(s)
 	})
+	return s
 }
 
 // boot starts a process. Any other of that host goes on running.
@@ -71,17 +81,17 @@ func (s *stage) boot(site mesh.Site, id int) *actor {
 	}
 	e.closed, e.stop = context.WithCancel(context.Background())
 	e.core = endpoint.New(transport.Config{Self: hostOf(site, id), Hosts: slices.Clone(s.hosts), Relays: []uint8{0},
-		Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
-	relays := make([][]uint8, len(s.books))
-	for site, books := range s.books {
-		for id := range books {
+		Credentials: badge.Of(hostOf(site, id)), Rand: rand.New(rand.NewPCG(2, uint64(len(s.actors))))}, e.names[:], time.Now())
+	relays := make([][]uint8, len(s.relays))
+	for site := range s.relays {
+		for id := range s.relays[site] {
 			relays[site] = append(relays[site], uint8(id))
 		}
 	}
 	e.core.SetRelaysOfSites(relays)
 	e.core.Access.Attach(0, a)
 	e.core.FromRelay(time.Now(), 0, a.status.Frame(wire.Newest))
-	e.core.OnReplaced(func(time.Time) { time.AfterFunc(0, func() { a.unplug() }) })
+	e.core.OnReplaced(func(time.Time) { go a.unplug() })
 	e.driver = drive.New(e.core, e.core.Flush)
 	s.actors = append(s.actors, a)
 	return a
@@ -144,8 +154,8 @@ func (a *actor) Send(f *wire.Frame) bool {
 			})
 		})
 	}
-	if !unplugged && f.Kind() == wire.KindInquiry {
-		a.inquire(f)
+	if !unplugged && f.Kind() == wire.KindQuestion {
+		a.ask(f)
 	}
 	if unplugged || f.Kind() != wire.KindPacket {
 		return true
@@ -170,71 +180,30 @@ func (a *actor) Send(f *wire.Frame) bool {
 	return true
 }
 
-// setRelays gives each site so many relays that keep notes, before any process starts. All traffic still goes by one.
+// setRelays gives each site so many relays that keep runs, before any process starts. All traffic still goes by one.
 func (s *stage) setRelays(count int) {
-	s.books = make([][]*notebook.Book, len(s.hosts))
-	for site := range s.books {
-		for range count {
-			s.books[site] = append(s.books[site], new(notebook.Book))
-		}
-	}
-}
-
-// stopRelays returns what starts them again, with no notes.
-func (s *stage) stopRelays(site mesh.Site, ids ...int) (start func()) {
-	set := func(book func() *notebook.Book) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, id := range ids {
-			s.books[site][id] = book()
-		}
-	}
-	set(func() *notebook.Book { return nil })
-	return func() { set(func() *notebook.Book { return new(notebook.Book) }) }
-}
-
-// passRows tells every relay what each site's know of its seats, as real ones do all the time.
-func (s *stage) passRows() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for site, books := range s.books {
-		var seats mesh.JobSet
-		for _, book := range books {
-			seats |= book.Seats()
-		}
-		for _, book := range slices.Concat(s.books...) {
-			book.Heard(mesh.Site(site), seats)
+	for _, r := range slices.Concat(s.relays...) {
+		r.desk = nil
+	}
+	s.relays = make([][]*stagedRelay, len(s.hosts))
+	for site := range s.relays {
+		for id := range count {
+			s.relays[site] = append(s.relays[site], &stagedRelay{Address: panel.Address{Site: mesh.Site(site), Relay: uint8(id)}, stage: s})
+			s.relays[site][id].start()
 		}
 	}
 }
 
-// inquire has a site's relays answer. To a cut between sites they are one more host, and one within a site leaves them to both sides.
-func (a *actor) inquire(f *wire.Frame) {
-	s, from, relays := a.stage, a.core.Self(), hostOf(f.Dest().Site, mesh.MaxHosts-1)
-	q, _ := wire.DecodeInquiry(f.Body())
-	delay := time.Millisecond
-	for ; !f.Arrived(); f.Advance() {
-		delay = 15 * time.Millisecond
-	}
-	time.AfterFunc(delay, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for id, book := range s.books[relays.Site] {
-			if book == nil || (s.cut != nil && from.Site != relays.Site && (s.cut(from, relays) || s.cut(relays, from))) {
-				continue
-			}
-			answer := book.Answer(time.Now(), uint8(id), q).Reply(f)
-			time.AfterFunc(delay, func() {
-				s.mu.Lock()
-				unplugged := a.unplugged
-				s.mu.Unlock()
-				if !unplugged {
-					a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, answer) })
-				}
-			})
-		}
-	})
+// stopRelays returns what starts them again, with their disks unless those are bad.
+func (s *stage) stopRelays(site mesh.Site, ids ...int) (start func()) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.desk = nil })
+	return func() { s.eachRelay(site, ids, (*stagedRelay).restart) }
 }
+
+// letRelaysMeet gives each the time to catch up with every site.
+func (s *stage) letRelaysMeet() { time.Sleep(time.Second) }
 
 // reach returns a host's processes, the newest connection first.
 func (s *stage) reach(from, to mesh.Host) (attached []*actor) {
@@ -310,6 +279,7 @@ type pupil struct {
 	*actor
 	mu          sync.Mutex
 	job         *Job
+	run         *run
 	sums        string
 	last, ended error
 }
@@ -334,6 +304,9 @@ func (a *actor) train(cfg JobConfig, padding int) *pupil {
 	go func() {
 		job, err := a.Join(context.Background(), cfg)
 		p.note(func() { p.job = job })
+		if err == nil {
+			p.run = a.stage.noteRun(job)
+		}
 		for err == nil {
 			err = p.step(input, padding)
 			p.note(func() { p.last = err })
@@ -364,10 +337,14 @@ func (p *pupil) step(input int64, padding int) error {
 	if err != nil {
 		return err
 	}
-	sum := []int64{0}
+	p.stage.noteBegun(p.run, s.Number())
+	sum, before := []int64{0}, job.Commits()
 	AllReduce(ctx, s, g, sum, []int64{input}, Sum)
 	err = s.Commit(ctx)
 	if err == nil {
+		if number == 0 {
+			p.stage.judgeCommit(p.run, s.Number(), before, sum[0])
+		}
 		p.note(func() { p.sums += fmt.Sprint(sum[0], " ") })
 	}
 	if g.StateWanted() {
@@ -404,7 +381,16 @@ func (p *pupil) String() (text string) {
 	p.note(func() {
 		text = fmt.Sprintf("\n%v has %d commits; last call: %v; ended by: %v", p.core.Self(), len(strings.Fields(p.sums)), p.last, p.ended)
 	})
-	return text
+	return text + "; waits for: " + p.awaits()
+}
+
+func (a *actor) awaits() (why string) {
+	a.driver.Do(func(now time.Time) {
+		for _, job := range a.core.Collectives.Jobs() {
+			why = job.Ledger().Suspect(now).Detail
+		}
+	})
+	return why
 }
 
 // joinAll has these processes join a job, and returns it with the group of each one's host.

@@ -14,6 +14,7 @@ type Stats struct {
 	Resent     uint64 // messages sent again
 	Duplicates uint64 // messages received again, and dropped
 	Rejected   uint64 // frames that failed a check
+	Unlogged   uint64 // steps whose lines the step log had to drop
 
 	Streams int  // open
 	Relays  int  // attached and answering; in a large site a host attaches to only some
@@ -34,7 +35,7 @@ func (e *Endpoint) Stats() Stats {
 	reorder, peak := e.core.Streams.Reorder()
 	counts := e.core.Stats()
 	s := Stats{ReorderBytes: int64(reorder), PeakReorderBytes: int64(peak), BufferedBytes: int64(e.core.Streams.Buffered()),
-		Resent: counts.Resent, Duplicates: counts.Duplicates, Rejected: counts.Rejected,
+		Resent: counts.Resent, Duplicates: counts.Duplicates, Rejected: counts.Rejected, Unlogged: e.unloggedSteps(),
 		Streams: e.core.Streams.Streams(), Planned: e.planned(now)}
 	for _, backlog := range e.core.Work().To {
 		s.Queued += int64(backlog.Total())

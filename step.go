@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/collective"
+	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/tensor"
 )
 
@@ -96,6 +97,7 @@ type Step struct {
 	doubtAt time.Time
 	loans   loans // guarded likewise
 	told    bool  // some call has returned its outcome; likewise
+	doubted bool  // or that it is in doubt; likewise
 
 	lastLook sync.Once
 	damage   error // what that found
@@ -129,10 +131,46 @@ func (s *Step) Broadcast(ctx context.Context, g *Group, dst, src []byte, root in
 	if root != s.job.Rank() {
 		src = nil
 	}
-	if root < 0 || root > math.MaxUint8 {
-		root = math.MaxUint8 // which no job has
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Broadcast, Root: asRoot(root), Size: len(dst)}, Sum)
+}
+
+func asRoot(rank int) uint8 {
+	if rank < 0 || rank > math.MaxUint8 {
+		return math.MaxUint8 // which no job has
 	}
-	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Broadcast, Root: uint8(root), Size: len(dst)}, Sum)
+	return uint8(rank)
+}
+
+// Reduce combines every member's src into the dst of the member of rank root. The others' dst is ignored.
+func (s *Step) Reduce(ctx context.Context, g *Group, dst, src []byte, t DType, r Reduction, root int) *Op {
+	if root != s.job.Rank() {
+		dst = nil
+	}
+	spec := reducing(collective.Reduce, src, t)
+	spec.Root = asRoot(root)
+	return s.start(ctx, g, dst, src, spec, r)
+}
+
+// Gather puts all the members' src into the dst of the member of rank root, in order of rank. The others' dst is ignored.
+func (s *Step) Gather(ctx context.Context, g *Group, dst, src []byte, root int) *Op {
+	if root != s.job.Rank() {
+		dst = nil
+	}
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Gather, Root: asRoot(root), Size: len(src)}, Sum)
+}
+
+// Scatter cuts the src of the member of rank root into equal parts, and puts one in each member's dst, in order of rank.
+// The others' src is ignored.
+func (s *Step) Scatter(ctx context.Context, g *Group, dst, src []byte, root int) *Op {
+	if root != s.job.Rank() {
+		src = nil
+	}
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.Scatter, Root: asRoot(root), Size: len(dst)}, Sum)
+}
+
+// AllToAll cuts every member's src and dst into equal parts, one for each rank. Part j of rank i's src becomes part i of rank j's dst.
+func (s *Step) AllToAll(ctx context.Context, g *Group, dst, src []byte) *Op {
+	return s.start(ctx, g, dst, src, collective.Spec{Kind: collective.AllToAll, Size: len(src) / len(s.job.sites)}, Sum)
 }
 
 // AllGather puts all the members' src into every member's dst, in order of rank.
@@ -197,16 +235,36 @@ func (s *Step) checkBuffers(spec collective.Spec, dst, src []byte) error {
 // Abort asks for the step to abort, naming this site. Once this host has sealed
 // the step and holds its results, the step may commit all the same; [Step.Commit] says.
 func (s *Step) Abort(reason string) {
-	s.job.endpoint.driver.Do(func(now time.Time) { s.core.Abort(now, reason) })
+	if reason == Finished {
+		s.AbortAs(Ended, reason)
+	} else {
+		s.AbortAs(Requested, reason)
+	}
+}
+
+// AbortAs is [Step.Abort] with a cause that the other hosts can act on: [Left], [Paused], [Ended], [Announced], [Requested] or
+// [Mislabelled]. Of several, the first in that order is preferred. Any other becomes Requested, with a reason that says so.
+func (s *Step) AbortAs(cause Cause, detail string) {
+	if !commit.Cause(cause).OfCallers() {
+		cause, detail = Requested, fmt.Sprintf("%q is not a cause that AbortAs may give: %s", cause, detail)
+	}
+	s.job.endpoint.driver.Do(func(now time.Time) { s.core.AbortAs(now, commit.Cause(cause), detail) })
 }
 
 // AbortOnDeath makes a fixed job's step abort, as [Restarted], as soon as a host's relays have seen its process end. Otherwise it
 // waits for that host to start again, or for the job's patience. It is for a job that no new process could go on with.
 func (s *Step) AbortOnDeath() { s.job.endpoint.driver.Do(func(time.Time) { s.core.AbortOnDeath() }) }
 
-// Label lets the step commit only if every host has given it the same text; otherwise it aborts as [Diverged].
-// Call it at most once, before sealing. It is for a fixed job of two sites or more, and does nothing in another.
+// Label lets the step commit only if every host has given it the same text; otherwise it aborts as [Mislabelled], and the reason
+// shows two that differ. A host that gives none has "". The last call before sealing counts. It goes with the vote, and adds no delay.
+// A [Step.Replayed] step whose label is not the members' ends with [ErrExcluded].
 func (s *Step) Label(text string) { s.job.endpoint.driver.Do(func(time.Time) { s.core.Label(text) }) }
+
+// SetPurpose is a second [Step.Label], for a library that takes steps of its own among its
+// caller's, and leaves the label to that caller. Hosts whose purposes differ abort as [Mismatch].
+func (s *Step) SetPurpose(text string) {
+	s.job.endpoint.driver.Do(func(time.Time) { s.core.SetPurpose(text) })
+}
 
 // Seal says that this host has no more operations for the step, and returns at once. The
 // step then finishes and commits while the caller computes. [Step.Commit] gives the
@@ -230,18 +288,18 @@ func (s *Step) Commit(ctx context.Context) error {
 func (s *Step) conclude(ctx context.Context) error {
 	err := s.awaitOutcome(ctx)
 	if _, doubt := errors.AsType[*InDoubtError](err); doubt {
-		driver := s.job.endpoint.driver
-		now := driver.Lock()
-		s.core.Expire(now)
-		if s.doubtAt.IsZero() {
-			s.doubtAt = now.Add(decisionTime)
-		}
-		left := s.doubtAt.Sub(now)
-		driver.Unlock()
+		var left time.Duration
+		s.job.endpoint.driver.Do(func(now time.Time) {
+			s.core.Expire(now)
+			if s.doubtAt.IsZero() {
+				s.doubtAt = now.Add(decisionTime)
+			}
+			left = s.doubtAt.Sub(now)
+		})
 		grace, cancel := context.WithTimeout(context.Background(), left)
 		defer cancel()
 		err = s.Resolve(grace)
-		driver.Do(func(time.Time) { s.core.Detach() })
+		s.job.endpoint.driver.Do(func(time.Time) { s.core.Detach() })
 	}
 	return err
 }
@@ -254,6 +312,7 @@ func (s *Step) Resolve(ctx context.Context) error {
 	s.job.endpoint.driver.Do(func(time.Time) {
 		if doubt != nil && !s.told {
 			s.job.doubt = doubt
+			s.recordDoubtLocked()
 		}
 	})
 	return err
@@ -300,6 +359,7 @@ func (s *Step) awaitDecision(ctx context.Context) error {
 	names := j.endpoint.names
 	outcome, decided := s.core.Outcome()
 	s.told = decided
+	s.recordToldLocked(now)
 	if decided && j.untold.number == s.number {
 		j.untold = untoldStep{}
 	}

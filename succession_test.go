@@ -165,21 +165,23 @@ func TestALateHelloDoesNotFenceTheOnlyProcessOfAHost(t *testing.T) {
 	})
 }
 
-// hide unplugs members, and has their sites' relays restart. It returns what plugs them in again.
-func (s *stage) hide(members ...*pupil) (plug func()) {
+// unplugAll returns what plugs them in again, once all that they have sent has arrived.
+func (*stage) unplugAll(members ...*pupil) (plug func()) {
 	var plugs []func()
 	for _, p := range members {
 		plugs = append(plugs, p.unplug())
 	}
 	time.Sleep(time.Second)
+	return inOrder(plugs)
+}
+
+// hide unplugs members, and has their sites' relays restart.
+func (s *stage) hide(members ...*pupil) (plug func()) {
+	plug = s.unplugAll(members...)
 	for _, p := range members {
 		s.stopRelays(p.core.Self().Site, 0)()
 	}
-	return func() {
-		for _, plug := range plugs {
-			plug()
-		}
-	}
+	return plug
 }
 
 // forget is hide, with the restart of every site's relay.
@@ -191,25 +193,49 @@ func (s *stage) forget(members ...*pupil) (plug func()) {
 	return plug
 }
 
-// outliveAndHide kills the founder, unplugs the others, and has every relay forget the job in a way that leaves it able to go on.
+// obliterate unplugs members, and wipes every relay. That is beyond the promises: a second run may then begin beside theirs.
+func (s *stage) obliterate(members ...*pupil) (plug func()) {
+	plug = s.unplugAll(members...)
+	s.overlapping = true
+	for site := range mesh.Site(len(s.hosts)) {
+		s.emptyDisks(site)
+	}
+	return plug
+}
+
+// outliveAndHide kills the founder, unplugs the others, and hides the job from every relay in reach, in a way that leaves it able to go on.
+// Each site has two, and the second is cut off along with the members.
 func (s *stage) outliveAndHide(sites []*pupil) (plug func()) {
 	sites[0].kill()
-	if len(sites) > 2 {
-		return s.forget(sites[1:]...)
+	if len(sites) == 2 { // one of two goes on only once it has seen the other restart. This process never asks for a seat
+		brief := s.boot(0, 0)
+		go func() { _, _ = brief.Join(s.within(time.Minute), elasticAt("a", 1)) }()
+		s.keepCommitting(sites[1])
+		brief.kill()
 	}
-	// One of two goes on only once it has seen the other restart. This process never asks for a seat.
-	brief := s.boot(0, 0)
-	go func() { _, _ = brief.Join(s.within(time.Minute), elasticAt("a", 1)) }()
 	s.keepCommitting(sites[1])
-	brief.kill()
-	s.stopRelays(0, 0)()
-	s.keepCommitting(sites[1])
-	return s.hide(sites[1])
+	s.overlapping = true
+	mends := []func(){s.unplugAll(sites[1:]...)}
+	s.emptyDisks(0)
+	for site := mesh.Site(1); int(site) < len(sites); site++ {
+		mends = append(mends, s.pauseRelay(site, 1))
+		s.emptyDisks(site, 0)
+	}
+	return inOrder(mends)
+}
+
+func inOrder(calls []func()) func() {
+	return func() {
+		for _, call := range calls {
+			call()
+		}
+	}
 }
 
 func TestAJobThatIsFoundedWhileAMemberIsAwayEnds(t *testing.T) {
 	for _, host := range []int{0, 1} {
 		onStage(t, 2, 2, func(s *stage) {
+			s.setRelays(2)
 			sites, cfg := grown(s), elasticAt("a", 1)
 			if host != 0 {
 				cfg = withSpare(cfg, "a", 0, host)
@@ -232,7 +258,7 @@ func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
 				cfg = withSpare(cfg, "a", 0, host)
 			}
 			sites[0].kill()
-			plug := s.forget(sites[1])
+			plug := s.obliterate(sites[1])
 			before := len(sites[1].past())
 			second := s.train(0, host, cfg)
 			s.until("it has overtaken the job", func() bool { return len(second.past()) > 40 }, second)
@@ -241,16 +267,12 @@ func TestOfTwoFoundingsOneEndsThoughTheFounderWasKilled(t *testing.T) {
 			if second.err() == nil && len(sites[1].past()) > before {
 				s.Errorf("the older has committed beside the one that goes on: %v", sites[1])
 			}
-			if host != 0 { // the older could have gone on with a spare, so the younger has given way before it is found lost
-				s.ends(second, ErrJobLost)
-				return
-			}
-			ended, survivor, given := second, sites[1], cfg
-			if second.err() == nil {
-				ended, survivor, given = sites[1], second, elasticAt("ab", 1)
-			}
-			ended.joined().Close()
-			s.goOn(survivor, ended.actor.train(given, 0))
+			s.ends(second, ErrJobLost) // it gives way before the older finds that no disk is left
+			second.joined().Close()
+			given := elasticAt("ab", 1)
+			given.Spares = cfg.Spares
+			second.train(given, 0)
+			s.ends(sites[1], ErrJobLost)
 		})
 	}
 }
@@ -336,6 +358,7 @@ func TestAFounderThatRestartsFindsItsJob(t *testing.T) {
 func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
 	for _, count := range []int{2, 3} {
 		onStage(t, count, 1, func(s *stage) {
+			s.setRelays(2)
 			sites := grown(s)
 			plug := s.outliveAndHide(sites)
 			second := s.train(0, 0, elasticAt("a", 1))
@@ -354,6 +377,7 @@ func TestTheYoungerOfTwoFoundingsEndsWhenTheyMeet(t *testing.T) {
 
 func TestAJobOfTheSameNameOnOtherHostsIsAnother(t *testing.T) {
 	onStage(t, 2, 2, func(s *stage) {
+		s.overlapping = true
 		first := s.trainAll(elasticAt("ab", 1))
 		cfg := JobConfig{Name: "run", MinSites: 1, Hosts: map[string][]int{"a": {1}, "b": {1}}}
 		s.goOn(s.train(0, 1, cfg), s.train(1, 1, cfg))
@@ -368,7 +392,7 @@ func TestWhatIsLeftOfAnOldJobDoesNotHarmTheNew(t *testing.T) {
 		for _, site := range []int{0, 1, 3} {
 			old[site].kill()
 		}
-		plug := s.forget(old[2])
+		plug := s.obliterate(old[2])
 		cfg := elasticAt("ab", 2)
 		sites := s.trainAll(cfg)
 		plug()
@@ -418,15 +442,33 @@ func TestOneOfTwoGoesOnOnceTheOtherIsKnownToHaveGone(t *testing.T) {
 
 func TestALossIsToldThoughASiteIsGoneForGood(t *testing.T) {
 	onStage(t, 4, 1, func(s *stage) {
+		cfg, hosts := elasticAt("abcd", 2), []*actor{s.boot(0, 0), s.boot(1, 0), s.boot(2, 0), s.boot(3, 0)}
+		jobs, _ := s.joinAll(cfg, hosts...)
+		jobs[3].Close()
+		for _, a := range hosts[1:] {
+			a.kill()
+		}
+		step, _ := jobs[0].Begin(s.Context())
+		step.Seal() // it has voted, so the others may have committed
+		time.Sleep(time.Second)
+		for _, p := range []*pupil{s.train(1, 0, cfg), s.train(2, 0, cfg)} {
+			s.ends(p, ErrJobLost)
+		}
+		if err := step.Commit(s.within(time.Minute)); !errors.Is(err, ErrJobLost) {
+			s.Errorf("the survivor is told %v", err)
+		}
+	})
+}
+
+func TestOneThatHasNotVotedOutlivesAllTheOthers(t *testing.T) {
+	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 2)
 		sites := s.trainAll(cfg)
 		sites[3].joined().Close()
 		for _, p := range sites[1:] {
 			p.kill()
 		}
-		for _, p := range []*pupil{sites[0], s.train(1, 0, cfg), s.train(2, 0, cfg)} {
-			s.ends(p, ErrJobLost)
-		}
+		s.goOn(sites[0], s.train(1, 0, cfg), s.train(2, 0, cfg))
 	})
 }
 
@@ -567,6 +609,7 @@ func TestAHostThatWaitsToBeSureStillTellsOfALoss(t *testing.T) {
 func TestARunOnAnOldSpareIsAnotherJob(t *testing.T) {
 	for _, seatIsFree := range []bool{false, true} {
 		onStage(t, 3, 2, func(s *stage) {
+			s.overlapping = true
 			cfg := elasticAt("abc", 2)
 			first := s.trainAll(cfg)
 			for _, host := range []int{1, 0} {

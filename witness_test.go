@@ -1,6 +1,7 @@
 package braid
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -17,30 +18,36 @@ func (s *stage) waits(p *pupil, reason string) {
 	time.Sleep(2 * time.Second)
 	before := len(p.past())
 	time.Sleep(time.Minute)
-	var why string
-	p.driver.Do(func(now time.Time) { why = p.core.Collectives.Jobs()[0].Ledger().Suspect(now).Detail })
+	why := p.awaits()
 	if len(p.past()) > before || p.err() != nil || !strings.Contains(why, reason) {
 		s.Fatalf("it had %d commits, and says %q: %v", before, why, p)
 	}
 }
 
-func TestOneOfTwoNeedsHalfOfItsRelaysAndMostOfTheOthers(t *testing.T) {
+func TestOneOfTwoNeedsMoreThanHalfOfThePanel(t *testing.T) {
 	for _, c := range []struct {
-		site   mesh.Site
-		down   []int
-		reason string
-	}{{0, []int{0, 1}, ""}, {0, []int{1, 2, 3}, "half of its relays"}, {1, []int{0}, ""}, {1, []int{2, 3}, "more than half of its relays"}} {
-		t.Run(fmt.Sprint(c.site, c.down), func(t *testing.T) {
+		own, others []int // relays that fail along with the other's host
+		awaited     string
+	}{
+		{[]int{0, 1}, nil, ""}, {[]int{1, 2, 3}, nil, ""}, {nil, []int{0}, ""}, {nil, []int{2, 3}, ""}, {[]int{0}, []int{2, 3}, ""},
+		{[]int{0, 1}, []int{2, 3}, ": relay 0 of a, relay 1 of a, relay 2 of b, relay 3 of b"},
+	} {
+		t.Run(fmt.Sprint(c.own, c.others), func(t *testing.T) {
 			onStage(t, 2, 2, func(s *stage) {
 				s.setRelays(4)
 				cfg := elasticAt("ab", 1)
 				sites := s.trainAll(cfg)
-				start := s.stopRelays(c.site, c.down...)
+				var starts []func()
+				for site, down := range [][]int{c.own, c.others} {
+					if down != nil {
+						starts = append(starts, s.stopRelays(mesh.Site(site), down...))
+					}
+				}
 				sites[1].kill()
 				spare := s.train(1, 1, withSpare(cfg, "b", 0, 1))
-				if c.reason != "" {
-					s.waits(sites[0], c.reason)
-					start()
+				if c.awaited != "" {
+					s.waits(sites[0], c.awaited)
+					inOrder(starts)()
 				}
 				s.goOn(sites[0], spare)
 			})
@@ -63,7 +70,7 @@ func TestOneOfTwoGoesOnIfEitherSitesRelaysRemember(t *testing.T) {
 }
 
 func TestAnOldProcessDecidesNothingWhicheverRelaysHaveForgotten(t *testing.T) {
-	for forgetful, want := range map[mesh.SiteSet]error{mesh.SetOf(0): ErrReplaced, mesh.SetOf(1): ErrReplaced, mesh.SetOf(0, 1): ErrJobLost} {
+	for _, forgetful := range []mesh.SiteSet{mesh.SetOf(0), mesh.SetOf(1), mesh.SetOf(0, 1)} {
 		onStage(t, 2, 1, func(s *stage) {
 			cfg := elasticAt("ab", 1)
 			sites := s.trainAll(cfg)
@@ -78,7 +85,7 @@ func TestAnOldProcessDecidesNothingWhicheverRelaysHaveForgotten(t *testing.T) {
 			before := len(sites[1].past())
 			plug()
 			s.train(0, 0, cfg)
-			s.ends(sites[1], want)
+			s.ends(sites[1], s.replacedUnlessWiped(0, 1))
 			if len(sites[1].past()) > before {
 				s.Errorf("it has committed %v, and the job %v", sites[1].past(), successor.past())
 			}
@@ -123,7 +130,7 @@ func TestASoleMemberThatCannotHearItsSuccessorIsToldByTheRelays(t *testing.T) {
 			start := s.stopRelays(0, 1)
 			next := s.train(0, host, cfg)
 			s.keepCommitting(old)
-			s.waits(next, "more than half of its relays")
+			s.waits(next, "cluster file: relay 1 of a")
 			start()
 			s.until("the other begins", func() bool { return next.joined() != nil })
 			before := len(old.past())
@@ -140,7 +147,7 @@ func TestASoleMemberOutlivesItsRelays(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		sole := s.trainAll(elasticAt("a", 1))[0]
 		start := s.stopRelays(0, 0)
-		s.waits(sole, "half of its relays")
+		s.waits(sole, "start one of them: relay 0 of a")
 		start()
 		s.keepCommitting(sole)
 	})
@@ -156,7 +163,12 @@ func TestAFounderWaitsWhereItsJobMayBeRunning(t *testing.T) {
 			mend := lose(s, sites[1])
 			sites[0].kill()
 			s.stopRelays(0, 0)()
-			founder := s.boot(0, 0)
+			founder, reason := s.boot(0, 0), reason
+			if len(s.bad) == 0 { // its own relay has the last view
+				reason = "host 0 had a seat"
+			} else if s.old && reason == "it cannot be reached" {
+				reason = "more relays must answer"
+			}
 			if _, err := founder.Join(s.within(time.Minute), elasticAt("a", 1)); !strings.Contains(fmt.Sprint(err), "waiting for b: "+reason) {
 				s.Errorf("its Join ends with %v", err)
 			}
@@ -236,7 +248,7 @@ func returnToRestartedSites(s *stage, cfg JobConfig, relaysForget bool) {
 	}
 }
 
-func TestASoleMemberDoesNotDisplaceASuccessorThatFoundNoMark(t *testing.T) {
+func TestASoleMemberDoesNotDisplaceASuccessorThatMayNotHaveFoundIt(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		cfg := elasticAt("a", 1)
 		s.trainAll(cfg)[0].kill()
@@ -245,7 +257,7 @@ func TestASoleMemberDoesNotDisplaceASuccessorThatFoundNoMark(t *testing.T) {
 		s.trainAll(cfg)[0].unplug()
 		before := len(old.past())
 		plug()
-		s.ends(old, ErrReplaced)
+		s.ends(old, map[bool]error{true: ErrReplaced, false: ErrJobLost}[len(s.bad) == 0])
 		if len(old.past()) > before {
 			s.Error("it has committed after its successor")
 		}
@@ -257,16 +269,8 @@ func (a *actor) list(relays ...[]uint8) {
 	a.driver.Do(func(time.Time) { a.core.SetRelaysOfSites(relays) })
 }
 
-// pauseRelay returns what wakes it, with its notes.
-func (s *stage) pauseRelay(site mesh.Site, id int) (resume func()) {
-	book := s.books[site][id]
-	s.stopRelays(site, id)
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.books[site][id] = book
-	}
-}
+// pauseRelay returns what wakes it.
+func (s *stage) pauseRelay(site mesh.Site, id int) (resume func()) { return s.silenceRelays(site, id) }
 
 // soleSpare returns b's spare as the only member, and the host that it replaced, which has been told so.
 func soleSpare(s *stage, cfg JobConfig) (spare, old *pupil) {
@@ -294,7 +298,7 @@ func TestAMendedHostFoundsNothingWhileItsSpareIsAway(t *testing.T) {
 	})
 }
 
-func TestTheMarkOfAHostThatWasToldHarmsNobody(t *testing.T) {
+func TestAHostThatWasToldHarmsNobody(t *testing.T) {
 	onStage(t, 2, 2, func(s *stage) {
 		spare, _ := soleSpare(s, elasticAt("ab", 1))
 		plug := s.hide(spare)
@@ -359,22 +363,25 @@ func TestHalfOfSixGoesOnIfTheOtherHalfsRelaysRemember(t *testing.T) {
 	})
 }
 
-func TestAJobIsLostOnceTheRelaysThatRememberHaveLeftTheCluster(t *testing.T) {
+func TestAJobWaitsForRelaysThatRememberAndHaveLeftTheCluster(t *testing.T) {
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(3)
 		cfg := elasticAt("ab", 1)
 		sites := s.trainAll(cfg)
 		sites[1].kill()
-		s.stopRelays(1, 0, 1, 2)()
-		s.stopRelays(0, 1, 2)
+		s.emptyDisks(1)
+		speak := s.silenceRelays(0, 1, 2)
 		s.train(1, 0, cfg)
-		s.waits(sites[0], ": [1 2]")
+		s.waits(sites[0], ": relay 1 of a, relay 2 of a")
 		sites[0].list([]uint8{0}, []uint8{0, 1, 2})
-		s.ends(sites[0], ErrJobLost)
+		s.waits(sites[0], ": relay 1 of a (put it back in the cluster file)")
+		sites[0].list([]uint8{0, 1, 2}, []uint8{0, 1, 2})
+		speak()
+		s.keepCommitting(sites[0])
 	})
 }
 
-func TestASoleMemberDisplacesTheLastRunsMark(t *testing.T) {
+func TestASoleMemberCountsOnARelayThatKnowsOnlyTheLastRun(t *testing.T) {
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(2)
 		cfg := elasticAt("a", 1)
@@ -382,6 +389,7 @@ func TestASoleMemberDisplacesTheLastRunsMark(t *testing.T) {
 		last.joined().Close()
 		time.Sleep(time.Second)
 		last.kill()
+		s.backUp(0)
 		s.stopRelays(0, 0)()
 		resume := s.pauseRelay(0, 1)
 		next := s.trainAll(cfg)[0]
@@ -485,7 +493,7 @@ func TestAnOldProcessOfAFixedJobStopsThoughNobodySawItsRelayRestart(t *testing.T
 			successor.unplug()
 			sites[0].kill()
 			s.train(0, 0, cfg)
-			s.staysOut(sites[1], plug, map[bool]error{true: ErrReplaced, false: ErrJobLost}[early])
+			s.staysOut(sites[1], plug, ErrReplaced)
 		})
 	}
 }
@@ -494,7 +502,7 @@ func TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing(t *testin
 	onStage(t, 3, 1, func(s *stage) { returnToRestartedSites(s, elasticAt("abc", 0), true) })
 }
 
-func TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers(t *testing.T) {
+func TestHalfOfFourGoesOnUnlessMostDisksAreWiped(t *testing.T) {
 	onStage(t, 4, 1, func(s *stage) {
 		cfg := elasticAt("abcd", 1)
 		sites := s.trainAll(cfg)
@@ -503,7 +511,7 @@ func TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers(t *testing.T) {
 		for site := range mesh.Site(3) {
 			s.stopRelays(site, 0)()
 		}
-		s.goOn(sites[0], sites[1], s.train(2, 0, cfg), s.train(3, 0, cfg))
+		s.goOnUnless(s.wipes(0, 1, 2), sites[0], sites[1], s.train(2, 0, cfg), s.train(3, 0, cfg))
 	})
 }
 
@@ -535,12 +543,11 @@ func TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		power()
-		s.goOn(sites[0], s.train(1, 0, cfg))
+		s.goOnUnless(s.wipes(0, 1), sites[0], s.train(1, 0, cfg))
 	})
 }
 
 func TestASoleMemberGoesOnAsItsRelaysDieInTurn(t *testing.T) {
-	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they commit")
 	onStage(t, 1, 1, func(s *stage) {
 		s.setRelays(3)
 		sole := s.trainAll(elasticAt("a", 1))[0]
@@ -553,21 +560,36 @@ func TestASoleMemberGoesOnAsItsRelaysDieInTurn(t *testing.T) {
 }
 
 func TestARunIsFoundedAgainBesideARelayThatIsLongDead(t *testing.T) {
-	known.Issue(t, "elastic-job-waits-for-relays", "never came true that they go on")
 	onStage(t, 2, 1, func(s *stage) {
 		s.setRelays(2)
 		s.stopRelays(1, 0)
 		for range 2 {
 			for _, p := range s.trainAll(elasticAt("ab", 1)) {
 				p.kill()
+				s.endLifeline(p.actor)
 			}
 		}
 	})
 }
 
+func TestALaunchAfterAPowerLossNamesARelayThatIsLongDead(t *testing.T) {
+	onStage(t, 2, 1, func(s *stage) {
+		s.setRelays(2)
+		s.stopRelays(1, 0)
+		cfg := elasticAt("ab", 0)
+		killAll(s.trainAll(cfg))
+		next := []*pupil{s.train(0, 0, cfg), s.train(1, 0, cfg)}
+		s.waits(next[0], "cluster file: relay 0 of b")
+		for _, p := range next {
+			p.list([]uint8{0, 1}, []uint8{1})
+		}
+		s.goOn(next...)
+	})
+}
+
 func TestAJobIsFoundedWhileAnUnlistedSiteIsDown(t *testing.T) {
 	onStage(t, 3, 1, func(s *stage) {
-		s.passRows()
+		s.letRelaysMeet()
 		s.split(2)
 		s.trainAll(elasticAt("ab", 1))
 	})
@@ -583,4 +605,29 @@ func TestARunOnFewerSitesFollowsOneThatClosed(t *testing.T) {
 		s.stopRelays(1, 0)()
 		s.trainAll(elasticAt("a", 1))
 	})
+}
+
+func TestASoleMemberWhoseOnlyDiskIsFullTakesASiteIn(t *testing.T) {
+	known.Issue(t, "one-site-waits-for-one-relay", "never came true that it is seated")
+	onStage(t, 2, 1, func(s *stage) {
+		sole := s.trainAll(elasticAt("a", 1))[0]
+		s.failDisks(errors.New("full"), 0)
+		late := s.train(1, 0, elasticAt("ab", 1))
+		s.until("it is seated", func() bool { return len(sole.joined().Members()) == 2 }, sole, late)
+	})
+}
+
+func TestASoleMemberOutlivesOneOfTwoRelaysWhileItTakesASiteIn(t *testing.T) {
+	known.Issue(t, "one-site-waits-for-one-relay", "relay 1 of a")
+	for at := time.Duration(0); at < 4*time.Second; at += 100 * time.Millisecond {
+		onStage(t, 2, 1, func(s *stage) {
+			s.setRelays(2)
+			sole := s.trainAll(elasticAt("a", 1))[0]
+			s.slowDisks(200*time.Millisecond, 0, 1) // which widens the moment
+			late := s.train(1, 0, elasticAt("ab", 1))
+			time.Sleep(at)
+			s.stopRelays(0, 1)
+			s.goOn(sole, late)
+		})
+	}
 }

@@ -130,10 +130,7 @@ def three_paths():
 
 
 def flat_out():
-    """Unshaped, this puts all that a's hosts can send through its one relay, to two sites.
-
-    One lane is sealed and written by one core, which comes to about 8 Gbit/s.
-    """
+    """Unshaped, this puts all that a's hosts can send through its one relay, to two sites."""
     links = [(*pair, 1, 0, 100_000) for pair in ("ab", "ac", "bc")]
     scenario = streams_only("one-relay", links, 16, 3_000_000_000, 3)
     scenario["streams"].append(scenario["streams"][0] | {"to": "c"})

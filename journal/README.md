@@ -1,7 +1,7 @@
 # The journal
 
 Why Braid is built as it is: each problem, the options with their numbers, and the wrong guesses.
-Numbers here are of the day, and name their commit where it matters. The current ones are in [figures.md](figures.md).
+Numbers here are of the day, and name their commit where it matters. The current ones are in [the manual](../docs/performance.md).
 
 **Figures**
 - [figures.md](figures.md): every target beside what was measured
@@ -13,6 +13,8 @@ Numbers here are of the day, and name their commit where it matters. The current
 **Crossing a link**
 - [lanes.md](lanes.md): UDP or TCP, how many lanes, parity or resending
 - [one-rate.md](one-rate.md): a link has one rate, decided by its site's lead, and padding has one budget
+- [uplinks.md](uplinks.md): finding the uplink that a site's links share, and dividing it
+- [probes.md](probes.md): five faults of the probes before a step
 - [rate-control.md](rate-control.md): the design before that, and how pulses find other tenants
 - [black-holes.md](black-holes.md): small TCP segments between sites, and a padded handshake, for paths that drop large packets
 - [firewalls.md](firewalls.md): sites that only dial out, swallowed ports, and trying other ways past a policer
@@ -22,7 +24,12 @@ Numbers here are of the day, and name their commit where it matters. The current
 
 **Choosing the way**
 - [planner.md](planner.md): one small simplex packs trees and routes streams, without herding
+- [many-sites-planner.md](many-sites-planner.md): beyond twelve sites, a forest in place of the simplex
+- [gossip.md](gossip.md): a lead sends its own row, and others only to those who lack them
+- [openings.md](openings.md): each step brings the next one's first trees, so a small one takes three delays
+- [rooted-trees.md](rooted-trees.md): trees for the other collectives
 - [schedule.md](schedule.md): a group's first member gives each slice its trees, a little ahead of need
+- [the-tail.md](the-tail.md): two ways to shorten the end of a step, neither of which gained
 - [delay.md](delay.md): a result may leave its planned tree
 - [no-controller.md](no-controller.md): without a controller, a job improvises its trees
 - [subsets.md](subsets.md): a job on some of the sites gets trees of its own
@@ -35,13 +42,24 @@ Numbers here are of the day, and name their commit where it matters. The current
 
 **Agreeing**
 - [commit.md](commit.md): one decree of Paxos for each step, with no disk
+- [views.md](views.md): one way to change a view: a decree on a panel of relays
+- [names.md](names.md): one run for each name: claims, fences, and a check in every step
+- [lone-disk.md](lone-disk.md): no single bad disk brings a run back
+- [relay-state.md](relay-state.md): what a relay keeps on disk, and what it does when that fails
+- [labels.md](labels.md): labels go in the votes, and causes have types
 - [step-numbers.md](step-numbers.md): no aborted step's number is used again
 - [lateness.md](lateness.md): a site is called late only on its own word
 - [elastic.md](elastic.md): each decree chooses a job's whole next record, members included
 - [catching-up.md](catching-up.md): a returning site fetches one state, and replays the steps since
 - [seats.md](seats.md): it gets a seat only when level, and the members pause if it cannot gain on them
+- [grace.md](grace.md): a late site loses its seat, and keeps its state
+- [trials.md](trials.md): the sum without a silent site begins before it is left out
+- [returning.md](returning.md): what a returning site costs the members
 
 **CPU and memory**
+- [sealing-once.md](sealing-once.md): hosts seal payloads, and hops only their heads
+- [stripes.md](stripes.md): a fast lane on several cores, and what a relay still spends
+- [wider-kernels.md](wider-kernels.md): where a host's CPU goes, and what AVX-512 gains
 - [cpu.md](cpu.md): processors follow the load
 - [relay-cpu.md](relay-cpu.md): a lightly loaded relay works in rounds; several flows in a lane; jumbo frames
 - [parallel-host.md](parallel-host.md): state machines only decide, and workers touch the bytes
@@ -54,6 +72,13 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [hsdp.md](hsdp.md): FSDP2 across sites, and GPUs
 - [one-world.md](one-world.md): each site's own launch joins one world
 - [guard.md](guard.md): ranks compare digests of their training state
+- [positions.md](positions.md): a script says where it is, and each step compares that
+- [epochs.md](epochs.md): an elastic epoch is what `attempts()` was given
+- [start-of-ddp.md](start-of-ddp.md): which differences DDP's broadcast may overwrite
+- [queued-calls.md](queued-calls.md): calls that every rank has queued share a step
+- [inside-a-site.md](inside-a-site.md): a tree for small calls, the site's own backend, and the cost at 512 ranks
+- [diloco.md](diloco.md): DiLoCo's rounds are an elastic job's iterations
+- [trainers.md](trainers.md): groups, stores and ranks that span launches
 
 **Operating**
 - [certificates.md](certificates.md): our own small authority, renewed and revoked while nodes run
@@ -63,6 +88,9 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [shipping.md](shipping.md): one wheel, Slurm and Kubernetes
 - [watching.md](watching.md): all that operators see comes from the table and the plan
 - [diagnoses.md](diagnoses.md): whichever node finds a trouble names the machine or setting at fault
+- [record.md](record.md): hosts keep the record of steps
+- [reading-settings.md](reading-settings.md): an empty field is none, and never the default
+- [machines.md](machines.md): names, source addresses and the system's limits
 
 **The code**
 - [smaller.md](smaller.md): what was taken out because it showed no gain, and what had to stay
@@ -73,6 +101,7 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [checking-results.md](checking-results.md): checking every element without sending the inputs
 - [causes.md](causes.md): judges demand a cause for every abort, exclusion and loss
 - [luck.md](luck.md): tests on real processes that passed by luck, and why they no longer need it
+- [ci.md](ci.md): the suites run side by side
 - [eased-tests.md](eased-tests.md): every fault test that was ever made easier, and what became of it
 
 **Bugs, and the checks that found them**
@@ -87,3 +116,6 @@ Numbers here are of the day, and name their commit where it matters. The current
 - [final-check.md](final-check.md): the promises checked afresh, and the soak
 - [second-round-check.md](second-round-check.md): an independent check of codecs, weights and elastic jobs
 - [third-round-check.md](third-round-check.md): each promise as held, broken or not checked
+- [check-of-the-agreement.md](check-of-the-agreement.md): the promises again, with relays' disks that fail
+- [check-of-the-client.md](check-of-the-client.md): an independent attempt to get a wrong model from PyTorch
+- [check-of-speed-work.md](check-of-speed-work.md): the promises again, after the grace, openings and sealing

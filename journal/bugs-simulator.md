@@ -115,3 +115,9 @@ They failed on 79366a2, among thousands beyond those that CI runs. They pass now
 | `unchecked-bit-flip` | wrong bytes, or a wrong result |
 | `no-quorum` | a step committed though a host did not hold its results |
 | `wrong-tree` | a step aborted with no cause |
+
+## Open: a site that is left out beside a tenant
+
+Elastic seed 7006673, one of 9,000 at `cea67a88`, fails with "left out with no cause". All three other sites had really not heard that one for its `Patience` of 600 ms.
+Its only link had a tenant's flow and outages of 40 ms, and it was already silent before any view changed. The judge knows no such cause. No answer was wrong.
+We did not find why the link starved it, nor whether the old agreement did the same. Any change to the bytes sent redraws the seed, so it may pass now by luck.

@@ -2,7 +2,7 @@
 
 Each stage between an input and a result has the strongest check that suits it: an exact hash wherever bytes should not change, a linear check
 across each adder, and a bound on every element across each lossy rounding. We did not use one linear check from leaf to root, because it would have to
-allow for every rounding on the way, and could not say which host was wrong. [The promises](../docs/promises.md#the-check-of-the-sum) say what it cannot see.
+allow for every rounding on the way, and could not say which host was wrong. [The promises](../docs/arithmetic.md#the-check-of-the-sum) say what it cannot see.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Committing a step
 
+**Since replaced in part:** half of the delegates no longer decide a step, and no site ends a view alone. [A decree on the relays](views.md) does both.
+
 ## The problem
 
 A step must commit or abort at every host together (promise 2). Its latency is added to every step's

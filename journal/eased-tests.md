@@ -82,3 +82,67 @@ Independent readers went through every change from 596afaa to 351246b. These wer
 | `fedacd5`, `75702fd` | Each swapped one case for another | **Restored** beside the new |
 | `ecbdfdd` | `test_upgrade_shrunk.py` got a longer timeout and `Patience` | **Restored** |
 | `ecbdfdd` | In `test_upgrade_outage.py` an agent may stay for 120 s, not 20, beside an outage of 17 | **Looser, and not restored** |
+
+## When agreement moved to the relays' disks, and the client stopped guessing
+
+An independent reader went through every line that changed in a test, judge, model or harness from 9d5efc6 to 96efe5de, and ran the old form where in doubt.
+Three easings hid faults of the system. The authors' own lists missed several, and gave one of those three as a rename.
+
+| What was eased | Now |
+| --- | --- |
+| Seven tests returned early, and passed, if a site's only relay had an old disk. In one the job had grown to a second site, and a restarted founder ended it with all its commits | **Restored** in four (`c7d64985`), and the fault fixed (`8c61eaab`) |
+| Two tests came to demand the loss of a sole member, for one empty disk with no host down | **Restored,** and fixed where there is another site. In a cluster of one site it is an expected failure |
+| A script with no `iteration()` that timed out at one place was lost after 100 tries, not within 5 | **Restored** in `4916c629`, with the old rule |
+| The simulator's operator mended relays, and its judge allowed a loss, with no fault of a host. One dead relay of a sole member's two was enough | **Tightened** in `c7d64985` |
+| The new judge of launches allowed two runs for one bad disk, beside a sound relay that remembered. It also let any live process be told that it was replaced | **Tightened** there too |
+| Chaos owed no commit of a fixed job after all faults had ended, in 7 of 12,000 episodes. A full disk alone excused leaving a site out. A job that might wait owed no outcome | **Restored** in `80923887` |
+| Nothing ran `step.pml`'s two largest searches, or any search of the decree that holds with an empty disk. Its planted bugs could trip any assertion | **Restored** in `b91ed9f8`. `make models` runs more |
+| `TestRandomFaults` let a run forget a commit beside a host that had never restarted | **Restored** there too |
+| Eight scripts lost or moved their `settle()`, and two were rewritten, where the upgrade adds one line | **Restored** in `4916c629` |
+| Three elastic scripts got `epoch=`, and nothing ran them without | **Restored** in `dd89e6d8`. Two now demand the documented error |
+
+These remain looser than at 9d5efc6.
+
+| What | Why |
+| --- | --- |
+| A change of view may wait, and a job may be lost with over half of its disks, when relays fail along with a member | Promise 3 as amended. The simulator allows for any panel since the job last committed for 5 s, which in short runs is any at all |
+| Promise 3 lets a job on one site wait for a single failed relay or disk (`a4193f60`) | No single fault should do that. It is a known issue, with two expected failures |
+| The audit no longer demands that a site be left out if it goes at the same instant as most relays of two others (`2f113456`) | The amendment again. The bout is kept, and demands progress after healing (`b7cc2771`) |
+| A relay "has no TCP lane" with up to three connections for each peer, where it was eight in all (`b399d416`) | The test failed once in five, on idle stand-ins and not a lane. Why those stayed for over a minute is not known |
+| The new test of rolling restarts waits for each relay to catch up (`7a5f244f`) | Operators wait on that between two disks. It now waits whether or not the disk was kept |
+| A relaunch waits for a relay that died long before the crash, if each site has one and no relay saw the end | [The old run may be alive beside it](limits.md#beyond-any-fix). The test's case for that used to go on |
+| A founder may wait for a view that is only on some disk (`e85f7e03`), and a process whose clock has leapt may pass for the older (`c2d291ab`) | Each excuse came after a seed failed, 125 and 3311. The judge was wrong, by argument: founders must fence an accepted successor, and a leap looks like a pause |
+| A skip may rest on a dead host's offer (`5d1d9814`), and an abort on restarts of hosts that are seated again (`7a3b4477`) | These too came after seeds failed. Both still need most first hosts to have restarted, as the promises say |
+| Three tests skip the variant in which a run's only voter has an old disk. An old process does commit in them | [A stated assumption](limits.md#what-agreement-assumes). Notes in memory stopped it |
+| Of two foundings that meet after every disk was wiped, both are lost. One used to go on | The younger gives way before the older finds that no disk is left |
+| `elastic.pml` is gone | It modelled a step that changes seats. That a member votes only with the present state, on exactly the members' inputs, is now checked by the simulator and chaos, and by no model |
+| The race detector no longer runs the simulator's scripts, the models or `TestPartitionAtEveryMessage`, and runs the root's tests only with kept disks | All run without it, and but for the root's a world is one goroutine. The scripts passed under it once, on 05613585, in 28 minutes of CPU |
+| `apitest` is raced alone, and no longer beside other packages (`96efe5de`) | On a busy machine a stopping forwarder missed its 3 s. The load was lowered, and the system was not changed. [Undone since](ci.md) |
+| A drawn loop that breaks the rules, by repeating calls after a signal, gets a world with no other group (`ba278824`) | The test is new. With several groups its ranks wait until the timeout |
+| A new case in `test_positions.py` was moved to the end of its process (`37b34e21`) | In the old order the next case fails. Gradients left by the earlier model have it refused in `backward()`, and not at `step()`: an error either way |
+
+Two of the reader's doubts were wrong. `elastic.pml`'s early seat does have a planted bug in the simulator, named `early-vote`.
+And the script that `986059ca` replaced, with a link cut one way, had never passed, and fails on 9d5efc6 too.
+
+## When founders came to fence two sites
+
+An independent reader went through every changed line of a test or judge from 90ccdf6d to c0f0e683, and the judge's change in 178159f6.
+
+| What was eased | Now |
+| --- | --- |
+| The judge of launches excused two runs for any two bad disks in the cluster, even if one of the old run's sites had a sound relay that remembered. That easing had been undone once before | **Tightened** again. Seeds 1 to 1,200 pass |
+
+These remain looser.
+
+| What | Why |
+| --- | --- |
+| Founders may wait unless two of the old run's sites are whole, where one was enough (`lacksWholeSites`, `lacksOtherSite`). Two scripts now show the relays their hosts' ends, two run on three sites, and one lets its founder wait | [It stops a wrong answer](lone-disk.md), and takes a dead relay and hosts that ended unseen. A new test demands that the wait names the relay |
+| A job on one site may wait with no fault of a host, if one relay has restarted and another ails (`mayLackWitness`) | The same. It takes two faults, but of relays alone, which is more than the design allowed. The judge does not ask that the restarted relay be the only live one |
+| In a cluster of one site, a fixed job may be lost with no fault of a host (`mayBeLost`) | With one relay that is a single fault, which the job used to outlive. It is [a known issue](bugs/sole-member-loses-every-relay.md). The judge asks for most disks, and the promise for all |
+| A step may abort as *regrouped* though no site is left out, if one was silent and a result was used (`178159f6`) | The excuse came after seed 197 failed. It is the price of summing early without a silent site, which gains only time. Before, such a silence only delayed the step. The promises now say so |
+| An old run may commit a step that one of its hosts began after waking, if the other had begun it before (`2e05cf69`) | The test was wrong: the promise has always said "some host" |
+| A loop with no `iteration()`, with buffers and an opening call, may be refused (`9fd75791`) | The reference says so. It used to count a batch twice, unseen by the test |
+| With a `Grace`, a site may be left out with no fault | That is the feature. Without one, the judges are as they were |
+| A flipped bit in a sealed packet's addresses is no longer looked for in `wire` | Its key binds them, which `keyring` tests |
+
+As strict, or stricter: the bit flipped in a host, the planted `unchecked-bit-flip`, the overlay's tampering, the error after a commit, the counts of shared steps, the fixture that waits for agents, and three expected failures that now must pass.

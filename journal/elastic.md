@@ -1,5 +1,7 @@
 # Changing a job's members
 
+**Since replaced in part:** seats now change only by [a decree on the relays](views.md), and a step's decree leaves them alone.
+
 An elastic job is a chain of Paxos decrees, in which each decree chooses the whole next record of the job, its members included,
 and the members of one record are the acceptors of the next. A step's outcome and a change of members are therefore one decision by one majority.
 We chose this because it needs no second protocol to agree with the first, no disk and no controller. It is a state machine of its own

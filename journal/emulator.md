@@ -14,8 +14,37 @@ is missing from many kernels, ours included, so packets pass through user space 
 - **Queues are finish times, decided for each segment.** A burst is read once, in place, and written
   on as the runs that survive, each when its last segment is due and spanning at most 2 ms. So a
   packet is never early, and offload reaches the receiver. A test holds allocation at zero.
-- **One thread for each site, on a 200 µs tick while busy**, so that senders do not pay to wake it
-  for each packet. When traffic is sparse it waits for the exact time.
+- **[As few threads as keep up](#fewer-threads), on a 200 µs tick while busy**, so that senders do not pay to wake them
+  for each packet. When traffic is sparse a thread waits for the exact time.
+
+## Fewer threads
+
+With a thread for each site, a step of `thirty-two.json` cost the emulator 93 CPU-seconds, a third of all. A profile of two sites at 2.5 Gbit/s each way put
+40% in going to sleep and waking, and only 40% in packets. It also showed something that we had not looked for: 26% in the Go runtime's monitor.
+That takes the processor from a thread that blocks in `ppoll`, and then polls every 20 µs for a millisecond.
+
+Now one thread begins with all sites, and one that works 70% of 50 ms gives half of its sites to a new one. A thread that has had work lately waits by a raw
+system call. A number chosen from the scenario's rates was the other option; but the cost is by the packet, whose size the scenario does not say.
+
+| CPU-s a GB; lateness in ms, mean / p99. One run each, four cores of a busy machine | one pair, 2.5 Gbit/s each way | `larkspur.json` at 1/50 |
+| --- | --- | --- |
+| a thread for each site | 1.02; 0.11 / 0.3 | 4.81; 0.11 / 0.5 |
+| **as few as keep up, and raw waits** | 0.77; 0.11 / 0.5 | 1.87; 0.11 / 0.3 |
+| and a tick of 500 µs | 0.64; 0.24 / 0.6 | 1.58; 0.24 / 0.6 |
+| huge pages for the frames, against the second row | no change | |
+
+On an idle machine of 32 cores the gain is far less. Medians of three runs, alternately; the later commit has other changes too:
+
+| CPU-s a GB | before | after |
+| --- | --- | --- |
+| one pair, 5 Gbit/s each way | 0.98 | 0.99 |
+| `larkspur.json`, wide | 4.18 | 3.24 |
+
+Lateness was the same, 0.12 / 0.35 ms. **The aim of 0.4 times is missed** except at light loads. One thread cannot carry either of these, so both soon have several again.
+We also suspect that waking a receiver on an idle core, which the emulator pays for, costs more than on a busy one. That was not profiled.
+
+The longer tick doubles the lateness for a sixth of the cost, so it was left. For one pair little more can be had: two thirds of
+what remains is the kernel's, in the two copies and in delivering to the receiver's socket.
 
 ## Tenants, jitter and bursts
 

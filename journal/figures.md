@@ -4,6 +4,36 @@ A run counts as [FORMAT.md](../scenarios/FORMAT.md) says, and a limit must hold 
 The first two rounds counted only the narrow shape. [cpu.md](cpu.md) has the figures at full rate, the small step, memory, plan time and
 40 relays; [planner.md](planner.md) has the distance from the optimum.
 
+## After gossip, uplinks, probes, openings and sealing
+
+1b80a33 against 9d5efc6, three runs each, alternately. [The manual](../docs/performance.md) has the means. The changes were timed apart only in the simulator.
+
+| | 1b80a33 | Limit | |
+| --- | --- | --- | --- |
+| `larkspur.json`: s; worst step; bytes | 2.50 to 2.53; 3.08; 0.99 | 2.35; 2.8; 0.97 | missed |
+| `cloud.json`: s; bytes | 2.285, 2.257, 2.315; 0.96 | 2.3; 0.97 | one run of three is over |
+| `sixteen.json`: s; bytes | 4.39 to 4.49; 0.98 to 0.99 | 4.2; 0.98 | missed |
+| `chatter.json`, 50 of its 300 steps: mean; worst | 0.302, 0.297, 0.296; 0.40 | 0.30; 0.5 | one run of three is over |
+| CPU in `larkspur.json`'s steps, over 9d5efc6's: relays; hosts; emulator | 0.93; 1.0; 0.91 | 0.6; 0.65; 0.4 | missed |
+
+`larkspur.json`'s slow steps are the same in every run: the 1st, 5th, 8th, 11th and 12th, at 2.6 to 3.1 s. Its second step, which took 3.1 to 3.5 s, now takes 2.3 to 2.4.
+The limit was set from 2.54 s for 9d5efc6, which took 2.73 to 2.77 s on this machine.
+
+With only the relays' disks added (3156e57), a DDP backward pass waited 2.90, 2.88 and 2.76 s, against 3.02, 2.94 and 2.90. That has not been timed since.
+
+## What the relays' disks cost
+
+`larkspur.json`, wide: six steps with 6 s gaps, timed alternately on an idle 32-core machine. The record of steps and the changes to dialling came in together with the disks, and were not timed apart.
+
+| | 9d5efc6 | 26f651c | 9d5efc6 again | 96efe5d |
+| --- | --- | --- | --- | --- |
+| mean sync, s | 2.56, 2.57, 2.50 | 2.59, 2.60, 2.52 | 2.54, 2.52, 2.55, 2.60 | 2.54, 2.52, 2.54, 2.50 |
+| relays' CPU in the whole run, s | 216 to 240 | 248 to 257 | 214 to 220 | 232 to 245 |
+| start-up, s | 3.4 to 4.7 | 6.5 to 6.9 | 3.2 to 3.7 | 4.2 to 6.1 |
+
+Between the two, founders stopped waiting for every starting relay to catch up, and a lost page is asked for sooner. Steps are as fast as before.
+**Relays still use 10% more CPU, and start 1.5 s later.** With 36 relays neither showed, and the cause has not been found.
+
 ## What the fixes of bugs cost
 
 `larkspur.json`, wide: six steps with 6 s gaps, each verified. Five runs of each commit, timed alternately on an idle 32-core machine. Some smaller fixes came after 94ae9d4.

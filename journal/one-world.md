@@ -59,7 +59,7 @@ For the second I first gave the gradients the separate job, as on Gloo. But `beg
 - A commit is a barrier, so a lone barrier sends nothing else.
 - DDP's two broadcasts of buffers leave their step open for the gradients. Not in the pass that reorders the buckets: DDP acts on that broadcast at once, and an abort could leave ranks with different layouts.
 - Ranks cannot know which calls are outstanding at the others. Putting in all that one has queued, and falling back after a mismatch, would save one more step, but makes aborts a normal event.
-  So each lone reduction carries the least number of calls that any rank has queued, and so many share the next step. Ten calls take two steps.
+  So each lone reduction carries the least number of calls that any rank has queued, and so many share the next step. Ten calls take two steps. [They now take one](queued-calls.md).
 - An operation of up to 1 KiB takes a star round the leader, which every member knows without being told. That saves one delay: the iteration took 0.62 s without it.
 - In such an all-reduce every member is the root of its own star, so no result travels. That saves a delay for the gradients and one for the loss: the iteration took 0.568 s without it, which is eleven delays.
   No link carries more than the leader's did. All add in the same order, and the commit compares their results. An average with unequal weights keeps the one star, since a weighted term is rounded only

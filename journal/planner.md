@@ -1,7 +1,7 @@
 # The planner
 
 Every number here comes from the tests and models in `internal/control/planner`, not from the lab.
-Inferring shared uplinks, and the linear programs for the ring's order, have since been [removed](smaller.md).
+Inferring shared uplinks, and the linear programs for the ring's order, have since been [removed](smaller.md). Uplinks now [come in the table](many-sites-planner.md).
 
 ## One solver for routes and trees
 
@@ -31,7 +31,7 @@ of its rate in all, and keeps at most 16.
 | 6 sites | 3.1 / 4.8 | 1.6 / 4.0 | 1.5 / 2.4 | 1.7 / 2.7 |
 | 12 sites | 107 / 137 | 62 / 110 | 87 / 102 | 90 / 111 |
 
-**A miss beyond 12 sites.** The dense inverse grows as sites to the fourth power. After six plans, with a
+**A miss beyond 12 sites,** [since mended](many-sites-planner.md). The dense inverse grows as sites to the fourth power. After six plans, with a
 budget 40% above today's, the packing used 99.8% of all capacity at 16 sites, 95% at 20 and 59% at 32.
 
 ## Shallow trees are free

@@ -2,7 +2,7 @@
 
 A job that asks has each partial sum rounded to 8 or 4 bits, in blocks of 32 that share a 16-bit scale. The scale is rounded *down*,
 so no value grows, and an average stays finite with no clamp. A slice that holds an infinity or a NaN travels exactly. int8 trained a small model as
-well as exact sums did; int4 was measurably behind, and error feedback did not help it. [The promises](../docs/promises.md#codecs) state the bounds.
+well as exact sums did; int4 was measurably behind, and error feedback did not help it. [The promises](../docs/arithmetic.md#codecs) state the bounds.
 
 ## Choices
 

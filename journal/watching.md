@@ -12,6 +12,8 @@ each step's true time and floor.
 Not built: having the controller scrape every node, which needs routes to admin ports and dies with the
 controller; and having hosts report each step, which would be exact but adds a message to every client.
 
+Hosts now do report their steps, and the estimates below have been [replaced](record.md).
+
 **What the table lacked.** In the first run of `storm.json` the page showed nothing for the corrupting,
 duplicating and reordering links, which lanes repair in silence. Nor could the table tell of a paused host.
 Rows gained a byte for each link and a bit for each host. In the next run (scale 1/50, 4 relays and 2 hosts a

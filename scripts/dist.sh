@@ -3,7 +3,7 @@
 # Built again from the same commit with the same Go, every file is the same.
 set -eu
 cd "$(dirname "$0")/.."
-python=$PWD/.venv/bin/python
+python=$PWD/.venv-build/bin/python
 version=$("$python" -m hatchling version)
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT

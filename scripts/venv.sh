@@ -1,5 +1,5 @@
 #!/bin/sh
-# Makes .venv hold exactly the packages of python/requirements.txt. Given -oldest, it adds that to both names.
+# Makes .venv hold exactly the packages of python/requirements.txt. Given a suffix such as -oldest, it adds that to both names.
 #
 # PyTorch and its CUDA libraries take about 5 GB. uv keeps one copy in the user's cache and
 # links to it, so only a machine's first checkout downloads them or needs the room.

@@ -67,12 +67,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "a job is stalled, waiting for {{ $labels.subject }}"
+      # A job's hosts all count the same steps. The one that waits least began last, so its time is the network's.
       - alert: BraidStepsSlow
-        expr: braid_last_step_sync_seconds > 2 * (braid_last_step_floor_seconds > 0) + 1 and increase(braid_steps_total[5m]) > 0
+        expr: >-
+          min by (job_name) (rate(braid_job_sync_seconds_sum[5m]) / rate(braid_job_sync_seconds_count[5m]))
+          > 2 * max by (job_name) (rate(braid_job_floor_seconds_total[5m]) / rate(braid_job_sync_seconds_count[5m]) > 0) + 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "steps take more than twice their floor; the live page says what holds them back"
+          summary: "steps of {{ $labels.job_name }} take more than twice their floor; the live page says what holds them back"
+      - alert: BraidStepsAborting
+        # Every run ends with one of the causes left out.
+        expr: >-
+          max by (job_name, cause) (increase(braid_job_steps_total{outcome="aborted", cause!~"left|finished"}[10m])) > 3
+          > on (job_name) group_left 0.05 * max by (job_name) (increase(braid_job_steps_total{outcome="committed"}[10m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "over one step in twenty of {{ $labels.job_name }} aborts as {{ $labels.cause }}; the step log says who is blamed"
+      - alert: BraidStepLogDropping
+        expr: increase(braid_host_step_log_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot write its step log: its disk is slow, full or failing"
       - alert: BraidChunksRejected
         expr: increase(braid_host_rejected_total[10m]) > 0 or increase(braid_relay_dropped_total{reason="damaged"}[10m]) > 0
         labels: {severity: warning}

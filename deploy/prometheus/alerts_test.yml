@@ -21,16 +21,41 @@ tests:
   - name: slow steps alert until training stops
     interval: 1m
     input_series:
-      - {series: braid_last_step_sync_seconds, values: 9x40}
-      - {series: braid_last_step_floor_seconds, values: 2x40}
-      - {series: braid_steps_total, values: 0+2x20 40x20}
+      - {series: 'braid_job_sync_seconds_sum{job_name="run",node="0"}', values: 0+18x20 360x20}
+      - {series: 'braid_job_floor_seconds_total{job_name="run",node="0"}', values: 0+4x20 80x20}
+      - {series: 'braid_job_sync_seconds_count{job_name="run",node="0"}', values: 0+2x20 40x20}
+      - {series: 'braid_job_sync_seconds_sum{job_name="one site is late",node="0"}', values: 0+18x40}
+      - {series: 'braid_job_sync_seconds_sum{job_name="one site is late",node="1"}', values: 0+5x40}
+      - {series: 'braid_job_floor_seconds_total{job_name="one site is late",node="0"}', values: 0+4x40}
+      - {series: 'braid_job_sync_seconds_count{job_name="one site is late",node="0"}', values: 0+2x40}
+      - {series: 'braid_job_sync_seconds_count{job_name="one site is late",node="1"}', values: 0+2x40}
     alert_rule_test:
       - {eval_time: 35m, alertname: BraidStepsSlow}
       - eval_time: 15m
         alertname: BraidStepsSlow
         exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations: {summary: steps take more than twice their floor; the live page says what holds them back}
+          - exp_labels: {severity: warning, job_name: run}
+            exp_annotations: {summary: steps of run take more than twice their floor; the live page says what holds them back}
+  - name: aborts alert once for all hosts, and only if they are many among the commits
+    interval: 1m
+    input_series:
+      - {series: 'braid_job_steps_total{job_name="run",node="0",outcome="aborted",cause="silent"}', values: 0+1x20}
+      - {series: 'braid_job_steps_total{job_name="run",node="1",outcome="aborted",cause="silent"}', values: 0+1x20}
+      - {series: 'braid_job_steps_total{job_name="run",node="0",outcome="committed"}', values: 7x20}
+      - {series: 'braid_job_steps_total{job_name="fast",node="0",outcome="aborted",cause="silent"}', values: 0+1x20}
+      - {series: 'braid_job_steps_total{job_name="fast",node="0",outcome="committed"}', values: 0+100x20}
+      - {series: 'braid_host_step_log_dropped_total{node="1"}', values: 0x10 5x10}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: BraidStepsAborting
+        exp_alerts:
+          - exp_labels: {severity: warning, job_name: run, cause: silent}
+            exp_annotations: {summary: over one step in twenty of run aborts as silent; the step log says who is blamed}
+      - eval_time: 15m
+        alertname: BraidStepLogDropping
+        exp_alerts:
+          - exp_labels: {severity: warning, node: "1"}
+            exp_annotations: {summary: "1 cannot write its step log: its disk is slow, full or failing"}
   - name: a diagnosis is one alert that names its subject, however many nodes report it
     interval: 5s
     input_series:

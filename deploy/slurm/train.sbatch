@@ -25,5 +25,5 @@ export PET_MASTER_ADDR PET_MASTER_PORT=$((20000 + SLURM_JOB_ID % 10000)) PET_NNO
 # the others. In an outage that can take up to the process group's timeout, so no task is given a limit (--wait).
 # shellcheck disable=SC2016 # each node expands these for itself
 exec srun --kill-on-bad-exit --wait=0 --whole bash -c '
-  host=host-$BRAID_SITE-$((BRAID_FIRST_HOST + SLURM_NODEID))
+  host=host-$BRAID_SITE-$((10#$BRAID_FIRST_HOST + SLURM_NODEID)) # 010 is ten
   exec braid agent --config "$BRAID_KEYS/$host/node.yaml" -- torchrun --node-rank "$SLURM_NODEID" "$@"' node "$@"

@@ -166,10 +166,20 @@ class Episodes:
         self.demand()
 
     def episode_elastic_jobs_lose_a_site(self):
+        """Relays that fail along with the site must leave over half of a panel. More may fail a few seconds before it."""
         away, *others = self.draw.sample(work.SITES, 4)
-        self.relays(2)
+        for before, together in (2, 0), (0, 1):
+            self.relays(before)
+            self.demand()
+            time.sleep(5)  # for the panels to move
+            self.relays(together)
+            self.fault("isolate", f"site/{away}")
+            self.demand_members(time.time(), others)
+            self.heal()
+        self.demand()
+        self.relays(2)  # too many, so the jobs may wait, and must go on once all is healed
         self.fault("isolate", f"site/{away}")
-        self.demand_members(time.time(), others)
+        time.sleep(10)
 
     def episode_elastic_ranks_killed(self):
         for codec in work.MIN_SITES:

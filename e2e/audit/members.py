@@ -22,7 +22,7 @@ def debts(events, since, sites=work.SITES):
 
 
 def bound(codec, terms, exact):
-    """Return how far each element of the terms' sum may be off, by docs/promises.md."""
+    """Return how far each element of the terms' sum may be off, by docs/arithmetic.md."""
     n = len(terms)
     if codec not in STEPS or 4 * terms.shape[1] < LEAST_ROUNDED:
         return (not exact) * (n + 1) * UNIT / (1 - (n + 1) * UNIT) * np.abs(terms).sum(axis=0)

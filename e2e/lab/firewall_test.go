@@ -4,6 +4,7 @@ package lab_test
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -49,12 +50,16 @@ func (l *loaded) editRelays(site string, edit func(*config.Relay)) {
 // awaitUDP waits until steps advance with no TCP lane at a site, and with nothing to report.
 func (l *loaded) awaitUDP(site string) {
 	l.t.Helper()
-	const connsOfATCPLane = 9
+	const mostWithOnePeer = 3 // an offer, and a pairing each way; a TCP lane has nine
 	l.awaitSteps(3)
 	for _, relay := range relaysOf(site) {
 		eventually(l.t, relay+" has no TCP lane", func() bool {
 			far := l.shell(fmt.Sprintf("ss -Htn state established not dst %v/16 and not dst 127.0.0.1", l.node(relay).Addr), relay)
-			return strings.Count(far, "\n") < connsOfATCPLane
+			conns := map[string]int{}
+			for _, peer := range regexp.MustCompile(`(?m)([\d.]+)\]?:\d+ *$`).FindAllStringSubmatch(far, -1) {
+				conns[peer[1]]++
+			}
+			return len(conns) > 0 && slices.Max(slices.Collect(maps.Values(conns))) <= mostWithOnePeer
 		})
 	}
 	l.awaitSteps(3)

@@ -34,6 +34,10 @@ var binary string
 const coresPerLab = 3
 
 func TestMain(m *testing.M) {
+	if p := new(plan); len(os.Args) == 3 && os.Args[1] == trainerFlag && json.Unmarshal([]byte(os.Args[2]), p) == nil {
+		train(*p)
+		return
+	}
 	dir, err := os.MkdirTemp("", "braid-e2e")
 	if err == nil {
 		defer os.RemoveAll(dir)

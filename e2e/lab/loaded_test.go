@@ -74,12 +74,7 @@ func (l *loaded) state() (snap watch.Snapshot) {
 	return snap
 }
 
-func (l *loaded) stepsDone() int {
-	if steps := l.state().Steps; len(steps) > 0 {
-		return steps[len(steps)-1].Number + 1
-	}
-	return 0
-}
+func (l *loaded) stepsDone() int { return l.state().Checked }
 
 func (l *loaded) awaitSteps(n int) {
 	l.t.Helper()

@@ -41,6 +41,21 @@ func mustContain(t *testing.T, text string, words ...string) {
 	}
 }
 
+// browse returns a command that prints a page as Chromium has drawn it.
+func browse(t *testing.T, url string) []string {
+	return []string{"chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking",
+		"--user-data-dir=" + t.TempDir(), "--virtual-time-budget=2000", "--dump-dom", url}
+}
+
+func lintMetrics(t *testing.T, metrics string) {
+	t.Helper()
+	lint := exec.Command("promtool", "check", "metrics")
+	lint.Stdin = strings.NewReader(metrics)
+	if output, err := lint.CombinedOutput(); err != nil {
+		t.Errorf("promtool check metrics: %v\n%s", err, output)
+	}
+}
+
 func TestCommandsLookWithoutDisturbing(t *testing.T) {
 	t.Parallel()
 	l := startLoaded(t)
@@ -97,9 +112,8 @@ func TestThePageNamesEachFault(t *testing.T) {
 		named = append(named, c.says)
 	}
 	l.awaitSteps(1)
-	browser := exec.Command("chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking",
-		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=2000", "--dump-dom", l.page)
-	page, err := browser.Output()
+	browser := browse(t, l.page)
+	page, err := exec.Command(browser[0], browser[1:]...).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -126,15 +140,11 @@ func TestPrometheusScrapesEveryRole(t *testing.T) {
 		mustContain(t, l.get(node.Name, "/livez")+l.get(node.Name, "/readyz")+l.get(node.Name, "/debug/pprof/heap"), "alive\n200ready\n", "404")
 	}
 	mustContain(t, l.get("controller", "/"), "<title>Braid</title>")
-	eventually(t, "the controller has seen a step", func() bool { return l.metric("controller", "braid_steps_total") > 0 })
+	eventually(t, "a host has counted a step", func() bool { return l.metric("host/b/1", "braid_job_steps_total") > 0 })
 	for _, node := range []string{"relay/a/0", "host/b/1", "controller"} {
 		metrics := strings.TrimSuffix(l.get(node, "/metrics"), "200")
 		all.WriteString(metrics)
-		lint := exec.Command("promtool", "check", "metrics")
-		lint.Stdin = strings.NewReader(metrics)
-		if output, err := lint.CombinedOutput(); err != nil {
-			t.Errorf("%s: promtool check metrics: %v\n%s", node, err, output)
-		}
+		lintMetrics(t, metrics)
 	}
 	text, err := os.ReadFile(rules)
 	if err != nil {

@@ -51,7 +51,7 @@ func TestASlowHostIsNamedAndHoldsStepsBack(t *testing.T) {
 	for i := range sc.Links {
 		sc.Links[i].Mbps[0].Mbps = 100
 	}
-	l := startLoadedOn(t, sc, "--compute", "1") // the page takes steps with no gap for one
+	l := startLoadedOn(t, sc, "--compute", "1")
 	fault := l.do(t, "fault", "slow", "host/b/1", "--mbps", "20")
 	l.awaitNamed(diagnosis.HostSlow, "host b/1")
 	eventually(t, "it holds a step back", func() bool {

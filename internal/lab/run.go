@@ -90,7 +90,6 @@ func runCluster(ctx context.Context, options Options) (*Report, error) {
 		return nil, errors.Join(err, r.tracer.close())
 	}
 
-	r.observer.ExpectSteps()
 	stopPage, err := servePage(r.cluster, options.Page, &r.observer, r.display)
 	if err == nil {
 		err = r.askAll(ctx, "starting", workload.Command{Join: work})
@@ -217,7 +216,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	record := &record{scenario: r.scenario, entered: map[string]time.Time{}}
 	for _, site := range r.scenario.Sites {
 		at := due.Add(scenario.Seconds(r.scenario.Job.BackwardS + r.random.Float64()*r.scenario.Job.StraggleS))
-		record.entered[site.Name], record.start = at, latest(record.start, at)
+		record.entered[site.Name], record.start = at.Add(r.scenario.Lateness(n, site.Name)), latest(record.start, at)
 	}
 	r.scheduleFaults(ctx, n, record.start)
 	r.tracer.stepBegins(n, record)
@@ -249,7 +248,7 @@ func (r *runner) step(ctx context.Context, n int, due time.Time) (time.Time, err
 	step.Largest = r.footprints(ctx, record)
 	r.churn.add(record)
 	r.report.add(step)
-	r.observer.RecordStep(record.start, r.report.timeOf(step), float64(step.FloorS))
+	r.observer.SetChecked(n + 1)
 	r.display.step(r.report, step)
 	if !record.complete() {
 		return due, fmt.Errorf("step %d did not complete within %v", n, r.options.Timeout)
@@ -325,7 +324,7 @@ func (r *runner) check(ctx context.Context, n int, record *record) {
 
 func (r *runner) scheduleFaults(ctx context.Context, n int, start time.Time) {
 	for _, fault := range r.scenario.Faults {
-		if fault.Step != n || r.options.clusterIndex > 0 {
+		if fault.Step != n || fault.Do == scenario.Late || r.options.clusterIndex > 0 {
 			continue
 		}
 		r.faults.Go(func() {

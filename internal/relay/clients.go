@@ -146,7 +146,7 @@ func (r *Relay) permits(c *Client, f *wire.Frame) bool {
 	}
 	switch c.role {
 	case Host:
-		return (f.Kind() == wire.KindPacket || (f.Kind() == wire.KindInquiry && isQuestion(f))) && f.Hop() == 0 && f.Source().ID == c.id
+		return (f.Kind() == wire.KindPacket || f.Kind() == wire.KindQuestion) && f.Hop() == 0 && f.Source().ID == c.id
 	case Watcher:
 		echo, err := wire.Decode[wire.Echo](f.Body())
 		return f.Kind() == wire.KindEcho && f.Hop() == 0 && err == nil && !echo.Answer

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 const (
@@ -17,8 +18,8 @@ const (
 	unlistTime = 10 * time.Second
 	// endingsOfHost bounds one host's, so that a crash loop hides no other's. Its first and its last are kept.
 	endingsOfHost = 16
-	// mostWills is how many a relay keeps, of the latest. Each row's worth is shown for willTurn, so a host sees all in a minute.
-	mostWills, willTurn = 32 * mesh.MaxWills, 2 * time.Second
+	// Each row's worth of wills is shown for willTurn, so a host sees all in a minute.
+	willTurn = 2 * time.Second
 )
 
 type ending struct {
@@ -29,6 +30,7 @@ type ending struct {
 
 // HostEnded records that a host's process has ended, for other hosts to read in the site's row.
 func (r *Relay) HostEnded(now time.Time, process mesh.Ended) {
+	r.cfg.Desk.HostEnded(panel.Process{Host: mesh.Host{Site: r.cfg.Site, ID: process.Host}, ID: process.Process})
 	s, earlier := &r.site, []mesh.Ended{}
 	for _, e := range s.endings {
 		if e.Host == process.Host {
@@ -67,6 +69,7 @@ func minutes(t time.Time) uint32 { return uint32(t.Unix() / 60) }
 func (r *Relay) KeepWill(now time.Time, will mesh.Will) {
 	will.Kept = minutes(now)
 	r.copyWills([]mesh.Will{will})
+	r.cfg.Desk.KeepWills([]mesh.Will{will}, nil)
 }
 
 func (r *Relay) copyWills(wills []mesh.Will) {
@@ -77,11 +80,11 @@ func (r *Relay) copyWills(wills []mesh.Will) {
 		}
 		at, _ := slices.BinarySearchFunc(s.wills, w, func(a, b mesh.Will) int { return cmp.Or(cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.Seal, b.Seal)) })
 		s.wills = slices.Insert(s.wills, at, w)
-		s.wills = s.wills[:min(len(s.wills), mostWills)]
+		s.wills = s.wills[:min(len(s.wills), panel.MostWills)]
 	}
 }
 
-// wills returns those whose turn it is to be reported. Every relay keeps what any site's row has had, so they last while one of those relays does.
+// wills returns those whose turn it is to be reported. Every relay keeps what any site's row has had, so they last while one of those relays runs, or the one that took them has its disk.
 func (r *Relay) wills(now time.Time) []mesh.Will {
 	s := &r.site
 	for i := range s.rows {

@@ -26,7 +26,8 @@ const (
 
 // hearing is what a lead knows of how its tables reach one neighbour.
 type hearing struct {
-	toldAt, missedAt time.Time // when the neighbour's tables last came, and last showed that they do not
+	toldAt, missedAt time.Time // when the neighbour last said, and last said that they do not
+	heardAt          time.Time // when any of its gossip last came
 	unheardFor       time.Duration
 	spareAt          time.Time // of the last spare copies
 	turn             int

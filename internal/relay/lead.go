@@ -22,6 +22,10 @@ type leadState struct {
 	work   uint64 // the bytes of chunks that the site had sent when the budget last earned
 	rhythm rhythm
 	soon   bool
+	spread spread
+
+	uplinks rate.Site
+	movedAt time.Time // when a row last did, at rest
 
 	// The links as another relay has them that leads too, because the two cannot hear each other.
 	rivalLinks []mesh.Link
@@ -60,7 +64,8 @@ func (r *Relay) takeReport(now time.Time, c *Client, body []byte) error {
 		r.sendPlan(now, c)
 	}
 	sameUp := func(a, b mesh.Link) bool { return a.Up == b.Up }
-	if !slices.EqualFunc(row.Links, last.Links, sameUp) || !row.Work.SameJobs(last.Work) || (row.Work.Busy() && !r.site.busy) {
+	if !slices.EqualFunc(row.Links, last.Links, sameUp) || !row.Work.SameJobs(last.Work) || (row.Work.Busy() && !r.site.busy) ||
+		(row.Work.Soon && !r.lead.rhythm.told) {
 		r.hurry(now)
 	}
 	r.takeFeedback(now, report.Lanes)
@@ -101,13 +106,17 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if int(from) >= len(table) {
+	if int(from) >= len(table) || table[from].Links == nil {
 		return wire.ErrMalformed
 	}
 	r.Widen(len(table))
 	s := &r.site
 	transit := table[from].Links[r.cfg.Site].RTT/2 + time.Millisecond
+	r.outlets[from].hearing.heardAt = now
 	for i, row := range table {
+		if row.Links == nil {
+			continue
+		}
 		if mesh.Site(i) == r.cfg.Site {
 			if from == r.cfg.Site {
 				r.lead.rivalLinks, r.lead.rivalAt = row.Links, now
@@ -123,20 +132,38 @@ func (r *Relay) takeGossip(now time.Time, from mesh.Site, body []byte) error {
 			}
 		} else if written := now.Add(-row.Age - transit); row.Age < mesh.NeverHeard && written.After(s.written[i]) {
 			if !slices.EqualFunc(row.Links, s.rows[i].Links, func(a, b mesh.Link) bool { return a.Up == b.Up }) || !row.Work.SameJobs(s.rows[i].Work) ||
-				!slices.Equal(row.Sick, s.rows[i].Sick) || (row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > access.IdlePeriod/2) {
+				!slices.Equal(row.Sick, s.rows[i].Sick) || (!s.busy && row.Unheard&^s.rows[i].Unheard != 0) ||
+				(row.Work.Busy() && !s.busy) || (row.Age > hurryAge && written.Sub(s.written[i]) > access.IdlePeriod/2) {
 				r.hurry(now)
 			}
+			r.noteMove(now, row, s.rows[i])
 			s.rows[i], s.written[i] = row, written
+			r.lead.spread.news = r.lead.spread.news.With(mesh.Site(i))
 		}
 	}
 	return nil
 }
 
-// leadSite writes the site's row, and sends the table to the site and to its neighbours.
+// noteMove hurries a probe's result to the controller. At rest it would wait for a bulletin, and its plan for the next, until the step had begun.
+func (r *Relay) noteMove(now time.Time, row, old mesh.Row) {
+	s := &r.site
+	if s.busy || !row.Moved(old) {
+		return
+	}
+	r.lead.movedAt = now
+	if slices.ContainsFunc(r.clients, func(c *Client) bool { return c.role == Controller }) {
+		s.reported = minTime(s.reported, now.Add(access.BusyPeriod-access.IdlePeriod))
+		r.tickBy(now.Add(access.BusyPeriod))
+	}
+}
+
+// leadSite writes the site's row, and sends the table to the site and what they lack of it to its neighbours.
 func (r *Relay) leadSite(now time.Time) {
 	s := &r.site
 	s.clock.lead()
-	s.rows[r.cfg.Site], s.written[r.cfg.Site] = r.siteRow(now), now
+	row := r.siteRow(now)
+	r.noteMove(now, row, s.rows[r.cfg.Site])
+	s.rows[r.cfg.Site], s.written[r.cfg.Site] = row, now
 	s.parting.noteOwnRow(now, s.rows[r.cfg.Site])
 	if r.Alone(now) {
 		s.written[r.cfg.Site] = now.Add(-aloneAge)
@@ -148,11 +175,7 @@ func (r *Relay) leadSite(now time.Time) {
 	if next := r.lead.rhythm.next; next.After(now) && !s.busy {
 		s.reported = minTime(now, next.Add(-access.IdlePeriod))
 	}
-	for to, l := range table[r.cfg.Site].Links {
-		if l.Up {
-			r.gossip(now, mesh.Site(to), wire.TableOfBulletin(s.scratch))
-		}
-	}
+	r.spreadTable(now, table, wire.TableOfBulletin(s.scratch))
 }
 
 // forgetDamagedRows drops the rows that have gone bad in this relay's memory. One
@@ -182,8 +205,7 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 	r.takeFeedback(now, own.Lanes)
 	row.Work.Add(own.Row.Work)
 	life := homeLife
-	r.lead.soon = r.lead.rhythm.beat(now, r.site.busy)
-	if r.site.busy && now.Sub(r.lead.rhythm.busySince) > access.IdlePeriod {
+	if beat := &r.lead.rhythm; r.site.busy && now.Sub(beat.busyUntil) < leastGap && now.Sub(beat.busySince) > access.IdlePeriod {
 		life = 2 * workLife
 	}
 	for _, c := range r.clients {
@@ -202,7 +224,6 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 			row.Hosts.AddAll(report.Row.Hosts)
 			row.Ended = mesh.Merge(row.Ended, report.Row.Ended, mesh.MaxEnded)
 			r.copyWills(report.Row.Wills)
-			row.Seats |= report.Row.Seats
 			row.Sent.Add(report.Row.Sent)
 		}
 	}
@@ -213,16 +234,22 @@ func (r *Relay) siteRow(now time.Time) mesh.Row {
 	for i, p := range r.lead.passed {
 		reports[p.from] = &r.lead.passed[i].Report
 	}
-	row.Sick, row.Wills = r.health.sick, own.Row.Wills
+	row.Sick, row.Wills, row.Unheard = r.health.sick, own.Row.Wills, r.unheard(now)
+	if r.lead.rhythm.groping(now) && now.Sub(r.lead.rhythm.busyUntil) > leastGap {
+		r.lead.budget.Forgive() // those guesses are made once, and later steps must not go unprobed for them
+	}
+	r.lead.soon = r.lead.rhythm.beat(now, r.site.busy && !r.Table(now).OnlyBackground(), row.Work.Soon || r.Table(now).Soon())
 	r.lead.budget.Earn(r.site.clock.read(now), float64(row.Sent[mesh.First]-min(r.lead.work, row.Sent[mesh.First])))
 	r.lead.work = row.Sent[mesh.First]
+	lanes := make([]int, r.cfg.Sites)
 	for to := range mesh.Site(r.cfg.Sites) {
-		row.Links[to] = r.governTrunk(now, to, &reports)
+		row.Links[to], lanes[to] = r.governTrunk(now, to, &reports)
 		// A sibling that hears both leads can pass frames on to the other's lanes.
 		if rival := r.lead.rivalLinks; !row.Links[to].Up && now.Sub(r.lead.rivalAt) < homeLife && int(to) < len(rival) && rival[to].Width > 0 {
 			row.Links[to].Up, row.Links[to].RTT, row.Links[to].Capacity = rival[to].Up, rival[to].RTT, rival[to].Capacity
 			row.Links[to].Width = 0 // no lanes of its own, so the rival does not borrow it back
 		}
 	}
+	r.paceTrunks(now, &row, lanes)
 	return row
 }

@@ -13,7 +13,7 @@ import (
 
 func TestALaneWithRoomForAChunkGetsOneThoughControlFramesWait(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	o := New(Config{Sites: 2, Relays: []uint8{0}, LaneRate: 1e6}, now).outlets[1]
+	o := New(Config{Sites: 2, Relays: []uint8{0}, LaneRate: 1e6, Desk: newDesk(0, 0)}, now).outlets[1]
 	o.Report(now, lane.State{Up: true})
 	for _, class := range []wire.Class{wire.Control, wire.Control, wire.Bulk} {
 		o.push(now, wire.With(wire.Header{Kind: wire.KindPacket, Class: class, Route: []mesh.Site{0, 1}}, nil), nil)
@@ -55,7 +55,7 @@ func TestGossipTakesLittleOfASlowLink(t *testing.T) {
 func TestTheOldestChunkKeepsItsPlaceAtASlowLane(t *testing.T) {
 	r := newRig(t)
 	for number := range uint64(3) {
-		r.FromClient(r.now, r.clients[Host], wire.Seal(wire.Header{Class: wire.Bulk, Dest: uint16(number), Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: 1}, chunkData))
+		r.FromClient(r.now, r.clients[Host], wire.Clear(wire.Header{Class: wire.Bulk, Dest: uint16(number), Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: 1, Payload: chunkData}))
 	}
 	r.now = r.now.Add(2 * maxWait)
 	r.Outlet(2).tick(r.now)
@@ -66,7 +66,7 @@ func TestTheOldestChunkKeepsItsPlaceAtASlowLane(t *testing.T) {
 
 func TestAChunkThatACrawlingLaneGivesBackGoesToItsSource(t *testing.T) {
 	r := newRig(t)
-	r.FromClient(r.now, r.clients[Host], wire.Seal(wire.Header{Class: wire.Bulk, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: 1}, chunkData))
+	r.FromClient(r.now, r.clients[Host], wire.Clear(wire.Header{Class: wire.Bulk, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1, Number: 1, Payload: chunkData}))
 	o := r.Outlet(2)
 	o.pace.Capacity = 10e3
 	o.Return(r.now, o.Next(r.now, false))

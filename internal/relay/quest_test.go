@@ -18,7 +18,7 @@ func (r *rig) pair(far uint8) {
 // askElsewhere sends, after a while, the scout of a host that reaches host 2/0 by no way.
 func (r *rig) askElsewhere(after time.Duration) {
 	r.now = r.now.Add(after)
-	r.FromClient(r.now, r.clients[Host], wire.Seal(wire.Header{Flags: wire.Elsewhere, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1}, nil))
+	r.FromClient(r.now, r.clients[Host], wire.Clear(wire.Header{Flags: wire.Elsewhere, Route: []mesh.Site{here, 2}}, wire.Packet{From: 1}))
 }
 
 func TestManyHostsThatAskAtOnceMoveALaneOnce(t *testing.T) {

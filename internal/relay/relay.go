@@ -1,4 +1,4 @@
-// Package relay is a site's gateway, as a state machine. It keeps nothing on
+// Package relay is a site's gateway, as a state machine. It never waits for its
 // disk, and is not safe for concurrent use.
 //
 // A frame comes from a client on the LAN (clients.go) or from a lane, and is
@@ -10,7 +10,7 @@
 // Relays also keep the table of links. Each reports to its site's lead, the
 // lowest one alive (site.go), which gossips with other sites' leads (lead.go)
 // and decides when idle links are measured (probe.go). They examine each
-// other, and avoid one that is ill (health.go). They keep notes for jobs (inquiry.go).
+// other, and avoid one that is ill (health.go). They keep the records of jobs' runs (runs.go).
 package relay
 
 import (
@@ -19,7 +19,7 @@ import (
 
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/notebook"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -28,7 +28,7 @@ const (
 	idleTick = 250 * time.Millisecond
 )
 
-// Config is what a relay is told. Of it, Reconfigure can change Relays and Policies, and Widen Sites.
+// Config is what a relay is told. Of it, Reconfigure can change Relays, Policies and Uplink, and Widen Sites.
 type Config struct {
 	Site     mesh.Site
 	ID       uint8
@@ -36,6 +36,8 @@ type Config struct {
 	Relays   []uint8       // of this site, this one included
 	LaneRate float64       // bytes a second that one lane should carry before its trunk widens
 	Policies []mesh.Policy // by far site; may be nil
+	Uplink   mesh.Uplink   // as the cluster file states it, with headers
+	Desk     *panel.Desk   // before its disk; the caller runs its batches
 }
 
 // Drop is a reason for not forwarding a frame.
@@ -85,7 +87,6 @@ type Relay struct {
 	scatter  uint32 // a pseudo-random sequence
 	deadline time.Time
 
-	notes  notebook.Book
 	site   siteState
 	lead   leadState
 	health healthState
@@ -97,12 +98,13 @@ func New(cfg Config, now time.Time) *Relay {
 	r.site.started, r.site.heard = now, now
 	r.siblings.SetSelf(cfg.ID)
 	r.Widen(cfg.Sites)
+	cfg.Desk.KeepWills(nil, r.copyWills)
 	return r
 }
 
-// Reconfigure changes the site's relays and the links' policies.
-func (r *Relay) Reconfigure(relays []uint8, policies []mesh.Policy) {
-	r.cfg.Relays, r.cfg.Policies = relays, policies
+// Reconfigure changes the site's relays, the links' policies and the stated uplink.
+func (r *Relay) Reconfigure(relays []uint8, policies []mesh.Policy, uplink mesh.Uplink) {
+	r.cfg.Relays, r.cfg.Policies, r.cfg.Uplink = relays, policies, uplink
 	r.siblings.SetRelays(relays)
 }
 
@@ -145,6 +147,9 @@ func (r *Relay) forward(now time.Time, f *wire.Frame) {
 	own := r.outlets[f.Site(f.Hop()+1)]
 	if turn := f.Turn(); turn > 0 && !f.Has(wire.Passed) {
 		if lanes := r.lanesTo(own.to); len(lanes) > 0 {
+			if f.Kind() == wire.KindQuestion || f.Kind() == wire.KindAnswer { // a scout must try every way, but these need only one
+				lanes = access.Fittest(lanes, own.shuns)
+			}
 			r.sendBy(now, lanes[(int(r.cfg.ID)+(turn-1)*max(len(lanes)/(wire.Turns-1), 1))%len(lanes)], f)
 			return
 		}
@@ -208,11 +213,16 @@ func (r *Relay) deliver(now time.Time, f *wire.Frame) {
 		r.echo(now, f)
 		return
 	}
-	if f.Kind() == wire.KindInquiry && r.answerInquiry(now, f) {
+	if f.Kind() == wire.KindPull {
+		r.takePull(now, f)
+		return
+	}
+	if f.Kind() == wire.KindQuestion {
+		r.absorbed(now, f, r.takeQuestion(now, f))
 		return
 	}
 	host, size := r.hosts[f.Dest().ID], len(f.B)
-	if f.ForEveryone() || f.Kind() == wire.KindInquiry { // the process that asked may not have the newest connection
+	if f.ForEveryone() || f.Kind() == wire.KindAnswer { // the process that asked may not have the newest connection
 		r.tellTwins(host, f)
 	}
 	switch {
@@ -262,6 +272,7 @@ func (r *Relay) Tick(now time.Time) {
 	r.tickHealth(now)
 	r.tickSite(now)
 	r.tickClients(now)
+	r.cfg.Desk.Tick(now, r.cfg.Sites, peers{Relay: r})
 	if r.stats.Queued > 0 || r.site.busy {
 		r.tickBy(now.Add(busyTick))
 	}

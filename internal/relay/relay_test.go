@@ -45,7 +45,7 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	r := &rig{now: time.Unix(1e9, 0), clients: make(map[Role]*Client), ports: make(map[Role]*port)}
-	r.Relay = New(Config{Site: here, ID: 1, Sites: sites, Relays: []uint8{0, 1}, LaneRate: 1e8}, r.now)
+	r.Relay = New(Config{Site: here, ID: 1, Sites: sites, Relays: []uint8{0, 1}, LaneRate: 1e8, Desk: newDesk(here, 1)}, r.now)
 	for _, role := range []Role{Host, Sibling, Controller, Watcher} {
 		r.ports[role] = &port{t: t}
 		r.clients[role] = r.Attach(r.now, role, 0, r.ports[role])
@@ -73,7 +73,7 @@ func (r *rig) drain(to mesh.Site) (kinds [256]int) {
 var chunkData = make([]byte, wire.ChunkSize)
 
 func chunk(class wire.Class, source uint16, route ...mesh.Site) *wire.Frame {
-	return wire.Seal(wire.Header{Class: class, Source: source, Route: route}, wire.Packet{From: 1, Number: 1}, chunkData)
+	return wire.Clear(wire.Header{Class: class, Source: source, Route: route}, wire.Packet{From: 1, Number: 1, Payload: chunkData})
 }
 
 func TestAClientIsKeptToItsRole(t *testing.T) {
@@ -92,6 +92,9 @@ func TestAClientIsKeptToItsRole(t *testing.T) {
 		"a host with a plan":            {Host, routed(wire.KindPlan)},
 		"a host with gossip":            {Host, routed(wire.KindGossip)},
 		"a host with a bounce":          {Host, routed(wire.KindBounce)},
+		"a host with an answer":         {Host, routed(wire.KindAnswer)},
+		"a host with a pull":            {Host, routed(wire.KindPull)},
+		"a watcher with a question":     {Watcher, routed(wire.KindQuestion)},
 		"a host with a report":          {Host, wire.With(wire.Header{Kind: wire.KindReport}, wire.AppendRow(nil, mesh.NewRow(sites)))},
 		"the controller with a packet":  {Controller, chunk(wire.Bulk, 0, here, 2)},
 		"a watcher with a packet":       {Watcher, chunk(wire.Bulk, 0, here, 2)},
@@ -184,7 +187,7 @@ func FuzzFrames(f *testing.F) {
 		return wire.With(wire.Header{Kind: kind, Route: route}, body).B
 	}
 	packet := func(route ...mesh.Site) []byte {
-		return wire.Seal(wire.Header{Class: wire.Bulk, Route: route}, wire.Packet{}, nil).B
+		return wire.Clear(wire.Header{Class: wire.Bulk, Route: route}, wire.Packet{}).B
 	}
 	const byLane, fromSibling = 4, 5
 	f.Add(uint8(Host), packet(here, 2), uint8(byLane), packet(0, here, 2))

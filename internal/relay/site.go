@@ -6,6 +6,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/relay/lane/rate"
 )
 
 const (
@@ -162,7 +163,7 @@ func (r *Relay) takeWork(now time.Time, c *Client, body []byte) error {
 		work = mesh.Work{}
 	}
 	work.Builds = c.claim(builds)
-	if !work.SameJobs(c.work) {
+	if !work.SameJobs(c.work) || (work.Soon && !c.work.Soon) {
 		r.hurry(now)
 	}
 	c.ownLag = mesh.Lag{}
@@ -209,6 +210,7 @@ func (r *Relay) takeBulletin(now time.Time, from uint8, body []byte) error {
 	r.site.clock.follow(now, bulletin.Clock)
 	copy(r.lead.paces, bulletin.Paces)
 	clear(r.lead.links) // if this relay takes the lead, what it once knew will be out of date
+	r.lead.uplinks = rate.Site{}
 	// As the lead passes from a sick relay and back, two may each rely on the other.
 	// A bulletin can go round only by passing to a lower ID, so there it stops.
 	if from > r.cfg.ID {
@@ -226,9 +228,6 @@ func (r *Relay) publishBulletin(now time.Time, bulletin []byte, to audience) {
 	for far, o := range r.outlets {
 		o.checkAiling(now)
 		o.noteRow(now)
-		if written := r.site.written[far]; written.After(r.site.started) && now.Sub(written) < mesh.RowLife {
-			r.notes.Heard(mesh.Site(far), r.site.rows[far].Seats)
-		}
 		o.back = r.site.rows[far].Links[r.cfg.Site]
 		o.follow(int(own.Links[far].Width), r.lead.paces[far])
 	}
@@ -272,7 +271,7 @@ func (r *Relay) takePlan(now time.Time, body []byte, to audience) error {
 	}
 	// At rest a routine plan goes with the next bulletin, which halves the lead's writes.
 	r.site.planHeld = to == allSiblings && r.site.lead == nil && !r.site.busy && old.Live(now) && old.Controller == plan.Controller &&
-		len(old.Packings) == len(plan.Packings)
+		len(old.Packings) == len(plan.Packings) && now.Sub(r.lead.movedAt) > mesh.SoonTime
 	if r.site.planHeld {
 		return nil
 	}
@@ -320,7 +319,7 @@ func (r *Relay) ownReport(now time.Time) wire.Report {
 			row.Links[to].Inbound = o.defects
 		}
 	}
-	row.Sent, row.Ended, row.Wills, row.Seats = r.stats.Link, r.ended(now), r.wills(now), r.notes.Seats()
+	row.Sent, row.Ended, row.Wills = r.stats.Link, r.ended(now), r.wills(now)
 	row.Work.Diagnoses, row.Work.Revision = r.Findings.Standing(now), r.Revision
 	row.Work.Builds = []mesh.Build{wire.OwnBuild()}
 	row.Work.Builds[0].Relays.Add(uint16(r.cfg.ID))

@@ -11,7 +11,7 @@ import (
 
 func TestFramesFromARemovedSiblingAreDropped(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	r := New(Config{Site: 0, ID: 2, Sites: 2, Relays: []uint8{0, 1, 2}, LaneRate: 1e8}, now)
+	r := New(Config{Site: 0, ID: 2, Sites: 2, Relays: []uint8{0, 1, 2}, LaneRate: 1e8, Desk: newDesk(0, 2)}, now)
 	for id := range uint8(2) {
 		r.AttachSibling(now, id, &port{t: t})
 		r.FromSibling(now, id, (&wire.Status{{}, {Up: true}}).Frame(wire.Newest))
@@ -22,7 +22,7 @@ func TestFramesFromARemovedSiblingAreDropped(t *testing.T) {
 	r.FromSibling(now, 0, bulletin())
 	r.FromSibling(now, 0, wire.With(wire.Header{Kind: wire.KindPlan}, wire.AppendPlan(nil, &mesh.Plan{Controller: 1, Version: 1}, 0)))
 
-	r.Reconfigure([]uint8{1, 2}, nil)
+	r.Reconfigure([]uint8{1, 2}, nil, mesh.Uplink{})
 	defer func() {
 		if failure := recover(); failure != nil {
 			t.Errorf("the relay panics: %v", failure)
@@ -77,6 +77,7 @@ func TestALaneThatHasFailedIsStillAvoidedWithItsNextPartner(t *testing.T) {
 
 func TestAWillIsKeptHoweverLongItsHeirIsAway(t *testing.T) {
 	r, now := new(Relay), time.Unix(1e9, 0)
+	r.cfg.Desk = newDesk(0, 0)
 	r.KeepWill(now, mesh.Will{Seal: 7})
 	if wills := r.wills(now.AddDate(1, 0, 0)); len(wills) != 1 {
 		t.Errorf("a year later it has %v", wills)
@@ -86,6 +87,7 @@ func TestAWillIsKeptHoweverLongItsHeirIsAway(t *testing.T) {
 func TestADeathIsStillToldAfterALongOutage(t *testing.T) {
 	r, now := new(Relay), time.Unix(1e9, 0)
 	r.site.rows, r.site.written = make(mesh.Table, 1), make([]time.Time, 1)
+	r.cfg.Desk = newDesk(0, 0)
 	r.HostEnded(now, mesh.Ended{Process: 7})
 	for _, outage := range []time.Duration{time.Hour, 24 * time.Hour, 365 * 24 * time.Hour} {
 		told := 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -28,12 +29,26 @@ func (r *Relay) takeFeedback(now time.Time, lanes []mesh.Feedback) {
 	}
 }
 
-// governTrunk decides a link's rate and its trunk's width, and describes it for the table.
-func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) mesh.Link {
+// paceTrunks completes the site's row with its uplink, and decides the rate of each link within that.
+func (r *Relay) paceTrunks(now time.Time, row *mesh.Row, lanes []int) {
+	table := slices.Clone(r.Table(now))
+	row.Uplink = table[r.cfg.Site].Uplink
+	table[r.cfg.Site] = *row
+	r.lead.uplinks.Share(r.site.clock.read(now), table, r.cfg.Site, r.cfg.Uplink.Times(mesh.ChunkShare), r.lead.links)
+	row.Uplink = table[r.cfg.Site].Uplink
+	for to, n := range lanes {
+		if n > 0 {
+			r.lead.paces[to] = r.lead.links[to].Pace(n)
+		}
+	}
+}
+
+// governTrunk learns of a link, decides its trunk's width, and describes it for the table. It also returns among how many lanes to divide its rate.
+func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) (_ mesh.Link, pacing int) {
 	last := r.site.rows[r.cfg.Site].Links[to]
 	lanes := r.sumLanes(to, max(int(last.Width), 1), reports)
 	if lanes.working == 0 {
-		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}
+		return mesh.Link{RTT: last.RTT, Capacity: last.Capacity, Width: last.Width}, 0
 	}
 	if r.lead.links[to] == nil {
 		r.lead.links[to] = rate.NewLink(last, &r.lead.budget)
@@ -71,8 +86,7 @@ func (r *Relay) governTrunk(now time.Time, to mesh.Site, reports *siteReports) m
 	if sending > 0 {
 		sending += lanes.active
 	}
-	r.lead.paces[to] = control.Pace(max(width, sending) - (lanes.active-lanes.paced)*min(lanes.paced, 1))
-	return link
+	return link, max(max(width, sending)-(lanes.active-lanes.paced)*min(lanes.paced, 1), 1)
 }
 
 // laneSum is the lanes of one link, added up.

@@ -7,6 +7,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -40,11 +41,12 @@ func TestTwoProcessesAsOneHostAreNamedButASuccessorIsNot(t *testing.T) {
 	}
 }
 
-func TestAnInquiryIsAnsweredThoughAnOldProcessHasTheNewerConnection(t *testing.T) {
+func TestAQuestionIsAnsweredThoughAnOldProcessHasTheNewerConnection(t *testing.T) {
 	r := newRig(t)
 	r.Attach(r.now, Host, 0, &port{t: t})
-	r.FromClient(r.now, r.clients[Host], wire.Inquiry{Number: 1}.Frame(wire.Header{Route: []mesh.Site{here}}))
-	if got := r.ports[Host].got[wire.KindInquiry]; got != 1 {
+	r.FromClient(r.now, r.clients[Host], panel.Question{Ticket: panel.Ticket{Verb: panel.Check}}.Frame(wire.Header{Route: []mesh.Site{here}}))
+	r.syncDisk()
+	if got := r.ports[Host].got[wire.KindAnswer]; got != 1 {
 		t.Errorf("the one that asked has had %d answers", got)
 	}
 }

@@ -13,9 +13,12 @@ The job, or `Join`'s error, names the relays. Starting them ends the wait, and s
 
 **Cause.** The silent relays may be beside a successor or a predecessor. The old behaviour gave two jobs there, so the wait is kept.
 
-**Open.** Where they all fall silent at once, [there is no way round](../limits.md#beyond-any-fix). Two ways to do with fewer, as they die one by one, were worked out and not built.
+**Why it stayed open.** Where they all fall silent at once, [there is no way round](../limits.md#beyond-any-fix). Two ways to do with fewer, as they die one by one, were worked out and not built.
 A sole member could go on with its panel alone. But the dead relays may start again out of its reach, knowing nothing, and a founder beside them would commit at the same time: a wait would become a wrong answer.
 A founder could do with the panel of any last mark. But then no member's panel may move without its old relays' word, so jobs that have a state would be lost more often, to spare a wait to one that has none.
 Other sites' relays could be the witnesses in both cases, where they can be reached.
+
+**Fix.** A panel follows the relays that are alive, and a step needs one of them. The wrong answer that was feared is kept out by the founders, who need [every relay of one site](../names.md).
+The waits that are left take relays and hosts that fail together, and [cannot be avoided](../limits.md#beyond-any-fix).
 
 **Test.** `TestASoleMemberGoesOnAsItsRelaysDieInTurn`, `TestARunIsFoundedAgainBesideARelayThatIsLongDead`.

@@ -7,10 +7,10 @@ A site that lacks the checkpoint passes over one epoch, gives the members' end o
 
 **Cause.** A checkpoint does not say where the run that wrote it used `break`. Until the next one, every site makes the same calls as in a run whose epochs are 8 long, where that site is right.
 
-**Open.** Two refusals were worked through. Each stops right scripts, and far more often than this occurs.
-- To stop a site that lacks the checkpoint once it has read `elastic.iteration` also stops one that only prints it. After a lost job the sites' checkpoints often differ.
-- To stop the run that leaves such a loop early ends one that uses `zip` with its loader, at every site, as soon as an attempt fails.
+**Fix.** A site that lacks the run's checkpoint stops alone if it has read `elastic.iteration` in an epoch that it passed over, unless the epoch that it enters has another number. See [epochs](../epochs.md).
 
-`attempts(n, epoch=epoch)`, which the documents ask of every script that uses `break`, rules it out. So does the newest checkpoint at every site.
+**Cost.** That also stops a site whose earlier epochs had no `break`, or that only prints the iteration there. It was first turned down for that reason. `epoch=epoch` lets both in, and so does the newest checkpoint.
+
+**Tried.** To refuse every call after a `break` does not help, since the `break` was in an earlier run.
 
 **Test.** `test_a_site_without_the_checkpoint_gives_no_gradient_in_an_epoch_that_the_others_left_with_break` in `python/tests/test_elastic_relative_ends.py`.

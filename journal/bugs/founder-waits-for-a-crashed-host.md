@@ -7,6 +7,8 @@ Starting an agent there ends the wait. So does taking the host out of the cluste
 
 **Cause.** That host's mark is still at its relays, and founders heed only marks.
 
-**Open.** A relay sees a connection close, and something between the two can close that while the process lives. It may then hold the only state, and the founding would be a second job. A wait that says how to end it was preferred to that.
+**Why it stayed open.** A relay sees a connection close, and something between the two can close that while the process lives. It may then hold the only state, and the founding would be a second job. A wait that says how to end it was preferred to that.
+
+**Fix.** Relays store the end of a delegate's lifeline in its run's record, and founders believe it. They [fence the run](../names.md) before they begin, so a wrong guess gives that process an error, and makes no second job.
 
 **Test.** `TestARunIsFoundedWithoutAHostWhoseCrashItsRelaysSaw`.

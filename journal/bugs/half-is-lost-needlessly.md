@@ -16,4 +16,4 @@ so any one site's will do. Each half's claim has its own key, and one that only 
 
 **Cost.** Half of two go on one wide-area round trip later, and half of four or six one and a half. Those now wait if *any* of them lacks half of its panel, where one with enough could decide.
 
-**Test.** `TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown`, `TestHalfOfFourGoesOnIfOneSiteOfTheOtherHalfRemembers`, `TestAClaimThatCameToNothingStopsNobody`; `model/fence.pml`, which has two members only.
+**Test.** `TestOneOfTwoOutlivesAnUpgradeOfItsRelaysWhileTheOtherIsDown`, `TestHalfOfFourGoesOnUnlessMostDisksAreWiped`, `TestAClaimThatCameToNothingStopsNobody`; `model/fence.pml`, which has two members only.

@@ -16,5 +16,5 @@ The whole parameter is now marked as well, and its clearing passed on.
 **Cost.** `settle()` in an `except` block, between two held passes, ends the iteration. A unit is marked as soon as it is held, since `zero_grad()` may come before `settle()`. So while it is held, its `.grad`
 shows zeros in place of None, though not to an optimizer, and takes its memory a few passes sooner.
 
-**Test.** The cases `held_passes_count_once...`, `a_held_pass_that_fails_must_be_cleared`, `a_zero_grad_before_settle_is_not_trusted` and
+**Test.** The cases `held_passes_count_once...`, `a_held_pass_that_fails_must_be_cleared`, `a_zero_grad_before_settle_is_seen` and
 `the_models_zero_grad_reaches_a_gathered_unit` in `sharded_retry_ranks.py`.

@@ -7,6 +7,8 @@ Seed 3357 of `TestSuccessionSeeds`, on 79366a2, did the same to an elastic job's
 
 **Cause.** [Marks](old-process-revives-a-fixed-job.md) that have not seen each other are ordered by clocks. The relay takes the old one late, and it seems to be a successor's.
 
-**Open.** A real successor that never saw this one's mark leaves just the same, so to ignore it would trade an error for a wrong answer. Clocks that agree to a second avoid it, and the host can be started again.
+**Why it stayed open.** A real successor that never saw this one's mark leaves just the same, so to ignore it would trade an error for a wrong answer. Clocks that agree to a second avoid it, and the host can be started again.
 
-**Test.** `TestAFixedJobsHostOutlivesALateMarkOfAPredecessorWhoseClockWasAhead`, `TestASoleMemberOutlivesALateTraceOfAPredecessorWhoseClockWasAhead`.
+**Fix.** Marks have gone, and nothing is ordered by clocks. A late [claim](../names.md) stops nobody, since a run is ended only once every founder has echoed it.
+
+**Test.** `TestAFixedJobsHostOutlivesALateClaimOfAPredecessor`, `TestASoleMemberOutlivesALateClaimOfAPredecessor`; naming, `TestAFounderThatWakesDoesNotEndItsSuccessor`.

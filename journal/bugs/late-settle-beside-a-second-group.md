@@ -6,8 +6,6 @@
 
 **Cause.** Such a `settle()` may want only the count, so it aborts nothing, and marks the next step. The others never come to that step, and each side hears of the other's timeout one try late.
 
-**Open.** Sending every group back when a marked step fails would mend it. But a right script, in which all ranks call `settle()` and then repeat only the call that failed, would have the open step of its forward pass undone without being told.
+**Fix.** [`iteration(n)`](../positions.md) says that the rank begins again, and sends every group back. Without it the job is lost at once, and not after several timeouts.
 
-**Cost.** The run ends with `JobLostError`, after several timeouts. No sum is wrong. Call `settle()` in the `except` block, as the reference says.
-
-**Test.** `test_a_late_settle_beside_a_model_on_a_second_group_is_retried`, expected to fail.
+**Test.** `a_late_settle_beside_a_model_on_a_second_group_is_retried` in `setback_ranks.py`.

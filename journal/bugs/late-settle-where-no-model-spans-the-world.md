@@ -9,8 +9,8 @@
 **Tried.** Marking the step wherever a rank has an optimizer, and comparing the optimizers' steps after any mismatch. That turned the case above into `JobLostError`. But it aborted a right script with no fault, in which only one rank
 has an optimizer, as a learner beside actors does, and all call `settle()` for the count, as the reference offers. It was taken out.
 
-**Open.** It would not have been enough either. A marked step that times out shows the others no mismatch, so the ranks would have to compare after every abort, which would end that same script at its first timeout.
+It would not have been enough either. A marked step that times out shows the others no mismatch, so the ranks would have to compare after every abort, which would end that same script at its first timeout.
 
-**Cost.** Wrong sums, for a script that does not call `settle()` in its `except` block, as the reference tells it to.
+**Fix.** It no longer matters where `settle()` is called. The next call needs [`iteration(n)`](../positions.md), or loses the job.
 
-**Test.** `test_a_late_settle_beside_a_model_in_the_site_repeats_no_call`, expected to fail.
+**Test.** `a_late_settle_where_no_model_spans_the_world` in `position_ranks.py`.

@@ -16,4 +16,4 @@ An independent attempt to break the fix found that a host was not counted if it 
 
 **Cost.** Two round trips before such a job goes on. If a host is silent, or of an earlier release, the loss is said 30 s later than it was. [Two rarer losses remain.](survivor-is-not-whole.md)
 
-**Test.** Simulator: `TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost`, `TestAnElasticJobOutlivesMostSitesAndAHostOfOneSurvivor`, `TestAHostThatHasClosedAFixedJobIsIdle`, `TestNoSurvivorGoesOnBesideASilentHost` and `TestASurvivorWhoseSpareHasCommittedDoesNotGoOn`.
+**Test.** Simulator: `TestAnElasticJobThatNeedsEverySiteOutlivesMostOfThemBesideAnIdleHost`, `TestAnElasticJobOutlivesMostSitesAndAHostOfOneSurvivor`, `TestAHostThatHasClosedAFixedJobIsIdle`, `TestASurvivorGoesOnBesideASilentHost` and `TestASurvivorWhoseSpareHasCommittedDoesNotGoOn`.

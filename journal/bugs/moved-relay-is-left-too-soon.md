@@ -11,9 +11,9 @@
 The first form kept it for as long as it lasted. An independent attempt to break the fix started the new relays beside the old, and the far sites went over to those while the hosts did not.
 A second found that a host's lifeline stayed with the old process, so that its death went untold. Lifelines are now kept by address too.
 
-**Open.** A site that only dials out is cut off while its only relay runs at both addresses: hosts go over to the new process, and far relays, which have no address to follow, keep to the old. Stop the old one first.
-Having that stop once its own name answers at the new address was weighed. It may be answering there itself.
+A third found a site that only dials out cut off while its only relay ran at both addresses: hosts went over to the new process, and far relays, which have no address to follow, kept to the old.
+Having that stop once its own name answers at the new address had been turned down, since it may be answering there itself. A handshake now says which process answers: see [machines](../machines.md#a-relay-that-moves).
 
 **Cost.** A connection that breaks before the relay has been restarted is not made again until then.
 
-**Test.** `TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress` in `internal/run/node`; `TestAMovedRelayThatOnlyDialsOutGetsTheLanesOfItsOldProcess` beside it, expected to fail.
+**Test.** `TestAHostKeepsToARelayUntilThatAnswersAtItsNewAddress` in `internal/run/node`; `TestAMovedRelayThatOnlyDialsOutGetsTheLanesOfItsOldProcess` and the others beside it.

@@ -14,4 +14,4 @@ Founders still wait for a site that had a seat when the last run of that name cr
 One at a site of one relay [needs some other site](relays-forget-a-successor.md).
 
 **Test.** `TestAJobIsFoundedWhileAnUnlistedSiteIsDown`, `TestARunFollowsOneThatWentOnWithoutASiteThatIsStillDown`, `TestNoJobIsFoundedWithoutASiteThatMayRunIt`, `TestARunOnFewerSitesFollowsOneThatClosed`;
-simulator, `TestAJobIsFoundedWithoutASiteThatHasLostPower`, `TestRelaysKnowWhichSitesHaveSeats`. The first once had the site down before any relay started, which is the case that must wait.
+simulator, `TestAJobIsFoundedWithoutASiteThatHasLostPower`. The first once had the site down before any relay started, which is the case that must wait.

@@ -10,12 +10,14 @@
 Another independent tester found that a run which did not list the old one's site left no such mark there, once an idle process had answered for that host. Its founders now put one in place of any that they have passed over.
 At first that also stopped a healthy member of another job of the same name, which the founder's host had left. So a host that answers from a job keeps its mark.
 
-**Open.** It may commit a step before that answer comes. It is not stopped if it was a spare at a site that the new run does not list, or if the founders' three tries to leave their mark there are lost.
+**What that left open.** It may commit a step before that answer comes. It is not stopped if it was a spare at a site that the new run does not list, or if the founders' three tries to leave their mark there are lost.
 Nor is it if its own site's relays have all restarted since the new run, even in turn, though a third member's keep that run's marks. If the new run is still going, that is the one that ends, as founded twice.
 To heed other sites' marks would let a younger second founding, or an earlier one whose clock was ahead, stop a healthy job. That was judged by reading, and not tried.
 A fixed job's hosts ask only when a view ends or a connection is new, so they go on. To close that, every commit would have to wait for relays, and would need the [rules that lost jobs](relays-forget-a-successor.md) when those fail. That was not built.
 
 **Cost.** A site that was passed over counts as having had a seat until that name is next run there.
 
-**Test.** `TestOldMembersThatWakeTogetherAreStoppedByTheirRelays`, `TestOneOfTwoNeverGoesOnAfterAFoundingAtTheOtherSiteAlone`, `TestFoundersLeaveAloneTheMarkOfAHostThatRunsAnotherJob`.
-For what is open, `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`, `TestOldMembersThatWakeTogetherCommitNothing` and `TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites`.
+**Cure.** Founders [fence the last run](../names.md) on the relays' disks before they begin, and each site asks its relays in every step. The guess about the cost was wrong:
+one answer is enough, and it comes while the data travels. The founders bear the rest, since they need every relay of one site.
+
+**Test.** `TestOldHostsOfAFixedJobThatAllWakeTogetherCommitNothing`, `TestOldMembersThatWakeTogetherCommitNothing`, `TestOldMembersWhoseOwnRelaysHaveForgottenAreStoppedByAThirdSites`; simulator, `TestLaunchSeeds` and the planted `no-fence` and `no-check`.

@@ -24,6 +24,8 @@ And an independent reader of the limits saw that places which differed were let 
 between the last `backward()` and the update, or after a lone call that follows it, aborts one step of the others'. So does `settle()` between the passes of a join. And a script in which only some ranks call it for the count,
 amid an iteration or after a skipped update, [gets `AbortedError`](../limits.md#beyond-any-fix), which says why at those ranks.
 
-**Test.** The first nine cases of `place_ranks.py`, and `a_signal_sends_back_whichever_group_the_others_are_in`; `all_may_settle_after_calls_that_only_some_have_made` in `retry_ranks.py`; `test_a_lone_call_that_is_repeated_after_a_late_settle_aborts`.
+**Since replaced** by [`iteration(n)`](../positions.md), with which the script says where it is.
+
+**Test.** The first cases of `place_ranks.py`, and `a_signal_sends_back_whichever_group_the_others_are_in`; `all_may_settle_after_calls_that_only_some_have_made` in `retry_ranks.py`; `test_positions.py`.
 
 **Found by** three independent attempts to break [the first fix](failure-in-mid-pass.md) and its successors; the lone calls before a first pass, by its author, on reading.

@@ -11,4 +11,6 @@ Where [the reasons differ](../../docs/promises.md#2-a-step-is-all-or-nothing), a
 
 **Cost.** After such a stall the others get one more `AbortedError`. A `settle()` outside the handler is [still open](late-settle-beside-a-second-group.md).
 
+**Since replaced** by [`iteration(n)`](../positions.md), with which the script says where it is.
+
 **Test.** `a_signal_that_ends_a_timed_out_stall_sends_back_every_group` and `settle_finds_a_model_on_any_group` in `setback_ranks.py`.

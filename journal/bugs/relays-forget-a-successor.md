@@ -16,7 +16,7 @@ as the sole member of its elastic job, beside or after the successor's founding;
 - *In a fixed job* each first host tells its own relays when a view first commits. Its next process gives the job up (`ErrJobLost`) if it is offered a past without that commit, or an earlier run's. So any restarted site's relays can find the old process out.
   An independent attempt to break this lost a job beside a relay that had slept through the start of its run, and knew only the run before. Runs are now ordered by their delegates' clocks, and an earlier one's note does not count.
 
-**Open.** A fixed job's old process still goes on if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again. It then sees just what it would had there been no successor.
+**What that left open.** A fixed job's old process still goes on if the relays of its own site and of every restarted one have forgotten, or answer only after the job has formed again. It then sees just what it would had there been no successor.
 So does a sole member with several relays, if up to half were cut off with it and the rest restart before its successor's founding and again after. Traces at other sites would tell, at the cost that every founder needs another site. That was not built.
 So does one of two members, if all its own relays restart before and after, and the founder hears only those of the other site's that have restarted too. It then finds no mark, and leaves no trace. An independent tester showed that.
 Every founder would have to wait for most relays of each site that it does not list, and a dead relay there would hold up a first launch. That was not built either.
@@ -38,7 +38,7 @@ After its only relay's restart, a sole member waits while another site is silent
 A founder at a site of one relay waits while it can reach no other site of the cluster, and takes two more round trips to one.
 A founder that follows a crash takes one more round trip on the LAN. Notes are about 12 bytes longer, and a fixed job's view 8.
 
-**Test.** `forgetting_test.go`, `TestAnOldProcessOfAFixedJobWhoseRelaysHaveForgottenCommitsNothing`; `model/sole.pml`.
-For what is open, `TestAnOldProcessOfAFixedJobCommitsNothingThoughEverySitesRelaysHaveForgotten`, `TestASoleMemberCommitsNothingAfterAFoundingThatKnewNothingOfIt`,
-`TestAnOldProcessOfAFixedJobCommitsNothingBesideARelayThatSleptThroughItsSuccessor`, `TestOldPlainHostsOfAFixedJobAreNotBelievedByRelaysThatHaveForgotten`
-and `TestOneOfTwoCommitsNothingAfterAFoundingThatHeardOnlyRelaysThatHadForgotten`.
+**Cure.** All of that has gone. A view's successor is now chosen on the disks of a panel of relays, so it has only one, and founders [fence the last run](../names.md) there.
+The guess that disks would not do was wrong: one restarted voter is always doubted, which bears one old disk. What is left is [assumed](../limits.md#what-agreement-assumes).
+
+**Test.** `forgetting_test.go` and `witness_test.go`, each with kept, old and empty disks; simulator, `TestLaunchSeeds` and the planted `stale-view`.

@@ -6,15 +6,14 @@ gradients, or under a pipeline's schedule. Each used to be retried, and could th
 **Cause.** A retry needs every rank to go back. Nothing takes back FSDP2's own collectives in a site, or tells the ranks outside a group of its abort.
 
 **Fix,** in part. Ranks that share shards, or tensor parallelism, compare through their launch's store how many of the site's collectives each has started, and go on if they agree.
-A part of the world may retry if its ranks have not talked to others since their optimizer stepped. If they have, as to log the last loss, it may retry a backward pass all the same,
-and only a call to others that comes before that pass has been made again is refused (`_script.py`). Passes are counted from the optimizer's step: an independent check got a wrong sum when they
-were counted from the weights' last change, which a forward pass can make.
+A part of the world may retry under [`iteration(n)`](../positions.md), which sends the other ranks back too, even if they share a group in the site.
 
-**Open.** A rank that is one collective ahead waits for its neighbour inside Gloo or NCCL, where no handler runs, so the site's groups would have to be made anew. A mesh's groups, and a pipeline's layers, would
+**Open.** Ranks that have finished the iteration cannot go back, so a failure or a signal after their last step loses the job. A vote at each iteration's end would narrow that, at two wide-area delays; a script can have it with a `barrier()`.
+A rank that is one collective ahead waits for its neighbour inside Gloo or NCCL, where no handler runs, so the site's groups would have to be made anew. A mesh's groups, and a pipeline's layers, would
 have to commit as one, or Braid would have to run an aborted step again by itself. Neither has been tried.
 
-**Cost.** Such a run ends with an error that says why, up to 10 s after the signal.
+**Cost.** Such a run ends with an error that says why, within 10 s and twice the longest try. A rank that is waiting in `recv` hears of no abort, so there it ends only at the timeout.
 
-**Test.** `test_refused_retries.py`, whose fourth is expected to fail; `a_forward_pass_that_writes_the_weights_ends_no_retry`, `a_signal_among_shards_is_final`, `pipelines_are_guarded`.
+**Test.** `test_refused_retries.py`, of which one is expected to fail; `a_signal_among_shards_is_final`, `pipelines_are_guarded`.
 
 **Found by** its author, as the cost of two fixes.

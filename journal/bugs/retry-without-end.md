@@ -19,4 +19,6 @@ This also ends the suspected case in which one rank alone wraps DDP anew after a
 **Cost.** Every run of the backend ends with one aborted step. A site that is away for longer than twice the timeout now ends a script that retries. A failed check of a sum
 straight after another failure ends the job too, since it has the same cause as results that differ.
 
-**Test.** `test_final_errors.py`; `timeouts_between_updates_are_progress` in `retry_ranks.py`.
+Where a script [names its iterations](../positions.md), those take the place of optimizers' steps.
+
+**Test.** `test_final_errors.py`; `timeouts_between_updates_are_progress` and `timeouts_in_different_iterations_are_progress` in `retry_ranks.py`.

@@ -11,4 +11,6 @@
 
 **Cost.** Such a signal ends the run with an error, even where all ranks happened to be in one iteration.
 
+**Since replaced** by [`iteration(n)`](../positions.md), with which the script says where it is.
+
 **Test.** `test_a_signal_beside_a_model_on_part_of_the_world_repeats_no_call`.

@@ -8,7 +8,7 @@ One rank has a signal after the probe's step, and begins again. Its call is summ
 **Cause.** The ranks show whether any optimizer has stepped since the last commit, and whether one that holds the parameters of a model on the world has. Here all say yes to the first, and no to the second. If the earlier optimizer holds such a parameter, all say yes to both.
 With no model on the world, the first optimizer's step is taken for the iteration's end, and `settle()` aborts nothing.
 
-**Open.** Comparing the number of steps was weighed, and not tried. It would end plain DDP's run wherever one rank has an optimizer of its own, and would not help where nothing is aborted.
-Step all the optimizers together, at the iteration's end.
+**Fix.** Optimizers no longer say where an iteration ends: [`iteration(n)`](../positions.md) does, and a call after `settle()` without it loses the job. So does beginning again once an optimizer has stepped.
+Comparing the number of their steps was weighed, and not tried: it would end plain DDP's run wherever one rank has an optimizer of its own.
 
-**Test.** `test_a_signal_between_two_optimizers_mixes_no_iterations` in `python/tests/test_lagging.py`.
+**Test.** `a_signal_between_two_optimizers` in `position_ranks.py`; `local_sgd_on_masters_after_another_optimizer` in `setback_ranks.py`.

@@ -6,10 +6,9 @@
 
 **Cause.** A signal aborts a step of each group that its thread uses, or that no thread has used yet, since the others may be waiting in its first call.
 
-**Fix,** in part. The threads of `dcp.async_save` have steps of their own on every group, as they had on a model's.
+**Fix.** The threads of `dcp.async_save` have steps of their own on every group. Giving all threads that would hang a script whose ranks make one call from different threads.
+So the abort of an unused group is an announcement, and a subgroup's first call from a thread that names no iteration takes empty steps until one is not aborted so (`Pipeline._meet`).
 
-**Open.** Any other thread's first call. Giving all such threads steps of their own would hang a script whose ranks make one call from different threads. Have the thread make a call on its group before training begins.
+**Cost.** The first `async_save` on a group joins one more job. An unnamed first call on a subgroup takes one more step.
 
-**Cost.** The first `async_save` on a group joins one more job.
-
-**Test.** `a_signal_spares_the_first_async_save` in `setback_ranks.py`; `test_a_signal_spares_the_first_call_of_any_thread`, expected to fail.
+**Test.** `a_signal_spares_the_first_async_save` and `a_signal_spares_the_first_call_of_any_thread` in `setback_ranks.py`.

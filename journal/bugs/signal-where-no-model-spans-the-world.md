@@ -15,4 +15,6 @@ That model alone judges whether a call in a pass needs the abort, but only if no
 
 **Cost.** Such a signal gives the other ranks an `AbortedError`, and ends the run if any optimizer of theirs has stepped since the last commit, and none of the signalled rank's has. That is needless if it is one rank's own, and the retry begins with a lone call or a broadcast of buffers, or no optimizer holds the model's own parameters. Every optimizer's step is counted, in any process that has a group. Iterations are told apart only by those steps: a script that updates its weights with no `torch.optim.Optimizer` [must go by `settle()`'s count](signal-with-no-optimizer.md).
 
+**Since replaced** by [`iteration(n)`](../positions.md), with which the script says where it is.
+
 **Test.** The four cases of a signal under "No pass of all the ranks" in `setback_ranks.py`; `an_optimizer_of_one_ranks_own_ends_no_retry`, `a_signal_after_an_update_by_hand_stops_nobody`; `test_lagging.py`.

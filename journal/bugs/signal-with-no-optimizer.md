@@ -6,6 +6,6 @@
 
 **Cause.** Nothing shows that such a script has iterations, or where they end. So `settle()` aborts nothing, and only returns the count of the steps that have committed.
 
-**Open.** No fix was tried. To abort after every such signal would stop the scripts that go by that count, as the reference asks, and expect no `AbortedError`.
+**Fix.** After `settle()` a call loses the job, unless [`iteration(n)`](../positions.md) has said where the rank goes on. With that line the sums are right.
 
-**Test.** `test_a_script_with_no_optimizer_repeats_no_call` in `python/tests/test_lagging.py`.
+**Test.** `a_signal_with_no_optimizer` in `position_ranks.py`.

@@ -9,6 +9,13 @@ In the moment after it has been left alone, more than half of its relays are eno
 
 **Cause.** No relay is left that could say whether a founder has taken its place.
 
-**Open.** Where no other site can be reached, [nothing can tell](../limits.md#beyond-any-fix). Elsewhere a sole member with several relays could count on other sites', as one with a single relay does. Every founder would then wait for another site too. That was not built.
+**Why it stayed open.** Where no other site can be reached, [nothing can tell](../limits.md#beyond-any-fix). Elsewhere a sole member with several relays could count on other sites', as one with a single relay does. Every founder would then wait for another site too. That was not built.
 
-**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`, `TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard` and `TestASoleMemberOutlivesItsOnlyRelayThoughTheSiteThatItWaitsForIsTakenOut`; for what is mended, `TestASoleMemberOutlivesARestartWhileItsOtherRelaySleeps` and `TestASoleMemberOutlivesItsOnlyRelayThoughAnotherHasBeenListed`.
+**Fix.** Relays keep the run on disk, so restarts lose nothing. A sole member's panel moves if one old voter still has its copy, and so would know of a fence.
+
+If every voter loses its disk at once, or all are replaced in one change, [the other sites vouch for it](../lone-disk.md).
+
+**Open.** It is lost if the cluster has no other site, and so is a fixed job. A relay that has left the panel, and wakes with its copy, could save it. That was not built.
+
+**Test.** `TestASoleMemberOutlivesAllItsRelaysWhileAnotherSitesRemember`, `TestOneThatHasJustBeenLeftAloneOutlivesAllButOneOfItsRelays`, `TestASoleMemberOutlivesItsOnlyRelayThoughASiteHasNeverBeenHeard`.
+`TestASoleMemberOutlivesAllItsDisksWhileAnotherSiteRemembers`. For what is open, `TestASoleMemberOutlivesItsVotersDiskInAClusterOfOneSite`.

@@ -11,4 +11,4 @@ the job names the relays, and goes on once one of them runs again or has left th
 
 **Cost.** That wait now also follows a restart of the same host, which cannot be told from a second machine of that number.
 
-**Test.** `TestASpareWithHalfOfItsRelaysGetsIn`, `TestOneOfTwoNeedsHalfOfItsRelaysAndMostOfTheOthers`.
+**Test.** `TestASpareWithHalfOfItsRelaysGetsIn`, `TestOneOfTwoNeedsMoreThanHalfOfThePanel`.

@@ -9,6 +9,6 @@
 **Fix.** A group smaller than the world that carries a model's gradients, or fails in a backward pass, raises a plain `BraidError`. So do gradients that a
 pipeline's schedule reduces layer by layer.
 
-**Cost.** Such a job ends at an outage longer than its timeout, [unless its groups keep to themselves](retries-that-are-refused.md).
+**Cost.** Such a job ends at an outage longer than its timeout, [unless it names its iterations](subgroup-retry-mixes-iterations.md).
 
-**Test.** `a_model_on_part_of_the_world_is_not_retried` in `retry_ranks.py`; `pipelines_are_guarded` in `sharded_retry_ranks.py`.
+**Test.** `a_subgroups_retry` in `position_ranks.py`; `pipelines_are_guarded` in `sharded_retry_ranks.py`.

@@ -4,9 +4,10 @@
 
 **Found by** the author of that fix.
 
-**Cause.** The sites whose first hosts have gone are left out at once, so their other hosts give up parts that the survivors may lack. And a survivor needs an answer from each of its hosts and relays, and waits 30 s at most for a relay's.
+**Cause.** The sites whose first hosts have gone were left out at once, so their other hosts gave up parts that the survivors may lack. And a survivor needed an answer from each of its hosts and relays, and waited 30 s at most for a relay's.
 
-**Open.** For the first, a site would have to serve its parts without a seat, which [mending](every-site-loses-a-host.md) does not allow for.
-For the second it could wait for ever, but a relay that is silent for so long has most often stopped, and then the job is lost whenever it comes back.
+**Fix.** The second case went with the rule: [a decree](../views.md) needs a quorum of relays, and not all of one site's.
+The first was expected to stay, since a site would have had to serve its parts without a seat. But a settlement can now end a step and leave the seats as they are.
+So those sites keep theirs while the survivor is [mended](every-site-loses-a-host.md), as they would if they were a minority. Each abort meanwhile makes the step numbers jump.
 
 **Test.** Simulator: `TestAnElasticJobOutlivesMostSitesAndAHostOfItsOnlySurvivor` and `TestAnElasticJobOutlivesMostSitesAndAPauseOfASurvivorsRelay`.

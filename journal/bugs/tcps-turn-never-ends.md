@@ -5,9 +5,15 @@
 **Found by** CI.
 
 **Cause.** [A turn's time](../firewalls.md#policers) counts only while the link is full, or TCP is three times as fast as few ports were. The work offered about 1.1 MB/s, and few ports had measured up to 0.37.
-That is inferred from the peaks of runs that passed; the state of one that failed was not seen.
+That was at first only inferred. It was then seen, by logging the lead's state twice a second in runs of that test, twelve at once on a busy machine.
+In both runs that failed, few ports had peaked at 0.38 MB/s, and TCP carried 0.6 to 1.1 for half a minute or more, of which about a second counted.
 
-**Fix.** Once many ports have won, TCP's turn counts from the rate that they needed. Nobody else has tried to break that.
+| threshold | runs | failed | TCP's longest turns, s |
+| --- | --- | --- | --- |
+| three times few ports | 96 | 2 | 52, 37, 31 |
+| what many ports needed | 192 | 0 | 6.5, 4.5, 4.5 (of the 96 runs that were logged) |
+
+**Fix.** Once many ports have won, TCP's turn counts from the rate that they needed.
 
 **Cost.** None is known.
 

@@ -6,6 +6,7 @@ The gradients go through real agents and relays.
 """
 
 import argparse
+import contextlib
 import json
 import multiprocessing
 import tempfile
@@ -58,12 +59,16 @@ class Model(nn.Module):
         return nn.functional.cross_entropy(self.head(x).flatten(0, 1), lines[:, 1:].flatten())
 
 
-def shards():
-    """Lines of Python's own reference manual: a shard for each site, and one held out."""
+def all_lines():
+    """Those of Python's own reference manual, shuffled."""
     text = " ".join(" ".join(topics[name] for name in sorted(topics)).split()).encode("ascii", "ignore")
     lines = torch.tensor(list(text)).unfold(0, CONTEXT + 1, CONTEXT + 1)
-    order = torch.randperm(len(lines), generator=torch.Generator().manual_seed(0))
-    return lines[order[: LINES_A_SITE * (len(SITES) + 1)]].split(LINES_A_SITE)
+    return lines[torch.randperm(len(lines), generator=torch.Generator().manual_seed(0))]
+
+
+def shards():
+    """One for each site, and one held out."""
+    return all_lines()[: LINES_A_SITE * (len(SITES) + 1)].split(LINES_A_SITE)
 
 
 def loss_and_gradient(model, lines):
@@ -99,13 +104,13 @@ def train(name, seed, steps, agents):
     return run
 
 
-def panel(left, title, curves):
+def panel(left, title, curves, end=None):
     """Draws (colour, values) on one pair of axes."""
     width, top, height = 380, 40, 240
     low, high = (pick(v for _, values in curves for v in values) for pick in (min, max))
     steps = len(curves[0][1])
     parts = [f'<text x="{left}" y="24" font-weight="bold">{title}</text>',
-             f'<text x="{left + width}" y="{top + height + 16}" text-anchor="end">step {steps}</text>']
+             f'<text x="{left + width}" y="{top + height + 16}" text-anchor="end">{end or f"step {steps}"}</text>']
     for share in (0, 0.25, 0.5, 0.75, 1):
         y = top + height * (1 - share)
         parts.append(f'<path d="M{left} {y}h{width}" stroke="#ddd"/>'
@@ -121,9 +126,28 @@ def draw(runs):
     exact = {run["seed"]: np.array(run["loss"]) for run in runs if run["codec"] == "lossless"}
     parts = panel(60, "Training loss, each seed", [(colour[r["codec"]], r["loss"]) for r in runs])
     parts += panel(520, "Above lossless with the same seed", [(colour[r["codec"]], r["loss"] - exact[r["seed"]]) for r in runs])
-    parts += [f'<text x="{60 + 140 * i}" y="325" fill="{colour[name]}">&#9632; {name}</text>' for i, name in enumerate(CODECS)]
+    return chart(parts, colour)
+
+
+def chart(parts, colour):
+    parts += [f'<text x="{60 + 140 * i}" y="325" fill="{colour[name]}">&#9632; {name}</text>' for i, name in enumerate(colour)]
     head = '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 920 340" font-family="sans-serif" font-size="13">'
     return "\n".join([head, '<rect width="920" height="340" fill="white"/>', *parts, "</svg>\n"])
+
+
+@contextlib.contextmanager
+def near_sites(sites):
+    scenario = {
+        "name": "near",
+        "sites": [{"name": site, "relays": 1, "hosts": 1} for site in sites],
+        "links": [{"from": a, "to": b, "rtt_ms": 2, "loss_pct": 0, "mbps": [[0, 200]]} for a in sites for b in sites if a != b],
+        "job": {"bytes": 4096, "dtype": "f32", "rings": 1, "steps": 1, "compute_s": 0},
+    }
+    with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+        json.dump(scenario, file)
+        file.flush()
+        with Lab("--agents", "--scenario", file.name, "--scale", 1) as lab:
+            yield lab
 
 
 def main():
@@ -132,18 +156,9 @@ def main():
     parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--out", type=Path, default=RESULTS)
     args = parser.parse_args()
-    scenario = {
-        "name": "near",
-        "sites": [{"name": site, "relays": 1, "hosts": 1} for site in SITES],
-        "links": [{"from": a, "to": b, "rtt_ms": 2, "loss_pct": 0, "mbps": [[0, 200]]} for a in SITES for b in SITES if a != b],
-        "job": {"bytes": 4096, "dtype": "f32", "rings": 1, "steps": 1, "compute_s": 0},
-    }
-    with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
-        json.dump(scenario, file)
-        file.flush()
-        with Lab("--agents", "--scenario", file.name, "--scale", 1) as lab, multiprocessing.get_context("spawn").Pool(args.cores) as pool:
-            agents = [lab.env(site)["BRAID_AGENT"] for site in SITES]
-            runs = pool.starmap(train, [(name, seed, args.steps, agents) for name in CODECS for seed in (1, 2, 3)], chunksize=1)
+    with near_sites(SITES) as lab, multiprocessing.get_context("spawn").Pool(args.cores) as pool:
+        agents = [lab.env(site)["BRAID_AGENT"] for site in SITES]
+        runs = pool.starmap(train, [(name, seed, args.steps, agents) for name in CODECS for seed in (1, 2, 3)], chunksize=1)
     (args.out / "loss-curves.json").write_text("[\n" + ",\n".join(map(json.dumps, runs)) + "\n]\n")
     (args.out / "loss-curves.svg").write_text(draw(runs))
 

@@ -14,8 +14,8 @@ import torch
 import torch.distributed as dist
 
 from braid.lab import Lab
-from braid.torch import _staging
-from braid.torch._guard import digest
+from braid.torch._data import _staging
+from braid.torch._models._guard import digest
 
 LAYERS, GRADIENT_BYTES = 40, 1_000_000_000
 MOST_PINNED, MOST_OF_GPU = 3, 0.5

@@ -19,7 +19,9 @@ from .errors import (
     InDoubtError,
     JobEndedError,
     JobLostError,
+    MislabelledError,
     NoResultError,
+    SettingsError,
     StepError,
 )
 from .job import Job, join, locate
@@ -36,7 +38,9 @@ __all__ = [
     "Job",
     "JobEndedError",
     "JobLostError",
+    "MislabelledError",
     "NoResultError",
+    "SettingsError",
     "Step",
     "StepError",
     "join",

@@ -25,10 +25,10 @@ from .errors import AgentError, BraidError, from_reply
 log = logging.getLogger("braid")
 T = TypeVar("T")
 
-VERSION = 2
+VERSION = 3
 DEFAULT_SOCKET = "/run/braid/agent.sock"
 LOOK_EVERY = 0.05  # seconds between looks for an agent that is being restarted
-_MAX_PACKET = 64 << 10
+_MAX_PACKET, _MAX_REQUEST = 64 << 10, 16 << 20
 _HELLO_TIMEOUT = 30.0
 _GOODBYE_TIMEOUT = 1.0  # a live agent hangs up at once
 _LONGEST_WAIT = 30 * 24 * 3600.0  # seconds: the most that the agent accepts
@@ -99,7 +99,12 @@ def once_started(call: Callable[[], T], timeout: float) -> T:
 
 
 def write(agent: socket.socket, packet: bytes, fd: int | None) -> None:
-    if fd is None:
+    if len(packet) > _MAX_PACKET:
+        with open(os.memfd_create("braid-request"), "wb") as file:
+            file.write(packet)
+            file.flush()
+            write(agent, b'{"id": %d, "type": "file"}' % json.loads(packet)["id"], file.fileno())
+    elif fd is None:
         agent.send(packet, socket.MSG_NOSIGNAL)
     else:
         socket.send_fds(agent, [packet], [fd], socket.MSG_NOSIGNAL)
@@ -140,6 +145,8 @@ class Connection:
         """Send a request without waiting for its reply."""
         number = next(self._ids)
         packet = json.dumps({"id": number, "type": kind, **fields}).encode()
+        if len(packet) > _MAX_REQUEST:
+            raise ValueError(f"a request to {kind} has {len(packet)} bytes, and the agent takes at most {_MAX_REQUEST}")
         request = Request(kind, packet, fd)
         self._post(number, request)
         return request

@@ -13,6 +13,7 @@ import math
 import os
 import threading
 import time
+from concurrent.futures import Future
 from contextlib import suppress
 from queue import Empty, SimpleQueue
 from typing import Any, Callable, ParamSpec, TypeVar
@@ -31,12 +32,13 @@ class Changes:
         for waiter in self._waiters.copy():
             waiter.put(None)
 
-    def wait(self, until: Callable[[], bool], timeout: float = math.inf) -> bool:
-        """Return True once the condition holds, or False after the timeout."""
+    def wait(self, until: Callable[[], bool], timeout: float = math.inf, also: Changes | None = None) -> bool:
+        """Return True once the condition holds, or False after the timeout. It may depend on other changes ``also``."""
         deadline = time.monotonic() + timeout
         waiter: SimpleQueue[None] = SimpleQueue()
         try:
-            self._waiters.add(waiter)
+            for changes in (self, also or self):
+                changes._waiters.add(waiter)
             while not until():
                 left = deadline - time.monotonic()
                 if left <= 0:
@@ -45,7 +47,8 @@ class Changes:
                     waiter.get(timeout=min(left, threading.TIMEOUT_MAX))
             return True
         finally:
-            self._waiters.discard(waiter)
+            for changes in (self, also or self):
+                changes._waiters.discard(waiter)
 
 
 class Worker:
@@ -86,6 +89,20 @@ class Worker:
         for task in iter(self._tasks.get, None):
             task()
             del task  # or an idle thread would keep its last task's tensors alive
+
+
+def in_background(call: Callable[[], T]) -> Future[T]:
+    """On a thread that does not hold up the process's exit, as it may be given up."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(call())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name="braid-background", daemon=True).start()
+    return future
 
 
 @functools.cache

@@ -26,6 +26,10 @@ class JobEndedError(JobLostError):
     """Nothing has failed: the other sites finished the elastic job while this one was left out. They have its last state."""
 
 
+class SettingsError(BraidError):
+    """The job's hosts did not all join with the same settings."""
+
+
 class NoResultError(BraidError):
     """No peer holds the result that was asked for."""
 
@@ -44,16 +48,30 @@ class StepError(BraidError):
 
 
 class AbortedError(StepError):
-    """The step committed nowhere. Inputs are intact, so it can be tried again."""
+    """The step committed nowhere. Inputs are intact, so it can be tried again.
+
+    If the cause is "announced", ``announcement`` is what a rank of ``site`` gave Step.announce().
+    """
+
+    announcement = ""
+
+
+class MislabelledError(AbortedError):
+    """Two ranks gave Step.label() different texts. The message shows both."""
 
 
 class InDoubtError(StepError):
     """The outcome is not known here, as ``site`` cannot be heard. Apply nothing; call resolve().
 
-    If one of Job's own collectives raised it, ``result`` is the array that it would have returned, once resolve() is True.
+    If one of Job's own collectives raised it, ``result`` is what it would have returned, once resolve() is True.
     """
 
-    result: Any = None
+    def _value(self) -> Any:
+        return None
+
+    @property
+    def result(self) -> Any:
+        return self._value()
 
 
 class ExcludedError(BraidError):
@@ -74,12 +92,18 @@ class DivergedError(BraidError):
 def from_reply(failure: Mapping[str, Any]) -> BraidError:
     """Turn the ``error`` of an agent's reply into an exception."""
     kind, message = failure["kind"], failure["message"]
-    if kind in ("aborted", "in_doubt"):
-        step_error = AbortedError if kind == "aborted" else InDoubtError
-        return step_error(message, failure["step"], failure.get("site", ""), failure.get("cause", ""))
+    site, cause = failure.get("site", ""), failure.get("cause", "")
+    if kind == "in_doubt":
+        return InDoubtError(message, failure["step"], site)
+    if kind == "aborted":
+        aborted = (MislabelledError if cause == "mislabelled" else AbortedError)(message, failure["step"], site, cause)
+        aborted.announcement = failure.get("announcement", "")
+        return aborted
+    if cause == "settings":
+        return SettingsError(message)
     if kind == "job_lost":
-        lost = (JobEndedError if failure.get("cause") == "finished" else JobLostError)(message)
-        lost.replaced = failure.get("cause") == "replaced"
+        lost = (JobEndedError if cause == "finished" else JobLostError)(message)
+        lost.replaced = cause == "replaced"
         return lost
     others = {"no_result": NoResultError, "excluded": ExcludedError}
     return others.get(kind, BraidError)(message)

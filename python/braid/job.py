@@ -7,23 +7,26 @@ import math
 import os
 import sys
 from contextlib import suppress
-from typing import Any, Callable, Literal, Mapping, Sequence
+from typing import Any, Callable, Iterable, Literal, Mapping, Sequence
 
 import numpy as np
 
 from ._arena import Arena, Segments
-from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, shaped_like
-from ._connection import VERSION, Connection, milliseconds
+from ._arrays import Array, Bytes, Reduction, Tree, as_array, bytes_of, flatten, shaped_like
+from ._connection import VERSION, Connection, Request, milliseconds
 from ._lasting import LastingConnection
+from ._settings import switch
 from ._threads import uninterrupted
 from ._undo import Undo
 from .errors import AbortedError, BraidError, ExcludedError, InDoubtError
-from .step import GRACE, Handle, Step, pieces
+from .step import GRACE, MARKS, Handle, Step, pieces
 
 Schedule = Literal["auto", "ring", "trees"]
 Codec = Literal["lossless", "raw", "int8", "int4"]
 
+_STATE_WINDOW = 16 << 20  # bytes of shared memory that a state passes through
 _FINISH_TIMEOUT = 5.0  # seconds for which an exit is held up; an abort needs two wide-area delays
+_MOST_NOTICES = 16  # they wait behind a commit, and more would fill the socket, and block
 
 
 def locate(agent: str | None = None) -> tuple[str, int]:
@@ -58,6 +61,9 @@ def join(
     # A rank that hangs costs one timeout, and not the run; no other gain was measured. Off because a timeout may be short
     # on purpose: turn it on when only a hang can outlast it, as Elastic does (journal/bugs/hung-rank-ends-the-run.md).
     exclude_late: bool = False,
+    # A site that is very late costs the grace and the fetch of one result. Off because it changes what is trained:
+    # set it when sites are now and then later than a step's sync takes (journal/grace.md).
+    grace: float | None = None,
     keep_results: bool = True,
     rejoin: bool = True,
     patience: float | None = None,
@@ -91,6 +97,8 @@ def join(
         spares: By site, the dead hosts of an elastic job and those that stand in for them.
         layout: Any text that says which part of the work each rank has. A site that gives another cannot join.
         exclude_late: Take this site out of an elastic job if the others' ``timeout`` ends a step that its ranks have not come to.
+        grace: Seconds for which an elastic job's step waits for a late site, once ``min_sites`` are in it. It then commits without
+            that site's inputs. The site gets the results all the same, and finds itself missing from Job.members.
         keep_results: Keep the last committed results, for a restarted peer's Job.fetch(). It takes one more copy of a step.
         rejoin: If False, nobody will take the place of a rank that has gone. So one that leaves aborts the next
             step, as one that dies does, and the abort's ``cause`` is "left". And the ranks of a fixed job outlast an agent that
@@ -107,6 +115,8 @@ def join(
         hosts = {site: set(its_hosts) for site, its_hosts in ranks.items()}
         common = math.gcd(*map(len, ranks.values()))
         weights = weights or {site: len(its_hosts) // common for site, its_hosts in ranks.items()}
+    if grace is not None and not grace > 0:
+        raise ValueError(f"grace is {grace}: give a number of seconds above 0, or None to wait for every site")
     if patience is None and not min_sites:
         patience = math.inf
     lasting = not rejoin and not min_sites
@@ -121,7 +131,7 @@ def join(
         "schedule": schedule,
         "reproducible": reproducible,
         "codec": codec or os.environ.get("BRAID_CODEC") or "lossless",
-        "error_feedback": os.environ.get("BRAID_ERROR_FEEDBACK") == "1" if error_feedback is None else error_feedback,
+        "error_feedback": switch("BRAID_ERROR_FEEDBACK", False) if error_feedback is None else error_feedback,
         "patience_ms": milliseconds(patience or 0),
         "no_rejoin": not rejoin,
         "outlasts_agent": lasting,
@@ -130,6 +140,7 @@ def join(
         "spares": spares and {site: dict(stand_ins) for site, stand_ins in spares.items()},
         "layout": layout,
         "exclude_late": exclude_late,
+        "grace_ms": max(milliseconds(grace), 1) if grace else 0,
     }
     job = Job(connection, spec, local_rank, timeout, keep_results)
     if ranks is not None:
@@ -156,6 +167,7 @@ class Job:
         site_rank: This rank's place in its site's list of ``ranks``.
         elastic: Whether it was joined with ``min_sites``.
         rejoin: What join() was given.
+        local_size: How many of the job's ranks this host has.
         members: The sites whose inputs were in the last step, if that committed, or else those that remain.
         behind: Whether this rank must call catch_up() before it can take a step.
         state_wanted: Whether a site is waiting for share_state(). Look after every step, even one that aborts.
@@ -167,7 +179,7 @@ class Job:
 
     def __init__(self, connection: Connection, spec: dict[str, Any], local_rank: int, timeout: float, keep_results: bool) -> None:
         self.elastic, self.rejoin = spec["min_sites"] > 0, not spec["no_rejoin"]
-        self.name, self.timeout = spec["name"], timeout
+        self.name, self.local_size, self.timeout = spec["name"], spec["local_size"], timeout
         self._spec, self._local_rank, self._keep_results = spec, local_rank, keep_results
         self._join(connection)
 
@@ -194,6 +206,7 @@ class Job:
         if self.elastic or not self.rejoin:
             connection.patience = lambda: self.timeout
         self._step: Step | None = None
+        self._notices: list[Request] = []  # of expect(), that may be unanswered
         self._renew_memory()
         atexit.register(self._exit)
 
@@ -211,21 +224,34 @@ class Job:
         self._step = Step(self, borrow)
         return self._step
 
-    def all_reduce(self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False) -> Array:
+    def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Tree:
         return self._alone(lambda step: step.all_reduce(array, op, out=out, bf16=bf16))
 
-    def reduce_scatter(self, array: Array, op: Reduction = "sum", *, bf16: bool = False) -> Array:
+    def reduce_scatter(self, array: Tree, op: Reduction = "sum", *, bf16: bool = False) -> Tree:
         return self._alone(lambda step: step.reduce_scatter(array, op, bf16=bf16))
 
-    def broadcast(self, array: Array, root: int = 0, *, out: Array | None = None) -> Array:
+    def broadcast(self, array: Tree, root: int = 0, *, out: Tree = None) -> Tree:
         return self._alone(lambda step: step.broadcast(array, root, out=out))
 
-    def all_gather(self, array: Array, *, out: Array | None = None) -> Array:
+    def all_gather(self, array: Tree, *, out: Tree = None) -> Tree:
         return self._alone(lambda step: step.all_gather(array, out=out))
 
     def barrier(self) -> None:
         """Wait for every rank of the job: no step commits without them all."""
         self.step().commit()
+
+    @uninterrupted
+    def expect(self, seconds: float = 0) -> None:
+        """Say that this rank's next large operation is so far off, and the links are measured just before it. A second's notice is best.
+
+        It does not wait. Any ranks may call it, the latest word stands, and a wrong one costs only the probes.
+        """
+        if not seconds >= 0:
+            raise ValueError(f"expect() takes the seconds from now, not {seconds}")
+        self._notices = [request for request in self._notices if request.reply is None]
+        if len(self._notices) < _MOST_NOTICES:
+            with suppress(BraidError):  # the operation will raise it
+                self._notices.append(self._connection.send("expect", in_ms=milliseconds(seconds)))
 
     def resolve(self, timeout: float | None = None) -> bool:
         """After InDoubtError, wait for the true outcome.
@@ -248,38 +274,54 @@ class Job:
                 self._step._settle()
         return self.commits
 
-    def fetch(self, *outs: Array) -> None:
+    def fetch(self, *outs: Tree) -> None:
         """After a restart, copy the last committed step's results from a peer.
 
-        Pass one array for each of that step's operations, which must all have
+        Pass one array, or container of them, for each of that step's operations, which must all have
         been all-reduces, in their order. Raises NoResultError if no peer has them.
         """
         self._require_no_step("fetch")
         index = 0
-        for out in [as_array(out, writable=True) for out in outs]:
-            dst = self._fetched.take(bytes_of(out).size)
-            try:
-                for start, stop in pieces(out.nbytes, out.itemsize):
-                    part, timeout_ms = dst.part(start, stop).wire(), milliseconds(self.timeout)
-                    self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
-                    index += 1
-                np.copyto(out, shaped_like(dst.bytes, out))
-            finally:
-                self._fetched.reset()
+        for leaves in [flatten(tree, writable=True)[0] for tree in outs]:
+            for out in leaves.values():
+                index = self._fetch(out, index)
+            index += 0 if "" in leaves else MARKS
+
+    def _fetch(self, out: Array, index: int) -> int:
+        """Returns the next operation's index."""
+        dst = self._fetched.take(bytes_of(out).size)
+        try:
+            for start, stop in pieces(out.nbytes, out.itemsize):
+                part, timeout_ms = dst.part(start, stop).wire(), milliseconds(self.timeout)
+                self._connection.call("fetch", self.timeout + GRACE, index=index, dst=part, timeout_ms=timeout_ms)
+                index += 1
+            np.copyto(out, shaped_like(dst.bytes, out))
+            return index
+        finally:
+            self._fetched.reset()
 
     def share_state(self, state: Array) -> None:
         """Hand this rank's training state, as it is after ``commits`` steps, to the sites that are catching up.
 
         Call it when ``state_wanted`` is true. It copies the array's bytes, and waits for no other site.
         """
-        self._require_no_step("share_state")
         data = bytes_of(as_array(state))
-        src = self._fetched.take(data.size)
-        try:
-            src.bytes[:] = data
-            self._connection.call("share_state", self.timeout, src=src.wire())
-        finally:
-            self._fetched.reset()
+        self._share_pieces(data.size, [data])
+
+    def _share_pieces(self, size: int, parts: Iterable[Bytes]) -> None:
+        """The state is those, end to end. Each is read before the next is asked for."""
+        self._require_no_step("share_state")
+        window, sent, filled = self._fetched.take(min(size, _STATE_WINDOW)), 0, 0
+        for piece in parts:
+            while piece.size:
+                if filled == window.bytes.size:
+                    self._connection.call("share_state", self.timeout, src=window.wire(), offset=sent, rest=size - sent - filled)
+                    sent, filled = sent + filled, 0
+                part, piece = np.split(piece, [window.bytes.size - filled])
+                window.bytes[filled : filled + part.size] = part
+                filled += part.size
+        self._connection.call("share_state", self.timeout, src=window.part(0, filled).wire(), offset=sent, rest=0)
+        self._fetched.reset()  # and not after an interrupt, when the agent may still be reading
         self.state_wanted = False
 
     def catch_up(self) -> Bytes:
@@ -294,13 +336,16 @@ class Job:
         while reply is None:
             with suppress(ExcludedError):  # another rank of this host went away meanwhile
                 reply = self._connection.call("catch_up", self.timeout)
-        dst = self._fetched.take(reply.get("length", 0))
-        try:
-            self._connection.call("take_state", self.timeout, dst=dst.wire())
-            self.commits, self.members, self.behind = reply["commits"], reply["members"], False
-            return dst.bytes.copy()
-        finally:
-            self._fetched.reset()
+        state = np.empty(reply.get("length", 0), np.uint8)
+        window = self._fetched.take(min(state.size, _STATE_WINDOW))
+        for start in range(0, max(state.size, 1), _STATE_WINDOW):
+            dst = window.part(0, min(state.size - start, _STATE_WINDOW))
+            stop = start + dst.bytes.size
+            self._connection.call("take_state", self.timeout, dst=dst.wire(), offset=start, rest=state.size - stop)
+            state[start:stop] = dst.bytes
+        self._fetched.reset()
+        self.commits, self.members, self.behind = reply["commits"], reply["members"], False
+        return state
 
     def finish(self) -> None:
         """Close an elastic job whose work is done. A site that comes back too late then gets JobEndedError.
@@ -334,7 +379,7 @@ class Job:
             with step:
                 handle = start(step)
         except InDoubtError as doubt:
-            doubt.result = handle._result
+            doubt._value = handle._value
             raise
         return handle.wait()
 

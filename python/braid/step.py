@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import hashlib
 import math
 import threading
 import time
@@ -12,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Callable, Concatenate, Iterator, Sequence
 import numpy as np
 
 from ._arena import EMPTY, Span
-from ._arrays import Array, Bytes, Reduction, as_array, bytes_of, reduction_of, shaped_like
+from ._arrays import Array, Bytes, Reduction, Tree, bytes_of, flatten, reduction_of, shaped_like
 from ._connection import Request, milliseconds
 from ._threads import P, T, uninterrupted
 from .errors import AbortedError, AgentError, BraidError, ExcludedError, InDoubtError, from_reply
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
     from .job import Job
 
 Piece = tuple[Request, int, int]  # and the range of the result's bytes that it fills
+Plan = tuple[tuple[int, ...], dict[str, Any]]  # the shape of an operation's result, and the fields of its request
 # Copies an input into shared memory, and yields each time the next of the given ranges is there.
 Fill = Callable[[Bytes, Sequence[tuple[int, int]]], Iterator[None]]
 
@@ -28,6 +30,12 @@ Fill = Callable[[Bytes, Sequence[tuple[int, int]]], Iterator[None]]
 # the rest are copied in, and each is copied out as it ends.
 _MOST_PIECES = 8
 _SMALLEST_PIECE = 4 << 20
+# A container's arrays are followed by so many small sums, whose sizes spell a digest of its keys and shapes. Peers
+# must agree on sizes for a step to commit. A label would not do: it is the same at all ranks, and only peers' containers are.
+MARKS = 4
+_MOST_LEAVES = 32_768  # half the requests that an agent holds for a rank
+
+_LONGEST_LABEL, _LONGEST_ANNOUNCEMENT = 1024, 200  # bytes
 
 _ABORT_TIMEOUT = 10.0  # for which an exception is held up; an abort needs two wide-area delays
 GRACE = 60.0  # how long past a request's own timeout a live agent may take
@@ -83,10 +91,13 @@ class Handle:
         """The shared memory in which the result arrives."""
         return self._dst.bytes
 
-    def wait(self) -> Array:
+    def wait(self) -> Tree:
         """Return the result, which is provisional until the step commits, or raise the step's error."""
         self._step.watch()
         self._wait_for(len(self._pieces))
+        return self._value()
+
+    def _value(self) -> Tree:
         return self._result
 
     def arrivals(self) -> Iterator[tuple[int, int]]:
@@ -106,7 +117,7 @@ class Handle:
         if step._error and not isinstance(step._error, InDoubtError):
             return False
         for request, start, stop in self._pieces[self._copied : count]:
-            step._await(lambda: request.reply is not None, step._job.timeout)
+            step._await(lambda: request.reply is not None, step.timeout)
             if request.reply is None or request.failed:
                 return False
             self._copy_out(start, stop)
@@ -123,6 +134,21 @@ class Handle:
             result[...] = shaped_like(data, result)
 
 
+class _Handles(Handle):
+    """The operations on a container's arrays."""
+
+    def __init__(self, step: Step, parts: dict[str, Handle], rebuild: Callable[[dict[str, Array]], Tree]) -> None:
+        super().__init__(step, EMPTY, EMPTY.bytes, [piece for part in parts.values() for piece in part._pieces])
+        self._parts, self._rebuild = parts, rebuild
+
+    def _value(self) -> Tree:
+        """Made only once the arrays are filled, as a pytree's constructor may copy them."""
+        return self._rebuild({path: part._result for path, part in self._parts.items()})
+
+    def _collect(self, count: int | None = None) -> bool:
+        return all(part._collect() for part in self._parts.values())
+
+
 class Step:
     """Operations that share one outcome. Get one from Job.step().
 
@@ -130,6 +156,9 @@ class Step:
     Operations start at once, and are matched across sites by their order. Each
     copies its input before it returns. If the step aborts, every ``out`` is put
     back as it was.
+
+    In place of an array, each takes dicts, lists, tuples or JAX's pytrees of them, to any depth, and gives
+    NumPy's arrays in the same containers. If their keys or shapes differ between peers, the step aborts.
 
     As a context manager, a step commits on the way out, or aborts if the block raised.
     """
@@ -147,32 +176,31 @@ class Step:
         self._committed = False
         self._began = time.monotonic()
         self._watched = False
+        self._label = ""
+        self._timeouts: set[float | None] = set()  # that its calls have asked for, where None is the job's
 
-    def all_reduce(
-        self, array: Array, op: Reduction = "sum", *, out: Array | None = None, bf16: bool = False
-    ) -> Handle:
+    def all_reduce(self, array: Tree, op: Reduction = "sum", *, out: Tree = None, bf16: bool = False) -> Handle:
         """Reduce across sites. With ``bf16``, any 16-bit elements are taken as bfloat16."""
-        array = as_array(array)
-        return self._operate("all_reduce", array, array.shape, out, **reduction_of(array, op, bf16))
+        return self._operate_on_all("all_reduce", array, out, lambda leaf: (leaf.shape, reduction_of(leaf, op, bf16)))
 
-    def reduce_scatter(self, array: Array, op: Reduction = "sum", *, bf16: bool = False) -> Handle:
+    def reduce_scatter(self, array: Tree, op: Reduction = "sum", *, bf16: bool = False) -> Handle:
         """Reduce the flattened array; site i of k gets elements [i*n//k, (i+1)*n//k)."""
-        array = as_array(array)
-        fields = reduction_of(array, op, bf16)
-        i, k, n = self._job.rank, len(self._job.sites), array.size
-        return self._operate("reduce_scatter", array, ((i + 1) * n // k - i * n // k,), None, **fields)
+        i, k = self._job.rank, len(self._job.sites)
 
-    def broadcast(self, array: Array, root: int = 0, *, out: Array | None = None) -> Handle:
+        def plan(leaf: Array) -> Plan:
+            return ((i + 1) * leaf.size // k - i * leaf.size // k,), reduction_of(leaf, op, bf16)
+
+        return self._operate_on_all("reduce_scatter", array, None, plan)
+
+    def broadcast(self, array: Tree, root: int = 0, *, out: Tree = None) -> Handle:
         """Copy the array of site number ``root``. Elsewhere only its shape and dtype count."""
         if not 0 <= root < len(self._job.sites):
             raise ValueError(f"root must number one of the sites {self._job.sites}, not {root}")
-        array = as_array(array)
-        return self._operate("broadcast", array, array.shape, out, root=root)
+        return self._operate_on_all("broadcast", array, out, lambda leaf: (leaf.shape, {"root": root}))
 
-    def all_gather(self, array: Array, *, out: Array | None = None) -> Handle:
+    def all_gather(self, array: Tree, *, out: Tree = None) -> Handle:
         """Stack every site's array, in the order of Job.sites."""
-        array = as_array(array)
-        return self._operate("all_gather", array, (len(self._job.sites), *array.shape), out)
+        return self._operate_on_all("all_gather", array, out, lambda leaf: ((len(self._job.sites), *leaf.shape), {}))
 
     def barrier(self) -> Handle:
         """End once this rank's peer at every site has reached it."""
@@ -200,21 +228,44 @@ class Step:
             self._connection.send("watch")
 
     @property
+    def timeout(self) -> float:
+        """Seconds for which any of its calls waits."""
+        return max((own or self._job.timeout for own in self._timeouts.copy()), default=self._job.timeout)
+
+    @property
     def sealed(self) -> bool:
         """Whether it takes no more operations, since its commit or its abort has been asked for."""
         return self._verdict is not None
 
+    @_atomic
+    def label(self, text: str) -> None:
+        """Let the step commit only if every rank gives it this text; otherwise all get MislabelledError.
+
+        A rank that gives none has "". The last call counts. It goes with the vote, and adds no delay.
+        """
+        if len(text.encode()) > _LONGEST_LABEL:
+            raise ValueError(f"a label may have at most {_LONGEST_LABEL} bytes")
+        if self.sealed:
+            raise self._error or BraidError("the step is sealed: label it before that")
+        self._label = text
+
     def seal(self) -> None:
         """Say that this rank has no more operations, so that the commit overlaps its waiting."""
-        self._ask(self._job.timeout)
+        self._ask(self.timeout)
 
     def request_abort(self, reason: str, timeout: float = math.inf) -> None:
         """Ask for an abort without waiting for it, unless the step is sealed. commit() gives the outcome."""
-        self._ask(min(self._job.timeout, timeout), abort=reason[:200] or "no reason given")
+        self._ask(min(self.timeout, timeout), abort=reason[:200] or "no reason given")
+
+    def announce(self, data: str, timeout: float = math.inf) -> None:
+        """As request_abort(), to tell every rank something: unless another cause prevails, it is AbortedError.announcement."""
+        if not 0 < len(data.encode()) <= _LONGEST_ANNOUNCEMENT:
+            raise ValueError(f"an announcement must have from 1 to {_LONGEST_ANNOUNCEMENT} bytes")
+        self._ask(min(self.timeout, timeout), announce=data)
 
     def abstain(self) -> None:
         """In place of seal(), if this rank stopped early because the step is known to fail: neither vote nor take the blame."""
-        self._ask(self._job.timeout, abstain=True)
+        self._ask(self.timeout, abstain=True)
 
     def commit(self) -> None:
         """Return once the step has committed everywhere, or raise AbortedError or InDoubtError."""
@@ -249,12 +300,28 @@ class Step:
                 pass  # the block's own exception says more; the job remembers a doubt
 
     @_atomic
+    def _operate_on_all(self, kind: str, tree: Tree, out: Tree, plan: Callable[[Array], Plan]) -> Handle:
+        """Start an operation for each array, or for none if one is refused."""
+        (leaves, rebuild), (outs, _) = flatten(tree), flatten(out, writable=True)
+        if tree is None or len(leaves) > _MOST_LEAVES:
+            raise TypeError(f"{kind} needs an array, or containers of at most {_MOST_LEAVES}: call numpy.asarray()")
+        if out is not None and outs.keys() != leaves.keys():
+            raise ValueError(f"out must have the input's containers, but only one of them has out{min(outs.keys() ^ leaves.keys())}")
+        plans = {path: plan(leaf) for path, leaf in leaves.items()}
+        for path, target in outs.items():
+            _check_out(target, plans[path][0], leaves[path].dtype)
+        parts = {path: self._operate(kind, leaves[path], shape, outs.get(path), **fields) for path, (shape, fields) in plans.items()}
+        if "" in parts and ("dtype" in plans[""][1] or not np.isscalar(tree)):  # 0 and 0.0 have one size, and look alike
+            return parts[""]
+        outline = repr([(path, leaf.shape, leaf.dtype.name) for path, leaf in leaves.items()])
+        for size in hashlib.sha256(outline.encode()).digest()[:MARKS]:
+            self.all_reduce(np.zeros(1 + size, np.uint8))
+        return _Handles(self, parts, rebuild)
+
+    @_atomic
     def _operate(self, kind: str, array: Array, shape: tuple[int, ...], out: Array | None, **fields: Any) -> Handle:
         """Start an operation whose result has the given shape."""
         data = bytes_of(array)
-        if out is not None:
-            out = as_array(out, writable=True)
-            _check_out(out, shape, array.dtype)
 
         def fill(src: Bytes, ranges: Sequence[tuple[int, int]]) -> Iterator[None]:
             for start, stop in ranges:
@@ -278,7 +345,7 @@ class Step:
             raise self._error
         if self._verdict is not None:
             raise BraidError("the step takes no more operations: begin another")
-        sends = fields.get("root", self._job.rank) == self._job.rank
+        sends = kind not in ("broadcast", "scatter") or fields["root"] == self._job.rank
         src = self._job._inputs.take(size if sends else 0)
         dst = self._job._results.take(result_size)
         ranges = pieces(size, itemsize) if kind == "all_reduce" else [(0, src.bytes.size)]
@@ -301,7 +368,7 @@ class Step:
         if self._verdict is None:
             self._voted = self._voted or not fields
             self._patience = timeout + GRACE
-            self._verdict = self._connection.send("commit", timeout_ms=milliseconds(timeout), **fields)
+            self._verdict = self._connection.send("commit", timeout_ms=milliseconds(timeout), label=self._label, **fields)
 
     def _give_up(self, timed_out: bool) -> None:
         """Raise the outcome of a step in which an operation failed or timed out."""
@@ -309,14 +376,14 @@ class Step:
             if timed_out:
                 self._ask(0, timed_out=True)
             else:
-                self._ask(self._job.timeout, abort="an operation failed")
+                self._ask(self.timeout, abort="an operation failed")
             self._conclude(collect=False)
         if self._error:
             raise self._error
 
     def _settle(self) -> None:
         if isinstance(self._error, InDoubtError):
-            self._ask_again(self._job.timeout)
+            self._ask_again(self.timeout)
         self.request_abort("interrupted")
         self.commit()
 
@@ -351,8 +418,8 @@ class Step:
     def _end(self, verdict: dict[str, Any]) -> None:
         if "error" in verdict:
             failure = verdict["error"]
-            if time.monotonic() - self._began >= self._job.timeout:
-                failure = {**failure, "message": f"{failure['message']} (past the timeout of {self._job.timeout:g} s)"}
+            if time.monotonic() - self._began >= self.timeout:
+                failure = {**failure, "message": f"{failure['message']} (past the timeout of {self.timeout:g} s)"}
             self._error = from_reply(failure)
             if isinstance(self._error, InDoubtError):
                 return

@@ -6,6 +6,7 @@ test data and tokenizer, and a way to run without a GPU.
 
 import argparse
 import json
+import os
 import tempfile
 import types
 from dataclasses import dataclass
@@ -49,6 +50,7 @@ def use_cpu():
 if not torch.cuda.is_available():
     use_cpu()
 
+from torchtitan.components.checkpointer import CheckpointManager  # noqa: E402
 from torchtitan.components.data.loader import BaseDataLoader  # noqa: E402
 from torchtitan.components.data.types import TokenizedTrainingMicrobatch  # noqa: E402
 from torchtitan.components.tokenizer import BaseTokenizer  # noqa: E402
@@ -81,12 +83,14 @@ class Manual(BaseDataLoader):
 
     def __init__(self, config, *, dp_rank, num_tokens_per_microbatch, **unused):
         self.tokens, self.draw = num_tokens_per_microbatch, torch.Generator().manual_seed(dp_rank)
+        self.key = f"draw_{dp_rank}"  # a checkpoint keeps one rank's value for each key
 
     def __iter__(self):
         positions, count = torch.arange(self.tokens) % CONTEXT, torch.tensor(self.tokens)
         while True:
             start = int(torch.randint(len(TEXT) - self.tokens, (), generator=self.draw))
             text = TEXT[start : start + self.tokens + 1]
+            print(json.dumps({"samples": [digest([text])]}))
             yield TokenizedTrainingMicrobatch(
                 input=text[:-1],
                 labels=text[1:],
@@ -97,10 +101,10 @@ class Manual(BaseDataLoader):
             )
 
     def state_dict(self):
-        return {"draw": self.draw.get_state()}
+        return {self.key: self.draw.get_state()}
 
     def load_state_dict(self, state):
-        self.draw.set_state(state["draw"])
+        self.draw.set_state(state[self.key])
 
 
 def new_config(args, folder):
@@ -112,6 +116,8 @@ def new_config(args, folder):
     config.training.disable_cuda_graphs = True  # a graph cannot hold a call to Braid
     config.training.mixed_precision_param = "bfloat16" if torch.cuda.is_available() else "float32"
     config.debug.seed = 0
+    if args.checkpoints:
+        config.checkpointer = CheckpointManager.Config(folder=args.checkpoints, interval=2, async_mode="async", last_save_model_only=False)
     return config
 
 
@@ -120,6 +126,7 @@ def main():
     parser.add_argument("--backend", default="braid")
     parser.add_argument("--steps", type=int, default=10)
     parser.add_argument("--shards", type=int, default=2, help="ranks at each site")
+    parser.add_argument("--checkpoints", type=os.path.abspath, help="a folder that all sites share, to save in and resume from")
     args = parser.parse_args()
 
     dist.init_process_group(args.backend)  # Braid: torchtitan uses a process group that exists already

@@ -1,15 +1,18 @@
 """What the examples train: a small transformer that learns Python's own manual, byte by byte."""
 
 import hashlib
+import json
 from pydoc_data.topics import topics
 
 import torch
 from torch import nn
 from torch.nn.functional import cross_entropy
+from torch.utils.data import Subset
 
 VOCABULARY, CONTEXT, WIDTH, LAYERS = 256, 64, 96, 4
 BATCH = 8  # for each rank
 TEXT = torch.frombuffer(bytearray(" ".join(" ".join(topics.values()).split()).encode()), dtype=torch.uint8).long()
+ROWS = Subset(TEXT.unfold(0, CONTEXT + 1, CONTEXT), range(640))  # a data set, for trainers that share one out
 
 
 class Transformer(nn.Module):
@@ -43,3 +46,11 @@ def new_optimizer(model):
 
 def digest(tensors):
     return hashlib.sha256(b"".join(tensor.detach().cpu().numpy().tobytes() for tensor in tensors)).hexdigest()[:16]
+
+
+def report(rows, loss):
+    print(json.dumps({"samples": [digest([row]) for row in rows], "loss": loss.item()}), flush=True)
+
+
+def report_weights(parameters):
+    print(json.dumps({"weights": digest(parameters)}), flush=True)

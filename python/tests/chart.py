@@ -66,13 +66,42 @@ def test_the_budget_and_the_monitor_select_the_pods():
     assert json.loads(of_kind("ConfigMap", objects)[0]["data"]["braid.json"])["panels"]
 
 
+@pytest.mark.parametrize(
+    "values, wanted",
+    [
+        ({}, {"any": True}),
+        ({"namespaces": ["training"]}, {"matchNames": ["default", "training"]}),
+        ({"namespaces": []}, {"matchNames": ["default"]}),
+    ],
+)
+def test_the_monitor_looks_in_the_training_namespace(values, wanted):
+    [monitor] = of_kind("PodMonitor", render("2027", site="a", monitoring={"enabled": True, **values}))
+    assert monitor["spec"]["namespaceSelector"] == wanted and monitor["metadata"]["name"] == "2027"
+
+
+def test_any_release_renders_names_that_kubernetes_allows():
+    releases = ["llama-3-1", "llama-3.1", "7b", "1.5", "no", "7" + "a." * 25 + "bc", "7" + "a." * 25 + "bd"]
+    services = []
+    for release in releases:
+        objects = render(release, site="a", relays=0, training=TRAINING)
+        [service] = [o["metadata"]["name"] for o in of_kind("Service", objects)]
+        services.append(service)
+        for rank, job in enumerate(of_kind("Job", objects)):
+            pod = job["spec"]["template"]["spec"]
+            env = {variable["name"]: variable["value"] for variable in pod["containers"][0]["env"]}
+            assert (job["metadata"]["name"], pod["hostname"], pod["subdomain"]) == (f"{service}-{rank}", f"{service}-{rank}", service)
+            assert (env["BRAID_JOB"], env["PET_MASTER_ADDR"]) == (release, f"{service}-0.{service}")
+    assert all(re.fullmatch("[a-z][a-z0-9-]*[a-z0-9]", name) and len(f"{name}-4095") <= 63 for name in services)
+    assert services[0] == releases[0] and len(set(services)) == len(releases)
+
+
 class Pod:
     """One pod on one of the lab's machines."""
 
-    def __init__(self, world, machine, name, template):
+    def __init__(self, world, machine, name, template, claims=()):
         self.world, self.machine, self.name, self.spec = world, machine, name, template["spec"]
         self.folder = Path(tempfile.mkdtemp(dir=world.folder))
-        for volume in self.spec["volumes"]:
+        for volume in [*self.spec["volumes"], *(claim["metadata"] for claim in claims)]:
             self._make_volume(volume)
 
     def _make_volume(self, volume):
@@ -97,6 +126,7 @@ class Pod:
         mounts = [f"--volume={self.folder / m['name']}:{m['mountPath']}:{'ro' if m.get('readOnly') else 'rw'}" for m in container["volumeMounts"]]
         options = ["--isolation=chroot", "--cap-drop=ALL", f"--user={user['runAsUser']}:{user['runAsGroup']}", *mounts]
         root = run(*buildah, "from", "--pull-never", container["image"]).strip()
+        run(*buildah, "config", "--volume=/var/lib/braid-", root)  # in a chroot, the image's own volume would hide the pod's
         args = [arg.replace("$(POD)", self.name) for arg in container["args"]]
         self._start(*buildah, "run", *options, root, "--", *self.world.entry_point, *args)
         for kind in "startupProbe", "livenessProbe", "readinessProbe":
@@ -123,7 +153,7 @@ class World:
         self.lab, self.folder, self._nodes = lab, folder, lab.nodes()
         self.buildah = ["buildah", "--storage-driver=vfs", f"--root={folder}/images", f"--runroot={folder}/run"]
         run("make", "image", f"ENGINE={' '.join(self.buildah)}")
-        image = run(*self.buildah, "images", "--quiet").strip()
+        image = run(*self.buildah, "images", "--quiet", "--filter=dangling=false").strip()
         self.entry_point = json.loads(run(*self.buildah, "inspect", "--type=image", image))["OCIv1"]["config"]["Entrypoint"]
 
         sites = [{"name": name, "hosts": 3, "relays": [self._relay(site, i) for i in range(2)]} for site, name in SITES.items()]
@@ -147,10 +177,13 @@ class World:
         [relays] = of_kind("StatefulSet", objects)
         names = [f"{relays['metadata']['name']}-{i}" for i in range(relays["spec"]["replicas"])]
         assert [s["spec"]["selector"]["statefulset.kubernetes.io/pod-name"] for s in of_kind("Service", objects)] == names
-        pods = [Pod(self, f"relay/{site}/{i}", name, relays["spec"]["template"]) for i, name in enumerate(names)]
+        claims = relays["spec"]["volumeClaimTemplates"]
+        pods = [Pod(self, f"relay/{site}/{i}", name, relays["spec"]["template"], claims) for i, name in enumerate(names)]
         pods += [Pod(self, "controller", "", d["spec"]["template"]) for d in of_kind("Deployment", objects)]
         for pod in pods:
             pod.start_braid(*pod.spec["containers"])
+        for pod in pods[: len(names)]:
+            eventually(lambda pod=pod: list(pod.folder.glob("state/*.db")))
 
     def install_run(self, site):
         objects = render("run", site=SITES[site], relays=0, training=TRAINING)

@@ -153,3 +153,5 @@ def team(lab):
     lab.undo()
     for job in team.jobs:
         job.close()
+    # An agent that has just been started again does not listen yet, and the next test's first join would fail there.
+    eventually(lambda: not any(isinstance(place, Exception) for place in together(braid.locate, team.sockets.values())))

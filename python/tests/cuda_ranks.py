@@ -10,7 +10,7 @@ import torch.distributed as dist
 
 import braid
 import braid.torch
-from braid.torch import _staging
+from braid.torch._data import _staging
 
 STORE, RANK, WORLD = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
 TOTAL = WORLD * (WORLD + 1) // 2  # of RANK + 1
@@ -66,7 +66,8 @@ dist.init_process_group("braid", f"file://{STORE}", timedelta(minutes=2), WORLD,
 dist.all_reduce(torch.zeros(LARGE, device="cuda"))  # a kernel's first launch, and pinning, may wait for the GPU
 dist.all_reduce(torch.zeros(LARGE, device="cuda").add_(1))
 torch.cuda._sleep(1)
-assert bool(_staging._pinned) == (os.environ["SITE_SIZE"] == "1"), "a GPU copies to shared memory, unless Gloo comes in between"
+is_direct = os.environ["SITE_SIZE"] == "1" or os.environ.get("BRAID_SITE_REDUCE") == "native"
+assert bool(_staging._pinned) == is_direct, "a GPU copies to shared memory, unless Gloo comes in between"
 waits_for_the_callers_stream()
 overlaps_later_kernels()
 puts_back_after_the_callers_kernels()

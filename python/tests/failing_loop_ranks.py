@@ -89,6 +89,9 @@ class FailingLoop(Loop):
             assert a_call(iteration)
             braid.torch.commit()
 
+    def after_update(self, iteration):
+        pass
+
     def validate(self, model, iteration):
         model.eval()
         with torch.set_grad_enabled(self.seed % 2 == 0 and not self.sharded and not self.static), contextlib.ExitStack() as stack:
@@ -101,12 +104,28 @@ class FailingLoop(Loop):
             assert a_call(iteration)
 
 
+class QueueingLoop(FailingLoop):
+    """After each update it queues calls, which share steps. Each rank waits for them in an order of its own."""
+
+    def after_update(self, iteration):
+        self.until_done("metrics", lambda: self._queue_metrics(iteration))
+
+    def _queue_metrics(self, iteration):
+        sums, copies = torch.arange(5.0) + iteration, torch.arange(3.0) + RANK
+        works = [dist.broadcast(copy, 0, async_op=True) for copy in copies.split(1)]
+        works += [dist.all_reduce(total, async_op=True) for total in sums.split(1)]
+        for work in random.Random(f"{self.seed} {iteration} {RANK}").sample(works, len(works)):
+            work.wait()
+        assert sums.equal(WORLD * (torch.arange(5.0) + iteration)) and copies.equal(torch.arange(3.0))
+
+
 def train(loop, mesh):
     model = loop.prepare(mesh)
     optimizer = loop.new_optimizer(model)
     for iteration in range(loop.iterations):
         loop.until_done("iterations", lambda: loop.iterate(model, optimizer, iteration))
         optimizer.step()
+        loop.after_update(iteration)
         if loop.validates:
             loop.until_done("validations", lambda: loop.validate(model, iteration))
     return [(p.full_tensor() if loop.sharded else p).detach().contiguous() for p in optimizer.param_groups[0]["params"]]
@@ -115,8 +134,9 @@ def train(loop, mesh):
 def main():
     init_at_site(STORE)
     mesh = init_device_mesh("cpu", (3, PER_SITE), mesh_dim_names=("sites", "shards"))
-    for seed in range(FIRST, FIRST + COUNT):
-        loop = FailingLoop(seed)
+    seeds = range(FIRST, FIRST + COUNT)
+    for kind, seed in [*((FailingLoop, seed) for seed in seeds), *((QueueingLoop, seed) for seed in seeds if seed % 4 == 0)]:
+        loop = kind(seed)
         try:
             weights = train(loop, mesh)
             alone = loop.alone([[(rank, rank // PER_SITE) for rank in range(WORLD)]] * loop.iterations)
@@ -130,4 +150,5 @@ def main():
     dist.destroy_process_group()
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -1,10 +1,14 @@
 """Ways to have a step fail at an exact place in a rank's script."""
 
 import contextlib
+import functools
+import itertools
 from unittest import mock
 
+import torch.distributed as dist
+
 import braid
-from braid.torch import _pipeline
+from braid.torch._steps import _pipeline
 
 
 @contextlib.contextmanager
@@ -53,3 +57,18 @@ def doubt(step):
 
     step._job.resolve = resolve
     raise braid.InDoubtError("placed")
+
+
+_names = itertools.count()
+
+
+def new_iteration():
+    """Begin one, as every rank must. Returns what begins it again."""
+    begin = functools.partial(braid.torch.iteration, ("new", next(_names)))
+    begin()
+    return begin
+
+
+def forget_iterations():
+    """The next case is a script that has named none, and has not called settle()."""
+    dist.group.WORLD.sync.position.__init__()

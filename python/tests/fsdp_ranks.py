@@ -3,6 +3,7 @@
 The oracle is the same model in one process, on all the ranks' batches.
 """
 
+import contextlib
 import copy
 import sys
 import warnings
@@ -180,7 +181,7 @@ def misuse():
     braid.torch.hsdp(model)
     with pytest.raises(ValueError, match="already"):
         braid.torch.hsdp(model)
-    with pytest.raises(TypeError, match="to_local"):
+    with pytest.raises(TypeError, match="full_tensor"):
         dist.group.WORLD.allreduce([next(model.parameters())])
     for parameter in model.parameters():
         parameter.register_post_accumulate_grad_hook(print)
@@ -254,5 +255,6 @@ def ddp():
 warnings.simplefilter("ignore", FutureWarning)
 for case in CASE.split(","):
     globals()[case]()
-    dist.barrier()
+    with pytest.raises(braid.JobLostError) if case == "without_the_adapter" else contextlib.nullcontext():
+        dist.barrier()
     dist.destroy_process_group()

@@ -2,7 +2,7 @@
 
 import torch
 
-from braid.torch import _staging
+from braid.torch._data import _staging
 
 
 class Arrival(_staging.Arrival):

@@ -17,7 +17,8 @@ from torch.distributed.device_mesh import init_device_mesh
 
 import braid
 import braid.torch
-from braid.torch import _pipeline, _staging
+from braid.torch._data import _staging
+from braid.torch._steps import _pipeline
 
 ELASTIC, FIRST, COUNT, STORE = sys.argv[1] == "elastic", int(sys.argv[2]), int(sys.argv[3]), sys.argv[4]
 RANK, WORLD = map(int, sys.argv[5:7])

@@ -17,7 +17,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote
+from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -28,7 +28,9 @@ from torch.utils.checkpoint import checkpoint
 
 import braid
 import braid.torch
-from braid.torch import _compat, _guard, _loaded, _outcomes, _site, fsdp
+from braid.torch import _compat
+from braid.torch._data import _site
+from braid.torch._models import _guard, _read, fsdp
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -97,6 +99,7 @@ def train_with_a_signal(kind, ways):
                 other.step()
 
     for iteration in range(iterations):
+        again = new_iteration()
         for tries in itertools.count():
             try:
                 iterate(iteration, LAST and iteration > 0 and tries == 0)
@@ -107,6 +110,7 @@ def train_with_a_signal(kind, ways):
                 if "in hand" in ways:
                     braid.torch.settle()
             braid.torch.settle()
+            again()
         optimizer.step()
         if "first" in ways:
             clear()
@@ -120,62 +124,6 @@ def a_rank_that_begins_again_takes_all_back():
     train_with_a_signal("ddp", {"often", "count"})
     for kind in ("ddp", "hsdp"):
         train_with_a_signal(kind, {"count", "late", "in hand"})
-
-
-def a_rank_that_begins_again_is_found_whatever_its_gradients():
-    """Most may be zero, or be cleared between the passes anyway; and inside a join no pass compares places."""
-    for way in ("zeros", "cleared", "join"):
-        model = DistributedDataParallel(nn.Sequential(*network(), *(nn.Linear(4, 4) for _ in range(6))) if way == "zeros" else network())
-        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-        if way == "zeros":
-            nn.init.zeros_(model.module[-1].weight)
-            model.module[-1].register_forward_pre_hook(lambda module, inputs: inputs[0] * 0)
-        told = contextlib.nullcontext() if LAST and way == "join" else pytest.raises((braid.AbortedError, braid.DivergedError))
-        with model.join(enable=way == "join"):
-            with told:
-                for i in range(1 + (way != "join") + (way == "cleared") if LAST else 3):
-                    if LAST and i == 1:
-                        braid.torch.settle()
-                    if way == "cleared" or (LAST and i == 1):
-                        optimizer.zero_grad()
-                    loss(model, i).backward()
-                    if i == 1 and not LAST:
-                        optimizer.step()
-            braid.torch.settle()
-            optimizer.zero_grad()
-            if way == "join":
-                loss(model, 0).backward()
-        for _ in range(1 + len(way)):  # or the same abort at the same place would lose the job
-            dist.barrier()
-
-
-def a_rank_that_begins_again_without_settle_is_found():
-    for kind in ("ddp", "hsdp"):
-        model = wrap(network(), kind)
-        optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
-        loss(model, 0).backward()
-        if LAST:
-            optimizer.zero_grad()
-        with pytest.raises(braid.AbortedError, match="begun its iteration again"):
-            loss(model, 1 - LAST).backward()
-        optimizer.zero_grad()
-        for batch in range(2):
-            loss(model, batch).backward()
-        optimizer.step()
-        check(optimizer, 1, 2)
-
-
-def a_lone_call_is_repeated_where_gradients_are_always_cleared():
-    model = wrap(network(), "ddp")
-    for _ in range(2):
-        loss(model, 0).backward()
-        model.zero_grad()
-    if LAST:
-        braid.torch.settle()  # after its handler has ended; and it begins again, while the others make their second call
-    with contextlib.suppress(braid.AbortedError):
-        dist.all_reduce(torch.tensor([1 if LAST else 2]))
-        return Path(STORE).with_name("summed").touch()
-    dist.all_reduce(torch.tensor([1]))
 
 
 def a_step_that_one_rank_repeats_is_never_summed():
@@ -201,7 +149,7 @@ def a_step_that_one_rank_repeats_is_never_summed():
         model = wrap(network(), kind)
         optimizer = torch.optim.SGD(model.parameters(), lr=0)
         for parts, in_hand in itertools.product(iterations, (False, True) if group is None else (False,)):
-            signalled = LAST
+            signalled, again = LAST, new_iteration()
             while True:
                 try:
                     for number, part in enumerate(parts):
@@ -214,26 +162,15 @@ def a_step_that_one_rank_repeats_is_never_summed():
                     if in_hand:
                         braid.torch.settle()
                 braid.torch.settle()
+                again()
             optimizer.step()
-
-
-def one_rank_that_settles_in_every_try_is_told_why():
-    group = dist.new_group()
-    model = DistributedDataParallel(network(), process_group=group, find_unused_parameters=True)
-    with mock.patch.object(_outcomes, "_MOST_FRUITLESS", 3), pytest.raises(braid.JobLostError, match="not by every rank" if LAST else None):
-        for _ in range(20):
-            with contextlib.suppress(braid.AbortedError):
-                model.zero_grad()
-                loss(model, 0).backward()
-                if LAST:
-                    braid.torch.settle(group)
-                dist.all_reduce(ones(), group=group)
 
 
 def a_signal_during_the_last_commit_leaves_the_update():
     model = wrap(network(), "ddp")
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     for iteration in range(2):
+        new_iteration()
         optimizer.zero_grad()
         try:
             with mock.patch.object(braid.torch.Sync, "commit", side_effect=Preempted) if LAST and iteration == 0 else contextlib.nullcontext():
@@ -257,6 +194,7 @@ def a_rank_that_repeats_a_committed_iteration_is_found():
         model = wrap(network(), "ddp")
         with pytest.raises(braid.DivergedError):
             for iteration in range(5):
+                new_iteration()
                 model.zero_grad()
                 with contextlib.suppress(braid.AbortedError):
                     loss(model, iteration).backward()
@@ -277,10 +215,12 @@ def settle_after_a_skipped_update_stops_nobody():
                 parameter.data.sub_(parameter.grad)
             if LAST or iteration % 2 == 0:
                 braid.torch.settle()
+            new_iteration()
         model.zero_grad()
         loss(model, 0).backward()
         model.zero_grad()
         braid.torch.settle()
+        new_iteration()
         dist.barrier()
 
 
@@ -348,9 +288,11 @@ def a_signal_inside_fsdp_is_retried():
                 raise Preempted
             return method(*args)
 
+        again = new_iteration()
         with mock.patch.object(owner, name, interrupted), pytest.raises(Preempted):
             loss(model, 0).backward()
         braid.torch.settle()
+        again()
         optimizer.zero_grad()
         loss(model, 0).backward()
         optimizer.step()
@@ -363,6 +305,7 @@ def a_signal_sends_back_every_group_of_a_pass():
     model = nn.Sequential(*(DistributedDataParallel(part, process_group=group) for part, group in zip((whole[:1], whole[1:]), groups)))
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     for iteration in range(3):
+        again = new_iteration()
         try:
             value = loss(model, iteration)
             if LAST and iteration == 2:
@@ -371,6 +314,7 @@ def a_signal_sends_back_every_group_of_a_pass():
         except (Preempted, braid.AbortedError):
             for group in groups:
                 braid.torch.settle(group)
+            again()
             optimizer.zero_grad()
             loss(model, iteration).backward()
         optimizer.step()
@@ -394,6 +338,7 @@ def a_signal_sends_back_whichever_group_the_others_are_in():
         signalled, recoveries = LAST, itertools.count()
         while True:
             try:
+                braid.torch.iteration(iteration)
                 optimizer.zero_grad()
                 value = loss(model, iteration)
                 for number, which in enumerate(calls):
@@ -428,11 +373,13 @@ def ddp_that_is_not_wrapped_anew_is_right_or_raises():
         optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
         for _ in range(2):
             loss(model, 0).backward()
+        again = new_iteration()
         hook = model.module[layer].weight.register_hook(interrupt if LAST else lambda gradient: None)
         with pytest.raises(Preempted if LAST else braid.AbortedError):
             loss(model, 0).backward()
         hook.remove()
         braid.torch.settle(group)
+        again()
         optimizer.zero_grad()
         try:
             loss(model, 0).backward()
@@ -584,7 +531,7 @@ def an_older_checkpoint_is_found_before_the_broadcast():
 
 def copies_by_hand_are_compared_with_that_of_rank_0():
     def start_afresh(*loads):
-        with mock.patch.dict(_loaded._samples_read, clear=True), mock.patch.dict(_loaded._files_read, clear=True):
+        with mock.patch.dict(_read._samples, clear=True):
             start_from(*loads)
 
     for iteration in (RANK, RANK == 0):
@@ -633,14 +580,14 @@ def a_checkpoint_that_is_copied_by_hand_is_found():
 
 def only_the_caller_launches_nccl():
     """With two ranks at each site, whose Gloo groups stand in for NCCL's."""
-    native_group, of_nccl = _compat.native_group, []
+    native_group, of_nccl = _compat.groups.native_group, []
 
     def recorded(store, rank, size, timeout, nccl):
         group = native_group(store, rank, size, timeout, False)
         of_nccl.extend([group] * nccl)
         return group
 
-    with mock.patch.object(_site, "_uses_nccl", lambda: True), mock.patch.object(_compat, "native_group", recorded):
+    with mock.patch.object(_site, "_uses_nccl", lambda: True), mock.patch.object(_compat.groups, "native_group", recorded):
         with mock.patch.dict(os.environ, BRAID_SITE_BACKEND="nccl"):
             sync, own = dist.new_group().sync, braid.torch.site_group()
     sync.all_reduce(total := ones()).wait()
@@ -714,6 +661,7 @@ def a_failure_reaches_whoever_polls_or_chains():
                 dist.all_reduce(later, async_op=True)
             end(future)
         braid.torch.settle()
+        new_iteration()
         assert later == 1, "a call after one that failed is not taken"
         dist.all_reduce(later)
 
@@ -750,6 +698,7 @@ def a_callback_keeps_to_its_thread_and_its_turn():
     with ThreadPoolExecutor(1) as pool:
         pool.submit(lambda: dist.all_reduce(ones(), async_op=True).get_future().then(lambda done: dist.barrier()).wait()).result()
     assert braid.torch.settle() == before, "another thread's callback has that thread's steps"
+    new_iteration()
     own = torch.futures.Future()
     both = torch.futures.collect_all([dist.all_reduce(ones(), async_op=True).get_future(), own])
     plain, calling = both.then(lambda done: 1), both.then(lambda done: dist.barrier())
@@ -811,5 +760,6 @@ init_at_site(STORE)
 meshes = {"hsdp": init_device_mesh("cpu", (WORLD, 1), mesh_dim_names=("copies", "shards")), "fsdp": init_device_mesh("cpu", (WORLD,))}
 for case in CASES.split(","):
     globals()[case]()
+    forget_iterations()
 dist.barrier()
 dist.destroy_process_group()

@@ -14,7 +14,7 @@ from datetime import timedelta
 
 import torch
 import torch.distributed as dist
-from programs import DEVICE, KINDS, OTHER_KINDS, Program, Teams
+from programs import DEVICE, KINDS, OTHER_KINDS, Burst, Program, Teams
 from signals import Signalled, signal_after, signal_at_line
 
 import braid
@@ -70,7 +70,7 @@ def make_call(call, memory, pending):
         call.flip(memory)
 
 
-def run(steps, memory, draw, abort_at):
+def run(steps, memory, draw, abort_at, first, is_burst):
     """Take the steps. Each rank waits for what it has left pending at moments, and in an order, of its own."""
     pending = []
 
@@ -79,13 +79,16 @@ def run(steps, memory, draw, abort_at):
         while pending and draw.random() < chance:
             complete(pending.pop(), draw.choice(["blocking", "polled", "future"]))
 
-    for step in steps:
+    for number, step in enumerate(steps, first):
+        braid.torch.iteration(number)
         if step.explicit:
             braid.torch.begin()
         for i, call in enumerate(step.calls):
             abort_if(abort_at == (id(step), i))
             make_call(call, memory, pending)
-            wait_for_some(0.2)
+            wait_for_some(0.2 / WORLD if is_burst else 0.2)
+            if is_burst and draw.random() < 0.2 / WORLD:  # it waits for something else
+                time.sleep(draw.uniform(0, 0.03))
         if step.explicit:
             abort_if(abort_at == (id(step), len(step.calls)))
             if step.commit_later:
@@ -105,7 +108,7 @@ def run_until_committed(program, draw):
         faults -= 1
         try:
             with interruption:
-                run(steps, memory, draw, abort_at)
+                run(steps, memory, draw, abort_at, first + done, isinstance(program, Burst))
             done = len(program.steps)
         except (braid.AbortedError, GaveUp, Signalled) as error:
             seen[type(error).__name__] += 1
@@ -113,6 +116,7 @@ def run_until_committed(program, draw):
             assert faults > -50, f"it keeps failing: {error}"
         program.state_after(done).check(memory, f"with {done} steps committed")
     assert braid.torch.settle() - first == len(program.steps)
+    braid.torch.iteration("between two programs")
 
 
 def pass_messages(seed):
@@ -140,18 +144,21 @@ def main():
     dist.init_process_group("braid", f"file://{STORE}", timeout, WORLD, RANK)
     gloo = dist.new_group(backend="gloo", timeout=timeout)
     Teams.make()
-    for seed, kinds in itertools.product(range(FIRST, FIRST + COUNT), (KINDS, OTHER_KINDS)):
-        program = Program(seed, gloo, kinds)
+    seeds = range(FIRST, FIRST + COUNT)
+    drawn = [(Program, *pair) for pair in itertools.product(seeds, (KINDS, OTHER_KINDS))]
+    drawn += [(Burst, seed, KINDS + OTHER_KINDS) for seed in seeds if seed % 4 == 0]
+    for kind, seed, kinds in drawn:
+        program = kind(seed, gloo, kinds)
         try:
             run_until_committed(program, random.Random(f"{seed} {RANK}"))
             if kinds is OTHER_KINDS:
                 pass_messages(seed)
         except BaseException:
-            print(f"seed {seed}, rank {RANK} of {WORLD}, {program.dtype}:", *program.steps, sep="\n  ", file=sys.stderr)
+            print(f"{kind.__name__} {seed}, rank {RANK} of {WORLD}, {program.dtype}:", *program.steps, sep="\n  ", file=sys.stderr)
             raise
     dist.barrier(gloo)
     shared = dist.group.WORLD.sync._pipeline.shared
-    print(f"rank {RANK} of {WORLD}: {2 * COUNT} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}; {shared} calls shared a step")
+    print(f"rank {RANK} of {WORLD}: {len(drawn)} programs from seed {FIRST} agree with Gloo; retries: {dict(seen)}; {shared} calls shared a step")
 
 
 main()

@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 from torch.distributed import ReduceOp
 
-from braid.torch import _calls, _collectives
+from braid.torch._data import _collectives, _options
 
 DEVICE = os.environ.get("PROGRAM_DEVICE", "cpu")  # of Braid's tensors
 
@@ -128,7 +128,7 @@ def reduce_scatter_coalesced(outputs, inputs, op, group=None, async_op=False):
 def all_reduce_in_teams(tensor, op, group=None, async_op=False):
     if group is not None:
         return dist.all_reduce(tensor, op, Teams.mine)
-    collective = _collectives.all_reduce([tensor], _calls.reduction_in(op))
+    collective = _collectives.all_reduce([tensor], _options.Options(op).reduction)
     return finish(dist.group.WORLD.sync.start(collective.in_teams(Teams.count, collective.signature)), async_op)
 
 
@@ -175,6 +175,8 @@ class State:
 class Program:
     """Draws a program, and runs each call on Gloo as it goes. All ranks must do so together."""
 
+    STEPS, EXPLICIT, WAITS = (1, 4), 0.5, ["blocking", "polled", "future", "later", "later"]
+
     def __init__(self, seed, gloo, kinds):
         self._kinds = kinds
         self._gloo, self._rank, self._world = gloo, gloo.rank(), gloo.size()
@@ -185,7 +187,7 @@ class Program:
         self.dtype = self._draw.choice(DTYPES)
         self._first = [self._exact_values()]
         self._now = State([self._first[0].clone()], [torch.zeros(self._length, dtype=torch.float64)])
-        self.steps = [self._step() for _ in range(self._draw.randint(1, 4))]
+        self.steps = [self._step() for _ in range(self._draw.randint(*self.STEPS))]
 
     def memory(self):
         """The buffers as the program finds them."""
@@ -198,9 +200,9 @@ class Program:
         return State(known.memory + untouched, known.slack + [torch.zeros(self._length) for _ in untouched])
 
     def _step(self):
-        explicit = self._draw.random() < 0.5
+        explicit = self._draw.random() < self.EXPLICIT
         calls = [self._call(explicit) for _ in range(self._draw.randint(0, 4) if explicit else 1)]
-        return Step(calls, explicit, self._now.copy(), self._kinds is OTHER_KINDS and self._draw.random() < 0.5)
+        return Step(calls, explicit, self._now.copy(), self._kinds is not KINDS and self._draw.random() < 0.5)
 
     def _call(self, explicit):
         draw = self._draw
@@ -211,7 +213,7 @@ class Program:
             op = draw.choice(["SUM", "SUM", "SUM", "AVG", "AVG", "PRODUCT", "MIN", "MAX"])
             if op in ("AVG", "PRODUCT") or (op == "SUM" and draw.random() < 0.2):
                 buffer = self._add_buffer(op)
-        root, wait = draw.randrange(self._world), draw.choice(["blocking", "polled", "future", "later", "later"])
+        root, wait = draw.randrange(self._world), draw.choice(self.WAITS)
         call = Call(kind, op, root, *self._views(kind, root, buffer), wait)
         if kind in ("all_to_all", "all_to_all_single"):
             self._make_uneven(call)
@@ -368,3 +370,9 @@ class Program:
         sizes = self._gloo_results(call, [tensor.abs() for tensor in inputs])
         least = info.smallest_normal * info.eps
         return results, [size * info.eps * factor * self._world + 8 * least for size in sizes]
+
+
+class Burst(Program):
+    """Mostly lone calls that are waited for later, and so share steps."""
+
+    STEPS, EXPLICIT, WAITS = (3, 12), 0.1, ["blocking", "polled", "future", *17 * ["later"]]

@@ -18,7 +18,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote, doubt
+from faults import abort, abort_at_call, at_vote, doubt, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed._composable.replicate import replicate
@@ -30,7 +30,8 @@ import braid
 import braid.torch
 from braid import _memory, _undo
 from braid._connection import Connection, Request
-from braid.torch import _guard, _outcomes, _pipeline
+from braid.torch._models import _guard
+from braid.torch._steps import _outcomes, _pipeline
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
@@ -128,6 +129,7 @@ def a_pass_does_not_join_one_that_was_cut_short():
     with pytest.raises(braid.BraidError, match="settle"):
         a_pass(cut=False)
     assert totals == [RANK + 1] * 2 and kept
+    new_iteration()
     a_pass(cut=False)
     assert totals[-1] == WORLD * MEAN
 
@@ -143,12 +145,14 @@ def a_signal_during_the_commit_spoils_nothing():
 
 def a_signal_before_the_backward_pass_sends_every_site_back():
     model = DistributedDataParallel(Network())
+    again = new_iteration()
     loss = model(mine())
     if LAST:
         braid.torch.settle()
     else:
         with pytest.raises(braid.AbortedError):
             loss.backward()
+    again()
     with model.no_sync():
         backward(model)
     backward(model)
@@ -161,59 +165,12 @@ def settle_alone_stops_nobody():
         model(mine())
         braid.torch.settle()
     for _ in range(3):
+        new_iteration()
         backward(model)
         check(model)
         torch.optim.SGD(model.parameters(), lr=0).step()
         if LAST:
             braid.torch.settle()
-
-
-def a_model_on_part_of_the_world_is_not_retried():
-    """Not as far as a call that the other ranks have answered, whether that came before its passes or between them."""
-    for before in (0, 1):
-        group = dist.new_group([0, WORLD - 1])
-        if RANK not in (0, WORLD - 1):
-            dist.barrier()
-            continue
-        model = DistributedDataParallel(Network(), process_group=group, find_unused_parameters=True)
-
-        def until_its_last_pass():
-            for _ in range(before):
-                backward(model)
-            dist.barrier()  # which an iteration that is done again would repeat, though the other ranks would not
-
-        until_its_last_pass()
-        with pytest.raises(braid.BraidError, match="outside this group") as caught:
-            with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
-                backward(model)
-            until_its_last_pass()
-        assert not isinstance(caught.value, braid.AbortedError)
-        with pytest.raises(braid.BraidError, match="outside this group"):
-            dist.send(mine(), 1)
-        backward(model)  # for the sake of later cases
-    group = dist.new_group([0, WORLD - 1])
-    dist.barrier()
-    if RANK in (0, WORLD - 1):
-        backward(DistributedDataParallel(Network(), process_group=group))
-        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError, match="outside this group") as caught:
-            dist.barrier(group)
-        assert not isinstance(caught.value, braid.AbortedError)
-
-
-def a_forward_pass_that_writes_the_weights_ends_no_retry():
-    group = dist.new_group([0, WORLD - 1])
-    if RANK not in (0, WORLD - 1):
-        return dist.barrier()
-    model = DistributedDataParallel(Network(), process_group=group, find_unused_parameters=True)
-    model.module.register_forward_pre_hook(lambda module, inputs: module.first.weight.data.mul_(0.9).numel() and None)
-    backward(model)
-    dist.barrier()
-    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
-        backward(model)
-    backward(model)
-    with pytest.raises(braid.BraidError, match="outside this group"):
-        dist.barrier()
-    backward(model)
 
 
 def two_groups_in_any_order():
@@ -247,6 +204,22 @@ def only_gradients_that_are_read_must_be_cleared():
         unused.step()
     backward(model)
     unused.step()
+
+
+def a_model_that_was_given_up_stops_no_other():
+    given_up, model = DistributedDataParallel(Network()), DistributedDataParallel(Network())
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        backward(given_up)
+    again = new_iteration()
+    backward(model)
+    next(model.parameters()).grad = None  # as if no rank had used it
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        dist.barrier()
+    again()
+    backward(model)
+    with pytest.raises(braid.BraidError, match="zero_grad"):
+        given_up(mine()).backward()
+    braid.torch.settle()
 
 
 def a_failed_pass_under_no_sync_must_be_cleared():
@@ -352,6 +325,7 @@ def all_may_settle_after_calls_that_only_some_have_made():
     model, group = DistributedDataParallel(Network("buffers")), dist.new_group([0, WORLD - 1])
     for iteration in range(4):
         braid.torch.settle()
+        new_iteration()
         loss = model(mine())
         dist.all_reduce(mine())
         loss.backward()
@@ -457,6 +431,8 @@ def an_older_checkpoint_under_the_broadcast_is_found():
     network = differing_network()
     optimizer = torch.optim.SGD(network.parameters(), lr=0.1, momentum=0.9)
     optimizer.state[network.last.bias]["momentum_buffer"] = network.last.bias.detach().clone()
+    with pytest.raises(braid.DivergedError, match="last.bias at north"):
+        DistributedDataParallel(network)  # which has made its broadcast by then
     model = DistributedDataParallel(network)
     backward(model)
     optimizer.step()
@@ -587,7 +563,8 @@ def a_neighbour_that_stops_early_is_no_mismatch():
 def timeouts_between_updates_are_progress():
     outcomes, optimizer = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60)), torch.optim.SGD([torch.ones(1)])
     late = mock.Mock(**{"commit.side_effect": braid.AbortedError("late", cause="late")})
-    braid.torch.settle()
+    with at_vote(1, abort, LAST), pytest.raises(braid.AbortedError):
+        dist.barrier()
     for updates in (True, False):
         with contextlib.nullcontext() if updates else pytest.raises(braid.JobLostError):
             for _ in range(5):
@@ -596,6 +573,17 @@ def timeouts_between_updates_are_progress():
                     outcomes.commit(late, time.monotonic() - 60, False)
                 if updates:
                     optimizer.step()
+
+
+def timeouts_in_different_iterations_are_progress():
+    late = mock.Mock(**{"commit.side_effect": braid.AbortedError("late", cause="late")})
+    for names, is_stuck in [("abcde", False), ("aaaaa", True)]:
+        outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
+        with pytest.raises(braid.JobLostError) if is_stuck else contextlib.nullcontext():
+            for name in names:
+                outcomes.commit(mock.Mock(), 0, False, name)
+                with contextlib.suppress(braid.AbortedError):
+                    outcomes.commit(late, time.monotonic() - 60, False, name)
 
 
 def tries_of_varying_length_end():
@@ -609,8 +597,30 @@ def tries_of_varying_length_end():
                 outcomes.commit(differs, 0, False)
 
 
+def train_on_a_part(calls_first, signal=None):
+    """A step of the model's group fails, or a signal comes there. The ranks outside hear in the iteration's last call."""
+    group, is_member = dist.new_group([0, WORLD - 1]), RANK in (0, WORLD - 1)
+    model = DistributedDataParallel(Network(), process_group=group) if is_member else Network()
+    for fails in (True, False):
+        braid.torch.iteration(0)
+        with pytest.raises((braid.AbortedError, KeyboardInterrupt)) if fails else contextlib.nullcontext():
+            if calls_first:
+                dist.all_reduce(total := mine(1))
+                assert total == WORLD * MEAN
+            if signal and fails and LAST:
+                signal(model, group)
+                raise KeyboardInterrupt
+            with at_vote(1, abort, fails and LAST):
+                backward(model)
+            dist.all_reduce(total := -mine(1))
+            assert total == -WORLD * MEAN
+    if is_member:
+        check(model)
+
+
 def a_model_on_part_of_the_world_is_retried():
     group = dist.new_group([0, WORLD - 1])
+    braid.torch.iteration(0)
     if RANK in (0, WORLD - 1):
         model = DistributedDataParallel(Network(), process_group=group)
         with at_vote(1, abort, LAST), contextlib.suppress(braid.AbortedError):
@@ -619,47 +629,37 @@ def a_model_on_part_of_the_world_is_retried():
         check(model)
 
 
+def a_part_that_begins_again_takes_the_world_back():
+    train_on_a_part(False)
+
+
 def a_model_beside_calls_on_the_world_is_retried():
-    group = dist.new_group([0, WORLD - 1])
-    dist.barrier()
-    if RANK in (0, WORLD - 1):
-        model = DistributedDataParallel(Network(), process_group=group)
-        with at_vote(1, abort, LAST), pytest.raises(braid.BraidError) as caught:
-            backward(model)
-        if not isinstance(caught.value, braid.AbortedError):
-            return Path(STORE).with_name("refused").touch()
-        backward(model)
-        check(model)
-
-
-def signal_beside_a_model_on_a_part(after_forward):
-    """The rank has made a call on the world, which the ranks outside the model's group have answered. It must not make that again."""
-    group = dist.new_group([0, WORLD - 1])
-    if RANK in (0, WORLD - 1):
-        model = DistributedDataParallel(Network(), process_group=group)
-    dist.barrier()
-    if RANK == WORLD - 1:
-        with pytest.raises(braid.BraidError, match="outside this group have not failed") as caught:
-            try:
-                if after_forward:
-                    model(torch.zeros(1, next(model.parameters()).shape[1]))
-                raise KeyboardInterrupt
-            except KeyboardInterrupt:
-                braid.torch.settle(None if after_forward else group)
-            dist.barrier()
-        assert not isinstance(caught.value, braid.AbortedError)
-        Path(STORE).with_name("refused").touch()
-    while not Path(STORE).with_name("refused").exists():
-        time.sleep(0.05)
-    os._exit(0)  # the job is over
+    train_on_a_part(True)
 
 
 def a_signal_after_the_forward_pass_of_a_part_repeats_no_call():
-    signal_beside_a_model_on_a_part(True)
+    train_on_a_part(True, lambda model, group: (model(mine()), braid.torch.settle()))
 
 
 def a_settle_on_a_part_repeats_no_call():
-    signal_beside_a_model_on_a_part(False)
+    train_on_a_part(True, lambda model, group: braid.torch.settle(group))
+
+
+def a_part_that_fails_after_the_worlds_last_call_is_retried():
+    group = dist.new_group([0, WORLD - 1])
+    try:
+        for iteration in range(2):
+            for tries in range(3):
+                with contextlib.suppress(braid.AbortedError):
+                    braid.torch.iteration(iteration)
+                    dist.barrier()
+                    if RANK in (0, WORLD - 1):
+                        with at_vote(1, abort, LAST and tries == 0):
+                            dist.barrier(group)
+                    break
+    except braid.JobLostError:
+        Path(STORE).with_name("refused").touch()
+        dist.destroy_process_group()
 
 
 def a_model_beside_a_group_in_the_site_is_retried():
@@ -686,8 +686,8 @@ def an_error_after_the_commit_loses_the_job():
     finish = _pipeline.Pipeline._finish
 
     def without_memory(pipeline, attempt):
-        attempt.queued = mock.Mock(**{"wait.side_effect": MemoryError})
-        finish(pipeline, attempt)
+        with mock.patch.object(pipeline._undo, "forget", side_effect=MemoryError):
+            finish(pipeline, attempt)
 
     if not LAST:
         dist.all_reduce(mine())
@@ -707,7 +707,7 @@ def a_site_that_stays_away_loses_the_job():
             threading.Event().wait(0.02)
         return
     dist.group.WORLD.set_timeout(timedelta(seconds=1))
-    with mock.patch("braid.torch._outcomes._LEAST_REPRIEVE", 2):
+    with mock.patch("braid.torch._data._site._LEAST_REPRIEVE", 2):
         retry_until_lost(dist.barrier, "waited .* for north|has died or left")
     done.touch()
 
@@ -796,6 +796,8 @@ for case in CASES.split(","):
     globals()[case]()
     if "lose" in case or "departure" in case:
         dist.destroy_process_group()
+    if dist.is_initialized():
+        forget_iterations()
 if dist.is_initialized():
     dist.barrier()
     dist.destroy_process_group()

@@ -18,7 +18,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from faults import abort, abort_at_call, at_vote
+from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook, fp16_compress_hook
@@ -26,11 +26,17 @@ from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
-from braid.torch import _loaded, _work
+from braid.torch._models import _read
+from braid.torch._steps import _work
 
 CASES, STORE, RANK, WORLD = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])
 LAST = RANK == WORLD - 1
 MOST_TRIES = 6
+UNNAMED = {  # they have no signal, and so need no iteration()
+    "a_static_graph_may_accumulate_from_its_second_iteration",
+    "a_static_graph_with_unused_parameters_is_right_after_an_abort",
+    "one_rank_may_fail_in_its_own_validation",
+}
 
 
 class Preempted(Exception):
@@ -54,8 +60,11 @@ def count(number, group=None):
 
 
 def until_done(work, settle=braid.torch.settle):
+    again = new_iteration() if is_named else lambda: None
     for tries in range(MOST_TRIES):
         try:
+            if tries:
+                again()
             return work(tries)
         except Preempted:
             settle()
@@ -225,9 +234,11 @@ def buckets_in_different_orders_are_never_summed():
         dist.send(torch.ones(1), WORLD - 1) if RANK == 0 else None
         braid.torch.commit(group)
 
+    again = new_iteration()
     with pytest.raises((Preempted, braid.AbortedError)):
         in_one_step(0)
     braid.torch.settle(group)
+    again()
     with contextlib.suppress(braid.JobLostError):
         training.iterate()
 
@@ -294,7 +305,21 @@ def settle_finds_a_model_on_any_group():
 
 
 def a_late_settle_beside_a_model_on_a_second_group_is_retried():
-    """The last rank times out on the world, and the first on the model's group. Once each has heard of the other's abort, they are apart again."""
+    """The last rank's next call is on the world, while the others wait on the model's group."""
+    training = Training(2, process_group=dist.new_group())
+
+    def iterate(tries):
+        count(0)
+        with contextlib.suppress(Preempted):
+            return training.gradients(lambda i: signal_if(LAST and i == 1 and tries == 0))
+        braid.torch.settle()
+        raise Preempted
+
+    training.iterate(iterate, lambda: None)
+
+
+def a_settle_after_the_name_beside_a_second_group():
+    """The last rank would time out on the world, and the first on the model's group, in every try."""
     second = dist.new_group()
     training = Training(2, process_group=second)
 
@@ -309,8 +334,9 @@ def a_late_settle_beside_a_model_on_a_second_group_is_retried():
             count(0)
         training.gradients(lambda i: before_forward(i, tries))
 
-    with known_issue(pytest.fail.Exception):
+    with pytest.raises(braid.JobLostError, match="followed settle" if LAST else None):
         training.iterate(iterate, lambda: None)
+    leave_together()
 
 
 def an_optimizer_of_one_ranks_own_ends_no_retry():
@@ -327,7 +353,11 @@ def a_signal_after_an_update_by_hand_stops_nobody():
     training.gradients()
     for parameter in training.model.parameters():
         parameter.data.sub_(parameter.grad)
-    until_done(lambda tries: signal_if(LAST and tries == 0))
+    try:
+        signal_if(LAST)
+    except Preempted:
+        braid.torch.settle()
+    new_iteration()
     dist.barrier()
 
 
@@ -364,8 +394,8 @@ def a_signal_spares_the_first_async_save():
 
 
 def a_signal_spares_the_first_call_of_any_thread():
-    with ThreadPoolExecutor() as pool, known_issue(()):
-        signal_beside_a_first_call(lambda group: pool.submit(known_issue(braid.AbortedError)(count), 1, group), None)[1].result()
+    with ThreadPoolExecutor() as pool:
+        signal_beside_a_first_call(lambda group: pool.submit(count, 1, group), None)[1].result()
 
 
 # No pass of all the ranks. Those that end the job come last in their process.
@@ -397,20 +427,11 @@ def a_signal_beside_a_model_in_the_site_mixes_no_iterations(signalled=1):
         signal_if(LAST and iteration == signalled and tries == 0)
         value.backward()
 
-    with pytest.raises(braid.JobLostError, match="may have finished" if LAST else "out of phase"):
+    with pytest.raises(braid.JobLostError, match="out of phase"):
         for iteration in range(3):
             until_done(iterate)
             optimizer.step()
     leave_together()
-
-
-def a_late_settle_beside_a_model_in_the_site_repeats_no_call():
-    torch.optim.SGD(DistributedDataParallel(network(), process_group=braid.torch.site_group()).parameters())
-    count(1)
-    if LAST:
-        braid.torch.settle()  # after its handler has ended; and it begins again, while the others make their second call
-    with known_issue(AssertionError), pytest.raises(braid.BraidError):
-        count(1 if LAST else 2)
 
 
 def a_signal_after_a_dropped_warm_up_mixes_no_iterations():
@@ -426,7 +447,7 @@ def a_signal_after_a_warm_up_on_the_world_mixes_no_iterations():
 
 def lose_the_job(iterate, optimizers, at=2):
     """The last rank has a signal in that iteration, which the others finish by themselves."""
-    with pytest.raises(braid.JobLostError, match="may have finished" if LAST else "out of phase"):
+    with pytest.raises(braid.JobLostError, match="out of phase"):
         for iteration in range(4):
             until_done(lambda tries: iterate(iteration, LAST and (iteration, tries) == (at, 0)))
             for optimizer in optimizers:
@@ -458,19 +479,8 @@ def the_first_iteration_of_local_sgd():
     local_sgd_after_another_optimizer(at=0)
 
 
-def a_script_with_no_optimizer_repeats_no_call():
-    def iterate(tries):
-        count(1)
-        signal_if(LAST and tries == 0)
-        count(2)
-
-    with known_issue(AssertionError):
-        until_done(iterate)
-
-
 def local_sgd_on_masters_after_another_optimizer():
-    with known_issue(AssertionError):
-        local_sgd_after_another_optimizer(masters=True)
+    local_sgd_after_another_optimizer(masters=True)
 
 
 def weights_that_stand_still(masters=False):
@@ -508,6 +518,7 @@ def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
     model = DistributedDataParallel(network(), process_group=part) if RANK in (0, WORLD - 1) else network()
 
     def iterate(tries):
+        model.zero_grad()
         for i in range(2):
             count(i)
             value = loss(model, i)
@@ -515,9 +526,7 @@ def a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass():
             value.backward()
             signal_if(LAST and tries == 0)
 
-    with pytest.raises(braid.BraidError, match="outside this group" if RANK in (0, WORLD - 1) else "signal number"):
-        until_done(iterate) if RANK in (0, WORLD - 1) else iterate(0)
-    leave_together()
+    until_done(iterate)
 
 
 # Others.
@@ -592,7 +601,7 @@ def an_older_checkpoint_is_found_however_it_is_read():
         table = json.dumps({"weight": {"dtype": "F32", "shape": [4, 4], "data_offsets": [0, 64]}, "__metadata__": {}}).encode().ljust(256)
         Path(path).write_bytes(len(table).to_bytes(8, "little") + table + older.weight.detach().numpy().tobytes())
         storage, model = torch.UntypedStorage.from_file(path, shared=False, nbytes=8 + 256 + 64), nn.Linear(4, 4, bias=False)
-        with mock.patch.object(_loaded, "_note_file") as sampled_again:
+        with mock.patch.object(_read, "_pick") as sampled_again:
             torch.UntypedStorage.from_file(filename=path, shared=False, nbytes=8 + 256 + 64)
         assert not sampled_again.called
         model.weight.data.copy_(torch.empty(0, dtype=torch.uint8).set_(storage)[-64:].view(torch.float32).view(4, 4))
@@ -632,7 +641,7 @@ def an_older_checkpoint_that_is_read_as_bytes_is_found():
     model, path = network(), Path(f"{STORE}-{RANK}")
     path.write_bytes((torch.arange(16.0) + (RANK == 0)).numpy().tobytes())
     model[0].weight.data.copy_(torch.frombuffer(bytearray(path.read_bytes()), dtype=torch.float32).view(4, 4))
-    with known_issue(pytest.fail.Exception), pytest.raises(braid.DivergedError):
+    with pytest.raises(braid.DivergedError):
         DistributedDataParallel(model)
 
 
@@ -654,6 +663,8 @@ def an_abort_only_reads_a_broadcasts_root():
 warnings.simplefilter("ignore")
 init_at_site(STORE)
 for case in CASES.split(","):
+    is_named = case not in UNNAMED
     globals()[case]()
+    forget_iterations()
 dist.barrier()
 dist.destroy_process_group()

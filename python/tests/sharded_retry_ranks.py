@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 import torch
 import torch.distributed as dist
-from faults import abort, abort_at_call, at_vote
+from faults import abort, abort_at_call, at_vote, forget_iterations, new_iteration
 from launch import init_at_site
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -101,6 +101,7 @@ def an_abort_inside_the_pass_is_retried():
 def a_signal_inside_the_pass_is_retried_or_refused():
     for on, (switch, held) in itertools.product((mesh, unsharded), [(HOLDS[0], []), *itertools.product(HOLDS, [[0, 1]])]):
         model, optimizer = with_hsdp(on=on)
+        again = new_iteration()
         accumulate(model, switch, held)
         model[2].on_backward = interrupt
         with pytest.raises(KeyboardInterrupt):
@@ -111,6 +112,7 @@ def a_signal_inside_the_pass_is_retried_or_refused():
         braid.torch.settle()
         with pytest.raises(braid.BraidError, match="zero_grad"):
             optimizer.step()
+        again()
         for _ in range(2):
             model.zero_grad()
             accumulate(model, switch, [*held, 2])
@@ -130,13 +132,32 @@ def held_passes_count_once():
         mixed = failure is a_call_fails
         model, optimizer = with_hsdp(mp_policy=MixedPrecisionPolicy(torch.bfloat16, torch.float32) if mixed else MixedPrecisionPolicy())
         for clear, set_to_none in zip(clears, itertools.cycle([True, False])):
+            if not mixed:
+                again = new_iteration()
             optimizer.zero_grad(set_to_none)
             accumulate(model, switch, [0, 1])
             failure()
             if clear:
                 clear(model, optimizer)
+            if not mixed:
+                again() if clear else new_iteration()
             accumulate(model, switch, [0, 1, 2] if clear else [2])
             check(optimizer, [0, 1, 2], 0.02 if mixed else 1e-5)
+
+
+def held_passes_are_kept_if_nothing_has_cleared_them():
+    """Gradients that a pass has made are views of one tensor, and scaling one is no zero_grad()."""
+    for switch, scales, fails in itertools.product(HOLDS, (False, True), (False, True)):
+        model, optimizer = with_hsdp()
+        loss(model, 0).backward()
+        optimizer.zero_grad(set_to_none=False)
+        accumulate(model, switch, [0, 1])
+        if fails:
+            a_call_fails()
+        for parameter in model.parameters() if scales else []:
+            parameter.grad.mul_(0.5)
+        accumulate(model, switch, [2])
+        check(optimizer, [0, 1, 2])
 
 
 def held_passes_count_once_after_a_failure_in_another_group():
@@ -149,28 +170,27 @@ def held_passes_count_once_after_a_failure_in_another_group():
     check(optimizer, [0, 1, 2])
 
 
-def a_zero_grad_before_settle_is_not_trusted():
+def a_zero_grad_before_settle_is_seen():
     for on in (mesh, unsharded):
         model, optimizer = with_hsdp(on=on)
         accumulate(model, HOLDS[0], [0])
-        try:
-            interrupt()
-        except KeyboardInterrupt:
-            optimizer.zero_grad()
-            braid.torch.settle()
-        with pytest.raises(braid.BraidError, match="after any settle"):
-            accumulate(model, HOLDS[0], [0])
+        optimizer.zero_grad()
         braid.torch.settle()
+        new_iteration()
+        accumulate(model, HOLDS[0], [1, 2])
+        check(optimizer, [1, 2])
 
 
 def a_zero_grad_before_a_later_settle_is_seen():
     for switch, set_to_none in itertools.product(HOLDS, (True, False)):
         model, optimizer = with_hsdp()
         for _ in range(2):
+            again = new_iteration()
             optimizer.zero_grad(set_to_none)
             accumulate(model, switch, [0, 1])
             optimizer.zero_grad(set_to_none)
             braid.torch.settle()
+            again()
             accumulate(model, switch, [0, 1, 2])
             check(optimizer, [0, 1, 2])
 
@@ -187,11 +207,12 @@ def an_optimizer_finds_no_gradient_while_they_are_held():
 
 def a_signal_among_shards_is_retried():
     model, optimizer = with_hsdp()
-    model[2].on_forward = interrupt
+    model[2].on_forward, again = interrupt, new_iteration()
     with pytest.raises(KeyboardInterrupt):
         loss(model, 0)
     model[2].on_forward = None
     braid.torch.settle()
+    again()
     loss(model, 0).backward()
     check(optimizer, [0])
 
@@ -219,7 +240,7 @@ def a_signal_at_one_of_two_shards_is_final():
     model[2].on_forward = interrupt
     with pytest.raises(KeyboardInterrupt):
         loss(model, 0)
-    with mock.patch("braid.torch._recovery._NEIGHBOURS_STOP", 0.5), pytest.raises(braid.BraidError, match="share this model's shards"):
+    with mock.patch("braid.torch._models._recovery.NEIGHBOURS_STOP", 0.5), pytest.raises(braid.BraidError, match="share this model's shards"):
         braid.torch.settle()
     model[3].unshard()
 
@@ -227,6 +248,7 @@ def a_signal_at_one_of_two_shards_is_final():
 def a_signal_at_one_site_sends_every_site_back():
     """It cuts the second of two reduced passes before any unit has set off."""
     model, optimizer = with_hsdp(on=unsharded)
+    again = new_iteration()
     loss(model, 0).backward()
     second, signalled = loss(model, 1), RANK >= WORLD - SHARDS
     if signalled:
@@ -234,6 +256,7 @@ def a_signal_at_one_site_sends_every_site_back():
     with pytest.raises(KeyboardInterrupt if signalled else braid.AbortedError):
         second.backward()
     braid.torch.settle()
+    again()
     signalled = False
     optimizer.zero_grad()
     for batch in (0, 1):
@@ -243,16 +266,13 @@ def a_signal_at_one_site_sends_every_site_back():
 
 def a_signal_between_two_reduced_passes_sends_every_site_back():
     model, optimizer = with_hsdp()
+    again = new_iteration()
     loss(model, 0).backward()
     if RANK < WORLD - SHARDS:
         with pytest.raises(braid.AbortedError):
             loss(model, 1).backward()
-    else:
-        braid.torch.settle()
-        optimizer.zero_grad()
-        with pytest.raises(braid.AbortedError):
-            loss(model, 0).backward()
     braid.torch.settle()
+    again()
     optimizer.zero_grad()
     for batch in (0, 1):
         loss(model, batch).backward()
@@ -264,6 +284,7 @@ def settle_alone_stops_nobody():
     for _ in range(3):
         optimizer.zero_grad()
         for batch in (0, 2):
+            new_iteration()
             accumulate(model, HOLDS[0], [batch])
             if batch == 2:
                 check(optimizer, [0, 2])
@@ -281,6 +302,30 @@ def the_models_zero_grad_reaches_a_gathered_unit():
         model.zero_grad(set_to_none)
         loss(model, 2).backward()
         check(optimizer, [2])
+
+
+def the_models_zero_grad_reaches_a_gathered_unit_though_nothing_has_failed():
+    """As when every rank has caught a signal after the second forward pass."""
+    for set_to_none in (True, False):
+        model, optimizer = with_hsdp()
+        loss(model, 0).backward()
+        loss(model, 1)
+        model.zero_grad(set_to_none)
+        for batch in (0, 1):
+            loss(model, batch).backward()
+        check(optimizer, [0, 1])
+
+
+def a_loss_may_use_a_parameter_that_the_pass_does_not():
+    for switch, factor in itertools.product(HOLDS, (0.0, 1.0)):
+        network = new_network()
+        network.spare = nn.Parameter(torch.ones(1))
+        model = sharded(network)
+        braid.torch.hsdp(model)
+        for last in (False, True, True):
+            getattr(model, switch)(last)
+            (loss(model, 0) + factor * model.spare.sum()).backward()
+        assert model.spare.grad.full_tensor() == pytest.approx(3 * factor)
 
 
 def held_passes_count_once_if_the_root_is_gathered():
@@ -309,6 +354,7 @@ def a_held_pass_that_fails_must_be_cleared():
         with pytest.raises(braid.BraidError, match="zero_grad"):
             accumulate(model, HOLDS[0], [2])
         braid.torch.settle()
+        forget_iterations()
 
 
 def two_roots_are_one_step():
@@ -334,6 +380,7 @@ def an_all_reduce_hook_is_refused():
         with pytest.raises(ValueError, match="set_all_reduce_hook"):
             loss(model, 0).backward()
         braid.torch.settle()
+        new_iteration()
 
 
 def shards_across_sites_are_retried():
@@ -387,5 +434,6 @@ mesh = init_device_mesh("cpu", (WORLD // SHARDS, SHARDS), mesh_dim_names=("copie
 unsharded = init_device_mesh("cpu", (WORLD, 1), mesh_dim_names=("copies", "shards"))
 for case in CASES.split(","):
     globals()[case]()
+    forget_iterations()
 dist.barrier()
 dist.destroy_process_group()

@@ -29,13 +29,13 @@ def signal_after(seconds):
 
 
 @contextlib.contextmanager
-def signal_at_line(count):
-    """What a handler does, but before any line of Braid's with the same chance, however brief."""
+def signal_at_line(count, function=None):
+    """What a handler does, but before any line of Braid's, or of one of its functions, with the same chance, however brief."""
     package = os.path.dirname(braid.__file__)
 
     def trace(frame, event, _):
         nonlocal count
-        if not frame.f_code.co_filename.startswith(package):
+        if not frame.f_code.co_filename.startswith(package) or function not in (None, frame.f_code.co_name):
             return None
         count -= event == "line"
         if count == 0:

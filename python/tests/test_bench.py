@@ -65,7 +65,7 @@ def test_an_elastic_job_loses_a_site_and_takes_it_back(bare_lab):
         command = [bare_lab.binary, "status", "--config", bare_lab.env("east", 0)["BRAID_CONFIG"]]
         return bare_lab.start("east", 0, command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).communicate()[0]
 
-    eventually(lambda: "members of a job: east, west\n" in (text := status()) and "north is not a member" in text)
+    eventually(lambda: "  east, west  " in (text := status()) and "north is not a member" in text)
     programs[HOSTS[-1]] = start(bare_lab, *HOSTS[-1], *flags)
     await_members(SITES)
     records = [json.loads(line) for text in outputs(list(programs.values())[1:]) for line in text.splitlines()]

@@ -4,6 +4,7 @@ import pytest
 import torch
 from conftest import UNEQUAL, run_ranks, seats
 from test_loops import run_loops
+from test_native import run_cases
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
@@ -11,10 +12,11 @@ pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is 
 IN_SITE = {
     "gloo": lambda rank: {"BRAID_SITE_BACKEND": "gloo"},
     "nccl": lambda rank: {"NCCL_HOSTID": f"rank-{rank}", "NCCL_SOCKET_IFNAME": "lo", "NCCL_IB_DISABLE": "1"},
+    "native": lambda rank: {**IN_SITE["nccl"](rank), "BRAID_SITE_REDUCE": "native"},
 }
 
 
-@pytest.mark.parametrize("in_site, layout", [("gloo", seats(1)), ("nccl", seats(2))], ids=["alone", "nccl"])
+@pytest.mark.parametrize("in_site, layout", [("gloo", seats(1)), ("nccl", seats(2)), ("native", seats(2))], ids=["alone", "nccl", "native"])
 def test_streams(lab, tmp_path, in_site, layout):
     run_ranks(lab, ["cuda_ranks.py", tmp_path / "store"], layout, env=IN_SITE[in_site])
 
@@ -32,9 +34,13 @@ def test_drawn_programs(lab, tmp_path, in_site):
     run_ranks(lab, ["program_ranks.py", 1, 40, tmp_path / "store"], UNEQUAL, env=env)
 
 
-@pytest.mark.parametrize("kind", ["fixed", "elastic"])
-def test_drawn_loops(lab, tmp_path, kind):
+def test_launches(lab, tmp_path):
+    run_cases(lab, tmp_path, "cuda", IN_SITE["native"])
+
+
+@pytest.mark.parametrize("kind, in_site", [("fixed", "nccl"), ("fixed", "native"), ("elastic", "nccl")])
+def test_drawn_loops(lab, tmp_path, kind, in_site):
     def env(rank):
-        return {"PROGRAM_DEVICE": "cuda", "NVIDIA_TF32_OVERRIDE": "0", **IN_SITE["nccl"](rank)}
+        return {"PROGRAM_DEVICE": "cuda", "NVIDIA_TF32_OVERRIDE": "0", **IN_SITE[in_site](rank)}
 
     run_loops(lab, tmp_path, kind, seats(2), 1, 12, env=env)

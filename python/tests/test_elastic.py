@@ -130,7 +130,7 @@ def test_a_spare_takes_a_dead_hosts_place(lab, team):
 
 
 def test_a_wait_that_times_out_before_the_commit_still_brings_the_result_to_a_gpu(team, monkeypatch):
-    monkeypatch.setattr(braid.torch._pipeline, "Arrival", like_cuda.Arrival)
+    monkeypatch.setattr(braid.torch._steps._pipeline, "Arrival", like_cuda.Arrival)
 
     def add_late(job):
         """North comes after the others' wait for the results has ended, but before their commit's deadline."""

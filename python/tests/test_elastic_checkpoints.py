@@ -114,7 +114,7 @@ def test_a_host_without_its_sites_checkpoint_passes_over_its_epochs(sites):
 
 
 def after_a_barrier(trainer, epoch):
-    braid.torch.elastic._PASSING_TIME = 1
+    braid.torch.elastic.elastic._PASSING_TIME = 1
     torch.distributed.barrier()
     return to_its_end(trainer, epoch)
 
@@ -124,9 +124,9 @@ def test_hosts_that_wait_for_each_other_in_different_epochs_stop(sites):
     assert failed([sites.end_of("north", 0)], "BraidError", "begin at different epochs")
 
 
-def test_hosts_that_have_missed_different_breaks_stop_alone(sites):
+def test_hosts_that_have_missed_different_breaks_come_to_one_epoch(sites):
     relaunch_north(sites, with_a_checkpoint_at_one_host, hosts=(0, 1), loop=looking_after)
-    assert failed(sites.ends("north"), "BraidError", "begin at different epochs")
+    assert sites.result()[0] == 3
 
 
 def test_no_run_starts_from_shards_of_different_ages(sites):
@@ -140,14 +140,14 @@ def without_the_checkpoint(rank, numbered=False):
     if rank.site != "north":
         trainer.schedule.last_epoch, trainer.elastic.iteration = 2, 2 * STEPS
     loop = functools.partial(looking_after, numbered=numbered)
-    train(rank, trainer, loop, range(trainer.elastic.iteration // STEPS, 4), lambda epoch: trainer.schedule.step(), leaves_at=None)
+    train(rank, trainer, loop, range(trainer.elastic.iteration // STEPS, 3 + numbered), lambda epoch: trainer.schedule.step(), leaves_at=None)
     return trainer.schedule.last_epoch, trainer.elastic.iteration, trainer.weights()
 
 
 def test_a_site_whose_script_is_in_another_epoch_stops_alone(sites):
     sites.launch(without_the_checkpoint)
     assert failed(sites.ends("north"), "BraidError", "lacks the checkpoint")
-    assert sites.result("east", "west")[:2] == (4, 4 * STEPS)
+    assert sites.result("east", "west")[:2] == (3, 3 * STEPS)
 
 
 def test_a_site_without_the_checkpoint_passes_over_epochs_that_were_left_with_break(sites):
@@ -182,7 +182,7 @@ def keeping_the_generator(trainer, epoch, **arguments):
 @pytest.mark.parametrize("loop", [looking_after, keeping_the_generator])
 @pytest.mark.parametrize(("end", "words"), [(math.inf, "lacks the checkpoint"), (100, "a checkpoint could be wrong")])
 def test_a_site_with_an_older_checkpoint_saves_nothing_after_a_break_that_is_not_the_others(sites, loop, end, words):
-    sites.launch(with_older_checkpoints, loop=functools.partial(loop, end=end))
+    sites.launch(with_older_checkpoints, loop=functools.partial(loop, end=end, numbered=False))
     assert failed(sites.ends("west", "north"), "BraidError", words)
 
 

@@ -22,7 +22,7 @@ def to_its_end(trainer, epoch):
     yield from trainer.elastic.attempts((epoch + 1) * STEPS)
 
 
-def looking_after(trainer, epoch, end=math.inf, numbered=False):
+def looking_after(trainer, epoch, end=math.inf, numbered=True):
     for attempt in trainer.elastic.attempts(end, epoch=epoch if numbered else None):
         yield attempt
         if attempt.committed and trainer.elastic.iteration >= (epoch + 1) * STEPS:
@@ -30,12 +30,12 @@ def looking_after(trainer, epoch, end=math.inf, numbered=False):
 
 
 def looking_before(trainer, epoch):
-    yield from itertools.takewhile(lambda attempt: attempt.iteration < (epoch + 1) * STEPS, trainer.elastic.attempts())
+    yield from itertools.takewhile(lambda attempt: attempt.iteration < (epoch + 1) * STEPS, trainer.elastic.attempts(epoch=epoch))
 
 
 def counting_commits(trainer, epoch):
     commits = 0
-    for attempt in trainer.elastic.attempts():
+    for attempt in trainer.elastic.attempts(epoch=epoch):
         yield attempt
         commits += attempt.committed
         if commits == STEPS:
@@ -161,7 +161,7 @@ def counting_batches(rank):
     """An attempt that fails uses up a batch, so one that ends North's loop leaves it out of step again."""
     returned, trainer = rank.has("there-0"), scheduled(2)
     for epoch in itertools.count():
-        for _, attempt in zip(range(STEPS), trainer.elastic.attempts()):
+        for _, attempt in zip(range(STEPS), trainer.elastic.attempts(epoch=epoch)):
             if attempt.iteration == 1 and rank.site == "north":
                 rank.stop_once("there-0")
             time.sleep(0.1 * (rank.site != "north"))
@@ -178,37 +178,40 @@ def test_a_site_that_counts_batches_follows_the_others_at_every_epochs_end(sites
     assert sites.result()
 
 
-def going_on_with_one_loop(rank, every):
-    """Every site leaves its loop now and then, as for an exception, and comes back to it."""
+def going_on_with_one_loop(rank, every, inside):
+    """Every site has an exception now and then, and catches it inside its loop or around it."""
     trainer = scheduled()
     while True:
         with contextlib.suppress(OSError):
             for attempt in trainer.elastic.attempts(8):
-                if rank.site == "north" and attempt.iteration == 5:
+                if inside and rank.site == "north" and attempt.iteration == 5:
                     rank.stop_once("there-0")
-                if trainer.take(attempt) and trainer.elastic.iteration % every == 0:
-                    raise OSError
+                with contextlib.suppress(OSError) if inside else contextlib.nullcontext():
+                    if trainer.take(attempt) and trainer.elastic.iteration % every == 0:
+                        raise OSError
             return trainer.weights()
 
 
 @pytest.mark.parametrize("every", [1, 3])
-def test_a_loop_that_is_taken_up_again_is_not_passed_over(sites, every):
-    relaunch_north(sites, going_on_with_one_loop, every=every)
+def test_a_loop_that_is_taken_up_again_is_refused_with_advice_that_works(sites, every):
+    sites.launch(going_on_with_one_loop, every=every, inside=False)
+    assert failed(sites.ends(), "BraidError", "catch that inside it")
+    sites.job += "-again"
+    relaunch_north(sites, going_on_with_one_loop, every=every, inside=True)
     assert sites.result() == alone(8)
 
 
 def the_oldest_site_leaves_alone(rank, end):
     """West and North have both been launched again, so only East has never fetched the state."""
-    trainer, left = scheduled(), False
+    trainer = scheduled()
     for _ in range(2):
         for attempt in trainer.elastic.attempts(end):
             if attempt.iteration == {"west": 1, "north": 2}.get(rank.site):
                 rank.stop_once(f"there-{rank.site}")
             if trainer.take(attempt) and (trainer.elastic.iteration == 8 or (rank.site == "east" and attempt.iteration == 4)):
                 break
-        if rank.site != "east" or left:
+        if trainer.elastic.iteration == 8:
             return trainer.weights()
-        left = True
 
 
 @pytest.mark.parametrize("end", [8, math.inf])
@@ -218,6 +221,8 @@ def test_no_site_follows_one_that_has_left_its_loop_and_changed_nothing(sites, e
         sites.wait(f"there-{site}")
         sites.kill(site)
         sites.launch(the_oldest_site_leaves_alone, site, end=end)
+    assert failed(sites.ends("east"), "BraidError", "is called again")
+    sites.launch(the_oldest_site_leaves_alone, "east", end=end)
     assert sites.result() == alone(8)
 
 
@@ -239,9 +244,14 @@ def test_a_site_that_has_gone_past_its_end_is_told(sites):
 
 
 def miscounting(rank):
-    """North comes back with a script that begins an epoch too early."""
+    """North comes back with a script that ends each epoch twice."""
     returned, trainer = rank.has("there-0"), scheduled()
-    train(rank, trainer, looking_after, range(-returned, 3), lambda epoch: trainer.elastic.passed_over or trainer.schedule.step())
+
+    def end_epoch(epoch):
+        for _ in range(0 if trainer.elastic.passed_over else 1 + returned):
+            trainer.schedule.step()
+
+    train(rank, trainer, looking_after, range(3), end_epoch, leaves_at=5)
 
 
 def test_a_site_whose_state_differs_after_its_own_break_stops_alone(sites):
@@ -252,16 +262,71 @@ def test_a_site_whose_state_differs_after_its_own_break_stops_alone(sites):
     assert sites.result("east", "west") is None
 
 
-def leaving_the_loop_alone(rank):
+def leaving_the_loop_alone(rank, epoch):
     trainer = scheduled()
-    for attempt in trainer.elastic.attempts(6):
-        if rank.site == "north" and attempt.iteration == 1:
-            rank.stop_once(f"there-{torch.distributed.get_rank()}")
-        if trainer.take(attempt) and attempt.iteration == {"east": 2, "north": 4}.get(rank.site) and torch.distributed.get_rank():
-            return trainer.train(6)
-    return trainer.weights()
+    for attempt in trainer.elastic.attempts(6, epoch=0):
+        if trainer.take(attempt) and attempt.iteration > 2:
+            rank.note("counted")
+        if trainer.elastic.iteration == 3 and rank.site == "east" and torch.distributed.get_rank():
+            return [trainer.take(attempt) for attempt in trainer.elastic.attempts(6, epoch=epoch)]
 
 
-def test_one_rank_may_leave_the_loop_if_it_changes_nothing(sites):
-    relaunch_north(sites, leaving_the_loop_alone, hosts=(0, 1))
-    assert sites.result()
+@pytest.mark.parametrize(("epoch", "words"), [(0, "is called again"), (1, "only some of its ranks")])
+def test_no_gradient_counts_once_one_rank_has_left_its_loop_alone(sites, epoch, words):
+    sites.launch(leaving_the_loop_alone, hosts=(0, 1), epoch=epoch)
+    assert failed(sites.ends("east") if epoch else [sites.end_of("east", 1)], "BraidError", words) and not sites.has("counted")
+
+
+def zipped(rank):
+    """Each epoch's batches run out one before its end, as after an attempt that has failed."""
+    trainer = scheduled()
+    for epoch in range(3):
+        for attempt in trainer.elastic.attempts((epoch + 1) * STEPS + 1):
+            if rank.site == "north" and attempt.iteration == 2 * STEPS:
+                rank.stop_once("there-0")
+            assert attempt.iteration // STEPS == epoch
+            if trainer.take(attempt) and trainer.elastic.iteration % STEPS == 0:
+                break
+    return trainer.train(3 * STEPS)
+
+
+def test_loops_that_are_left_early_need_no_numbers_if_their_ends_differ(sites):
+    relaunch_north(sites, zipped)
+    assert sites.result() == alone(3 * STEPS)
+
+
+def peeking(rank):
+    """It gets the job's state before it trains, as to set up its data."""
+    trainer = scheduled()
+    next(trainer.elastic.attempts(STEPS))
+    return trainer.train(STEPS, lambda attempt: rank.site == "north" and attempt.iteration == 2 and rank.stop_once("there-0"))
+
+
+def test_a_look_at_the_first_attempt_is_no_loop(sites):
+    relaunch_north(sites, peeking)
+    assert sites.result() == alone(STEPS)
+
+
+def the_example(rank, saved):
+    """That of docs/elastic.md. The ``saved`` sites have a checkpoint from after two epochs."""
+    trainer = scheduled()
+    elastic = trainer.elastic
+    if rank.site in saved:
+        elastic.iteration, trainer.schedule.last_epoch = 2 * STEPS, 2
+    for epoch in range(min(elastic.iteration // STEPS, 3), 4):
+        for attempt in elastic.attempts((epoch + 1) * STEPS):
+            if rank.site == "north" and attempt.iteration == 13:
+                rank.stop_once("there-0")
+            assert attempt.iteration // STEPS == epoch
+            trainer.take(attempt)
+        if elastic.passed_over:
+            continue
+        trainer.schedule.step()
+        torch.save({"iteration": elastic.iteration, "model": trainer.model.state_dict()}, rank.folder / rank.site)
+    return trainer.schedule.last_epoch, trainer.weights()
+
+
+@pytest.mark.parametrize("saved", [(), ("east",)])
+def test_the_documents_example_takes_a_site_back(sites, saved):
+    relaunch_north(sites, the_example, saved=saved)
+    assert sites.result()[0] == 4

@@ -3,7 +3,8 @@
 import math
 
 import pytest
-from sites import failed, sites  # noqa: F401
+from conftest import eventually
+from sites import alone, failed, sites  # noqa: F401
 from test_elastic_epochs import STEPS, relaunch_north, scheduled
 
 
@@ -30,21 +31,35 @@ def test_a_site_that_returns_sees_where_each_epoch_began(sites, most, saved, lea
     assert sites.result()
 
 
-def two_loops_with_one_number(rank):
-    """Returns the loop in which it took the iteration at which north returns."""
-    trainer, loops = scheduled(), {}
-    for loop in range(2):
-        for attempt in trainer.elastic.attempts(epoch=0):
+def two_loops(rank, calls):
+    trainer = scheduled()
+    for loop, (end, number) in enumerate(calls):
+        for attempt in trainer.elastic.attempts(end, epoch=number):
             if rank.site == "north" and attempt.iteration == STEPS + 1:
                 rank.stop_once("there-0")
-            loops[attempt.iteration] = loop
-            if trainer.take(attempt) and trainer.elastic.iteration >= (loop + 1) * STEPS:
+            if trainer.take(attempt) and attempt.iteration // STEPS != loop:
+                rank.note("astray")
+            if trainer.elastic.iteration >= (loop + 1) * STEPS:
                 break
-    trainer.train(3 * STEPS)
-    return loops[STEPS + 1]
+    return trainer.train(3 * STEPS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: two-loops-with-one-number")
-def test_a_site_that_returns_gives_no_gradient_in_a_loop_that_the_others_have_left(sites):
-    relaunch_north(sites, two_loops_with_one_number)
-    assert sites.ends("north") == [1] or failed(sites.ends("north"), "BraidError", "")
+def with_north_returning(sites, calls):
+    sites.launch(two_loops, calls=calls)
+    eventually(lambda: sites.has("there-0") or sites.has_ended("north"))
+    if sites.has("there-0"):
+        sites.kill("north")
+        sites.launch(two_loops, "north", calls=calls)
+    ends = sites.ends()
+    assert not sites.has("astray")
+    return ends
+
+
+@pytest.mark.parametrize("calls", [[(math.inf, 0)] * 2, [(50, 0), (100, 0)], [(100, None)] * 2], ids=["number", "number and two ends", "end"])
+def test_two_loops_with_one_name_are_refused_at_every_site(sites, calls):
+    assert failed(with_north_returning(sites, calls), "BraidError", "is called again")
+
+
+@pytest.mark.parametrize("calls", [[(100, 0), (100, 1)], [(100, None), (50, None)], [(math.inf, None), (math.inf, 0)]], ids=["numbers", "ends", "one number"])
+def test_a_site_that_returns_gives_no_gradient_in_a_loop_that_the_others_have_left(sites, calls):
+    assert with_north_returning(sites, calls) == [alone(3 * STEPS)] * 3

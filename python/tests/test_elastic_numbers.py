@@ -23,6 +23,14 @@ def by_adding_to_the_state(trainer, epoch):
     return trainer.elastic.attempts(taken + STEPS)
 
 
+def by_no_end(trainer, epoch):
+    return looking_after(trainer, epoch, numbered=False)
+
+
+def by_its_own_end(trainer, epoch):
+    return by_remainder(trainer, epoch, (epoch + 1) * STEPS + 1)
+
+
 def by_one_end(trainer, epoch):
     return by_remainder(trainer, epoch, 100)
 
@@ -68,9 +76,9 @@ def test_a_site_without_the_checkpoint_returns_to_a_numbered_epoch(sites):
 
 
 def test_a_site_that_cannot_know_its_epoch_gives_no_gradient(sites):
-    sites.launch(watched, loop=looking_after, saved={"east": [2], "west": [2]})
+    sites.launch(watched, loop=by_no_end, saved={"east": [3], "west": [3]})
     assert failed(sites.ends("north"), "BraidError", "lacks the checkpoint") and not sites.has("astray")
-    sites.launch(watched, "north", loop=looking_after, saved={"north": [2]})
+    sites.launch(watched, "north", loop=by_no_end, saved={"north": [3]})
     assert sites.result()[0] == 4 and not sites.has("astray")
 
 
@@ -91,29 +99,32 @@ def ahead_of_the_job(rank, ahead):
     return trainer.train(8, lambda attempt: rank.site == "north" and attempt.iteration == 2 and rank.stop_once("there"))
 
 
-def test_a_site_that_returns_with_another_end_of_the_epoch_stops_alone(sites):
-    relaunch_north(sites, watched, loop=by_adding_to_the_state, leaves_at=9)
-    assert failed(sites.ends("north"), "BraidError", "where the members called attempts(12)") and not sites.has("astray")
+@pytest.mark.parametrize("leaves_at", [5, 8, 9])
+def test_a_site_that_returns_with_another_end_of_the_epoch_stops_alone(sites, leaves_at):
+    relaunch_north(sites, watched, loop=by_adding_to_the_state, leaves_at=leaves_at)
+    assert failed(sites.ends("north"), "BraidError", "where the members called attempts(8)") and not sites.has("astray")
 
 
-@pytest.mark.parametrize(("loop", "words"), [(by_one_end, "is called again"), (by_one_end_and_kept, "is called again"), (by_one_generator, "a second loop")])
+@pytest.mark.parametrize(("loop", "words"), [(by_no_end, "is called again"), (by_one_end, "is called again"), (by_one_end_and_kept, "is called again"), (by_one_generator, "a second loop")])
 def test_epochs_that_no_returning_site_could_tell_apart_are_refused(sites, loop, words):
     sites.launch(watched, loop=loop)
     assert failed(sites.ends(), "BraidError", words)
 
 
 def misnumbering(rank):
-    elastic = scheduled().elastic
+    trainer = scheduled()
+    elastic = trainer.elastic
     list(elastic.attempts(0, epoch=3))
     with pytest.raises(ValueError, match="may not go back"):
         elastic.attempts(epoch=2)
-    list(elastic.attempts(0))
-    elastic.attempts(0)
+    for epoch in range(2):
+        for attempt in by_no_end(trainer, epoch):
+            trainer.take(attempt)
 
 
 def test_numbers_neither_go_back_nor_stop(sites):
     sites.launch(misnumbering)
-    assert failed(sites.ends(), "ValueError", "twice since")
+    assert failed(sites.ends(), "BraidError", "is called again")
 
 
 def given_an_older_state(rank, loop):
@@ -140,7 +151,7 @@ def given_an_older_state(rank, loop):
             return trainer.weights()
 
 
-@pytest.mark.parametrize("loop", [by_remainder, by_number])
+@pytest.mark.parametrize("loop", [looking_after, by_number, by_its_own_end])
 def test_a_site_replays_no_epoch_that_its_script_has_ended(sites, loop):
     sites.launch(given_an_older_state, loop=loop)
     for site in "north", "west":

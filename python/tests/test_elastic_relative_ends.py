@@ -15,6 +15,10 @@ def by_adding(trainer, epoch):
     return trainer.elastic.attempts(trainer.elastic.iteration + STEPS)
 
 
+def by_adding_and_number(trainer, epoch):
+    return trainer.elastic.attempts(trainer.elastic.iteration + STEPS, epoch=epoch)
+
+
 def by_rounding_up(trainer, epoch):
     return trainer.elastic.attempts((trainer.elastic.iteration // STEPS + 1) * STEPS)
 
@@ -26,34 +30,47 @@ def test_a_site_returns_to_the_members_epoch(sites, loop, leaves_at):
 
 
 def test_a_site_without_the_checkpoint_begins_in_the_members_epoch(sites):
-    sites.launch(watched, loop=by_adding, saved={"east": [2], "west": [2]})
+    sites.launch(watched, loop=by_adding_and_number, saved={"east": [2], "west": [2]})
     assert sites.result()[0] == 4 and not sites.has("astray")
 
 
 def test_a_host_without_its_sites_checkpoint_begins_in_its_epoch(sites):
-    sites.launch(watched, hosts=(0, 1), loop=by_adding, saved={"east": (2, 2), "west": (0, 1), "north": (2, 0)})
+    sites.launch(watched, hosts=(0, 1), loop=by_adding_and_number, saved={"east": (2, 2), "west": (0, 1), "north": (2, 0)})
     assert sites.result()[0] == 4 and not sites.has("astray")
 
 
-def by_adding_and_break(trainer, epoch):
-    return by_remainder(trainer, epoch, trainer.elastic.iteration + 2 * STEPS)
+def test_a_site_without_the_checkpoint_or_numbers_stops_alone(sites):
+    sites.launch(watched, loop=by_adding, saved={"east": [2], "west": [2]})
+    assert failed(sites.ends("north"), "BraidError", "lacks the checkpoint")
+    sites.launch(watched, "north", loop=by_adding, saved={"north": [2]})
+    assert sites.result()[0] == 4 and not sites.has("astray")
 
 
-def one_epoch(rank, loop):
-    """The run that wrote the checkpoint had ended two epochs."""
+def test_a_host_without_its_sites_checkpoint_or_numbers_stops(sites):
+    sites.launch(watched, hosts=(0, 1), loop=by_adding, saved={"east": (2, 2), "west": (0, 1), "north": (2, 0)})
+    assert failed([sites.end_of("west", 0), sites.end_of("north", 1)], "BraidError", "lacks the checkpoint")
+    assert not sites.has("astray")
+
+
+def by_adding_and_break(trainer, epoch, number):
+    return trainer.elastic.attempts(trainer.elastic.iteration + 2 * STEPS, epoch=epoch if number == "its own" else number)
+
+
+def one_epoch(rank, number):
+    """The run that wrote the checkpoint had ended two epochs, each with `break` half way."""
     trainer = scheduled()
     first = 0 if rank.site == "north" else 2
     trainer.elastic.iteration = first * STEPS
     for epoch in range(first, 3):
-        for attempt in loop(trainer, epoch):
+        for attempt in by_adding_and_break(trainer, epoch, number):
             if trainer.take(attempt):
                 return epoch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ends-added-after-a-break")
-def test_a_site_without_the_checkpoint_gives_no_gradient_in_an_epoch_that_the_others_left_with_break(sites):
-    sites.launch(one_epoch, loop=by_adding_and_break)
-    assert sites.ends("north") == [2] or failed(sites.ends("north"), "BraidError", "")
+@pytest.mark.parametrize("number", [None, 0, "its own"])
+def test_a_site_without_the_checkpoint_gives_no_gradient_in_an_epoch_that_the_others_left_with_break(sites, number):
+    sites.launch(one_epoch, number=number)
+    assert sites.ends("north") == [2] if number == "its own" else failed(sites.ends("north"), "BraidError", "lacks the checkpoint")
 
 
 def saving_all_the_same(rank, iteration_first):
@@ -78,13 +95,50 @@ def test_no_checkpoint_has_the_iteration_of_an_epoch_that_is_passed_over(sites):
     assert sites.result()
 
 
-def shorter_at_one_rank(rank):
-    said = logging.handlers.BufferingHandler(100)
-    braid.torch.elastic.log.addHandler(said)
-    scheduled().train(STEPS if torch.distributed.get_rank() else 2 * STEPS)
+def shorter_at_one_rank(rank, saved):
+    said, trainer = logging.handlers.BufferingHandler(100), scheduled()
+    braid.torch.elastic.elastic.log.addHandler(said)
+    trainer.elastic.iteration = 0 if torch.distributed.get_rank() else saved
+    trainer.train(STEPS if torch.distributed.get_rank() else 2 * STEPS)
     return [record.getMessage() for record in said.buffer]
 
 
 def test_a_rank_that_passes_over_all_its_epochs_says_why(sites):
-    sites.launch(shorter_at_one_rank, hosts=(0, 1))
+    sites.launch(shorter_at_one_rank, hosts=(0, 1), saved=STEPS)
     assert any("another rank of the site begins at a later one" in words for words in sites.end_of("east", 1))
+
+
+def test_ranks_with_one_checkpoint_and_different_calls_all_stop(sites):
+    sites.launch(shorter_at_one_rank, hosts=(0, 1), saved=0)
+    assert failed(sites.ends(), "BraidError", "begin at different epochs")
+
+
+def ending_by_the_state(rank):
+    """The checkpoint is from after two epochs. North passes over its first, and then works out the members' end."""
+    trainer, first = scheduled(2), 0 if rank.site == "north" else 2
+    (group,) = trainer.optimizer.param_groups
+    group["done"] = trainer.elastic.iteration = first * STEPS
+    for epoch in range(first, 3):
+        for attempt in trainer.elastic.attempts(group["done"] + STEPS):
+            if trainer.take(attempt):
+                return epoch, attempt.members
+
+
+def in_two_loops(rank, number):
+    """The checkpoint is from after the first, which its run left with `break`."""
+    trainer = scheduled(2)
+    if rank.site == "north":
+        for attempt in trainer.elastic.attempts(100, epoch=number):
+            if trainer.take(attempt):
+                return 1, attempt.members
+    trainer.elastic.iteration = STEPS
+    for attempt in trainer.elastic.attempts(100, epoch=number):
+        if trainer.take(attempt):
+            return 2, attempt.members
+
+
+@pytest.mark.parametrize("script, more", [(ending_by_the_state, {}), (in_two_loops, {"number": None}), (in_two_loops, {"number": 0})])
+def test_a_site_without_the_checkpoint_gives_no_gradient_in_a_loop_that_only_looks_like_the_members(sites, script, more):
+    sites.launch(script, **more)
+    assert failed(sites.ends("north"), "BraidError", "lacks the checkpoint"), sites.ends("north")
+    assert sites.result("east", "west") == (2, ["east", "west"])

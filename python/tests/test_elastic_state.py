@@ -32,9 +32,9 @@ class Held:
 
 def in_epochs(rank):
     trainer, taken = Trainer().join(3), []
-    for _, attempt in zip(range(3), trainer.elastic.attempts()):
+    for _, attempt in zip(range(3), trainer.elastic.attempts(epoch=0)):
         taken += [attempt.iteration] * trainer.take(attempt)
-    for attempt in trainer.elastic.attempts():
+    for attempt in trainer.elastic.attempts(epoch=1):
         taken += [attempt.iteration] * trainer.take(attempt)
         if len(taken) == 6:
             break
@@ -159,7 +159,7 @@ def counting_its_own_epochs(rank):
     schedule = torch.optim.lr_scheduler.ExponentialLR(trainer.optimizer, 0.5)
     trainer.join(3, schedule=schedule)
     for epoch in range(3):
-        for attempt in trainer.elastic.attempts():
+        for attempt in trainer.elastic.attempts(epoch=epoch):
             if rank.site == "north" and attempt.iteration == 5:
                 rank.stop_once("there")
             if trainer.take(attempt) and trainer.elastic.iteration >= 4 * epoch + 4:
@@ -505,6 +505,36 @@ def holding_the_optimizers_groups(rank):
 def test_a_group_of_the_optimizer_that_the_script_holds_still_sets_the_rate(sites):
     sites.launch(holding_the_optimizers_groups)
     assert sites.result() == (alone(2), True)
+
+
+def test_a_load_leaves_alone_what_the_script_gave_as_a_setting():
+    base = torch.tensor(0.5)
+    optimizer = torch.optim.SGD([torch.nn.Parameter(torch.ones(1))], lr=base)
+    saved = optimizer.state_dict()
+    saved["param_groups"][0]["lr"] = base / 2
+    braid.torch.elastic._state._load_in_place(optimizer, saved)
+    assert (base, optimizer.param_groups[0]["lr"]) == (0.5, 0.25)
+
+
+def forget_sums(held, optimizer):
+    """What makes Adagrad begin afresh, by a reference that is taken now. It has its state from the start."""
+    state = optimizer.state
+    entries, sums = list(state.values()), [entry["sum"] for entry in state.values()]
+    found = {"state": lambda: [e["sum"] for e in state.values()], "entries": lambda: [e["sum"] for e in entries], "tensors": lambda: sums}
+    return lambda *unused: [total.zero_() for total in found[held]()]
+
+
+def holding_the_optimizers_state(rank, held):
+    trainer = Trainer(optimizer=torch.optim.Adagrad)
+    forget = forget_sums(held, trainer.optimizer)
+    trainer.join(3).train(3, forget)
+    return all(torch.equal(entry["sum"], parameter.grad.square()) for parameter, entry in trainer.optimizer.state.items())
+
+
+@pytest.mark.parametrize("held", ["state", "entries", "tensors"])
+def test_the_state_of_the_optimizer_that_the_script_holds_is_still_its_state(sites, held):
+    sites.launch(holding_the_optimizers_state, held=held)
+    assert sites.result()
 
 
 class Wrapper(torch.optim.Optimizer):

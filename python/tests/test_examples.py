@@ -18,7 +18,7 @@ def train(lab, script, arguments, layout, one_launch=False):
     assert [rank.returncode for rank in ranks] == [0] * len(ranks)
     by_rank = [[json.loads(line) for line in output.splitlines() if line.startswith('{"')] for output in outputs]
     assert len({records[-1]["weights"] for records in by_rank}) == 1
-    records = by_rank[0][:-1]
+    records = [record for record in by_rank[0] if "loss" in record]
     assert records[-1]["loss"] < records[0]["loss"] - 0.3
     return records
 
@@ -31,7 +31,7 @@ def test_hsdp_trains_like_one_process_while_relays_die(tmp_path):
 
 
 def test_streaming_diloco(lab):
-    train(lab, "train_diloco.py", ["--syncs=6", "--delay=3"], seats(1))
+    train(lab, "train_diloco.py", ["--iterations=18", "--inner-steps=8"], seats(1))
 
 
 def test_torchft(lab):

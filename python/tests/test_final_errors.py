@@ -33,7 +33,7 @@ def test_a_site_of_two_hosts_loses_the_job_only_if_its_ranks_differ(lab, tmp_pat
 
 
 def test_a_site_that_stays_cut_off_is_told_for_good(lab, team, monkeypatch):
-    monkeypatch.setattr("braid.torch._outcomes._LEAST_REPRIEVE", 1)
+    monkeypatch.setattr("braid.torch._data._site._LEAST_REPRIEVE", 1)
     sync = braid.torch.Sync(team.join()[2])
     lab.fault("isolate", "site/north")
     sync.job.timeout, tensor = 1, torch.ones(3)

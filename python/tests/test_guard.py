@@ -6,7 +6,7 @@ import pytest
 import torch
 from conftest import eventually, run_ranks, seats
 
-from braid.torch._guard import digest
+from braid.torch._models._guard import digest
 
 
 def test_fixed_jobs(lab, tmp_path):

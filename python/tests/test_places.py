@@ -9,15 +9,13 @@ from conftest import Team, each, run_ranks, seats
 
 import braid
 import braid.torch
-from braid.torch import _collectives, _outcomes, _pipeline
+from braid.torch._data import _collectives
+from braid.torch._steps import _outcomes, _pipeline
 
 CASES = {
     "places": [
         "a_rank_that_begins_again_takes_all_back",
-        "a_rank_that_begins_again_is_found_whatever_its_gradients",
-        "a_rank_that_begins_again_without_settle_is_found",
         "a_step_that_one_rank_repeats_is_never_summed",
-        "one_rank_that_settles_in_every_try_is_told_why",
         "a_signal_during_the_last_commit_leaves_the_update",
         "held_passes_count_once_whoever_clears_them",
         "a_rank_that_repeats_a_committed_iteration_is_found",
@@ -62,26 +60,25 @@ def test_two_ranks_at_each_site(lab, tmp_path):
 
 def test_a_rank_whose_agent_has_gone_waits_for_no_neighbour():
     """Their results may need its host. Here the receiver runs the moment that the sender hands it the call."""
-    site = mock.Mock(groups=[None], **{"sending.exchange": lambda intent: {intent}, "sending.reduce_scatter": lambda flat, op: [flat]})
+    site = mock.Mock(groups=[None], **{"sending.exchange": lambda intent, timeout: {intent}, "sending.reduce_scatter": lambda flat, op: [flat]})
     site.sending.size = 2
-    pipeline = _pipeline.Pipeline(mock.Mock(), site)
-    attempt = _pipeline.Attempt(0, mock.Mock(**{"launch.side_effect": braid.AgentError("gone")}))
+    pipeline = _pipeline.Pipeline(mock.Mock(timeout=60), site)
+    attempt = _pipeline.Attempt(0, mock.Mock(timeout=60, **{"launch.side_effect": braid.AgentError("gone")}))
     with mock.patch.object(pipeline._receiver, "submit", lambda task, *args: task(*args)):
         pipeline.start(_pipeline.Operation(attempt, _collectives.all_reduce([torch.ones(1)], "sum"), None))
         pipeline.stop()
     assert isinstance(attempt.error, braid.AgentError) and not site.receiving.exchange.called
 
 
-def test_tries_that_differ_end_though_an_optimizer_steps_in_each(monkeypatch):
+def test_tries_that_differ_end_though_each_is_a_new_iteration():
     outcomes = _outcomes.Outcomes(mock.Mock(elastic=False, rejoin=False, timeout=60))
     differs = mock.Mock(**{"commit.side_effect": braid.AbortedError("mismatch", cause="mismatch")})
     with pytest.raises(braid.JobLostError):
         for tries in range(200):
-            monkeypatch.setattr(_outcomes, "updates", lambda: tries)
             for _ in range(1 + tries % 2):
                 outcomes.commit(mock.Mock(), 0, False)
             with pytest.raises(braid.AbortedError):
-                outcomes.commit(differs, 0, False)
+                outcomes.commit(differs, 0, False, str(tries))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: then-waits-for-its-call")
@@ -97,9 +94,3 @@ def test_a_callback_does_not_hold_up_another_group(lab, team):
         each(braid.torch.Sync.close, syncs)
     if not ended:
         pytest.fail("the second group's call waited for the first's")
-
-
-def test_a_lone_call_that_is_repeated_after_a_late_settle_aborts(lab, tmp_path):
-    run_ranks(lab, ["place_ranks.py", "a_lone_call_is_repeated_where_gradients_are_always_cleared", tmp_path / "store"], {"east": [0], "north": [0]})
-    if (tmp_path / "summed").exists():
-        pytest.fail("two different calls were summed")

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from conftest import PATIENT, run_ranks, seats, together
 
-from braid.torch import elastic
+from braid.torch.elastic import elastic
 
 CASES = {
     "buckets": [
@@ -22,9 +22,11 @@ CASES = {
     "groups": [
         "a_signal_that_ends_a_timed_out_stall_sends_back_every_group",
         "settle_finds_a_model_on_any_group",
+        "a_late_settle_beside_a_model_on_a_second_group_is_retried",
         "an_optimizer_of_one_ranks_own_ends_no_retry",
         "a_signal_after_an_update_by_hand_stops_nobody",
         "a_signal_spares_the_first_async_save",
+        "a_signal_spares_the_first_call_of_any_thread",
         "an_abort_only_reads_a_broadcasts_root",
         "an_older_checkpoint_is_found_however_it_is_read",
         "a_parameter_of_four_bits_is_loaded",
@@ -33,6 +35,7 @@ CASES = {
         "the_builtin_fp16_hook_is_refused",
     ],
     "by hand": ["a_signal_among_gradients_that_are_averaged_by_hand_is_retried", "a_signal_beside_a_model_in_the_site_mixes_no_iterations"],
+    "bytes": ["an_older_checkpoint_that_is_read_as_bytes_is_found"],  # alone, since rank 0 reads its values in another case
     "warm-up": ["a_signal_after_a_warm_up_on_the_world_mixes_no_iterations"],
     "part": ["a_signal_beside_a_model_on_a_part_repeats_no_call_of_its_pass"],
 }
@@ -41,32 +44,6 @@ CASES = {
 @pytest.mark.parametrize("cases", CASES.values(), ids=CASES)
 def test_one_rank_at_each_site(lab, tmp_path, cases):
     run_ranks(lab, ["setback_ranks.py", ",".join(cases), tmp_path / "store"], seats(1), patience=300, env=lambda rank: {"BRAID_JOB": cases[0]})
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: late-settle-beside-a-second-group")
-def test_a_late_settle_beside_a_model_on_a_second_group_is_retried(lab, tmp_path):
-    run_known_issue(lab, tmp_path, "a_late_settle_beside_a_model_on_a_second_group_is_retried")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: signal-meets-another-threads-first-call")
-def test_a_signal_spares_the_first_call_of_any_thread(lab, tmp_path):
-    run_known_issue(lab, tmp_path, "a_signal_spares_the_first_call_of_any_thread")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: late-settle-where-no-model-spans-the-world")
-def test_a_late_settle_beside_a_model_in_the_site_repeats_no_call(lab, tmp_path):
-    run_known_issue(lab, tmp_path, "a_late_settle_beside_a_model_in_the_site_repeats_no_call")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: older-checkpoint-under-ddps-broadcast")
-def test_an_older_checkpoint_that_is_read_as_bytes_is_found(lab, tmp_path):
-    run_known_issue(lab, tmp_path, "an_older_checkpoint_that_is_read_as_bytes_is_found")
-
-
-def run_known_issue(lab, tmp_path, case):
-    run_ranks(lab, ["setback_ranks.py", case, tmp_path / "store"], seats(1), patience=300, env=lambda rank: {"BRAID_JOB": case})
-    if (tmp_path / "shown").exists():
-        pytest.fail("it showed")
 
 
 def test_no_rank_goes_on_while_its_neighbour_joins_the_next_elastic_job(monkeypatch):

@@ -47,11 +47,12 @@ def test_two_clusters_train_one_model(sites):
     assert len(weights) == 4 and len(set(weights)) == 1
 
 
-def test_a_node_with_no_key_ends_the_job_and_says_why(sites):
+@pytest.mark.parametrize("first, keyless", [("1", "2"), ("010", "1[01]")])
+def test_a_node_with_no_key_ends_the_job_and_says_why(sites, first, keyless):
     east = sites[0]
-    job = east.submit(2, "--no-python", "sleep", 600, BRAID_FIRST_HOST=1)
+    job = east.submit(2, "--no-python", "sleep", 600, BRAID_FIRST_HOST=first)
     assert east.finish(job) == "FAILED"
-    assert re.search("host-east-2.*braid export", east.output(job))
+    assert re.search(f"host-east-{keyless}.*braid export", east.output(job))
 
 
 def steps_in(output):

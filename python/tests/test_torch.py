@@ -46,14 +46,18 @@ def test_a_doubt_is_waited_out_and_steps_behind_it_are_not_taken(lab, team, capl
         lab.undo(isolated)
         assert isinstance(doubter.exception(), braid.AbortedError)
 
-    assert each(braid.torch.Sync.settle, syncs) == [1, 1, 1]
-    each(take_steps, syncs)
+    def go_on(sync):
+        assert sync.settle() == 1
+        sync.iteration(0)
+        take_steps(sync)
+
+    each(go_on, syncs)
     assert all((first == 3).all() and (second == 6).all() for first, second in tensors.values())
     each(braid.torch.Sync.close, syncs)
 
 
 def test_calls_that_were_to_share_a_step_do_so_after_a_doubt_that_had_committed(team, monkeypatch):
-    monkeypatch.setattr(braid.torch._pipeline, "_LINGER", 60)  # so that all five are counted
+    monkeypatch.setattr(braid.torch._steps._pipeline, "_LINGER", 60)  # so that all five are counted
     syncs = [braid.torch.Sync(job) for job in team.join()]
     commit, doubted = braid.Step.commit, []
 
@@ -72,7 +76,7 @@ def test_calls_that_were_to_share_a_step_do_so_after_a_doubt_that_had_committed(
             work.wait()
         return [tensor[0].item() for tensor in tensors], sync.settle(), sync.job.commits
 
-    assert each(five_calls, syncs) == [([0, 3, 6, 9], 5, 2)] * 3
+    assert each(five_calls, syncs) == [([0, 3, 6, 9], 5, 1)] * 3
     assert doubted
     assert {sync.failures for sync in syncs} == {0}  # or the doubter alone would broadcast DDP's buffers
     each(braid.torch.Sync.close, syncs)

@@ -15,7 +15,8 @@ from torch.nn.parallel import DistributedDataParallel
 
 import braid
 import braid.torch
-from braid.torch import _collectives, _pipeline
+from braid.torch._data import _collectives
+from braid.torch._steps import _pipeline
 
 CASES, STORE = sys.argv[1:3]
 RANK, WORLD = map(int, sys.argv[3:])
@@ -273,7 +274,7 @@ def messages_and_misuse():
         dist.all_to_all_single(outputs, mine(WORLD), [1] * (WORLD - 1) + [1 + LAST])
     assert not outputs.any()
     with pytest.raises(TypeError, match="take the sum"):
-        dist.all_reduce(mine(1, dtype=torch.int64), dist.ReduceOp.AVG)
+        dist.all_reduce(mine(1, dtype=torch.bool), dist.ReduceOp.AVG)
 
     gathered = [None] * WORLD if LAST else None
     dist.gather_object("x" * RANK, gathered, WORLD - 1)
@@ -290,7 +291,8 @@ def small_calls_share_steps():
         work.wait()
     _pipeline._LINGER = usual
     assert [int(tensor) for tensor in tensors] == [TOTAL * i for i in range(40)]
-    assert (sync.job.commits, braid.torch.settle()) == (2, 40)
+    assert (sync.job.commits, braid.torch.settle()) == (1, 40)
+    braid.torch.iteration(0)
 
 
 def a_forward_pass_needs_no_backward_pass():

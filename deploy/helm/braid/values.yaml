@@ -4,7 +4,7 @@
 site: ""
 
 # No image is published: run `make image`, and push it to your registry.
-image: braid:0.1.0
+image: braid:0.2.0
 imagePullSecrets: []
 
 # The port that each relay binds, and the port of each node's admin address.
@@ -18,6 +18,11 @@ relays: 1
 serviceType: LoadBalancer
 # For the relays' Services, by id, typically to fix their public addresses: {"0": {key: value}}
 serviceAnnotations: {}
+
+# Each relay's volume, for the runs of jobs: see docs/relay-state.md.
+state:
+  size: 2Gi
+  storageClass: "" # the cluster's default
 
 # Set at the one site that the cluster file names as the controller's. It is off because a cluster has only one.
 # It gains planned paths and trees: see journal/no-controller.md for the figures.
@@ -40,6 +45,7 @@ tolerations: []
 monitoring:
   enabled: false
   labels: {} # by which your Prometheus selects monitors and rules
+  namespaces: all # or a list of those in which to find agents, beside the release's own
 
 training:
   # How many pods, each a host of the cluster file. 0 for no training.

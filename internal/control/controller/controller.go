@@ -73,8 +73,12 @@ func (c *Controller) Rejected() uint64 { return c.rejected }
 
 // FromRelay takes a frame from one of the site's relays.
 func (c *Controller) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
+	old := c.Access.Table
 	if c.Access.Receive(now, relay, f) != nil {
 		c.rejected++
+	} else if f.Kind() == wire.KindBulletin && !slices.EqualFunc(c.Access.Table, old, func(row, old mesh.Row) bool { return !row.Moved(old) }) {
+		// A probe has found something, so a step may be about to begin.
+		c.deadline = now.Add(min(c.deadline.Sub(now), max(c.plan.Published.Add(busyPeriod).Sub(now), 0)))
 	}
 	f.Release()
 }
@@ -96,16 +100,17 @@ func (c *Controller) Tick(now time.Time) {
 	}
 	c.planner.SetSites(len(up.Table), sitesWith(c.cfg.Hosts))
 	c.plan = mesh.HeldPlan{Plan: c.planner.Plan(now, up.Table), Published: now}
-	body := encode(*c.plan.Plan)
+	copies := newCopies(c.plan.Plan, c.cfg.Site)
 	// A slow link takes only the first few copies, so each site has its turn at being first.
 	first := int(c.plan.Version * 0x9e3779b9 >> 16 % uint64(len(up.Table)))
 	for i := range len(up.Table) {
-		route := up.PathTo(mesh.Site((first + i) % len(up.Table)))
+		site := mesh.Site((first + i) % len(up.Table))
+		route := up.PathTo(site)
 		if route == nil {
 			continue
 		}
 		relay, turn := c.wayFor(route)
-		if f := wire.With(wire.Header{Kind: wire.KindPlan, Flags: wire.Turn(turn), Route: route}, body); relay != nil && f != nil {
+		if f := wire.With(wire.Header{Kind: wire.KindPlan, Flags: wire.Turn(turn), Route: route}, copies.to(site)); relay != nil && f != nil {
 			relay.Send(now, f)
 		}
 	}
@@ -124,15 +129,4 @@ func (c *Controller) wayFor(route []mesh.Site) (*access.Relay, uint8) {
 	}
 	relay, _ := up.First(route, wire.Control, nil)
 	return relay, 0
-}
-
-// encode leaves out routes until the plan fits a frame; those pairs find their own detours.
-func encode(plan mesh.Plan) []byte {
-	for {
-		body := wire.AppendPlan(nil, &plan, 0)
-		if len(body) <= wire.MaxFrame-2*mesh.MaxSites || len(plan.Routes) == 0 {
-			return body
-		}
-		plan.Routes = plan.Routes[:len(plan.Routes)/2]
-	}
 }

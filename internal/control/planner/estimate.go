@@ -40,6 +40,7 @@ func freshRows(table mesh.Table, sites int) mesh.Table {
 		copy(row.Links, table[s].Links)
 		copy(row.Work.To, table[s].Work.To)
 		row.Work.Jobs = table[s].Work.Jobs
+		row.Uplink = mesh.Uplink{Out: plausibleRate(table[s].Uplink.Out), In: plausibleRate(table[s].Uplink.In)}
 		row.Links[s], row.Work.To[s] = mesh.Link{}, mesh.Backlog{}
 		for i := range row.Links {
 			link := &row.Links[i]
@@ -62,10 +63,11 @@ type estimator struct {
 	updated  time.Time
 	capacity []float64 // by link; 0 until measured
 	delay    []float64
+	uplinks  []float64 // as in network
 }
 
 func newEstimator(sites int) *estimator {
-	return &estimator{sites: sites, capacity: make([]float64, sites*sites), delay: make([]float64, sites*sites)}
+	return &estimator{sites: sites, capacity: make([]float64, sites*sites), delay: make([]float64, sites*sites), uplinks: make([]float64, 2*sites)}
 }
 
 // update takes in fresh rows and returns the network as now believed.
@@ -74,6 +76,8 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 	e.updated = now
 	net := &network{sites: e.sites, up: make([]bool, len(e.capacity))}
 	for from, row := range rows {
+		out, in := &e.uplinks[from], &e.uplinks[e.sites+from]
+		*out, *in = follow(*out, row.Uplink.Out, gain), follow(*in, row.Uplink.In, gain)
 		for to, link := range row.Links {
 			l := net.link(from, to)
 			// Lanes need both directions, so whichever end first sees a cut is right.
@@ -88,6 +92,7 @@ func (e *estimator) update(now time.Time, rows mesh.Table) *network {
 	}
 	net.capacity = fillUnknown(e.capacity, 0.5, mesh.AssumedCapacity)
 	net.delay = fillUnknown(e.delay, 1, defaultDelay)
+	net.uplinks = slices.Clone(e.uplinks)
 	return net
 }
 

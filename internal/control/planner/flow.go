@@ -29,7 +29,7 @@ type flow struct {
 // flowProgram finds the flows that finish a set of demands soonest:
 //
 //	maximise    pace − Σ cost·flow
-//	subject to  each link:    Σ flow ≤ capacity
+//	subject to  each limit:   Σ flow ≤ capacity
 //	            each demand:  share·pace ≤ Σ its flows
 //
 // Paths are added as the prices of the links make them attractive.
@@ -211,8 +211,9 @@ func (lim *limits) fill(flows []flow) []flow {
 		for i, f := range flows {
 			scale := math.Inf(1)
 			for _, l := range f.route {
-				row := lim.rowOf[l]
-				scale = min(scale, lim.capacity[row]/load[row])
+				for _, row := range lim.rowsOf[l] {
+					scale = min(scale, lim.capacity[row]/load[row])
+				}
 			}
 			flows[i].rate *= scale
 		}

@@ -41,6 +41,9 @@ func wildTable(rng *rand.Rand, sites int, chance float64) mesh.Table {
 	for s := range table {
 		row := &table[s]
 		row.Age = duration()
+		if rng.IntN(3) == 0 {
+			row.Uplink = mesh.Uplink{Out: rate(), In: rate()}
+		}
 		for range length() {
 			row.Links = append(row.Links, mesh.Link{Up: rng.Float64() < density, Full: rng.IntN(2) == 0, RTT: duration(), Capacity: rate(), Rate: rate()})
 		}

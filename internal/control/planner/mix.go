@@ -88,15 +88,22 @@ func (g *jobGraph) latencyOf(pairs []pairing) (latency float64) {
 	return latency
 }
 
+// publish lists each distinct tree once.
 func (g *jobGraph) publish(pairs []pairing, sites int) []mesh.Tree {
-	trees := make([]mesh.Tree, len(pairs))
-	for i, p := range pairs {
-		trees[i] = mesh.Tree{
+	var trees []mesh.Tree
+	listed := make(map[[phases]half]int, len(pairs))
+	for _, p := range pairs {
+		if i, ok := listed[p.halves]; ok {
+			trees[i].Weight += p.weight
+			continue
+		}
+		listed[p.halves] = len(trees)
+		trees = append(trees, mesh.Tree{
 			Root:   g.sites[p.halves[reducing].root],
 			Reduce: g.bySite(&p.halves[reducing], sites),
 			Spread: g.bySite(&p.halves[spreading], sites),
 			Weight: p.weight,
-		}
+		})
 	}
 	return trees
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/braid-net/braid/internal/control/planner/simplex"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -15,7 +14,12 @@ type network struct {
 	up       []bool    // by link; the same in both directions
 	capacity []float64 // by link, positive; for a link that is down, a guess
 	delay    []float64 // by link: one way, with no queue
+	// uplinks are what each site's links can carry together; 0 for no limit. They are indexed by uplinksOf.
+	uplinks []float64
 }
+
+// uplinksOf returns the uplinks by which a link leaves one site and enters the other.
+func (n *network) uplinksOf(l int) [2]int { return [2]int{l / n.sites, n.sites + l%n.sites} }
 
 func (n *network) link(from, to int) int { return from*n.sites + to }
 
@@ -107,55 +111,4 @@ func (n *network) slowness() []float64 {
 		cost[l] = 1 / c
 	}
 	return cost
-}
-
-// limits numbers the links that a linear program must respect.
-type limits struct {
-	unit     float64   // bytes a second that count as one
-	capacity []float64 // by row, in units
-	rowOf    []int     // by link; unused if it is left out
-}
-
-const unused = -1
-
-// limitsOf gives a row to each link that is in use.
-func (n *network) limitsOf(inUse []bool) limits {
-	lim := limits{rowOf: slices.Repeat([]int{unused}, len(inUse))}
-	for l, used := range inUse {
-		if used {
-			lim.rowOf[l] = len(lim.capacity)
-			lim.capacity = append(lim.capacity, n.capacity[l])
-			lim.unit += math.Log(n.capacity[l])
-		}
-	}
-	lim.unit = math.Exp(lim.unit / float64(max(1, len(lim.capacity))))
-	for row := range lim.capacity {
-		lim.capacity[row] /= lim.unit
-	}
-	return lim
-}
-
-// appendEntries appends what one unit sent along a route uses.
-func (lim *limits) appendEntries(entries []simplex.Entry, r route) []simplex.Entry {
-	for _, l := range r {
-		entries = append(entries, simplex.Entry{Row: lim.rowOf[l], Coef: 1})
-	}
-	return entries
-}
-
-// addLoad adds an amount sent along a route to the load of each row it uses.
-func (lim *limits) addLoad(load []float64, r route, amount float64) {
-	for _, l := range r {
-		load[lim.rowOf[l]] += amount
-	}
-}
-
-// price returns what the solution would pay for one unit along a route.
-func (lim *limits) price(lp *simplex.Problem, r route) (sum float64) {
-	for _, l := range r {
-		if row := lim.rowOf[l]; row != unused {
-			sum += lp.Price(row)
-		}
-	}
-	return sum
 }

@@ -25,7 +25,7 @@ type weighted struct {
 // packProgram finds the mix of trees that finishes a job's work soonest:
 //
 //	maximise    pace − Σ heightCost·height·tree
-//	subject to  each link:  Σ trees on it + committed·pace ≤ capacity
+//	subject to  each limit: Σ trees on it + committed·pace ≤ capacity
 //	            each root:  Σ its reduce trees ≤ Σ its spread trees
 //	            pace ≤ Σ reduce trees
 //

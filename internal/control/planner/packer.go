@@ -69,7 +69,7 @@ func (p *packer) plan(net *network, job mesh.JobWork, w work, budget simplex.Bud
 
 // resembles reports whether a mix that is best for old is as good for g.
 func (g *jobGraph) resembles(old *jobGraph) bool {
-	return slices.EqualFunc(g.routes, old.routes, slices.Equal) &&
+	return slices.EqualFunc(g.routes, old.routes, slices.Equal) && slices.EqualFunc(g.limits.rowsOf, old.limits.rowsOf, slices.Equal) &&
 		slices.EqualFunc(g.limits.capacity, old.limits.capacity, func(a, b float64) bool {
 			return math.Abs(a*g.limits.unit/(b*old.limits.unit)-1) < repackDrift
 		}) &&
@@ -82,6 +82,11 @@ func (p *packer) findFastest(g *jobGraph, budget *simplex.Budget) {
 		p.fastest = pairUp(g, nil)
 		return
 	}
+	if g.nodes() > mostForSimplex {
+		p.fastest = replant(g, p.fastest)
+		p.converged = tend(g, p.fastest, nil, 1, budget)
+		return
+	}
 	p.fastest = pairUp(g, newPackProgram(g, nil, p.warmTrees()).solve(budget))
 	p.converged = !budget.Spent()
 }
@@ -89,13 +94,27 @@ func (p *packer) findFastest(g *jobGraph, budget *simplex.Budget) {
 // queued returns the seconds for which each row is already spoken for, given
 // the backlog in bytes by link.
 func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
-	queued := make([]float64, len(g.limits.capacity))
-	for l, row := range g.limits.rowOf {
-		if row != unused {
-			queued[row] = backlog[l]/net.capacity[l] + delayWeight*net.delay[l]
-		}
+	lim := &g.limits
+	queued, width, delayed := make([]float64, len(lim.capacity)), make([]float64, len(lim.capacity)), make([]float64, len(lim.capacity))
+	for l := range lim.rowsOf {
+		lim.addLoad(queued, route{l}, backlog[l])
+		lim.addLoad(width, route{l}, net.capacity[l])
+		lim.addLoad(delayed, route{l}, net.capacity[l]*net.delay[l])
+	}
+	for row, capacity := range lim.capacity { // an uplink has the mean delay of its links
+		queued[row] = queued[row]/(capacity*lim.unit) + delayWeight*delayed[row]/width[row]
 	}
 	return queued
+}
+
+// typical returns the backlog of the median link, or of the median uplink if that is more.
+func (g *jobGraph) typical(queued []float64) (seconds float64) {
+	for _, kind := range [][]float64{queued[:g.limits.links], queued[g.limits.links:]} {
+		if len(kind) > 0 {
+			seconds = max(seconds, slices.Sorted(slices.Values(kind))[len(kind)/2])
+		}
+	}
+	return seconds
 }
 
 // findCorrected returns the mix that finishes bytes of work soonest, after
@@ -103,10 +122,18 @@ func (g *jobGraph) queued(net *network, backlog []float64) []float64 {
 func (p *packer) findCorrected(g *jobGraph, queued []float64, bytes, rate float64, budget *simplex.Budget) []pairing {
 	// A link with more backlog than the new work will take sets the makespan by itself, and
 	// would leave the mix free to be slow elsewhere. So count it as just full when the typical link is.
-	level := slices.Sorted(slices.Values(queued))[len(queued)/2] + bytes/rate
+	level := g.typical(queued) + bytes/rate
 	committed := make([]float64, len(queued))
 	for row, seconds := range queued {
-		committed[row] = min(seconds, level) * g.limits.capacity[row] * g.limits.unit / bytes
+		committed[row] = min(seconds, level)
+	}
+	if g.nodes() > mostForSimplex {
+		mix := slices.Clone(p.fastest)
+		tend(g, mix, committed, bytes, budget)
+		return mix
+	}
+	for row, capacity := range g.limits.capacity {
+		committed[row] = committed[row] * capacity * g.limits.unit / bytes
 	}
 	mix := pairUp(g, newPackProgram(g, committed, p.warmTrees()).solve(budget))
 	if budget.Spent() { // cut short, it may be worse than what was there

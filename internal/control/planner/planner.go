@@ -7,8 +7,8 @@
 //
 // One call to Plan goes through these stages:
 //
-//	estimate.go              the table becomes a network of believed capacities
-//	packer.go                for each job's sites: trees (pack.go) and a ring (ring.go)
+//	estimate.go              the table becomes a network of believed capacities, which with uplinks are the limits (limits.go)
+//	packer.go                for each job's sites: trees (pack.go, or among many sites forest.go) and a ring (ring.go)
 //	demand.go                backlogs become a steady pattern of demand
 //	router.go                paths for that demand (flow.go), replaced only for a real gain
 package planner
@@ -80,7 +80,7 @@ func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	}
 
 	demands := p.demand.update(now, work, p.rings(plan))
-	plan.Routes = p.router.plan(net, demands, budget/4)
+	plan.Routes = p.router.plan(now, net, demands, p.demand.busy, budget/4)
 	return plan
 }
 

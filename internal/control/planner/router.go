@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/braid-net/braid/internal/control/planner/simplex"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -27,6 +28,9 @@ const (
 	// share out what is left; a link with under leastLeftover of it is full.
 	leftoverRounds = 2
 	leastLeftover  = 0.1
+
+	// restingPeriod is how often a large cluster's routes are revised while nothing uses them, and no link comes or goes.
+	restingPeriod = 2 * time.Second
 )
 
 // router keeps the routes in force and decides when to replace them.
@@ -36,9 +40,19 @@ type router struct {
 	capacity []float64 // by link, when the flows were chosen
 	routes   []mesh.Route
 	warm     []route // of the latest solution, adopted or not
+	solvedAt time.Time
+	up       []bool // by link, as it was then
 }
 
-func (r *router) plan(net *network, demands []demand, budget simplex.Budget) []mesh.Route {
+func samePair(a, b demand) bool { return a.from == b.from && a.to == b.to }
+
+// plan returns the routes for some demands. Unless busy, those are only expected.
+func (r *router) plan(now time.Time, net *network, demands []demand, busy bool, budget simplex.Budget) []mesh.Route {
+	resting := !busy && net.sites > mostForSimplex && now.Sub(r.solvedAt) < restingPeriod
+	if resting && slices.Equal(net.up, r.up) && slices.EqualFunc(r.demands, demands, samePair) {
+		return r.routes
+	}
+	r.solvedAt, r.up = now, net.up
 	flows := bestFlows(net, demands, r.warm, &budget)
 	r.warm = r.warm[:0]
 	for _, f := range flows {
@@ -53,7 +67,6 @@ func (r *router) plan(net *network, demands []demand, budget simplex.Budget) []m
 
 // outdated reports whether the best flows are worth a change of routes.
 func (r *router) outdated(net *network, demands []demand, best []flow) bool {
-	samePair := func(a, b demand) bool { return a.from == b.from && a.to == b.to }
 	sameService := func(a, b float64) bool { return (a > 0) == (b > 0) }
 	if !slices.EqualFunc(r.demands, demands, samePair) ||
 		!slices.EqualFunc(totals(r.flows, len(demands)), totals(best, len(demands)), sameService) {
@@ -110,12 +123,20 @@ func leftoverFlows(net *network, lim *limits, demands []demand, flows []flow, bu
 		return nil
 	}
 	left := *net
-	left.up, left.capacity = slices.Clone(net.up), slices.Clone(net.capacity)
+	left.up, left.capacity, left.uplinks = slices.Clone(net.up), slices.Clone(net.capacity), slices.Clone(net.uplinks)
 	load := lim.load(flows)
-	for l, row := range lim.rowOf {
-		if row != unused {
-			left.capacity[l] -= load[row] * lim.unit
-			left.up[l] = load[row] < lim.capacity[row]*(1-leastLeftover)
+	full := func(row int) bool { return load[row] >= lim.capacity[row]*(1-leastLeftover) }
+	for l, rows := range lim.rowsOf {
+		if rows == nil {
+			continue
+		}
+		used := load[rows[0]] * lim.unit
+		left.capacity[l] -= used
+		left.up[l] = !slices.ContainsFunc(rows, full)
+		for _, u := range net.uplinksOf(l) {
+			if net.uplinks[u] > 0 {
+				left.uplinks[u] = max(left.uplinks[u]-used, minCapacity)
+			}
 		}
 	}
 	extra := newFlowProgram(&left, elastic).solve(nil, budget)

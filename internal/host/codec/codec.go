@@ -16,7 +16,7 @@
 //   - A host that rounds decodes what it wrote, and holds every
 //     element to the codec's bound.
 //
-// docs/promises.md says what they cannot see, and CONTRIBUTING.md how to add a codec.
+// docs/arithmetic.md says what they cannot see, and CONTRIBUTING.md how to add a codec.
 package codec
 
 import (

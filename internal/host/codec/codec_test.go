@@ -126,7 +126,7 @@ func randomTree(r *rand.Rand) *tree {
 	return tr
 }
 
-// wantBounded holds a result to what docs/promises.md says of a lossy codec, which an exact one meets too.
+// wantBounded holds a result to what docs/arithmetic.md says of a lossy codec, which an exact one meets too.
 func wantBounded(t *testing.T, tr *tree, result []byte) {
 	t.Helper()
 	n, elements, total := float64(len(tr.inputs)), len(result)/tr.Type.Size(), 0.0

@@ -56,10 +56,10 @@ func (e *Elastic) StateWanted(group uint32) bool {
 	return a != nil && a.commits == e.applied && a.blobs[e.blobName(blobState, group)] == nil
 }
 
-// Returning reports whether the members keep a state for some site.
+// Returning reports whether the members keep a state, or results, for some site.
 func (e *Elastic) Returning() bool {
 	_, wanted := e.ledger.Kept()
-	return wanted
+	return wanted || e.owing || e.owes()
 }
 
 // ShareState keeps a group's state, as it is after so many commits, if it is wanted.
@@ -84,12 +84,12 @@ func (e *Elastic) followKept() {
 // vote, since by the time of the commit the caller may have been told of a doubt, and have its buffers back.
 func (s *Step) copyResults() {
 	e := s.job.elastic
-	if e == nil || e.archive == nil || e.archive.overrun || s.copies != nil {
+	if e == nil || s.copies != nil || ((e.archive == nil || e.archive.overrun) && !e.owes()) {
 		return
 	}
 	s.copies = map[uint32]*transfer.Copy{}
 	for _, group := range slices.Sorted(maps.Keys(s.groups)) {
-		ops := s.groups[group]
+		ops := s.groups[group].ops
 		c := transfer.NewCopy(resultSegments(s, ops))
 		s.copies[group] = c
 		for first := 0; first < c.Pieces(); first += reviewBatch {
@@ -105,22 +105,25 @@ func (s *Step) copyResults() {
 
 // keepResults keeps the copies of a step that has just committed.
 func (e *Elastic) keepResults(s *Step) {
+	if s.copies == nil { // it voted before it knew that they were wanted
+		return
+	}
+	blobs := map[uint32]*transfer.Blob{}
+	for group, c := range s.copies {
+		blobs[group] = c.Blob()
+	}
+	results := newOwedStep(s, e.applied, blobs)
+	if e.owes() {
+		e.arrears.add(results, e.job.engine.leastResults)
+	}
 	a := e.archive
 	if commits, wanted := e.ledger.Kept(); !wanted || a == nil || a.commits != commits || a.overrun {
 		return
 	}
-	if s.copies == nil { // it voted before it knew that they were wanted
-		return
-	}
-	keep := func(group uint32, blob *transfer.Blob) {
-		const overhead = 256 // of a blob, so that the bound holds for steps of nothing too
+	for group, blob := range results.blobs {
 		a.blobs[e.blobName(blobResults, group)] = blob
-		a.bytes.results += blob.Size() + overhead
 	}
-	keep(anyGroup, transfer.NewBlob(stepHead(s)))
-	for group, c := range s.copies {
-		keep(group, c.Blob())
-	}
+	a.bytes.results += results.bytes
 	if a.bytes.results > max(e.job.engine.leastResults, resultsPerState*a.bytes.state) {
 		a.overrun = true
 		maps.DeleteFunc(a.blobs, func(name transfer.Name, _ *transfer.Blob) bool { return name.Kind == blobResults })
@@ -129,7 +132,10 @@ func (e *Elastic) keepResults(s *Step) {
 
 // find is the job's part of the engine's transfer.Store.
 func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
-	if a := e.archive; a != nil {
+	if name.Kind == blobResults && name.Index == uint32(e.Founding()) {
+		blob = e.arrears.find(name.Number, name.Group)
+	}
+	if a := e.archive; a != nil && blob == nil {
 		blob = a.blobs[name]
 		if blob == nil && name.Kind == blobResults {
 			name.Group = anyGroup
@@ -144,11 +150,11 @@ func (e *Elastic) find(name transfer.Name) (blob *transfer.Blob, coming bool) {
 	return blob, coming && e.seen.member && e.current && name.Index == uint32(e.Founding())
 }
 
-// A group's results in a step are the step's number and members, and then for each
+// A group's results in a step are the step's number, members and labels, and then for each
 // operation a hash of what was asked, and the size and bytes of what came of it.
 
 func stepHead(s *Step) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.number), uint32(s.members))
+	return wire.Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.number), uint32(s.members)), wire.Oldest, s.labels)
 }
 
 func resultSegments(s *Step, ops []*Op) [][]byte {

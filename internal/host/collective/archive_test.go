@@ -7,13 +7,14 @@ import (
 
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 func TestAStateIsServedOnlyWithinItsFounding(t *testing.T) {
 	found := func(seed uint64) *Elastic {
 		now, r := time.Unix(1, 0), rand.New(rand.NewPCG(seed, 0))
-		engine := New(transport.New(transport.Config{Hosts: []int{1}, Rand: r}, now), []string{"a"}, r)
+		engine := New(transport.New(transport.Config{Hosts: []int{1}, Credentials: badge.Of(mesh.Host{}), Rand: r}, now), []string{"a"}, r)
 		j, _ := engine.Join(now, JobConfig{Name: "run", Hosts: [][]mesh.Host{{{}}}, MinSites: 1})
 		engine.Tick(now)
 		e := j.Elastic()

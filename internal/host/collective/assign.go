@@ -17,11 +17,11 @@ const (
 	// Work is little if it is under littleBytes, or the links move it in littleTime.
 	littleBytes = 128 << 10
 	littleTime  = 10 * time.Millisecond
-	// An operation of tinyBytes fits one packet.
-	tinyBytes = 1 << 10
 	// assignBatches is how many messages a leader takes to refill its window.
 	assignBatches = 24
-	maxRun        = 64 // slices in one message
+	// assignSoon is how long acknowledgements gather before they make room in it.
+	assignSoon = 5 * time.Millisecond
+	maxRun     = 64 // slices in one message
 	// mostAtOnce bounds what a leader assigns before it lets the news leave, and the
 	// workers begin. A window can be twenty thousand slices.
 	mostAtOnce = 8 << 20
@@ -32,23 +32,58 @@ const (
 // modes says how a slice's chunks find their paths, up and down.
 type modes struct{ reduce, spread transport.Mode }
 
+func (m modes) append(b []byte) []byte { return append(b, byte(m.reduce), byte(m.spread)) }
+
 // lead takes a new operation at its group's leader.
 func (s *Step) lead(now time.Time, o *Op) {
-	if o.spec.Kind != AllReduce {
+	switch {
+	case o.name.index == 0 && s.job.usesOpenings():
+		o.offerOpening(now)
+	case o.assigned > 0 && !o.addedEverywhere(): // or members that have no such operation might never hear of it
+		o.tellMembers(now, kindAssign, 0, modes{}.append(nil))
+	}
+	if o.spec.Size == 0 || (o.spec.Kind != AllReduce && s.job.cfg.Schedule == Ring) {
 		o.assign(now, len(o.slices))
 		return
 	}
+	if o.onlyFeeds() {
+		s.unheard += o.work(0, len(o.slices))
+	}
 	o.begunBy(now, 0)
-	s.waiting, s.unready = append(s.waiting, o), append(s.unready, o)
-	s.unassigned += o.spec.Size
-	s.outstanding += o.spec.Size
+	s.unready = append(s.unready, o)
+	if o.assigned < len(o.slices) {
+		s.waiting = append(s.waiting, o)
+	}
+	s.unassigned += o.work(o.assigned, len(o.slices))
+}
+
+// onlyFeeds reports whether this is a leader that gets none of the results, and so must go by acknowledgements.
+func (o *Op) onlyFeeds() bool {
+	j := o.step.job
+	return j.rank == 0 && o.spec.Kind == Reduce && o.spec.Root != 0 && j.cfg.Schedule != Ring
+}
+
+// work returns what some slices, by their turns, ask of the links, in bytes of all-reduce. Any other has one tree, and not two.
+func (o *Op) work(from, to int) (bytes int) {
+	for turn := from; turn < to; turn++ {
+		bytes += o.spec.work(o.slices[o.inTurn(turn)].size)
+	}
+	return bytes
+}
+
+// inTurn returns the slice that gets its trees in some turn. Where members have parts, those advance together.
+func (o *Op) inTurn(turn int) int {
+	if o.turns == nil {
+		return turn
+	}
+	return o.turns[turn]
 }
 
 // partOfSite returns this host's part of its site's work, in a step that it leads.
 func (s *Step) partOfSite(now time.Time) float64 {
 	j := s.job
 	if now.Sub(s.begun) > tableLag {
-		own := j.travelling(s.outstanding)
+		own := j.travelling(s.missing)
 		for _, w := range j.engine.transport.Access.Table[j.sites[0]].Work.Jobs {
 			if w.Sites == j.set && w.Outstanding >= uint64(own) && w.Outstanding > 0 {
 				return float64(own) / float64(w.Outstanding)
@@ -69,7 +104,7 @@ func (s *Step) assign(now time.Time) {
 		rate, latency := j.scheduler.Pace(now)
 		onLinks := s.partOfSite(now) * rate * (2*latency + lookahead).Seconds()
 		window := max(int(min(onLinks/j.shrinkage.ratio(), math.MaxInt32)), 2*littleBytes)
-		if free := window + s.overtake(now) - (s.outstanding - s.unassigned); free < s.unassigned {
+		if free := window + s.overtake(now) - (s.missing + s.unheard - s.unassigned); free < s.unassigned {
 			room = free
 			if room < window/assignBatches {
 				return
@@ -84,8 +119,8 @@ func (s *Step) assign(now time.Time) {
 		o := s.waiting[0]
 		upTo := o.assigned
 		for ; upTo < len(o.slices) && room > 0; upTo++ {
-			room -= o.slices[upTo].size
-			s.unassigned -= o.slices[upTo].size
+			work := o.work(upTo, upTo+1)
+			room, s.unassigned = room-work, s.unassigned-work
 		}
 		o.assign(now, upTo)
 		if upTo == len(o.slices) {
@@ -94,17 +129,17 @@ func (s *Step) assign(now time.Time) {
 	}
 }
 
-// deferral returns how long a slice yields to newer ones. A ring's slices, and a broadcast's, all get their trees at
+// deferral returns how long a slice yields to newer ones. A ring's slices, and those that need no trees, all start at
 // once, and would keep every other job waiting until the last had gone. So they go in stages, which allow for links far slower than they are thought.
-func (o *Op) deferral(now time.Time, size int) time.Duration {
+func (o *Op) deferral(now time.Time, sl *slice) time.Duration {
 	const stage, slack = 2 * time.Second, 10
 	s, j := o.step, o.step.job
-	if o.spec.Kind == AllReduce && j.cfg.Schedule != Ring {
+	if j.cfg.Schedule != Ring && !(o.spec.pairwise() && sl.owner == j.rank) {
 		return 0
 	}
 	rate, _ := j.scheduler.Pace(now)
 	ahead := slack * float64(s.unwindowed) / max(rate, 1)
-	s.unwindowed += size
+	s.unwindowed += sl.size
 	return time.Duration(min(ahead, 1e6) * float64(time.Second)).Truncate(stage)
 }
 
@@ -122,36 +157,47 @@ func (s *Step) endsWithin(span time.Duration) bool {
 	return float64(j.travelling(s.missing)) <= rate*span.Seconds()/float64(len(j.cfg.Hosts[j.rank]))
 }
 
-// assign chooses the trees of the slices before upTo, and tells every member.
+// assign chooses the trees of the slices whose turns are before upTo, and tells every member.
 func (o *Op) assign(now time.Time, upTo int) {
-	s, j := o.step, o.step.job
 	choose, how := o.treesFor(now)
 	for o.assigned < upTo {
 		first, chosen := o.assigned, []*schedule.Trees(nil)
-		m := o.message(kindAssign, first)
-		m.body = []byte{byte(how.reduce), byte(how.spread)}
+		body := how.append(nil)
 		for ; o.assigned < min(upTo, first+maxRun); o.assigned++ {
-			t := choose(o.slices[o.assigned].owner)
-			chosen, m.body = append(chosen, t), t.Append(m.body)
+			t := choose(o.slices[o.inTurn(o.assigned)].owner)
+			chosen, body = append(chosen, t), t.Append(body)
 		}
-		for rank := 1; rank < len(j.sites); rank++ {
-			s.send(now, rank, m, transport.Message{Class: wire.Control})
-		}
+		o.tellMembers(now, kindAssign, first, body)
 		for i, t := range chosen {
-			o.setTrees(now, first+i, t, how)
+			o.setTrees(now, o.inTurn(first+i), t, how)
 		}
 	}
 }
 
-// tiny reports whether every member knows the operation's trees without being told: stars round the leader.
-// That is never slower than waiting for its word, and then using a star round the centre.
-func (o *Op) tiny() bool { return o.step.job.cfg.Schedule == Auto && o.spec.Size <= tinyBytes }
+// tellMembers is for a leader.
+func (o *Op) tellMembers(now time.Time, kind uint8, slice int, body []byte) {
+	m := o.message(kind, slice)
+	m.body = body
+	for rank := 1; rank < len(o.step.job.sites); rank++ {
+		o.step.send(now, rank, m, transport.Message{Class: wire.Control})
+	}
+}
 
-// addedEverywhere reports whether each member is the root of its own star, which saves the result's way back. All add the
-// same terms in the same order, and the commit compares what they get. A weighted term is rounded only if it travels.
-func (o *Op) addedEverywhere() bool {
-	j := o.step.job
-	return o.tiny() && o.spec.Kind == AllReduce && (!o.spec.Average || j.weights.total == len(j.sites))
+// modes returns how chunks find their paths: those that follow routes, and those on the edges of planned trees.
+func (j *Job) modes() (routed, edge transport.Mode) {
+	if !j.planned { // the routes of a controller that died before the job began were made for other work
+		return transport.Direct, transport.Direct
+	}
+	return transport.Planned, transport.Edge
+}
+
+// plannedModes are those of a slice whose trees were made for the links.
+func (j *Job) plannedModes() modes {
+	routed, edge := j.modes()
+	if j.cfg.Reproducible {
+		return modes{routed, edge}
+	}
+	return modes{edge, edge}
 }
 
 // treesFor decides what kind of trees an operation's next slices get.
@@ -160,10 +206,7 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	n, cfg := len(j.sites), j.cfg
 	rate, _ := j.scheduler.Pace(now)
 	little := max(littleBytes, int(rate*littleTime.Seconds())/len(cfg.Hosts[0]))
-	routed, edge := transport.Planned, transport.Edge
-	if !j.planned { // the routes of a controller that died before the job began were made for other work
-		routed, edge = transport.Direct, transport.Direct
-	}
+	routed, _ := j.modes()
 	how = modes{routed, routed}
 	rooted := func(owner, otherwise int) int {
 		if owner == anyRoot {
@@ -175,27 +218,28 @@ func (o *Op) treesFor(now time.Time) (choose func(owner int) *schedule.Trees, ho
 	ring := func(owner int) *schedule.Trees { return schedule.Chain(rooted(owner, inTurn()), s.ringOrder()) }
 	stars := func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, inTurn()), n) }
 	switch {
-	case o.addedEverywhere():
-		return func(int) *schedule.Trees { return schedule.Star(j.rank, n) }, how
-	case o.tiny():
-		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, 0), n) }, how
-	case cfg.Schedule == Auto && j.travelling(max(s.outstanding, s.missing)) <= little, o.spec.Size == 0, n == 1:
+	case cfg.Schedule == Auto && j.travelling(s.missing+s.unheard) <= little, o.spec.Size == 0, n == 1:
 		centre := j.scheduler.Centre()
 		return func(owner int) *schedule.Trees { return schedule.Star(rooted(owner, centre), n) }, how
 	case o.spec.Kind == AllReduce && cfg.Schedule != Ring:
-		how.spread = edge
-		if !cfg.Reproducible {
-			how.reduce = edge
-		}
 		slow := o.slowMember()
 		// A star adds the same terms in the same order wherever its root is.
-		return func(int) *schedule.Trees { return j.scheduler.Next(now, cfg.Reproducible).Sparing(slow) }, how
+		return func(int) *schedule.Trees { return j.scheduler.Next(now, cfg.Reproducible).Sparing(slow) }, j.plannedModes()
 	case cfg.Reproducible && o.spec.reduces():
 		return stars, how
-	case o.spec.Kind == AllReduce, o.spec.Kind == Broadcast, cfg.Schedule == Ring:
+	case cfg.Schedule == Ring:
 		return ring, how
 	}
-	return stars, how // as few bytes as the ring, in fewer hops
+	flow := schedule.Flow{Inward: o.spec.reduces(), Root: int(o.spec.Root)}
+	if o.turns != nil {
+		flow.Root = schedule.EveryRoot
+	}
+	return func(owner int) *schedule.Trees {
+		if flow.Root != schedule.EveryRoot && owner != flow.Root { // an empty part of a reduce
+			return schedule.Star(owner, n)
+		}
+		return j.scheduler.NextRooted(now, flow, owner)
+	}, j.plannedModes()
 }
 
 func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
@@ -205,9 +249,13 @@ func (o *Op) takeAssignment(now time.Time, m message) transport.Verdict {
 	if m.from != 0 || how.reduce >= transport.Modes || how.spread >= transport.Modes {
 		return transport.Invalid
 	}
-	for i := int(m.slice); r.Len() > 0; i++ {
+	for turn := int(m.slice); r.Len() > 0; turn++ {
 		t := schedule.ReadTrees(&r, len(j.sites))
-		if t == nil || i >= len(o.slices) || (o.slices[i].owner != anyRoot && o.slices[i].owner != t.Root) {
+		if t == nil || turn >= len(o.slices) {
+			return transport.Invalid
+		}
+		i := o.inTurn(turn)
+		if o.slices[i].owner != anyRoot && o.slices[i].owner != t.Root {
 			return transport.Invalid
 		}
 		if o.slices[i].trees == nil {

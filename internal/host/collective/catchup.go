@@ -21,12 +21,15 @@ const (
 type catchUp struct {
 	elastic *Elastic
 	groups  []uint32
-	state   batch   // nil until the members have kept one, which is that after
-	commits uint64  // so many
-	offered bool    // it has all come, and the site's other hosts have been told
-	loaded  bool    // they have theirs too
-	results []batch // of the commits that follow the caller's state
-	asked   uint64  // the last commit among them
+	state   batch             // nil until the members have kept one, which is that after
+	commits uint64            // so many
+	offered bool              // it has all come, and the site's other hosts have been told
+	loaded  bool              // they have theirs too
+	own     bool              // or else the state is the one that they had as members
+	due     *pastStep         // the next to replay, once its results have been read
+	served  map[uint32][]byte // those of the one that is being replayed
+	results []batch           // of the commits that follow the caller's state
+	asked   uint64            // the last commit among them
 	ahead   int
 }
 
@@ -78,7 +81,8 @@ func (c *catchUp) get(now time.Time, kind uint8, commits uint64) (b batch) {
 	j := c.elastic.job
 	for _, group := range c.groups {
 		name := c.elastic.nameAfter(commits, kind, group)
-		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) }, Ended: j.Notify}))
+		urgent := kind != blobState || c.elastic.overruns > 0 // a state that gave way has come too late
+		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) }, Urgent: urgent, Ended: j.Notify}))
 	}
 	return b
 }
@@ -121,7 +125,7 @@ func (c *catchUp) advance(now time.Time) {
 // awaitsWhatIsGone reports whether the next step's results have yet to come, and the members no longer keep them.
 func (c *catchUp) awaitsWhatIsGone() bool {
 	e := c.elastic
-	if len(c.results) == 0 || e.job.step != nil || e.states != nil {
+	if c.own || len(c.results) == 0 || e.job.step != nil || e.states != nil {
 		return false
 	}
 	done, _ := c.results[0].result()

@@ -14,7 +14,7 @@ import (
 // A closed job tells its outcomes to whoever asks, but only while its endpoint runs. So the endpoint must know when nobody is left
 // to ask. It sends each host that may be in doubt a reliable message, which that host refuses for as long as it is.
 //
-// If the caller has asked for an abort that is still undecided, the message carries the reason, as the job's last word. The
+// If the caller has asked for an abort that is still undecided, the message carries its cause and reason, as the job's last word. The
 // others would otherwise wait for this host until their deadlines, since a job that has closed asks for nothing.
 
 // debt is an outcome that a host may not have heard.
@@ -33,7 +33,7 @@ func (j *Job) NoteDebts(now time.Time) {
 	var word []byte
 	hosts := j.ledger.Untold()
 	if s := j.step; j.elastic == nil && s != nil && s.request.Detail != "" && j.ledger.Err() == nil {
-		word, hosts = []byte(s.request.Detail), j.neighbours()
+		word, hosts = append([]byte{byte(s.request.Cause)}, s.request.Detail...), j.neighbours()
 	}
 	j.owe(now, hosts, word, false)
 }
@@ -94,9 +94,9 @@ const mostTries = 4
 
 func (j *Job) hearLastWord(now time.Time, from mesh.Host, m message) {
 	view, ok := j.ledger.View()
-	if len(m.body) > 0 && j.elastic == nil && j.has(from) && ok && view == m.view && j.word == nil && m.step <= j.ledger.Next()+1 {
-		detail := strings.ToValidUTF8(string(m.body[:min(len(m.body), commit.MaxDetail)]), "")
-		j.word = &lastWord{view: view, step: m.step, fault: commit.Fault{Site: from.Site, Cause: commit.Requested, Detail: detail}}
+	if len(m.body) > 0 && commit.Cause(m.body[0]).OfCallers() && j.elastic == nil && j.has(from) && ok && view == m.view && j.word == nil && m.step <= j.ledger.Next()+1 {
+		detail := strings.ToValidUTF8(string(m.body[1:min(len(m.body), 1+commit.MaxDetail)]), "")
+		j.word = &lastWord{view: view, step: m.step, fault: commit.Fault{Site: from.Site, Cause: commit.Cause(m.body[0]), Detail: detail}}
 		j.settle(now)
 	}
 }

@@ -22,6 +22,9 @@ type Elastic struct {
 	current bool
 	applied uint64
 	archive *archive // while a site is catching up
+	arrears arrears
+	late    lateness
+	owing   bool     // the last commit lacked a site that is owed its results
 	catchUp *catchUp // until this host is a member again
 	states  States   // that it has fetched, until the caller takes them
 	// leastState is the fewest commits that a state must include to be worth fetching.
@@ -35,11 +38,12 @@ type membership struct {
 	member     bool
 	known      bool
 	exclusions int
+	lapse      commit.Lapse
 }
 
 func (j *Job) becomeElastic(now time.Time, cfg commit.Config) {
-	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Founding: j.cfg.Founding,
-		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(), Cluster: j.engine.transport,
+	elastic := commit.ElasticConfig{Config: cfg, MinSites: j.cfg.MinSites, ExcludeLate: j.cfg.ExcludeLate, Grace: j.cfg.Grace, Founding: j.cfg.Founding,
+		Replaces: j.cfg.Replaces, Firsts: j.cfg.Firsts, Weight: j.listedWeight(),
 		Knock: j.sender(j.engine.transport.Knock)}
 	for _, old := range j.engine.closed {
 		if old.id == j.id && old.elastic != nil && old.elastic.ledger.Knows() {
@@ -86,7 +90,7 @@ func (e *Elastic) Members() mesh.SiteSet {
 
 func (e *Elastic) membership() membership {
 	view, member := e.ledger.View()
-	return membership{view, e.ledger.Next(), member, e.ledger.Knows(), e.ledger.Exclusions()}
+	return membership{view, e.ledger.Next(), member, e.ledger.Knows(), e.ledger.Exclusions(), e.ledger.Lapse()}
 }
 
 // follow acts on whatever the ledger has decided. That may lead it to decide more.
@@ -102,6 +106,7 @@ func (e *Elastic) follow(now time.Time) {
 		if e.catchUp != nil {
 			e.catchUp.advance(now)
 		}
+		e.serveLate(now)
 	}
 }
 
@@ -110,12 +115,17 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 	j.endDecidedStep()
 	if is.exclusions != was.exclusions {
 		e.fallBehind(now)
+	} else if is.lapse != was.lapse {
+		e.lapse(now)
 	}
 	if is.known && !was.known {
 		j.joined, e.current = true, is.member // a founder
 	}
 	if is.member && (!was.member || is.exclusions != was.exclusions) {
-		j.next, e.overruns = e.ledger.FirstStep(), 0
+		e.late.aborted, e.overruns = e.ledger.FirstStep(), 0
+		if !e.late.behind {
+			j.next = e.ledger.FirstStep()
+		}
 		e.stopCatchingUp()
 		if !e.current || e.applied != e.ledger.Commits() { // it gave up just as it was seated
 			e.fallBehind(now)
@@ -125,6 +135,7 @@ func (e *Elastic) followMembership(now time.Time, was membership) {
 		e.reseat(now)
 	}
 	e.followKept()
+	e.followOwed()
 }
 
 func (e *Elastic) stopCatchingUp() {
@@ -164,7 +175,7 @@ func (e *Elastic) Retired() bool { return e.retired }
 
 // fallBehind gives up the caller's state, and any step that it has open.
 func (e *Elastic) fallBehind(now time.Time) {
-	e.current, e.archive = false, nil
+	e.current, e.archive, e.late, e.arrears = false, nil, lateness{}, arrears{}
 	e.stopCatchingUp()
 	e.ledger.Resign(now)
 	if s := e.job.step; s != nil {
@@ -198,7 +209,7 @@ func (e *Elastic) knowsMembers() bool {
 }
 
 func (e *Elastic) takeSeats(now time.Time) {
-	j, seats := e.job, e.ledger.Seats()
+	j, seats := e.job, e.ledger.Working()
 	e.usable = e.seen.member && e.knowsMembers()
 	if !e.usable {
 		return
@@ -223,6 +234,11 @@ func (e *Elastic) tick(now time.Time) {
 
 // replay is Job.Begin for a host that is catching up. Its caller has loaded the state, so it asks for a seat.
 func (e *Elastic) replay(now time.Time) *Step {
+	if e.late.behind {
+		if s := e.beginLate(now); s != nil {
+			return s
+		}
+	}
 	if e.catchUp == nil || e.Behind() {
 		return nil
 	}
@@ -236,6 +252,9 @@ func (e *Elastic) replay(now time.Time) *Step {
 
 // committed counts a step, whose results the caller is about to apply.
 func (e *Elastic) committed(s *Step) {
-	e.applied++
+	e.applied, e.owing = e.applied+1, e.owes()
+	if s.replay != nil {
+		e.keepReplayed(s)
+	}
 	e.keepResults(s)
 }

@@ -5,7 +5,7 @@
 // its root, and the root's bits are spread down another (slice.go). A ring is
 // the case where both trees are chains. A group's first member, its leader,
 // gives each slice its trees, a little ahead of need (assign.go, and package schedule), so
-// members agree whatever plans they have seen.
+// members agree whatever plans they have seen. Its word for the first of them comes one step ahead (opening.go).
 //
 // Package codec does the adding, encoding and checking of a slice's bytes. Here it is
 // only decided how (coding.go, overload.go, feedback.go), and results are hashed once
@@ -36,6 +36,7 @@ import (
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -81,7 +82,7 @@ func New(t *transport.Transport, siteNames []string, rand *rand.Rand) *Engine {
 	t.Handle(transport.TypeCommit, commits{e})
 	e.transfers = transfer.New(t, e.find)
 	t.OnReplaced(e.dismiss)
-	t.Answered = e.answered
+	t.OnAnswer = e.answered
 	return e
 }
 
@@ -94,10 +95,10 @@ func (e *Engine) dismiss(now time.Time) {
 }
 
 // answered passes a relay's answer to the job that asked.
-func (e *Engine) answered(now time.Time, from mesh.Site, answer wire.Inquiry) {
-	if j := e.job(answer.Job); j != nil {
+func (e *Engine) answered(now time.Time, answer panel.Answer) {
+	if j := e.job(answer.Name); j != nil {
 		j.now = now
-		j.ledger.Answered(now, from, answer)
+		j.ledger.Answered(now, answer)
 		j.settle(now)
 	}
 }
@@ -191,7 +192,7 @@ func (c commits) Deliver(now time.Time, from mesh.Host, payload []byte, _ *wire.
 
 // disown answers an elastic job's message as a host that is idle, and reports whether that called for an answer.
 func (c commits) disown(now time.Time, to mesh.Host, id uint64, msg []byte) bool {
-	answer := commit.DisownIdle(uint64(c.transport.Process()), c.joins, msg, c.transport.Protocol(to))
+	answer := commit.Disown(msg, c.transport.Protocol(to))
 	if answer != nil {
 		c.transport.Post(now, to, transport.TypeCommit, wire.AppendU64s(nil, id), answer)
 	}
@@ -221,7 +222,7 @@ func (e *Engine) AddWork(w *mesh.Work) {
 		if s := j.step; s != nil && !s.detached {
 			w.Add(s.unsent)
 			w.AddMotion(mesh.Motion{Job: uint16(j.id), Chunks: j.stall.chunks})
-			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.outstanding))
+			work.Unassigned, work.Outstanding = uint64(j.travelling(s.unassigned)), uint64(j.travelling(s.missing))
 		}
 		if j.rank == 0 && len(j.sites) > 1 && j.takesPart() {
 			w.AddJob(work)

@@ -28,7 +28,8 @@ func (j *Job) Fetch(now time.Time, group, index uint32, dst []byte) *transfer.Do
 		dst = []byte{} // nil would take a result of any size
 	}
 	name := transfer.Name{Job: j.id, Kind: blobResult, Number: step, Group: group, Index: index}
-	return j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return peers }, Dst: dst, Ended: j.Notify})
+	// The next step waits for this host, so to give way to it would only delay it.
+	return j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return peers }, Dst: dst, Urgent: true, Ended: j.Notify})
 }
 
 // find is the engine's transfer.Store.
@@ -44,7 +45,7 @@ func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob,
 		return nil, false
 	}
 	o := j.last.op(opName{group: name.Group, index: name.Index})
-	if o == nil || !o.spec.spreads() {
+	if o == nil || !o.spec.Shared() {
 		return nil, false
 	}
 	if o.blob == nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // Schedule says how a job's slices get their trees.
@@ -38,14 +38,15 @@ type JobConfig struct {
 	Codec         codec.Codec
 	ErrorFeedback bool
 	Patience      time.Duration
-	SliceSize     int         // a multiple of 64, at most DefaultSliceSize; 0 for that
-	Groups        int         // if not zero, how many the job has
-	Layout        string      // only compared
-	ExcludeLate   bool        // of an elastic job: see commit.ElasticConfig
-	MinSites      int         // if not zero, the job is elastic, and Hosts and Weights are only how it begins
-	Founding      uint64      // of an elastic job: see commit.ElasticConfig
-	Firsts        []mesh.Host // of an elastic job: each site's first host before any spare stood in; nil if none has
-	Replaces      []mesh.Host // of an elastic job: the dead hosts that spares in Hosts stand in for
+	SliceSize     int           // a multiple of 64, at most DefaultSliceSize; 0 for that
+	Groups        int           // if not zero, how many the job has
+	Layout        string        // only compared
+	ExcludeLate   bool          // of an elastic job: see commit.ElasticConfig
+	Grace         time.Duration // likewise
+	MinSites      int           // if not zero, the job is elastic, and Hosts and Weights are only how it begins
+	Founding      uint64        // of an elastic job: see commit.ElasticConfig
+	Firsts        []mesh.Host   // of an elastic job: each site's first host before any spare stood in; nil if none has
+	Replaces      []mesh.Host   // of an elastic job: the dead hosts that spares in Hosts stand in for
 }
 
 // Job is one host's part in a job.
@@ -84,6 +85,9 @@ type Job struct {
 	turn      int // the root of the next slice of a ring
 	seen      progress
 
+	openings   map[uint32]opening // by group
+	mostGroups int                // that this host has had
+
 	shrinkage        shrinkage
 	rawUntil         time.Time // see overload.go
 	overloadReported time.Time
@@ -101,7 +105,7 @@ type protocol interface {
 	AwaitsReason(step uint64) bool
 
 	Open(now time.Time, step uint64)
-	Vote(now time.Time, step uint64, digest commit.Digest)
+	Vote(now time.Time, step uint64, digest commit.Digest, labels commit.Labels)
 	Abort(now time.Time, step uint64, f commit.Fault)
 	Expire(now time.Time, step uint64)
 	Leave(now time.Time)
@@ -112,7 +116,7 @@ type protocol interface {
 	Receive(now time.Time, from mesh.Host, msg []byte) error
 	Recall(now time.Time, from mesh.Host, msg []byte)
 	Remind(now time.Time, from mesh.Host, msg []byte) bool
-	Answered(now time.Time, from mesh.Site, answer wire.Inquiry)
+	Answered(now time.Time, answer panel.Answer)
 	PeerRestarted(now time.Time, h mesh.Host)
 	Tick(now time.Time)
 	Deadline() time.Time
@@ -141,7 +145,7 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	self := e.transport.Self()
 	j.setMembers(cfg.Hosts, cfg.Weights)
 	j.local = j.dealtTo(j.rank)
-	j.residuals = make(map[residualName]*residual)
+	j.residuals, j.openings = make(map[residualName]*residual), make(map[uint32]opening)
 	e.joins++
 	j.reading = new(commit.Reading)
 	for _, old := range e.closed {
@@ -152,8 +156,8 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	ledger := commit.Config{
 		Self: self, Hosts: cfg.Hosts, Patience: cfg.Patience, Settings: j.settings(), Codec: uint8(cfg.Codec),
 		Incarnation: e.rand.Uint64(), Generation: e.joins, Reading: j.reading, Protocol: e.transport.Protocol,
-		Send: j.sender(e.transport.PostState), Inquire: j.inquire, Process: e.transport.Process(), Connections: e.transport.Access.Connections,
-		Witnessed: func() bool { return len(e.transport.RelaysOf(self.Site)) > 0 },
+		Send: j.sender(e.transport.PostState), Ask: j.ask, Process: e.transport.Process(), Cluster: cluster{e.transport, &e.names},
+		Paused: e.transport.Paused(now),
 	}
 	if cfg.MinSites > 0 {
 		j.becomeElastic(now, ledger)
@@ -169,9 +173,17 @@ func (e *Engine) Join(now time.Time, cfg JobConfig) (*Job, error) {
 	return j, nil
 }
 
-func (j *Job) inquire(to mesh.Site, q wire.Inquiry) {
-	q.Job = j.id
-	j.engine.transport.Inquire(j.now, to, q)
+// cluster implements commit.Cluster.
+type cluster struct {
+	*transport.Transport
+	names *mesh.Numbering
+}
+
+func (c cluster) SiteName(site mesh.Site) string { return c.names[site] }
+
+func (j *Job) ask(to mesh.Site, q panel.Question) {
+	q.Name, q.Elastic = j.id, j.cfg.MinSites > 0
+	j.engine.transport.Ask(j.now, to, q)
 }
 
 // sender returns what the ledger sends its messages with.
@@ -196,6 +208,9 @@ func (j *Job) settings() uint64 {
 		patience = commit.DefaultElasticPatience
 	}
 	alike += fmt.Sprint(cfg.ExcludeLate, cmp.Or(cfg.Patience, patience))
+	if cfg.Grace != 0 {
+		alike += cfg.Grace.String()
+	}
 	if cfg.Reproducible {
 		alike += "weighed at the root" // a build whose leaves apply their own weights must not join in
 	}
@@ -278,6 +293,7 @@ func (j *Job) Bereaved(now time.Time) bool {
 
 // Ledger is the job's past, and whom it is waiting for.
 type Ledger interface {
+	Founding() uint64
 	Commits() uint64
 	LastCommit() (step uint64, ok bool)
 	Suspect(now time.Time) commit.Fault
@@ -349,7 +365,7 @@ func (j *Job) Close() {
 	j.last = nil
 	clear(j.residuals)
 	if j.elastic != nil {
-		j.elastic.archive, j.elastic.catchUp, j.elastic.states = nil, nil, nil
+		j.elastic.archive, j.elastic.catchUp, j.elastic.states, j.elastic.arrears = nil, nil, nil, arrears{}
 	}
 	j.dropEarly(func(opName) bool { return true })
 	e.transfers.Forget(j.id)

@@ -14,8 +14,9 @@ const (
 	kindPartial            // up a tree: the sum of the ranks named
 	kindResult             // down a tree
 	kindHeard              // from a closed job: have you heard the outcomes before this step? See debt.go
+	kindOpening            // leader to member: how to begin the group's next step. See opening.go
 
-	headSize = wire.MessageOverhead + 58
+	headSize = wire.MessageOverhead + 62
 	maxSize  = 1 << 46
 )
 
@@ -32,6 +33,7 @@ type message struct {
 	job  uint64
 	opName
 	spec       Spec
+	past       uint32 // a hash of the specs of the group's earlier operations in the step
 	slice      uint32
 	trees      uint32       // a hash of the slice's trees, as the sender has them
 	ranks      mesh.SiteSet // whose inputs are in a partial sum; or who is to get a result by way of its receiver
@@ -47,7 +49,7 @@ func (m *message) appendHead(b []byte, p wire.Protocol) []byte {
 	b, draft := p.Begin(b)
 	b = be.AppendUint64(be.AppendUint64(be.AppendUint64(append(b, m.kind), m.job), m.view), m.step)
 	b = m.spec.append(be.AppendUint32(be.AppendUint32(b, m.group), m.index))
-	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.slice), m.trees), uint32(m.ranks))
+	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(b, m.past), m.slice), m.trees), uint32(m.ranks))
 	return draft.End(wire.AppendBool(b, m.overloaded))
 }
 
@@ -59,10 +61,10 @@ func decodeMessage(payload []byte) (message, error) {
 	r := wire.NewReader(payload)
 	outside := r.Enter()
 	m := message{kind: r.U8(), job: r.U64(), opName: opName{r.U64(), r.U64(), r.U32(), r.U32()},
-		spec:  Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
-		slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
+		spec: Spec{Kind: Kind(r.U8()), Type: tensor.DType(r.U8()), Average: r.Bool(), Root: r.U8(), Size: int(r.U64())},
+		past: r.U32(), slice: r.U32(), trees: r.U32(), ranks: mesh.SiteSet(r.U32()), overloaded: r.Bool()}
 	r.Leave(outside)
 	m.body = r.Rest()
-	r.Require(m.kind >= kindBegun && m.kind <= kindHeard && m.spec.Size >= 0 && m.spec.Size <= maxSize)
+	r.Require(m.kind >= kindBegun && m.kind <= kindOpening && m.spec.Size >= 0 && m.spec.Size <= maxSize)
 	return m, r.Err()
 }

@@ -63,8 +63,9 @@ func (o *Op) divide(sl *slice) (onward [mesh.MaxSites]mesh.SiteSet) {
 }
 
 // toll returns what an edge must save to replace a planned one. Rings and stars keep their shape.
+// So does the first hop of a member's own input: its links are the limit, and the soonest way would send each slice over several.
 func (j *Job) toll(sl *slice, others mesh.SiteSet) float64 {
-	if sl.modes.spread != transport.Edge {
+	if sl.modes.spread != transport.Edge || sl.owner == j.rank {
 		return math.Inf(1)
 	}
 	for rank, site := range j.sites {

@@ -7,12 +7,13 @@ import (
 
 	"github.com/braid-net/braid/internal/host/schedule"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // holder returns an operation at rank 0 of four, on equal and idle links, and the table of those.
 func holder() (*Op, mesh.Table) {
-	t := transport.New(transport.Config{Hosts: []int{1, 1, 1, 1}, Relays: []uint8{0}, Rand: rand.New(rand.NewPCG(1, 1))}, time.Time{})
+	t := transport.New(transport.Config{Hosts: []int{1, 1, 1, 1}, Relays: []uint8{0}, Credentials: badge.Of(mesh.Host{}), Rand: rand.New(rand.NewPCG(1, 1))}, time.Time{})
 	j := &Job{engine: &Engine{transport: t}}
 	j.setMembers([][]mesh.Host{{{Site: 0}}, {{Site: 1}}, {{Site: 2}}, {{Site: 3}}}, nil)
 	for from := range t.Access.Table {
@@ -38,7 +39,7 @@ func TestAResultLeavesItsTreeOnlyForARealGain(t *testing.T) {
 	} {
 		o, table := holder()
 		table[0].Work.To[1].Tree = c.backlog
-		sl := &slice{trees: schedule.Chain(0, []int{0, 1, 2, 3}), modes: modes{spread: c.mode}, onward: mesh.Below(4)}
+		sl := &slice{owner: anyRoot, trees: schedule.Chain(0, []int{0, 1, 2, 3}), modes: modes{spread: c.mode}, onward: mesh.Below(4)}
 		onward := o.divide(sl)
 		if keeps := onward[1] == mesh.SetOf(1, 2, 3); keeps != c.keeps {
 			t.Errorf("with %s, the result goes on as %b", c.name, onward[:4])

@@ -18,20 +18,24 @@ import (
 type Op struct {
 	step     *Step
 	name     opName
-	asked    Spec // as submitted
-	spec     Spec // as the members run it
+	asked    Spec   // as submitted
+	spec     Spec   // as the members run it
+	past     uint32 // see takePlace
+	direct   bool   // its chunks go straight to those that need them
 	dst, src []byte
 	input    *input
 	done     func()
 	slices   []slice
+	turns    []int            // see inTurn
 	missing  int              // slices whose result this member needs and lacks
-	assigned int              // at the leader: the slices before this have their trees
+	assigned int              // the slices whose turns are before this have their trees from the opening, or at the leader from itself
 	pieces   []transfer.Piece // by slice: where its result is in dst, and what it was
 	blob     *transfer.Blob   // the same, once a peer has asked for it
 	residual *residual        // nil without error feedback
 	digest   commit.Digest
 	complete bool
-	observed bool // see Observe
+	observed bool         // see Observe
+	heard    mesh.SiteSet // the sites that have sent anything for it
 
 	// At the leader.
 	begun mesh.SiteSet // the ranks known to have it
@@ -43,30 +47,37 @@ func (o *Op) Complete() bool { return o.complete }
 
 func (o *Op) start(now time.Time) {
 	s, j := o.step, o.step.job
+	o.takePlace()
 	o.slices = o.spec.cut(len(j.sites), j.cfg.SliceSize)
+	if o.spec.Kind == AllGather || o.spec.Kind == ReduceScatter {
+		o.turns = turnsOf(o.slices)
+	}
 	for i := range o.slices {
-		if sl := &o.slices[i]; o.spec.spreads() || sl.owner == j.rank {
+		if sl := &o.slices[i]; sl.isFor(j.rank) {
 			o.missing++
-			s.missing += sl.size
+			s.missing += o.standsFor(sl.size)
 		}
 	}
 	o.pieces, o.residual = make([]transfer.Piece, len(o.slices)), o.takeResidual()
 	s.pending++
+	o.open(now)
 	if j.rank == 0 {
 		s.lead(now, o)
 	} else {
 		s.send(now, 0, o.message(kindBegun, 0), transport.Message{Class: wire.Control})
 	}
-	if j.rank != 0 && o.tiny() {
-		choose, how := o.treesFor(now)
-		for i := range o.slices {
-			o.setTrees(now, i, choose(o.slices[i].owner), how)
-		}
+}
+
+// standsFor returns the work that is likely to be done when this member has a result. Of a reduce-scatter it sees only its own part.
+func (o *Op) standsFor(size int) int {
+	if o.spec.Kind == ReduceScatter {
+		size *= len(o.step.job.sites)
 	}
+	return o.spec.work(size)
 }
 
 func (o *Op) message(kind uint8, slice int) message {
-	return message{kind: kind, opName: o.name, spec: o.spec, slice: uint32(slice)}
+	return message{kind: kind, opName: o.name, spec: o.spec, past: o.past, slice: uint32(slice)}
 }
 
 func (o *Op) deliver(now time.Time, m message) transport.Verdict {
@@ -74,13 +85,19 @@ func (o *Op) deliver(now time.Time, m message) transport.Verdict {
 		o.step.disagree(now, m, o.spec.String())
 		return transport.Used
 	}
+	if m.past != o.past { // an earlier operation differs, and the leader will say how
+		return transport.Used
+	}
 	if int(m.slice) >= len(o.slices) {
 		return transport.Invalid
 	}
+	o.timeArrival(now, &m)
 	switch m.kind {
 	case kindBegun:
 		o.begunBy(now, m.from)
 		return transport.Used
+	case kindOpening:
+		return o.takeOpening(m)
 	case kindAssign:
 		return o.takeAssignment(now, m)
 	}
@@ -103,14 +120,11 @@ func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	offset, result := o.result(i)
 	o.pieces[i] = transfer.Piece{Offset: offset, Size: len(result), Hash: hash}
 	s.unreviewed = append(s.unreviewed, finished{o, i})
-	if o.spec.spreads() { // otherwise each member's result is its own
+	if o.spec.Shared() { // otherwise each member's result is its own
 		addHash(&o.digest, hash)
 	}
-	s.missing -= len(result)
+	s.missing -= o.standsFor(len(result))
 	s.job.stall.chunks++
-	if s.job.rank == 0 && o.spec.Kind == AllReduce {
-		s.outstanding -= len(result)
-	}
 	o.missing--
 	if o.missing > 0 {
 		return
@@ -120,6 +134,7 @@ func (o *Op) recordResult(i int, hash xxh3.Uint128) {
 	addHash(&s.digest, xxh3.Hash128(be.AppendUint64(be.AppendUint64(summary, o.digest[0]), o.digest[1])))
 	o.complete = true
 	s.pending--
+	s.timeResults()
 	if o.announces() {
 		o.end()
 	}

@@ -31,6 +31,7 @@ type outgoing struct {
 	held *held // may be nil
 	head [headSize + codec.MaxHead]byte
 	size int // of its chunk
+	work int // that it counts for in the step's unheard
 }
 
 // send sends m to a rank of its group.
@@ -46,13 +47,14 @@ func (s *Step) sendWith(now time.Time, rank int, m message, prefix []byte, how t
 	out.Lasting = true // its view says which process it is for
 	head := m.appendHead(out.head[:0], s.job.engine.transport.Protocol(out.To))
 	out.Head, out.Body, out.size = append(head, prefix...), m.body, len(prefix)+len(m.body)
+	s.stopwatch.SentBytes += out.size
 	s.job.engine.transport.Send(now, &out.Message)
 	return out
 }
 
 // sendChunk sends a chunk to a rank, and takes its frame if the payload lies there.
 // The caller takes off the backlog what was expected in its place.
-func (s *Step) sendChunk(now time.Time, rank int, m message, p *parcel, how transport.Message) {
+func (s *Step) sendChunk(now time.Time, rank int, m message, p *parcel, how transport.Message) *outgoing {
 	if !p.Borrowed && p.held == nil {
 		p.held, p.frame = &held{frame: p.frame}, nil
 	}
@@ -60,10 +62,12 @@ func (s *Step) sendChunk(now time.Time, rank int, m message, p *parcel, how tran
 		*s.backlog(s.job.sites[rank], how.Mode) += uint64(p.size())
 	}
 	m.body = p.Payload
-	s.sendWith(now, rank, m, p.Head(), how).held = p.held
+	out := s.sendWith(now, rank, m, p.Head(), how)
+	out.held = p.held
 	if p.held != nil {
 		p.held.borrowers++
 	}
+	return out
 }
 
 // backlog returns the count of unsent bytes for a site and a mode.
@@ -84,7 +88,14 @@ func (out *outgoing) Sending(time.Time) {
 }
 
 // Acked implements transport.Owner.
-func (out *outgoing) Acked(time.Time) { out.release() }
+func (out *outgoing) Acked(now time.Time) {
+	s := out.step
+	s.unheard -= out.work
+	if out.work > 0 && len(s.waiting) > 0 {
+		s.job.engine.transport.TickBy(now.Add(assignSoon))
+	}
+	out.release()
+}
 
 func (out *outgoing) release() {
 	delete(out.step.unacked, out)

@@ -35,10 +35,7 @@ func (s *Step) overtake(now time.Time) (stuck int) {
 		return 0
 	}
 	for _, o := range s.unready {
-		if o.assigned > 0 {
-			last := &o.slices[o.assigned-1]
-			stuck += last.offset + last.size
-		}
+		stuck += o.work(0, o.assigned)
 	}
 	return stuck
 }

@@ -18,38 +18,66 @@ var committed = commit.Outcome{Committed: true}
 
 // nextStep returns the step that follows the caller's state, once its results have come.
 func (c *catchUp) nextStep(now time.Time) *Step {
-	if len(c.results) == 0 {
+	if !c.unpack(now) {
 		return nil
+	}
+	j := c.elastic.job
+	s := newStep(j, 0, 0, now)
+	c.serve(now, s)
+	j.step = s
+	return s
+}
+
+// pastStep is one that the members have committed.
+type pastStep struct {
+	number  uint64
+	members mesh.SiteSet
+	labels  commit.Labels
+	replay  replay
+	fetched map[uint32][]byte // as they came
+}
+
+// unpack reports whether that step is due, and if so has read its results.
+func (c *catchUp) unpack(now time.Time) bool {
+	if c.due != nil || len(c.results) == 0 {
+		return c.due != nil
 	}
 	done, failed := c.results[0].result()
 	if failed {
 		c.giveUp(now)
 	}
 	if !done {
-		return nil
+		return false
 	}
-	j := c.elastic.job
-	s, size := newStep(j, 0, 0, now), 1
-	s.replay = replay{}
+	s, size := &pastStep{replay: replay{}, fetched: map[uint32][]byte{}}, 1
 	for i, group := range c.groups {
-		r := wire.NewReader(c.results[0][i].Take())
-		s.number, s.members = r.U64(), mesh.SiteSet(r.U32())
+		s.fetched[group] = c.results[0][i].Take()
+		r := wire.NewReader(s.fetched[group])
+		s.number, s.members, s.labels = r.U64(), mesh.SiteSet(r.U32()), wire.Read[commit.Labels](&r)
 		if r.Err() != nil { // see overrunResults
 			c.elastic.overruns++
 			c.giveUp(now)
-			return nil
+			return false
 		}
 		s.replay[group] = r.Rest()
 		size += len(s.replay[group])
 	}
-	c.results, c.ahead = c.results[1:], min(aheadBytes/size+1, aheadCommits)
+	c.due, c.results, c.ahead = s, c.results[1:], min(aheadBytes/size+1, aheadCommits)
+	return true
+}
+
+// serve makes a step the replay of the one that is due.
+func (c *catchUp) serve(now time.Time, s *Step) {
+	s.number, s.members, s.replayedLabels, s.replay = c.due.number, c.due.members, c.due.labels, c.due.replay
+	c.served, c.due = c.due.fetched, nil
 	c.advance(now)
-	j.step = s
-	return s
 }
 
 // replayOp gives an operation its result, unless the members ran another in its place.
 func (s *Step) replayOp(now time.Time, o *Op) {
+	if s.unserved {
+		return
+	}
 	r := wire.NewReader(s.replay[o.name.group])
 	asked, size, rest := r.U64(), r.U64(), r.Rest()
 	if r.Err() != nil || asked != o.asked.hash() || size != uint64(len(o.dst)) || len(rest) < len(o.dst) {
@@ -63,14 +91,22 @@ func (s *Step) replayOp(now time.Time, o *Op) {
 }
 
 // failReplay gives up the caller's state. The next must include this step, or the caller might fail at it for ever.
+// But a late site's step may never commit without that site.
 func (s *Step) failReplay(now time.Time) {
 	e := s.job.elastic
-	e.leastState = e.applied + 1
+	e.leastState = min(e.applied+1, e.ledger.Commits())
 	e.fallBehind(now)
 }
 
-// sealReplay tells the site that this host has run the step, if the caller has taken all its results.
+// sealReplay tells the site that this host has run the step, if the caller has taken all its results, under the members' labels.
 func (s *Step) sealReplay(now time.Time) {
+	if s.unserved {
+		return
+	}
+	if s.labels != s.replayedLabels {
+		s.failReplay(now)
+		return
+	}
 	for _, rest := range s.replay {
 		if len(rest) > 0 {
 			s.failReplay(now)

@@ -16,7 +16,7 @@ import (
 // Observe says that the caller will use the operation's result as soon as it has
 // one. Until then an elastic job keeps quiet about it, so that it can be replaced.
 func (o *Op) Observe() {
-	o.observed = true
+	o.observed, o.step.observed = true, true
 	if o.complete {
 		o.end()
 	}
@@ -44,8 +44,7 @@ func (o *Op) announces() bool { return o.observed || o.step.job.elastic == nil }
 // It returns nil if they cannot be run again: the caller has its buffers back, or has
 // seen a result, from which it may have made another input or changed its state.
 func (s *Step) suspend() (again []Op) {
-	used := func(o *Op) bool { return o.complete && o.observed }
-	if !s.detached && !slices.ContainsFunc(s.ops, used) {
+	if s.rerunnable() {
 		again = make([]Op, len(s.ops))
 		for i, o := range s.ops {
 			again[i] = Op{step: s, name: o.name, asked: o.asked, dst: o.dst, src: o.src, input: o.input, done: o.done, observed: o.observed}
@@ -56,24 +55,48 @@ func (s *Step) suspend() (again []Op) {
 	return again
 }
 
-// resume starts what suspend returned in a new view, or else asks for an abort.
-func (s *Step) resume(now time.Time, view uint64, again []Op) {
-	j := s.job
+func (s *Step) rerunnable() bool {
+	used := func(o *Op) bool { return o.complete && o.observed }
+	return !s.detached && !slices.ContainsFunc(s.ops, used)
+}
+
+// spare returns the sites that a trial may go without (see commit/trial.go). If it comes to nothing, the caller must not notice.
+func (s *Step) spare() mesh.SiteSet {
+	if !s.sealed || s.voted || s.detached || s.abandoned || s.spoilt || s.replay != nil || s.observed || s.job.cfg.ErrorFeedback {
+		return 0
+	}
+	return ^s.roots
+}
+
+// restore makes the step a new one in a view, with the operations that suspend returned, none of which has started.
+func (s *Step) restore(now time.Time, view uint64, again []Op) {
 	for i := range again {
 		*s.ops[i] = again[i]
+		s.ops[i].name.view = view
 	}
+	fresh := newStep(s.job, view, s.number, now)
+	fresh.groups, fresh.ops, fresh.sealed, fresh.watched, fresh.awaited = s.groups, s.ops, s.sealed, s.watched, s.awaited
+	fresh.labels, fresh.stopwatch, fresh.observed = s.labels, s.stopwatch, s.observed
+	*s = *fresh
+	for _, g := range s.groups {
+		*g = strand{ops: g.ops}
+	}
+}
+
+// resume starts what suspend returned in a new view, or else asks for an abort.
+func (s *Step) resume(now time.Time, view uint64, again []Op) {
 	if again == nil || s.abandoned {
+		for i := range again {
+			*s.ops[i] = again[i]
+		}
 		for _, o := range s.ops {
 			o.detach()
 		}
 		s.repeatAbort(now)
 		return
 	}
-	fresh := newStep(j, view, s.number, now)
-	fresh.groups, fresh.ops, fresh.sealed, fresh.watched, fresh.awaited = s.groups, s.ops, s.sealed, s.watched, s.awaited
-	*s = *fresh
+	s.restore(now, view, again)
 	for _, o := range s.ops {
-		o.name.view = view
 		s.launch(now, o)
 	}
 	s.advance(now)
@@ -93,7 +116,7 @@ func (s *Step) repeatAbort(now time.Time) {
 			site = changed.Sites()[0]
 		}
 		j.ledger.Abort(now, s.number, commit.Fault{Site: site, Cause: commit.Regrouped,
-			Detail: "the site left or joined after a result had been used"})
+			Detail: "the site left, joined or fell silent after a result had been used"})
 	}
 }
 
@@ -105,7 +128,13 @@ func (o *Op) rankRoot(now time.Time) bool {
 		return true
 	}
 	root := mesh.Site(o.asked.Root)
-	if !j.set.Has(root) {
+	s.roots = s.roots.With(root)
+	switch awaited := j.elastic.ledger.Insist(now, s.number, root); {
+	case j.set.Has(root):
+	case awaited: // the step is run again once that site is back
+		j.ledger.Open(now, s.number)
+		return false
+	default:
 		detail := fmt.Sprintf("the root of operation %d of group %d is not a member", o.name.index, o.name.group)
 		j.ledger.Abort(now, s.number, commit.Fault{Site: root, Cause: commit.Regrouped, Detail: detail})
 		return false

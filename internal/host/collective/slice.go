@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/codec"
@@ -14,6 +15,8 @@ import (
 type slice struct {
 	owner        int // the rank that must be its root, or anyRoot
 	offset, size int
+	source       int          // where it is in its owner's input, unless it is summed
+	only         mesh.SiteSet // the one rank that gets its result; empty if all do
 
 	trees    *schedule.Trees // nil until assigned
 	modes    modes
@@ -25,6 +28,8 @@ type slice struct {
 	// Its tasks have been made, and so will not be again.
 	summed, finished bool
 }
+
+func (sl *slice) isFor(rank int) bool { return sl.only == 0 || sl.only.Has(mesh.Site(rank)) }
 
 // arrival is a chunk that has come.
 type arrival struct {
@@ -56,7 +61,8 @@ const spreadLater = time.Second
 func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 	sl := &o.slices[m.slice]
 	switch {
-	case len(m.body) > codec.MaxHead+sl.size, m.kind == kindPartial && !o.spec.reduces(), m.kind == kindResult && !o.spec.spreads():
+	case len(m.body) > codec.MaxHead+sl.size, m.kind == kindPartial && !o.spec.reduces(),
+		m.kind == kindResult && !(o.spec.spreads() && sl.isFor(o.step.job.rank)):
 		return transport.Invalid
 	case m.kind == kindResult && (sl.finished || sl.result != nil):
 		return transport.Repeated
@@ -77,14 +83,14 @@ func (o *Op) takeChunk(now time.Time, m message) transport.Verdict {
 // setTrees gives a slice its trees, and counts the chunks that this member now owes.
 func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 	s, j, sl := o.step, o.step.job, &o.slices[i]
-	sl.trees, sl.modes, sl.priority = t, how, j.engine.age(now)+int64(o.deferral(now, sl.size))
-	sl.onward = mesh.Below(len(j.sites)) // unless the result comes from another
+	sl.trees, sl.modes, sl.priority = t, how, j.engine.age(now)+int64(o.deferral(now, sl))
+	sl.onward = cmp.Or(sl.only, mesh.Below(len(j.sites))) // unless the result comes from another
 	sl.expected = j.travelling(sl.size)
 	if o.spec.reduces() && t.Root != j.rank {
 		*s.backlog(j.sites[t.Reduce[j.rank]], how.reduce) += uint64(sl.expected)
 	}
 	for rank, site := range j.sites {
-		if o.spec.spreads() && t.SpreadsTo(j.rank, rank) {
+		if o.spec.spreads() && sl.isFor(rank) && t.SpreadsTo(j.rank, rank) {
 			*s.backlog(site, how.spread) += uint64(sl.expected)
 		}
 	}
@@ -103,7 +109,7 @@ func (o *Op) setTrees(now time.Time, i int, t *schedule.Trees, how modes) {
 func (o *Op) result(i int) (offset int, result []byte) {
 	j, sl := o.step.job, &o.slices[i]
 	offset = sl.offset
-	if o.spec.Kind == ReduceScatter {
+	if !o.spec.spreads() {
 		offset -= o.spec.part(j.rank, len(j.sites))
 	}
 	return offset, o.dst[offset:][:sl.size]
@@ -111,11 +117,12 @@ func (o *Op) result(i int) (offset int, result []byte) {
 
 // originate spreads a slice of this member's own input.
 func (o *Op) originate(now time.Time, i int) {
-	offset, result := o.result(i)
-	o.slices[i].finished = true
-	t := o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
-	t.dst = result
-	t.read(offset%max(o.spec.Size, 1), len(result))
+	sl, t := &o.slices[i], o.sliceTask(now, i, (*Task).pack, (*Task).sendOn)
+	sl.finished = true
+	if sl.isFor(o.step.job.rank) {
+		_, t.dst = o.result(i)
+	}
+	t.read(sl.source, sl.size)
 	t.queue()
 }
 
@@ -137,7 +144,7 @@ func (o *Op) advance(now time.Time, i int) {
 // takeResult has a result decoded into dst and passed on. It takes over the frame.
 func (o *Op) takeResult(now time.Time, i int, in *arrival) {
 	j, sl := o.step.job, &o.slices[i]
-	strangers := in.ranks &^ mesh.Below(len(j.sites))
+	strangers := in.ranks &^ sl.onward
 	if in.trees != sl.trees.Hash || !in.ranks.Has(mesh.Site(j.rank)) || strangers != 0 || sl.finished {
 		o.broken(now, in.from, i, "a result came by another tree")
 		in.frame.Release()
@@ -188,7 +195,7 @@ func (o *Op) makeTotal(t *Task, i int) {
 	o.slices[i].finished = true
 	_, t.dst = o.result(i)
 	t.run, t.divisor = (*Task).addToKeep, 1
-	if o.spec.spreads() {
+	if o.spec.spreads() && !o.addedEverywhere() {
 		t.run = (*Task).addTotal
 	}
 	if o.spec.Average {
@@ -224,7 +231,9 @@ func (o *Op) spread(now time.Time, i int, out *parcel) {
 	if o.spec.spreads() && !o.addedEverywhere() {
 		o.passOn(now, i, out)
 	}
-	o.recordResult(i, out.Hash)
+	if o.slices[i].isFor(o.step.job.rank) {
+		o.recordResult(i, out.Hash)
+	}
 }
 
 func (o *Op) passOn(now time.Time, i int, out *parcel) {
@@ -232,12 +241,16 @@ func (o *Op) passOn(now time.Time, i int, out *parcel) {
 	j.shrinkage.note(sl.size, out.size())
 	onward, down := o.divide(sl), o.chunk(kindResult, i)
 	for rank, site := range j.sites {
-		if sl.trees.SpreadsTo(j.rank, rank) {
+		if sl.isFor(rank) && sl.trees.SpreadsTo(j.rank, rank) {
 			*s.backlog(site, sl.modes.spread) -= uint64(sl.expected)
 		}
 		if onward[rank] != 0 {
 			down.ranks = onward[rank]
-			s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, spreadLater))
+			sent := s.sendChunk(now, rank, down, out, sl.sending(sl.modes.spread, spreadLater))
+			if j.rank == 0 && sl.owner == 0 && o.spec.Shared() { // having this result says nothing of the links
+				sent.work = o.spec.work(sl.size) * onward[rank].Len() / (len(j.sites) - 1)
+				s.unheard += sent.work
+			}
 		}
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/braid-net/braid/internal/host/commit"
 	"github.com/braid-net/braid/internal/host/transfer"
 	"github.com/braid-net/braid/internal/host/transport"
@@ -17,16 +15,19 @@ import (
 
 // Step is one host's part in one step.
 type Step struct {
-	job     *Job
-	view    uint64
-	number  uint64
-	members mesh.SiteSet
-	replay  replay // if it has already committed, without this site
-	begun   time.Time
-	groups  map[uint32][]*Op
-	ops     []*Op
-	pending int // operations without their whole result
-	digest  commit.Digest
+	job      *Job
+	view     uint64
+	number   uint64
+	members  mesh.SiteSet
+	replay   replay // if it has already committed, without this site
+	begun    time.Time
+	groups   map[uint32]*strand
+	ops      []*Op
+	pending  int // operations without their whole result
+	unopened int // groups whose next opening has yet to come
+	digest   commit.Digest
+
+	labels, replayedLabels commit.Labels // the caller's, and in a replay the members'
 
 	sealed, voted bool
 	watched       bool // this host's caller waits for a result before the commit
@@ -43,26 +44,30 @@ type Step struct {
 
 	unacked      map[*outgoing]bool
 	unsent       mesh.Work
-	missing      int // bytes of results
+	missing      int // the work whose results this host lacks: see Op.work
 	unreviewed   []finished
 	earlyReviews []earlyReview
 	copies       map[uint32]*transfer.Copy // of each group's results, for a site that is catching up
 	reviewing    int                       // tasks, of both
 	lease        *lease
-	spoilt       bool // a check has failed here, so this host must not vote
+	stopwatch    *stopwatch
+	observed     bool         // some operation has been: see Op.Observe
+	roots        mesh.SiteSet // of an elastic job's broadcasts
+	unserved     bool         // it is not yet known whether it is a replay: see grace.go
+	spoilt       bool         // a check has failed here, so this host must not vote
 
-	// At a leader, of all-reduces only.
-	waiting     []*Op // with slices that have no trees yet
-	unready     []*Op // that some member may not have begun
-	ring        []int // its order, once chosen
-	unassigned  int
-	unwindowed  int // bytes of slices that have had trees with no regard to the links' pace
-	outstanding int
+	// At a leader.
+	waiting    []*Op // with slices that have no trees yet
+	unready    []*Op // that some member may not have begun
+	ring       []int // its order, once chosen
+	unassigned int
+	unwindowed int // bytes of slices that have had trees with no regard to the links' pace
+	unheard    int // work that its own results say nothing of, until its chunks are acknowledged
 }
 
 func newStep(j *Job, view, number uint64, now time.Time) *Step {
-	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32][]*Op),
-		unacked: map[*outgoing]bool{}, lease: new(lease), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
+	return &Step{job: j, view: view, number: number, members: j.set, begun: now, groups: make(map[uint32]*strand),
+		unacked: map[*outgoing]bool{}, lease: new(lease), stopwatch: newStopwatch(now), unsent: mesh.NewWork(len(j.engine.transport.Hosts()))}
 }
 
 // Number returns the step's place in the job, counting those that aborted.
@@ -74,8 +79,8 @@ func (s *Step) Outcome() (o commit.Outcome, decided bool) { return s.outcome, s.
 // Excluded reports whether the step has ended because this site is no longer a member.
 func (s *Step) Excluded() bool { return s.excluded }
 
-// Replayed reports whether the step had committed before this host began it.
-func (s *Step) Replayed() bool { return s.replay != nil }
+// Replayed reports whether the step had committed before this host began it, or while it was late.
+func (s *Step) Replayed() bool { return s.replay != nil && !s.unserved }
 
 // Members returns the sites whose inputs are in the step's results.
 func (s *Step) Members() mesh.SiteSet { return s.members }
@@ -89,8 +94,8 @@ func (s *Step) Detached() bool { return s.detached }
 func (s *Step) busy() bool { return !s.detached && (s.pending > 0 || len(s.unacked) > 0) }
 
 func (s *Step) op(name opName) *Op {
-	if ops := s.groups[name.group]; int(name.index) < len(ops) {
-		return ops[name.index]
+	if g := s.groups[name.group]; g != nil && int(name.index) < len(g.ops) {
+		return g.ops[name.index]
 	}
 	return nil
 }
@@ -99,14 +104,15 @@ func (s *Step) op(name opName) *Op {
 // sealed. It borrows dst and src until the step is detached. done is called once,
 // when the operation has its result or never will; it must not call back.
 func (s *Step) Submit(now time.Time, group uint32, spec Spec, dst, src []byte, done func()) *Op {
-	j := s.job
-	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(s.groups[group]))}, asked: spec, dst: dst, src: src, done: done}
+	j, g := s.job, cmp.Or(s.groups[group], new(strand))
+	o := &Op{step: s, name: opName{s.view, s.number, group, uint32(len(g.ops))}, asked: spec, dst: dst, src: src, done: done}
 	if s.detached {
 		o.end()
 		return o
 	}
 	j.now = now
-	s.groups[group], s.ops = append(s.groups[group], o), append(s.ops, o)
+	s.groups[group], g.ops, s.ops = g, append(g.ops, o), append(s.ops, o)
+	s.timeSubmit(now, o)
 	if s.replay != nil {
 		s.replayOp(now, o)
 	} else {
@@ -136,27 +142,21 @@ func (s *Step) launch(now time.Time, o *Op) {
 	}
 }
 
-// Label makes the sites' digests differ unless all hosts give the same text. A site's digest is the sum of its hosts'. So each
-// host but the first adds a hash of the text and its own name, and the first takes away what those would be for its own text.
-func (s *Step) Label(text string) {
-	j := s.job
-	if j.elastic != nil {
-		return
-	}
-	hosts, self := j.cfg.Hosts[j.rank], j.engine.transport.Self()
-	hash := func(h mesh.Host) xxh3.Uint128 { return xxh3.HashString128(fmt.Sprint(h.Site, h.ID, " ", text)) }
-	if self != hosts[0] {
-		addHash(&s.digest, hash(self))
-		return
-	}
-	addHash(&s.digest, xxh3.HashString128(text))
-	for _, h := range hosts[1:] {
-		addHash(&s.digest, xxh3.Uint128{Hi: -hash(h).Hi, Lo: -hash(h).Lo})
+// Label lets the step commit only if every host gives the same text. It does nothing once the step is sealed.
+func (s *Step) Label(text string) { s.setLabel(&s.labels.Text, text) }
+
+// SetPurpose is Label for the other of commit.Labels.
+func (s *Step) SetPurpose(text string) { s.setLabel(&s.labels.Purpose, text) }
+
+func (s *Step) setLabel(label *string, text string) {
+	if !s.sealed {
+		*label = commit.Abridge(text)
 	}
 }
 
 // Seal says that this host has no more operations. It votes once it has their results.
 func (s *Step) Seal(now time.Time) {
+	s.timeSeal(now)
 	s.sealed = true
 	if s.detached {
 		return
@@ -176,7 +176,10 @@ func (s *Step) Seal(now time.Time) {
 }
 
 // Abort asks for the step to abort, blaming this site.
-func (s *Step) Abort(now time.Time, reason string) {
+func (s *Step) Abort(now time.Time, reason string) { s.AbortAs(now, commit.Requested, reason) }
+
+// AbortAs is Abort with any cause that callers may give.
+func (s *Step) AbortAs(now time.Time, cause commit.Cause, reason string) {
 	if s.replay != nil && !s.voted && !s.decided { // it has committed at the members, so this site cannot skip it
 		s.failReplay(now)
 		s.job.settle(now)
@@ -185,13 +188,17 @@ func (s *Step) Abort(now time.Time, reason string) {
 		return
 	}
 	s.job.now, s.abandoned = now, true
-	s.request = commit.Fault{Site: s.job.engine.transport.Self().Site, Cause: commit.Requested, Detail: reason}
+	s.request = commit.Fault{Site: s.job.engine.transport.Self().Site, Cause: cause, Detail: reason}
 	s.job.ledger.Abort(now, s.number, s.request)
 	s.job.settle(now)
 }
 
 // Expire asks for the step to abort, blaming whoever it is waiting for.
 func (s *Step) Expire(now time.Time) {
+	if s.unserved && !s.decided { // the members may commit it all the same
+		s.failReplay(now)
+		s.job.settle(now)
+	}
 	if s.excluded || s.replay != nil {
 		return
 	}
@@ -221,21 +228,26 @@ func (s *Step) lacks(now time.Time, m message) {
 
 // advance assigns what is due, and votes if it can.
 func (s *Step) advance(now time.Time) {
+	if e := s.job.elastic; e != nil {
+		e.ledger.Spare(s.number, s.spare())
+	}
 	if s.detached || s.replay != nil {
 		return
 	}
 	if s.watched {
 		s.job.elastic.ledger.Watch(now, s.number)
 	}
+	s.timeWait(now)
 	s.assign(now)
 	s.review(now)
 	if s.sealed && s.pending == 0 && !s.voted {
 		s.copyResults()
 	}
-	if s.sealed && s.pending == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
+	if s.sealed && s.pending == 0 && s.unopened == 0 && s.reviewing == 0 && !s.voted && !s.spoilt && s.inPresentView() {
 		s.voted = true
-		s.job.ledger.Vote(now, s.number, s.digest)
-	} else if e := s.job.elastic; e != nil && s.job.cfg.ExcludeLate && s.callerWaits() {
+		s.stopwatch.endWait(now, mesh.Awaited{})
+		s.job.ledger.Vote(now, s.number, s.digest, s.labels)
+	} else if e := s.job.elastic; e != nil && s.job.mindsLateness() && s.callerWaits() {
 		e.ledger.Await(now, s.number)
 	} else if member, fixed := s.job.ledger.(*commit.Member); fixed && !s.voted {
 		member.Await(now, s.number, s.sealed || (s.blocker != nil && !s.blocker.complete))
@@ -245,7 +257,7 @@ func (s *Step) advance(now time.Time) {
 // inPresentView reports whether the members are still those that the step ran among.
 func (s *Step) inPresentView() bool {
 	view, _ := s.job.ledger.View()
-	return s.job.elastic == nil || view == s.view
+	return s.job.elastic == nil || (view == s.view && !s.job.elastic.ledger.Trying())
 }
 
 // Detach stops the step's work and gives its buffers back, whatever its outcome will be.
@@ -269,12 +281,14 @@ func (s *Step) Detach() {
 
 func (s *Step) end(outcome commit.Outcome) {
 	j := s.job
+	s.StopTiming(j.now)
 	s.decided, s.outcome, j.step = true, outcome, nil
 	lent := !s.detached
 	s.Detach()
 	s.lent = lent
 	if outcome.Committed {
 		s.advanceResiduals()
+		s.adoptOpenings()
 		if j.elastic != nil {
 			j.elastic.committed(s)
 		} else {

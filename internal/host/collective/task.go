@@ -223,7 +223,10 @@ func (t *Task) sendOn(now time.Time) {
 		up.ranks = t.ranks
 		parent := int(sl.trees.Reduce[j.rank])
 		*o.step.backlog(j.sites[parent], sl.modes.reduce) -= uint64(sl.expected)
-		o.step.sendChunk(now, parent, up, &t.out, sl.sending(sl.modes.reduce, 0))
+		sent := o.step.sendChunk(now, parent, up, &t.out, sl.sending(sl.modes.reduce, 0))
+		if o.onlyFeeds() {
+			sent.work = o.spec.work(sl.size)
+		}
 	}
 }
 

@@ -38,15 +38,17 @@ func greatestCommonDivisor(a, b int) int {
 
 // weigh says how many times the terms of a task count. A weighted input is rounded if it travels, and the root's is
 // not, so the bits would depend on where the root is. In a reproducible job, whose trees are stars, the root applies every weight.
+// So do the roots of a sum that is added everywhere.
 func (o *Op) weigh(t *Task, atRoot bool) {
 	j := o.step.job
-	if !o.spec.Average || (j.cfg.Reproducible && len(t.inputs) == 0 && !atRoot) {
+	atRootOnly := j.cfg.Reproducible || o.addedEverywhere()
+	if !o.spec.Average || (atRootOnly && len(t.inputs) == 0 && !atRoot) {
 		return
 	}
 	t.sum.Weight = uint16(j.weights.byRank[j.rank])
 	t.sum.MeanWeight = uint16((j.weights.total + len(j.sites) - 1) / len(j.sites))
 	for i, in := range t.inputs {
-		if j.cfg.Reproducible && in.ranks.Len() == 1 {
+		if atRootOnly && in.ranks.Len() == 1 {
 			t.sum.Weights[i] = uint16(j.weights.byRank[in.from])
 		}
 	}

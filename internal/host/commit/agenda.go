@@ -15,6 +15,7 @@ const keepTime = 30 * time.Second
 type applicants struct {
 	level   []Seat       // of those that hold the present state, and ask for one
 	awaited mesh.SiteSet // those, and any that will not draw level unless the members wait
+	near    bool         // some are replaying
 	wants   uint64       // the least record.kept that is of use to all; zero if there are none
 }
 
@@ -32,11 +33,12 @@ func (d *delegate) applicants() (all applicants) {
 			continue
 		}
 		all.wants = max(all.wants, n.standing.wants)
-		ended := n.offer.id == c.ended || n.offer.id == c.parted // it would be seated and left out again without end
-		ended = ended || n.offer.mends.seat != 0                 // its hosts have yet to hear that they have lost their seat
-		if !e.post.hears(c) || n.offer.id == 0 || ended || !n.standing.ready || all.awaited.Has(c.host.Site) {
+		ended := n.offer.id == c.ended           // it would be seated and left out again without end
+		ended = ended || n.offer.mends.seat != 0 // its hosts have yet to hear that they have lost their seat
+		if !e.post.hears(c) || n.offer.id == 0 || len(n.voters) == 0 || ended || !n.standing.ready || all.awaited.Has(c.host.Site) {
 			continue
 		}
+		all.near = true
 		level := n.standing.holds == e.Commits()+1
 		if level {
 			all.level = append(all.level, n.offer)
@@ -48,63 +50,111 @@ func (d *delegate) applicants() (all applicants) {
 	return all
 }
 
-// agree plays this delegate's part in choosing the next record, and returns that once it is chosen.
-func (d *delegate) agree(a *assembly) (next record, chosen bool) {
-	decree := decree[record]{voters: a.voters, proposer: &d.proposer}
+// agenda is what a delegate would make of the present round.
+//
+// A site is seated only if it holds the state after every commit, so never along with a commit. The members
+// pause for it by not committing their open step, which is then run again with it. A caller's deadline ends the pause.
+type agenda struct {
+	ruling
+	unanimous bool // the step may commit
+	paused    bool
+	leave     mesh.SiteSet
+	enter     []Seat
+	owed      mesh.SiteSet // those that are owed results if they leave
+	imminent  bool         // a member is about to be left out
+	unripe    bool         // the reason for the seals may yet come
+	wary      bool         // the seats may be about to change
+}
+
+// due reports whether the step is to end, as the ruling says.
+func (g *agenda) due() bool     { return g.unanimous || g.fault.exists() }
+func (g *agenda) reseats() bool { return g.leave != 0 || len(g.enter) > 0 }
+
+func (d *delegate) agenda(a *assembly) (g agenda) {
+	r, applicants := a.record, d.applicants()
+	d.addMending(a, &applicants)
+	a.keepOut(&applicants)
+	g.fault, g.enter = a.complaint(), applicants.level
+	if !g.fault.exists() {
+		g.fault = d.stall(a, len(g.enter)).or(d.lostRoot(a))
+	}
+	if wait := d.host.views.changeWait(&d.host.cfg.Config); wait.exists() && g.fault.Cause == Silent {
+		g.fault.Detail = clip(g.fault.Detail + ", and " + wait.Detail)
+	}
+	g.leave = d.losses(a, len(g.enter))
+	g.leave &^= d.spared(a, g.leave)
+	doomed := d.site.unheard & a.where(func(m attendee) bool {
+		return a.enough(a.audible & a.where(func(other attendee) bool { return other.quiet.Has(m.seat.Site()) }))
+	})
+	g.imminent = doomed&^d.spared(a, doomed) != 0 && (a.all&^doomed).Len() >= a.minSites
+	g.paused = applicants.awaited != 0 && !g.fault.exists() && !d.reseatingFor(pausePatience)
+	g.unanimous = a.unanimous() && !g.paused
+	g.wary = applicants.near || (!d.openedAt.IsZero() && a.where(func(m attendee) bool { return m.stage != absent })&a.audible != a.all)
+	if !g.fault.exists() {
+		late, soon := d.tardy(a, g.leave)
+		g.leave, g.wary = g.leave|late, g.wary || soon
+	}
+	if d.host.cfg.Grace > 0 {
+		g.owed, g.forgone = a.all&^a.resigned(), d.forgone()
+	}
+	commits := r.steps.commits
+	if g.unanimous {
+		g.fault, commits = Fault{}, commits+1
+	} else if g.fault.exists() && d.host.cfg.ExcludeLate {
+		g.leave |= a.overdue(g.fault, g.leave)
+	}
+	// A member may have sealed for accusations that this one cannot hear. Were its wish ignored, it would do so again without end.
+	d.site.unwanted = g.leave
+	for _, m := range a.members {
+		if m.sealed {
+			g.leave |= m.unwanted & a.all
+		}
+	}
+	// Sites may each have found another late. Together those wishes must not leave too few, or nobody.
+	if fit := a.where(a.isFit); (d.host.cfg.Grace > 0 && (fit&^g.leave).Len() < a.fewest()) || (d.host.cfg.ExcludeLate && (fit&^g.leave).Len() < a.minSites) {
+		g.leave = d.site.unwanted | g.leave&^fit
+	}
+	if d.host.views.sealed && a.now.Sub(firstTime(&d.sealedAt, a.now)) < quietAfter {
+		g.unripe = g.imminent || a.audible&^a.where(func(m attendee) bool { return m.sealed }) != 0
+	}
+	// Callers look between steps whether their state is wanted, so kept changes only with an outcome.
+	if applicants.wants > r.kept {
+		g.kept = commits + 1
+	} else if applicants.wants != 0 {
+		g.kept = r.kept
+	}
+	if g.reseats() {
+		firstTime(&d.reseatingAt, a.now)
+	}
+	return g
+}
+
+// reseatingFor reports whether a change of seats has been wanted for so long. One that cannot be made must stop nothing.
+func (d *delegate) reseatingFor(limit time.Duration) bool {
+	return !d.reseatingAt.IsZero() && d.host.post.now.Sub(d.reseatingAt) >= limit
+}
+
+// agree plays this delegate's part in deciding the step, and returns the ruling once it is chosen.
+func (d *delegate) agree(a *assembly, g *agenda) (next ruling, chosen bool) {
+	decree := decree[ruling]{voters: a.voters, proposer: &d.proposer}
 	for _, m := range a.members {
 		decree.acceptors[m.seat.Site()] = &m.acceptor
 	}
 	decree.acceptors[a.self] = &d.acceptor
-	next, chosen = decree.agree(a.now, d.motion(a))
+	// An abort is left to the view that is on its way, so that those who lose their seats for it begin no other step.
+	aborts := g.fault.exists() && (!g.reseats() || d.reseatingFor(quietAfter))
+	value := g.ruling
+	again := !g.unanimous && !aborts && a.refuted() && (!g.reseats() || d.reseatingFor(quietAfter))
+	if again {
+		value = ruling{again: true}
+	}
+	// The fast ballot is shut as soon as a plain commit will not do.
+	plain := ruling{kept: a.record.kept}
+	m := motion[ruling]{unanimous: g.unanimous, commit: plain, needsLeader: aborts || again || (!d.acceptor.led() && (g.paused || g.kept != plain.kept || g.forgone != 0)),
+		value: func(ballot) (ruling, bool) { return value, g.unanimous || aborts || again }}
+	next, chosen = decree.agree(a.now, m)
+	d.site.acceptor = d.acceptor
 	return next, chosen
-}
-
-// motion returns what this delegate would have the present round decide.
-//
-// A site is seated only if it holds the state after every commit, so never along with a commit. The members
-// pause for it by not committing their open step, which is then run again with it. A caller's deadline ends the pause.
-func (d *delegate) motion(a *assembly) motion[record] {
-	r, applicants := *a.record, d.applicants()
-	d.addMending(a, &applicants)
-	fault := a.complaint()
-	if !fault.exists() {
-		fault = d.stall(a, len(applicants.level))
-	}
-	leave := d.losses(a, len(applicants.level))
-	leave &^= d.spared(a, leave)
-	paused := applicants.awaited != 0 && !fault.exists()
-
-	// Callers look between steps whether their state is wanted, so kept changes only with an outcome.
-	keep := func(next record) record {
-		if applicants.wants == 0 {
-			next.kept = 0
-		} else if applicants.wants > r.kept {
-			next.kept = next.steps.commits + 1
-		}
-		return next
-	}
-	m := motion[record]{unanimous: a.unanimous() && !paused, commit: r.committed()}
-	var next record
-	switch {
-	case m.unanimous:
-		next = keep(m.commit).reseated(a.resigned()&leave, nil)
-	case fault.exists():
-		if d.host.cfg.ExcludeLate {
-			leave |= a.overdue(fault, leave)
-		}
-		next, m.needsLeader = keep(r.aborted(fault)).reseated(leave, applicants.level), true
-	case leave != 0, len(applicants.level) > 0:
-		next, m.needsLeader = r.undecided().reseated(leave, applicants.level), true
-	}
-	m.value = func(ballot) (record, bool) { return next, next.exists() }
-
-	// Shut the fast ballot as soon as a plain commit will not do. One that is begun
-	// when a member falls quiet is a round trip ahead if that has to be left out.
-	wary := !d.openedAt.IsZero() && a.audible != a.all
-	if !d.acceptor.led() && (wary || paused || leave != 0 || keep(m.commit).kept != r.kept) {
-		m.needsLeader = true
-	}
-	return m
 }
 
 // losses returns the members to leave out, if so many others are admitted. A silent one is given up at once

@@ -10,20 +10,14 @@ import (
 type past struct {
 	rosters map[uint64][]uint64 // the incarnations that each roster's hash stands for
 	skips   map[uint64]bool     // the steps to which an offer has given a reason to skip
+	runs    map[uint64]bool
 }
 
-// beginsAnew reports whether a node's view has none of the job's past: it starts
-// at step 0, or just after a skip and with every commit forgotten.
+// beginsAnew reports whether a node's view is the first to be seen of its run.
 func (w *world) beginsAnew(n *node) bool {
-	if n.view.first == 0 {
-		return true
-	}
-	for _, verdicts := range w.verdicts {
-		if verdicts[0].Committed {
-			return n.view.first%era == 0 && n.Commits() == 0
-		}
-	}
-	return false
+	known := w.runs[n.Founding()]
+	w.runs[n.Founding()] = true
+	return !known
 }
 
 // judgeNewBeginning demands that nobody is left who could have known better.
@@ -31,11 +25,15 @@ func (w *world) judgeNewBeginning(n *node) {
 	if n.view.first != 0 && !w.skips[n.view.first] {
 		w.t.Fatalf("the job began anew at step %d, though no offer had lost most of its delegates:\n%s", n.view.first, w)
 	}
+	forgets := n.view.first == 0 && len(w.verdicts) > 0
+	for _, verdicts := range w.verdicts {
+		forgets = forgets || verdicts[0].Committed
+	}
 	w.each(func(o *node) {
 		if o != n && o.Member != nil && o.hasJoined {
 			w.t.Fatalf("the job began anew while %v remembers it:\n%s", o.host, w)
 		}
-		if len(w.verdicts) > 0 && o.process == 1 && o.generation == 1 {
+		if forgets && o.process == 1 && o.generation == 1 {
 			w.t.Fatalf("the job began anew, though %v has never restarted:\n%s", o.host, w)
 		}
 		// To have restarted once is not enough: it must have been since the number was used.
@@ -67,18 +65,27 @@ func (w *world) noteRoster(n *node) {
 	}
 }
 
-// noteSkip allows a skip if most delegates of the offer that a node holds have restarted.
+// noteSkip allows a skip if most delegates of an offer have restarted: one that a node holds, or that its hosts last said they held.
 func (w *world) noteSkip(n *node) {
-	if n.Member == nil || n.offered.id == 0 {
+	if n.Member == nil {
 		return
 	}
+	w.noteSkipPast(n.gathering.offered)
+	for _, p := range n.locals {
+		if p.state != nil {
+			w.noteSkipPast(p.state.offered)
+		}
+	}
+}
+
+func (w *world) noteSkipPast(offer view) {
 	var restarted mesh.SiteSet
-	for i, s := range n.offered.entries {
+	for i, s := range offer.entries {
 		if d := w.at(i, 0); d.Member == nil || d.cfg.Incarnation != s.delegate {
 			restarted = restarted.With(mesh.Site(i))
 		}
 	}
 	if 2*restarted.Len() > len(w.hosts) {
-		w.skips[(n.offered.first/era+1)*era] = true
+		w.skips[(offer.first/era+1)*era] = true
 	}
 }

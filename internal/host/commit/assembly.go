@@ -10,6 +10,7 @@ import (
 // assembly is what one delegate knows, at one moment, of the members in the present round.
 type assembly struct {
 	voters
+	gone     mesh.SiteSet // whose delegates have restarted, or been replaced
 	now      time.Time
 	record   *record
 	minSites int
@@ -35,10 +36,8 @@ func (d *delegate) assembly() *assembly {
 		case seat.delegate == e.post.incarnation:
 			m.news, m.suspect = &d.site, d.localSuspect()
 			a.audible = a.audible.With(seat.Site())
-		case c != nil && c.parted == seat.id:
-			a.gone = a.gone.With(seat.Site())
 		case e.post.outlived(seat):
-			a.gone, a.unsure = a.gone.With(seat.Site()), true
+			a.gone = a.gone.With(seat.Site())
 		case c == nil || c.latest == nil || c.incarnation != seat.delegate:
 		case c.latest.failure == healthy:
 			if e.post.hears(c) {
@@ -52,6 +51,14 @@ func (d *delegate) assembly() *assembly {
 	}
 	return a
 }
+
+// enough reports whether these members may go on without the rest. Half may only if some member has gone:
+// of two halves that are merely cut off from each other, neither has the better right.
+func (a *assembly) enough(set mesh.SiteSet) bool {
+	return a.quorum(set) || (2*set.Len() == a.all.Len() && a.gone != 0)
+}
+
+func (a *assembly) mostHaveGone() bool { return a.quorum(a.gone) }
 
 // where returns the members of which something is true.
 func (a *assembly) where(match func(attendee) bool) mesh.SiteSet {
@@ -107,7 +114,12 @@ func (a *assembly) suspect() Fault {
 			if !f.exists() {
 				suspect = s.fault(m.seat.Hosts[0])
 			}
+		} else if worst == finished && f.Cause == Silent { // its hosts have voted, and it waits for relays
+			suspect = f
 		}
+	}
+	if away := a.roots() &^ a.all; away != 0 && worst != absent {
+		return Fault{away.Sites()[0], Late, "it is a broadcast's root, and has yet to come back"}
 	}
 	return suspect
 }
@@ -129,11 +141,11 @@ func (a *assembly) resigned() mesh.SiteSet {
 	return a.gone | a.where(func(m attendee) bool { return m.standing.health == resigned })
 }
 
-// silent returns the members that lack a host, or that have used up the patience of a quorum.
+// silent returns the members that lack a host, or that have used up the patience of enough others.
 // One site's word is not enough: it may be the one that is cut off.
 func (a *assembly) silent() mesh.SiteSet {
 	return a.where(func(m attendee) bool {
 		accusers := a.where(func(other attendee) bool { return other.unheard.Has(m.seat.Site()) })
-		return m.standing.health == missingHost || a.quorum(accusers&a.audible)
+		return m.standing.health == missingHost || a.enough(accusers&a.audible)
 	})
 }

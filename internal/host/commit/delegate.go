@@ -5,17 +5,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // delegate is the part of an elastic host that speaks for its site.
 type delegate struct {
-	host       *Elastic
-	site       news      // what it tells the other sites
-	openedAt   time.Time // when any member was first known to have opened this round's step
-	acceptor   acceptor[record]
-	proposer   proposer
-	hopelessAt time.Time // since when the round has seemed so
+	host        *Elastic
+	site        news      // what it tells the other sites
+	openedAt    time.Time // when any member was first known to have opened this round's step
+	acceptor    acceptor[ruling]
+	voted       bool // the site has, whatever it says now
+	sealedAt    time.Time
+	reseatingAt time.Time // since when it has wanted to change the seats
+	proposer    proposer
+	grace       graceClock
+	hopelessAt  time.Time // since when the round has seemed so
 
 	// A delegate that was paused or cut off has heard nobody, through no fault of theirs.
 	// So others' silence counts only since it has been in touch with a quorum without a break.
@@ -26,24 +31,9 @@ type delegate struct {
 	unasked                   []mesh.Host // see askOn
 	askedOn                   time.Time
 	turns                     int
-	sightedFirst, sightedLast time.Time    // see believes
-	succeeds                  bool         // as a founder, it may be taking a live process's place
-	lastPanel                 mesh.HostSet // and that one may be a sole member, which counts on these relays
-
-	partners   mesh.SiteSet // see notePartners
-	bygones    *bygones
-	witnesses  witnesses
-	bid        bid
-	unclaimed  uint64 // the last epoch that its own relays have vouched for: see vouchAgainstClaims
-	reign      reign
-	confirming uint64 // the inquiry that a sole member's commit, or a revival, waits for
-	awaited    Fault  // why it waits for relays, if it does
-
-	// Of this round: see revival.go.
-	revival revival
-	voted   bool               // the site has, whatever it says now
-	cluster [mesh.MaxSites]int // the most hosts that each site has had
-	census  census
+	sightedFirst, sightedLast time.Time // see believes
+	founding                  *naming.Founding
+	awaited                   Fault // why a founder waits, if it does
 
 	wounds wounds // what it tells its hosts
 
@@ -55,10 +45,9 @@ type delegate struct {
 }
 
 func (d *delegate) beginRound() {
-	d.openedAt, d.hopelessAt, d.acceptor, d.proposer = time.Time{}, time.Time{}, acceptor[record]{}, proposer{}
-	d.revival, d.voted, d.cluster, d.census = revival{}, false, [mesh.MaxSites]int{}, census{}
-	d.confirming = 0
-	d.host.post.forgetVouchers()
+	d.openedAt, d.hopelessAt, d.reseatingAt, d.sealedAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
+	d.acceptor, d.proposer, d.voted = acceptor[ruling]{}, proposer{}, false
+	d.grace.beginRound(d.host.post.now, &d.host.record)
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
 	}
@@ -67,46 +56,66 @@ func (d *delegate) beginRound() {
 	}
 }
 
-// work does what is due, and returns the next record once that is chosen.
-func (d *delegate) work() (next record, chosen bool) {
-	e := d.host
-	d.sumUpSite()
-	d.awaited = Fault{}
-	if e.standing.seat == 0 {
-		d.reign = reign{vouched: e.post.epoch}
-	}
+// work does what is due, and reports whether the record has changed, so that there may be more.
+func (d *delegate) work() bool {
+	e, v := d.host, &d.host.views
 	if !e.Knows() {
+		d.sumUpSite()
 		return d.found()
 	}
-	d.keepWord()
-	a := d.assembly()
-	a.gone = d.knownGone(a)
-	e.post.claim.established = false
-	if e.standing.seat != 0 {
-		d.reassure(a)
-		e.post.claim.established = e.post.claim.established || a.quorum(a.audible)
+	if later, ok := v.keep(e.post.now); ok && e.learn(v.run, later) {
+		return true
+	}
+	e.heedFence()
+	if e.failure != healthy {
+		return false
+	}
+	v.required = v.stamp.Newest
+	d.sumUpSite()
+	a, seated := d.assembly(), e.standing.seat != 0
+	e.post.claim.established = seated && a.enough(a.audible)
+	if seated {
 		if d.openedAt.IsZero() && a.opened() {
-			d.openedAt = e.post.now
+			d.openedAt = a.now
+			v.keeper.Open(a.now)
 		}
 		d.noteSilence(a)
+		d.considerTrial(a)
 	}
 	d.sumUpWounds(a)
-	if e.standing.seat != 0 {
-		next, chosen = d.agree(a)
-		chosen = chosen && d.mayAdopt(next)
-		d.site.acceptor = d.acceptor
+	if seated && (d.decide(a) || v.stamp != d.site.stamp || v.sealed != d.site.sealed) {
+		return true
 	}
-	if chosen || !d.hopeless(a) {
+	d.judgeLoss(a)
+	return false
+}
+
+// decide does a member's work on the step and on the view, and reports whether either has ended.
+func (d *delegate) decide(a *assembly) bool {
+	e, g := d.host, d.agenda(a)
+	if !e.views.sealed {
+		if ruling, chosen := d.agree(a, &g); chosen {
+			e.adopt(e.record.ruled(ruling))
+			return true
+		}
+	}
+	next, chosen := d.regroup(a, &g)
+	return chosen && e.learn(e.views.run, next)
+}
+
+// judgeLoss gives the job up once it has been hopeless for long enough.
+func (d *delegate) judgeLoss(a *assembly) {
+	switch e := d.host; {
+	case !d.hopeless(a):
 		d.hopelessAt = time.Time{}
 		if e.standing.seat != 0 {
 			e.cfg.Reading.seen = nil
 		}
-	} else if d.hopelessAt.IsZero() || !e.cfg.Reading.finish(a.now) {
+	case d.hopelessAt.IsZero() || !e.cfg.Reading.finish(a.now):
 		d.hopelessAt = a.now
-	} else if a.now.Sub(d.hopelessAt) >= e.cfg.Patience { // news of a later round may have been on its way
-		return d.revive(a)
+	case a.now.Sub(d.hopelessAt) >= e.cfg.Patience: // news of a later round may have been on its way
+		e.failure = lost
 	}
-	return next, chosen
 }
 
 func (d *delegate) hosts() []*contact { return d.host.post.locals[1:] }
@@ -114,7 +123,7 @@ func (d *delegate) hosts() []*contact { return d.host.post.locals[1:] }
 // presentSeat returns the seat that the site's present processes would have.
 func (d *delegate) presentSeat() Seat {
 	e := d.host
-	s := Seat{Hosts: []mesh.Host{e.cfg.Self}, Weight: e.cfg.Weight, listed: e.ownFirst().ID, delegate: e.post.incarnation, id: d.presentSeatID()}
+	s := Seat{Hosts: []mesh.Host{e.cfg.Self}, Weight: e.cfg.Weight, listed: e.ownFirst().ID, process: e.cfg.Process, delegate: e.post.incarnation, id: d.presentSeatID()}
 	for _, c := range d.hosts() {
 		s.Hosts = append(s.Hosts, c.host)
 	}
@@ -140,7 +149,11 @@ func (d *delegate) sumUpSite() {
 		d.sumUpMending()
 		d.sumUpMember()
 	}
-	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.stepState.watched})
+	spoilt := e.standing.seat == 0 && d.spoilt()
+	if spoilt && e.standing.late { // what the team has held must not count for the states that its hosts now fetch
+		d.teams++
+	}
+	e.hearSite(siteNews{d.presentSeatID(), d.replayed, d.site.stepState.watched, spoilt})
 }
 
 // sumUpOutsider finds how far the site has caught up. It makes an
@@ -152,6 +165,7 @@ func (d *delegate) sumUpOutsider() {
 	if d.sumUpTeam([]standing{d.host.standing}, d.hosts()) {
 		d.site.offer = d.presentSeat()
 	}
+	d.site.standing.late = d.host.standing.late
 }
 
 // sumUpTeam does so for some hosts, and for this one if all has its standing.
@@ -200,15 +214,21 @@ func (d *delegate) sumUpMember() {
 	if d.presentSeatID() != state.seat { // a host has restarted, or gave up just as the site was seated
 		state.health, sum.voted = resigned, false
 	}
+	d.site.roots = d.host.roots
 	for _, c := range d.hosts() {
-		sum.add(d.stateOf(c))
+		sum.add(c.host.Site, d.stateOf(c))
+		if d.stateOf(c).opened {
+			d.site.roots |= c.latest.roots
+		}
 		if c.latest != nil {
 			state.health = max(state.health, c.latest.standing.health)
 		}
 	}
-	sum.voted, sum.waiting = sum.voted && d.witnessed(), false // the stage tells of that
+	v := &d.host.views
+	d.voted = d.voted || (sum.voted && !v.sealed && !d.openedAt.IsZero() && v.keeper.Passed() && !d.assembly().mostHaveGone())
+	d.site.hasVoted, sum.voted, sum.waiting = d.voted, sum.voted && d.voted, false // the stage tells of that
 	if !sum.voted {
-		sum.digest = Digest{} // or each host's vote would be news for every site
+		sum.digest, sum.labels = Digest{}, Labels{} // or each host's vote would be news for every site
 	}
 	d.site.stepState, d.site.acceptor = sum, d.acceptor
 	d.site.stage, _ = d.straggler()
@@ -220,8 +240,11 @@ func (d *delegate) noteSilence(a *assembly) {
 	if a.now.Sub(d.inTouchAt) >= p.cfg.quietTime() {
 		d.inTouchSince = a.now
 	}
-	if a.quorum(a.audible) {
+	if a.enough(a.audible) {
 		d.inTouchAt = a.now
+	}
+	if !d.openedAt.IsZero() {
+		d.site.quiet = a.all &^ a.audible
 	}
 	since := d.inTouchSince
 	if slices.ContainsFunc(d.hosts(), func(c *contact) bool { return p.outwaited(c, since) }) {
@@ -266,13 +289,19 @@ func (d *delegate) straggler() (stage, mesh.Host) {
 
 func (d *delegate) localSuspect() Fault {
 	s, h := d.straggler()
+	if s == finished {
+		return d.host.views.checkWait(&d.host.cfg.Config).or(s.fault(h))
+	}
 	return s.fault(h)
 }
 
 func (d *delegate) suspect() Fault {
 	e := d.host
-	if d.awaited.exists() {
+	if d.awaited.exists() && !e.Knows() {
 		return d.awaited
+	}
+	if f := e.views.changeWait(&e.cfg.Config); f.exists() {
+		return f
 	}
 	if e.standing.seat != 0 {
 		a := d.assembly()
@@ -289,12 +318,14 @@ func (d *delegate) suspect() Fault {
 	return Fault{e.cfg.Self.Site, Late, "the site is not a member yet"}
 }
 
-// hopeless reports whether so many members have restarted that no quorum is left, and no site knows of a later round.
-// The rest cannot go on alone: the majority may have left them out, and admitted others.
+// hopeless reports whether so many members have restarted that the rest, who have all voted, cannot settle the step, and no site knows of a later round.
 // A site that has been silent for keepTime is not waited for: it may have left for good.
 func (d *delegate) hopeless(a *assembly) bool {
 	p := d.host.post
-	if 2*a.gone.Len() <= a.all.Len() && !d.neverSure(a) {
+	if d.stuck(a) {
+		return true
+	}
+	if !a.mostHaveGone() || a.audible&a.where(func(m attendee) bool { return !m.hasVoted }) != 0 {
 		return false
 	}
 	unasked := func(n *news) bool { return n.standing.seat == 0 && n.stage == absent }
@@ -312,8 +343,8 @@ func (d *delegate) gossip() (busy bool) {
 	if d.site.record.round != e.record.round { // it has stopped on hearing of this record, and the last was not what failed
 		d.site = e.news()
 	}
-	d.site.failure = e.failure
-	pending := d.site.founding != 0 || d.site.stepState.pending() || d.site.acceptor.promised != 0
+	d.site.failure, d.site.viewNews = e.failure, e.views.viewNews
+	pending := (!e.Knows() && d.site.offer.id != 0) || d.site.sealing || d.site.stepState.pending() || d.site.acceptor.promised != 0
 	e.post.tell(&e.post.wide, e.post.remotes, &d.site, pending, address{suspect: d.localSuspect()})
 	if e.standing.seat == 0 && !e.post.leaving {
 		e.post.seek(e.cfg.Cluster.Hosts(), e.news())
@@ -321,11 +352,10 @@ func (d *delegate) gossip() (busy bool) {
 		e.post.askAround(e.news(), true)
 	}
 	d.askOn()
-	d.inquire()
 	if len(d.hosts()) > 0 {
 		n := e.news()
 		n.team, n.replayed, n.stepState.watched = e.site.team, e.site.replayed, e.site.watched
-		n.wounds = d.wounds
+		n.wounds, n.spoilt, n.trial = d.wounds, e.site.spoilt, e.trial.called
 		e.post.tell(&e.post.local, d.hosts(), &n, false, address{suspect: d.suspect()})
 	}
 	return pending || !d.openedAt.IsZero()

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // DefaultElasticPatience stands in for an elastic job's Patience of zero. It is
@@ -21,6 +23,8 @@ type ElasticConfig struct {
 	Weight   int // this site's
 	// ExcludeLate has the members leave out a site whose caller has made them miss a deadline: see assembly.overdue.
 	ExcludeLate bool
+	// Grace, if not zero, is how long a step waits for a site once MinSites are in it: see grace.go.
+	Grace time.Duration
 	// Replaces lists the hosts, of any site, that are believed dead, and that spares stand in for.
 	Replaces []mesh.Host
 	// Firsts has the first host of each site in Hosts as it was listed, before any spare stood in. Nil means that none has.
@@ -30,28 +34,8 @@ type ElasticConfig struct {
 	// Founding, if not zero, is the job that this host has come back for. It believes in that even if it is ending.
 	Founding uint64
 	// Knock, if set, is Send for a question to a host that may well be idle.
-	Knock   func(to mesh.Host, msg []byte)
-	Cluster Cluster // nil if the job's hosts are all that there is
+	Knock func(to mesh.Host, msg []byte)
 }
-
-// Cluster is what a host knows of its surroundings.
-type Cluster interface {
-	// Hosts returns how many each site has. Any may be a spare, or run the job already.
-	Hosts() []int
-	// RelaysOf lists a site's relays.
-	RelaysOf(mesh.Site) []uint8
-	// Attached reports whether any of them is in touch with this host.
-	Attached() bool
-	// Reaches reports whether there is a path to a site.
-	Reaches(mesh.Site) bool
-}
-
-type noCluster struct{}
-
-func (noCluster) Hosts() []int               { return nil }
-func (noCluster) RelaysOf(mesh.Site) []uint8 { return nil }
-func (noCluster) Attached() bool             { return true }
-func (noCluster) Reaches(mesh.Site) bool     { return true }
 
 // Elastic is one host's state in a job whose members can change. It is used as a
 // Member is, and the methods that the two share mean the same.
@@ -59,14 +43,18 @@ type Elastic struct {
 	calls
 	cfg      ElasticConfig
 	record   record
+	views    views
 	failure  failure
 	standing standing
-	own      stepState // in this round
+	own      stepState    // in this round
+	roots    mesh.SiteSet // likewise: see Insist
 	history  chronicle
 	// decided is the first step whose outcome this host does not know. A member
 	// knows all; one that has lost its seat knows none from then on.
 	decided    uint64
 	exclusions int
+	lapsed     Lapse
+	trial      trial
 	site       siteNews
 	held       uint64    // see Held
 	learnt     time.Time // when it first knew of the job
@@ -88,6 +76,7 @@ type standing struct {
 	wants uint64 // the least record.kept that is of use to it; zero unless it is catching up
 	progress
 	ready bool // its caller has loaded the state, and asks for a seat
+	late  bool // the state is the one that it had as a member
 }
 
 // progress says how far a host, or all the hosts of a site, have caught up.
@@ -105,6 +94,7 @@ type siteNews struct {
 	team     uint64
 	replayed progress // of the last team whose hosts all held something
 	watched  bool     // in this round
+	spoilt   bool     // some host lacks the state that it had as a member
 }
 
 // health says whether a member can take part in a step. A site's is the worst of its hosts'.
@@ -127,13 +117,12 @@ func NewElastic(cfg ElasticConfig, now time.Time) *Elastic {
 			cfg.Firsts = append(cfg.Firsts, hosts[0])
 		}
 	}
-	if cfg.Cluster == nil {
-		cfg.Cluster = noCluster{}
-	}
+	cfg.elastic = true
 	e := &Elastic{cfg: cfg, deadline: now}
 	e.calls, e.post = calls{e.act}, newPost(cfg, &e.record, now)
 	if e.post.place == 0 {
-		e.delegate = &delegate{host: e, witnesses: witnesses{answers: map[relayName]witness{}, listed: map[relayName]bool{}}}
+		e.delegate = &delegate{host: e}
+		e.delegate.founding = naming.NewFounding(cfg.naming(asFounder), cfg.Firsts, e.delegate.vacant)
 	}
 	return e
 }
@@ -144,13 +133,9 @@ func (e *Elastic) Tick(now time.Time) {
 	if e.failure == healthy && !e.Knows() && e.clash.certain(now) {
 		e.failure = mixed
 	}
-	for e.delegate != nil && e.failure == healthy {
-		next, chosen := e.delegate.work()
-		if !chosen {
-			break
-		}
-		e.adopt(next)
+	for e.delegate != nil && e.failure == healthy && e.delegate.work() {
 	}
+	e.heedFence()
 	e.callRivals()
 	e.history.ask(now, &e.cfg.Config, e.record.job, e.informants)
 	busy := e.own.opened
@@ -159,7 +144,18 @@ func (e *Elastic) Tick(now time.Time) {
 	} else {
 		busy = e.delegate.gossip()
 	}
-	e.deadline = now.Add(e.post.interval(busy))
+	e.deadline = e.views.deadline(now, now.Add(e.post.interval(busy)))
+	if d := e.delegate; d != nil && !e.Knows() && d.founding.Deadline().After(now) && d.founding.Deadline().Before(e.deadline) {
+		e.deadline = d.founding.Deadline()
+	}
+}
+
+// Answered takes in a relay's answer.
+func (e *Elastic) Answered(now time.Time, a panel.Answer) {
+	founding := e.delegate != nil && !e.Knows() && e.delegate.founding.Answered(&a)
+	if e.views.answered(now, &a) || founding {
+		e.Tick(now)
+	}
 }
 
 func (e *Elastic) setTime(now time.Time) {
@@ -180,7 +176,7 @@ func (e *Elastic) Founding() uint64 { return e.record.job }
 
 // View identifies the present members. ok is true if this host is among them.
 func (e *Elastic) View() (id uint64, ok bool) {
-	return mix(e.record.job, e.record.view), e.standing.seat != 0 && e.failure == healthy
+	return e.runID(), e.standing.seat != 0 && e.failure == healthy
 }
 
 // Seats returns the members, by ascending site. The caller must not modify them.
@@ -209,7 +205,7 @@ func (e *Elastic) FirstStep() uint64 {
 	return seat.step
 }
 
-// Exclusions counts the times that this host has lost its seat, or the team that was catching up.
+// Exclusions counts the times that this host has lost its seat, but for a Lapse, or the team that was catching up.
 func (e *Elastic) Exclusions() int { return e.exclusions }
 
 // Kept returns the number of commits after which members are to keep the state, if they are.
@@ -218,7 +214,7 @@ func (e *Elastic) Kept() (commits uint64, ok bool) { return e.record.kept - 1, e
 // Next returns the first undecided step.
 func (e *Elastic) Next() uint64 { return e.record.steps.next }
 
-// Skip returns step, or the first after it if a revival has passed over its number.
+// Skip returns step, or the first after it if a settlement has passed over its number.
 func (e *Elastic) Skip(step uint64) uint64 {
 	for e.record.steps.pastSkip(step) != step {
 		step = e.record.steps.pastSkip(step)
@@ -311,7 +307,7 @@ func (e *Elastic) Ready(now time.Time) {
 // Resign gives up the site's seat, or all that it has done towards one. The others go on without it.
 func (e *Elastic) Resign(now time.Time) {
 	s := &e.standing
-	s.wants, s.ready, e.held = 0, false, 0
+	s.wants, s.ready, s.late, e.held = 0, false, false, 0
 	if s.health != resigned && (s.seat != 0 || s.holds != 0) {
 		s.health = resigned
 		e.Tick(now)
@@ -328,8 +324,8 @@ func (e *Elastic) Leave(now time.Time) {
 // Settled reports whether this host can be discarded at no cost to the others:
 // it holds no seat, and all who count on it know so.
 func (e *Elastic) Settled() bool {
-	if e.delegate != nil && e.delegate.endsMark() {
-		return false
+	if k := e.views.keeper; k != nil && e.failure == healthy && k.Ending() && e.cfg.Cluster.Attached() {
+		return false // a later founder would wait for this host
 	}
 	if e.failure != healthy {
 		untold := func(c *contact) bool {
@@ -349,7 +345,7 @@ func (e *Elastic) Settled() bool {
 	// A member may be about to seat this site, until it has heard that the site is leaving.
 	seating := func(c *contact) bool {
 		return e.delegate != nil && e.delegate.offered && e.post.leaving && e.post.hears(c) && c.latest.standing.seat != 0 &&
-			c.latest.record.job == e.record.job && (c.latest.read != e.post.token() || c.latest.acceptor.value.sites().Has(e.cfg.Self.Site))
+			c.latest.record.job == e.record.job && (c.latest.read != e.post.token() || c.latest.sealed)
 	}
 	return e.standing.seat == 0 && !slices.ContainsFunc(e.post.contacts(), behind) && !slices.ContainsFunc(e.post.remotes, seating)
 }
@@ -404,16 +400,16 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	ownSpare := n.contests && slices.Contains(n.replaces, e.cfg.Self.ID)
 	if n.record.exists() && n.record.job != e.record.job && !n.answer && !ownSpare && !e.related(from, n) {
 		e.cfg.disown(from, b) // it may still call a host that was once its spare
-		if e.given(from) {
+		if e.cfg.given(from) {
 			e.clash.noteRunner(now, from, "runs a job of this name that lists other hosts; give the same Hosts, with Spares, or another name")
 		}
 		return nil
 	}
 	if !e.Knows() && e.failure == healthy && n.record.exists() && n.record.job == e.cfg.Founding && (n.leaving || n.failure == lost) {
-		e.adopt(n.record)
+		e.follow(n)
 	}
 	c, current := p.take(from, n)
-	if current && n.record.exists() && !e.Knows() && e.given(from) && (n.failure == lost || e.closing(n)) {
+	if current && n.record.exists() && !e.Knows() && e.cfg.given(from) && (n.failure == lost || e.closing(n)) {
 		e.clash.noteRunner(now, from, "is still in an earlier job of this name, and has yet to close it or to take a step")
 	}
 	rival := c != nil && c == find(p.rivals, from)
@@ -444,11 +440,8 @@ func (e *Elastic) Receive(now time.Time, from mesh.Host, b []byte) error {
 	}
 	p.noteEnded(from, n)
 	e.Tick(now)
-	if c != nil && !e.Knows() {
-		p.passOnLater(from, n)
-	}
 	if c == nil && !n.answer && from != e.cfg.Self {
-		p.answer(from, address{read: n.token, fenced: p.fences(from, n)}, e.news())
+		p.answer(from, n, address{read: n.token, fenced: p.fences(from, n)}, e.news())
 	}
 	return nil
 }
@@ -461,7 +454,7 @@ func (e *Elastic) Recall(now time.Time, from mesh.Host, b []byte) {
 	}
 	e.post.now, e.post.leaving = now, true
 	if n.minds() || (n.record.job == e.record.job && n.record.round < e.record.round) {
-		e.post.answer(from, address{read: n.token, vacant: true}, e.news())
+		e.post.answer(from, n, address{read: n.token, vacant: true}, e.news())
 	}
 }
 
@@ -471,7 +464,7 @@ func (e *Elastic) Remind(now time.Time, from mesh.Host, b []byte) bool {
 	behind := err == nil && !n.answer && n.failure == healthy && n.standing.seat != 0 && n.record.job == e.record.job && n.record.round < e.record.round
 	if behind {
 		e.post.now = now
-		e.post.answer(from, address{}, e.news())
+		e.post.answer(from, n, address{}, e.news())
 	}
 	return behind
 }
@@ -494,9 +487,7 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 	if founded := p.now.Add(-time.Duration(n.age) * time.Millisecond); n.record.exists() && (!e.Knows() || founded.Before(p.founded)) {
 		p.founded = founded
 	}
-	if n.record.round > e.record.round && n.record.steps.commits >= e.Commits() {
-		e.adopt(n.record)
-	}
+	e.follow(n)
 	if n.failure == lost && n.record.round == e.record.round {
 		e.failure = cmp.Or(e.failure, lost)
 	}
@@ -507,7 +498,10 @@ func (e *Elastic) hear(n *notice, fromDelegate bool) {
 		return
 	}
 	e.hearWounds(n)
-	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round})
+	if n.record.round == e.record.round {
+		e.try(n.trial)
+	}
+	e.hearSite(siteNews{n.team, n.replayed, n.stepState.watched && n.record.round == e.record.round, n.spoilt})
 	if seat, ok := e.record.seatOf(e.cfg.Self.Site); ok && n.team == seat.id {
 		e.sit(seat)
 	}
@@ -520,13 +514,14 @@ func (e *Elastic) hearSite(n siteNews) {
 	if s.holds == 0 {
 		return
 	}
-	if s.team == 0 { // it has fetched the state before its delegate has heard of its new incarnation
+	// It may have the state before its delegate has heard of its new incarnation; or, if it is late, of the other hosts'.
+	if s.team == 0 || (s.late && e.held == 0) {
 		s.team = n.team
 	}
 	if n.replayed.team == s.team && s.health != resigned {
 		e.held = n.replayed.holds
 	}
-	if n.team != s.team {
+	if n.team != s.team || (s.late && n.spoilt) {
 		*s = standing{}
 		e.exclusions++
 	}
@@ -534,15 +529,18 @@ func (e *Elastic) hearSite(n siteNews) {
 
 // adopt moves on to a later record.
 func (e *Elastic) adopt(next record) {
-	if e.delegate != nil && e.delegate.forswears(&next) {
-		e.failure = lost
-		return
-	}
 	was, voted := e.record.steps, e.own.voted
 	if !e.Knows() {
 		e.learnt, e.post.founded = e.post.now, cmp.Or(e.post.founded, e.post.now)
 	}
-	e.record, e.own, e.site.watched = next, stepState{}, false
+	switch id := next.runID(next.view, 0); {
+	case next.steps.next == was.next && id == e.record.runID(e.record.view, 0): // the same members go on with the same step
+	case next.steps.next == was.next && id == e.runID(): // the trial has come true
+		e.trial = trial{}
+	default:
+		e.own, e.roots, e.site.watched, e.trial = stepState{}, 0, false, trial{}
+	}
+	e.record = next
 	e.followMend(&next)
 	seat, _ := next.seatOf(e.cfg.Self.Site)
 	switch {
@@ -563,7 +561,8 @@ func (e *Elastic) adopt(next record) {
 			e.sit(seat)
 		}
 	}
-	if next.displaces(e.cfg.Self, e.post.claim.seated) {
+	succeeded := e.post.claim.seated != 0 && seat.round > e.post.claim.seated && seat.Hosts[0] == e.cfg.Self && seat.process != e.cfg.Process
+	if succeeded || next.displaces(e.cfg.Self, e.post.claim.seated) {
 		e.Dismiss()
 	}
 	if !e.post.leaving && len(next.seats) == 0 {
@@ -588,18 +587,24 @@ func (e *Elastic) exclude(was ledger, voted bool) {
 		e.history.extend(was.next, was.committed())
 		e.decided = was.next + 1
 	}
+	seated := e.standing
+	e.trial.aside, e.trial.spare = 0, 0
 	e.standing, e.site, e.post.claim.established = standing{}, siteNews{}, false
-	e.exclusions++
+	if !e.lapse(seated) {
+		e.exclusions++
+	}
 	e.post.renew()
 }
 
 // news returns what this host tells everyone.
-func (e *Elastic) news() news { return news{failure: e.failure, record: e.record} }
+func (e *Elastic) news() news {
+	return news{failure: e.failure, record: e.record, viewNews: e.views.viewNews, whole: &e.views.present}
+}
 
 // tellDelegate sends a plain host's state to its delegate.
 func (e *Elastic) tellDelegate() {
 	n, head := e.news(), e.post.locals[0]
-	n.standing, n.stepState, n.wounds.outlived = e.standing, e.own, e.outlived
+	n.standing, n.stepState, n.wounds.outlived, n.spare, n.roots = e.standing, e.own, e.outlived, e.trial.spare, e.roots
 	e.post.claim.established = e.standing.seat != 0 && e.post.hears(head) && head.latest.established
 	e.post.tell(&e.post.local, e.post.locals[:1], &n, e.own.pending(), address{})
 	if e.Knows() && !e.post.hears(head) {

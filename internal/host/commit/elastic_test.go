@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -19,13 +20,14 @@ type club struct {
 	cut    map[mesh.Host]bool
 	mail   []func()
 	lives  uint64
+	relays *relays
 }
 
 const clubTick = 10 * time.Millisecond
 
 // newClub founds a job of sites with two hosts each.
 func newClub(t *testing.T, sites mesh.Site) *club {
-	c := &club{t: t, now: time.Unix(1e9, 0), hosts: map[mesh.Host]*Elastic{}, cut: map[mesh.Host]bool{}}
+	c := &club{t: t, relays: newRelays(1), now: time.Unix(1e9, 0), hosts: map[mesh.Host]*Elastic{}, cut: map[mesh.Host]bool{}}
 	for site := range sites {
 		c.roster = append(c.roster, []mesh.Host{{Site: site}, {Site: site, ID: 1}})
 	}
@@ -48,8 +50,16 @@ func (c *club) start(site mesh.Site) {
 				}
 			})
 		}
+		ask := func(to mesh.Site, q panel.Question) {
+			q.Elastic = true
+			if !c.cut[from] {
+				for _, a := range c.relays.answer(to, q) {
+					c.mail = append(c.mail, func() { c.hosts[from].Answered(c.now, a) })
+				}
+			}
+		}
 		c.hosts[from] = NewElastic(ElasticConfig{MinSites: 1, Weight: 1,
-			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send}}, c.now)
+			Config: Config{Self: from, Hosts: c.roster, Incarnation: c.lives, Generation: c.lives, Send: send, Ask: ask, Cluster: c.relays, Process: uint32(c.lives)}}, c.now)
 	}
 }
 
@@ -76,7 +86,7 @@ func (c *club) run(d time.Duration) {
 // vote has some sites vote, and returns how many steps that commits.
 func (c *club) vote(sites mesh.SiteSet) uint64 {
 	before := c.at(0, 0).Commits()
-	c.each(sites, func(e *Elastic) { e.Vote(c.now, e.Next(), Digest{1, 2}) })
+	c.each(sites, func(e *Elastic) { e.Vote(c.now, e.Next(), Digest{1, 2}, Labels{}) })
 	c.run(20 * clubTick)
 	return c.at(0, 0).Commits() - before
 }
@@ -253,8 +263,8 @@ func TestAFixedJobsCountersCrossTheirLimits(t *testing.T) {
 					t.Fatalf("step %d is skipped", step)
 				}
 				if aborts {
-					for i := range n.round.sites {
-						n.round.sites[i].acceptor.promised = ballot(limit - 1) // so that the ballots cross it too
+					for i := range n.round.parts {
+						n.round.parts[i].acceptor.promised = ballot(limit - 1) // so that the ballots cross it too
 					}
 					w.run(n, func() { n.Abort(w.now, step, Fault{}) })
 				} else {
@@ -279,7 +289,7 @@ func TestTheEndOfAJobIsPassedOnWithItsLastRecord(t *testing.T) {
 	cut(pair)
 	c.each(rest, func(e *Elastic) { e.Open(c.now, e.Next()) })
 	c.run(5 * time.Second)
-	c.each(rest, func(e *Elastic) { e.Abort(c.now, e.Next(), Fault{2, Requested, Finished}) })
+	c.each(rest, func(e *Elastic) { e.Abort(c.now, e.Next(), Fault{2, Ended, ""}) })
 	c.run(time.Second)
 	c.each(rest, func(e *Elastic) { e.Leave(c.now) })
 	c.run(time.Second)

@@ -54,24 +54,43 @@ type Cause uint8
 // The causes. When a step has several, the first in this order is reported:
 // the later ones are often its consequences.
 const (
-	Restarted Cause = iota + 1 // a host lost its memory
-	Mismatch                   // hosts disagree on an operation
-	Requested                  // the application asked for the abort
-	Diverged                   // the site's results differ from the others'
-	Silent                     // a host cannot be heard
-	Late                       // a host had not finished by another's deadline
+	Restarted   Cause = iota + 1 // a host lost its memory
+	Mismatch                     // hosts disagree on an operation
+	Left                         // a caller has gone for good
+	Paused                       // a caller is about to be restarted, and will take the step again
+	Ended                        // a caller says that the job's work is done
+	Announced                    // a caller has something to tell the others, which is the Detail
+	Requested                    // the application asked for the abort, for any other reason
+	Mislabelled                  // two hosts' labels differ
+	Diverged                     // the site's results differ from the others'
+	Silent                       // a host cannot be heard
+	Late                         // a host had not finished by another's deadline
 
 	// Only in elastic jobs.
 	Regrouped // the members changed, and the step could not simply be run again
 	TooFew    // fewer sites can take part than the job needs
 
-	lastCause = TooFew
+	Forgotten // the true cause is no longer known: see farBehind
+
+	lastCause = Forgotten
 )
 
 var causeNames = [...]string{
-	Restarted: "restarted", Mismatch: "mismatch", Requested: "requested",
-	Diverged: "diverged", Silent: "silent", Late: "late", Regrouped: "regrouped", TooFew: "too few sites",
+	Restarted: "restarted", Mismatch: "mismatch", Left: "left", Paused: "paused", Ended: "finished", Announced: "announced",
+	Requested: "requested", Mislabelled: "mislabelled", Diverged: "diverged", Silent: "silent", Late: "late",
+	Regrouped: "regrouped", TooFew: "too few sites", Forgotten: "forgotten",
 }
+
+// Causes lists them all.
+func Causes() (all []Cause) {
+	for c := Restarted; c <= lastCause; c++ {
+		all = append(all, c)
+	}
+	return all
+}
+
+// OfCallers reports whether a caller may give it. The others are the job's own findings.
+func (c Cause) OfCallers() bool { return c >= Left && c <= Mislabelled }
 
 func (c Cause) valid() bool { return c >= Restarted && c <= lastCause }
 

@@ -1,74 +1,14 @@
 package commit
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/proto/wire"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
-
-// Every change is sent at once. These only repair loss and show signs of life,
-// and all shrink to fit a short Patience.
-const (
-	wideRepeat  = 50 * time.Millisecond  // between delegates, while something is pending
-	localRepeat = 100 * time.Millisecond // a LAN rarely loses, and has many hosts
-	idleRepeat  = 500 * time.Millisecond
-	quietAfter  = 3 * idleRepeat // without a word, a peer is no longer relied on
-
-	// handover is how long a newcomer bears with an earlier member whose settings
-	// differ: it may belong to a job of the same name that is just closing.
-	handover = 5 * time.Second
-)
-
-func (m *Member) quiet(p *peer) bool { return m.reachedOrWakeAt(p.heard.Add(m.cfg.quietTime())) }
-
-// peer is a neighbour: one to whom this member repeats its state.
-type peer struct {
-	host  mesh.Host
-	local bool
-	index int // in Member.locals or Member.remotes
-
-	origin
-	state  *message // its latest, or nil if that was not written for this member
-	failed bool
-	heard  time.Time
-}
-
-// origin is what is known of the process that a host's messages come from, in both kinds of job.
-type origin struct {
-	incarnation          uint64 // zero if unknown
-	generation, sequence uint64
-	sent                 time.Time // zero when a message is owed to it
-}
-
-// advance takes in the stamps of a message, and reports whether it is the newest.
-func (o *origin) advance(incarnation, generation, sequence uint64) bool {
-	if generation < o.generation || (generation == o.generation && sequence <= o.sequence) {
-		return false
-	}
-	if incarnation != o.incarnation {
-		o.sent = time.Time{}
-	}
-	o.incarnation, o.generation, o.sequence = incarnation, generation, sequence
-	return true
-}
-
-// outbox holds what sending needs between calls.
-type outbox struct {
-	sequence      uint64
-	wide, local   []byte // the reports last sent to other sites and within this one
-	scratch, wire []byte
-	pleaded       time.Time // when it last turned to hosts that are not neighbours
-	pleas         int
-}
-
-func (m *Member) addPeer(h mesh.Host, index int) *peer {
-	p := &peer{host: h, local: h.Site == m.cfg.Self.Site, index: index, heard: m.now}
-	m.neighbours, m.byHost[h] = append(m.neighbours, p), p
-	return p
-}
 
 // PeerRestarted says that h is now another process. From then on the caller must
 // pass on no message of the old one.
@@ -97,9 +37,10 @@ func (m *Member) Receive(now time.Time, from mesh.Host, b []byte) error {
 		return fmt.Errorf("from host %v: %w", from, err)
 	}
 	m.now = now
+	m.noteClosed(from, msg)
 	p := m.byHost[from]
 	if p != nil {
-		m.noteMissed() // while it still shows: a process that slept has had no Tick
+		m.round.noteMissed() // while it still shows: a process that slept has had no Tick
 		m.hear(p, msg)
 	} else {
 		m.overhear(msg)
@@ -138,8 +79,9 @@ func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 		return
 	}
 	m.now = now
+	m.recallClosed(now, from, msg)
 	switch {
-	case msg.ledger.next < m.ledger.next:
+	case msg.next() < m.Next():
 		m.answer(from, msg)
 	case m.delegate && m.byHost[from] != nil && (msg.complaint.exists() || msg.acceptor.led()):
 		// Until then it is silent, as is a host that is about to join again.
@@ -153,21 +95,23 @@ func (m *Member) Recall(now time.Time, from mesh.Host, b []byte) {
 // It reports whether it has answered.
 func (m *Member) Remind(now time.Time, from mesh.Host, b []byte) bool {
 	msg, err := decode(b)
-	behind := err == nil && m.ofLastView(msg) && msg.failure == healthy && msg.ledger.next < m.ledger.next
+	behind := err == nil && m.ofLastView(msg) && msg.failure == healthy && msg.next() < m.Next()
 	if behind {
 		m.Recall(now, from, b)
+	} else if err == nil {
+		m.recallClosed(now, from, msg)
 	}
 	return behind
 }
 
 func (m *Member) ofLastView(msg *message) bool {
-	return m.hasJoined && msg.inView() && msg.view.id == m.view.id && !msg.answer
+	return m.hasJoined && msg.inView() && msg.run == m.views.run && !msg.answer
 }
 
 func (m *Member) answer(to mesh.Host, msg *message) {
-	r := report{failure: m.failure, memory: m.memory}
-	m.scratch = wire.Append(m.scratch[:0], wire.Newest, r)
-	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch)
+	r := report{failure: m.failure, memory: m.pooled(nil)}
+	m.scratch = r.append(m.scratch[:0])
+	m.send(to, envelope{echo: msg.incarnation, answer: true}, m.scratch, r.wholeFor(msg))
 }
 
 // hear takes in a neighbour's message.
@@ -183,7 +127,7 @@ func (m *Member) hear(p *peer, msg *message) {
 		return
 	}
 	p.heard, p.failed = m.now, msg.failure != healthy
-	if msg.settings == m.settings {
+	if msg.settings == m.settings && (m.hasJoined || !msg.hasJoined || msg.whole != nil) {
 		p.state = msg
 	}
 	switch {
@@ -196,16 +140,15 @@ func (m *Member) hear(p *peer, msg *message) {
 	case msg.failure.ofSettings() && !m.hasJoined:
 		m.failure = msg.failure
 	default:
-		if m.invitedBy(msg) {
-			m.enter(msg.view, msg.ledger)
-		} else if m.hasJoined && msg.hasJoined {
-			m.adopt(msg.ledger)
-		}
-		m.hearOffers(msg.offers)
-		if msg.failure == lost {
-			m.failure = lost
-		} else if m.delegate {
-			m.record(p, msg)
+		m.remember(&msg.memory)
+		m.gathering.hearOffers(msg.offers)
+		switch {
+		case msg.failure == lost && (!m.hasJoined || msg.run == m.views.run):
+			m.failure = cmp.Or(m.failure, lost)
+		case !m.delegate:
+			m.gathering.note(msg.proposal)
+		case m.inView() && msg.sameView(&m.views.viewNews) && msg.ledger.next == m.ledger.next:
+			m.round.record(p, msg)
 		}
 	}
 }
@@ -213,10 +156,10 @@ func (m *Member) hear(p *peer, msg *message) {
 // overhear takes in a message between a delegate and another site's plain host.
 // Such messages are not ordered, but whatever was once true of a view stays true.
 func (m *Member) overhear(msg *message) {
-	if m.failure != healthy || msg.settings != m.settings || !m.inView() || !msg.hasJoined || msg.view.id != m.view.id {
+	if m.failure != healthy || msg.settings != m.settings || !m.inView() || !msg.hasJoined || msg.run != m.views.run {
 		return
 	}
-	m.adopt(msg.ledger)
+	m.remember(&msg.memory)
 	if msg.failure == lost {
 		m.failure = lost
 	}
@@ -227,42 +170,59 @@ func (m *Member) overhear(msg *message) {
 
 // gossip sends each neighbour this member's report, if it changed or is due.
 func (m *Member) gossip() {
-	if m.delegate {
-		m.gossipWide()
-		m.gossipLocal()
-	} else {
+	if !m.delegate {
 		m.gossipUp()
+		return
+	}
+	m.gossipWide()
+	if len(m.locals) > 0 {
+		m.gossipLocal()
 	}
 }
 
-func (m *Member) gossipWide() {
-	r := report{failure: m.failure, memory: m.pooled(m.locals), spentAt: m.spentAt()}
-	r.leastStep = m.openOffers().leastStep
+// siteReport returns what a delegate tells the others.
+func (m *Member) siteReport() report {
+	r := report{failure: m.failure, memory: m.pooled(m.locals), closed: m.hasClosed()}
 	if m.inView() {
-		s := &m.round.sites[m.site]
-		r.opened, r.stage, r.voted, r.digest = s.opened, s.stage, s.voted, s.digest
+		s := &m.round.parts[m.site]
+		r.opened, r.stage, r.voted, r.digest, r.labels = s.opened, s.stage, s.voted, s.digest, s.labels
 		r.complaint, r.missed, r.acceptor = s.complaint, s.missed, s.acceptor
 		if s.acceptor.led() {
-			r.voters = s.voters // any sooner, each vote would cost a message between every two sites
+			r.held = s.voters // any sooner, each vote would cost a message between every two sites
 		} else if s.stage == waiting && m.now.Sub(m.round.openedAt) < m.cfg.quietTime() {
 			r.stage = working // and so would this, in every step
 		}
-	} else if m.siteReady() {
-		r.ready, r.roster, r.birth, r.proposal = true, m.rosterHash(), m.birth(), m.proposal().id
+	} else if r.inView() { // it passes on its hosts' seals
+		r.voted = !slices.ContainsFunc(m.locals, func(p *peer) bool {
+			s := p.state
+			return s != nil && s.sealed && s.sameView(&r.viewNews) && s.ledger.next == r.ledger.next && !s.voted
+		})
 	}
+	if m.free() && allReady(m.locals, &r.memory) {
+		r.ready, r.roster, r.process, r.proposal = true, m.rosterHash(), m.cfg.Process, m.gathering.proposal.id
+	}
+	if !m.hasJoined {
+		r.leastStep, r.word = m.openOffers().leastStep, m.gathering.founding.Word()
+	}
+	return r
+}
+
+func (m *Member) gossipWide() {
+	r := m.siteReport()
+	r.spentAt = m.reformer.spentAt()
 	changed := m.revise(&m.wide, &r)
-	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != 0
+	pending := r.proposal != 0 || r.voted || r.complaint.exists() || r.acceptor.promised != 0 || r.sealing
 	for _, p := range m.remotes {
 		if p != nil && m.claimTurn(p, changed, pending || p.behind(&r), wideRepeat) {
 			e := envelope{echo: p.incarnation}
 			if m.inView() {
-				e.suspect = m.localSuspect()
+				e.suspect = m.round.localSuspect()
 			}
-			m.send(p.host, e, m.wide)
+			m.send(p.host, e, m.wide, r.wholeFor(p.state))
 		}
 	}
 	if m.inView() && m.round.own.opened && m.audible().Len() < len(m.remotes) {
-		m.plead(m.wide)
+		m.plead(m.wide, true)
 	}
 }
 
@@ -270,10 +230,9 @@ func (m *Member) gossipWide() {
 // does not cost a message to each of the others.
 func (m *Member) gossipLocal() {
 	r := report{failure: m.failure, memory: m.pooled(m.neighbours), ready: m.free(), offers: m.openOffers()}
-	if r.inView() {
-		if gone := m.gone(r.view); m.quorumLost(gone) {
-			r.gone = gone
-		}
+	r.required, r.voters = 0, nil
+	if r.ready { // one that has failed no longer follows its hosts' restarts
+		r.proposal = m.gathering.noted
 	}
 	changed := m.revise(&m.local, &r)
 	var suspect Fault
@@ -282,81 +241,34 @@ func (m *Member) gossipLocal() {
 			if !suspect.exists() {
 				suspect = m.Suspect(m.now)
 			}
-			m.send(p.host, envelope{echo: p.incarnation, admitted: m.inView() && m.enrolled(p), suspect: suspect}, m.local)
+			m.send(p.host, envelope{echo: p.incarnation, suspect: suspect}, m.local, r.wholeFor(p.state))
 		}
 	}
 }
 
 func (m *Member) gossipUp() {
-	r := report{failure: m.failure, memory: m.memory, ready: m.free(), offers: m.openOffers(), stepState: m.round.own}
-	pending := !m.inView() || r.pending()
+	r := report{failure: m.failure, memory: m.memory(), ready: m.free(), proposal: m.gathering.noted, offers: m.openOffers(), stepState: m.round.own,
+		closed: m.hasClosed()}
+	pending := r.ready || !m.inView() || r.pending()
 	if m.claimTurn(m.head, m.revise(&m.local, &r), pending, localRepeat) {
-		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local)
+		m.send(m.head.host, envelope{echo: m.head.incarnation}, m.local, r.wholeFor(m.head.state))
 	}
 	if m.inView() && m.quiet(m.head) {
-		m.plead(m.local)
+		m.plead(m.local, m.round.own.opened)
 	}
 }
-
-// plead asks other sites for outcomes, now and then, where the usual way to them is silent. Besides
-// their delegates it asks each other host in turn: that may be the only one whose endpoint still runs.
-func (m *Member) plead(report []byte) {
-	if !m.reachedOrWakeAt(m.pleaded.Add(m.cfg.heartbeat())) {
-		return
-	}
-	m.pleaded = m.now
-	m.pleas++
-	for i, hosts := range m.cfg.Hosts {
-		if i == m.site || (m.delegate && !m.quiet(m.remotes[i])) {
-			continue
-		}
-		if !m.delegate {
-			m.send(hosts[0], envelope{}, report)
-		}
-		if len(hosts) > 1 && m.round.own.opened {
-			m.send(inTurn(hosts[1:], m.pleas), envelope{}, report)
-		}
-	}
-}
-
-// inTurn stays with each host for a few turns, since the first message to one only opens a session.
-func inTurn(hosts []mesh.Host, turn int) mesh.Host { return hosts[turn/3%len(hosts)] }
 
 // behind reports whether the peer has yet to show that it knows r's view, ledger and offer.
 func (p *peer) behind(r *report) bool {
 	s := p.state
-	return s == nil || (r.inView() && s.view.id != r.view.id) || (s.hasJoined && s.ledger.next < r.ledger.next) ||
-		(r.offered.id != 0 && !s.covers(r.offered))
+	return s == nil || (r.inView() && s.view.id != r.view.id) || (r.proposal != 0 && s.proposal != r.proposal) ||
+		(s.hasJoined && (s.ledger.next < r.ledger.next || (s.joined && !s.sealed && (r.sealing || s.lacks(&r.viewNews)))))
 }
 
-// revise encodes r into last, and reports whether that changed it.
-func (m *Member) revise(last *[]byte, r *report) bool {
-	m.scratch = wire.Append(m.scratch[:0], wire.Newest, *r)
-	if bytes.Equal(m.scratch, *last) {
-		return false
+// wholeFor returns the view, if a host that last said this needs it. One that has no past of its own keeps none.
+func (k *memory) wholeFor(last *message) *panel.View {
+	if last == nil || !last.joined || last.lacks(&k.viewNews) {
+		return k.whole
 	}
-	*last, m.scratch = m.scratch, *last
-	return true
-}
-
-// claimTurn reports whether p is to be sent a message now, and if so notes it as sent.
-func (m *Member) claimTurn(p *peer, changed, pending bool, repeat time.Duration) bool {
-	interval := m.cfg.heartbeat()
-	if pending && !m.quiet(p) {
-		interval = min(interval, repeat)
-	}
-	if !changed && !p.sent.IsZero() && !m.reachedOrWakeAt(p.sent.Add(interval)) {
-		return false
-	}
-	p.sent = m.now
-	m.wakeAt(m.now.Add(interval))
-	return true
-}
-
-func (m *Member) send(to mesh.Host, e envelope, report []byte) {
-	m.sequence++
-	e.kind, e.settings, e.incarnation = kindMessage, m.settings, m.cfg.Incarnation
-	e.generation, e.sequence = m.cfg.Generation, m.sequence
-	m.wire = append(wire.Append(m.wire[:0], m.cfg.protocolWith(to), e), report...)
-	m.cfg.Send(to, m.wire)
+	return nil
 }

@@ -20,15 +20,18 @@ func blurred(f, g Fault) Fault {
 	if f.Site == g.Site && f.Cause == g.Cause && !f.forgotten() {
 		return Fault{Site: f.Site, Cause: f.Cause}
 	}
-	return Fault{f.Site, Late, farBehind}
+	return Fault{f.Site, Forgotten, farBehind}
 }
 
-func (f Fault) forgotten() bool { return f.Cause == Late && f.Detail == farBehind }
+func (f Fault) forgotten() bool { return f.Cause == Forgotten }
 
 // era is more steps than any majority could abort while a host is not listening.
 const era = 1_000_000_000
 
 func nextEra(step uint64) uint64 { return (step/era + 1) * era }
+
+// Jumps reports whether some numbers between two steps have been passed over.
+func Jumps(from, to uint64) bool { return to >= nextEra(from) }
 
 // ledger sums up the decided steps. Ledgers share their runs, which are
 // therefore never modified.
@@ -48,6 +51,14 @@ type run struct {
 
 func (l ledger) committed() ledger {
 	return ledger{next: l.next + 1, commits: l.commits + 1, since: l.next + 1, closedAt: l.closedAt}
+}
+
+// decided returns the ledger after a fixed job's decree on a step. No fault means a commit, and a restart is final.
+func (l ledger) decided(f Fault) ledger {
+	if f.exists() {
+		return l.aborted(f, f.Cause == Restarted)
+	}
+	return l.committed()
 }
 
 func (l ledger) lastCommit() (step uint64, ok bool) { return max(l.since, 1) - 1, l.commits > 0 }

@@ -2,10 +2,13 @@ package commit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -25,17 +28,29 @@ type Config struct {
 	// Send may lose, reorder and duplicate messages. It borrows msg, and must
 	// not call the Member.
 	Send func(to mesh.Host, msg []byte)
-	// Inquire, if set, sends a question to a site's relays, with no promise. Their answers go to Answered.
-	Inquire func(to mesh.Site, q wire.Inquiry)
+	// Ask sends a question to a site's relays, with no promise. Their answers go to Answered.
+	Ask     func(to mesh.Site, q panel.Question)
 	Process uint32 // names this host's process to them
-	// Connections, if Inquire is set, counts those that this host has made to its relays.
-	Connections func() uint64
-	// Witnessed, if Inquire is set, reports whether the site has any relays to ask.
-	Witnessed func() bool
+	Cluster Cluster
+	Paused  time.Duration // see naming.Config
 	// Reading, if set, is shared with the host's earlier Members of this job, so that a Join which is tried again need not begin it anew.
 	Reading *Reading
 	// Protocol returns the one in force with a host. If it is nil, that is the oldest.
 	Protocol func(mesh.Host) wire.Protocol
+
+	elastic bool
+	runs    uint64 // that it has taken up
+}
+
+// Cluster is what a host knows of its surroundings.
+type Cluster interface {
+	naming.Cluster
+	// Attached reports whether any of its site's relays is in touch with this host.
+	Attached() bool
+	// Reaches reports whether there is a path to a site.
+	Reaches(mesh.Site) bool
+	// SiteName returns a site's, for errors.
+	SiteName(mesh.Site) string
 }
 
 // position returns this site's in Hosts.
@@ -45,6 +60,11 @@ func (c *Config) position() int {
 		panic("commit: this host is not one of the job's")
 	}
 	return site
+}
+
+// given reports whether a host is among Hosts.
+func (c *Config) given(h mesh.Host) bool {
+	return slices.ContainsFunc(c.Hosts, func(hosts []mesh.Host) bool { return slices.Contains(hosts, h) })
 }
 
 // heartbeat and quietTime shrink to fit a short Patience.
@@ -64,34 +84,20 @@ func (c *Config) protocolWith(h mesh.Host) wire.Protocol {
 // that takes the time may send messages, decide steps and move the Deadline.
 type Member struct {
 	calls
-	cfg      Config
-	settings uint64       // cfg.Settings and cfg.Hosts together, above cfg.Codec
-	sites    mesh.SiteSet // the job's
-	site     int          // this host's position in cfg.Hosts
-	delegate bool
+	neighbourhood
+	round     round     // the open step
+	views     views     // the run's, as its relays keep them
+	gathering gathering // the hosts of the next
+	reformer  reformer
 
-	memory
+	ledger  ledger
 	first   uint64 // the first step of its first view
 	history chronicle
+	hearsay stored // at a delegate that has yet to join: the view that it has borrowed
 	failure failure
 	clash   clash
 	leaving bool
-	roster  []uint64 // a delegate's: its hosts' incarnations in the view, or nil if one had gone before it began
-	round   round
-	tenure  tenure
-	lineage lineage
-	offers
-
-	// Neighbours. A delegate has locals and remotes, a plain host its head.
-	head       *peer
-	locals     []*peer // the site's other hosts
-	remotes    []*peer // by position; nil at this site's
-	neighbours []*peer
-	byHost     map[mesh.Host]*peer
-
-	outbox
-	born, now time.Time
-	alarm     time.Time // the earliest moment that anything waits for
+	born    time.Time
 }
 
 // New returns a member that knows nothing. It sends nothing before its first
@@ -103,7 +109,9 @@ func New(cfg Config, now time.Time) *Member {
 	}
 	cfg.Reading = cmp.Or(cfg.Reading, new(Reading))
 	cfg.Incarnation = max(cfg.Incarnation, 1) // zero means unknown
-	m := &Member{cfg: cfg, born: now, now: now, alarm: now, byHost: map[mesh.Host]*peer{}, tenure: tenure{before: map[uint8]earlier{}}}
+	m := &Member{neighbourhood: neighbourhood{cfg: cfg, now: now, alarm: now, byHost: map[mesh.Host]*peer{}}, born: now}
+	m.round.neighbourhood, m.reformer.host = &m.neighbourhood, m
+	m.gathering = gathering{neighbourhood: &m.neighbourhood, named: map[uint64]bool{}}
 	m.calls, m.site = calls{m.act}, cfg.position()
 	m.settings = mix(0, cfg.Settings)
 	for _, hosts := range cfg.Hosts {
@@ -118,7 +126,7 @@ func New(cfg Config, now time.Time) *Member {
 		m.head = m.addPeer(cfg.Hosts[m.site][0], 0)
 		return m
 	}
-	m.remotes = make([]*peer, len(cfg.Hosts))
+	m.gathering.founding, m.remotes = naming.NewFounding(cfg.naming(asFounder), m.informants(), m.cfg.given), make([]*peer, len(cfg.Hosts))
 	for i, hosts := range cfg.Hosts {
 		if i != m.site {
 			m.remotes[i] = m.addPeer(hosts[0], i)
@@ -127,7 +135,7 @@ func New(cfg Config, now time.Time) *Member {
 	for i, h := range cfg.Hosts[m.site][1:] {
 		m.locals = append(m.locals, m.addPeer(h, i))
 	}
-	m.resetRound()
+	m.round.reset()
 	return m
 }
 
@@ -139,12 +147,13 @@ func (m *Member) Tick(now time.Time) {
 	case !m.hasJoined && m.clash.certain(now):
 		m.failure = mixed
 	case m.delegate:
-		for m.lead() {
+		for m.lead() && m.failure == healthy {
 		}
 	default:
 		m.follow()
 	}
-	m.inquire()
+	m.endIfClosed()
+	m.alarm = m.views.deadline(now, m.alarm)
 	m.history.ask(now, &m.cfg, m.view.id, m.informants)
 	m.gossip()
 }
@@ -155,7 +164,7 @@ func (m *Member) Deadline() time.Time { return m.alarm }
 // View identifies the incarnations that run the current step. Steps may open
 // only while ok is true; otherwise the job is waiting for a host to join.
 func (m *Member) View() (id uint64, ok bool) {
-	if !m.inView() || m.failure != healthy {
+	if !m.inView() || m.failure != healthy || m.round.refused.exists() {
 		return 0, false
 	}
 	return m.view.id, true
@@ -163,7 +172,7 @@ func (m *Member) View() (id uint64, ok bool) {
 
 // Next returns the first undecided step. Like Commits and LastCommit, it knows
 // of the job's past only once View has been ok.
-func (m *Member) Next() uint64 { return m.ledger.next }
+func (m *Member) Next() uint64 { return untold(&m.ledger, m.round.refused) }
 
 // FirstStep returns the step with which this member came in. Others may have aborted it before it heard so.
 func (m *Member) FirstStep() uint64 { return m.first }
@@ -178,6 +187,14 @@ func (m *Member) Skip(step uint64) uint64 {
 	return step
 }
 
+// Founding tells this run from others of the same name. It is zero until the member has joined.
+func (m *Member) Founding() uint64 {
+	if !m.hasJoined {
+		return 0
+	}
+	return binary.BigEndian.Uint64(m.views.run[:])
+}
+
 // Commits returns how many steps have committed.
 func (m *Member) Commits() uint64 { return m.ledger.commits }
 
@@ -187,7 +204,7 @@ func (m *Member) LastCommit() (step uint64, ok bool) { return m.ledger.lastCommi
 // Outcome returns how a step ended. It knows every decided step from the start
 // of this member's first view.
 func (m *Member) Outcome(step uint64) (o Outcome, decided bool) {
-	return m.history.outcome(step, m.ledger.next, m.cfg.Self.Site)
+	return m.history.outcome(step, m.Next(), m.cfg.Self.Site)
 }
 
 // Dismiss stops the member, because another process has taken its host's place.
@@ -196,6 +213,33 @@ func (m *Member) Dismiss() { m.failure = cmp.Or(m.failure, replaced) }
 // Err returns one of this package's errors once the member has stopped for good. It
 // should still be run until Settled, so that it tells the others.
 func (m *Member) Err() error { return m.failure.err() }
+
+// Await says whether this host's caller is waiting for the step, so that a deadline is put down to one that is not.
+func (m *Member) Await(now time.Time, step uint64, waiting bool) {
+	if m.round.own.waiting != waiting {
+		m.act(now, step, func(s *stepState) { s.waiting = waiting })
+	}
+}
+
+// Suspect returns whom the job is waiting for: a host that is silent or has
+// restarted, else one that has not opened the step, else one that has not voted.
+func (m *Member) Suspect(now time.Time) Fault {
+	m.now = now
+	if f, ok := m.clash.suspect(now); ok && !m.hasJoined {
+		return f
+	}
+	switch wait := m.views.changeWait(&m.cfg); {
+	case wait.exists():
+		return wait
+	case m.delegate && m.inView():
+		return m.round.suspect()
+	case m.delegate:
+		return m.gathering.suspect()
+	case m.quiet(m.head) || m.head.state == nil || !m.head.state.suspect.exists():
+		return absent.fault(m.head.host)
+	}
+	return m.head.state.suspect
+}
 
 // Abort asks for the step to abort. A fault that the others could not read is put down to this site.
 func (m *Member) Abort(now time.Time, step uint64, f Fault) {
@@ -215,7 +259,9 @@ func (m *Member) act(now time.Time, step uint64, change func(*stepState)) {
 	m.now = now
 	m.round.own.opened = true
 	m.round.noteOpen(now)
+	voted := m.round.own.voted
 	change(&m.round.own)
+	m.round.own.voted = voted || (m.round.own.voted && !m.views.sealed)
 	m.Tick(now)
 }
 
@@ -243,7 +289,7 @@ func (m *Member) Settled() bool {
 		case !m.hasJoined:
 		case s == nil:
 			return false
-		case s.hasJoined && s.ledger.next < m.ledger.next, !s.hasJoined && !s.ready:
+		case s.hasJoined && s.next() < m.Next(), !s.hasJoined && !s.ready:
 			return false
 		}
 	}
@@ -253,91 +299,110 @@ func (m *Member) Settled() bool {
 // lead does one piece of a delegate's work, and reports whether the view or the
 // ledger changed, so that there may be more.
 func (m *Member) lead() bool {
-	if !m.inView() {
-		m.judgeLoss()
-		m.judgeOffers()
-		m.judgeInheritance()
-		return m.formView()
+	if !m.hasJoined {
+		m.gathering.judgeOffers()
+		m.borrow()
 	}
-	if f := m.stranded(); f.exists() {
-		m.strand(f)
+	if m.consultRelays() || (m.inView() && m.decide()) {
 		return true
 	}
-	m.tally()
-	value, decided := m.agree()
-	switch {
-	case !decided:
-		m.judgeLoss()
-	case value.exists():
-		m.adopt(m.ledger.aborted(value, value.Cause == Restarted))
-	default:
-		m.adopt(m.ledger.committed())
+	past := m.pooled(m.neighbours)
+	m.gathering.review(m.free(), &past)
+	if !past.hasJoined {
+		run, first, done := m.gathering.found()
+		if m.gathering.founding.Replaced() {
+			m.Dismiss()
+		}
+		return done && m.learn(run, first)
+	}
+	if past.whole == nil {
+		return false
+	}
+	m.reformer.judgeLoss()
+	m.views.required = m.reformer.required()
+	was := m.views.viewNews
+	return m.reformer.reform(&past) || m.views.stamp != was.stamp || m.views.sealed != was.sealed
+}
+
+// decide does a delegate's work on the open step, and reports whether that has ended.
+func (m *Member) decide() bool {
+	r, v := &m.round, &m.views
+	if !r.checking && !r.openedAt.IsZero() {
+		r.checking = true
+		v.keeper.Open(m.now)
+	}
+	r.unchecked = v.checkWait(&m.cfg)
+	r.tally(!v.sealed && v.keeper.Passed() && !m.quorumLost(m.gone(m.view))) // then only a vote that is held back can save the job
+	if f := r.refusal(len(v.proposer.Stalled()) > 0); f.exists() && !r.refused.exists() {
+		m.refuse(f)
+		r.tally(false)
+	}
+	if v.sealed {
+		return false
+	}
+	value, decided := r.agree()
+	if decided {
+		m.adopt(m.ledger.decided(value))
 	}
 	return decided
 }
 
-// follow does a plain host's work.
+// follow does a plain host's work. It turns to the relays only when its delegate may no longer speak for it.
 func (m *Member) follow() {
-	if !m.inView() {
+	if !m.hasJoined {
 		return
 	}
-	if f := m.stranded(); f.exists() {
-		m.strand(f)
+	if m.views.sealed || m.views.fenced || m.quiet(m.head) {
+		m.consultRelays()
+	}
+	if m.head.state != nil && m.head.incarnation != m.view.entries[m.site].delegate {
+		m.views.sealed = true // nobody is left to count its vote
+	}
+	m.refuse(m.round.refusal(false))
+}
+
+// consultRelays acts on what they say of the run, and reports whether that is a later view or its end.
+func (m *Member) consultRelays() bool {
+	v := &m.views
+	if v.keeper == nil {
+		return false
+	}
+	switch later, ok := v.keep(m.now); {
+	case ok:
+		return m.learn(v.run, later)
+	case !m.hasJoined:
+	case v.fenced:
+		m.Dismiss()
+	case v.keeper.Closed() && !m.leaving && m.cfg.Reading.finish(m.now):
+		m.failure = lost
+	}
+	return m.failure != healthy
+}
+
+// Answered takes in a relay's answer.
+func (m *Member) Answered(now time.Time, a panel.Answer) {
+	founding := m.delegate && !m.hasJoined && m.gathering.founding.Answered(&a)
+	if m.views.answered(now, &a) || founding {
+		m.Tick(now)
 	}
 }
 
-// adopt merges a ledger into that of a member that has been in a view.
+// adopt merges a ledger of its own run into that of a member that has been in a view.
 func (m *Member) adopt(other ledger) {
-	was, wasInView := m.ledger, m.inView()
+	was := m.ledger
 	l := was.merged(other)
-	if l.next > was.next {
-		// The only commit that can be news is of the step this host voted on.
-		noCommit := l.commits == was.commits && l.since == was.since
-		ownCommit := l.commits == was.commits+1 && l.since == was.next+1 && m.round.own.voted
-		switch {
-		case noCommit, ownCommit:
-		case l.commits < was.commits: // from an old process, which has given up steps that the job had long passed
-			return
-		case l.commits > was.commits:
-			m.failure = replaced // no step commits without every host, so another process has voted as this one
-			return
-		default:
-			m.failure = lost // stopping beats running on with a different past
-			return
-		}
-	} else if wasInView && l.closedAt > m.view.first && m.round.own.opened {
-		// Someone left the view at an earlier step. This one can never commit,
-		// and must not carry over into the next view.
-		l = l.aborted(l.lastFault(m.cfg.Self.Site), true)
+	if l.next == was.next {
+		return
 	}
-	from := was.next
-	if !wasInView {
-		// Between views no step is open, and those who miss a skip may yet commit the next.
-		from = l.pastSkip(from)
+	// The only commit that can be news is of the step this host voted on.
+	noCommit := l.commits == was.commits && l.since == was.since
+	ownCommit := l.commits == was.commits+1 && l.since == was.next+1 && m.round.own.voted && !m.round.refused.exists()
+	if !noCommit && !ownCommit {
+		m.failure = lost // stopping beats running on with a different past
+		return
 	}
-	m.history.extend(from, l)
+	m.history.extend(was.next, l)
 	m.ledger = l
-	if l.next > was.next || !m.inView() {
-		m.resetRound()
-	}
-}
-
-// reachedOrWakeAt reports whether t has come, and if not sees that Tick is due by then.
-// So whoever asks about a timeout is ticked when the answer changes, and no list of timers can go stale.
-func (m *Member) reachedOrWakeAt(t time.Time) bool {
-	m.wakeAt(t)
-	return !m.now.Before(t)
-}
-
-func (m *Member) wakeAt(t time.Time) {
-	if t.After(m.now) && t.Before(m.alarm) {
-		m.alarm = t
-	}
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	m.views.sealed = m.views.sealed || !m.inView()
+	m.round.reset()
 }

@@ -2,8 +2,11 @@ package commit
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -19,8 +22,8 @@ const maxCounter = 1 << 62 // on steps and ballots, so that adding to them canno
 var errMalformed = errors.New("malformed commit message")
 
 // message is all that a fixed job decides by: an envelope, then a report, each a message of
-// package wire. A report is written once for all who get it. With no abort to
-// report, the two take about 150 bytes, and 16 more for each site.
+// package wire, and then perhaps a whole view. A report is written once for all who get it. With no abort to
+// report, the two take about 200 bytes.
 type message struct {
 	envelope
 	report
@@ -36,31 +39,31 @@ type envelope struct {
 	generation  uint64
 	sequence    uint64
 	answer      bool  // to one who is not a neighbour; never itself answered
-	admitted    bool  // the recipient, a plain host, is a member of the view
+	joined      bool  // the memory is the sender's own
 	suspect     Fault // to a host: whom the step waits for; to a delegate: which host of this site
 }
 
 // report is the sender's state. Between delegates, it speaks for the whole site.
 type report struct {
 	failure failure
+	closed  bool // see closing.go
 	memory
 
 	// Forming a view.
 	ready    bool   // free, with nothing left to learn
 	roster   uint64 // the hash of the site's incarnations
-	birth    uint64 // see view.origin
-	proposal uint64 // the view it would install
+	process  uint32 // the delegate's
+	proposal uint64 // the view that it has noted, and between delegates that all the site has
+	word     naming.Word
 	offers
 
-	// Views that lost their acceptors.
-	gone    mesh.SiteSet // whose delegates restarted, by position in the job
-	spentAt uint64       // one more than a step that nobody at the site can decide
+	spentAt uint64 // one more than a step that nobody at the site can settle
 
 	// The step ledger.next.
 	stepState // only a plain host says that it has expired; its delegate finds whom to blame
 	stage     stage
 	missed    mesh.SiteSet // the positions whose delegates it has failed to hear for a while
-	voters    mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
+	held      mesh.SiteSet // the positions whose votes it holds, once it has promised a led ballot
 	acceptor  acceptor[Fault]
 }
 
@@ -95,10 +98,22 @@ func (f failure) err() error {
 	return [...]error{lost: ErrLost, miscoded: ErrCodec, misconfigured: ErrSettings, mixed: ErrKind, replaced: ErrReplaced, second: ErrSecond}[f]
 }
 
+// append leaves out the view's entries. Whoever needs those is sent the whole view.
+func (r report) append(b []byte) []byte {
+	r.view.entries = nil
+	return wire.Append(b, wire.Newest, r)
+}
+
 // decode parses a message. The result does not refer to b.
 func decode(b []byte) (*message, error) {
 	r := wire.NewReader(b)
 	m := &message{wire.Read[envelope](&r), wire.Read[report](&r)}
+	m.whole = readView(&r, m.stamp)
+	if m.whole != nil {
+		s, err := wire.Decode[stored](m.whole.State)
+		r.Require(err == nil)
+		m.view.entries = s.view.entries
+	}
 	if r.Err() != nil || m.kind != kindMessage || m.incarnation == 0 || m.sequence > maxCounter {
 		return nil, errMalformed
 	}
@@ -109,19 +124,18 @@ func decode(b []byte) (*message, error) {
 func (r *report) Valid() bool {
 	a := &r.acceptor
 	return a.accepted <= a.promised && (a.accepted > fast || !a.value.exists()) &&
-		r.view.first <= r.ledger.next && max(r.offered.first, r.leastStep, r.spentAt) <= maxCounter &&
-		max(len(r.view.entries), len(r.offered.entries)) <= mesh.MaxSites
+		max(r.offered.first, r.leastStep, r.spentAt) <= maxCounter
 }
 
 // fits reports whether the message speaks only of a job with these sites.
 func (m *message) fits(sites mesh.SiteSet) bool {
-	known := func(f Fault) bool { return !f.exists() || sites.Has(f.Site) }
-	for _, r := range m.ledger.runs {
-		if !known(r.fault) {
-			return false
-		}
-	}
-	return known(m.suspect) && known(m.complaint) && known(m.acceptor.value) &&
-		uint64(m.gone|m.missed|m.voters)>>sites.Len() == 0 && (!m.hasJoined || len(m.view.entries) == sites.Len()) &&
-		(m.offered.id == 0 || len(m.offered.entries) == sites.Len())
+	return m.memory.fits(sites) && m.suspect.fits(sites) && m.complaint.fits(sites) && m.acceptor.value.fits(sites) &&
+		uint64(m.missed|m.held)>>sites.Len() == 0 && (m.offered.id == 0 || len(m.offered.entries) == sites.Len())
 }
+
+func (k *memory) fits(sites mesh.SiteSet) bool {
+	return !slices.ContainsFunc(k.ledger.runs, func(r run) bool { return !r.fault.fits(sites) }) && k.refused.fits(sites) && k.view.first <= k.ledger.next &&
+		(!k.hasJoined || k.run != panel.RunID{}) && (k.whole == nil || (k.whole.Sites() == sites && len(k.view.entries) == sites.Len()))
+}
+
+func (f Fault) fits(sites mesh.SiteSet) bool { return !f.exists() || sites.Has(f.Site) }

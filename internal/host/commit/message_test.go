@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
 func encode(m *message) []byte {
-	return wire.Append(wire.Append(nil, wire.Newest, m.envelope), wire.Newest, m.report)
+	return appendView(m.report.append(wire.Append(nil, wire.Newest, m.envelope)), wire.Newest, m.whole)
 }
 
 // largest returns a message with every field set, and as long as it can be.
@@ -23,15 +25,27 @@ func largest() *message {
 	for i := range 2 * maxRuns {
 		l = l.aborted(Fault{mesh.Site(i), f.Cause, f.Detail}, true)
 	}
-	v := view{4, big, big, slices.Repeat([]entry{{5, 6}}, mesh.MaxSites)}
+	return sampleMessage(view{4, big, slices.Repeat([]entry{{5, 6, 7}}, mesh.MaxSites)}, l, f, big)
+}
+
+func sampleMessage(v view, l ledger, f Fault, count uint64) *message {
+	news, whole := sampleView(panel.View{Seats: []panel.Seat{{Roster: 1}}, State: wire.Append(nil, wire.Newest, stored{v, l})})
 	return &message{
-		envelope{kindMessage, 1, 2, 3, 1<<64 - 1, big, true, true, f},
+		envelope{kindMessage, 1, 2, 3, 1<<64 - 1, count, true, true, f},
 		report{
-			lost, memory{true, v, l},
-			true, 7, big, 8, offers{v, big}, 1<<mesh.MaxSites - 1, big,
-			stepState{opened: true, voted: true, digest: Digest{9, 10}, expired: true, complaint: f}, working, 5, 6, acceptor[Fault]{big, big - 1, f},
+			failure: lost, memory: memory{true, v, l, f, news, whole}, ready: true, roster: 7, process: 9, proposal: 8, offers: offers{v, count}, spentAt: count,
+			word:      naming.Word{Attempt: 1, Run: news.run, Stage: 1, Voters: news.voters, Found: []panel.RunID{{2}}},
+			stepState: stepState{opened: true, voted: true, digest: Digest{9, 10}, labels: Labels{"p", "t"}, expired: true, complaint: f},
+			stage:     working, missed: 5, held: 6, acceptor: acceptor[Fault]{ballot(count), ballot(count - 1), f},
 		},
 	}
+}
+
+// sampleView completes a draft as a view whose panel is moving.
+func sampleView(v panel.View) (viewNews, *panel.View) {
+	voters := []panel.Voter{{Site: 1, Relay: 2, Copy: 3, Life: 4}}
+	v.Number, v.Panels = 2, []panel.Panel{{Move: 1, Voters: voters}, {Move: 3, Voters: voters}}
+	return viewNews{panel.RunID{1}, v.Stamp(), true, true, false, 3, voters}, &v
 }
 
 func TestMessageRoundTrip(t *testing.T) {
@@ -97,7 +111,7 @@ func FuzzReceive(f *testing.F) {
 			return
 		}
 		for now := w.now; now.Sub(w.now) < 2*patience; now = m.Deadline() {
-			m.Vote(now, m.Next(), Digest{})
+			m.Vote(now, m.Next(), Digest{}, Labels{})
 			m.Suspect(now)
 			m.Settled()
 			m.Outcome(m.Next() - 1)

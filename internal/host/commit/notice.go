@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/naming"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -34,51 +36,54 @@ type address struct {
 
 	// A notice that has read the recipient's token was written after all that the token stands for: see post.token.
 	token, read uint32
-	// epoch grows when the sender hears of a relay's new life, or changes its panel. acked is the recipient's, as last heard.
-	epoch, acked uint64
-	panel        mesh.HostSet // of relays
 	claim
 }
 
 // claim is a process's right to its place, and its job's right to its name.
 type claim struct {
-	seated      uint64       // the round of its last seat; zero if it has had none
-	established bool         // it has a seat, among members that are enough to decide
-	age         uint64       // of its founding, in milliseconds
-	succeeds    uint64       // the seat of its site whose delegate it has called in vain, if any
-	claimed     uint64       // the last round that it has set out to decide by half
-	recorded    mesh.SiteSet // in that round: its half, once enough relays have kept the claim
-	stuck       bool         // in that round, by relays that have forgotten
+	seated      uint64 // the round of its last seat; zero if it has had none
+	established bool   // it has a seat, among members that are enough to decide
+	age         uint64 // of its founding, in milliseconds
+	succeeds    uint64 // the seat of its site whose delegate it has called in vain, if any
 }
 
 // news is the sender's state. Between delegates, it speaks for the whole site.
 type news struct {
-	failure   failure
-	record    record
-	standing  standing
-	stepState stepState // in the record's round
-	wounds    wounds
+	failure      failure
+	record       record
+	standing     standing
+	stepState    stepState // in the record's round
+	wounds       wounds
+	spare, trial mesh.SiteSet // as trial.spare and trial.called
+	roots        mesh.SiteSet // that its step waits for: see grace.go
+	viewNews
+	whole *panel.View `wire:"-"` // see appendView
 
 	// From a delegate to its hosts only.
 	team     uint64 // the id of the seat that its processes have, or would have
 	replayed progress
+	spoilt   bool // see siteNews
 
 	// Between delegates only.
 	outrun   bool         // it is catching up, and needs the members to pause
 	offer    Seat         // the one that it asks for, once all its hosts are there
-	founding uint64       // the job that it would found
+	word     naming.Word  // as a founder
 	listed   mesh.SiteSet // the sites that it would found it with
 	heads    []mesh.Host  `most:"32"` // whom it would ask at those sites
 	stage    stage
 	unheard  mesh.SiteSet // the members that have used up its patience
-	acceptor acceptor[record]
-	revival  revival
+	quiet    mesh.SiteSet // and those that have begun to, while a step is open
+	unwanted mesh.SiteSet // those that it would leave out
+	prepared bool         // the panel has promised it
+	acceptor acceptor[ruling]
+	hasVoted bool // in this round, even if a host has restarted since
 }
 
 // decodeNotice parses a notice. The result does not refer to b.
 func decodeNotice(b []byte) (*notice, error) {
 	r := wire.NewReader(b)
 	n := &notice{wire.Read[address](&r), wire.Read[news](&r)}
+	n.whole = readView(&r, n.stamp)
 	inRange := max(n.sequence, n.standing.wants, n.standing.holds, n.replayed.holds) <= maxCounter &&
 		n.place < mesh.MaxHosts && len(n.replaces) <= mesh.MaxHosts && n.standing.health <= resigned
 	inRange = inRange && !slices.ContainsFunc(n.replaces, func(id uint16) bool { return id >= mesh.MaxHosts })
@@ -91,38 +96,30 @@ func decodeNotice(b []byte) (*notice, error) {
 
 // Disown returns the answer of a host that has no such elastic job, or nil if the message calls for none.
 // It lets a founder go ahead, and tells members that a seat's process has ended.
-func Disown(msg []byte, p wire.Protocol) []byte { return disownAs(anonymous, msg, p) }
-
-// DisownIdle is Disown for a process that has no job of that name at all, and has joined so many others. Its answer can count in a census.
-func DisownIdle(process, joins uint64, msg []byte, p wire.Protocol) []byte {
-	return disownAs(max(mix(process, joins), anonymous+1), msg, p)
-}
-
-// anonymous stands for the incarnation in an answer that says nothing of who gave it.
-const anonymous = 1
-
-func disownAs(incarnation uint64, msg []byte, p wire.Protocol) []byte {
+func Disown(msg []byte, p wire.Protocol) []byte {
 	n, err := decodeNotice(msg)
 	if err != nil || !n.minds() {
 		return nil
 	}
-	a := address{kind: kindNotice, incarnation: incarnation, answer: true, vacant: true, read: n.token}
-	return wire.Append(wire.Append(nil, p, a), wire.Newest, news{})
+	a := address{kind: kindNotice, incarnation: 1, answer: true, vacant: true, read: n.token}
+	return appendView(wire.Append(wire.Append(nil, p, a), wire.Newest, news{}), p, nil)
 }
 
 // minds reports whether the sender would act on hearing that the recipient is not in its job.
 func (n *notice) minds() bool { return !n.answer && (n.asks || (n.place == 0 && n.record.exists())) }
 
-// possible reports whether the acceptor can be so in the round of the record.
+// possible reports whether the record, its view and the acceptor go together.
 func (n *news) possible() bool {
-	a, r := &n.acceptor, &n.record
-	if n.revival.gone&^r.sites() != 0 {
-		return false
+	return n.acceptor.accepted <= n.acceptor.promised && n.acceptor.value.kept <= maxCounter &&
+		n.record.exists() == (n.stamp.View != 0 && n.run != panel.RunID{}) && (n.whole == nil || n.whole.Sites() == n.record.sites())
+}
+
+// wholeFor returns the view, if a host that last said this needs it.
+func (n *news) wholeFor(last *notice) *panel.View {
+	if last == nil || last.lacks(&n.viewNews) {
+		return n.whole
 	}
-	if a.accepted == 0 {
-		return !a.value.exists()
-	}
-	return a.accepted <= a.promised && r.exists() && a.value.job == r.job && a.value.round == r.round+1
+	return nil
 }
 
 // Valid implements wire.Limited.
@@ -135,13 +132,13 @@ func (r *record) Valid() bool {
 			return false
 		}
 	}
-	return r.round != 0 && max(r.round, r.view, r.kept) <= maxCounter && !slices.ContainsFunc(r.delegates, impossibleHost)
+	return r.round != 0 && max(r.round, r.view, r.reruns, r.kept) <= maxCounter && !slices.ContainsFunc(r.delegates, impossibleHost)
 }
 
 func impossibleHost(h mesh.Host) bool { return h.Site >= mesh.MaxSites || h.ID >= mesh.MaxHosts }
 
 // Valid implements wire.Limited.
-func (e exit) Valid() bool { return len(e.hosts) > 0 && max(e.commits, e.round) <= maxCounter }
+func (e exit) Valid() bool { return len(e.hosts) > 0 && max(e.commits, e.round, e.step) <= maxCounter }
 
 // Valid implements wire.Limited.
 func (s *Seat) Valid() bool {

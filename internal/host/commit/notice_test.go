@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -19,18 +20,19 @@ func sampleNotice() *notice {
 	}
 	seats := []Seat{{Hosts: hosts(0, 0, 1), Weight: 1, delegate: 7, id: 8}, {Hosts: hosts(1, 9, 1, 2, 4), Weight: 3, delegate: 5, id: 6},
 		{Hosts: hosts(2, 0), Weight: 1, delegate: 3, id: 4}}
-	r := record{job: 99, round: 1, kept: 1}.reseated(0, seats).aborted(Fault{2, TooFew, "why"}).reseated(mesh.SetOf(2), nil)
+	r := record{job: 99, round: 1, kept: 1}.reseated(0, seats).ruled(ruling{Fault{2, TooFew, "why"}, 1, 0, false}).reseated(mesh.SetOf(2), nil)
+	viewNews, whole := sampleView(r.draft())
 	return &notice{
 		address{kind: kindNotice, settings: mix(mix(0, 0), 1) << 8, incarnation: 5, echo: 7, generation: 2, sequence: 3, replaces: []uint16{0},
-			token: 11, read: 13, epoch: 4, acked: 3, panel: mesh.HostSet{5}, claim: claim{seated: 1, established: true, age: 9000, succeeds: 6, claimed: 1}},
-		news{record: r, standing: standing{seat: 6, health: missingHost, wants: 2, progress: progress{3, 4}, ready: true},
+			token: 11, read: 13, claim: claim{seated: 1, established: true, age: 9000, succeeds: 6}},
+		news{record: r, viewNews: viewNews, whole: whole, standing: standing{seat: 6, health: missingHost, wants: 2, progress: progress{3, 4}, ready: true},
 			team: 1, replayed: progress{2, 3}, outrun: true, stepState: stepState{opened: true, watched: true, voted: true, digest: Digest{1, 2}},
-			offer: seats[1], heads: hosts(2, 0), stage: working, unheard: 5, acceptor: acceptor[record]{33, 33, r.aborted(Fault{0, Late, ""})}},
+			offer: seats[1], heads: hosts(2, 0), stage: working, unheard: 5, acceptor: acceptor[ruling]{33, 33, ruling{Fault{0, Late, ""}, 1, 4, true}}},
 	}
 }
 
 func (n *notice) encode() []byte {
-	return wire.Append(wire.Append(nil, wire.Newest, n.address), wire.Newest, n.news)
+	return appendView(wire.Append(wire.Append(nil, wire.Newest, n.address), wire.Newest, n.news), wire.Newest, n.whole)
 }
 
 func TestANoticeSurvivesItsEncoding(t *testing.T) {
@@ -51,11 +53,11 @@ func FuzzNoticesNeverPanic(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roster, now := [][]mesh.Host{{{Site: 0, ID: 0}, {Site: 0, ID: 1}}, {{Site: 1, ID: 9}}}, time.Unix(1, 0)
 		for _, self := range roster[0] {
-			e := NewElastic(ElasticConfig{Config: Config{Self: self, Hosts: roster, Incarnation: 7, Send: func(mesh.Host, []byte) {}},
-				MinSites: 1, Weight: 1}, now)
+			e := NewElastic(ElasticConfig{Config: Config{Self: self, Hosts: roster, Incarnation: 7, Send: func(mesh.Host, []byte) {},
+				Ask: func(mesh.Site, panel.Question) {}, Cluster: newRelays(1)}, MinSites: 1, Weight: 1}, now)
 			for _, from := range []mesh.Host{roster[1][0], roster[0][0], roster[0][1]} {
 				_ = e.Receive(now, from, b) // most are malformed
-				e.Vote(now, e.Next(), Digest{1, 2})
+				e.Vote(now, e.Next(), Digest{1, 2}, Labels{})
 				now = now.Add(time.Second)
 				e.Tick(now)
 				e.Suspect(now)

@@ -5,7 +5,7 @@ package commit
 // steps' numbers again. So no delegate proposes a view until each of its hosts
 // has noted the offer of it, and a member keeps that note until it enters a view.
 // Whoever finds that most delegates of an offer have restarted raises leastStep:
-// the next view must begin in a later era.
+// a new run must begin in a later era.
 
 // offers is what a free member knows of the views that it may have been part of.
 type offers struct {
@@ -26,41 +26,38 @@ func (o *offers) noteOffer(v view) {
 }
 
 // covers reports whether the offer that is kept stands for v too.
-func (o *offers) covers(v view) bool { return o.offered.id != 0 && o.offered.first >= v.first }
+func (o *offers) covers(v view) bool {
+	return v.first < o.leastStep || (o.offered.id != 0 && o.offered.first >= v.first)
+}
 
-// raiseLeastStep gives up the numbers before a step, if this member is between views.
-func (m *Member) raiseLeastStep(leastStep uint64) {
-	if m.inView() {
-		return
-	}
-	m.leastStep = max(m.leastStep, leastStep)
-	if m.offered.first < m.leastStep {
-		m.offered = view{}
-	}
-	if m.hasJoined && m.ledger.next < m.leastStep {
-		m.adopt(m.skippedToLeastStep(m.ledger))
+// raiseLeastStep gives up the numbers before a step, for any run that this member may found.
+func (g *gathering) raiseLeastStep(leastStep uint64) {
+	if !g.hasJoined && leastStep > g.leastStep {
+		g.leastStep = leastStep
+		if g.offered.first < leastStep {
+			g.offered = view{}
+		}
 	}
 }
 
-// skippedToLeastStep gives the last fault again for the numbers that it passes over: a
-// new one would show hosts the abort of a step that may never have begun.
-func (m *Member) skippedToLeastStep(l ledger) ledger {
-	if l.next >= m.leastStep {
+// firstLedger returns that of a new run.
+func (g *gathering) firstLedger() (l ledger) {
+	if g.leastStep == 0 {
 		return l
 	}
-	return l.skippedTo(m.leastStep, l.lastFault(m.cfg.Hosts[0][0].Site))
+	return l.skippedTo(g.leastStep, l.lastFault(g.cfg.Hosts[0][0].Site))
 }
 
 // judgeOffers raises leastStep past every offer, of this delegate or its hosts,
 // whose view could have aborted steps that nobody remembers.
-func (m *Member) judgeOffers() {
+func (g *gathering) judgeOffers() {
 	judge := func(v view) {
-		if v.id != 0 && m.quorumLost(m.gone(v)) {
-			m.raiseLeastStep(nextEra(v.first))
+		if v.id != 0 && g.quorumLost(g.gone(v)) {
+			g.raiseLeastStep(nextEra(v.first))
 		}
 	}
-	judge(m.offered)
-	for _, p := range m.locals {
+	judge(g.offered)
+	for _, p := range g.locals {
 		if p.state != nil {
 			judge(p.state.offered)
 		}
@@ -68,10 +65,10 @@ func (m *Member) judgeOffers() {
 }
 
 // hearOffers takes in a neighbour's leastStep, and a plain host its delegate's offer.
-func (m *Member) hearOffers(o offers) {
-	m.raiseLeastStep(o.leastStep)
-	if !m.delegate && !m.inView() {
-		m.noteOffer(o.offered)
+func (g *gathering) hearOffers(o offers) {
+	g.raiseLeastStep(o.leastStep)
+	if !g.delegate && !g.hasJoined {
+		g.noteOffer(o.offered)
 	}
 }
 
@@ -81,8 +78,10 @@ func (m *Member) openOffers() offers {
 	if !m.free() {
 		return offers{}
 	}
-	return m.offers
+	return m.gathering.offers
 }
 
 // Offered reports whether other hosts may have installed a view with this one, which it has yet to hear of.
-func (m *Member) Offered() bool { return m.free() && m.offered.id != 0 }
+func (m *Member) Offered() bool {
+	return m.free() && !m.hasJoined && (m.gathering.offered.id != 0 || m.gathering.noted != 0)
+}

@@ -7,7 +7,7 @@ import (
 )
 
 // One decree of Paxos among the delegates, for both kinds of job. A job of fixed members
-// chooses a step's Fault (round.go), and an elastic one its whole next record (agenda.go).
+// chooses a step's Fault (round.go), and an elastic one a ruling (agenda.go). Neither changes a seat.
 
 // stagger is how long each delegate leaves a ballot to the one before it. It
 // covers the two round trips of a ballot on the longest links, and is stretched
@@ -51,17 +51,10 @@ type voters struct {
 	self    mesh.Site
 	all     mesh.SiteSet
 	audible mesh.SiteSet // heard lately, this one included
-	gone    mesh.SiteSet // restarted, and so never to speak again in this decree
-	unsure  bool         // those may first have decided alone, believing this one replaced: see alone.go
 }
 
-// quorum reports whether these may decide. More than half may, and so may exactly half
-// if the rest have restarted: that half meets every majority, and the other half can
-// never act again. So a job of two sites survives either's restart.
-func (v voters) quorum(set mesh.SiteSet) bool {
-	n := v.all.Len()
-	return 2*set.Len() > n || (2*set.Len() == n && set|v.gone == v.all && !v.unsure)
-}
+// quorum reports whether these may decide.
+func (v voters) quorum(set mesh.SiteSet) bool { return 2*set.Len() > v.all.Len() }
 
 // motion is what a delegate would have a decree choose.
 type motion[V any] struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -13,21 +14,18 @@ import (
 // A plain host's one contact is its delegate. A delegate has its site's hosts, and
 // every other delegate that it has been told of or has heard from.
 type post struct {
-	cfg                Config
-	knock              func(mesh.Host, []byte)
-	settings           uint64
-	incarnation        uint64
-	place              int
-	replaces           []uint16
-	leaving            bool
-	now                time.Time
-	record             *record // its host's
-	claim              claim   // but for the age, which follows from
-	founded            time.Time
-	presence           presence
-	epoch              uint64
-	panel, formerPanel panel
-	vouchers           map[uint64]voucher // by incarnation
+	cfg         Config
+	knock       func(mesh.Host, []byte)
+	settings    uint64
+	incarnation uint64
+	place       int
+	replaces    []uint16
+	leaving     bool
+	now         time.Time
+	record      *record // its host's
+	claim       claim   // but for the age, which follows from
+	founded     time.Time
+	presence    presence
 
 	locals  []*contact // by place; a delegate's own is nil
 	remotes []*contact
@@ -38,7 +36,6 @@ type post struct {
 	scratch, wire      []byte
 	asked              time.Time // when it last turned to hosts that are not contacts
 	sought             int       // how often it has looked for spares
-	recounts           uint64    // see census
 }
 
 // told is the news that was last sent.
@@ -59,12 +56,11 @@ type contact struct {
 	wantedAt time.Time
 	ended    uint64   // the last seat whose delegate, at this host, is known to have ended
 	replaces []uint16 // as it, or a process before it, last said
-	parted   uint64   // the same, if it said so itself, and so passed on all that it knew
 }
 
 func newPost(cfg ElasticConfig, r *record, now time.Time) *post {
 	p := &post{cfg: cfg.Config, settings: mix(mix(0, cfg.Settings), uint64(cfg.MinSites))<<8 | uint64(cfg.Codec),
-		incarnation: max(cfg.Incarnation, 1), knock: cfg.Knock, record: r, now: now, vouchers: map[uint64]voucher{}}
+		incarnation: max(cfg.Incarnation, 1), knock: cfg.Knock, record: r, now: now}
 	site := cfg.position()
 	p.place = slices.Index(cfg.Hosts[site], cfg.Self)
 	for _, h := range cfg.Replaces {
@@ -100,14 +96,11 @@ func find(among []*contact, h mesh.Host) *contact {
 	return nil
 }
 
-// token changes with the members, when this host begins to leave, whenever it has been away, and for each count of a census.
+// token changes with the members, when this host begins to leave, and whenever it has been away.
 func (p *post) token() uint32 {
 	h := mix(mix(mix(p.incarnation, p.record.job), p.record.view), p.presence.absences)
 	if p.leaving {
 		h = mix(h, 1)
-	}
-	if p.recounts != 0 {
-		h = mix(h, 1+p.recounts)
 	}
 	return uint32(h) | 1
 }
@@ -153,7 +146,7 @@ func (p *post) interval(pending bool) time.Duration {
 func (p *post) forget(h mesh.Host) {
 	for _, c := range append(p.contacts(), p.rivals...) {
 		if c.host == h {
-			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, parted: c.parted, replaces: c.replaces}
+			*c = contact{host: h, heard: c.heard, wantedAt: c.wantedAt, ended: c.ended, replaces: c.replaces}
 		}
 	}
 }
@@ -173,7 +166,7 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	if c == nil || !c.advance(n.incarnation, n.generation, n.sequence) {
 		return c, false
 	}
-	if c.last != nil && (c.last.token != n.token || c.last.epoch != n.epoch) {
+	if c.last != nil && c.last.token != n.token {
 		c.sent = time.Time{}
 	}
 	c.latest, c.last, c.lastAt, c.replaces = nil, n, p.now, n.replaces
@@ -182,7 +175,6 @@ func (p *post) take(from mesh.Host, n *notice) (c *contact, current bool) {
 	} else if n.standing.wants != 0 {
 		c.wantedAt = p.now
 	}
-	p.noteVoucher(n)
 	if n.echo != p.incarnation {
 		return c, false
 	}
@@ -231,11 +223,11 @@ func (p *post) tell(last *told, to []*contact, n *news, pending bool, a address)
 	for _, c := range to {
 		urgent := recent && p.hears(c) && (pending || c.latest.record.round < n.record.round)
 		if changed || p.now.Sub(c.sent) >= p.interval(urgent) {
-			c.sent, a.echo, a.read, a.acked = p.now, c.incarnation, 0, 0
+			c.sent, a.echo, a.read = p.now, c.incarnation, 0
 			if c.last != nil {
-				a.read, a.acked = c.last.token, c.last.epoch
+				a.read = c.last.token
 			}
-			p.send(c.host, a, last.news)
+			p.send(c.host, a, last.news, n.wholeFor(c.last))
 		}
 	}
 }
@@ -253,10 +245,10 @@ func (p *post) askAround(n news, opened bool) {
 			continue
 		}
 		if p.place != 0 {
-			p.send(s.Hosts[0], address{}, p.scratch)
+			p.send(s.Hosts[0], address{}, p.scratch, nil)
 		}
 		if opened && len(s.Hosts) > 1 {
-			p.send(inTurn(s.Hosts[1:], p.sought), address{asks: true}, p.scratch)
+			p.send(inTurn(s.Hosts[1:], p.sought), address{asks: true}, p.scratch, nil)
 		}
 	}
 }
@@ -272,15 +264,15 @@ func (p *post) seek(hosts []int, n news) {
 	for _, c := range p.remotes {
 		if site := c.host.Site; p.speaker(site) == nil && p.outwaited(c, time.Time{}) && int(site) < len(hosts) {
 			// It asks for no contact: another job of the same name may run there.
-			p.send(mesh.Host{Site: site, ID: uint16(p.sought % max(hosts[site], 1))}, address{asks: true}, p.scratch)
+			p.send(mesh.Host{Site: site, ID: uint16(p.sought % max(hosts[site], 1))}, address{asks: true}, p.scratch, nil)
 		}
 	}
 }
 
 // answer replies to one who is not a contact.
-func (p *post) answer(to mesh.Host, a address, n news) {
+func (p *post) answer(to mesh.Host, question *notice, a address, n news) {
 	p.scratch, a.answer = wire.Append(p.scratch[:0], wire.Newest, n), true
-	p.send(to, a, p.scratch)
+	p.send(to, a, p.scratch, n.wholeFor(question))
 }
 
 // age returns that of the job's founding, as a claim gives it.
@@ -291,13 +283,14 @@ func (p *post) age() uint64 {
 	return uint64(p.now.Sub(p.founded).Milliseconds())
 }
 
-func (p *post) send(to mesh.Host, a address, news []byte) {
+func (p *post) send(to mesh.Host, a address, news []byte, whole *panel.View) {
 	p.sequence++
 	a.settings, a.incarnation, a.generation, a.sequence = p.settings, p.incarnation, p.cfg.Generation, p.sequence
 	a.kind, a.place, a.replaces, a.leaving = kindNotice, p.place, p.replaces, p.leaving
-	a.token, a.epoch, a.panel, a.claim = p.token(), p.epoch, p.panel.relays, p.claim
+	a.token, a.claim = p.token(), p.claim
 	a.age = p.age()
-	p.wire = append(wire.Append(p.wire[:0], p.cfg.protocolWith(to), a), news...)
+	protocol := p.cfg.protocolWith(to)
+	p.wire = appendView(append(wire.Append(p.wire[:0], protocol, a), news...), protocol, whole)
 	if a.asks && p.knock != nil {
 		p.knock(to, p.wire)
 	} else {

@@ -36,7 +36,7 @@ func TestLaterLeaderKeepsTheChosenValue(t *testing.T) {
 	w.pass(quietAfter)
 	w.abort(a, Requested)
 	w.abort(c, Mismatch)
-	w.await("c's ballot", 2*stagger, func(*node) bool { return c.round.sites[2].acceptor.promised.leader() == 2 })
+	w.await("c's ballot", 2*stagger, func(*node) bool { return c.round.parts[2].acceptor.promised.leader() == 2 })
 	if b.Next() != 1 || a.Next() != 0 {
 		t.Fatalf("the script went astray:\n%s", w)
 	}
@@ -88,7 +88,7 @@ func TestLedgerOfADeadMajorityIsIgnored(t *testing.T) {
 		w.abort(a, Requested)
 		w.pass(time.Second)
 	}
-	ahead := a.memory // as if it had run on even past the numbers that are skipped
+	ahead := a.memory() // as if it had run on even past the numbers that are skipped
 	ahead.ledger.next += era
 	stale := encode(&message{envelope{kind: kindMessage, settings: a.Member.settings, incarnation: 1, answer: true}, report{memory: ahead}})
 	w.start(a)
@@ -103,33 +103,29 @@ func TestLedgerOfADeadMajorityIsIgnored(t *testing.T) {
 	w.commitOne()
 }
 
-func TestOpenStepDoesNotCarryIntoTheNextView(t *testing.T) {
-	w := joined(t, 2)
-	delegate, host := w.nodes[0], w.nodes[1]
-	w.route = dropping(func(_, _ *node) bool { return true })
-	w.pass(lan) // the last word arrives before the step opens
-	w.each(w.open)
-	w.expect(0, patience, Silent, 0) // final at the host, but not at the delegate
-	w.vote(delegate)
-	w.route = steady
-	w.await("step 1 to end", time.Second, knows(1))
-	if o, _ := host.Outcome(1); o.Committed {
-		t.Fatal("step 1 committed")
+func TestAHostThatAbortsAloneBeginsNoStepUntilThatIsDecided(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := joined(t, 2)
+		w.amnesia = restarts
+		delegate, host := w.nodes[0], w.nodes[1]
+		w.route = dropping(func(_, _ *node) bool { return true })
+		w.pass(lan) // the last word arrives before the step opens
+		w.each(w.open)
+		w.expect(0, patience, Silent, 0)
+		w.each(w.vote)
+		w.pass(2 * patience) // the delegate aborts step 1 too
+		if inView(host) || host.Next() != 1 || delegate.Next() != 2 {
+			t.Fatalf("the host has gone on alone:\n%s", w)
+		}
+		w.route = steady
+		if restarts {
+			w.start(delegate)
+		}
+		w.commitOne()
+		if step, _ := host.LastCommit(); (step == era) != restarts || (step == 2) == restarts {
+			t.Errorf("restarts %v: step %d committed", restarts, step)
+		}
 	}
-	w.commitOne()
-}
-
-func TestNewsThatTheViewEndedEarlierAbortsTheOpenStep(t *testing.T) {
-	w := joined(t, 2)
-	host := w.nodes[1]
-	w.abort(host, Requested)
-	w.expect(0, time.Second, Requested, 0)
-	w.open(host)
-	ended := host.ledger
-	ended.closedAt = ended.next
-	w.run(host, func() { host.adopt(ended) })
-	w.expect(1, time.Second, Requested, 0)
-	w.commitOne()
 }
 
 func TestPlantedCommitWithoutQuorumIsCaught(t *testing.T) {
@@ -192,7 +188,7 @@ func TestMajorityWithARestartedSiteWaitsOnAVotedStep(t *testing.T) {
 	w := joined(t, 1, 1, 1)
 	w.commitOne()
 	c := w.at(2, 0)
-	w.route = dropping(func(_, to *node) bool { return to == c })
+	w.route = dropping(func(from, to *node) bool { return to == c && from.site != c.site })
 	w.each(w.vote)
 	w.await("a commit", time.Second, func(n *node) bool { return n == c || knows(1)(n) })
 	restartedAndCutOff(w)
@@ -212,7 +208,7 @@ func TestMajorityAbortsInAViewThatTheSurvivorNeverEntered(t *testing.T) {
 	// c proposes the next view, but never hears that the others have.
 	old := c.view.id
 	w.route = dropping(func(from, to *node) bool {
-		return (to == c && c.proposal().id != 0) || (from == c && c.proposal().id == 0)
+		return (to == c && c.gathering.proposal.id != 0) || (from == c && c.gathering.proposal.id == 0)
 	})
 	w.start(w.at(0, 1))
 	w.await("the next view", 2*patience, func(n *node) bool { return n == c || (inView(n) && n.view.id != old) })

@@ -142,14 +142,6 @@ func (h *history) rewrite(s stretch, runs []run) {
 	}
 }
 
-// informants returns the first host of each site.
-func (m *Member) informants() (hosts []mesh.Host) {
-	for _, site := range m.cfg.Hosts {
-		hosts = append(hosts, site[0])
-	}
-	return hosts
-}
-
 func (e *Elastic) informants() (hosts []mesh.Host) {
 	for _, seat := range e.record.seats {
 		hosts = append(hosts, seat.Hosts[0])
@@ -161,7 +153,7 @@ func (e *Elastic) informants() (hosts []mesh.Host) {
 }
 
 func (m *Member) takeRecital(now time.Time, from mesh.Host, b []byte) bool {
-	return m.history.take(now, &m.cfg, m.view.id, m.ledger.next, from, b)
+	return m.history.take(now, &m.cfg, m.view.id, m.Next(), from, b)
 }
 
 func (e *Elastic) takeRecital(now time.Time, from mesh.Host, b []byte) bool {

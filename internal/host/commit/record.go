@@ -15,6 +15,7 @@ type Seat struct {
 
 	listed   uint16 // the host that was listed first: the delegate, or the one that it stands in for
 	delegate uint64 // its incarnation
+	process  uint32 // and its process
 	id       uint64 // a hash of all the hosts' incarnations
 	round    uint64 // the first in which it counts
 	step     uint64 // the first that it takes part in
@@ -30,6 +31,7 @@ type exit struct {
 	hosts         hostList
 	seat, commits uint64
 	round         uint64 // the seat's
+	step          uint64 // that was then open
 	mends         mend
 }
 
@@ -38,22 +40,25 @@ func (e exit) site() mesh.Site { return e.hosts[0].Site }
 // maxDelegates bounds a record's list of them: all the founders, and many more.
 const maxDelegates = 3 * mesh.MaxSites
 
-// record is all that an elastic job has decided. Each round of Paxos chooses the
-// next record, and the seats of one record are the acceptors of the next.
+// record is all that an elastic job has decided. Each round ends with a ruling on
+// the open step, or with a new view. Only a view changes the seats.
 // Records share their slices, which are therefore never modified.
 type record struct {
-	job   uint64 // a hash of the founders' incarnations; zero in the empty record
-	round uint64
-	view  uint64 // counts the changes of members
-	steps ledger
-	seats []Seat `most:"32"` // by ascending site; none once the job has ended
-	exits []exit `most:"32"`
+	job    uint64 // a hash of the founders' incarnations; zero in the empty record
+	round  uint64
+	view   uint64 // counts the changes of members
+	reruns uint64 // and the trials that came to nothing: see trial.go
+	steps  ledger
+	seats  []Seat `most:"32"` // by ascending site; none once the job has ended
+	exits  []exit `most:"32"`
 	// delegates are the hosts that have ever been listed first for a seat. Only a job that shares one with this
 	// is a second founding of it: any other just has the same name, even if it runs on one of this job's old spares.
 	delegates []mesh.Host `most:"96"`
 	// kept, unless zero, is one more than a number of commits. Members keep the state as
 	// it was after so many, and every result since, for the sites that are catching up.
 	kept uint64
+	// owed has the sites that have kept their states, and for which members keep every result since their exits: see grace.go.
+	owed mesh.SiteSet
 }
 
 func (r *record) exists() bool { return r.job != 0 }
@@ -83,15 +88,32 @@ func (r *record) displaces(h mesh.Host, seated uint64) bool {
 	return seated != 0 && last.round > seated && !slices.Contains(last.Hosts, h)
 }
 
-// committed returns the next record, in which the open step has committed.
-func (r record) committed() record {
-	r.round, r.steps = r.round+1, r.steps.committed()
+// ruling is what a step's decree chooses.
+type ruling struct {
+	fault   Fault // none for a commit
+	kept    uint64
+	forgone mesh.SiteSet // no longer owed anything
+	again   bool         // or else the step stays open, and is run again
+}
+
+// ruled returns the next record, in which the open step has ended, or is to be run again.
+func (r record) ruled(v ruling) record {
+	if v.again {
+		r.reruns++
+		return r.undecided()
+	}
+	r.round, r.kept, r.owed = r.round+1, v.kept, r.owed&^v.forgone
+	if v.fault.exists() {
+		r.steps = r.steps.aborted(v.fault, false)
+	} else {
+		r.steps = r.steps.committed()
+	}
 	return r
 }
 
-// aborted returns the next record, in which the open step has aborted.
-func (r record) aborted(f Fault) record {
-	r.round, r.steps = r.round+1, r.steps.aborted(f, false)
+// abandoned returns a record beyond any that a majority can have reached, and forgotten, with no commit.
+func (r record) abandoned(f Fault) record {
+	r.round, r.steps = nextEra(r.round), r.steps.abandoned(f)
 	return r
 }
 
@@ -108,13 +130,14 @@ func (r record) reseated(leave mesh.SiteSet, enter []Seat) record {
 	}
 	for _, s := range enter {
 		leave |= r.sites() & mesh.SetOf(s.Site())
+		r.owed &^= mesh.SetOf(s.Site())
 	}
 	r.view++
 	r.exits = slices.DeleteFunc(slices.Clone(r.exits), func(e exit) bool { return leave.Has(e.site()) })
 	var seats []Seat
 	for _, s := range r.seats {
 		if leave.Has(s.Site()) {
-			r.exits = append(r.exits, exit{s.Hosts, s.id, r.steps.commits, s.round, s.mends})
+			r.exits = append(r.exits, exit{s.Hosts, s.id, r.steps.commits, s.round, r.steps.next, s.mends})
 		} else {
 			seats = append(seats, s)
 		}

@@ -311,7 +311,7 @@ func TestAHostFarBehindIsToldNoOtherStepsFault(t *testing.T) {
 	for step := range uint64(missed) {
 		o, _ := w.at(0, 1).Outcome(step)
 		told := o.Fault == Fault{asker(step).host.Site, Requested, ""}
-		forgotten := o.Fault.Site == siteAt(0) && o.Fault.Cause == Late && 0 < step && step < missed-(maxRuns-2)
+		forgotten := o.Fault.Site == siteAt(0) && o.Fault.Cause == Forgotten && 0 < step && step < missed-(maxRuns-2)
 		if !told && !forgotten {
 			t.Errorf("step %d: site %d: %v", step, o.Fault.Site, o.Fault)
 		}

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -14,23 +15,17 @@ func only(links ...[2]int) func(from, to *node) bool {
 	}
 }
 
-// awaitSkip waits for a host between views to skip. It has begun no step, so it is
-// judged on those that its caller, who asks Skip first, would now begin.
-func (w *world) awaitSkip(n *node) {
+// staysBetweenViews demands that a host is shown no outcome, however long it waits: others may yet commit its next number.
+func (w *world) staysBetweenViews(n *node) {
 	w.t.Helper()
 	next := n.Next()
-	if inView(n) || next >= era {
-		w.t.Fatalf("the script went astray:\n%s", w)
+	w.pass(3 * patience)
+	if inView(n) || n.Next() != next {
+		w.t.Fatalf("%v has gone on from step %d:\n%s", n.host, next, w)
 	}
-	n.judged = era
-	w.await("the skip", 3*patience, func(o *node) bool { return o != n || n.Next() == era })
-	n.judged = n.Skip(next)
-	w.judge(n)
 }
 
-// A host between views has no step open. Were it shown an abort when it hears of
-// a skip, those who never hear of the skip could commit that number.
-func TestSkipShowsNoAbortToAHostBetweenViews(t *testing.T) {
+func TestRestartsShowNoAbortToAHostBetweenViews(t *testing.T) {
 	w := joined(t, 2, 1, 1, 1, 1)
 	w.amnesia = true
 	w.commitOne()
@@ -41,7 +36,7 @@ func TestSkipShowsNoAbortToAHostBetweenViews(t *testing.T) {
 	w.route = dropping(only([2]int{1, 2}, [2]int{2, 1}, [2]int{4, 2}, [2]int{2, 3}))
 	w.start(b)
 	w.open(c)
-	w.awaitSkip(d)
+	w.staysBetweenViews(d)
 	w.route = dropping(only([2]int{0, 4}))
 	w.start(c)
 	w.start(d)
@@ -58,12 +53,12 @@ func TestAbandonedOfferShowsNoAbort(t *testing.T) {
 	// e never hears that c is ready, and so proposes nothing.
 	w.route = dropping(func(from, to *node) bool { return from == c && to == e })
 	w.start(w.at(0, 1))
-	w.await("the offer", 2*patience, func(n *node) bool { return n != c || n.offered.id != 0 })
+	w.await("the offer", 2*patience, func(n *node) bool { return n != c || n.gathering.offered.id != 0 })
 	w.route = dropping(func(from, to *node) bool { return to == e || (from == c && to.host.Site == siteAt(0)) })
 	for _, n := range []*node{w.at(1, 0), w.at(3, 0), w.at(0, 0)} {
 		w.start(n)
 	}
-	w.awaitSkip(c)
+	w.staysBetweenViews(c)
 	w.start(c)
 	w.pass(patience)
 	w.route = steady
@@ -74,18 +69,21 @@ func TestAbandonedOfferShowsNoAbort(t *testing.T) {
 // step, while the given hosts of the first site hear nothing of that view.
 func (w *world) abortUnheard(unaware ...*node) {
 	w.t.Helper()
-	old := w.at(1, 0).view.id
-	entered := func(n *node) bool { return n.inView() && n.view.id != old }
+	old := maps.Clone(w.views)
+	entered := func(n *node) bool { return n.inView() && old[n.view.id].id == 0 }
 	w.route = dropping(func(from, to *node) bool {
 		if !slices.Contains(unaware, to) {
 			return false
 		}
+		if from == w.gates[from.host.Site] { // they would tell of the view
+			return slices.ContainsFunc(w.nodes, entered) || w.at(1, 0).gathering.agreed().id != 0
+		}
 		if entered(from) || from.site == 0 {
 			return entered(from)
 		}
-		// A delegate hears that the others are ready, but not what they then propose.
+		// A delegate hears that the others are ready, but not what they then propose; unless it must echo that, to end an earlier run.
 		heard := to.remotes[from.site].state
-		return from.proposal().id != 0 && heard != nil && heard.ready && heard.incarnation == from.cfg.Incarnation
+		return from.gathering.proposal.id != 0 && len(from.gathering.founding.Word().Found) == 0 && heard != nil && heard.ready && heard.incarnation == from.cfg.Incarnation
 	})
 	w.await("the view", 2*patience, func(n *node) bool { return n.site == 0 || entered(n) })
 	step := w.at(1, 0).Next()
@@ -142,7 +140,9 @@ func TestNoViewIsInstalledUntilEveryHostHasNotedIt(t *testing.T) {
 	w.commitOne()
 	survivor, other := w.at(0, 1), w.at(1, 0)
 	old := other.view.id
-	w.route = dropping(func(from, to *node) bool { return to == survivor && (from.offered.id != 0 || from.view.id != old) })
+	w.route = dropping(func(from, to *node) bool {
+		return to == survivor && (from.gathering.offered.id != 0 || from.view.id != old)
+	})
 	w.start(w.at(2, 0))
 	w.pass(time.Second)
 	w.abort(other, Requested)

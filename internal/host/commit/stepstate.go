@@ -11,11 +11,15 @@ type stepState struct {
 	opened, voted, expired bool
 	watched, waiting       bool // the first only in an elastic job
 	digest                 Digest
+	labels                 Labels
 	complaint              Fault
 }
 
-// add takes one more host into a site's stepState.
-func (s *stepState) add(host stepState) {
+// add takes one more host into a site's stepState. A site whose hosts' labels differ never votes.
+func (s *stepState) add(site mesh.Site, host stepState) {
+	if s.voted && host.voted && s.labels != host.labels {
+		s.voted, s.complaint = false, s.complaint.or(s.labels.against(host.labels, site, "one of its hosts"))
+	}
 	s.opened, s.voted = s.opened || host.opened, s.voted && host.voted
 	s.expired, s.watched = s.expired || host.expired, s.watched || host.watched
 	s.digest = Digest{s.digest[0] + host.digest[0], s.digest[1] + host.digest[1]}
@@ -48,10 +52,10 @@ func (c calls) Open(now time.Time, step uint64) { c.act(now, step, func(*stepSta
 
 // Vote says that this host holds the step's whole result. It cannot be taken
 // back, and does nothing after Abort or Expire.
-func (c calls) Vote(now time.Time, step uint64, digest Digest) {
+func (c calls) Vote(now time.Time, step uint64, digest Digest, labels Labels) {
 	c.act(now, step, func(s *stepState) {
 		if !s.pending() {
-			s.voted, s.digest = true, digest
+			s.voted, s.digest, s.labels = true, digest, labels
 		}
 	})
 }
@@ -67,23 +71,40 @@ func (c calls) Expire(now time.Time, step uint64) {
 	c.act(now, step, func(s *stepState) { s.expired = true })
 }
 
-// divergence blames the site with the rarest digest, once all have voted. Each stepState is that of the site in its place.
+// divergence blames the site with the rarest labels, or else the rarest digest, once all have voted. Each stepState is that of the site in its place.
 func divergence(sites []mesh.Site, stateOf func(place int) *stepState) Fault {
-	var odd Fault
-	fewest := len(sites) - 1
-	for i, site := range sites {
+	for i := range sites {
 		if !stateOf(i).voted {
 			return Fault{}
 		}
-		alike := 0
-		for other := range sites {
-			if stateOf(other).digest == stateOf(i).digest {
+	}
+	if odd, other := rarest(len(sites), func(i int) Labels { return stateOf(i).labels }); odd != other {
+		return stateOf(odd).labels.against(stateOf(other).labels, sites[odd], "another site")
+	}
+	if odd, other := rarest(len(sites), func(i int) Digest { return stateOf(i).digest }); odd != other {
+		return Fault{sites[odd], Diverged, "its results differ from another site's"}
+	}
+	return Fault{}
+}
+
+// rarest returns the last of n places with the rarest value, and one with another value. They are the same if there is no other.
+func rarest[T comparable](n int, valueAt func(place int) T) (odd, other int) {
+	fewest := n - 1
+	for i := range n {
+		value, alike, unlike := valueAt(i), 0, 0
+		for j := range n {
+			if valueAt(j) == value {
 				alike++
+			} else {
+				unlike = j
 			}
 		}
+		if alike == n {
+			break
+		}
 		if alike <= fewest {
-			odd, fewest = Fault{site, Diverged, "its results differ from another site's"}, alike
+			odd, other, fewest = i, unlike, alike
 		}
 	}
-	return odd
+	return odd, other
 }

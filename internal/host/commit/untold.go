@@ -10,7 +10,7 @@ import (
 func (m *Member) Untold() (hosts []mesh.Host) {
 	for _, p := range m.neighbours {
 		s := p.state
-		if m.hasJoined && m.failure == healthy && (s == nil || (s.hasJoined && s.ledger.next < m.ledger.next)) {
+		if m.hasJoined && m.failure == healthy && (s == nil || (s.hasJoined && s.next() < m.Next())) {
 			hosts = append(hosts, p.host)
 		}
 	}

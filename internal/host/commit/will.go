@@ -8,7 +8,15 @@ import (
 )
 
 // Will sums up the member's ledger, for hosts of its view that it cannot wait to tell.
-func (m *Member) Will() mesh.Will { return willOf(m.view.id, m.ledger) }
+func (m *Member) Will() mesh.Will {
+	if f := m.round.refused; f.exists() {
+		return willOf(m.refusers(), m.ledger.aborted(f, false))
+	}
+	return willOf(m.view.id, m.ledger)
+}
+
+// refusers stands for the view in a will whose last abort is only a refusal.
+func (m *Member) refusers() uint64 { return mix(m.view.id, 1) }
 
 func willOf(heir uint64, l ledger) mesh.Will {
 	w := mesh.Will{Next: l.next, Commits: l.commits, Since: l.since, ClosedAt: l.closedAt}
@@ -22,7 +30,7 @@ func willOf(heir uint64, l ledger) mesh.Will {
 // faultIn returns what a will says of the aborts since its last commit.
 func faultIn(w mesh.Will, self mesh.Site) Fault {
 	if w.Cause == 0 {
-		return Fault{self, Late, farBehind}
+		return Fault{self, Forgotten, farBehind}
 	}
 	return Fault{Site: w.Site, Cause: Cause(w.Cause)}
 }
@@ -66,11 +74,18 @@ func (r *Reading) finish(now time.Time) bool {
 // The reasons for aborts are blurred, so it asks for them.
 func (m *Member) Inherit(now time.Time, w mesh.Will) {
 	m.cfg.Reading.note(now, w)
-	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next || w.Seal != sealOf(m.view.id, w) {
+	if m.failure != healthy || !m.inView() || w.Next <= m.ledger.next {
+		return
+	}
+	refused := w.Seal == sealOf(m.refusers(), w) && w.Next > m.Next()
+	if !refused && w.Seal != sealOf(m.view.id, w) {
 		return
 	}
 	l := ledger{next: w.Next, commits: w.Commits, since: w.Since, closedAt: w.ClosedAt}
-	if w.Since < w.Next {
+	if refused {
+		l.next--
+	}
+	if l.since < l.next {
 		l.runs = []run{{w.Since, faultIn(w, m.cfg.Self.Site)}}
 	}
 	if !l.Valid() {
@@ -79,7 +94,10 @@ func (m *Member) Inherit(now time.Time, w mesh.Will) {
 	aborts := stretch{max(m.ledger.next, w.Since), w.Next}
 	m.now = now
 	m.adopt(l)
-	if aborts.from < aborts.to && m.ledger.next == w.Next {
+	if refused && m.ledger.next == l.next {
+		m.refuse(faultIn(w, m.cfg.Self.Site))
+	}
+	if aborts.from < aborts.to && m.Next() == w.Next {
 		m.history.wanted = append(m.history.wanted, aborts)
 	}
 	m.Tick(now)

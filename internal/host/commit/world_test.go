@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 const (
@@ -25,6 +26,8 @@ type world struct {
 	now    time.Time
 	hosts  [][]mesh.Host
 	nodes  []*node
+	relays *relays
+	gates  map[mesh.Site]*node // stand for each site's relays in route
 	events eventQueue
 	serial int
 
@@ -91,8 +94,8 @@ func (q *eventQueue) Pop() any {
 func newWorld(t testing.TB, seed uint64, shape ...int) *world {
 	w := &world{
 		t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: time.Unix(1e9, 0), route: steady, react: func(*node) {},
-		views: map[uint64]view{}, votes: map[attempt]map[*node]Digest{}, verdicts: map[uint64][]verdict{},
-		punctual: map[attempt]mesh.SiteSet{}, past: past{map[uint64][]uint64{}, map[uint64]bool{}},
+		gates: map[mesh.Site]*node{}, views: map[uint64]view{}, votes: map[attempt]map[*node]Digest{}, verdicts: map[uint64][]verdict{},
+		punctual: map[attempt]mesh.SiteSet{}, past: past{map[uint64][]uint64{}, map[uint64]bool{}, map[uint64]bool{}},
 	}
 	for i, count := range shape {
 		var hosts []mesh.Host
@@ -101,7 +104,9 @@ func newWorld(t testing.TB, seed uint64, shape ...int) *world {
 			hosts, w.nodes = append(hosts, h), append(w.nodes, &node{host: h})
 		}
 		w.hosts = append(w.hosts, hosts)
+		w.gates[siteAt(i)] = &node{Member: &Member{neighbourhood: neighbourhood{site: i}, failure: lost}, host: mesh.Host{Site: siteAt(i)}}
 	}
+	w.relays = newRelays(seed)
 	return w
 }
 
@@ -169,6 +174,7 @@ func (w *world) rejoin(n *node) {
 		Self: n.host, Hosts: w.hosts, Settings: n.settings, Patience: patience,
 		Incarnation: w.rand.Uint64(), Generation: n.generation,
 		Send: func(to mesh.Host, msg []byte) { w.carry(n, w.find(to), slices.Clone(msg)) },
+		Ask:  func(to mesh.Site, q panel.Question) { w.ask(n, to, q) }, Cluster: w.relays, Process: uint32(n.process),
 	}, w.now)
 	w.each(w.noteSkip)
 	w.observe(n)
@@ -197,6 +203,19 @@ func (w *world) carry(from, to *node, msg []byte) {
 			})
 		})
 	}
+}
+
+func (w *world) ask(from *node, to mesh.Site, q panel.Question) {
+	travel := func(from, to *node, arrive func()) {
+		for _, delay := range w.route(from, to) {
+			w.after(max(delay-lan/2, 0), arrive) // a relay lies halfway between two hosts of a site
+		}
+	}
+	travel(from, w.gates[to], func() {
+		for _, a := range w.relays.answer(to, q) {
+			travel(w.gates[to], from, func() { w.run(from, func() { from.Answered(w.now, a) }) })
+		}
+	})
 }
 
 // run has a node do something, unless it is dead, and once it is awake.
@@ -248,7 +267,7 @@ func (w *world) expire(n *node) {
 	if _, again := w.punctual[key]; !again {
 		var sites mesh.SiteSet
 		w.each(func(o *node) {
-			if o.Member != nil && o.delegate && (attempt{o.view.id, o.Next()}) == key && o.round.sites[o.site].voted {
+			if o.Member != nil && o.delegate && (attempt{o.view.id, o.Next()}) == key && o.round.parts[o.site].voted {
 				sites = sites.With(o.host.Site)
 			}
 		})
@@ -276,7 +295,7 @@ func (w *world) cast(n *node, skew uint64) {
 	if _, again := w.votes[key][n]; !again {
 		w.votes[key][n] = digest
 	}
-	n.Vote(w.now, n.Next(), digest)
+	n.Vote(w.now, n.Next(), digest, Labels{})
 }
 
 // until runs the world until every live node passes the test, or time is up.
@@ -339,7 +358,7 @@ func (w *world) commitOne() {
 func (w *world) String() (s string) {
 	for _, n := range w.nodes {
 		if n.Member != nil {
-			s += fmt.Sprintf("%v: %v, in view %v, %+v, own %+v, sites %+v\n", n.host, n.Err(), n.inView(), n.memory, n.round.own, n.round.sites)
+			s += fmt.Sprintf("%v: %v, in view %v, %+v, own %+v, sites %+v\n", n.host, n.Err(), n.inView(), n.memory(), n.round.own, n.round.parts)
 		}
 	}
 	return s

@@ -21,7 +21,7 @@ import (
 // The first bytes of a collective's chunks, and the length of its header.
 const (
 	partialSum, result = 3, 4
-	collectiveHead     = wire.MessageOverhead + 58
+	collectiveHead     = wire.MessageOverhead + 62
 )
 
 // summing is three sites that sum the same gradients in every step.
@@ -86,11 +86,13 @@ func wantCaught(t *testing.T, outcome commit.Outcome, site mesh.Site, words stri
 func TestABitFlippedInAHostAbortsTheStep(t *testing.T) {
 	for _, c := range codec.All {
 		for _, where := range []struct {
-			kind  collective.Kind
-			chunk byte
-		}{{collective.AllReduce, partialSum}, {collective.AllReduce, result}, {collective.ReduceScatter, partialSum}} {
+			kind     collective.Kind
+			chunk    byte
+			schedule collective.Schedule // only with trees does a small sum's result travel
+		}{{collective.AllReduce, partialSum, collective.Auto}, {collective.AllReduce, partialSum, collective.Trees},
+			{collective.AllReduce, result, collective.Trees}, {collective.ReduceScatter, partialSum, collective.Auto}} {
 			t.Run(fmt.Sprint(c, where), func(t *testing.T) {
-				s, culprit := newSumming(t, collective.JobConfig{Codec: c}, where.kind, 6<<10), -1
+				s, culprit := newSumming(t, collective.JobConfig{Codec: c, Schedule: where.schedule}, where.kind, 6<<10), -1
 				s.tamper = func(p *wire.Packet) {
 					if p.Type == uint8(transport.TypeCollective) && p.Payload[wire.MessageOverhead] == where.chunk && culprit < 0 {
 						culprit = slices.IndexFunc(s.sites, func(at *site) bool { return at.last[0].From == p.From || at.last[1].From == p.From })

@@ -259,7 +259,7 @@ func TestAHostThatMissedManyAbortsBeginsEachAndIsToldWhy(t *testing.T) {
 				o.cut = mesh.SetOf(2)
 			}
 			for n, want := range reasons {
-				if got := outcome(2); got != want && !(mute && got.Site == 2 && got.Cause == commit.Late) {
+				if got := outcome(2); got != want && !(mute && got.Site == 2 && got.Cause == commit.Forgotten) {
 					t.Errorf("min sites %d: step %d aborted as %v, and not %v", minSites, n, got, want)
 				}
 			}

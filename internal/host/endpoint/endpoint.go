@@ -20,6 +20,10 @@ type Endpoint struct {
 	Collectives *collective.Engine
 	// Dispatch, if set, tells workers to look for the collectives' tasks. Without it Flush does them.
 	Dispatch func()
+	// AddStatuses, if set, adds to a report what operators are to be told of jobs.
+	AddStatuses func(time.Time, *mesh.Work)
+
+	expected expectation
 }
 
 // New returns an endpoint with no connections.
@@ -44,12 +48,19 @@ func (e *Endpoint) Tick(now time.Time) {
 	e.Streams.Tick(now)
 	e.Collectives.Tick(now)
 	e.Flush(now)
-	e.Access.Report(now, e.busy(), e.Work)
+	e.noteExpectation(now)
+	e.Access.Report(now, e.busy(), func() mesh.Work {
+		w := e.Work()
+		if e.AddStatuses != nil {
+			e.AddStatuses(now, &w)
+		}
+		return w
+	})
 }
 
 func (e *Endpoint) busy() bool {
 	for to := range mesh.Site(len(e.Hosts())) {
-		if e.Streams.Unsent(to)+e.Queued(to) > 0 {
+		if e.Backlog(to, false)+e.Backlog(to, true) > 0 {
 			return true
 		}
 	}
@@ -61,10 +72,12 @@ func (e *Endpoint) Work() mesh.Work {
 	w := mesh.NewWork(len(e.Hosts()))
 	for to := range mesh.Site(len(w.To)) {
 		if to != e.Self().Site {
-			w.To[to].Stream = uint64(e.Streams.Unsent(to) + e.Queued(to))
+			w.To[to].Stream = uint64(e.Backlog(to, false))
+			w.AddBackground(to, uint64(e.Backlog(to, true)))
 		}
 	}
 	e.Collectives.AddWork(&w)
+	w.Soon = e.expected.soon
 	if lag := e.Access.OwnLag(e.Self().ID); lag.Wait > 0 {
 		w.Lags = []mesh.Lag{lag}
 	}

@@ -29,7 +29,7 @@ func TestFrozenPayloads(t *testing.T) {
 	}))
 	// A partial sum's linear check depends on the order in which the processor adds, so it cannot be frozen.
 	for _, c := range codec.All {
-		s := newSumming(t, collective.JobConfig{Codec: c}, collective.AllReduce, 6<<10)
+		s := newSumming(t, collective.JobConfig{Codec: c, Schedule: collective.Trees}, collective.AllReduce, 6<<10)
 		s.tamper = firstOfEach(payloads, func(p *wire.Packet) string {
 			if p.Type != uint8(transport.TypeCollective) || p.Payload[wire.MessageOverhead] != result {
 				return ""

@@ -10,7 +10,9 @@ import (
 	"github.com/braid-net/braid/internal/host/endpoint"
 	"github.com/braid-net/braid/internal/host/stream"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -32,6 +34,7 @@ type overlay struct {
 
 type site struct {
 	*endpoint.Endpoint
+	relay  *panel.Acceptor
 	outbox []*wire.Frame
 	status wire.Status
 	last   map[mesh.Site]wire.Packet // sent to each other site
@@ -57,7 +60,12 @@ func newOverlay(t testing.TB, sites int) *overlay {
 func (o *overlay) start(i mesh.Site, sites int, life uint64) *site {
 	s := &site{status: slices.Repeat(wire.Status{{Up: true, Rate: 1e9}}, sites), last: make(map[mesh.Site]wire.Packet)}
 	s.Endpoint = endpoint.New(transport.Config{Self: mesh.Host{Site: i}, Hosts: slices.Repeat([]int{1}, sites),
-		Relays: []uint8{0}, Multipath: true, Lend: true, Rand: rand.New(rand.NewPCG(life, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
+		Relays: []uint8{0}, Multipath: true, Lend: true, Credentials: badge.Of(mesh.Host{Site: i}), Rand: rand.New(rand.NewPCG(life, uint64(i)))}, []string{"a", "b", "c"}[:sites], o.now)
+	s.relay = panel.NewAcceptor(i, 0, &panel.Memory{}, rand.New(rand.NewPCG(0, uint64(i))))
+	if int(i) < len(o.sites) {
+		s.relay = o.sites[i].relay
+	}
+	s.SetRelaysOfSites(slices.Repeat([][]uint8{{0}}, sites))
 	s.Access.Attach(0, s)
 	return s
 }
@@ -81,18 +89,10 @@ func (o *overlay) step() {
 			o.t.Fatalf("an endpoint sent a malformed frame: %x", f.B)
 		}
 		if f.Kind() == wire.KindPacket {
-			p, err := wire.Open(f)
-			if err != nil {
-				o.t.Fatal(err)
-			}
-			from, to := f.Source().Site, f.Dest().Site
-			o.sites[from].last[to] = (wire.Packet{From: p.From, To: p.To})
-			if o.tamper != nil {
-				o.tamper(&p)
-			}
-			if !o.cut.Has(from) && !o.cut.Has(to) {
-				o.deliver(from, to, p)
-			}
+			o.carry(f.Clone())
+		}
+		if f.Kind() == wire.KindQuestion {
+			o.answer(f)
 		}
 		sent.Release()
 	}
@@ -104,17 +104,59 @@ func (o *overlay) step() {
 	}
 }
 
-func (o *overlay) deliver(from, to mesh.Site, p wire.Packet) {
-	f := wire.Seal(wire.Header{Route: []mesh.Site{from, to}}, p, nil)
+// carry opens a packet as its destination would, for tamper, which therefore misses those for another process.
+func (o *overlay) carry(f *wire.Frame) {
+	from, to := f.Source().Site, f.Dest().Site
+	p, _ := f.Peek()
+	o.sites[from].last[to] = wire.Packet{From: p.From, To: p.To, Sealed: true}
+	if o.tamper != nil && (!p.Sealed || o.sites[to].Keys.Decrypt(f)) {
+		p, err := wire.Open(f)
+		if err != nil {
+			o.t.Fatal(err)
+		}
+		o.tamper(&p)
+		defer f.Release()
+		f = o.frame(from, to, p)
+	}
+	if !o.cut.Has(from) && !o.cut.Has(to) {
+		o.deliver(f)
+	}
+}
+
+func (o *overlay) answer(f *wire.Frame) {
+	q, err := wire.Unseal[panel.Question](f)
+	if err != nil {
+		o.t.Fatal(err)
+	}
+	from, to := f.Source().Site, f.Dest().Site
+	if from != to && (o.cut.Has(from) || o.cut.Has(to)) {
+		return
+	}
+	back := o.sites[to].relay.Answer(q).Frame(wire.Header{Route: slices.Compact([]mesh.Site{to, from})})
+	if from != to {
+		back.Advance()
+	}
+	o.sites[from].FromRelay(o.now, 0, back)
+}
+
+func (o *overlay) frame(from, to mesh.Site, p wire.Packet) *wire.Frame {
+	h := wire.Header{Route: []mesh.Site{from, to}}
+	if !p.Sealed {
+		return wire.Clear(h, p)
+	}
+	return wire.Seal(h, p, nil, o.sites[from].Keys.Next(mesh.Host{Site: to}))
+}
+
+func (o *overlay) deliver(f *wire.Frame) {
 	f.Advance()
-	o.sites[to].FromRelay(o.now, 0, f)
+	o.sites[f.Dest().Site].FromRelay(o.now, 0, f)
 }
 
 // forge delivers a payload in the name of a site that has spoken to the other.
 func (o *overlay) forge(from, to mesh.Site, typ transport.Type, payload []byte) {
 	p := o.sites[from].last[to]
 	p.Type, p.Payload = uint8(typ), payload
-	o.deliver(from, to, p)
+	o.deliver(o.frame(from, to, p))
 }
 
 // until steps until done, which it calls between steps.

@@ -52,19 +52,25 @@ func TestImprovisedTreesFollowTheLinks(t *testing.T) {
 	}
 }
 
+func wild(random *rand.Rand) float64 { return []float64{0, 1, 1e6, 1e30}[random.IntN(4)] }
+
+// wildTable also returns a job's sites.
+func wildTable(random *rand.Rand) (mesh.Table, mesh.SiteSet) {
+	table := evenTable(1+random.IntN(8), 0)
+	for _, row := range table {
+		for to := range row.Links {
+			row.Links[to] = mesh.Link{Up: random.IntN(2) == 0, Capacity: wild(random), RTT: time.Duration(random.Int64N(1e11))}
+			row.Work.To[to].Tree = random.Uint64() >> random.IntN(64)
+		}
+	}
+	return table, mesh.SiteSet(1 + random.IntN(int(mesh.Below(len(table)))))
+}
+
 func TestImprovisedTreesSpanWhateverTheTableSays(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	wild := func() float64 { return []float64{0, 1, 1e6, 1e30}[random.IntN(4)] }
 	for range 300 {
-		table := evenTable(1+random.IntN(8), 0)
-		for _, row := range table {
-			for to := range row.Links {
-				row.Links[to] = mesh.Link{Up: random.IntN(2) == 0, Capacity: wild(), RTT: time.Duration(random.Int64N(1e11))}
-				row.Work.To[to].Tree = random.Uint64() >> random.IntN(64)
-			}
-		}
-		sites := mesh.SiteSet(1 + random.IntN(int(mesh.Below(len(table)))))
-		for _, tree := range improvise(&mesh.Packing{Sites: sites, Rate: wild()}, table).Trees {
+		table, sites := wildTable(random)
+		for _, tree := range improvise(&mesh.Packing{Sites: sites, Rate: wild(random)}, table).Trees {
 			if !mesh.Spans(tree.Reduce, tree.Root, sites) || !mesh.Spans(tree.Spread, tree.Root, sites) {
 				t.Fatalf("%+v does not span %v", tree, sites.Sites())
 			}

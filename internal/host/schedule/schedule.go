@@ -1,7 +1,9 @@
 // Package schedule decides which way each slice of an operation takes (trees.go).
 //
 // It deals slices to the controller's mix of trees (chooser.go), or with no live
-// controller to a mix of its own (improvise.go). It also orders rings (order.go).
+// controller to a mix of its own (improvise.go). Other operations have mixes of their own (rooted.go).
+// It also orders rings (order.go),
+// and says how a step is to begin (opening.go).
 //
 // It is a state machine, and not safe for concurrent use.
 package schedule
@@ -24,14 +26,17 @@ type Scheduler struct {
 	sites   []mesh.Site    // by rank
 	set     mesh.SiteSet
 	chooser chooser
+	rooted  map[Flow]*rootedMix
 
 	guess, mix          *mesh.Packing
 	guessed, improvised time.Time
+	opening             *Opening
+	opened              time.Time
 }
 
 // New returns the scheduler of these sites, which are ascending.
 func New(up *access.Client, sites []mesh.Site) *Scheduler {
-	return &Scheduler{access: up, sites: sites, set: mesh.SetOf(sites...)}
+	return &Scheduler{access: up, sites: sites, set: mesh.SetOf(sites...), rooted: map[Flow]*rootedMix{}}
 }
 
 // planned returns the last plan's packing, or nil if that has no trees for these sites.
@@ -51,7 +56,7 @@ func (s *Scheduler) Pace(now time.Time) (rate float64, latency time.Duration) {
 
 // estimate returns the last plan's packing, or else one with no trees and a rough guess of the pace.
 func (s *Scheduler) estimate(now time.Time) *mesh.Packing {
-	if k := s.planned(); k != nil {
+	if k := s.access.Plan.Packing(s.set); k != nil && k.Rate > 0 { // only the first site is sure to get its trees
 		return k
 	}
 	if now.Sub(s.guessed) < reviseEvery {

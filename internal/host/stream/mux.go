@@ -84,7 +84,7 @@ func New(t *transport.Transport) *Mux {
 	m.send.limit, m.receive.limit = sendMemory, receiveMemory
 	m.send.borrowedBy = make(map[mesh.Host]int)
 	t.Handle(transport.TypeStream, m)
-	t.Unqueued = m.Unsent
+	t.Unqueued = func(to mesh.Site, background bool) int { return *m.send.unsentTo(to, background) }
 	return m
 }
 
@@ -334,7 +334,7 @@ func (m *Mux) Shutdown(now time.Time) {
 func (m *Mux) Streams() int { return len(m.streams) }
 
 // Unsent returns the bytes for a site that writers have offered and the transport has not been given.
-func (m *Mux) Unsent(to mesh.Site) int { return m.send.unsent[to] }
+func (m *Mux) Unsent(to mesh.Site) int { return m.send.unsent[to] + m.send.background[to] }
 
 // Reorder returns the bytes held out of order now, and the most there have been.
 func (m *Mux) Reorder() (now, peak int) { return m.receive.disordered, m.receive.peak }

@@ -41,11 +41,28 @@ type sendPool struct {
 	memory     int
 	buffered   int                // bytes not yet given to the transport
 	unsent     [mesh.MaxSites]int // the same by site, with what blocked writers still hold
+	background [mesh.MaxSites]int // and apart from those, for streams that give way
 	ahead      int                // bytes acknowledged beyond a gap
 	borrowed   int                // of the memory, from the reserve
 	borrowedBy map[mesh.Host]int
 	acked      meter
 	clock      int64 // of fair queueing: the tag of the last chunk sent
+}
+
+func (p *sendPool) unsentTo(site mesh.Site, background bool) *int {
+	if background {
+		return &p.background[site]
+	}
+	return &p.unsent[site]
+}
+
+func (s *Stream) unsent() *int { return s.mux.send.unsentTo(s.peer.Site, s.background) }
+
+// SetBackground says whether what this end has yet to send is background traffic.
+func (s *Stream) SetBackground(background bool) {
+	*s.unsent() -= s.out.buffered + s.out.offered
+	s.background = background
+	*s.unsent() += s.out.buffered + s.out.offered
 }
 
 // pressure returns the share of the allowance for data out of order that is in use.
@@ -162,14 +179,14 @@ func (p *sendPool) lend(to mesh.Host, bytes int) {
 func (s *Stream) Withdraw() { s.offer(0) }
 
 func (s *Stream) offer(n int) {
-	s.mux.send.unsent[s.peer.Site] += n - s.out.offered
+	*s.unsent() += n - s.out.offered
 	s.out.offered = n
 }
 
 func (s *Stream) buffer(n int) {
 	s.out.buffered += n
 	s.mux.send.buffered += n
-	s.mux.send.unsent[s.peer.Site] += n
+	*s.unsent() += n
 }
 
 // tail returns the last chunk, if the transport has not been given it.
@@ -242,7 +259,7 @@ func (s *Stream) issue(now time.Time) {
 		}
 		c.start = max(o.tag, pool.clock)
 		o.tag = c.start + int64(c.size)*shortWeight/o.weight()
-		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag,
+		c.message = transport.Message{To: s.peer, Type: transport.TypeStream, Class: wire.Bulk, Mode: mode, Priority: o.tag, Background: s.background,
 			Head: s.mux.head(c.head[:0], s.peer, kind, s.peerID, c.offset), Body: c.buffer.B[:c.size], Owner: c}
 		c.resumes = o.resumes
 		o.issued++
@@ -261,7 +278,7 @@ func (c *chunk) Sending(now time.Time) {
 	pool := &s.mux.send
 	pool.clock = max(pool.clock, c.start)
 	// Near the end of a burst, or of the room to reorder, nothing hides a repair's round trip.
-	c.message.Urgent = float64(pool.unsent[s.peer.Site]) <= 2*pool.acked.rate(now)*reorderTime.Seconds() || pool.pressure(now) > 0.5
+	c.message.Urgent = float64(*s.unsent()) <= 2*pool.acked.rate(now)*reorderTime.Seconds() || pool.pressure(now) > 0.5
 	s.out.queued--
 	s.issue(now)
 }

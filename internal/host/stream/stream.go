@@ -26,6 +26,7 @@ type Stream struct {
 	gone        bool // from the mux
 	short       bool // the far end ended or shut without all that was written
 	forgone     bool
+	background  bool
 	err         error
 	created     time.Time
 

@@ -58,7 +58,7 @@ func TestLaneSumsMatchTheirPortableTwin(t *testing.T) {
 	}
 }
 
-// The sizes are those that docs/promises.md gives, for a full slice.
+// The sizes are those that docs/arithmetic.md gives, for a full slice.
 func TestWhatTheCheckSeesAndWhatItCannot(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
 	for dtype, least := range map[DType]float32{F32: 0.002, BF16: 0.004, F16: 0.004} {

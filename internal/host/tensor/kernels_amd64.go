@@ -6,7 +6,10 @@ import (
 	"github.com/klauspost/cpuid/v2"
 )
 
-var useAVX2 = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
+var (
+	useAVX2   = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
+	useAVX512 = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512DQ)
+)
 
 // whole returns how many of n bytes a kernel that takes so many at a time can do.
 func whole(n, step int) int {
@@ -18,7 +21,11 @@ func whole(n, step int) int {
 
 func (l *laneSums) add(f32 []byte) {
 	done := whole(len(f32), 4*Lanes)
-	if done > 0 {
+	switch {
+	case done == 0:
+	case useAVX512:
+		addLanesAVX512(l, f32[:done])
+	default:
 		addLanesAVX2(l, f32[:done])
 	}
 	l.addPortable(f32[done:])
@@ -50,11 +57,16 @@ func narrowFast(dst, f32 []byte, t DType) (done int) {
 	return done
 }
 
-func (b *block) add(f32 *[4 * blockLen]byte, scale float32) {
-	if useAVX2 {
-		addF32AVX2(b, &f32[0], scale)
-	} else {
-		b.addPortable(f32, scale)
+func (b *block) add(src []byte, t DType, scale float32) {
+	switch first := &src[:blockLen*t.Size()][0]; {
+	case !useAVX2:
+		b.addPortable(src, t, scale)
+	case t == F32:
+		addF32AVX2(b, first, scale)
+	case t == BF16:
+		addBF16AVX2(b, first, scale)
+	default:
+		addF16AVX2(b, first, scale)
 	}
 }
 
@@ -86,6 +98,9 @@ func carriesFast(p []byte, mask, ones, signs uint64) (found bool, done int) {
 func addLanesAVX2(l *laneSums, f32 []byte)
 
 //go:noescape
+func addLanesAVX512(l *laneSums, f32 []byte)
+
+//go:noescape
 func widenBF16AVX2(f32, src []byte)
 
 //go:noescape
@@ -99,6 +114,12 @@ func narrowF16AVX2(dst, f32 []byte)
 
 //go:noescape
 func addF32AVX2(b *block, src *byte, scale float32)
+
+//go:noescape
+func addF16AVX2(b *block, src *byte, scale float32)
+
+//go:noescape
+func addBF16AVX2(b *block, src *byte, scale float32)
 
 //go:noescape
 func divideAVX2(b *block, by float32)

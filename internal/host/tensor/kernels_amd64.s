@@ -5,12 +5,12 @@
 // A check is the first to read an input. The processor's own prefetching stops at the end of each page.
 #define AHEAD 3072
 
-// Adds four floats to their sums, and their absolute values to their magnitudes.
-#define ADD_LANES(at, sums, magnitudes) \
-	VCVTPS2PD at(SI), Y8;     \
-	VADDPD    Y8, sums, sums; \
-	VANDPD    Y9, Y8, Y8;     \
-	VADDPD    Y8, magnitudes, magnitudes
+// Adds a register of floats to their sums, and their absolute values to their magnitudes.
+#define ADD_LANES(at, sums, magnitudes, spare, noSign) \
+	VCVTPS2PD at(SI), spare;        \
+	VADDPD    spare, sums, sums;    \
+	VANDPD    noSign, spare, spare; \
+	VADDPD    spare, magnitudes, magnitudes
 
 // func addLanesAVX2(l *laneSums, f32 []byte)
 TEXT ·addLanesAVX2(SB), NOSPLIT, $0-32
@@ -29,10 +29,11 @@ TEXT ·addLanesAVX2(SB), NOSPLIT, $0-32
 	VMOVUPD  224(DI), Y7
 
 next:
-	ADD_LANES(0, Y0, Y4)
-	ADD_LANES(16, Y1, Y5)
-	ADD_LANES(32, Y2, Y6)
-	ADD_LANES(48, Y3, Y7)
+	PREFETCHT0 AHEAD(SI)
+	ADD_LANES(0, Y0, Y4, Y8, Y9)
+	ADD_LANES(16, Y1, Y5, Y8, Y9)
+	ADD_LANES(32, Y2, Y6, Y8, Y9)
+	ADD_LANES(48, Y3, Y7, Y8, Y9)
 	ADDQ    $64, SI
 	SUBQ    $64, CX
 	JNZ     next
@@ -44,6 +45,32 @@ next:
 	VMOVUPD Y5, 160(DI)
 	VMOVUPD Y6, 192(DI)
 	VMOVUPD Y7, 224(DI)
+	VZEROUPPER
+	RET
+
+// func addLanesAVX512(l *laneSums, f32 []byte)
+TEXT ·addLanesAVX512(SB), NOSPLIT, $0-32
+	MOVQ       l+0(FP), DI
+	MOVQ       f32_base+8(FP), SI
+	MOVQ       f32_len+16(FP), CX
+	VPTERNLOGD $0xff, Z9, Z9, Z9
+	VPSRLQ     $1, Z9, Z9
+	VMOVUPD    0(DI), Z0
+	VMOVUPD    64(DI), Z1
+	VMOVUPD    128(DI), Z2
+	VMOVUPD    192(DI), Z3
+
+next:
+	PREFETCHT0 AHEAD(SI)
+	ADD_LANES(0, Z0, Z2, Z8, Z9)
+	ADD_LANES(32, Z1, Z3, Z8, Z9)
+	ADDQ       $64, SI
+	SUBQ       $64, CX
+	JNZ        next
+	VMOVUPD    Z0, 0(DI)
+	VMOVUPD    Z1, 64(DI)
+	VMOVUPD    Z2, 128(DI)
+	VMOVUPD    Z3, 192(DI)
 	VZEROUPPER
 	RET
 
@@ -124,18 +151,45 @@ next:
 	JB   next;      \
 	VZEROUPPER
 
+// Adds to the block at DI, times Y0, what LOAD takes from SI into Y1. AX counts half of the block's bytes, so that it can index any type.
+#define ADD_TO_BLOCK(LOAD) \
+	XORQ    AX, AX;                \
+next:                              \
+	LOAD;                          \
+	VMULPS  Y1, Y0, Y1;            \
+	VADDPS  (DI)(AX*2), Y1, Y1;    \
+	VMOVUPS Y1, (DI)(AX*2);        \
+	ADDQ    $16, AX;               \
+	CMPQ    AX, $1024;             \
+	JB      next;                  \
+	VZEROUPPER
+
+#define LOAD_F32 VMOVUPS (SI)(AX*2), Y1
+#define LOAD_F16 VCVTPH2PS (SI)(AX*1), Y1
+#define LOAD_BF16 VPMOVZXWD (SI)(AX*1), Y1; VPSLLD $16, Y1, Y1
+
 // func addF32AVX2(b *block, src *byte, scale float32)
 TEXT ·addF32AVX2(SB), NOSPLIT, $0-20
 	MOVQ         b+0(FP), DI
 	MOVQ         src+8(FP), SI
 	VBROADCASTSS scale+16(FP), Y0
-	XORQ         AX, AX
+	ADD_TO_BLOCK(LOAD_F32)
+	RET
 
-next:
-	VMULPS  (SI)(AX*1), Y0, Y1
-	VADDPS  (DI)(AX*1), Y1, Y1
-	VMOVUPS Y1, (DI)(AX*1)
-	NEXT_OF_BLOCK
+// func addF16AVX2(b *block, src *byte, scale float32)
+TEXT ·addF16AVX2(SB), NOSPLIT, $0-20
+	MOVQ         b+0(FP), DI
+	MOVQ         src+8(FP), SI
+	VBROADCASTSS scale+16(FP), Y0
+	ADD_TO_BLOCK(LOAD_F16)
+	RET
+
+// func addBF16AVX2(b *block, src *byte, scale float32)
+TEXT ·addBF16AVX2(SB), NOSPLIT, $0-20
+	MOVQ         b+0(FP), DI
+	MOVQ         src+8(FP), SI
+	VBROADCASTSS scale+16(FP), Y0
+	ADD_TO_BLOCK(LOAD_BF16)
 	RET
 
 // func divideAVX2(b *block, by float32)

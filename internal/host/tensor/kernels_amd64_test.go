@@ -50,3 +50,9 @@ func TestChecksOfBF16MatchTheirPortableTwin(t *testing.T) {
 		}
 	}
 }
+
+func TestNarrowLaneSumsMatchThemToo(t *testing.T) {
+	defer func(was bool) { useAVX512 = was }(useAVX512)
+	useAVX512 = false
+	TestLaneSumsMatchTheirPortableTwin(t)
+}

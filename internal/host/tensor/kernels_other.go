@@ -11,7 +11,7 @@ func widenFast(_, _ []byte, _ DType) (done int) { return 0 }
 
 func narrowFast(_, _ []byte, _ DType) (done int) { return 0 }
 
-func (b *block) add(f32 *[4 * blockLen]byte, scale float32) { b.addPortable(f32, scale) }
+func (b *block) add(src []byte, t DType, scale float32) { b.addPortable(src, t, scale) }
 
 func (b *block) divide(by float32) { b.dividePortable(by) }
 

@@ -50,7 +50,7 @@ func extremes(random *rand.Rand, dtype DType) (input []byte) {
 	return input
 }
 
-// The bound is the one in docs/promises.md. Being within it is also being finite.
+// The bound is the one in docs/arithmetic.md. Being within it is also being finite.
 func TestAnAverageOverAnyTreeIsWithinItsBound(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for dtype := F32; dtype.Gradient(); dtype++ {

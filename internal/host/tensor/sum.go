@@ -118,7 +118,7 @@ func (r *Rounding) sum(dst []byte, terms []Term, t DType, divisor int, clamp boo
 func (b *block) sumWhole(out []byte, terms []Term, at int, t DType, divisor int) {
 	b.reset()
 	for _, term := range terms {
-		b.addScaled(term.Data[at:], t, term.factor())
+		b.add(term.Data[at:], t, float32(term.factor()))
 	}
 	b.store(out, t, divisor)
 }
@@ -130,22 +130,16 @@ func (b *block) sumPadded(out []byte, terms []Term, at int, t DType, divisor int
 	b.reset()
 	for _, term := range terms {
 		copy(padded[:], term.Data[at:])
-		b.addScaled(padded[:], t, term.factor())
+		b.add(padded[:], t, float32(term.factor()))
 	}
 	b.store(padded[:], t, divisor)
 	copy(out, padded[:])
 }
 
-// addScaled adds the first blockLen elements of src, times a factor.
-func (b *block) addScaled(src []byte, t DType, factor int) {
-	if t != F32 {
-		var wide [4 * blockLen]byte
-		src = Widen(wide[:], src[:2*blockLen], t)
-	}
-	b.add((*[4 * blockLen]byte)(src), float32(factor))
-}
-
-func (b *block) addPortable(f32 *[4 * blockLen]byte, scale float32) {
+// addPortable adds the first blockLen elements of src, times a scale.
+func (b *block) addPortable(src []byte, t DType, scale float32) {
+	var wide [4 * blockLen]byte
+	f32 := (*[4 * blockLen]byte)(Widen(wide[:], src[:blockLen*t.Size()], t))
 	for i := range b {
 		b[i] += float32(getF32(f32[4*i:4*i+4]) * scale) // the conversion forbids fusing, which only some processors do
 	}

@@ -39,6 +39,8 @@ type Request struct {
 	Peers func() []mesh.Host
 	// Dst, if not nil, has the blob's size, and is borrowed until the download ends.
 	Dst []byte
+	// Urgent is for a blob that steps are waiting for. Any other is background traffic.
+	Urgent bool
 	// Ended is called once, unless the download is cancelled. It must not call back.
 	Ended func()
 }
@@ -138,7 +140,7 @@ func (d *Download) inquire(now time.Time) {
 }
 
 func (d *Download) ask(now time.Time, h *holder, first, count int) {
-	m := d.service.prepare(h.source.host, message{kind: kindAsk, name: d.name, first: first, count: count})
+	m := d.service.prepare(h.source.host, message{kind: kindAsk, name: d.name, urgent: d.Urgent, first: first, count: count})
 	h.asks = append(h.asks, &m)
 	d.service.transport.Send(now, &m)
 }

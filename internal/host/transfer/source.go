@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/host/transport"
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
@@ -94,13 +96,22 @@ func (s *Service) giveUpOn(source *source) {
 	}
 }
 
+// patience is longer with a peer that may be giving way to steps.
+func (s *Service) patience(with *source) time.Duration {
+	table, path := s.transport.Access.Table, []mesh.Site{with.host.Site, s.transport.Self().Site}
+	if int(with.host.Site) < len(table) && !math.IsInf(table.BackgroundRate(path, 1), 1) {
+		return sourcePatience + transport.LongestYield
+	}
+	return sourcePatience
+}
+
 func (s *Service) tickDownloads(now time.Time) {
 	if len(s.downloads) == 0 {
 		s.sources = nil
 		return
 	}
 	for _, source := range s.sources {
-		if source.owes > 0 && now.Sub(source.heard) >= sourcePatience {
+		if source.owes > 0 && now.Sub(source.heard) >= s.patience(source) {
 			s.giveUpOn(source)
 		}
 	}

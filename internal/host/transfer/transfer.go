@@ -75,11 +75,10 @@ func (s *Service) Tick(now time.Time) {
 	s.tickDownloads(now)
 }
 
-// prepare makes a message ready to send. Transfers are bulk traffic, so they
-// yield to steps. Pieces take the planned paths, and the talk about them goes ahead.
+// prepare makes a message ready to send. Pieces take the planned paths, and the talk about them goes ahead.
 func (s *Service) prepare(to mesh.Host, m message) transport.Message {
 	out := transport.Message{To: to, Type: transport.TypeTransfer, Class: wire.Bulk, Mode: transport.Planned,
-		Head: m.appendHead(nil, s.transport.Protocol(to)), Body: m.body, Lasting: m.kind == kindAsk}
+		Head: m.appendHead(nil, s.transport.Protocol(to)), Body: m.body, Lasting: m.kind == kindAsk, Background: m.kind == kindPiece && !m.urgent}
 	if m.kind != kindPiece {
 		out.Mode, out.Priority = transport.Direct, -1
 	}

@@ -49,7 +49,7 @@ func (s *Service) answer(now time.Time, to mesh.Host, ask message) transport.Ver
 			s.upload(now, to, lack, nil)
 			break
 		}
-		s.upload(now, to, message{kind: kindPiece, name: ask.name, digest: blob.digest, first: i, offset: blob.pieces[i].Offset, body: buffer.B}, buffer)
+		s.upload(now, to, message{kind: kindPiece, name: ask.name, urgent: ask.urgent, digest: blob.digest, first: i, offset: blob.pieces[i].Offset, body: buffer.B}, buffer)
 	}
 	return transport.Used
 }

@@ -148,8 +148,8 @@ func (t *Transport) choosePlanned(now time.Time, r *route, q *queue) (best *path
 
 // waiting returns the bytes that are in a queue, or will follow at once.
 func (t *Transport) waiting(to mesh.Site, q *queue) float64 {
-	if q.messages[0].Class == wire.Bulk && t.Unqueued != nil {
-		return float64(q.bytes + t.Unqueued(to))
+	if m := q.messages[0]; m.Class == wire.Bulk && t.Unqueued != nil {
+		return float64(q.bytes + t.Unqueued(to, m.Background))
 	}
 	return float64(q.bytes)
 }
@@ -161,6 +161,9 @@ func (t *Transport) chooseDetour(now time.Time, r *route, q *queue) (best *path,
 		return nil, nil
 	}
 	rate := min(t.Access.Rate(r.shortest.sites[1]), r.shortest.capacity)
+	if table, self := t.Access.Table, t.cfg.Self.Site; table[self].Uplink.Out+table[r.to].Uplink.In > 0 { // which a detour must pass too
+		rate = max(rate, r.shortest.capacity/float64(t.cfg.Hosts[self]))
+	}
 	margin := detourMargin
 	if q.messages[0].Mode == Edge {
 		margin = edgeMargin

@@ -20,12 +20,16 @@ const (
 	usualDelay = 500 * time.Millisecond
 	// contestTime is how long the believed process has to show itself alive, when another speaks that may be the older.
 	contestTime = 2 * time.Second
+	// maxRenewals is how many fresh challenges a rival gets that seems the younger, but answers too late to prove it.
+	maxRenewals = 8
 )
 
 // contest is between the believed process and one that is not plainly its successor.
 type contest struct {
 	rival    uint64
 	began    time.Time
+	asked    time.Time // when the present challenge was made
+	renewals int
 	answered time.Time // when the rival last was
 	defended bool      // the believed one has answered a challenge that was made since
 	// By how much each has seemed older than this host at most, which is by its quickest hello.
@@ -37,6 +41,12 @@ type lifetime struct{ most, least time.Duration }
 
 func (t *Transport) lifetime(now time.Time) lifetime {
 	return lifetime{now.Sub(t.born) - t.leaps.total, t.awake}
+}
+
+// Paused returns for how long this process has been, in all.
+func (t *Transport) Paused(now time.Time) time.Duration {
+	own := t.lifetime(now)
+	return own.most - own.least
 }
 
 // OnReplaced has a function called if a peer says that another process has taken this one's place. It must not call back.
@@ -54,6 +64,19 @@ func (t *Transport) stepDown(now time.Time) {
 
 func (p *peer) isFormer(incarnation uint64) bool { return slices.Contains(p.former, incarnation) }
 
+// mayCallAll allows a few answers to all of a host's processes in each helloEvery. Among three or more, each would bring several, without end.
+func (p *peer) mayCallAll(now time.Time) bool {
+	const most = 8
+	if earliest := now.Add(-helloEvery); p.calledAll.Before(earliest) {
+		p.calledAll = earliest
+	}
+	if !p.calledAll.Before(now) {
+		return false
+	}
+	p.calledAll = p.calledAll.Add(helloEvery / most)
+	return true
+}
+
 // rebuff answers a packet that is not from the believed process to this one.
 func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 	switch {
@@ -61,7 +84,7 @@ func (t *Transport) rebuff(now time.Time, p *peer, from uint64) {
 		t.greet(now, p)
 	case now.Sub(p.rebuffed) >= helloEvery:
 		p.rebuffed = now
-		t.postTo(now, p, wire.Everyone, typeHello, t.writeHello(now, p, 0, false, from), nil)
+		t.postSigned(now, p, wire.Everyone, t.writeHello(now, p, 0, false, from))
 	}
 }
 
@@ -82,7 +105,7 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime)
 		return true
 	case its.most+usualDelay < present.least:
 	case p.contest.rival != other:
-		p.contest, p.challenge = contest{rival: other, began: now, rivalOlder: its.most - own.most, believedOlder: p.older.most}, t.cfg.Rand.Uint64()|1
+		p.contest, p.challenge = contest{rival: other, began: now, asked: now, rivalOlder: its.most - own.most, believedOlder: p.older.most}, t.cfg.Rand.Uint64()|1
 		return false
 	case !p.contest.defended:
 		return now.Sub(p.contest.began) >= contestTime
@@ -94,8 +117,12 @@ func (t *Transport) prevails(now time.Time, p *peer, other uint64, its lifetime)
 			p.dismiss(other)
 			return false
 		}
-	case its.most+now.Sub(p.contest.began) >= age: // its hello may be that old
-		p.dismiss(other)
+	case its.most+now.Sub(p.contest.asked) >= age: // its hello may be that old
+		if c := &p.contest; c.rivalOlder < c.believedOlder && c.renewals < maxRenewals { // another peer may have dismissed the present one
+			c.asked, c.answered, c.renewals, p.challenge = now, time.Time{}, c.renewals+1, t.cfg.Rand.Uint64()|1
+		} else {
+			p.dismiss(other)
+		}
 		return false
 	}
 	p.dismiss(p.incarnation)
@@ -123,6 +150,6 @@ func (t *Transport) Knock(now time.Time, to mesh.Host, typ Type, head, body []by
 	if p := t.peer(to); p.confirmed || t.lists(to) {
 		t.Post(now, to, typ, head, body)
 	} else {
-		t.sendHello(now, p, 0, true)
+		t.sendHello(now, p, 0, true, false)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -14,7 +15,7 @@ func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 	for apart, slow := range map[time.Duration]time.Duration{-245: 4, -65: 4, 65: 1, 245: 1} {
 		start := time.Unix(1e9, 0)
 		process := func(site mesh.Site, seed uint64, born time.Time) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, born)
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, born)
 		}
 		judge, first, second := process(0, 1, start), process(1, 2, start), process(1, 3, start.Add(apart*time.Millisecond))
 		p, now := judge.peer(first.Self()), start.Add(10*time.Second)
@@ -22,7 +23,7 @@ func TestOfTwoProcessesOfNearlyOneAgeTheYoungerIsBelieved(t *testing.T) {
 			sent := now.Add(-delay)
 			judge.awake, from.awake = now.Sub(judge.born), sent.Sub(from.born)
 			hello := from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)
-			judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: hello})
+			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
 		}
 		for turn := range 20 {
 			delay := 100 * time.Millisecond
@@ -43,7 +44,7 @@ func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
 	for _, frozen := range []bool{true, false} {
 		start := time.Unix(1e9, 0)
 		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
 		}
 		judge, old, successor := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
 		p, now, leap := judge.peer(old.Self()), start.Add(30*time.Second), time.Duration(0)
@@ -55,7 +56,7 @@ func TestAProcessIsAgedByItsPausesButNotByALeapOfItsClock(t *testing.T) {
 			} else if frozen {
 				from.awake -= 27 * time.Second
 			}
-			judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)})
+			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)}))
 		}
 		if !frozen {
 			greet(successor)
@@ -102,7 +103,7 @@ func TestAProcessThatSleptIsOlderThanItsSuccessorWhicheverIsHeardFirst(t *testin
 	for _, oldFirst := range []bool{true, false} {
 		start := time.Unix(1e9, 0)
 		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
-			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
 		}
 		judge, old, young := process(0, 1, 29*time.Second), process(1, 2, 0), process(1, 3, 10*time.Second)
 		order := []*Transport{young, old}
@@ -113,12 +114,48 @@ func TestAProcessThatSleptIsOlderThanItsSuccessorWhicheverIsHeardFirst(t *testin
 		for range 20 {
 			judge.awake, old.awake, young.awake = now.Sub(judge.born), now.Sub(old.born)-27*time.Second, now.Sub(young.born)
 			for _, from := range order {
-				judge.hello(now, p, wire.Packet{From: from.incarnation, Payload: from.writeHello(now, from.peer(judge.Self()), p.challenge, false, 0)})
+				judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: from.writeHello(now, from.peer(judge.Self()), p.challenge, false, 0)}))
 			}
 			now = now.Add(helloEvery)
 		}
 		if p.incarnation != young.incarnation || !p.isFormer(old.incarnation) {
 			t.Errorf("with the old one heard first (%v), that is believed", oldFirst)
+		}
+	}
+}
+
+// The believed one is cut off, and heard again just as its contest ends. By then its rival's answer is to a
+// challenge that is older than the gap between their ages, so that answer alone cannot tell which began first.
+func TestARivalIsNotDismissedByItsAnswerToAnOldChallenge(t *testing.T) {
+	for name, c := range map[string]struct{ born, delay time.Duration }{
+		"a successor": {520 * time.Millisecond, 0}, "an older one whose hellos were held up": {-time.Second, 1520 * time.Millisecond},
+	} {
+		start := time.Unix(1e9, 0)
+		process := func(site mesh.Site, seed uint64, born time.Duration) *Transport {
+			return New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(seed, 0))}, start.Add(born))
+		}
+		judge, believed, rival := process(0, 1, -time.Minute), process(1, 2, 0), process(1, 3, c.born)
+		p, now := judge.peer(believed.Self()), start.Add(time.Second)
+		greet := func(from *Transport, delay time.Duration) {
+			sent := now.Add(-delay)
+			judge.awake, from.awake = now.Sub(judge.born), sent.Sub(from.born)
+			hello := from.writeHello(sent, from.peer(judge.Self()), p.challenge, false, 0)
+			judge.hello(now, p, from.Keys.Sign(judge.Self(), wire.Packet{From: from.incarnation, Payload: hello}))
+		}
+		greet(believed, 100*time.Millisecond)
+		greet(rival, c.delay)
+		now = now.Add(contestTime)
+		greet(believed, 0)
+		greet(believed, 100*time.Millisecond)
+		greet(rival, c.delay)
+		now = now.Add(helloEvery)
+		greet(rival, 0)
+		younger, older := rival, believed
+		if c.born < 0 {
+			younger, older = believed, rival
+		}
+		if p.incarnation != younger.incarnation || p.isFormer(younger.incarnation) || !p.isFormer(older.incarnation) {
+			t.Errorf("against %s, the older is believed or the younger dismissed", name)
 		}
 	}
 }

@@ -72,9 +72,9 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 	packet := wire.Packet{From: t.incarnation, To: m.peer.incarnation, Number: t.counter, Type: uint8(m.Type), Payload: m.Head}
 	// If the relay's connection is full the frame is lost, and times out like any other.
 	if t.cfg.Lend && len(m.Body) >= leastLent {
-		relay.Send(now, wire.Lend(h, packet, m.Body, &f.loan))
+		relay.Send(now, wire.Lend(h, packet, m.Body, t.Keys.Next(m.To), &f.loan))
 	} else {
-		relay.Send(now, wire.Seal(h, packet, m.Body))
+		relay.Send(now, wire.Seal(h, packet, m.Body, t.Keys.Next(m.To)))
 	}
 	t.TickBy(now.Add(busyTick))
 }

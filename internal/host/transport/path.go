@@ -66,7 +66,11 @@ func (p *path) survey(table mesh.Table, hosts int) {
 		l.Capacity = l.CapacityOrAssumed()
 		p.rtt += l.RTT + 2*l.Lag
 		p.delay += l.RTT/2 + l.Lag + l.Wait
-		p.backlog += seconds(float64(row.Work.To[p.sites[i]].Total()) / l.Capacity)
+		backlog := float64(row.Work.To[p.sites[i]].Total()) / l.Capacity
+		if i > 1 { // the ends' uplinks are the same for every path
+			backlog = max(backlog, row.Draining())
+		}
+		p.backlog += seconds(backlog)
 		p.capacity = min(p.capacity, l.Capacity)
 		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -31,18 +32,22 @@ const (
 // the challenge changes with each incarnation believed. A process that died
 // before the present one began never saw that challenge, so nothing it left in
 // the network can bring it back. This needs no clock and no disk.
+//
+// A hello is signed, and so brings its sender's share of their keys, unless both have those already. The ring
+// has keys only for the believed incarnation, and always while that is confirmed.
 type peer struct {
 	host         mesh.Host
 	incarnation  uint64 // 0 until known
 	epoch        uint32 // counts its restarts
 	challenge    uint64
 	older        lifetime      // by how much that incarnation is older than this host
-	olderAtFirst time.Duration // older.most, when it was first believed
+	olderAtFirst time.Duration // older.most when it was first believed, had that hello waited out this host's pauses
 	former       []uint64      // incarnations that have been replaced: see fence.go
 	contest      contest
+	calledAll    time.Time     // see mayCallAll
 	rebuffed     time.Time     // when one of them was last told so
 	protocol     wire.Protocol // in force with that incarnation; until there is one, the oldest
-	confirmed    bool          // it knows our incarnation too
+	confirmed    bool          // it knows our incarnation too, and so our share
 	stalled      bool
 	heard        time.Time
 	greeted      time.Time
@@ -94,13 +99,17 @@ func (t *Transport) attend(now time.Time, p *peer) {
 func (t *Transport) greet(now time.Time, p *peer) {
 	if now.Sub(p.greeted) >= helloEvery {
 		p.greeted = now
-		t.sendHello(now, p, 0, true)
+		t.sendHello(now, p, 0, true, p.confirmed && p.unanswered < usualHellos) // or it may be unable to open them
 		p.unanswered++
 	}
 }
 
-func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask bool) {
-	t.post(now, p, typeHello, t.writeHello(now, p, echo, ask, 0), nil)
+func (t *Transport) sendHello(now time.Time, p *peer, echo uint64, ask, sealed bool) {
+	if hello := t.writeHello(now, p, echo, ask, 0); sealed {
+		t.post(now, p, typeHello, hello, nil)
+	} else {
+		t.postSigned(now, p, p.incarnation, hello)
+	}
 }
 
 func (t *Transport) writeHello(now time.Time, p *peer, echo uint64, ask bool, dismissed uint64) []byte {
@@ -111,6 +120,14 @@ func (t *Transport) writeHello(now time.Time, p *peer, echo uint64, ask bool, di
 }
 
 func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
+	var card keyring.Card
+	if !pkt.Sealed {
+		var err error
+		pkt.Payload, card, err = t.Keys.Verify(p.host, pkt)
+		if err != nil {
+			return Invalid
+		}
+	}
 	r := wire.NewReader(pkt.Payload)
 	outside := r.Enter()
 	challenge, echo, asked := r.U64(), r.U64(), r.Bool()
@@ -133,8 +150,11 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 		t.rebuff(now, p, pkt.From)
 		return Used
 	}
+	if restored := pkt.From == p.incarnation && !t.Keys.Has(p.host); (adopted || restored) && t.Keys.Trust(card) != nil {
+		return Invalid
+	}
 	if adopted {
-		p.protocol, p.contest, p.olderAtFirst = protocol, contest{}, life.most-t.lifetime(now).most
+		p.protocol, p.contest, p.olderAtFirst = protocol, contest{}, life.most-t.lifetime(now).least
 		t.adopt(now, p, pkt.From)
 	}
 	if own := t.lifetime(now); alive && pkt.From == p.incarnation {
@@ -144,13 +164,14 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	settled := pkt.From == p.incarnation && pkt.To == t.incarnation
 	switch {
 	case pkt.From == p.contest.rival && alive && p.contest.defended && now.Sub(p.contest.answered) < helloEvery: // or each answer would bring two more
+	case pkt.From != p.incarnation && asked && !p.mayCallAll(now):
 	case pkt.From != p.incarnation && asked:
 		if pkt.From == p.contest.rival {
 			p.contest.answered = now
 		}
-		t.postTo(now, p, wire.Everyone, typeHello, t.writeHello(now, p, challenge, true, 0), nil)
+		t.postSigned(now, p, wire.Everyone, t.writeHello(now, p, challenge, true, 0))
 	case asked || adopted:
-		t.sendHello(now, p, challenge, !settled)
+		t.sendHello(now, p, challenge, !settled, pkt.Sealed)
 	}
 	if settled {
 		t.heard(now, p)
@@ -182,17 +203,25 @@ func (t *Transport) heard(now time.Time, p *peer) {
 
 // post sends a control packet that is not acknowledged.
 func (t *Transport) post(now time.Time, p *peer, typ Type, head, body []byte) {
-	t.postTo(now, p, p.incarnation, typ, head, body)
+	if t.Keys.Has(p.host) {
+		t.postAs(now, p, typ, func(h wire.Header) *wire.Frame {
+			return wire.Seal(h, wire.Packet{From: t.incarnation, To: p.incarnation, Type: uint8(typ), Payload: head}, body, t.Keys.Next(p.host))
+		})
+	}
 }
 
-func (t *Transport) postTo(now time.Time, p *peer, incarnation uint64, typ Type, head, body []byte) {
+func (t *Transport) postSigned(now time.Time, p *peer, incarnation uint64, hello []byte) {
+	t.postAs(now, p, typeHello, func(h wire.Header) *wire.Frame {
+		return wire.Clear(h, t.Keys.Sign(p.host, wire.Packet{From: t.incarnation, To: incarnation, Type: uint8(typeHello), Payload: hello}))
+	})
+}
+
+func (t *Transport) postAs(now time.Time, p *peer, typ Type, frame func(wire.Header) *wire.Frame) {
 	w := t.wayToPost(now, p)
 	if w.relay == nil || t.replaced {
 		return
 	}
-	w.relay.Send(now, wire.Seal(
-		wire.Header{Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: p.host.ID, Route: w.path.sites},
-		wire.Packet{From: t.incarnation, To: incarnation, Type: uint8(typ), Payload: head}, body))
+	w.relay.Send(now, frame(wire.Header{Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: p.host.ID, Route: w.path.sites}))
 	if typ != typeHello || p.unanswered >= usualHellos { // a hello has an answer of its own
 		t.posted(now, p, w)
 	}

@@ -22,10 +22,11 @@ const (
 // route is all that is bound for one site, and the ways there.
 type route struct {
 	to     mesh.Site
-	queues [wire.Classes][Modes]queue
+	queues [backgroundRank + 1][Modes]queue
 	paths  []*path // every one lately used
 	pass   float64 // the weighted round robin's clock
 
+	yield      yield
 	mostRelays int // that the site's row has listed
 
 	stale    bool
@@ -44,7 +45,7 @@ func (t *Transport) enqueue(now time.Time, m *Message) {
 		m.peer.parked.add(m)
 		t.attend(now, m.peer)
 	default:
-		t.routes[m.To.Site].queues[m.Class][m.Mode].add(m)
+		t.routes[m.To.Site].queues[rank(m.Class, m.Background)][m.Mode].add(m)
 		t.dirty = true
 	}
 }
@@ -69,7 +70,11 @@ func (t *Transport) serveQueue(now time.Time, r *route, q *queue) (moved bool) {
 		t.enqueue(now, m)
 		return true
 	}
-	w := t.choose(now, t.route(now, r.to), q)
+	choose := t.choose
+	if m.Background {
+		choose = t.chooseBackground
+	}
+	w := choose(now, t.route(now, r.to), q)
 	if w.relay == nil {
 		return false
 	}
@@ -180,15 +185,6 @@ func (t *Transport) Paths() []PathUse {
 		}
 	}
 	return use
-}
-
-// Queued returns the bulk bytes that wait for a path to a site.
-func (t *Transport) Queued(to mesh.Site) int {
-	bytes := 0
-	for _, q := range t.routes[to].queues[wire.Bulk] {
-		bytes += q.bytes
-	}
-	return bytes
 }
 
 // Wait returns how long the collectives' chunks that are queued for a site's own link will take to leave.

@@ -177,13 +177,14 @@ func (t *Transport) scout(now time.Time, p *peer, w way, flags wire.Flags) {
 
 // sendSightings sends a scout, or with the number 0 only an answer.
 func (t *Transport) sendSightings(now time.Time, p *peer, w way, flags wire.Flags, number uint64) {
-	w.relay.Send(now, wire.Seal(
+	w.relay.Send(now, wire.Clear(
 		wire.Header{Flags: flags | wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: p.host.ID, Route: w.path.sites},
 		wire.Packet{From: t.incarnation, To: p.ways.sender, Number: number, Type: uint8(typeScout),
-			Payload: wire.Append(nil, p.protocol, p.ways.sightings)}, nil))
+			Payload: wire.Append(nil, p.protocol, p.ways.sightings)}))
 }
 
-// takeScout needs no session, since hellos need a way too. An old process's scout can only waste an answer.
+// takeScout needs no session, since hellos need a way too. An old process's scout can only waste an answer,
+// and a forged one mislead the choice of ways, as a forged table can.
 func (t *Transport) takeScout(now time.Time, p *peer, pkt wire.Packet) Verdict {
 	sightings, err := wire.Decode[[]uint64](pkt.Payload)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -32,7 +33,7 @@ func TestAChunkThatFailsByManyWaysAsksForNewOnes(t *testing.T) {
 	var flying []*wire.Frame
 	var hosts []*Transport
 	for site := range mesh.Site(2) {
-		h := New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Relays: relays, Rand: rand.New(rand.NewPCG(1, uint64(site)))}, now)
+		h := New(Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Relays: relays, Credentials: badge.Of(mesh.Host{Site: site}), Rand: rand.New(rand.NewPCG(1, uint64(site)))}, now)
 		for _, id := range relays {
 			h.Access.Attach(id, sieve{&flying})
 		}
@@ -66,7 +67,7 @@ func TestAHostThatItsRowLacksIsSoughtEagerlyIfItsSiteMayHaveSplit(t *testing.T) 
 	for listed, want := range map[int]bool{2: true, 4: false} {
 		now, status := time.Unix(1e9, 0), wire.Status{{Up: true, Rate: 1e8}, {Up: true, Rate: 1e8}}
 		var flying []*wire.Frame
-		h, far := New(Config{Hosts: []int{1, 1}, Relays: []uint8{0}, Rand: rand.New(rand.NewPCG(1, 2))}, now), mesh.Host{Site: 1}
+		h, far := New(Config{Hosts: []int{1, 1}, Relays: []uint8{0}, Credentials: badge.Of(mesh.Host{}), Rand: rand.New(rand.NewPCG(1, 2))}, now), mesh.Host{Site: 1}
 		h.Access.Attach(0, sieve{&flying})
 		h.routes[far.Site].mostRelays = 4
 		h.Access.Table[far.Site].Age, h.Access.Table[far.Site].Relays = 0, []uint8{0, 1, 2, 3}[:listed]

@@ -7,7 +7,7 @@
 // A message waits in its destination site's queue (route.go, queue.go) until a path has
 // room (choose.go, path.go), and is then in flight until acknowledged
 // (flight.go). Before that, the two endpoints have learnt each other's
-// incarnation (peer.go). Ways that do not deliver are found, and left, by scout.go.
+// incarnation, and agreed the keys that seal it (peer.go). Ways that do not deliver are found, and left, by scout.go.
 //
 // Transport is a state machine, and not safe for concurrent use.
 package transport
@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/keyring"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -72,6 +74,8 @@ type Message struct {
 	// Lasting makes the message outlive the news that its destination has
 	// restarted. That news may be old: the sender can have meant the new process.
 	Lasting bool
+	// Background makes a bulk message give way to all others: see background.go.
+	Background bool
 
 	done      bool
 	sent      bool
@@ -126,12 +130,13 @@ type Handler interface {
 
 // Config is what an endpoint is told.
 type Config struct {
-	Self      mesh.Host
-	Hosts     []int // how many each site has
-	Relays    []uint8
-	Multipath bool
-	Rand      *rand.Rand // must differ from one start to the next
-	// Lend leaves the copying and hashing of long bodies to the ports, which must read frames by wire.Frame.Bytes.
+	Self        mesh.Host
+	Hosts       []int // how many each site has
+	Relays      []uint8
+	Multipath   bool
+	Rand        *rand.Rand // must differ from one start to the next
+	Credentials keyring.Credentials
+	// Lend leaves the copying and sealing of long bodies to the ports, which must read frames by wire.Frame.Bytes.
 	Lend bool
 }
 
@@ -145,12 +150,14 @@ type Stats struct {
 // Transport is one endpoint's transport.
 type Transport struct {
 	Access *access.Client
+	Keys   *keyring.Ring
 	// Unqueued, if set, gives the bulk bytes for a site that will follow those queued.
-	Unqueued func(to mesh.Site) int
-	// Answered, if set, takes a relay's answer to Inquire.
-	Answered func(now time.Time, from mesh.Site, answer wire.Inquiry)
+	Unqueued func(to mesh.Site, background bool) int
+	// OnAnswer, if set, takes a relay's answer to Ask.
+	OnAnswer func(now time.Time, answer panel.Answer)
 
 	relaysOfSites [][]uint8
+	unanswered    [mesh.MaxSites]int // about how many relays have yet to answer the last question
 
 	cfg         Config
 	incarnation uint64
@@ -191,6 +198,7 @@ func New(cfg Config, now time.Time) *Transport {
 		born:        now,
 		deadline:    now,
 	}
+	t.Keys = keyring.New(cfg.Credentials, cfg.Self, t.incarnation)
 	t.SetHosts(cfg.Hosts)
 	return t
 }
@@ -283,7 +291,7 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 		switch f.Kind() {
 		case wire.KindPacket:
 			verdict = t.receive(now, f)
-		case wire.KindInquiry:
+		case wire.KindAnswer:
 			verdict = t.takeAnswer(now, f)
 		case wire.KindBounce:
 			t.bounced(now, f.Body())
@@ -306,26 +314,32 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 
 func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 	from := f.Source()
-	pkt, err := wire.Open(f)
-	if err != nil || f.Dest() != t.cfg.Self || pkt.From == 0 {
+	pkt, ok := f.Peek()
+	readable := !pkt.Sealed || t.Keys.Decrypt(f)
+	if ok && readable {
+		var err error
+		pkt, err = wire.Open(f)
+		ok = err == nil
+	}
+	if !ok || f.Dest() != t.cfg.Self || pkt.From == 0 {
 		return Invalid
 	}
 	if int(from.Site) >= len(t.cfg.Hosts) || int(from.ID) >= t.cfg.Hosts[from.Site] {
 		return Used // it has been removed, or its cluster file arrived before this host's
 	}
 	p, typ := t.peer(from), Type(pkt.Type)
-	if t.replaced {
+	switch {
+	case t.replaced:
 		return Used
-	}
-	if typ == typeHello {
-		return t.hello(now, p, pkt)
-	}
-	if typ == typeScout {
-		return t.takeScout(now, p, pkt)
-	}
-	if pkt.From != p.incarnation || pkt.To != t.incarnation {
+	case !readable:
 		t.rebuff(now, p, pkt.From) // one of us has restarted, or the packet is old
 		return Used
+	case typ == typeHello:
+		return t.hello(now, p, pkt)
+	case typ == typeScout:
+		return t.takeScout(now, p, pkt)
+	case !pkt.Sealed:
+		return Invalid
 	}
 	t.heard(now, p)
 	wait, verdict := f.Wait(), Used
@@ -385,6 +399,9 @@ func (t *Transport) Tick(now time.Time) {
 		t.leaps.note(at.Sub(t.born), t.Access.SiteClock, now.Sub(t.born)-t.awake)
 	}
 	t.Access.Tick(now)
+	for _, h := range t.Keys.DropRevoked() {
+		t.peers[h].confirmed = false
+	}
 	t.tickPeers(now)
 	t.tickFlights(now)
 	t.tickScouts(now)

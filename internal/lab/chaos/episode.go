@@ -58,6 +58,7 @@ func drawEpisodes(setup *record.Setup, count int) (episodes []episode) {
 		}
 		episodes = append(episodes, e)
 	}
+	addDiskFaults(setup, episodes)
 	return episodes
 }
 

@@ -25,8 +25,8 @@ func TestASeedFixesValidFaultsOfEveryKind(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
-	// Three ways to stop each of three roles, four to sicken each of two, one for a site, and seven for a link.
-	if len(seen) != 3*3+4*2+1+7 {
+	// Three ways to stop each of three roles, four to sicken each of two, one for a site, seven for a link, and three for a relay's disk.
+	if len(seen) != 3*3+4*2+1+7+3 {
 		t.Errorf("only these were drawn: %v", seen)
 	}
 }

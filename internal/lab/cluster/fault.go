@@ -22,6 +22,9 @@ func (c *Cluster) Apply(fault scenario.Fault) (Undo, error) {
 	if err := alone.Validate(); err != nil {
 		return nil, err
 	}
+	if fault.Do == scenario.Late {
+		return nil, errors.New("late: only a scenario's own job can be made late")
+	}
 	var undos []Undo
 	undoAll := sync.OnceValue(func() (err error) {
 		for _, undo := range undos {
@@ -51,6 +54,12 @@ func (c *Cluster) applyAt(fault scenario.Fault, name string) (undos []Undo, err 
 			undos = append(undos, func() error { undo(); return nil })
 		}
 	}
+	onNode := func(undo Undo, failed error) {
+		err = errors.Join(err, failed)
+		if undo != nil {
+			undos = append(undos, undo)
+		}
+	}
 	if target.Kind == scenario.KindLink {
 		onNetwork(c.network.Impair(target.Site, target.To, fault))
 		return undos, err
@@ -63,6 +72,12 @@ func (c *Cluster) applyAt(fault scenario.Fault, name string) (undos []Undo, err 
 		switch fault.Do {
 		case scenario.Kill:
 			undos = append(undos, node.Kill())
+		case scenario.PowerLoss:
+			onNode(node.CutPower())
+		case scenario.OldDisk:
+			onNode(node.AgeDisk())
+		case scenario.FullDisk:
+			onNode(node.FillDisk())
 		case scenario.Pause:
 			undos = append(undos, node.Pause())
 		case scenario.Starve:

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/wan"
+	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/pki"
 )
 
@@ -40,6 +41,7 @@ type Node struct {
 	process        *process   // nil while none runs
 	killed, paused int        // faults in force, which may overlap
 	stopped        bool
+	disk           disk
 	spent          Usage // by processes that have gone
 }
 
@@ -69,6 +71,9 @@ func (n *Node) Env() []string {
 		"BRAID_SITE=" + n.Site,
 		"BRAID_LAB_ADDR=" + n.Net.Addr().String(),
 	}
+	if n.Role == pki.Relay { // the lab itself may run under systemd
+		env = append(env, config.StateVariable+"=")
+	}
 	if n.Role == pki.Host {
 		env = append(env, "BRAID_HOST="+strconv.Itoa(n.ID), "BRAID_AGENT="+n.AgentSocket())
 	}
@@ -91,13 +96,12 @@ func (n *Node) boot() error {
 	return n.bootLocked()
 }
 
-// bootLocked starts the node's command on an empty disk, unless a fault or
-// Close keeps it down.
+// bootLocked starts the node's command, unless a fault or Close keeps it down.
 func (n *Node) bootLocked() error {
 	if len(n.command) == 0 || n.process != nil || n.killed > 0 || n.stopped {
 		return nil
 	}
-	if err := n.emptyDisk(); err != nil {
+	if err := n.loadDiskLocked(); err != nil {
 		return fmt.Errorf("empty the disk of %s: %w", n.Name(), err)
 	}
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_APPEND, 0)
@@ -118,20 +122,10 @@ func (n *Node) bootLocked() error {
 	if n.paused > 0 {
 		n.signalLocked(syscall.SIGSTOP)
 	}
-	return nil
-}
-
-// emptyDisk removes all from the node's folder but what braid init put there.
-func (n *Node) emptyDisk() error {
-	folder := filepath.Dir(n.File)
-	entries, err := os.ReadDir(folder)
-	for _, entry := range entries {
-		issued := slices.ContainsFunc(n.issued, func(e os.DirEntry) bool { return e.Name() == entry.Name() })
-		if err == nil && !issued {
-			err = os.RemoveAll(filepath.Join(folder, entry.Name()))
-		}
+	if n.disk.full > 0 {
+		return n.limitFilesLocked()
 	}
-	return err
+	return nil
 }
 
 func (n *Node) reap(cmd *exec.Cmd, p *process) {
@@ -190,9 +184,8 @@ func (n *Node) end(signal syscall.Signal) <-chan struct{} {
 	return n.process.exited
 }
 
-// Kill sends SIGKILL and waits for the process to go. Undoing the last kill in
-// force restarts the node with an empty disk.
-func (n *Node) Kill() Undo {
+// halt sends SIGKILL and waits for the process to go. Undoing the last in force restarts the node.
+func (n *Node) halt() Undo {
 	n.mu.Lock()
 	n.killed++
 	n.mu.Unlock()

@@ -86,6 +86,9 @@ func newFaultCommand() *cobra.Command {
 
   kill, pause, isolate   relay/SITE/N, relay/SITE/*, host/SITE/N, controller or site/SITE
   starve                 the same, with --pct of every 100 ms stopped
+  power_loss             the same: a silent kill, after which the disk is kept
+  old_disk               a relay, which restarts with its present disk when the fault ends
+  full_disk              a relay
   cut                    link/FROM/TO
   corrupt, duplicate, reorder   link/FROM/TO, with --pct
   mtu                    link/FROM/TO, with --size
@@ -105,6 +108,7 @@ braid lab exec. A killed node restarts with an empty disk when the fault ends.`,
 	cmd.Flags().Float64Var(&fault.Mbps, "mbps", 0, "what a slow machine's network carries each way; not scaled")
 	cmd.Flags().IntVar(&fault.Size, "size", 0, "`bytes` in the largest IP packet that passes")
 	cmd.Flags().Float64Var(&fault.Ms, "ms", 0, "milliseconds of delay to add")
+	cli.RefuseEmpty(cmd.Flags(), "for")
 	return onRunningLab(cmd, func(lab *cluster.Client, args []string) error {
 		fault.Do, fault.Targets, fault.ForS = args[0], args[1:], lasting.Seconds()
 		id, err := lab.Apply(cmd.Context(), fault)

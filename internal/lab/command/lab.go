@@ -65,6 +65,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 	flags.DurationVar(&options.Timeout, "timeout", lab.DefaultTimeout, "limit on starting up, and on one step with its retries")
 	flags.StringVar(&reportFile, "report", "", "write the report to this JSON `file`")
 	flags.StringVar(&options.TraceFile, "trace", "", "write every link's true state, each 50 ms, to this CSV `file`")
+	cli.RefuseEmpty(flags, "rings", "steps")
 	cli.CompleteFlag(cmd, "schedule", "auto", "ring", "trees")
 	cli.CompleteFlag(cmd, "dtype", "f32", "bf16", "f16")
 	cli.CompleteFlag(cmd, "values", "floats", "integers", "mixed", "random")
@@ -76,6 +77,7 @@ without Braid's code. The exit status is 0 only if every step was verified.`,
 		newUndoCommand(),
 		newNodesCommand(),
 		newGenerateCommand(),
+		newCaptureCommand(),
 		newChaosCommand(),
 		newWorkerCommand(),
 	)
@@ -117,6 +119,7 @@ func addLabSetupFlags(cmd *cobra.Command, setup *lab.Setup) {
 	flags.StringVar(&setup.Binary, "binary", "", "the braid `file` that nodes run (default: this one)")
 	flags.StringVar(&setup.LogDir, "keep", "", "keep every node's log in this `directory`")
 	flags.StringVar(&setup.Page, "page", "127.0.0.1:0", "serve the live page on this `address`; port 0 is any, and \"\" serves none")
+	cli.RefuseEmpty(flags, "lane-mbps", "udp-mbps", "flow-mbps")
 	cli.CompleteFlag(cmd, "paths", config.PathsMulti, config.PathsDirect)
 	cli.CompleteFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
 }

@@ -6,6 +6,7 @@
 package floor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -119,36 +120,61 @@ type graph struct {
 
 type link struct {
 	from, to int
-	limits   []int // those that it counts against, its own first
+	capacity float64
+	limits   []int // those that it counts against
 }
+
+// maxOwnLimits is the most links that each get a limit. The search grows as the cube of that, and takes a second at 16 sites.
+const maxOwnLimits = 16 * 15
 
 // meanGraph gives each link its mean goodput over a window: capacity less random
 // loss, or half that beside tenants.
+//
+// In a larger network only each site's totals are limits, so its floor may be too low, but never too high.
 func meanGraph(sc *scenario.Scenario, startS, spanS float64) *graph {
 	const bytesPerMbit = 125e3
 	g := &graph{sites: len(sc.Sites)}
-	addLimit := func(mbps float64) []int {
-		if mbps <= 0 {
-			return nil
-		}
-		g.limits = append(g.limits, mbps*bytesPerMbit)
-		return []int{len(g.limits) - 1}
-	}
-	var up, down [][]int
-	for _, site := range sc.Sites {
-		up, down = append(up, addLimit(site.WANMbps)), append(down, addLimit(site.WANMbps))
-	}
+	sends, receives := make([]float64, g.sites), make([]float64, g.sites)
 	for _, l := range sc.Links {
 		from, _ := sc.SiteIndex(l.From)
 		to, _ := sc.SiteIndex(l.To)
-		mbps := l.Mbps.Mean(startS, spanS, sc.PeriodS) * (1 - l.LossPct/100)
+		capacity := l.Mbps.Mean(startS, spanS, sc.PeriodS) * (1 - l.LossPct/100) * bytesPerMbit
 		if sc.HasTenant(l) {
-			mbps /= 2
+			capacity /= 2
 		}
-		own := addLimit(mbps)
-		if own != nil {
-			g.links = append(g.links, link{from, to, append(append(own, up[from]...), down[to]...)})
+		if capacity > 0 {
+			g.links = append(g.links, link{from: from, to: to, capacity: capacity})
+			sends[from] += capacity
+			receives[to] += capacity
+		}
+	}
+	large := len(g.links) > maxOwnLimits
+	for i, site := range sc.Sites {
+		uplink := cmp.Or(site.WANMbps*bytesPerMbit, math.Inf(1))
+		if large || uplink < sends[i] {
+			g.limit(min(uplink, sends[i]), func(l link) bool { return l.from == i })
+		}
+		if large || uplink < receives[i] {
+			g.limit(min(uplink, receives[i]), func(l link) bool { return l.to == i })
+		}
+	}
+	for _, own := range g.links {
+		if !large {
+			g.limit(own.capacity, func(l link) bool { return l.from == own.from && l.to == own.to })
 		}
 	}
 	return g
+}
+
+// limit adds one that some links share.
+func (g *graph) limit(capacity float64, shares func(link) bool) {
+	if capacity == 0 {
+		return
+	}
+	for i, l := range g.links {
+		if shares(l) {
+			g.links[i].limits = append(l.limits, len(g.limits))
+		}
+	}
+	g.limits = append(g.limits, capacity)
 }

@@ -37,6 +37,8 @@ func TestAgreesWithAnIndependentSolver(t *testing.T) {
 		{load(t, "herd"), floors{Trees: 0, Streams: 9.638}},
 		{load(t, "herd-swing"), floors{Streams: 10.040}},
 		{load(t, "head-of-line"), floors{Streams: 5.886}},
+		{load(t, "cloud"), floors{Trees: 1.846}},
+		{load(t, "thirty-two"), floors{Trees: 3.840}},
 		{scenario.GenerateCalm(2), floors{Trees: 1.552, Ring: 3.560}},                  // 12 sites, sparse
 		{scenario.GenerateCalm(6), floors{Trees: 4.005, Ring: 5.879, Direct: 10.985}},  // an uplink
 		{scenario.GenerateCalm(11), floors{Trees: 2.545, Ring: 4.732, Direct: 11.615}}, // three uplinks

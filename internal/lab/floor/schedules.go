@@ -18,7 +18,7 @@ type arc struct {
 func (g *graph) arcs(price []float64) []arc {
 	arcs := make([]arc, len(g.links))
 	for i, l := range g.links {
-		arcs[i] = arc{l.from, l.to, price[i] + hopCost*g.limits[0]/g.limits[l.limits[0]]}
+		arcs[i] = arc{l.from, l.to, price[i] + hopCost*g.links[0].capacity/l.capacity}
 	}
 	return arcs
 }
@@ -143,34 +143,4 @@ func (g *graph) cheapestRoutes(price []float64, demands []demand) []float64 {
 		}
 	}
 	return load
-}
-
-// widestRing returns the ring of direct links whose slowest link is the fastest,
-// and that link's capacity.
-func (g *graph) widestRing() (order []int, slowest float64) {
-	// widest[visited*n+last] is the best path from site 0 through a set of sites.
-	n := g.sites
-	widest, previous := make([]float64, n<<n), make([]int, n<<n)
-	widest[1*n+0] = math.Inf(1)
-	all, last := 1<<n-1, 0
-	for visited := 1; visited <= all; visited += 2 {
-		for _, l := range g.links {
-			width := min(widest[visited*n+l.from], g.limits[l.limits[0]])
-			next := visited | 1<<l.to
-			switch {
-			case next != visited && width > widest[next*n+l.to]:
-				widest[next*n+l.to], previous[next*n+l.to] = width, l.from
-			case visited == all && l.to == 0 && width > slowest:
-				slowest, last = width, l.from
-			}
-		}
-	}
-	if slowest == 0 {
-		return nil, 0
-	}
-	for visited := all; visited != 0; visited, last = visited&^(1<<last), previous[visited*n+last] {
-		order = append(order, last)
-	}
-	slices.Reverse(order)
-	return order, slowest
 }

@@ -37,7 +37,7 @@ var hooks = []hook{
 	{file: "host/collective/job.go", at: "type Job struct {", after: "\nstale map[[3]uint32]message"},
 	{file: "host/collective/step.go", at: "o := &Op{step: s,", before: "src = s.plantFirstInput(group, src)\n"},
 	{file: "host/collective/slice.go", at: "sl.partials[m.from] = m.arrival()", before: "o.plantStale(&m)\n"},
-	{file: "host/collective/elastic.go", at: "if !e.current || e.applied != e.ledger.Commits()", before: "e.skipCatchingUp()\n"},
+	{file: "host/collective/elastic.go", at: "e.late.aborted, e.overruns = e.ledger.FirstStep(), 0", before: "e.skipCatchingUp()\n"},
 	{file: "host/collective/elastic.go", at: "again := s.suspend()", before: `if s.mayKeepExcludedInput() && s.voted && !s.detached {
 			e.takeSeats(now)
 			s.view, s.members, s.voted = e.seen.view, j.set, false
@@ -49,10 +49,18 @@ var hooks = []hook{
 	{file: "host/collective/rerun.go", at: "!slices.ContainsFunc(s.ops, used)", before: "!s.mayKeepExcludedInput() && "},
 	{file: "host/commit/agenda.go", at: "n.standing.holds == e.Commits()+1", after: " || plant.On(plant.EarlyVote)"},
 	// It needs no majority to leave sites out, so both sides of a partition go on.
-	{file: "host/commit/agenda.go", at: "next, chosen = decree.agree(a.now, d.motion(a))", after: `
+	{file: "host/commit/delegate.go", at: "next, chosen := d.regroup(a, &g)", after: `
 		if plant.On(plant.TwoMemberships) && !chosen && a.opened() && d.site.unheard != 0 {
-			return a.record.undecided().reseated(d.site.unheard, nil), true
+			r := a.record.undecided().reseated(d.site.unheard, nil)
+			next, chosen = e.views.successor(r.draft(), d.memberNews(a))
 		}`},
+	{file: "host/naming/keeper.go", at: "k.later.Number > k.view.Number", after: " && !plant.On(plant.TwoMemberships) && !plant.On(plant.StaleView)"},
+	{file: "proto/panel/record.go", at: "r.Standing != Unknown && !v.Stamp().After(r.View.Stamp())", before: `plant.On(plant.StaleView) && v.Number > 0 && v.Number < r.View.Number {
+			r.View = View{}
+		}
+		if `},
+	{file: "host/naming/keeper.go", at: "k.passed || (len(", before: "plant.On(plant.NoCheck) || "},
+	{file: "host/naming/ending.go", at: "if e.done", after: " || plant.On(plant.NoFence)"},
 	{file: "host/commit/assembly.go", at: "enough := len(a.members) >= a.minSites", after: " || plant.On(plant.TwoMemberships)"},
 	{file: "host/commit/delegate.go", at: "since := d.inTouchSince", after: `
 		if plant.On(plant.TwoMemberships) {
@@ -63,8 +71,8 @@ var hooks = []hook{
 			d.site.unheard = d.site.unheard.With(a.members[0].seat.Site())
 		}`},
 	{file: "host/commit/elastic.go", at: "len(next.seats) == 0", before: "(", after: " || plant.On(plant.LostJob) && len(next.exits) > 0)"},
-	{file: "host/commit/round.go", at: "m.wakeAt(r.turnAt)", after: `
-		if plant.On(plant.NoQuorum) && r.sites[m.site].voted && (unanimous || complained || d.audible != d.all) {
+	{file: "host/commit/round.go", at: "r.wakeAt(r.turnAt)", after: `
+		if plant.On(plant.NoQuorum) && r.parts[r.site].voted && (unanimous || complained || d.audible != d.all) {
 			return Fault{}, true
 		}`},
 	{file: "host/stream/receive.go", at: "s.makeReady(p)", before: `if plant.On(plant.LostChunk) && in.ready.Len() == 1 {
@@ -72,8 +80,11 @@ var hooks = []hook{
 			p.data = nil
 		}
 		`},
-	{file: "proto/wire/packet.go", at: "!f.sound && !f.intact()", after: " && !plant.On(plant.UncheckedBitFlip)"},
-	{file: "relay/relay.go", at: "f.Advance()", before: `if (plant.On(plant.RelayBitFlip) || plant.On(plant.UncheckedBitFlip)) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
+	{file: "proto/wire/packet.go", at: "p.Payload = body[packetHeader+NonceSize:]", after: `
+		if plant.On(plant.UncheckedBitFlip) && f.Class() != Control && p.Number%7 == 0 {
+			body[len(body)-1] ^= 0x10
+		}`},
+	{file: "relay/relay.go", at: "f.Advance()", before: `if plant.On(plant.RelayBitFlip) && f.Class() != wire.Control && r.stats.Delivered%7 == 0 {
 			f.B[len(f.B)-1] ^= 0x10
 		}
 		`},

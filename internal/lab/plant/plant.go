@@ -27,7 +27,12 @@ const (
 	LostJob        Bug = "lost-job"        // the job is lost whenever a site is left out
 	FalseSilence   Bug = "false-silence"   // a site that is heard is left out as silent
 
-	// UncheckedBitFlip is RelayBitFlip, with endpoints that skip their end-to-end check.
+	// Where old processes wake.
+	StaleView Bug = "stale-view" // relays go back to an old view, which so gets a second successor
+	NoFence   Bug = "no-fence"   // founders do not end the last run
+	NoCheck   Bug = "no-check"   // a site votes before its relays have said that the run is open
+
+	// UncheckedBitFlip is RelayBitFlip, as endpoints would see it if they did not check tags.
 	UncheckedBitFlip Bug = "unchecked-bit-flip"
 
 	// The check of the sum must abort the step for each of these.

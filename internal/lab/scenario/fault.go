@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // The values of Fault.Do.
@@ -20,6 +22,10 @@ const (
 	Delay     = "delay"
 	MTU       = "mtu"
 	Slow      = "slow"
+	PowerLoss = "power_loss"
+	OldDisk   = "old_disk"
+	FullDisk  = "full_disk"
+	Late      = "late"
 )
 
 // Fault begins AfterS into step Step and is undone ForS later; with no ForS, never.
@@ -33,6 +39,16 @@ type Fault struct {
 	Mbps    float64  `json:"mbps,omitempty"`
 	Size    int      `json:"size,omitempty"`
 	ForS    float64  `json:"for_s,omitempty"`
+}
+
+// Lateness returns how much later than it would a site enters a step.
+func (s *Scenario) Lateness(step int, site string) (late time.Duration) {
+	for _, f := range s.Faults {
+		if f.Do == Late && f.Step == step && slices.Contains(f.Targets, KindSite+"/"+site) {
+			late += Seconds(f.Ms / 1000)
+		}
+	}
+	return late
 }
 
 // The values of Target.Kind.
@@ -58,6 +74,10 @@ var targetKinds = map[string][]string{
 	Loss:      {KindLink, KindRelay, KindHost},
 	Delay:     {KindLink, KindRelay, KindHost},
 	Slow:      {KindRelay, KindHost},
+	PowerLoss: {KindRelay, KindHost, KindController, KindSite},
+	OldDisk:   {KindRelay},
+	FullDisk:  {KindRelay},
+	Late:      {KindSite},
 }
 
 // Target is one of a fault's targets, taken apart.

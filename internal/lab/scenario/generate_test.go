@@ -57,3 +57,24 @@ func TestGeneratedScenariosAreValidConnectedAndVaried(t *testing.T) {
 		}
 	}
 }
+
+func TestUnrestIsValidAndHasEveryKindOfFault(t *testing.T) {
+	base, err := Load("sixteen")
+	if err != nil {
+		t.Fatal(err)
+	}
+	seen := map[string]bool{}
+	for seed := range uint64(10) {
+		s := base.Unrest(seed)
+		if err := s.Validate(); err != nil || s.Job != base.Elastic().Job || !reflect.DeepEqual(s.Faults, base.Unrest(seed).Faults) {
+			t.Fatalf("seed %d gives %+v: %v", seed, s.Job, err)
+		}
+		for _, f := range s.Faults {
+			target, _ := ParseTarget(f.Targets[0])
+			seen[f.Do+" "+target.Kind] = true
+		}
+	}
+	if len(seen) != 9 || len(base.Faults)+len(base.Elastic().Faults)+base.Job.MinSites != 0 {
+		t.Errorf("it drew %v, and left %+v", seen, base.Job)
+	}
+}

@@ -57,11 +57,15 @@ func Parse(file string, data []byte) (*Scenario, error) {
 }
 
 func decode(data []byte) (*Scenario, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	var tree any
 	if err := json.Unmarshal(data, &tree); err != nil {
 		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
 			return nil, fmt.Errorf("line %d: %w; correct the JSON there", lineAt(data, syntax.Offset), err)
 		}
+		return nil, err
+	}
+	if err := checkRepeats(json.NewDecoder(bytes.NewReader(data)), data); err != nil {
 		return nil, err
 	}
 	if err := checkFields("", tree, reflect.TypeFor[Scenario]()); err != nil {
@@ -93,6 +97,31 @@ func describe(t reflect.Type) string {
 	return "an object in { }"
 }
 
+// checkRepeats rejects a key that one object has twice, of which the decoder would keep the last. The JSON must be valid.
+func checkRepeats(tokens *json.Decoder, data []byte) error {
+	opening, _ := tokens.Token()
+	if _, nested := opening.(json.Delim); !nested {
+		return nil
+	}
+	for seen := map[json.Token]bool{}; tokens.More(); {
+		if opening == json.Delim('{') {
+			key, _ := tokens.Token()
+			if seen[key] {
+				return fmt.Errorf("line %d: %s: it is given twice; keep one", lineAt(data, tokens.InputOffset()), key)
+			}
+			seen[key] = true
+		}
+		if err := checkRepeats(tokens, data); err != nil {
+			return err
+		}
+	}
+	_, err := tokens.Token()
+	return err
+}
+
+// leftOut says what it means to leave out the fields for which that is the opposite of 0.
+var leftOut = map[string]string{"for_s": "a fault that is never undone", "wan_mbps": "no cap"}
+
 // checkFields rejects keys that t lacks. The decoder can too, but it says
 // neither where the key is nor which keys would do.
 func checkFields(path string, value any, t reflect.Type) error {
@@ -117,6 +146,12 @@ func checkFields(path string, value any, t reflect.Type) error {
 		i := slices.Index(known, key)
 		if i < 0 {
 			return fmt.Errorf("%s: unknown field; remove it or use one of: %s", inner, strings.Join(known, ", "))
+		}
+		if meaning := leftOut[key]; meaning != "" && object[key] == 0.0 {
+			return fmt.Errorf("%s: it cannot be 0; give more, or remove the field for %s", inner, meaning)
+		}
+		if field := t.Field(i); object[key] == nil && field.Type.Kind() != reflect.Slice && !strings.HasSuffix(field.Tag.Get("json"), ",omitempty") {
+			return fmt.Errorf("%s: found null; write %s", inner, describe(field.Type))
 		}
 		if err := checkFields(inner, object[key], t.Field(i).Type); err != nil {
 			return err

@@ -100,6 +100,8 @@ type Job struct {
 	// MinSites makes the job elastic. A site that comes back first fetches StateBytes.
 	MinSites   int   `json:"min_sites,omitempty"`
 	StateBytes int64 `json:"state_bytes,omitempty"`
+	// GraceS, if not zero, is how long a step of an elastic job waits for a late site.
+	GraceS float64 `json:"grace_s,omitempty"`
 }
 
 // Stream is Count plain byte streams that carry Bytes in all during every step.

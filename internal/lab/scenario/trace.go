@@ -19,7 +19,7 @@ func (p Point) MarshalJSON() ([]byte, error) { return json.Marshal([2]float64{p.
 // UnmarshalJSON reads the pair. Anything else becomes a point that Validate
 // rejects, since only Validate knows which link it belongs to.
 func (p *Point) UnmarshalJSON(data []byte) error {
-	var pair []float64
+	pair := []float64{math.NaN(), math.NaN()} // a null leaves its place as it is
 	if json.Unmarshal(data, &pair) != nil || len(pair) != 2 {
 		pair = []float64{math.NaN(), math.NaN()}
 	}

@@ -6,11 +6,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
 // Bounds that catch a slip of units, and keep every time within a time.Duration.
 const (
-	maxSites   = 16
 	maxRelays  = 256
 	maxCount   = 1 << 20
 	maxBytes   = 1 << 50
@@ -32,7 +33,7 @@ func (s *Scenario) Validate() error {
 	c.require(s.Name != "", "name", "missing; give the scenario a name")
 	c.between("period_s", s.PeriodS, 0, maxSeconds)
 	c.between("controller_delay_ms", s.ControllerDelayMs, 0, maxMs)
-	c.require(len(s.Sites) >= 1 && len(s.Sites) <= maxSites, "sites", "found %d; list 1 to %d sites", len(s.Sites), maxSites)
+	c.require(len(s.Sites) >= 1 && len(s.Sites) <= mesh.MaxSites, "sites", "found %d; list 1 to %d sites", len(s.Sites), mesh.MaxSites)
 	for i, site := range s.Sites {
 		c.checkSite(fmt.Sprintf("sites[%d]", i), i, site)
 	}
@@ -142,6 +143,8 @@ func (c *checker) checkJob(job Job) {
 	c.between("job.straggle_s", job.StraggleS, 0, maxSeconds)
 	c.between("job.backward_s", job.BackwardS, 0, maxSeconds)
 	c.between("job.min_sites", float64(job.MinSites), 0, float64(len(c.Sites)))
+	c.between("job.grace_s", job.GraceS, 0, maxSeconds)
+	c.require(job.GraceS == 0 || job.MinSites > 0, "job.grace_s", "only an elastic job can have a grace; give min_sites")
 	c.between("job.state_bytes", float64(job.StateBytes), 0, maxBytes)
 }
 
@@ -167,7 +170,8 @@ func (c *checker) checkFault(at string, f Fault) {
 		}
 	}
 	amount("pct", "a percentage", f.Pct, 100, Loss, Corrupt, Duplicate, Reorder, Starve)
-	amount("ms", "a time", f.Ms, maxMs, Delay)
+	amount("ms", "a time", f.Ms, maxMs, Delay, Late)
+	c.require(f.Do != Late || f.AfterS+f.ForS == 0, at+".do", "late takes its time from ms; remove after_s and for_s")
 	amount("mbps", "a speed", f.Mbps, maxMbps, Slow)
 	amount("size", "a size in bytes", float64(f.Size), maxPacket, MTU)
 	c.require(len(f.Targets) > 0, at+".targets", "missing; list at least one target")

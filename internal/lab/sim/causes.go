@@ -3,7 +3,6 @@ package sim
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
@@ -19,10 +18,6 @@ const (
 	aftermath = 5 * time.Second
 	// It lasts longer by unnoticed if a relay has lost power. Its partner gives it up after six seconds, and looks for it again every two.
 	unnoticed = 3 * time.Second
-	// relearnTime is ample for a delegate to hear of a relay's new life, and for the other members to vouch for that.
-	relearnTime = 2 * time.Second
-	// panelTime is how long a sole member counts on a relay that is silent.
-	panelTime = 10 * time.Second
 	never     = time.Duration(math.MinInt64 / 2)
 )
 
@@ -30,63 +25,14 @@ const (
 type troubles struct {
 	sites  []siteTroubles
 	links  [][]time.Duration
-	cuts   [][]time.Duration // the link was cut, or narrowed to two relays
-	spoke  [][]time.Duration // unlike the others: all had been well between two members' first hosts for relearnTime
-	relays map[*machine]relayTroubles
 	epochs map[*process]time.Time
-}
-
-type relayTroubles struct {
-	lives     int
-	failed    time.Duration
-	began     time.Duration // to fail, with no break of relearnTime since
-	restarted bool          // and it has not been well for relearnTime since
-	strange   time.Duration // that was so
-}
-
-func (t *troubles) noteRelay(m *machine, now time.Duration, failing bool) {
-	r, seen := t.relays[m]
-	if !seen {
-		r = relayTroubles{lives: 1, failed: never, strange: never}
-	}
-	if m.lives > r.lives {
-		r.lives, r.restarted, failing = m.lives, true, true
-	}
-	if failing {
-		if now-r.failed >= relearnTime {
-			r.began = now
-		}
-		r.failed = now
-	}
-	r.restarted = r.restarted && now-r.failed < relearnTime
-	if r.restarted {
-		r.strange = now
-	}
-	t.relays[m] = r
-}
-
-// countRelays returns how many of a site's may have had a life that its first host did not know at some time, and how many have been well since.
-func (j *elasticJob) countRelays(site mesh.Site, since time.Duration) (restarted, well int) {
-	for _, m := range j.world.relayAt[site] {
-		if r := j.troubles.relays[m]; r.strange >= since {
-			restarted++
-		} else if r.failed+aftermath < since {
-			well++
-		}
-	}
-	return restarted, well
 }
 
 type siteTroubles struct {
 	lost     time.Duration // a host was without the state, through no fault of the job's
 	beheaded time.Duration // that host was the first
-	decided  time.Duration // when the job had last decided anything, as that began
-	away     time.Duration // its first host was no member, or was stopped or cut off
-	halved   time.Duration // that, or half of its relays were failing or strange at once
-	blind    time.Duration // that, or all were
-	reigned  time.Duration // unlike the others: it was the sole member, and was not blind
-	known    time.Duration // unlike the others: its first host had been in touch with every site's relays for relearnTime
-	relays   time.Duration // one of them, or the way to them, was failing
+	cutOff   time.Duration // all its relays were failing, or a host's way to them, or one of its links
+	relays   time.Duration // one of its relays, or the way to them, was failing
 
 	frozen    time.Duration // some host had been stopped for half the job's patience
 	frozenFor time.Duration // in the present spell
@@ -108,12 +54,10 @@ func (j *elasticJob) patience() time.Duration {
 
 func (j *elasticJob) startInspecting() {
 	n := len(j.posts)
-	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, reigned: never, known: never, relays: never, frozen: never}}, n),
-		relays: map[*machine]relayTroubles{}, epochs: map[*process]time.Time{}}
+	j.troubles = troubles{sites: slices.Repeat([]siteTroubles{{lost: never, beheaded: never, relays: never, cutOff: never, frozen: never}}, n),
+		epochs: map[*process]time.Time{}}
 	for range n {
-		for _, table := range []*[][]time.Duration{&j.troubles.links, &j.troubles.cuts, &j.troubles.spoke} {
-			*table = append(*table, slices.Repeat([]time.Duration{never}, n))
-		}
+		j.troubles.links = append(j.troubles.links, slices.Repeat([]time.Duration{never}, n))
 	}
 	var again func()
 	again = func() {
@@ -133,52 +77,21 @@ func (j *elasticJob) inspect(period time.Duration) {
 			return !m.running() || m.process.paused || m.lanCut || m.wanCut || m.estranged != nil || m.tamper > 0 ||
 				m.process.relay.draining || j.troubles.jumped(m.process) > 0
 		}
-		doubtful := 0
-		for _, m := range w.relayAt[site] {
-			unwell := failing(m)
-			if unwell {
-				s.relays = max(s.relays, w.now)
-			}
-			j.troubles.noteRelay(m, w.now, unwell)
-			if w.now-j.troubles.relays[m].failed < relearnTime {
-				doubtful++
-			}
-		}
-		if s.away == w.now || 2*doubtful >= len(w.relayAt[site]) {
-			s.halved = w.now
-		}
-		if s.away == w.now || doubtful == len(w.relayAt[site]) {
-			s.blind = w.now
-		} else if j.trainers[j.posts[site][0]].elastic.Members() == mesh.SetOf(mesh.Site(site)) {
-			s.reigned = w.now
-		}
-		if slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
+		well := len(slices.DeleteFunc(slices.Clone(w.relayAt[site]), failing))
+		if well < len(w.relayAt[site]) {
 			s.relays = max(s.relays, w.now)
+		}
+		if well == 0 || slices.ContainsFunc(j.posts[site], func(m *machine) bool { return m.lanCut }) {
+			s.relays, s.cutOff = max(s.relays, w.now), w.now
 		}
 		if slices.ContainsFunc(w.relayAt[site], func(m *machine) bool { return m.dark }) {
 			s.relays = w.now + unnoticed
 		}
 		for to, l := range w.links[site][:len(j.posts)] {
-			if l.cut || l.only[0] != nil {
-				j.troubles.cuts[site][to], j.troubles.cuts[to][site] = w.now, w.now
-			}
 			if l.cut || l.only[0] != nil || l.linkSpec != l.usual {
 				j.troubles.links[site][to], j.troubles.links[to][site] = w.now, w.now
+				s.cutOff, j.troubles.sites[to].cutOff = w.now, w.now
 			}
-		}
-	}
-	for a, spoke := range j.troubles.spoke {
-		since := w.now - relearnTime
-		inTouch := j.troubles.sites[a].away < since
-		for b := range spoke {
-			well := !j.wayFailed(mesh.Site(a), mesh.Site(b), since)
-			inTouch = inTouch && (well || a == b)
-			if max(j.troubles.sites[a].away, j.troubles.sites[b].away) < since && well {
-				spoke[b] = w.now
-			}
-		}
-		if inTouch {
-			j.troubles.sites[a].known = w.now
 		}
 	}
 }
@@ -189,14 +102,9 @@ func (j *elasticJob) inspectHosts(s *siteTroubles, hosts []*machine, period time
 		if t := j.trainers[m]; t == nil || t.dead || t.leaving || t.past == nil {
 			s.lost = now
 			if place == 0 {
-				s.beheaded, s.away = now, now
+				s.beheaded = now
 			}
 			continue
-		} else if place == 0 && (m.process.paused || m.lanCut || t.elastic.Behind()) {
-			s.away = now
-		}
-		if t := j.trainers[m]; place == 0 && s.beheaded < t.past.proven[t.site] {
-			s.decided = t.past.decided
 		}
 		stopped = max(stopped, j.troubles.jumped(m.process))
 		if m.process.paused {
@@ -276,7 +184,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 		outlasted := is.number == was.number+2 && was.sites.Has(t.site) && j.cfg.MinSites <= 1
 		for _, site := range (was.sites &^ is.sites).Sites() {
 			last := is.sites == 0 && (!outlasted || site == t.site) // those are never given up for mere silence
-			if !j.lostState(p, site) && (last || !j.silenced(site, was.sites, p.decided)) {
+			if !j.lostState(p, site) && (last || !(j.silenced(site, was.sites, p.decided) || j.missedGrace(p, site, was.sites))) {
 				j.world.violate("site %d of %v was left out with no cause, as %v has heard", site, was.sites.Sites(), t.process)
 			}
 		}
@@ -288,7 +196,7 @@ func (j *elasticJob) witnessMembers(t *elasticTrainer) {
 }
 
 // judgeLoss allows a job to be lost if every member has lost a host's state, or most of them their first hosts'.
-// Half will do if the relays that would know whether that half has gone on alone may have forgotten. So will none, if a sole member's all have.
+// So it may if most of its voters have lost their disks.
 func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	p := t.past
 	if p == nil || p.lost {
@@ -305,13 +213,7 @@ func (j *elasticJob) judgeLoss(t *elasticTrainer) {
 	}
 	members := latest.elastic.Members()
 	beheaded := j.beheaded(p, members)
-	if 2*beheaded == members.Len() && j.relaysMayHaveForgotten(p, members) {
-		return
-	}
-	if members.Len() == 1 && j.lostEveryRelay(p, members.Sites()[0]) && !j.mayHearARelay(p, members.Sites()[0]) {
-		return
-	}
-	if members.Len() == 1 && j.lostOnlyRelay(p, members.Sites()[0]) && j.lacksWitnesses(p, members.Sites()[0]) {
+	if j.world.mayHaveLostCopies(members, p.pace.steady()) && j.mustChangeView(p, members) {
 		return
 	}
 	if 2*beheaded <= members.Len() && slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool { return !j.lostState(p, site) }) {
@@ -324,86 +226,17 @@ func (j *elasticJob) beheaded(p *past, members mesh.SiteSet) int {
 	return len(slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < p.proven[site] }))
 }
 
-// relaysMayHaveForgotten reports whether no site's relays can tell the members that have their first hosts what the others have done.
-func (j *elasticJob) relaysMayHaveForgotten(p *past, members mesh.SiteSet) bool {
-	t := &j.troubles
-	gone := slices.DeleteFunc(members.Sites(), func(site mesh.Site) bool { return t.sites[site].beheaded < p.proven[site] })
-	for _, survivor := range (members &^ mesh.SetOf(gone...)).Sites() {
-		since := j.lastVouched(p, survivor, gone)
-		if restarted, well := j.countRelays(survivor, since); restarted <= well || t.sites[survivor].halved < since {
-			return false
-		}
-		for _, site := range gone {
-			if restarted, well := j.countRelays(site, since); restarted < max(well, 1) && !j.neverMet(survivor, site, since) {
-				return false
-			}
+// lostMostFirstHosts reports whether that is so of any members that there have been since the last commit. The rest then abort the open step.
+func (j *elasticJob) lostMostFirstHosts(p *past) bool {
+	since := slices.Max(append(pace{never}, p.pace...))
+	for _, m := range slices.Backward(p.memberships) {
+		// The view that aborts the step may also seat their new processes.
+		gone := slices.DeleteFunc(m.sites.Sites(), func(site mesh.Site) bool { return j.troubles.sites[site].beheaded < min(p.proven[site], max(since, 0)) })
+		if lost := 2*len(gone) > m.sites.Len(); lost || m.seen < since {
+			return lost
 		}
 	}
-	return true
-}
-
-// lostEveryRelay reports whether, since the job last decided anything, a site's several relays have all failed at once, and some has restarted.
-func (j *elasticJob) lostEveryRelay(p *past, site mesh.Site) bool {
-	restarted, well := j.countRelays(site, p.decided)
-	return len(j.world.relayAt[site]) > 1 && restarted > 0 && well == 0 && j.troubles.sites[site].blind >= p.decided
-}
-
-// lostOnlyRelay reports whether a site has one, which has restarted since the job last decided anything.
-func (j *elasticJob) lostOnlyRelay(p *past, site mesh.Site) bool {
-	restarted, _ := j.countRelays(site, p.decided)
-	return len(j.world.relayAt[site]) == 1 && restarted == 1
-}
-
-// lacksWitnesses reports whether, of some other site's relays, a sole member can have known no more than half in their present lives.
-// Restarts with a calm spell between them are no cause.
-func (j *elasticJob) lacksWitnesses(p *past, site mesh.Site) bool {
-	since := max(p.decided, j.troubles.sites[site].known)
-	if own, _ := j.countRelays(site, since); own == 0 && len(j.world.relayAt) > 1 {
-		return false
-	}
-	for other, relays := range j.world.relayAt {
-		restarted, _ := j.countRelays(mesh.Site(other), since)
-		if mesh.Site(other) != site && (2*restarted >= len(relays) || j.neverMet(site, mesh.Site(other), since)) {
-			return true
-		}
-	}
-	return len(j.world.relayAt) == 1
-}
-
-// mayHearARelay reports whether one that a sole member still counts on, or half of its site's, have not restarted, and are only silent.
-func (j *elasticJob) mayHearARelay(p *past, site mesh.Site) bool {
-	silent := 0
-	for _, m := range j.world.relayAt[site] {
-		r := j.troubles.relays[m]
-		if !m.running() || r.strange >= p.decided {
-			continue
-		}
-		silent++
-		if r.failed-r.began < panelTime && r.began+relearnTime > p.memberships[len(p.memberships)-1].seen {
-			return true
-		}
-	}
-	return 2*silent >= len(j.world.relayAt[site])
-}
-
-// lastVouched returns when a survivor was last sure to be in touch with all the first hosts that have gone since.
-func (j *elasticJob) lastVouched(p *past, survivor mesh.Site, gone []mesh.Site) time.Duration {
-	since := j.world.now
-	for _, site := range gone {
-		since = min(since, max(min(j.troubles.sites[site].decided, p.decided), j.troubles.spoke[survivor][site]))
-	}
-	return since
-}
-
-// neverMet reports whether the way to a site was cut, and has not been well for long enough since one of its relays started.
-func (j *elasticJob) neverMet(from, site mesh.Site, since time.Duration) bool {
-	t := &j.troubles
-	cut := t.cuts[from][site]
-	if j.world.links[from][site].usual.capacity == 0 { // the way is through other sites
-		cut = slices.Max(slices.Concat(t.cuts[from], t.cuts[site]))
-	}
-	restarted, _ := j.countRelays(site, t.spoke[from][site])
-	return cut+aftermath >= since && restarted > 0
+	return false
 }
 
 // mayYield reports whether a host may be told that another founding goes on. One of the oldest may be only if its site has lost its state.
@@ -434,14 +267,17 @@ func (j *elasticJob) abortHasCause(p *past, step uint64, f commit.Fault) bool {
 	case commit.Requested:
 		return s.asked.Has(f.Site)
 	case commit.Late, commit.Silent:
-		return s.expired || strings.Contains(f.Detail, "too far behind")
+		return s.expired
+	case commit.Forgotten:
+		return true
 	case commit.Regrouped:
-		always, _, changed := p.membersSince(s.changesFrom)
-		return (changed && s.observed) || (s.roots.Has(f.Site) && !always.Has(f.Site))
+		always, ever, changed := p.membersSince(s.changesFrom)
+		// Hosts that use no result early may have begun to sum without a silent site, while one of its own has used one.
+		return (s.observed && (changed || j.silenced(f.Site, ever, s.begun))) || (s.roots.Has(f.Site) && !always.Has(f.Site))
 	case commit.TooFew:
 		always, ever, _ := p.membersSince(s.begun)
 		able := slices.DeleteFunc(always.Sites(), func(site mesh.Site) bool { return j.lostState(p, site) || j.silenced(site, ever, s.begun) })
-		return len(able) < j.cfg.MinSites
+		return len(able) < j.cfg.MinSites || j.lostMostFirstHosts(p)
 	}
 	return false
 }

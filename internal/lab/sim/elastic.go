@@ -28,7 +28,10 @@ type elasticJob struct {
 	stateSize  int
 	steady     bool          // for a script: every host computes for exactly as long
 	replayTime time.Duration // for a script: how long a host computes for a step that has already committed
+	insists    bool          // a retry has the same root as the step that aborted
 	observes   float64       // the share of steps in which a host uses a result before the commit
+
+	dawdle func(*elasticTrainer) time.Duration // if set, how much longer a host computes for its next step
 
 	posts         [][]*machine // by site and place: who is to run it now
 	ghosts        []*machine   // whose host numbers have been given to other machines
@@ -51,6 +54,7 @@ type past struct {
 	memberships []membership
 	heardOf     uint64        // commits
 	decided     time.Duration // when a commit or a change of members was last heard of first
+	pace        pace
 	lost        bool
 	earlier     int                 // foundings
 	replays     map[replayName]bool // whether each committed
@@ -84,6 +88,7 @@ func (w *world) addElasticJob(cfg collective.JobConfig, t training, founders, st
 	}
 	w.elastic = j
 	j.startInspecting()
+	w.watchRelays()
 	for _, m := range slices.Concat(j.posts...) {
 		j.enlist(m)
 	}
@@ -129,6 +134,9 @@ func (j *elasticJob) operations(step, commits uint64, try int, group uint32) (op
 	for index, spec := range j.work(commits, group) {
 		if spec.Kind == collective.Broadcast {
 			spec.Root = uint8(mix(step) % uint64(len(j.posts)))
+			if j.insists {
+				spec.Root = uint8(mix(commits) % uint64(len(j.posts)))
+			}
 		}
 		ops = append(ops, &operation{group: group, index: uint32(index), spec: spec, ranks: mostWeight * len(j.posts),
 			name: mix(step, uint64(group), uint64(index), uint64(try))})
@@ -226,7 +234,7 @@ func (j *elasticJob) witnessCommit(a *elasticAttempt) {
 		if a.commits > 0 && p.commits[a.commits-1].members != seen.members {
 			j.tally.Regroupings++
 		}
-		p.commits = append(p.commits, seen)
+		p.commits, p.pace = append(p.commits, seen), append(p.pace, w.now)
 		j.tally.Commits++
 	default:
 		w.violate("%v has applied commits that nobody saw", t.process)
@@ -302,7 +310,7 @@ func (j *elasticJob) witnessExclusion(a *elasticAttempt) {
 	if c, committed := t.past.find(a.step.Number()); committed && c.members.Has(t.site) && j.onDuty(t) && !a.step.Replayed() {
 		j.world.violate("%v was told that it was excluded from step %d, which committed with its input", t.process, c.step)
 	}
-	if j.world.faults == 0 && !j.ended && !j.abortedReplay.Has(t.site) {
+	if j.world.faults == 0 && !j.ended && !j.abortedReplay.Has(t.site) && !j.mayLoseLateState() {
 		j.world.violate("%v was excluded, though nothing has failed", t.process)
 	}
 	if j.onDuty(t) && !j.exclusionHasCause(a) {
@@ -373,7 +381,9 @@ func (j *elasticJob) close() {
 }
 
 // RunElastic is Run for a cluster with an elastic job, whose sites also leave, join late and use spares.
-func RunElastic(seed uint64, log io.Writer) (Result, error) {
+func RunElastic(seed uint64, log io.Writer) (Result, error) { return runElastic(seed, log, nil) }
+
+func runElastic(seed uint64, log io.Writer, drawGrace func(*elasticJob, *rand.Rand)) (Result, error) {
 	r := rand.New(rand.NewPCG(seed, 2))
 	cfg := randomConfig(r)
 	for len(cfg.hosts) < 2 {
@@ -387,9 +397,16 @@ func RunElastic(seed uint64, log io.Writer) (Result, error) {
 	w.logf("relays %v, hosts %v, controller at %d, coarse %v", w.relays, w.hosts, w.controller, w.coarse)
 	length := oneOf[time.Duration](r, 4, 6, 12) * time.Second
 	j := w.randomElasticJob()
+	if drawGrace != nil {
+		drawGrace(j, rand.New(rand.NewPCG(seed, 6)))
+	}
 	w.boot(oneOf(w.rand, time.Millisecond, 300*time.Millisecond))
+	if drawGrace != nil && seed%3 == 0 { // lateness alone
+		return w.play(length)
+	}
 	w.randomFaults(length)
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
+	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	for range oneOf(w.rand, 1, 2, 4) {
 		w.strike(w.between(time.Second, length-1), w.between(0, length/2), oneOf(w.rand,
 			w.crashSite, w.crashHost, w.splitSites, w.splitSites, j.leavePolitely, j.useSpare))

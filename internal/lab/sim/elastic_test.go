@@ -139,16 +139,24 @@ func TestTheOthersTrainWhileASiteFetchesFromThemAll(t *testing.T) {
 	restart, others := s.killSite(3), mesh.SetOf(0, 1, 2)
 	s.commitsAmong(j, others)
 	restart()
+	sentBy := func(site mesh.Site) (bytes uint64) {
+		for _, use := range s.hostAt[site][0].process.host.core.Paths() {
+			if use.Sites[len(use.Sites)-1] == 3 {
+				bytes += use.Bytes
+			}
+		}
+		return bytes
+	}
 	var before [3]uint64
 	for site := range mesh.Site(3) {
-		before[site] = sentVia(s.hostAt[site][0], site, 3)
+		before[site] = sentBy(site)
 	}
 	for j.tally.Fetches == 0 {
 		took := s.commitsAmong(j, others)
 		s.expect(took < time.Second, "a step took %v meanwhile", took)
 	}
 	for site := range mesh.Site(3) {
-		sent := sentVia(s.hostAt[site][0], site, 3) - before[site]
+		sent := sentBy(site) - before[site]
 		s.expect(sent > stateSize/8 && sent < stateSize*2/3, "site %d sent %d bytes of the state", site, sent)
 	}
 	s.commitsAmong(j, s.everySite())

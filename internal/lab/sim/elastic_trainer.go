@@ -45,8 +45,9 @@ type elasticAttempt struct {
 	commits, history uint64 // of the state that it began with
 	changes          uint64 // of members, that its host had heard of
 	begun            time.Duration
-	team             uint64   // that it replays with
-	firstHost        *process // of its site, when it began
+	team             uint64        // that it replays with
+	firstHost        *process      // of its site, when it began
+	sealed           time.Duration // zero until it is
 	excluded         bool
 }
 
@@ -60,6 +61,11 @@ func newElasticTrainer(j *elasticJob, p *process) *elasticTrainer {
 	}
 	for group := t.place; group < j.groups; group += len(j.posts[p.site]) {
 		t.groups = append(t.groups, uint32(group))
+	}
+	if j.cfg.Grace > 0 { // a late host asks for the results of the groups that it has opened
+		for _, group := range t.groups {
+			t.core.Prepare(p.now(), group)
+		}
 	}
 	t.elastic, t.core.Notify = t.core.Elastic(), t.task.wake
 	t.task.wake()
@@ -96,7 +102,7 @@ func (t *elasticTrainer) work() {
 		if t.core.Ledger().Settled() {
 			t.close()
 		}
-	case errors.Is(err, commit.ErrReplaced) && !t.job.onDuty(t):
+	case errors.Is(err, commit.ErrReplaced) && (!t.job.onDuty(t) || t.world.passesForOlder(t.process)):
 		t.world.logf("%v: %v", t.process, err)
 		t.leave(closeTime)
 	case errors.Is(err, commit.ErrSecond) && t.job.mayYield(t):
@@ -142,6 +148,7 @@ func (t *elasticTrainer) close() {
 }
 
 func (t *elasticTrainer) catchUp() {
+	t.job.judgeFetch(t)
 	t.behindAt = cmp.Or(t.behindAt, t.world.now)
 	t.elastic.CatchUp(t.now(), t.groups)
 	states := t.elastic.TakeStates()
@@ -242,12 +249,13 @@ func (a *elasticAttempt) submit(calls []*call) {
 			t.past.step(a.step.Number()).observed = true
 			c.op.Observe()
 		}
-		if t.job.stagger > 0 && w.chance(0.3) {
+		if t.job.stagger > 0 && w.chance(0.3) && (!w.calm || t.job.cfg.Grace == 0) {
 			a.after(w.between(0, t.job.stagger), func() { a.submit(calls[i+1:]) })
 			return
 		}
 	}
 	a.step.Seal(t.now())
+	a.sealed = w.now
 }
 
 func (a *elasticAttempt) conclude(o commit.Outcome) {
@@ -292,6 +300,9 @@ func (t *elasticTrainer) compute() {
 		if j.steady {
 			rest = j.compute
 		}
+	}
+	if j.dawdle != nil {
+		rest += j.dawdle(t)
 	}
 	if rest == 0 {
 		return

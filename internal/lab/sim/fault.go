@@ -22,14 +22,18 @@ func (w *world) kill(m *machine) {
 		for _, closed := range m.process.onKill {
 			closed()
 		}
+		if m.role == hostRole && w.lifelines {
+			w.endLifeline(m.process)
+		}
 	}
 }
 
-// powerOff ends a process, and nobody is told.
+// powerOff ends a process, and nobody is told. Its disk loses what was not synced.
 func (w *world) powerOff(m *machine) {
 	if m.running() {
 		w.fault("%v loses power", m)
 		m.process.dead, m.dark = true, true
+		m.disk.load(m.disk.synced)
 		for _, vanished := range m.process.onDark {
 			vanished()
 		}
@@ -99,6 +103,7 @@ func (w *world) jump(m *machine, by time.Duration) {
 	if m.running() {
 		w.fault("%v's clock jumps by %v", m, by)
 		m.process.epoch = m.process.epoch.Add(by)
+		m.process.leapt += by
 		m.process.ring()
 	}
 }
@@ -154,6 +159,7 @@ func (w *world) narrow(a, b *machine) {
 // restore undoes all that has been done to a machine.
 func (w *world) restore(m *machine) {
 	m.lanCut, m.wanCut, m.estranged, m.tamper = false, false, nil, 0
+	m.disk.delay, m.disk.cached.Fault = 0, nil
 	w.cure(m)
 	w.resume(m)
 	if m.role == relayRole && m.running() && m.process.relay.draining {

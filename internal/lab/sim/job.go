@@ -35,6 +35,7 @@ type job struct {
 	commits  uint64                     // the most that any host has counted
 	aborted  int                        // outcomes, at all hosts together
 	fetched  int
+	pace     pace
 }
 
 // record is what every host has done with one step number, and seen of it.
@@ -56,6 +57,7 @@ func (w *world) addJob(cfg collective.JobConfig, t training, target uint64) *job
 		j.members = append(j.members, w.hostAt[h.Site][h.ID])
 	}
 	w.jobs = append(w.jobs, j)
+	w.watchRelays()
 	for _, m := range j.members {
 		if p := m.process; m.running() {
 			p.run(func() { j.hostStarted(p) })
@@ -79,6 +81,22 @@ func (w *world) everyHost() (all [][]mesh.Host) {
 }
 
 func (j *job) String() string { return "job " + j.cfg.Name }
+
+func (j *job) sites() (sites mesh.SiteSet) {
+	for _, m := range j.members {
+		sites = sites.With(m.site)
+	}
+	return sites
+}
+
+// mayBeLost reports whether most delegates have restarted, or most copies have gone and some host has restarted or the cluster has no other site.
+func (j *job) mayBeLost() bool {
+	return j.mostDelegatesRestarted() || ((j.someHostRestarted() || len(j.world.relays) == 1) && j.world.mayHaveLostCopies(j.sites(), j.pace.steady()))
+}
+
+func (j *job) someHostRestarted() bool {
+	return slices.ContainsFunc(j.members, func(m *machine) bool { return m.lives > 1 && m.process.started >= j.pace.steady() })
+}
 
 func (j *job) setTarget(commits uint64) {
 	j.target = commits
@@ -149,7 +167,9 @@ func (j *job) witness(p *process, step uint64, o commit.Outcome, commits uint64)
 	}
 	r.outcome, r.commits, r.witnesses = o, commits, append(r.witnesses, p)
 	if o.Committed {
-		j.commits = max(j.commits, commits)
+		if commits > j.commits {
+			j.commits, j.pace = commits, append(j.pace, w.now)
+		}
 		for _, m := range j.members {
 			if a := r.attempts[m]; a == nil || !a.voted() {
 				w.violate("%v: step %d committed at %v, though %v did not hold its results", j, step, p, m)

@@ -112,13 +112,27 @@ func (p *process) sendPackets(to *process, batch []byte, size int, receive func(
 	if !w.passes(p.machine, to.machine) || size+ipOverhead > cmp.Or(l.mtu, pathMTU) || len(to.backlog)+to.waiting.Len() > socketBuffer {
 		return
 	}
-	deliver := func(after time.Duration, packets *wire.Frame) {
+	handOver := func(after time.Duration, packets *wire.Frame) {
 		due := w.now + after
 		to.after(after, func() {
 			to.wanIn += len(packets.B)
 			receive(packets.B, size, w.now-due)
 			packets.Release()
 		})
+	}
+	deliver := handOver
+	if l.downlink != nil {
+		deliver = func(after time.Duration, packets *wire.Frame) {
+			w.after(after, func() {
+				var wait time.Duration
+				packets.B, wait = l.downlink.narrow(w.now, packets.B, size)
+				if len(packets.B) == 0 {
+					packets.Release()
+					return
+				}
+				handOver(wait, packets)
+			})
+		}
 	}
 	together, transit := wire.Alloc(len(batch)), time.Duration(0)
 	together.B = together.B[:0]

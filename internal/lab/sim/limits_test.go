@@ -100,13 +100,15 @@ func TestAHostThatHasClosedAFixedJobIsIdle(t *testing.T) {
 	s.outlives(j)
 }
 
-func TestNoSurvivorGoesOnBesideASilentHost(t *testing.T) {
+// The panel would know if that host had had a seat: see the next test.
+func TestASurvivorGoesOnBesideASilentHost(t *testing.T) {
 	skipIfShort(t)
 	s, j := besideIdleHost(t, 0)
 	s.pause(s.hostAt[0][1])
 	s.restartAll(s.hostAt[0][0], s.hostAt[1][0])
-	s.wait(40 * time.Second)
-	s.expect(j.tally.Lost == 1, "the job was not lost")
+	s.commitsAmong(j, s.everySite())
+	s.resume(s.hostAt[0][1])
+	s.outlives(j)
 }
 
 // The spare commits in the survivor's place, and is idle again by the time that it is asked.
@@ -143,7 +145,6 @@ func TestAnElasticJobOutlivesMostSitesAndAHostOfOneSurvivor(t *testing.T) {
 
 // The survivor's first host has one part of the state, and the second hosts of the other sites have the rest.
 func TestAnElasticJobOutlivesMostSitesAndAHostOfItsOnlySurvivor(t *testing.T) {
-	known.Issue(t, "survivor-is-not-whole", "the job was lost")
 	s := begin(t, cluster(3, 1, 2))
 	j := s.trainElastic(3, 1000, 5*time.Second)
 	s.wait(time.Second)
@@ -152,7 +153,6 @@ func TestAnElasticJobOutlivesMostSitesAndAHostOfItsOnlySurvivor(t *testing.T) {
 }
 
 func TestAnElasticJobOutlivesMostSitesAndAPauseOfASurvivorsRelay(t *testing.T) {
-	known.Issue(t, "survivor-is-not-whole", "the job was lost")
 	s := begin(t, cluster(3, 2, 1))
 	j := s.trainElastic(3, 1000, 5*time.Second)
 	s.wait(time.Second)

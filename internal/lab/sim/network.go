@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/scenario"
@@ -33,8 +32,10 @@ type link struct {
 	mtu     int           // if not 0, larger packets vanish
 	only    [2]*machine   // if set, the one pair of relays between which it works
 	free    time.Duration // when its queue will be empty; in the past by the tokens in its bucket
-	shared  []*link       // the two sites' uplinks, where they are limits too
 	carried int           // bytes
+
+	// uplink is shared by all that the near site sends, and downlink by all that the far site receives. Either may be nil.
+	uplink, downlink *link
 
 	jitter    weather.Jitter
 	bursts    weather.Bursts
@@ -79,24 +80,40 @@ func lanWorks(a, b *machine) bool {
 // backlog returns how long a packet would now queue.
 func (l *link) backlog(now time.Duration) time.Duration { return max(l.free-now, 0) }
 
-// overflows reports whether a packet would now be dropped.
+// overflows reports whether a packet would now be dropped, by the link or the uplink before it.
 func (l *link) overflows(now time.Duration) bool {
-	return l.backlog(now) > l.queue || slices.ContainsFunc(l.shared, func(u *link) bool { return u.overflows(now) })
+	if l.uplink != nil {
+		if l.uplink.overflows(now) {
+			return true
+		}
+		now += l.uplink.backlog(now)
+	}
+	return l.backlog(now) > l.queue
 }
 
-// occupy queues bytes, and returns how long until they arrive.
+// occupy queues bytes, and returns how long until they arrive at the far site's downlink.
 func (l *link) occupy(now time.Duration, size int) time.Duration {
 	l.carried += size
-	start, capacity := max(l.free, now-l.bucket), l.capacity
+	at := now
+	if l.uplink != nil {
+		at += l.uplink.occupy(now, size)
+	}
+	start, capacity := max(l.free, at-l.bucket), l.capacity
 	if l.foresee != nil && start-now > time.Millisecond {
 		capacity = cmp.Or(l.foresee(start), capacity)
 	}
 	l.free = start + seconds(float64(size)/capacity)
-	queued := l.backlog(now)
-	for _, uplink := range l.shared {
-		queued = max(queued, uplink.occupy(now, size)) // queues in a row drain at the pace of the slowest
+	return l.jitter.Release(at+l.backlog(at)) - now + l.delay
+}
+
+// narrow passes packets of one size through a downlink that they have just reached. It returns
+// those that fit, and how long until they have passed.
+func (l *link) narrow(now time.Duration, packets []byte, size int) (passed []byte, wait time.Duration) {
+	n := 0
+	for ; n < len(packets) && !l.overflows(now); n += size {
+		wait = l.occupy(now, size+ipOverhead)
 	}
-	return l.jitter.Release(now+queued) - now + l.delay
+	return packets[:n], wait
 }
 
 // detour returns the extra delay of the route between two machines.

@@ -8,8 +8,10 @@ import (
 	"github.com/braid-net/braid/internal/control/controller"
 	"github.com/braid-net/braid/internal/host/endpoint"
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/relay"
 )
@@ -18,6 +20,8 @@ import (
 type hooks struct {
 	// toHost borrows each frame just before a host takes it.
 	toHost func(to *process, f *wire.Frame)
+	// toRelay likewise borrows each frame that has crossed a link.
+	toRelay func(to *process, f *wire.Frame)
 	// stopwatch is a real clock, by which the work of some processes is timed.
 	stopwatch func() time.Duration
 	timed     func(*process) bool
@@ -25,6 +29,7 @@ type hooks struct {
 
 type relayNode struct {
 	core     *relay.Relay
+	desk     *panel.Desk
 	pairings []*pairing // by far site; nil at its own
 	draining bool
 	onDrain  []func()
@@ -68,7 +73,7 @@ func (w *world) start(m *machine) {
 		return
 	}
 	w.logf("%v starts", m)
-	p := &process{machine: m, world: w, epoch: time.Unix(1.8e9, 0).Add(w.between(0, time.Hour))}
+	p := &process{machine: m, world: w, started: w.now, epoch: time.Unix(1.8e9, 0).Add(w.between(0, time.Hour))}
 	m.process, m.dark = p, false
 	m.lives++
 	ids := w.relaysOfSites()[m.site]
@@ -86,8 +91,12 @@ func (w *world) start(m *machine) {
 
 func (p *process) startRelay(relays []uint8) {
 	w := p.world
-	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate}, p.now())
-	p.relay = &relayNode{core: core, pairings: make([]*pairing, w.sites())}
+	if p.lives > 1 {
+		w.remount(p.machine)
+	}
+	desk := p.openDesk()
+	core := relay.New(relay.Config{Site: p.site, ID: uint8(p.id), Sites: len(w.relays), Relays: relays, LaneRate: w.laneRate, Uplink: w.stated[p.site], Desk: desk}, p.now())
+	p.relay = &relayNode{core: core, desk: desk, pairings: make([]*pairing, w.sites())}
 	p.drive(core)
 	p.attachAll(func(id uint8, port access.Port) { core.AttachSibling(p.now(), id, port) },
 		func(id uint8, f *wire.Frame) { core.FromSibling(p.now(), id, f) })
@@ -122,14 +131,16 @@ func (p *process) startHost(relays []uint8) {
 		names[i] = fmt.Sprint("site ", i)
 	}
 	core := endpoint.New(transport.Config{Self: p.machine.host(), Hosts: w.hosts, Relays: relays, Multipath: !w.direct,
-		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}, names, p.now())
+		Credentials: badge.Of(p.machine.host()), Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}, names, p.now())
 	core.SetRelaysOfSites(w.relaysOfSites())
 	if w.memory > 0 {
 		core.Streams.LimitMemory(w.memory)
 		core.Collectives.LimitMemory(w.memory)
 	}
 	core.OnReplaced(func(time.Time) { // as the root package does, it leaves its relays
-		if !p.scrapped {
+		if w.passesForOlder(p) {
+			w.after(time.Second, func() { w.start(p.machine) })
+		} else if !p.scrapped {
 			w.violate("%v was told that it has been replaced", p)
 		}
 		w.after(0, func() { w.kill(p.machine) })
@@ -161,6 +172,7 @@ func (p *process) startHost(relays []uint8) {
 		j.hostStarted(p)
 	}
 	w.elastic.hostStarted(p)
+	w.name.hostStarted(p)
 }
 
 // task is an application's goroutine: it runs after whatever woke it has returned.

@@ -30,7 +30,7 @@ type operation struct {
 }
 
 func (o *operation) adds() bool {
-	return o.spec.Kind == collective.AllReduce || o.spec.Kind == collective.ReduceScatter
+	return o.spec.Kind == collective.AllReduce || o.spec.Kind == collective.ReduceScatter || o.spec.Kind == collective.Reduce
 }
 
 // input returns a rank's input, which the caller must not modify.
@@ -41,7 +41,11 @@ func (o *operation) input(rank int) []byte {
 	if o.inputs[rank] != nil {
 		return o.inputs[rank]
 	}
-	b, start := make([]byte, o.spec.Size), int(mix(o.name, uint64(rank))%patternPeriod)
+	size := o.spec.Size
+	if o.spec.Kind == collective.Scatter || o.spec.Kind == collective.AllToAll {
+		size *= o.ranks
+	}
+	b, start := make([]byte, size), int(mix(o.name, uint64(rank))%patternPeriod)
 	for at := 0; at < len(b); {
 		at += copy(b[at:], pattern[(start+at)%patternPeriod:patternPeriod])
 	}
@@ -62,11 +66,21 @@ func (o *operation) input(rank int) []byte {
 // result returns what a rank must hold, which the caller must not modify.
 func (o *operation) result(rank int) []byte {
 	t, size := o.spec.Type, o.spec.Size
-	switch {
+	switch root := int(o.spec.Root); {
+	case rank != root && (o.spec.Kind == collective.Reduce || o.spec.Kind == collective.Gather):
+		return nil
+	case o.spec.Kind == collective.Scatter:
+		return o.input(root)[rank*size:][:size]
+	case o.spec.Kind == collective.AllToAll:
+		var parts []byte
+		for from := range o.ranks {
+			parts = append(parts, o.input(from)[rank*size:][:size]...)
+		}
+		return parts
 	case o.whole != nil:
 	case o.spec.Kind == collective.Broadcast:
 		o.whole = o.input(int(o.spec.Root))
-	case o.spec.Kind == collective.AllGather:
+	case o.spec.Kind == collective.AllGather, o.spec.Kind == collective.Gather:
 		for from := range o.ranks {
 			o.whole = append(o.whole, o.input(from)...)
 		}
@@ -116,7 +130,7 @@ func (o *operation) right(rank int, got []byte) bool {
 	return true
 }
 
-// allowed is a lossy codec's bound in docs/promises.md, for partial sums of at most 256.
+// allowed is a lossy codec's bound in docs/arithmetic.md, for partial sums of at most 256.
 func (o *operation) allowed() float64 {
 	unit := map[tensor.DType]float64{tensor.F32: 0x1p-24, tensor.BF16: 0x1p-8, tensor.F16: 0x1p-11}[o.spec.Type]
 	each := map[string]float64{"int8": 1.0 / 254, "int4": 1.0 / 14}[o.codec.String()] + 0x1p-20 + 2*unit
@@ -134,7 +148,7 @@ func (o *operation) allowed() float64 {
 // buffers returns fresh ones for a rank, with rubbish in dst.
 func (o *operation) buffers(rank int) (dst, src []byte) {
 	dst = bytes.Repeat([]byte{0xA5}, len(o.result(rank)))
-	if o.spec.Kind != collective.Broadcast || rank == int(o.spec.Root) {
+	if (o.spec.Kind != collective.Broadcast && o.spec.Kind != collective.Scatter) || rank == int(o.spec.Root) {
 		src = bytes.Clone(o.input(rank))
 	}
 	return dst, src

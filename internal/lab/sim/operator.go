@@ -7,74 +7,63 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // operatorTime is how long a job must have asked for help without a break, before it gets any.
 const operatorTime = 10 * time.Second
 
-// operate plays the operator of an elastic job whose faults have ended. There are things that no job can safely do with
-// one relay of several, or beside a host that may still run it (journal/limits.md). Only there is it given what it asks for.
-func (j *elasticJob) operate() {
-	if j == nil {
-		return
+// operate plays the operator of jobs whose faults have ended. There are things that no job can safely do without
+// enough relays, or beside a host that may still run it (journal/limits.md). Only there is it given what it asks for.
+func (w *world) operate() {
+	for _, j := range w.jobs {
+		for _, hosts := range j.cfg.Hosts {
+			w.attend(func() func() { return j.helpFor(j.trainers[w.hostAt[hosts[0].Site][hosts[0].ID]]) })
+		}
 	}
-	w, since := j.world, map[*elasticTrainer]time.Duration{}
+	if j := w.elastic; j != nil {
+		for _, posts := range j.remaining() {
+			w.attend(func() func() { return j.helpFor(j.trainers[posts[0]]) })
+		}
+	}
+}
+
+// attend gives one host the help that it is due, if any, whenever that has been so for long enough.
+func (w *world) attend(due func() (help func())) {
+	since := w.now
 	var again func()
 	again = func() {
-		for _, posts := range j.remaining() {
-			t := j.trainers[posts[0]]
-			if help := j.helpFor(t); help == nil {
-				delete(since, t)
-			} else if began, asking := since[t]; !asking {
-				since[t] = w.now
-			} else if w.now-began >= operatorTime {
-				delete(since, t)
-				help()
-			}
+		if help := due(); help == nil {
+			since = w.now
+		} else if w.now-since > operatorTime {
+			since = w.now
+			help()
 		}
-		if !j.ended {
-			w.after(time.Second, again)
-		}
+		w.after(time.Second, again)
 	}
 	again()
+}
+
+func (j *job) helpFor(t *trainer) func() {
+	if t == nil || t.dead || !(j.someHostRestarted() || j.world.mayLackWitness(j.sites(), j.pace.steady())) {
+		return nil
+	}
+	return j.world.mendRelays(t.core.Ledger().Suspect(t.now()), j.sites(), j.pace.steady())
 }
 
 func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 	if t == nil || t.dead || t.closed {
 		return nil
 	}
-	w, f, members := j.world, t.core.Ledger().Suspect(t.now()), t.elastic.Members()
-	founding := t.past == nil
-	byHalf := !founding && members.Has(f.Site) && 2*j.beheaded(t.past, members) >= members.Len()
-	since := w.now
-	if byHalf {
-		since = t.past.decided // those that have failed since may be all that the other half counted on
+	w, f := j.world, t.core.Ledger().Suspect(t.now())
+	if t.past != nil && !j.mustChangeView(t.past, t.elastic.Members()) {
+		return nil
 	}
-	_, well := j.countRelays(f.Site, since)
-	alone := byHalf || (f.Site == t.site && (founding || members.Len() == 1))
-	tooFew := 2*well < len(w.relayAt[f.Site]) || (2*well == len(w.relayAt[f.Site]) && (byHalf || founding))
-	switch {
-	case strings.Contains(f.Detail, "a sole member is replaced"):
-		reigned := j.troubles.sites[f.Site].reigned
-		tooFew = reigned != never && !slices.ContainsFunc(j.namedIn(f), func(m *machine) bool {
-			r := j.troubles.relays[m]
-			return r.failed+aftermath < w.now || r.began+panelTime+relearnTime < reigned
-		})
-	case strings.Contains(f.Detail, "it may know of a successor"):
-		alone = !founding && members.Len() == 1 && j.lostOnlyRelay(t.past, t.site)
-		tooFew = 2*well <= len(w.relayAt[f.Site])
-	case strings.Contains(f.Detail, "a sole member commits; mend"):
-		tooFew = !founding && j.lostEveryRelay(t.past, f.Site)
+	if t.past != nil {
+		return w.mendRelays(f, t.elastic.Members(), t.past.pace.steady())
 	}
-	switch {
-	case strings.Contains(f.Detail, "relays must answer") && alone && tooFew:
-		return func() {
-			w.logf("the operator mends the relays of site %d", f.Site)
-			for _, m := range j.namedIn(f) {
-				w.restore(m)
-			}
-		}
-	case strings.Contains(f.Detail, "had a seat") && founding && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running):
+	if strings.Contains(f.Detail, "had a seat") && !slices.ContainsFunc(w.hostAt[f.Site], (*machine).running) {
 		return func() {
 			w.logf("the operator takes the hosts of site %d out of the cluster file", f.Site)
 			w.hosts = slices.Clone(w.hosts)
@@ -84,11 +73,52 @@ func (j *elasticJob) helpFor(t *elasticTrainer) func() {
 			}
 		}
 	}
+	steady := never
+	for _, p := range j.pasts {
+		if p.earlier == len(j.pasts)-1 {
+			steady = p.pace.steady()
+		}
+	}
+	for _, v := range w.viewsOnDisks(j.configFor(t.machine)) {
+		if help := w.mendRelays(f, v.Sites(), steady); help != nil && !slices.ContainsFunc(v.Seats, t.claims(v)) {
+			return help
+		}
+	}
 	return nil
 }
 
-// namedIn returns the relays that a job says it waits for.
-func (j *elasticJob) namedIn(f commit.Fault) []*machine {
-	_, named, _ := strings.Cut(strings.TrimSuffix(f.Detail, "]"), "[")
-	return slices.DeleteFunc(slices.Clone(j.world.relayAt[f.Site]), func(m *machine) bool { return !slices.Contains(strings.Fields(named), fmt.Sprint(m.id)) })
+// claims returns whether a seat shows that a view is only this founder's own claim.
+func (t *elasticTrainer) claims(v panel.View) func(panel.Seat) bool {
+	return func(s panel.Seat) bool { return v.Number == 0 && s.Delegate.ID == t.host.core.Process() }
+}
+
+// mustChangeView reports whether a member has lost a host, or been out of touch, since the job ran steadily; or a sole one's relay its disk, or has restarted while another ails.
+func (j *elasticJob) mustChangeView(p *past, members mesh.SiteSet) bool {
+	w, steady := j.world, p.pace.steady()
+	return slices.ContainsFunc(members.Sites(), func(site mesh.Site) bool {
+		s := &j.troubles.sites[site]
+		if members.Len() == 1 {
+			return j.lostState(p, site) || slices.ContainsFunc(w.relayAt[site], func(m *machine) bool { return m.spoiltSince(steady) }) ||
+				w.mayLackWitness(members, steady)
+		}
+		return j.lostState(p, site) || max(s.frozen, s.cutOff) > steady
+	})
+}
+
+// mendRelays returns what mends those that a job says it waits for, if a view of these sites may need them.
+func (w *world) mendRelays(f commit.Fault, sites mesh.SiteSet, steady time.Duration) func() {
+	named := slices.DeleteFunc(slices.Concat(w.relayAt...), func(m *machine) bool {
+		return !strings.Contains(strings.ReplaceAll(f.Detail, " (", ", (")+",", fmt.Sprintf(" relay %d of site %d,", m.id, m.site))
+	})
+	ending := strings.Contains(f.Detail, "an earlier run") && (w.lacksWholeSites(sites) || w.lacksOtherSite(sites))
+	if len(named) == 0 || (!ending && !w.mayLackQuorum(sites, steady)) {
+		return nil
+	}
+	return func() {
+		w.logf("the operator mends %v, since %v", named, f)
+		w.mendings++
+		for _, m := range named {
+			w.restore(m)
+		}
+	}
 }

@@ -121,5 +121,8 @@ func (p *process) fromLane(from mesh.Site, f *wire.Frame) {
 	if len(f.B) > p.tamperOver && p.world.chance(p.tamper) {
 		p.world.flip(f.B)
 	}
+	if p.world.hooks.toRelay != nil {
+		p.world.hooks.toRelay(p, f)
+	}
 	p.relay.core.FromLane(p.now(), from, f)
 }

@@ -40,6 +40,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.EarlyVote:        "voted before it had caught up",
 		plant.LostJob:          "the job was lost with no cause",
 		plant.FalseSilence:     "left out with no cause",
+		plant.StaleView:        "two histories",
+		plant.NoFence:          "two runs",
+		plant.NoCheck:          "two runs",
 		plant.AdderRepeats:     "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.AdderBitFlip:     "for no reason.*check of the sum failed at host .*not that of its terms",
 		plant.AdderSwaps:       "for no reason.*check of the sum failed at host .*not that of its terms",
@@ -49,15 +52,18 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		plant.DecoderBitFlip:   "for no reason.*check of the sum failed from host .*does not decode",
 	} {
 		t.Run(string(bug), func(t *testing.T) {
-			seeds := "TestSeeds"
+			seeds, failures := "TestSeeds", "20"
 			if slices.Contains([]plant.Bug{plant.TwoMemberships, plant.ExcludedInput, plant.EarlyVote, plant.LostJob, plant.FalseSilence}, bug) {
 				seeds = "TestElasticSeeds"
+			}
+			if slices.Contains([]plant.Bug{plant.StaleView, plant.NoFence, plant.NoCheck}, bug) {
+				seeds, failures = "TestLaunchSeeds", "1"
 			}
 			where := "seed "
 			if bug == plant.StaleInput { // it shows in only one seed of some hundreds
 				seeds, where = "GivesItsNewInput", "input_test.go"
 			}
-			cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict)
+			cmd := exec.Command(binary, "-test.run", seeds, "-test.v", "-sought", verdict, "-failures", failures)
 			cmd.Env = append(cmd.Environ(), "BRAID_PLANT="+string(bug))
 			out, err := cmd.CombinedOutput()
 			found := regexp.MustCompile(where + ".*(" + verdict + ").*").Find(out)

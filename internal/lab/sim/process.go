@@ -18,7 +18,7 @@ const (
 )
 
 // machine is a place in the cluster, which outlives the processes that fill it.
-// Nodes keep nothing on disk, so a process inherits nothing from the last.
+// A relay's process inherits its disk from the last, and no other inherits anything.
 type machine struct {
 	role     role
 	site     mesh.Site
@@ -26,6 +26,8 @@ type machine struct {
 	process  *process // the latest, which may be dead; nil before the first
 	lives    int
 	scrapped bool // no process starts on it again
+	disk     disk
+	vitals   vitals // of a relay
 
 	dark           bool // its power is off, so it does not even refuse connections
 	lanCut, wanCut bool
@@ -51,6 +53,8 @@ type process struct {
 	world *world
 	epoch time.Time // what its clock read when the world began
 
+	started time.Duration
+	leapt   time.Duration // its clock, in all
 	dead    bool
 	paused  bool
 	wanIn   int                // bytes

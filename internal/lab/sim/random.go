@@ -23,6 +23,7 @@ type Result struct {
 	Aborts  int // counted at each host
 	Fetches int
 	Lost    int // jobs
+	Waits   int // for relays, that an operator has had to end
 	Streams int
 	Bytes   int // read from streams
 
@@ -49,6 +50,13 @@ func RunCircles(seed uint64, log io.Writer) (Result, error) {
 	return run(seed, cfg, log)
 }
 
+// RunKinds is Run with the operations too whose results go to one member.
+func RunKinds(seed uint64, log io.Writer) (Result, error) {
+	cfg := randomConfig(rand.New(rand.NewPCG(seed, 6)))
+	cfg.everyKind = true
+	return run(seed, cfg, log)
+}
+
 func run(seed uint64, cfg config, log io.Writer) (Result, error) {
 	w := newWorld(seed, cfg)
 	w.log = log
@@ -59,6 +67,7 @@ func run(seed uint64, cfg config, log io.Writer) (Result, error) {
 	w.randomFaults(length)
 	w.randomIllness(length)
 	w.randomCrowding(rand.New(rand.NewPCG(seed, 4)))
+	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	return w.play(length)
 }
 
@@ -79,7 +88,7 @@ func (w *world) result() Result {
 	if w.elastic != nil {
 		r = w.elastic.tally
 	}
-	r.Trace, r.Elapsed, r.Faults, r.Streams = w.trace, w.now, w.faults, len(w.flows)
+	r.Trace, r.Elapsed, r.Faults, r.Waits, r.Streams = w.trace, w.now, w.faults, w.mendings, len(w.flows)
 	for _, f := range w.flows {
 		r.Bytes += f.ends[0].read + f.ends[1].read
 	}
@@ -183,9 +192,34 @@ func (w *world) randomJob(name string) {
 		if cfg.ErrorFeedback {
 			commits %= 2 // so that operations come again, and find their residuals
 		}
-		return randomSpecs(rand.New(rand.NewPCG(seed, mix(commits, uint64(group)))), len(hosts), most)
+		r := rand.New(rand.NewPCG(seed, mix(commits, uint64(group))))
+		specs := randomSpecs(r, len(hosts), most)
+		for i := range specs {
+			if w.everyKind {
+				specs[i] = towardsOne(r, specs[i], len(hosts))
+			}
+		}
+		return specs
 	}
 	w.logf("%v: %+v %+v", w.addJob(cfg, t, math.MaxUint64), cfg, t)
+}
+
+// towardsOne returns, more often than not, a like operation whose results each go to one member.
+func towardsOne(r *rand.Rand, s collective.Spec, ranks int) collective.Spec {
+	root := uint8(r.IntN(ranks))
+	switch r.IntN(6) {
+	case 0:
+		if s.Type != 0 {
+			s.Kind, s.Root = collective.Reduce, root
+		}
+	case 1:
+		return collective.Spec{Kind: collective.Gather, Root: root, Size: s.Size}
+	case 2:
+		return collective.Spec{Kind: collective.Scatter, Root: root, Size: s.Size}
+	case 3:
+		return collective.Spec{Kind: collective.AllToAll, Size: s.Size / ranks}
+	}
+	return s
 }
 
 func randomSpecs(r *rand.Rand, ranks, most int) []collective.Spec {

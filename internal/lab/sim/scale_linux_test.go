@@ -27,6 +27,7 @@ var (
 	scaleSites   = flag.Int("sites", 0, "measure a cluster of this many sites")
 	scaleRelays  = flag.Int("relays", 40, "in each site")
 	scaleHosts   = flag.Int("hosts", 64, "in each site")
+	scaleLarge   = flag.Int("large", 0, "if not 0, only so many sites have -relays and -hosts, and the rest one of each")
 	scaleStep    = flag.Float64("gb", 3, "gigabytes in each site's gradient, or in all streams together")
 	scaleSteps   = flag.Int("steps", 2, "how many steps to take")
 	scaleStreams = flag.Int("streams", 0, "carry this many plain streams in place of steps")
@@ -47,6 +48,9 @@ func beginScale(t *testing.T, coarse bool) *script {
 	debug.SetGCPercent(30)
 	runtime.LockOSThread() // for threadTime
 	cfg := cluster(*scaleSites, *scaleRelays, *scaleHosts)
+	for site := *scaleLarge; site > 0 && site < *scaleSites; site++ {
+		cfg.relays[site], cfg.hosts[site] = 1, 1
+	}
 	cfg.coarse, cfg.steady, cfg.laneRate = coarse && !*scalePackets, true, *scaleLane*1e6/8
 	cfg.link = func(from, to int) linkSpec {
 		r := rand.New(rand.NewPCG(mix(1, uint64(min(from, to)), uint64(max(from, to))), 0))
@@ -102,13 +106,15 @@ type bulkJob struct {
 	cores []*collective.Job
 	codec codec.Codec
 	dtype tensor.DType
+	kind  collective.Kind
+	root  uint8 // of a broadcast
 	// backward is the time over which a step's groups become ready, one after another.
 	backward time.Duration
 	summed   time.Duration // when the last result came
 }
 
 func (s *script) joinBulk() *bulkJob {
-	b := &bulkJob{script: s, hosts: s.live(hostRole)}
+	b := &bulkJob{script: s, hosts: s.live(hostRole), kind: collective.AllReduce}
 	var codecErr, typeErr error
 	b.codec, codecErr = codec.Parse(*scaleCodec)
 	b.dtype, typeErr = tensor.Parse(*scaleType)
@@ -126,30 +132,38 @@ func (s *script) joinBulk() *bulkJob {
 	return b
 }
 
-// step all-reduces size bytes a site, and returns how long after the last group was ready the
+// step puts in size bytes a site, and returns how long after the last group was ready the
 // last host knew it committed. Every group's buffers are a prefix of the largest's.
 func (b *bulkJob) step(size, groups int, skew float64) time.Duration {
 	sizes := scenario.Sizes(int64(size), groups, skew, int64(b.dtype.Size()))
 	op := &operation{name: b.rand.Uint64(), ranks: int(b.sites()), codec: b.codec,
-		spec: collective.Spec{Kind: collective.AllReduce, Type: b.dtype, Size: int(slices.Max(sizes))}}
+		spec: collective.Spec{Kind: b.kind, Root: b.root, Size: int(slices.Max(sizes))}}
+	if op.adds() {
+		op.spec.Type = b.dtype
+	}
 	dst := make([][]byte, op.ranks)
 	for rank := range dst {
-		dst[rank] = make([]byte, op.spec.Size)
+		dst[rank] = make([]byte, len(op.result(rank)))
 	}
 	largest := slices.Index(sizes, slices.Max(sizes))
 	start, steps := b.now+b.backward, make([]*collective.Step, len(b.hosts))
 	for i, p := range b.hosts {
 		p.run(func() {
+			for group := p.id; group < groups; group += b.config.hosts[p.site] {
+				b.cores[i].Prepare(p.now(), uint32(group))
+			}
 			steps[i] = b.cores[i].Begin(p.now())
 			for group := p.id; group < groups; group += b.config.hosts[p.site] {
 				spec := op.spec
 				spec.Size = int(sizes[group])
-				result := dst[p.site][:spec.Size]
-				if b.codec.Lossy() && group != largest { // groups then round differently
-					result = make([]byte, spec.Size)
+				result := dst[p.site][:spec.ResultSize(int(p.site), op.ranks)]
+				if (b.codec.Lossy() || b.kind != collective.AllReduce) && group != largest { // groups then round or cut differently
+					result = make([]byte, len(result))
 				}
+				src := op.input(int(p.site))
+				src = src[:len(src)/max(op.spec.Size, 1)*spec.Size] // some kinds have a part for each rank
 				p.once(b.backward*time.Duration(group+1)/time.Duration(groups), func() {
-					steps[i].Submit(p.now(), uint32(group), spec, result, op.input(int(p.site))[:spec.Size], func() { b.summed = b.now })
+					steps[i].Submit(p.now(), uint32(group), spec, result, src, func() { b.summed = b.now })
 				})
 			}
 			p.once(b.backward, func() { steps[i].Seal(p.now()) })
@@ -194,6 +208,19 @@ func TestScaleColdAndIdle(t *testing.T) {
 	report("idle")
 }
 
+// TestScaleLeadAndDelegate times the second site's lead and first host, in steps of little data that follow without a pause.
+func TestScaleLeadAndDelegate(t *testing.T) {
+	s := beginScale(t, true)
+	b, lead, delegate := s.joinBulk(), s.relayAt[1][0].process, s.hostAt[1][0].process
+	b.step(1<<20, *scaleHosts, 0)
+	s.hooks.stopwatch, s.hooks.timed = threadTime, func(p *process) bool { return p == lead || p == delegate }
+	report := s.meter()
+	for range *scaleSteps {
+		b.step(1<<20, *scaleHosts, 0)
+	}
+	report("small steps")
+}
+
 // TestScaleBusy runs coarse lanes.
 func TestScaleBusy(t *testing.T) {
 	s := beginScale(t, true)
@@ -217,11 +244,10 @@ func TestScaleBusy(t *testing.T) {
 }
 
 func (s *script) takeSteps() {
-	const offType = 40 // in a packet
 	b, size := s.joinBulk(), int(*scaleStep*1e9)
 	var local, wide int
 	s.hooks.toHost = func(_ *process, f *wire.Frame) {
-		if f.Kind() == wire.KindPacket && transport.Type(f.Body()[offType]) == transport.TypeCommit {
+		if carries(f, transport.TypeCommit) {
 			local, wide = local+1-min(f.Hop(), 1), wide+min(f.Hop(), 1)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/floor"
 	"github.com/braid-net/braid/internal/lab/rival"
 	"github.com/braid-net/braid/internal/lab/scenario"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -23,6 +22,7 @@ var (
 	scenarioAlone = flag.Bool("no-controller", false, "kill the controller after the first step")
 	scenarioShare = flag.Float64("shrunk", 1, "send this share of the job's bytes; 0.85 stands for lossless f32, since the values here would shrink far more")
 	scenarioStall = flag.Duration("stall", 0, "pause every node for this long on average, a fifth of the time")
+	scenarioState = flag.Bool("stated", false, "the cluster file states each site's uplink")
 	scenarioWatch = flag.String("watch", "", "print what is true and what is believed of this link, such as 0>1")
 )
 
@@ -42,7 +42,11 @@ func TestScenario(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	m.startS = *scenarioStart
 	got := m.run(t)
+	for i, step := range got.steps {
+		t.Logf("step %d: %v", i, step)
+	}
 	t.Logf("%v: %v", m, got)
 }
 
@@ -53,6 +57,9 @@ type measurement struct {
 	wide  bool
 	weak  bool // the relays' processors can barely move what the links can
 	steps int
+
+	startS float64 // where on the traces the first step begins
+	study  *study  // may be nil
 }
 
 func (m measurement) String() string {
@@ -65,6 +72,18 @@ type figures struct {
 	least       float64 // the bytes that an all-reduce needs
 	sent        mesh.Sent
 	tenants     []float64 // each one's share of its link, in steps
+	steps       []stepFigures
+}
+
+// stepFigures are one step's. Times are in seconds.
+type stepFigures struct {
+	Start, Sync, Commit, Floor float64
+	Resent                     uint64   // chunks, so far
+	Named                      []string // the machines that are said to be sick
+}
+
+func (f stepFigures) String() string {
+	return fmt.Sprintf("at %.1f s, sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q", f.Start, f.Sync, f.Commit, f.Floor, f.Resent, f.Named)
 }
 
 func (f figures) bytes() float64 { return float64(f.sent.Total()) / f.least }
@@ -87,11 +106,16 @@ func (m measurement) run(t *testing.T) (got figures) {
 		cfg = cluster(len(sc.Sites), 16, 2)
 		cfg.laneRate = 500 * bytesPerMbit / m.scale
 	}
-	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, *scenarioStart) }
-	s := begin(t, cfg)
-	clock := func(at time.Duration) float64 { return *scenarioStart + max(at-traceZero, 0).Seconds() }
-	s.followTraces(sc, clock)
+	if m.study != nil {
+		cfg = cluster(len(sc.Sites), *scaleRelays, *scaleHosts)
+		cfg.laneRate = *scaleLane * bytesPerMbit
+	}
+	cfg.link = func(from, to int) linkSpec { return linkAt(sc, from, to, m.startS) }
+	s := &script{newWorld(scriptSeed()+uint64(m.startS*1e3), cfg), t}
 	s.addUplinks(sc)
+	s.bootUntilReady()
+	clock := func(at time.Duration) float64 { return m.startS + max(at-traceZero, 0).Seconds() }
+	s.followTraces(sc, clock)
 	tenants := s.addWeather(sc)
 	s.printLink(*scenarioWatch)
 	if m.weak {
@@ -110,12 +134,17 @@ func (m measurement) run(t *testing.T) (got figures) {
 	}
 	traceZero = s.now
 	for step := range m.steps {
-		if step > 0 {
-			gap := scenario.Seconds(sc.Job.ComputeS)
+		switch gap := scenario.Seconds(sc.Job.ComputeS); {
+		case step == 0:
+		case m.study != nil: // the traces skip a little, so that a step begins at the same point in every run
+			traceZero = s.now + m.study.gap - time.Duration(step)*(m.study.gap+m.study.allowed)
+			s.wait(m.study.gap)
+		default:
 			traceZero -= max(gap-longestGap, 0)
 			s.wait(min(gap, longestGap))
 		}
-		least := floor.Seconds(m.full, floor.Trees, clock(s.now)+sc.Job.BackwardS)
+		start := clock(s.now) + sc.Job.BackwardS
+		least := m.study.floor(m.full, start)
 		s.sicken(sc, step)
 		for _, tenant := range tenants {
 			tenant.count(sc, -1, clock(s.now))
@@ -126,10 +155,7 @@ func (m measurement) run(t *testing.T) (got figures) {
 		}
 		got.sync += took.Seconds() / float64(m.steps)
 		got.floor += least / float64(m.steps)
-		if *scenarioName != "" {
-			t.Logf("step %d: sync %.2f s, commit %.2f s, floor %.2f s, %d resent so far; named: %q",
-				step, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named())
-		}
+		got.steps = append(got.steps, stepFigures{start, took.Seconds(), (s.now - job.summed).Seconds(), least, s.stats().Resent, s.named()})
 		if *scenarioAlone {
 			s.kill(s.controllers[0])
 		}
@@ -146,23 +172,25 @@ func (m measurement) run(t *testing.T) (got figures) {
 
 // followTraces makes the links' capacities change as the scenario says. clock gives the traces' time.
 func (s *script) followTraces(sc *scenario.Scenario, clock func(time.Duration) float64) {
+	var links []*link
+	for _, spec := range sc.Links {
+		from, to := ends(sc, spec.From, spec.To)
+		links = append(links, s.links[from][to])
+		s.links[from][to].foresee = func(at time.Duration) float64 {
+			mbps, _ := spec.Mbps.At(clock(at), sc.PeriodS)
+			return mbps * bytesPerMbit
+		}
+	}
 	var swing func()
 	swing = func() {
-		for from, links := range s.links {
-			for to, l := range links {
-				l.linkSpec = linkAt(sc, from, to, clock(s.now))
+		for i, l := range links {
+			if l.foresee(s.now) != l.capacity {
+				l.linkSpec = specAt(sc.Links[i], clock(s.now), sc.PeriodS)
 			}
 		}
 		s.after(10*time.Millisecond, swing)
 	}
 	swing()
-	for _, l := range sc.Links {
-		from, to := ends(sc, l.From, l.To)
-		s.links[from][to].foresee = func(at time.Duration) float64 {
-			mbps, _ := l.Mbps.At(clock(at), sc.PeriodS)
-			return mbps * bytesPerMbit
-		}
-	}
 }
 
 // weaken gives each relay from 0.7 to 1.4 times the speed that its part of full links would need.
@@ -239,8 +267,11 @@ func linkAt(sc *scenario.Scenario, from, to int, at float64) linkSpec {
 	if !ok {
 		return linkSpec{}
 	}
-	l := sc.Links[i]
-	mbps, _ := l.Mbps.At(at, sc.PeriodS)
+	return specAt(sc.Links[i], at, sc.PeriodS)
+}
+
+func specAt(l scenario.Link, at, periodS float64) linkSpec {
+	mbps, _ := l.Mbps.At(at, periodS)
 	return linkSpec{capacity: mbps * bytesPerMbit, delay: scenario.Milliseconds(l.RTTMs / 2),
 		queue:  scenario.Milliseconds(l.Queue() * l.Mbps.Peak() / max(mbps, 1)),
 		bucket: scenario.Milliseconds(l.BucketMs), routes: scenario.Milliseconds(l.RoutesMs), defects: defects{loss: l.LossPct / 100}}
@@ -252,10 +283,12 @@ func (s *script) addUplinks(sc *scenario.Scenario) {
 			continue
 		}
 		spec := linkSpec{capacity: settings.WANMbps * bytesPerMbit, queue: scenario.Milliseconds(scenario.DefaultQueueMs)}
+		if *scenarioState {
+			s.stated[site] = mesh.Uplink{Out: spec.capacity, In: spec.capacity}
+		}
 		out, in := &link{linkSpec: spec}, &link{linkSpec: spec}
 		for far := range sc.Sites {
-			s.links[site][far].shared = append(s.links[site][far].shared, out)
-			s.links[far][site].shared = append(s.links[far][site].shared, in)
+			s.links[site][far].uplink, s.links[far][site].downlink = out, in
 		}
 	}
 }

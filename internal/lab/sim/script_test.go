@@ -33,12 +33,17 @@ func scriptSeed() uint64 { return max(*oneSeed, 1) }
 func begin(t *testing.T, cfg config) *script {
 	t.Helper()
 	s := &script{newWorld(scriptSeed(), cfg), t}
+	s.bootUntilReady()
+	return s
+}
+
+func (s *script) bootUntilReady() {
+	s.t.Helper()
 	s.boot(10 * time.Millisecond)
 	s.wait(100 * time.Millisecond)
 	s.until("every host is ready", func() bool {
 		return !slices.ContainsFunc(s.live(hostRole), func(p *process) bool { return !p.host.core.Reaches() })
 	})
-	return s
 }
 
 func (s *script) check() {

@@ -14,10 +14,11 @@ import (
 )
 
 var (
-	oneSeed   = flag.Uint64("seed", 0, "replay this seed alone, and tell its story")
-	seedCount = flag.Uint64("seeds", 1350, "how many seeds to run") // a job in four is lossy, which leaves 1,000 seeds of exact ones
-	firstSeed = flag.Uint64("first", 1, "the first of them")
-	sought    = flag.String("sought", "", "go on past any number of failures, until one matches this regular expression")
+	oneSeed     = flag.Uint64("seed", 0, "replay this seed alone, and tell its story")
+	seedCount   = flag.Uint64("seeds", 1350, "how many seeds to run") // a job in four is lossy, which leaves 1,000 seeds of exact ones
+	firstSeed   = flag.Uint64("first", 1, "the first of them")
+	maxFailures = flag.Int("failures", 20, "stop after so many")
+	sought      = flag.String("sought", "", "go on past any number of failures, until one matches this regular expression")
 )
 
 func TestMain(m *testing.M) {
@@ -48,6 +49,7 @@ func eachSeed(first, count uint64, run func(seed uint64) bool) {
 func TestSeeds(t *testing.T)        { runSeeds(t, Run) }
 func TestElasticSeeds(t *testing.T) { runSeeds(t, RunElastic) }
 func TestCircleSeeds(t *testing.T)  { runSeeds(t, RunCircles) }
+func TestKindSeeds(t *testing.T)    { runSomeSeeds(t, *seedCount/6, RunKinds) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
 	runSomeSeeds(t, *seedCount, run)
@@ -60,7 +62,6 @@ func runSomeSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (Resul
 		}
 		return
 	}
-	const maxFailures = 20
 	if testing.Short() {
 		count = 20
 	}
@@ -78,9 +79,9 @@ func runSomeSeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (Resul
 			t.Errorf("seed %d: %v\nreplay: %s", seed, err, replay(t, seed))
 		}
 		sum = Result{0, sum.Elapsed + r.Elapsed, sum.Faults + r.Faults, sum.Commits + r.Commits, sum.Aborts + r.Aborts,
-			sum.Fetches + r.Fetches, sum.Lost + r.Lost, sum.Streams + r.Streams, sum.Bytes + r.Bytes,
+			sum.Fetches + r.Fetches, sum.Lost + r.Lost, sum.Waits + r.Waits, sum.Streams + r.Streams, sum.Bytes + r.Bytes,
 			sum.Regroupings + r.Regroupings, sum.Exclusions + r.Exclusions, sum.Replays + r.Replays}
-		return failures < maxFailures || !found
+		return failures < *maxFailures || !found
 	})
 	t.Logf("%d seeds from %d, %d failed: %+v", runs, *firstSeed, failures, sum)
 }

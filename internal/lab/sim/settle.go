@@ -13,7 +13,7 @@ const patience = time.Minute
 
 // finish demands that all work ends, and that nothing is left behind.
 func (w *world) finish() {
-	w.elastic.operate()
+	w.operate()
 	w.await(patience, w.workPending)
 	w.await(patience, w.planPending)
 	w.closeJobs()

@@ -18,11 +18,8 @@ import (
 
 // carries reports whether a frame is an endpoint's packet of the given type.
 func carries(f *wire.Frame, typ transport.Type) bool {
-	if f.Kind() != wire.KindPacket {
-		return false
-	}
-	p, err := wire.Open(f)
-	return err == nil && transport.Type(p.Type) == typ
+	p, ok := f.Peek()
+	return ok && transport.Type(p.Type) == typ
 }
 
 func (r *record) knownAt(m *machine) bool {

@@ -40,6 +40,8 @@ type behaviour struct {
 	pace   time.Duration // between writes
 	ending ending
 	stall  time.Duration // before it reads
+
+	background bool
 }
 
 // flow is one stream, and the judge of promise 1 for it.
@@ -115,6 +117,7 @@ func (f *flow) hostStarted(p *process) {
 func (e *streamEnd) begin(p *process, s *stream.Stream) {
 	e.process, e.stream, e.task = p, s, task{host: p.host, do: e.work}
 	s.Notify = e.task.wake
+	s.SetBackground(e.background)
 	if e.stall > 0 {
 		e.stalled = true
 		p.after(e.stall, e.unstall)

@@ -48,6 +48,7 @@ func RunSuccessions(seed uint64, log io.Writer) (Result, error) {
 		w.strike(w.between(0, length-1), w.between(0, length), oneOf(w.rand,
 			j.replaceHost, j.replaceHost, j.moveHost, j.restartFirstHost, j.restartFirstHost, w.splitSites))
 	}
+	w.randomDisks(rand.New(rand.NewPCG(seed, 5)), length)
 	return w.play(length)
 }
 
@@ -147,4 +148,19 @@ func (j *elasticJob) moveHost() func() {
 		j.troubles.sites[old.site].relays = w.now // for a moment it takes the other's traffic
 	})
 	return func() {}
+}
+
+// passesForOlder reports whether peers cannot tell that a process is younger than one that it replaces. A leap of its clock
+// looks like a pause, and launches may follow each other faster than a hello travels.
+func (w *world) passesForOlder(p *process) bool {
+	var ghosts []*machine
+	var doubt time.Duration
+	if w.elastic != nil {
+		ghosts = w.elastic.ghosts
+	} else if w.name != nil {
+		ghosts, doubt = w.name.ghosts, time.Second
+	}
+	return !p.scrapped && slices.ContainsFunc(ghosts, func(m *machine) bool {
+		return m.host() == p.machine.host() && m.process != nil && p.started-p.leapt-doubt < m.process.started
+	})
 }

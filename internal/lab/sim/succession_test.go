@@ -2,11 +2,15 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"testing"
 )
 
+func TestSuccessionSeeds(t *testing.T) { runLongSeeds(t, RunSuccessions) }
+func TestLaunchSeeds(t *testing.T)     { runLongSeeds(t, RunLaunches) }
+
 // These runs are three times as long as the others, so by default there are a third as many.
-func TestSuccessionSeeds(t *testing.T) {
+func runLongSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error)) {
 	if testing.Short() {
 		t.Skip("the other families run the same code")
 	}
@@ -16,5 +20,5 @@ func TestSuccessionSeeds(t *testing.T) {
 			count = *seedCount
 		}
 	})
-	runSomeSeeds(t, count, RunSuccessions)
+	runSomeSeeds(t, count, run)
 }

@@ -37,8 +37,14 @@ func (p tenantPath) Carry() (roundTrip time.Duration, lost bool) {
 	if l.cut || l.capacity == 0 || w.loses(l) || l.overflows(w.now) {
 		return 0, true
 	}
+	if down := l.downlink; down != nil { // a flow learns a packet's fate at once, so it meets the downlink early
+		if down.overflows(w.now) {
+			return 0, true
+		}
+		roundTrip = down.occupy(w.now, rival.PacketSize)
+	}
 	l.carried -= rival.PacketSize // which counts only Braid's
-	return l.occupy(w.now, rival.PacketSize) + p.back.delay + p.back.backlog(w.now), false
+	return roundTrip + l.occupy(w.now, rival.PacketSize) + p.back.delay + p.back.backlog(w.now), false
 }
 
 // addTenant starts flows that share a link's queue until the run ends.

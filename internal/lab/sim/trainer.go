@@ -92,7 +92,7 @@ func (t *trainer) work() {
 	}
 	if err := ledger.Err(); err != nil && !t.lost {
 		t.lost = true
-		if !errors.Is(err, commit.ErrLost) || !j.mostDelegatesRestarted() {
+		if !errors.Is(err, commit.ErrLost) || !j.mayBeLost() {
 			w.violate("%v failed at %v, with most delegates still in their first life: %v", j, t.process, err)
 		}
 	}
@@ -135,7 +135,7 @@ func (t *trainer) fetchEnded(f fetch) bool {
 		if !f.op.right(t.core.Rank(), f.dst) {
 			t.world.violate("%v: %v fetched a wrong result of step %d", t.job, t.process, f.step)
 		}
-	case f.op.spec.Kind != collective.ReduceScatter:
+	case f.op.spec.Shared():
 		if holder := t.job.holder(t, f.step, f.op.group); holder != nil {
 			t.world.violate("%v: %v could not fetch the result of step %d, which %v holds: %v", t.job, t.process, f.step, holder, err)
 		}

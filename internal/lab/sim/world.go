@@ -18,6 +18,8 @@
 //	trainer.go, job.go, operation.go     promise 2
 //	elastic.go, elastic_trainer.go       the same, as members change
 //	causes.go                            and that each bad outcome of that has a cause
+//	history.go, launch.go                one history for each run, and one run for each name
+//	voters.go, operator.go               when a job may wait for relays, or be lost with their disks
 //	settle.go                            promises 3 and 4, and leaks
 //
 // random.go draws a cluster, a workload and faults from a seed, and lasting.go faults that are never mended.
@@ -29,6 +31,9 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
 )
 
 // config is the cluster that a world starts with.
@@ -42,6 +47,7 @@ type config struct {
 	direct        bool    // no detours for speed
 	steady        bool    // nothing will fail, so coarse lanes need keep no copies
 	coarse        bool    // lanes carry whole frames: see coarse.go
+	everyKind     bool    // of operation is drawn
 }
 
 // world is one run.
@@ -56,6 +62,7 @@ type world struct {
 	trace    uint64 // a hash of all that has happened
 
 	links       [][]*link
+	stated      [mesh.MaxSites]mesh.Uplink // as in the cluster file
 	relayAt     [][]*machine
 	hostAt      [][]*machine
 	controllers [2]*machine // the second is for a successor, while the first still runs
@@ -64,7 +71,13 @@ type world struct {
 	flows   []*flow
 	jobs    []*job
 	elastic *elasticJob // may be nil
+	name    *name       // may be nil
 	scratch []byte      // for readers and lanes
+
+	spoil     func(*machine) (panel.Memory, bool) // if set, it says whether a relay restarts with another disk
+	lifelines bool                                // relays see a host's process end
+	watching  bool                                // see watchRelays
+	mendings  int                                 // by the operator
 
 	faults    int  // how many have been injected
 	tampered  bool // some relay has altered frames

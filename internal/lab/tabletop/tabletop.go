@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/lab/badge"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -20,6 +21,8 @@ type Network struct {
 	Hosts [2]*Host
 	// The chances that a packet is lost, arrives twice, or is held back for a while.
 	Loss, Repeat, Delay float64
+	// Meddle, if set, borrows each packet as it leaves, and may change it.
+	Meddle func(*wire.Frame)
 
 	t      testing.TB
 	rand   *rand.Rand
@@ -31,6 +34,7 @@ type Host struct {
 	*transport.Transport
 	// Above, if set, is ticked after the transport.
 	Above func(now time.Time)
+	Badge *badge.Badge
 
 	network *Network
 	status  wire.Status
@@ -46,9 +50,9 @@ func New(t testing.TB) *Network {
 
 // Restart gives a site a host that knows nothing. The old one's packets stay on their way.
 func (n *Network) Restart(site mesh.Site) {
-	h := &Host{network: n, status: wire.Status{{Up: true, Rate: 1e8}, {Up: true, Rate: 1e8}}}
+	h := &Host{Badge: badge.Of(mesh.Host{Site: site}), network: n, status: wire.Status{{Up: true, Rate: 1e8}, {Up: true, Rate: 1e8}}}
 	h.Transport = transport.New(transport.Config{Self: mesh.Host{Site: site}, Hosts: []int{1, 1}, Relays: []uint8{0},
-		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0))}, n.Now)
+		Credentials: h.Badge, Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0))}, n.Now)
 	h.Access.Attach(0, port{h})
 	n.Hosts[site] = h
 }
@@ -66,6 +70,9 @@ func (p port) Send(f *wire.Frame) bool {
 		p.status[f.Site(1)].Released[f.Class()] += uint32(f.Size())
 	}
 	f.Advance()
+	if p.network.Meddle != nil {
+		p.network.Meddle(f)
+	}
 	p.network.flying = append(p.network.flying, f)
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -123,12 +124,24 @@ func (ns *namespace) addLAN(addr netip.Addr) error {
 				LinkIndex: ns.lan.Attrs().Index, Dst: prefix(addr, lanPrefixBits), Src: addr.AsSlice(),
 				Gw: lanGateway, Flags: int(netlink.FLAG_ONLINK),
 			}),
+			hub.awaitCarrier(ns.hubPort),
 		)
 	}
 	if err != nil {
 		return fmt.Errorf("set up the lan device: %w", err)
 	}
 	return nil
+}
+
+// awaitCarrier is for the end of a veth that was set up first. It drops what it is
+// given until the kernel, in its own time, has noticed that the other end is up too.
+func (ns *namespace) awaitCarrier(end netlink.Link) error {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if link, err := ns.netlink.LinkByIndex(end.Attrs().Index); err != nil || link.Attrs().OperState == netlink.OperUp {
+			return err
+		}
+	}
+	return fmt.Errorf("%s has no carrier", end.Attrs().Name)
 }
 
 // connectLAN lets the node's LAN packets through, or has both ends address them

@@ -15,7 +15,7 @@ import (
 type machine struct {
 	hub        *namespace // routes every site's LAN
 	namespaces []*namespace
-	pumps      []*pump // one for each shaper
+	crew       *crew // nil until it has started
 
 	// Commands are started by one thread that lasts until close, because the
 	// kernel kills them when the thread that started them ends.
@@ -46,13 +46,10 @@ func newMachine(n *Network) (*machine, error) {
 	if need := len(n.shapers) + 2; runtime.GOMAXPROCS(0) < need {
 		runtime.GOMAXPROCS(need)
 	}
-	for _, s := range n.shapers {
-		p, err := startPump(s)
-		if err != nil {
-			m.close()
-			return nil, err
-		}
-		m.pumps = append(m.pumps, p)
+	m.crew, err = startCrew(n)
+	if err != nil {
+		m.close()
+		return nil, err
 	}
 	return m, nil
 }
@@ -87,10 +84,8 @@ func (m *machine) attach(nd *Node) (*namespace, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range m.pumps {
-		if p.shaper.site == nd.site {
-			err = errors.Join(err, p.watch(ns.queues[p.shaper.index]))
-		}
+	for _, s := range nd.site.shapers {
+		err = errors.Join(err, m.crew.watch(ns.queues[s.index], s))
 	}
 	return ns, err
 }
@@ -108,8 +103,8 @@ func (m *machine) launch(f func() error) error {
 
 func (m *machine) close() {
 	close(m.closing)
-	for _, p := range m.pumps {
-		p.stop()
+	if m.crew != nil {
+		m.crew.stop()
 	}
 	for _, ns := range m.namespaces {
 		ns.close()

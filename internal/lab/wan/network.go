@@ -37,10 +37,12 @@ type Options struct {
 	UDPMbps float64
 	// Unshaped asks for plain loopback.
 	Unshaped bool
-	// ThreadsPerSite share the work on a site's packets, flow by flow. The default
+	// ThreadsPerSite is the most that share the work on a site's packets, flow by flow. The default
 	// of 1 is the cheapest and suits offloaded bursts. Hundreds of paced TCP
 	// connections send far smaller packets, and need about 4.
 	ThreadsPerSite int
+
+	frail bool // for tests: any work strains a pump
 }
 
 // Network is a running emulation. It is safe for concurrent use.

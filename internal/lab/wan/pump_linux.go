@@ -2,7 +2,6 @@ package wan
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -16,55 +15,43 @@ const (
 	// readBatch bounds the frames read from one device before deliveries and
 	// other devices get a turn.
 	readBatch = 16
+	// A pump that has had no work for so long gives its processor back to the Go scheduler.
+	restAfter = 20 * time.Millisecond
 )
 
-// pump is the I/O shell of one shaper.
+// pump is the I/O shell of some shapers, on one goroutine.
 type pump struct {
-	shaper   *shaper
-	epoll    int
-	wake     int // an eventfd that ends the wait, when stopping
-	stopping atomic.Bool
-	done     chan struct{}
-	events   [128]unix.EpollEvent
-	parts    [2]unix.Iovec
+	crew    *crew
+	shapers []*shaper
+	epoll   int
+	events  [128]unix.EpollEvent
+	parts   [2]unix.Iovec
 }
 
-func startPump(s *shaper) (*pump, error) {
-	p := &pump{shaper: s, done: make(chan struct{})}
-	var err error
-	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+func newPump(c *crew) (*pump, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create epoll: %w", err)
 	}
-	p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
-	if err != nil {
-		unix.Close(p.epoll)
-		return nil, fmt.Errorf("create eventfd: %w", err)
-	}
-	go p.run()
-	return p, nil
+	return &pump{crew: c, epoll: epoll}, nil
 }
 
 // watch adds a TUN's queue to those that the pump reads.
-func (p *pump) watch(tun int) error {
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, tun, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(tun)})
-}
-
-func (p *pump) stop() {
-	p.stopping.Store(true)
-	_, _ = unix.Write(p.wake, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // cannot fail on a fresh eventfd
-	<-p.done
-	unix.Close(p.wake)
-	unix.Close(p.epoll)
+func (p *pump) watch(tun int, s *shaper) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, tun, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(tun), Pad: int32(s.number)})
 }
 
 func (p *pump) run() {
-	defer close(p.done)
-	clock := p.shaper.network
+	n := p.crew.network
 	var lastWork time.Duration
-	for !p.stopping.Load() {
-		start := clock.now()
+	var load strain
+	for !p.crew.stopping.Load() {
+		start := n.now()
 		worked, drained := p.pass()
+		end := n.now()
+		if strained := load.add(start, end) || (worked && n.options.frail); strained && len(p.shapers) > 1 {
+			p.crew.relieve(p)
+		}
 		busy := worked && start-lastWork < 2*tick
 		if worked {
 			lastWork = start
@@ -72,9 +59,9 @@ func (p *pump) run() {
 		switch {
 		case !drained:
 		case busy:
-			nap(start + tick - clock.now())
+			nap(start + tick - end)
 		default:
-			p.wait()
+			p.wait(end-lastWork > restAfter)
 		}
 	}
 }
@@ -88,47 +75,73 @@ func (p *pump) pass() (worked, drained bool) {
 	if errno != 0 {
 		ready = 0
 	}
+	n := p.crew.network
 	drained = int(ready) < len(p.events)
 	for _, event := range p.events[:ready] {
-		drained = p.read(uintptr(event.Fd)) && drained
+		drained = read(n.shapers[event.Pad], uintptr(event.Fd)) && drained
 	}
 	worked = ready > 0
-	for p.shaper.deliver(p.shaper.network.now(), p.write) {
+	for {
+		// In the order of their times, so that no site has the first turn at another's downlink.
+		s, _ := p.soonest()
+		if s == nil || !s.deliver(n.now(), func(to *Node, head, payload []byte) { p.write(to.ns.queues[s.index], head, payload) }) {
+			return worked, drained
+		}
 		worked = true
 	}
-	return worked, drained
 }
 
-func (p *pump) read(tun uintptr) (drained bool) {
+// soonest returns the shaper with the next flight, or nil, and when that is due.
+func (p *pump) soonest() (first *shaper, at time.Duration) {
+	for _, s := range p.shapers {
+		if due, ok := s.nextDue(); ok && (first == nil || due < at) {
+			first, at = s, due
+		}
+	}
+	return first, at
+}
+
+func read(s *shaper, tun uintptr) (drained bool) {
 	for range readBatch {
-		room := p.shaper.arena.room()
+		room := s.arena.room()
 		n, _, errno := unix.RawSyscall(unix.SYS_READ, tun, uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)))
 		if errno != 0 {
 			return true
 		}
-		p.shaper.accept(p.shaper.network.now(), room[:n])
+		s.accept(s.network.now(), room[:n])
 	}
 	return false
 }
 
 // write hands a frame to a node. One that its kernel refuses is a lost packet.
-func (p *pump) write(to *Node, head, payload []byte) {
+func (p *pump) write(tun int, head, payload []byte) {
 	p.parts[0].Base, p.parts[1].Base = unsafe.SliceData(head), unsafe.SliceData(payload)
 	p.parts[0].SetLen(len(head))
 	p.parts[1].SetLen(len(payload))
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITEV, uintptr(to.ns.queues[p.shaper.index]), uintptr(unsafe.Pointer(&p.parts[0])), uintptr(len(p.parts)))
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITEV, uintptr(tun), uintptr(unsafe.Pointer(&p.parts[0])), uintptr(len(p.parts)))
 }
 
 // wait blocks until a node sends or a flight is due. Go's timers would round
 // the wait up to a millisecond.
-func (p *pump) wait() {
-	var timeout *unix.Timespec
-	if due, ok := p.shaper.nextDue(); ok {
-		left := unix.NsecToTimespec(int64(max(0, due-p.shaper.network.now())))
-		timeout = &left
+//
+// Unless it is to rest, it keeps its processor. The runtime would take that away, and then
+// look again every 20 µs, which cost a quarter of the emulator's CPU.
+func (p *pump) wait(rest bool) {
+	longest := restAfter
+	if rest {
+		longest = time.Hour
 	}
-	fds := [...]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}, {Fd: int32(p.wake), Events: unix.POLLIN}}
-	_, _ = unix.Ppoll(fds[:], timeout, nil) // an interruption only causes an early pass
+	if s, due := p.soonest(); s != nil {
+		longest = min(longest, max(0, due-s.network.now()))
+	}
+	timeout := unix.NsecToTimespec(int64(longest))
+	fds := [...]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}, {Fd: int32(p.crew.wake), Events: unix.POLLIN}}
+	// An interruption only causes an early pass.
+	if rest {
+		_, _ = unix.Ppoll(fds[:], &timeout, nil)
+	} else {
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds[0])), uintptr(len(fds)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	}
 }
 
 // nap sleeps briefly without handing the goroutine's processor to another thread.

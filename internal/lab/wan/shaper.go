@@ -24,11 +24,12 @@ const (
 )
 
 // shaper decides the fate of what one site sends. It does no I/O and is
-// handed the time. Apart from lateness, it belongs to one goroutine.
+// handed the time. Apart from lateness, it belongs to one goroutine at a time.
 type shaper struct {
 	network  *Network
 	site     *site
 	index    int // among the site's shapers
+	number   int // among the network's
 	random   *rand.Rand
 	arena    arena
 	flights  flights
@@ -38,7 +39,7 @@ type shaper struct {
 }
 
 func newShaper(n *Network, s *site) *shaper {
-	return &shaper{network: n, site: s, index: len(s.shapers), random: rand.New(rand.NewPCG(n.options.Seed, uint64(len(n.shapers))))}
+	return &shaper{network: n, site: s, index: len(s.shapers), number: len(n.shapers), random: rand.New(rand.NewPCG(n.options.Seed, uint64(len(n.shapers))))}
 }
 
 // reserve prepares memory for all that the site's links can hold, within reason.

@@ -22,16 +22,21 @@ type admission struct {
 // standBy has the host catch up, whatever the lab is doing meanwhile. doubted, which
 // may be nil, is a step that the host never learnt the outcome of.
 func (t *trainer) standBy(doubted *braid.Step) {
-	admitted := make(chan admission, 1)
-	t.admitted = admitted
-	go func() {
+	t.catchUp(func(*admission) {
 		if doubted != nil {
 			_ = doubted.Resolve(t.life) // the lab has moved on, so nothing is applied
 		}
+	}, doubted != nil)
+}
+
+// catchUp does so once first has returned. stale means that the state must be fetched.
+func (t *trainer) catchUp(first func(*admission), stale bool) {
+	admitted := make(chan admission, 1)
+	t.admitted = admitted
+	go func() {
 		var a admission
-		for a.step == nil && a.err == nil {
-			a.err = t.advance(&a, doubted != nil)
-			doubted = nil
+		for first(&a); a.step == nil && a.err == nil; stale = false {
+			a.err = t.advance(&a, stale)
 		}
 		admitted <- a
 	}()
@@ -83,14 +88,18 @@ func (t *trainer) replay(a *admission, step *braid.Step, number int) error {
 	if err := step.Commit(t.life); err != nil {
 		return err
 	}
+	t.checkReplay(a, step, number, func(i int) []byte { return results[i] })
+	return nil
+}
+
+func (t *trainer) checkReplay(a *admission, step *braid.Step, number int, result func(shard int) []byte) {
 	t.log.Info("replayed a step", "step", number)
 	gradients := t.gradientsOf(number).Among(t.ranksOf(step.Members()))
 	for i, s := range t.shards {
-		if err := gradients.Check(results[i], s.ring, 0, 1); err != nil {
+		if err := gradients.Check(result(i), s.ring, 0, 1); err != nil {
 			a.wrong = append(a.wrong, fmt.Sprintf("replaying step %d: %v", number, err))
 		}
 	}
-	return nil
 }
 
 func (t *trainer) ranksOf(sites []string) (ranks []int) {

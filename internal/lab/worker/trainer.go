@@ -36,6 +36,7 @@ type trainer struct {
 
 	// Of an elastic job.
 	elastic   bool
+	graced    bool
 	life      context.Context  // the worker's
 	stateSize int              // of each shard
 	admitted  <-chan admission // not nil while the host is catching up
@@ -59,13 +60,13 @@ func newTrainer(ctx context.Context, endpoint *braid.Endpoint, work *workload.Wo
 		return nil, err
 	}
 	job, err := endpoint.Join(ctx, braid.JobConfig{Name: "lab", Hosts: work.Hosts, Schedule: schedule, Reproducible: work.Reproducible, Codec: codec,
-		MinSites: work.MinSites})
+		MinSites: work.MinSites, Grace: work.Grace})
 	if err != nil {
 		return nil, fmt.Errorf("join the job: %w", err)
 	}
 	log.Info("joined the job", "commits", job.Commits())
 	t := &trainer{job: job, log: log, seed: work.Seed, dtype: dtype, format: format, values: work.Values, codec: work.Codec,
-		elastic: work.MinSites > 0, life: ctx, stateSize: work.StateShard}
+		elastic: work.MinSites > 0, graced: work.Grace > 0, life: ctx, stateSize: work.StateShard}
 	hosts := len(work.Hosts[endpoint.Addr().Site])
 	for ring := endpoint.Addr().Host; ring < len(work.Shards); ring += hosts {
 		group, err := job.Group(ring)
@@ -145,11 +146,10 @@ func (t *trainer) run(ctx context.Context, entry time.Time, finished *workload.F
 func (t *trainer) attempt(ctx context.Context, entry time.Time, finished *workload.Finished) error {
 	step := t.open
 	t.open = nil
-	ops := make([]*braid.Op, len(t.shards))
-	for i, s := range t.shards {
-		sleepUntil(ctx, entry.Add(-s.lead))
-		ops[i] = step.AllReduce(ctx, s.group, s.dst[t.step%2], s.src, t.dtype, braid.Sum)
+	if t.graced {
+		return t.attemptWithGrace(ctx, step, entry, finished)
 	}
+	ops := t.submit(ctx, step, entry, t.step)
 	summed, concluded := make(chan time.Time, 1), make(chan struct{})
 	go func() {
 		if t.elastic { // a result that has been seen would keep the step from being run again
@@ -167,12 +167,26 @@ func (t *trainer) attempt(ctx context.Context, entry time.Time, finished *worklo
 		t.log.Warn("step in doubt", "step", t.step, "err", err)
 		err = step.Resolve(ctx)
 	}
+	return t.conclude(step, err, func() time.Time { return <-summed }, finished)
+}
 
+func (t *trainer) submit(ctx context.Context, step *braid.Step, entry time.Time, number int) []*braid.Op {
+	ops := make([]*braid.Op, len(t.shards))
+	for i, s := range t.shards {
+		sleepUntil(ctx, entry.Add(-s.lead))
+		ops[i] = step.AllReduce(ctx, s.group, s.dst[number%2], s.src, t.dtype, braid.Sum)
+	}
+	return ops
+}
+
+// conclude records how an attempt has ended.
+func (t *trainer) conclude(step *braid.Step, err error, summed func() time.Time, finished *workload.Finished) error {
+	var doubt *braid.InDoubtError
 	attempt := workload.Attempt{Number: step.Number(), Outcome: workload.Committed}
 	var aborted *braid.AbortedError
 	switch {
 	case err == nil:
-		t.committed, finished.Summed, finished.Members = true, <-summed, step.Members()
+		t.committed, finished.Summed, finished.Members = true, summed(), step.Members()
 		t.gradients = t.gradients.Among(t.ranksOf(finished.Members))
 	case errors.As(err, &aborted):
 		attempt.Outcome, attempt.Reason = workload.Aborted, err.Error()

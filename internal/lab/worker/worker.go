@@ -174,7 +174,15 @@ func (w *worker) enter(ctx context.Context, enter workload.Enter) (*workload.Fin
 		s.start()
 	})
 	if w.trainer != nil {
-		sleepUntil(ctx, enter.At.Add(-w.backward))
+		if w.backward > 0 { // a trainer that has a backward pass has seen the forward one begin, half as long before it
+			starting.Go(func() {
+				sleepUntil(ctx, enter.At.Add(-w.backward*3/2))
+				w.trainer.job.Expect(time.Until(enter.At.Add(-w.backward)))
+			})
+		}
+		if !w.trainer.graced { // or else it must be in the step before the lab can move on
+			sleepUntil(ctx, enter.At.Add(-w.backward))
+		}
 		if err := w.trainer.run(ctx, enter.At, finished); err != nil {
 			return nil, err
 		}

@@ -28,9 +28,10 @@ type Workload struct {
 	Schedule     string
 	Reproducible bool
 	Codec        string
-	MinSites     int      // of an elastic job
-	StateShard   int      // bytes of its state in each ring
-	Streams      []Stream // a stream's position is its name
+	MinSites     int           // of an elastic job
+	Grace        time.Duration // likewise
+	StateShard   int           // bytes of its state in each ring
+	Streams      []Stream      // a stream's position is its name
 }
 
 // Stream is one plain byte stream, sent afresh in every step.

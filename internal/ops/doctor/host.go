@@ -55,9 +55,10 @@ func AwaitRelay(ctx context.Context, node *config.Node, patience time.Duration) 
 
 // claim asks each relay of the site whether the host may start.
 func claim(ctx context.Context, node *config.Node) []error {
-	ctx, cancel := context.WithTimeout(ctx, claimTime)
-	defer cancel()
 	return atOnce(node.Cluster.Site(node.SiteID()).Relays, func(r config.Relay) error {
+		secure.Resolve(ctx, r.LAN)
+		ctx, cancel := context.WithTimeout(ctx, claimTime)
+		defer cancel()
 		to := pki.Identity{Role: pki.Relay, Site: node.Site, ID: r.ID}
 		conn, err := secure.Call{From: node, To: to, Addr: r.LAN, Purpose: secure.Claim}.Dial(ctx)
 		if err == nil {

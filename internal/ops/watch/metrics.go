@@ -19,6 +19,9 @@ func (o *Observer) Metrics(m *admin.Metrics) {
 			m.Gauge("site_relays_down", "Relays that do not report.", float64(len(s.RelaysDown)), "of", s.Name)
 			m.Gauge("site_hosts_up", "Hosts that report.", float64(s.HostsUp), "of", s.Name)
 			m.Gauge("site_backlog_bytes", "Bytes that the site's hosts have yet to send.", float64(s.BacklogBytes), "of", s.Name)
+			const uplink = "What all of the site's links share, headers included; 0 if no limit is known."
+			m.Gauge("site_uplink_bytes_per_second", uplink, config.BytesPerSecond(s.Uplink.OutMbps), "of", s.Name, "direction", "out")
+			m.Gauge("site_uplink_bytes_per_second", uplink, config.BytesPerSecond(s.Uplink.InMbps), "of", s.Name, "direction", "in")
 		}
 	}
 	for _, l := range snap.Links {
@@ -31,14 +34,5 @@ func (o *Observer) Metrics(m *admin.Metrics) {
 		m.Flag("link_shared", "Whether other tenants fill the link.", l.Shared, link...)
 		m.Gauge("link_share_ratio", "The part of the link that Braid gets when it pushes; 1 if it is not shared.", l.Share, link...)
 		m.Gauge("link_loss_ratio", "The share of the link's packets lost at random.", l.LossPct/100, link...)
-	}
-	o.mu.Lock()
-	count, times := o.stepCount, o.syncTimes
-	o.mu.Unlock()
-	m.Counter("steps", "Busy periods of collectives.", float64(count))
-	m.Histogram("sync", "The steps' sync times.", times)
-	if n := len(snap.Steps); n > 0 {
-		m.Gauge("last_step_sync_seconds", "The last step's sync time.", snap.Steps[n-1].SyncS)
-		m.Gauge("last_step_floor_seconds", "The least that the links allowed the last step; 0 if unknown.", snap.Steps[n-1].FloorS)
 	}
 }

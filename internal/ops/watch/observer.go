@@ -11,7 +11,6 @@ import (
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
-	"github.com/braid-net/braid/internal/sys/admin"
 )
 
 const (
@@ -45,12 +44,9 @@ type Observer struct {
 	hosts     [mesh.MaxSites]mesh.HostSet // that have ever been heard
 	traffic   []float64
 	sampled   time.Time
-	current   *stepInProgress
 	steps     []Step
-	stepCount int
-	syncTimes admin.Durations
-	exact     bool // steps come from RecordStep
-	estimate  Step // of the last step, if so
+	spells    spells
+	checked   int
 }
 
 // Run observes what look returns, as often as tables change, until ctx ends.
@@ -164,7 +160,7 @@ func (o *Observer) Snapshot() (Snapshot, bool) {
 		return Snapshot{}, false
 	}
 	snap := o.sight.Snapshot()
-	snap.Incidents, snap.Traffic = slices.Clone(o.incidents), slices.Clone(o.traffic)
+	snap.Incidents, snap.Traffic, snap.Checked = slices.Clone(o.incidents), slices.Clone(o.traffic), o.checked
 	for _, step := range o.steps {
 		snap.Steps = append(snap.Steps, o.withIncidents(step))
 	}

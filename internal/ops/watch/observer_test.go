@@ -2,7 +2,7 @@ package watch
 
 import (
 	"encoding/json"
-	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -96,90 +96,72 @@ func TestALinkThatNeverWorkedIsNoProblem(t *testing.T) {
 	}
 }
 
-// working gives a job 1 MB to sum, and some sites a backlog for the next.
-func working(sites ...int) func(*Sight) {
+// ended has a host of a report a step that has just ended.
+func (sc *scene) ended(number uint64, sync time.Duration, last mesh.Awaited) func(*Sight) {
+	step := mesh.StepStatus{Number: number, EndedMillis: uint64(sc.now.UnixMilli()), SyncMicros: uint64(sync.Microseconds()), FloorMillis: 1000, Last: last}
 	return func(s *Sight) {
-		s.Table[0].Work.Jobs = []mesh.JobWork{{Sites: everySite, Outstanding: 1e6}}
-		for _, from := range sites {
-			s.Table[from].Work.To[(from+1)%3].Tree = 1e5
-		}
+		s.Table[0].Work.Statuses = []mesh.JobStatus{{ID: 1, Name: "run", Members: mesh.SetOf(0, 2), Steps: []mesh.StepStatus{step}}}
 	}
 }
 
-func TestStepsAreTimedAndBlamed(t *testing.T) {
+var dataFromC = mesh.Awaited{Site: 2, For: mesh.NeedData}
+
+func heldBy(snap Snapshot) (names []string) {
+	for _, step := range snap.Steps {
+		names = append(names, step.HeldBy)
+	}
+	return names
+}
+
+func TestStepsAreKeptAsTheyWereReportedAndBlamed(t *testing.T) {
+	backlogs := func(s *Sight) { s.Table[1].Work.To[2].Tree, s.Table[2].Work.To[1].Tree = 1e6, 1e6 }
 	sc := newScene()
-	sc.play(time.Second, working(0, 1, 2))
-	sc.play(stepGap/2, calm) // a report is lost
-	sc.play(time.Second-stepGap/2, working(1))
-	sc.play(time.Second, calm)
-
-	sc.play(stepGap, func(s *Sight) { s.Table[1].Work.To[2].Tree = 1 }) // a stale row is no step
-	sc.play(time.Second, calm)
-
-	sc.play(3*time.Second, working(0, 1))
-	sc.play(time.Second, working(0, 1, 2))
-	sc.play(time.Second, calm)
-
-	sc.play(time.Second, working(0, 1, 2))
-	sc.play(2*time.Second, func(s *Sight) { working(0)(s); s.Table[1].Hosts = nil })
-	got := sc.play(time.Second, calm).Steps
-
-	want := []Step{{SyncS: 2, HeldBy: "b → c"}, {SyncS: 1, HeldBy: "c, which entered 3.0 s late"}, {SyncS: 3, HeldBy: "b"}}
-	if !slices.EqualFunc(got, want, func(got, want Step) bool {
-		return math.Abs(got.SyncS-want.SyncS) < 0.1 && got.FloorS == 1 && got.HeldBy == want.HeldBy
-	}) {
+	for number, need := range []mesh.Need{mesh.NeedVote, mesh.NeedStart, mesh.NeedAnswer, mesh.NeedData} {
+		sc.play(2*time.Second, backlogs)
+		sc.play(time.Second, sc.ended(uint64(number), 2*time.Second, mesh.Awaited{Site: 2, For: need}))
+	}
+	snap := sc.play(time.Second, calm)
+	if got := heldBy(snap); !slices.Equal(got, []string{"b → c", "c, which began last", "c", "c → a"}) {
+		t.Fatalf("held back by %q", got)
+	}
+	if got := snap.Steps[3]; got.Job != "run" || got.Number != 3 || got.Outcome != "committed" || got.SyncS != 2 || got.FloorS != 1 {
 		t.Errorf("got %+v", got)
 	}
 }
 
 func TestAMachineCanHoldAStepBack(t *testing.T) {
-	shunned := func(s *Sight) { working(0, 1, 2)(s); s.Table[1].Sick = []uint8{4} }
+	shunned := func(s *Sight) { s.Table[1].Sick = []uint8{4} }
 	named := func(s *Sight) {
+		shunned(s)
 		s.Table[1].Work.Diagnoses = []mesh.Diagnosis{{Code: diagnosis.RelaySick, Subject: mesh.RelaySubject(1, 4)}}
 	}
 	sc := newScene()
-	sc.play(time.Second, working(0, 1, 2))
-	sc.play(time.Second, shunned)
-	sc.play(2*time.Second, calm)
-	sc.play(2*time.Second, named)
-
-	sc.play(time.Second, func(s *Sight) { shunned(s); named(s) }) // by now it carries nothing
 	sc.play(time.Second, calm)
+	sc.play(time.Second, shunned)
+	sc.play(access.BusyPeriod, sc.ended(0, 2*time.Second, dataFromC))
+	sc.play(2*time.Second, shunned)
 
-	sc.play(time.Second, func(s *Sight) { working(0, 1, 2)(s); s.Table[2].Work.Lags = []mesh.Lag{{Wait: time.Second}} })
-	var got []string
-	for _, step := range sc.play(time.Second, calm).Steps {
-		got = append(got, step.HeldBy)
+	sc.play(3*time.Second, named) // by now it carries nothing
+	sc.play(time.Second, sc.ended(1, time.Second, dataFromC))
+
+	for _, site := range []int{1, 2} { // the first is outside the job
+		sc.play(time.Second, func(s *Sight) { s.Table[site].Work.Lags = []mesh.Lag{{Wait: time.Second}} })
+		sc.play(time.Second, sc.ended(uint64(1+site), time.Second, dataFromC))
 	}
-	if !slices.Equal(got, []string{"relay b/4", "a → b", "host c/0"}) {
+	if got := heldBy(sc.play(time.Second, calm)); !slices.Equal(got, []string{"relay b/4", "c → a", "c → a", "host c/0"}) {
 		t.Errorf("held back by %q", got)
 	}
 }
 
-func TestARecordedStepKeepsItsTimes(t *testing.T) {
-	sc := newScene()
-	sc.ExpectSteps()
-	began := sc.now
-	sc.play(time.Second, working(0))
-	sc.RecordStep(began, 1.25, math.Inf(1))
-	if got := sc.play(time.Second, calm).Steps; len(got) != 1 || got[0].SyncS != 1.25 || got[0].FloorS != 0 || got[0].HeldBy != "a → b" {
+func TestAJobThatSeveralSitesReportIsShownOnce(t *testing.T) {
+	s := healthy(time.Now())
+	s.Table[0].Work.Statuses = []mesh.JobStatus{{ID: 1, Phase: mesh.CatchingUp, Members: everySite, Commits: 3}}
+	s.Table[1].Work.Statuses = []mesh.JobStatus{{ID: 1, Phase: mesh.Computing}}
+	s.Table[2].Work.Statuses = []mesh.JobStatus{{ID: 1, Name: "x\x1b[2J\n", Members: mesh.SetOf(1, 2), Commits: 9,
+		Phase: mesh.Syncing, Wait: mesh.JobWait{Seconds: 5, Site: 1, Reason: "why"}}}
+	want := []Job{{Name: `x\x1b[2J\n`, Members: []string{"b", "c"}, Reporter: "c/0", State: "syncing", Waits: &Wait{"b", "why", 5}, Commits: 9, Steps: []Step{}}}
+	if got := s.Snapshot().Jobs; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
-	}
-}
-
-func TestASiteOutsideTheJobIsNotBlamed(t *testing.T) {
-	sc := newScene()
-	working := func(s *Sight) {
-		s.Table[0].Work.AddJob(mesh.JobWork{Sites: mesh.SetOf(0, 1), Outstanding: 1e6})
-		s.Table[0].Work.To[1].Tree, s.Table[1].Work.To[0].Tree = 2e6, 1e6
-	}
-	sc.play(time.Second, working)
-	sc.play(2*time.Second, func(s *Sight) {
-		working(s)
-		s.Table[2].Hosts = nil
-	})
-	if steps := sc.play(time.Second, calm).Steps; len(steps) != 1 || steps[0].HeldBy != "a → b" {
-		t.Errorf("the steps are %+v", steps)
 	}
 }
 

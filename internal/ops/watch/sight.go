@@ -2,7 +2,7 @@
 // table and the plan that every relay already has.
 //
 // A Sight is those two at one moment, and explains them as a Snapshot. An
-// Observer remembers successive sights, and finds steps and incidents in them.
+// Observer remembers successive sights, and finds incidents in them, and what held steps back.
 // A Watcher gets sights from a site's relays; the controller has its own.
 package watch
 

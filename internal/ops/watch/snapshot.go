@@ -30,6 +30,8 @@ type Snapshot struct {
 	Steps     []Step     `json:"steps,omitempty"`
 	Incidents []Incident `json:"incidents,omitempty"`
 	Traffic   []float64  `json:"traffic_mbps,omitempty"` // over all links, each TrafficPeriod
+
+	Checked int `json:"checked_steps,omitempty"` // only in the lab
 }
 
 // Site is one site. Unless it is reachable, nothing is known of its nodes.
@@ -42,11 +44,13 @@ type Site struct {
 	HostsUp      int     `json:"hosts_up"`
 	BacklogBytes uint64  `json:"backlog_bytes"`
 	Builds       []Build `json:"builds"`
+	Uplink       Uplink  `json:"uplink"`
 }
 
-// Job stands for the open jobs that have the same members. An elastic job's are those of the moment.
-type Job struct {
-	Members []string `json:"members"`
+// Uplink is what all of a site's links share, headers included, as in the cluster file; 0 where no limit is known.
+type Uplink struct {
+	OutMbps float64 `json:"out_mbps"`
+	InMbps  float64 `json:"in_mbps"`
 }
 
 // Link is one direction of a trunk. Links that have never worked are left out.
@@ -130,19 +134,6 @@ func (s Sight) Snapshot() Snapshot {
 	return snap
 }
 
-// jobs takes each job from its first member's row. One that is cut off may not know that it has been left out.
-func (s Sight) jobs() []Job {
-	jobs := []Job{}
-	for site := range s.Cluster.AllSites() {
-		for _, work := range s.Table[site].Work.Jobs {
-			if s.reachable(site) {
-				jobs = append(jobs, Job{s.Names(work.Sites.Sites())})
-			}
-		}
-	}
-	return jobs
-}
-
 func (s Sight) site(id mesh.Site) Site {
 	listed := s.Cluster.Site(id)
 	site := Site{Name: listed.Name, Reachable: s.reachable(id), Hosts: listed.Hosts, RelaysDown: s.relaysDown(id)}
@@ -152,7 +143,8 @@ func (s Sight) site(id mesh.Site) Site {
 	if !site.Reachable {
 		return site
 	}
-	site.Builds = buildsOf(s.Table[id])
+	uplink := s.Table[id].Uplink.Times(1 / mesh.ChunkShare)
+	site.Builds, site.Uplink = buildsOf(s.Table[id]), Uplink{mbps(uplink.Out), mbps(uplink.In)}
 	for host := range uint16(listed.Hosts) {
 		if s.Table[id].Hosts.Has(host) {
 			site.HostsUp++

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
@@ -84,6 +85,21 @@ func (w *Watcher) Look() (s Sight) {
 	w.driver.Do(func(now time.Time) { s = SightOf(now, w.node.Latest(), w.node.SiteID(), w.core.Client) })
 	s.Local = w.book.Diagnoses(s.Now)
 	return s
+}
+
+// AwaitNames returns once the name of one of the site's relays has resolved, or none will. It comes before any time is allowed for Await.
+func (w *Watcher) AwaitNames(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, relay := range w.node.Cluster.Site(w.node.SiteID()).Relays {
+		lookups.Go(func() {
+			if secure.Resolve(ctx, relay.LAN) {
+				cancel()
+			}
+		})
+	}
+	lookups.Wait()
 }
 
 // Await returns a sight that is not blind, or a blind one once ctx ends.

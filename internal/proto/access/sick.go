@@ -72,3 +72,11 @@ func (s *Set) weighAccusations() {
 		}
 	}
 }
+
+// Fittest drops from a list the relays that are sick, unless all are.
+func Fittest(relays []*Relay, sick func(*Relay) bool) []*Relay {
+	if !slices.ContainsFunc(relays, func(r *Relay) bool { return !sick(r) }) {
+		return relays
+	}
+	return slices.DeleteFunc(relays, sick)
+}

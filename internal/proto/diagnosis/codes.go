@@ -18,6 +18,7 @@ var (
 	FileOld     = define("cluster_file_old", Warning, "copy the cluster.yaml that braid init last wrote into its folder")
 	FileIgnored = define("cluster_file_ignored", Warning, "copy the cluster.yaml that braid init last wrote into its folder, or stop the node if it has been removed")
 	BlackHole   = define("mtu_black_hole", Warning, "let ICMP \"packet too big\" through, or lower the MTU of the machines' interfaces to what the path carries")
+	SmallMTU    = define("mtu_too_small", Warning, "raise the MTU of the tunnel or link between them to 1,280 bytes or more, or set lanes: tcp")
 	UDPBlocked  = define("udp_blocked", Warning, "open the relays' ports for UDP in the firewalls at both ends, or set lanes: tcp")
 	UDPLimited  = define("udp_limited", Warning, "lift the firewalls' limit on UDP, which is tried again each hour, or set lanes: tcp")
 	JobStalled  = define("job_stalled", Error, "see to the host that it names, and to anything else that braid status lists")
@@ -25,6 +26,15 @@ var (
 	RelaySick   = define("relay_sick", Warning, "traffic avoids it until it recovers; check that machine, or stop the relay")
 	HostTaken   = define("host_taken", Error, "stop one of them, or give it a host number that is free")
 	HostSlow    = define("host_slow", Warning, "every step waits for it; check its network card, cable and other traffic")
+
+	DiskFailing = define("disk_failing", Error, "it still forwards; make room in its state directory, or make that writable, before you restart it")
+	DiskSlow    = define("disk_slow", Warning, "steps do not wait for it, but launches may; check that disk, or move its state directory")
+	DiskDamaged = define("disk_damaged", Warning, "it catches up by itself; check that disk, and then delete the file")
+	TooManyRuns = define("too_many_runs", Error, "running jobs go on; launch crashed jobs again under their old names, or see the runbook")
+
+	SystemLimit    = define("system_limit", Warning, "new connections may have to wait; raise that limit")
+	NameUnresolved = define("name_unresolved", Error, "check that name, and the name servers in that machine's /etc/resolv.conf, or give an IP address in the cluster file")
+	RelayReplaced  = define("relay_replaced", Warning, "stop the process that logs this, or make that address lead to it")
 
 	CertificateExpiring = define("certificate_expiring", Warning, renewAll)
 	CertificateExpired  = define("certificate_expired", Error, "no broken connection can be made again; "+renewAll)

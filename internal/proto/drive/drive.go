@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// Soonest is the least time that a timer is set for. Under synctest, one that is already due runs inline, which can crash the race detector.
+const Soonest = time.Nanosecond
+
 // Machine is a state machine that wants to be woken.
 type Machine interface {
 	Tick(now time.Time)
@@ -29,7 +32,7 @@ type Driver struct {
 func New(m Machine, flush func(now time.Time)) *Driver {
 	d := &Driver{machine: m, flush: flush}
 	d.armed = d.Lock()
-	d.timer = time.AfterFunc(0, d.tick)
+	d.timer = time.AfterFunc(Soonest, d.tick)
 	d.Unlock()
 	return d
 }
@@ -49,7 +52,7 @@ func (d *Driver) Unlock() {
 		}
 		if due := d.machine.Deadline(); d.armed.IsZero() || due.Before(d.armed) {
 			d.armed = due
-			d.timer.Reset(due.Sub(d.now))
+			d.timer.Reset(max(due.Sub(d.now), Soonest))
 		}
 	}
 	d.mu.Unlock()

@@ -74,7 +74,10 @@ func NewWork(sites int) Work { return Work{To: make([]Backlog, sites)} }
 func (b Backlog) Total() uint64 { return b.Stream + b.Routed + b.Tree }
 
 // Busy reports whether there is any work.
-func (w Work) Busy() bool {
+func (w Work) Busy() bool { return len(w.Background) > 0 || w.Foreground() }
+
+// Foreground reports whether there is work other than background traffic.
+func (w Work) Foreground() bool {
 	return slices.ContainsFunc(w.To, func(b Backlog) bool { return b.Total() > 0 }) ||
 		slices.ContainsFunc(w.Jobs, func(j JobWork) bool { return j.Outstanding > 0 })
 }
@@ -82,17 +85,23 @@ func (w Work) Busy() bool {
 // Add adds other to w.
 func (w *Work) Add(other Work) {
 	w.To = Pad(w.To, len(other.To))
-	w.Revision = max(w.Revision, other.Revision)
+	w.Revision, w.Soon = max(w.Revision, other.Revision), w.Soon || other.Soon
 	for i, b := range other.To {
 		w.To[i].Stream += b.Stream
 		w.To[i].Routed += b.Routed
 		w.To[i].Tree += b.Tree
+	}
+	for to, bytes := range other.Background {
+		w.AddBackground(Site(to), bytes)
 	}
 	for _, j := range other.Jobs {
 		w.AddJob(j)
 	}
 	for _, m := range other.Motions {
 		w.AddMotion(m)
+	}
+	for _, j := range other.Statuses {
+		w.AddStatus(j)
 	}
 	w.Lags = MergeLags(w.Lags, other.Lags...)
 	w.Diagnoses = MergeDiagnoses(w.Diagnoses, other.Diagnoses)
@@ -102,7 +111,7 @@ func (w *Work) Add(other Work) {
 // AtRest returns w without its bytes. They are soon out of date, but the rest must
 // last from one idle report to the next: the planner keeps trees only for the jobs that it sees.
 func (w Work) AtRest() Work {
-	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions}
+	rest := Work{Lags: w.Lags, Diagnoses: w.Diagnoses, Revision: w.Revision, Builds: w.Builds, Motions: w.Motions, Statuses: w.Statuses, Soon: w.Soon}
 	for _, j := range w.Jobs {
 		rest.Jobs = append(rest.Jobs, JobWork{Sites: j.Sites})
 	}
@@ -137,6 +146,11 @@ func (w *Work) AddMotion(m Motion) {
 // Busy reports whether any site that can be heard has work.
 func (t Table) Busy() bool {
 	return slices.ContainsFunc(t, func(r Row) bool { return r.Age < RowLife && r.Work.Busy() })
+}
+
+// Soon reports whether any site that can be heard expects a step.
+func (t Table) Soon() bool {
+	return slices.ContainsFunc(t, func(r Row) bool { return r.Age < RowLife && r.Work.Soon })
 }
 
 // Revision returns the newest cluster file that any site that can be heard has.

@@ -7,7 +7,7 @@ import (
 )
 
 // Table is the network as last heard, with one row for each site. Each site's
-// lead relay writes its own row and gossips the whole table to its neighbours.
+// lead relay writes its own row and gossips it to its neighbours, with the rows that they lack.
 type Table []Row
 
 // Row is one site's report on itself.
@@ -21,7 +21,10 @@ type Row struct {
 	Work   Work          `wire:"message"` // what its endpoints have yet to send
 	Ended  []Ended       `most:"256"`     // the processes of its hosts that have ended lately
 	Wills  []Will        `most:"8"`       // that they have left
-	Seats  JobSet        // the elastic jobs in which its relays know it to have a seat
+	Uplink Uplink        // what all its links together can carry, in chunk bytes as Link.Capacity is
+
+	// Unheard has the sites whose own gossip is overdue here. Other sites pass their rows on.
+	Unheard SiteSet
 
 	// Sealed is the encoding that the row arrived in, less its age; nil at its author.
 	Sealed []byte `wire:"-"`
@@ -32,14 +35,13 @@ func (r *Row) Valid() bool {
 	return len(r.Links) <= MaxSites && max(len(r.Relays), len(r.Sick)) <= MaxRelays
 }
 
-// JobSet is a Bloom filter of jobs' ids. It may seem to have some that were never added.
-type JobSet uint64
-
-// SetOfJob returns the set with just that one.
-func SetOfJob(job uint64) JobSet { return 1<<(job%64) | 1<<(job/64%64) }
-
-// MayHave is true of every job that is in the set.
-func (s JobSet) MayHave(job uint64) bool { return s&SetOfJob(job) == SetOfJob(job) }
+// Moved reports whether a plan on the old row would be a poor one for this.
+func (r Row) Moved(old Row) bool {
+	const most = 1.1
+	near := func(a, b float64) bool { return a <= most*b && b <= most*a }
+	return !near(r.Uplink.Out, old.Uplink.Out) || !near(r.Uplink.In, old.Uplink.In) ||
+		!slices.EqualFunc(r.Links, old.Links, func(a, b Link) bool { return near(a.Capacity, b.Capacity) })
+}
 
 // NeverHeard is the age of a row that no one has written.
 const NeverHeard = time.Hour
@@ -61,6 +63,7 @@ type Link struct {
 	Rate     float64 // chunk bytes a second delivered just now
 
 	Inbound Defects // seen lately in the other direction, which only this end can tell
+	QueueMs uint8   // that its packets meet on the way, full or not
 }
 
 // AssumedCapacity stands in for a link's until it has been measured. It is low, since
@@ -111,8 +114,17 @@ type Work struct {
 	Revision  uint32  // likewise: the newest cluster file that any of them has
 	Builds    []Build // and what each of them runs
 
-	Motions []Motion `most:"64"` // by ascending job
+	Motions  []Motion    `most:"64"` // by ascending job
+	Statuses []JobStatus `most:"32"` // by ascending ID
+
+	Soon bool // a trainer expects its next step within SoonTime
+
+	// Background is the bytes that give way to those in To, and for which nothing is planned. It is by site, and may end early.
+	Background []uint64 `wire:"amount" most:"32"`
 }
+
+// SoonTime is long enough for a probe's result to reach the controller, and its plan everyone.
+const SoonTime = 900 * time.Millisecond
 
 // Motion changes while any host of a job gets anywhere, so that the others can tell a slow job from one that is stalled.
 type Motion struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // series is the release that this source belongs to.
-const series = "v0.1"
+const series = "v0.2"
 
 // name may be set when building, with
 // -ldflags "-X github.com/braid-net/braid/internal/proto/release.name=v0.1.3".

@@ -16,6 +16,7 @@ type Reader struct {
 	protocol Protocol // of the message that it is in
 	bad      bool
 	damaged  bool // what was bad was a seal
+	stored   bool // see DecodeStored
 }
 
 // NewReader returns a reader that borrows b.

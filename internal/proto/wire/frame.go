@@ -43,7 +43,9 @@ const (
 	KindCheckup                  // relay to sibling or host, and back: a Checkup
 	KindAccused                  // relay to client: the siblings that it finds ill
 	KindHosts                    // relay to sibling: the hosts that are attached to it
-	KindInquiry                  // routed, host to a site's relays, and back: an Inquiry
+	KindQuestion                 // routed, host to a site's relays: a panel.Question
+	KindAnswer                   // routed, relay to host: a panel.Answer
+	KindPull                     // routed, a relay that has started to another, and back: a panel.Pull
 )
 
 // Class is a frame's priority in every queue.
@@ -96,11 +98,11 @@ const (
 // Frame is a pooled buffer. It has one owner, who passes it on or releases it.
 // The accessors need a frame that was built here or has passed Validate.
 type Frame struct {
-	B      []byte
-	pooled bool
-	sound  bool  // see Verify
-	loan   *Loan // see Lend
-	lent   int   // the bytes that are not in B
+	B              []byte
+	pooled         bool
+	tried, genuine bool  // see Decrypt
+	loan           *Loan // see Lend
+	lent           int   // the bytes that are not in B
 }
 
 var (
@@ -178,10 +180,10 @@ func With(h Header, body []byte) *Frame {
 // A valid route visits no site twice, so no frame can circle.
 func (f *Frame) Validate() error {
 	if len(f.B) < fixedHeader || len(f.B) < fixedHeader+f.Sites() ||
-		f.Kind() < KindPacket || f.Kind() > KindInquiry || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
+		f.Kind() < KindPacket || f.Kind() > KindPull || f.Class() >= Classes || f.Hop() >= max(f.Sites(), 1) {
 		return ErrMalformed
 	}
-	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan || f.Kind() == KindInquiry) {
+	if routed := f.Sites() > 0; f.Kind() != KindPlan && routed != (f.Kind() < KindPlan || f.Kind() >= KindQuestion) {
 		return ErrMalformed
 	}
 	var seen mesh.SiteSet
@@ -257,6 +259,11 @@ func (f *Frame) Bounce() *Frame {
 	}
 	number := binary.BigEndian.Uint64(f.Body()[offNumber:])
 	return With(Header{Kind: KindBounce, Dest: f.Source().ID, Route: f.wayBack()}, Append(nil, Newest, number))
+}
+
+// Back returns the header, but for its kind, of an answer that takes the way by which f came.
+func (f *Frame) Back() Header {
+	return Header{Flags: Turn(uint8(f.Turn())), Dest: f.Source().ID, Route: f.wayBack()}
 }
 
 // wayBack returns the route from the site that holds the frame to its first.

@@ -30,7 +30,7 @@ import (
 //	wire:"exact"      a duration keeps its nanoseconds, or a string its bytes
 //	wire:"message"    it is a message of its own, so that both it and what holds it can grow
 //	most:"32"         a slice has no more items; it is refused before any is read
-//	since:"2"         only protocol 2 and later have it
+//	since:"3"         only protocol 3 and later have it
 
 // Limited is a type of which only some values may be read. A message that holds another is malformed.
 type Limited interface{ Valid() bool }
@@ -55,6 +55,13 @@ func Read[T any](r *Reader) (v T) {
 // Decode reads the message that b starts with.
 func Decode[T any](b []byte) (T, error) {
 	r := NewReader(b)
+	v := Read[T](&r)
+	return v, r.Err()
+}
+
+// DecodeStored is Decode for a message from a disk, which may be in a protocol that is no longer spoken.
+func DecodeStored[T any](b []byte) (T, error) {
+	r := Reader{rest: b, stored: true}
 	v := Read[T](&r)
 	return v, r.Err()
 }
@@ -195,6 +202,12 @@ func bounded(list layout, tag string) layout {
 }
 
 func array(t reflect.Type, item layout) layout {
+	if n := t.Len(); t.Elem() == reflect.TypeFor[byte]() { // a run's id is in every message of a step
+		return layout{func(b []byte, _ Protocol, at unsafe.Pointer) []byte {
+			return append(b, unsafe.Slice((*byte)(at), n)...)
+		},
+			func(r *Reader, at unsafe.Pointer) { copy(unsafe.Slice((*byte)(at), n), r.Bytes(n)) }}
+	}
 	var parts []part
 	for i := range uintptr(t.Len()) {
 		parts = append(parts, part{item, i * t.Elem().Size(), 0})

@@ -1,26 +1,28 @@
 package wire
 
 import (
+	"crypto/cipher"
 	"slices"
 	"sync"
 )
 
 // Loan is the end of a packet, while that is still in its sender's memory. It lets
-// whoever writes the frame do the copying and the hashing, outside the sender's lock,
+// whoever writes the frame do the copying and the sealing, outside the sender's lock,
 // and straight into the buffer that goes to the kernel.
 //
 // The zero value lends nothing. A Loan serves one frame, and must not be copied.
 type Loan struct {
-	mu   sync.Mutex // last in the lock order
-	tail []byte     // nil once it has been read
+	mu     sync.Mutex  // last in the lock order
+	tail   []byte      // nil once it has been read
+	cipher cipher.AEAD // likewise
 }
 
 // Lend is like Seal, but borrows tail until the frame has been read or released, or the
-// loan is recalled. The frame's B lacks the tail and the check: use Size and Bytes.
-func Lend(h Header, p Packet, tail []byte, loan *Loan) *Frame {
-	f := unsealed(h, p, 0)
-	loan.tail = tail
-	f.loan, f.lent = loan, len(tail)
+// loan is recalled. The frame's B lacks the tail and is not sealed: use Size and Bytes.
+func Lend(h Header, p Packet, tail []byte, key Key, loan *Loan) *Frame {
+	f := unsealed(h, p, key, 0)
+	loan.tail, loan.cipher = tail, key.Cipher
+	f.loan, f.lent = loan, len(tail)+tagSize
 	return f
 }
 
@@ -32,15 +34,16 @@ func (l *Loan) Recall() {
 	l.tail = slices.Clone(l.tail)
 }
 
-// end appends the tail to b, unless b is nil, and lets go of it.
-func (l *Loan) end(b []byte) []byte {
+// end appends the tail to b, unless b is nil, and lets go of it and of the cipher.
+func (l *Loan) end(b []byte) ([]byte, cipher.AEAD) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if b != nil {
 		b = append(b, l.tail...)
 	}
-	l.tail = nil
-	return b
+	c := l.cipher
+	l.tail, l.cipher = nil, nil
+	return b, c
 }
 
 // Size returns the frame's length on a connection.
@@ -52,7 +55,11 @@ func (f *Frame) Bytes(room []byte) []byte {
 	if f.loan == nil {
 		return f.B
 	}
-	whole := Frame{B: f.loan.end(append(room, f.B...))}
-	whole.seal()
+	b, c := f.loan.end(append(room, f.B...))
+	if c == nil {
+		panic("wire: a lent frame was read twice") // its nonce would seal another text
+	}
+	whole := Frame{B: b}
+	whole.seal(c)
 	return whole.B
 }

@@ -12,10 +12,11 @@ import (
 type Protocol uint8
 
 // The protocols that this build speaks. A release keeps the one before its own,
-// so that a cluster can be upgraded, or taken back, one node at a time.
+// so that a cluster can be upgraded, or taken back, one node at a time. None speaks protocol 1,
+// whose jobs agreed on their members without the relays' disks.
 const (
-	Oldest Protocol = 1
-	Newest Protocol = 1
+	Oldest Protocol = 2
+	Newest Protocol = 2
 )
 
 // Agree returns the protocol in force with a node that speaks the given ones, if there is any.
@@ -29,7 +30,7 @@ func Agree(oldest, newest Protocol) (p Protocol, ok bool) {
 //	size of the rest (2) | the protocol that it is written in (1) | fields
 //
 // A reader skips the fields that follow the last one that it knows. So to add one, raise Newest, and
-// put it after the message's last field, with the tag since:"2" (layout.go). For
+// put it after the message's last field, with the tag since:"3" (layout.go). For
 // each item of a list, add a second list there. docs/wire.md has the whole rule.
 //
 // A message for one reader is written in the protocol in force with it. One that
@@ -70,7 +71,7 @@ func (r *Reader) Enter() Outside {
 	outside := Outside{r.rest[size:], r.protocol}
 	r.rest = r.rest[:size]
 	r.protocol = Protocol(r.U8())
-	r.Require(r.protocol >= Oldest)
+	r.Require(r.protocol >= Oldest || r.stored)
 	return outside
 }
 

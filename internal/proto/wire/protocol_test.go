@@ -60,7 +60,8 @@ func TestFrozenFrames(t *testing.T) {
 		frame  *Frame
 		decode func(*Frame) error
 	}{
-		"packet": {samplePacket(), func(f *Frame) error { return errorOf(Open(f)) }},
+		"packet": {samplePacket(), func(f *Frame) error { return errorOf(openSample(f)) }},
+		"clear":  {sampleClear(), func(f *Frame) error { return errorOf(Open(f)) }},
 		"bounce": {samplePacket().Bounce(), func(f *Frame) error { return errorOf(Decode[uint64](f.Body())) }},
 		"gossip": {With(Header{Kind: KindGossip, Route: route}, AppendTable(nil, table)), func(f *Frame) error { return errorOf(DecodeTable(f.Body(), 1)) }},
 		"echo":   {Echo{true, 6}.Frame(route), func(f *Frame) error { return errorOf(Decode[Echo](f.Body())) }},
@@ -72,7 +73,6 @@ func TestFrozenFrames(t *testing.T) {
 			func(f *Frame) error { return errorOf(DecodeBulletin(f.Body(), 1)) }},
 		"checkup": {Checkup{Round: 7, Last: true, Vitals: Vitals{time.Millisecond, 0.5, 1 << 20}}.Frame(2),
 			func(f *Frame) error { return errorOf(Decode[Checkup](f.Body())) }},
-		"inquiry": {Inquiry{1, 2, 3, []Note{{4, 5, 6, 7, 8, true, true, 11, "\x05", 12}}, 9, 10, 13}.Frame(Header{Dest: 3, Route: route}), func(f *Frame) error { return errorOf(DecodeInquiry(f.Body())) }},
 		"accused": {Telling(KindAccused, Newest, []uint8{4, 7}), func(f *Frame) error { return errorOf(Decode[[]uint8](f.Body())) }},
 	} {
 		frozen.Check(t, name, Oldest, Newest, c.frame.B, func(b []byte) error {
@@ -89,10 +89,10 @@ func TestAFieldTravelsOnlyInTheProtocolsThatHaveIt(t *testing.T) {
 	type older struct{ a uint16 }
 	type newer struct {
 		a uint16
-		b []string `since:"2"`
+		b []string `since:"3"`
 	}
 	sent := newer{300, []string{"new"}}
-	for p, want := range map[Protocol]newer{1: {a: 300}, 2: sent} {
+	for p, want := range map[Protocol]newer{2: {a: 300}, 3: sent} {
 		b := Append(nil, p, sent)
 		if got, err := Decode[newer](b); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("protocol %d gave %+v, %v", p, got, err)

@@ -17,6 +17,16 @@ const sealBytes = 4
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// Sealed returns a frame whose body is one block, or nil if that is too large.
+func Sealed[T any](h Header, v T) *Frame { return With(h, appendSealed(nil, Newest, v)) }
+
+// Unseal decodes the body of such a frame. The result does not refer to the frame.
+func Unseal[T any](f *Frame) (T, error) {
+	r := NewReader(f.Body())
+	v, _ := readSealed[T](&r)
+	return v, r.Err()
+}
+
 // appendSealed appends v as a block.
 func appendSealed[T any](b []byte, p Protocol, v T) []byte {
 	start := len(b)

@@ -27,37 +27,82 @@ func DecodeBulletin(body []byte, sites int) (Bulletin, error) {
 	r := NewReader(body)
 	v, _ := readSealed[Bulletin](&r)
 	r.Require(len(v.Paces) <= mesh.MaxSites)
-	v.Table = readTable(&r, sites)
+	var omitted mesh.SiteSet
+	v.Table, omitted = readTable(&r, sites)
+	r.Require(omitted == 0)
 	v.Paces = mesh.Pad(v.Paces, len(v.Table))
 	return v, r.Err()
 }
 
+// tableHead comes before a table's rows.
+type tableHead struct {
+	Width   int
+	Omitted mesh.SiteSet
+}
+
 // AppendTable appends t.
 func AppendTable(b []byte, t mesh.Table) []byte {
-	b = appendSealed(b, Newest, len(t))
+	b = appendSealed(b, Newest, tableHead{Width: len(t)})
 	for _, row := range t {
 		b = AppendRow(b, row)
 	}
 	return b
 }
 
-// DecodeTable decodes a table, padded to at least the given number of sites.
+// SplitTable returns the rows of what AppendTable has just written.
+func SplitTable(table []byte) (rows [][]byte) {
+	for rest := table[len(firstBlock(table)):]; len(rest) > 0; {
+		size := len(firstBlock(rest))
+		size += len(firstBlock(rest[size:]))
+		rows, rest = append(rows, rest[:size]), rest[size:]
+	}
+	return rows
+}
+
+// AppendExcerpt appends a table that has only some of those rows.
+func AppendExcerpt(b []byte, rows [][]byte, of mesh.SiteSet) []byte {
+	b = appendSealed(b, Newest, tableHead{len(rows), mesh.Below(len(rows)) &^ of})
+	for site, row := range rows {
+		if of.Has(mesh.Site(site)) {
+			b = append(b, row...)
+		}
+	}
+	return b
+}
+
+// DecodeTable decodes a table, padded to at least the given number of sites. A row that was omitted has no links.
 func DecodeTable(body []byte, sites int) (mesh.Table, error) {
 	r := NewReader(body)
-	t := readTable(&r, sites)
+	t, _ := readTable(&r, sites)
 	return t, r.Err()
 }
 
-func readTable(r *Reader, sites int) (t mesh.Table) {
-	rows, _ := readSealed[int](r)
-	r.Require(rows <= mesh.MaxSites)
-	for !r.bad && len(t) < rows {
-		t = append(t, readRow(r))
+func readTable(r *Reader, sites int) (mesh.Table, mesh.SiteSet) {
+	head, _ := readSealed[tableHead](r)
+	r.Require(head.Width <= mesh.MaxSites)
+	if r.bad {
+		return nil, 0
+	}
+	t, width := make(mesh.Table, head.Width), max(sites, head.Width)
+	for site := range t {
+		t[site].Age = mesh.NeverHeard
+		if !head.Omitted.Has(mesh.Site(site)) {
+			t[site] = readRow(r)
+			width = max(width, t[site].Width())
+		}
 	}
 	if r.bad {
-		return nil
+		return nil, 0
 	}
-	return t.Padded(sites)
+	for len(t) < width {
+		t = append(t, mesh.Row{Age: mesh.NeverHeard})
+	}
+	for site := range t {
+		if !head.Omitted.Has(mesh.Site(site)) {
+			t[site] = t[site].Padded(width)
+		}
+	}
+	return t, head.Omitted
 }
 
 // AppendRow appends row, which has a link and a backlog for every site. A row
@@ -71,15 +116,18 @@ func AppendRow(b []byte, row mesh.Row) []byte {
 }
 
 // appendFitting appends a block of v, which holds the work w. It leaves out of w as many
-// builds, and then diagnoses, as it takes for a bulletin of such blocks to fit a frame.
+// jobs' statuses, then builds, and then diagnoses, as it takes for a bulletin of such blocks to fit a frame.
 func appendFitting[T any](b []byte, p Protocol, v *T, w *mesh.Work) []byte {
 	const headers, ageAndPace = 128, 52
 	w.Jobs, w.Diagnoses = w.Jobs[:min(len(w.Jobs), mesh.MaxJobs)], w.Diagnoses[:min(len(w.Diagnoses), mesh.MaxDiagnoses)]
+	w.Statuses = mesh.Brief(w.Statuses)
 	for {
 		longer := appendSealed(b, p, *v)
 		switch {
-		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Builds)+len(w.Diagnoses) == 0:
+		case len(longer)-len(b) <= (MaxFrame-headers)/max(len(w.To), 1)-ageAndPace, len(w.Statuses)+len(w.Builds)+len(w.Diagnoses) == 0:
 			return longer
+		case len(w.Statuses) > 0:
+			w.Statuses = w.Statuses[:len(w.Statuses)*3/4]
 		case len(w.Builds) > 0:
 			w.Builds = w.Builds[:len(w.Builds)-1]
 		default:

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
 	"hash/crc32"
 	"reflect"
@@ -124,21 +126,39 @@ func FuzzStatus(f *testing.F) {
 		})
 }
 
+func sampleKey() Key {
+	block, _ := aes.NewCipher([]byte("sixteen byte key"))
+	aead, _ := cipher.NewGCM(block)
+	return Key{aead, [NonceSize]byte{7: 9}}
+}
+
+// openSample is Open for what sampleKey has sealed.
+func openSample(f *Frame) (Packet, error) {
+	if p, ok := f.Peek(); ok && p.Sealed {
+		f.Decrypt(sampleKey().Cipher)
+	}
+	return Open(f)
+}
+
+func sampleClear() *Frame {
+	return Clear(Header{Source: 3, Dest: 4, Route: []mesh.Site{2, 0, 1}}, Packet{From: 5, To: 6, Number: 7, Type: 8, Payload: []byte("head and tail")})
+}
+
 func samplePacket() *Frame {
 	return Seal(Header{Class: Bulk, Source: 3, Dest: 4, Route: []mesh.Site{2, 0, 1}},
-		Packet{From: 5, To: 6, Number: 7, Type: 8, Payload: []byte("head")}, []byte(" and tail"))
+		Packet{From: 5, To: 6, Number: 7, Type: 8, Payload: []byte("head")}, []byte(" and tail"), sampleKey())
 }
 
 // FuzzFrame uses every accessor on a frame that validates.
 func FuzzFrame(f *testing.F) {
 	f.Add(samplePacket().B)
+	f.Add(sampleClear().B)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		frame := &Frame{B: bytes.Clone(b)}
-		frame.Verify()
+		_, _ = openSample(frame)
 		if frame.Validate() != nil || frame.Sites() == 0 {
 			return
 		}
-		_, _ = Open(frame)
 		frame.AddWait(time.Hour)
 		if !frame.Arrived() {
 			frame.Advance()
@@ -157,7 +177,7 @@ func TestALentFrameIsWhatASealedOneWouldHaveBeen(t *testing.T) {
 	for _, recalled := range []bool{false, true} {
 		var loan Loan
 		tail := bytes.Repeat([]byte("tail"), 5000)
-		want, f := Seal(h, p, tail).B, Lend(h, p, tail, &loan)
+		want, f := Seal(h, p, tail, sampleKey()).B, Lend(h, p, tail, sampleKey(), &loan)
 		if recalled {
 			loan.Recall()
 			clear(tail)
@@ -168,9 +188,25 @@ func TestALentFrameIsWhatASealedOneWouldHaveBeen(t *testing.T) {
 	}
 }
 
+func TestALentFrameIsNotSealedTwice(t *testing.T) {
+	f := Lend(Header{Route: []mesh.Site{2, 1}}, Packet{}, []byte("tail"), sampleKey(), new(Loan))
+	f.Bytes(nil)
+	defer func() {
+		if recover() == nil {
+			t.Error("its nonce has sealed a second text")
+		}
+	}()
+	f.Bytes(nil)
+}
+
 func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
-	sent := samplePacket()
-	want, err := Open(sent)
+	flipEachBit(t, samplePacket())
+	flipEachBit(t, sampleClear())
+}
+
+// A sealed packet's hosts are bound by its key, which package keyring tests.
+func flipEachBit(t *testing.T, sent *Frame) {
+	want, err := openSample(sent.Clone())
 	if err != nil || string(want.Payload) != "head and tail" {
 		t.Fatalf("%+v, %v", want, err)
 	}
@@ -180,10 +216,8 @@ func TestNoFlippedBitGivesAWrongPacket(t *testing.T) {
 		if f.Validate() != nil || f.Kind() != KindPacket {
 			continue
 		}
-		if bit%2 == 0 {
-			f.Verify()
-		}
-		if got, err := Open(f); err == nil && (!reflect.DeepEqual(got, want) || f.Source() != sent.Source() || f.Dest() != sent.Dest()) {
+		misnamed := !want.Sealed && (f.Source() != sent.Source() || f.Dest() != sent.Dest())
+		if got, err := openSample(f); err == nil && (!reflect.DeepEqual(got, want) || misnamed) {
 			t.Errorf("with bit %d flipped, %+v from %v to %v passes", bit, got, f.Source(), f.Dest())
 		}
 	}
@@ -235,6 +269,23 @@ func TestTheLargestBulletinFitsAFrame(t *testing.T) {
 	}
 	if body := AppendBulletin(nil, bulletin); With(Header{Kind: KindBulletin}, body) == nil {
 		t.Errorf("it has %d bytes", len(body))
+	}
+}
+
+func TestJobsStatusesGiveWayToDiagnoses(t *testing.T) {
+	for sites, fits := range map[int]bool{3: true, mesh.MaxSites: false} {
+		w := mesh.NewWork(sites)
+		w.Diagnoses = []mesh.Diagnosis{{Detail: "what is wrong"}}
+		for id := range uint32(2 * mesh.MaxJobStatuses) {
+			w.AddStatus(mesh.JobStatus{ID: id, Name: strings.Repeat("é", 60), Steps: []mesh.StepStatus{{Number: 1}, {Number: 2}}})
+		}
+		got, err := DecodeWork(AppendWork(nil, Newest, w), sites)
+		if err != nil || len(got.Diagnoses) != 1 || len(got.Statuses) == 0 || (len(got.Statuses) == mesh.MaxJobStatuses) != fits {
+			t.Fatalf("among %d sites, %d jobs and %d diagnoses were read: %v", sites, len(got.Statuses), len(got.Diagnoses), err)
+		}
+		if first := got.Statuses[0]; first.Name != w.Statuses[0].Name || len(first.Steps) != 1 || first.Steps[0].Number != 2 {
+			t.Errorf("the first is %+v", first)
+		}
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
@@ -109,7 +110,7 @@ func (a *agent) serve(ctx context.Context, ln *net.UnixListener) error {
 		ln.Close()
 	})
 	for {
-		conn, err := ln.AcceptUnix()
+		conn, err := limit.Accept(ctx, ln.AcceptUnix)
 		if err != nil {
 			if ctx.Err() != nil {
 				a.seeRanksOff(ctx)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/sys/limit"
 )
 
 // Agents ask each other questions.
@@ -23,7 +24,7 @@ const (
 	askPort = 2
 	// returnTime is ample for the ranks that outlived an agent to find its successor, which they look for 20 times a second.
 	returnTime  = 10 * time.Second
-	maxQuestion = maxPacket
+	maxQuestion = maxRequest // an order lists every group
 )
 
 // A question is about a job, or else about a rank's port.
@@ -37,10 +38,10 @@ type question struct {
 }
 
 type answer struct {
-	Gone  bool   `json:"gone"`  // no rank has it, and none will come back for it
-	Here  bool   `json:"here"`  // all the job's ranks are, and the agent is not stopping
-	Label string `json:"label"` // in that roll call, if the host takes part
-	Held  uint64 `json:"held"`  // the first step whose results are held back
+	Gone   bool   `json:"gone"`    // no rank has it, and none will come back for it
+	Here   bool   `json:"here"`    // all the job's ranks are, and the agent is not stopping
+	InCall bool   `json:"in_call"` // the host takes part in that roll call
+	Held   uint64 `json:"held"`    // the first step whose results are held back
 
 	Frozen *frozen `json:"frozen,omitempty"`
 }
@@ -113,7 +114,7 @@ func (a *agent) answer(l *line, born time.Time) {
 			reply.Here = j != nil && !a.restarting.Load() && !j.lacksRank()
 		case j == nil:
 		case q.Call != nil:
-			reply.Label = j.labelIn(*q.Call)
+			reply.InCall = j.isInCall(*q.Call)
 		case q.Order != nil:
 			held, reply.Frozen = j, j.obey(l, *q.Order)
 		default:
@@ -150,7 +151,7 @@ func (a *agent) lacks(q question, j *job) bool {
 func (a *agent) isSignedFor(job string, number int) bool {
 	folder, err := os.Open(a.folder)
 	if err != nil {
-		return false
+		return limit.Met(err) // a rank is not called gone because the agent could not look
 	}
 	defer folder.Close()
 	self := a.endpoint.Addr()

@@ -1,10 +1,8 @@
 package agent
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 
 	"github.com/braid-net/braid"
@@ -22,11 +20,6 @@ type catchUp struct {
 }
 
 func (j *job) elastic() bool { return j.spec.MinSites > 0 }
-
-func isFinish(outcome error) bool {
-	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
-	return ok && aborted.Reason == braid.Requested.String()+": "+braid.Finished
-}
 
 // withdraw gives up the site's place, because a rank has lost its state.
 func (j *job) withdraw(rank int) {
@@ -138,27 +131,6 @@ func (r *rank) catchUp() (reply, error) {
 	}
 	r.state = c.states[j.groups[r.localRank]]
 	return reply{Commits: j.lib.Commits(), Members: j.lib.Members(), Length: len(r.state)}, c.err
-}
-
-func (r *rank) takeState(req request) error {
-	dst, _, err := r.resolve(req.Dst)
-	if err != nil {
-		return err
-	}
-	if len(dst) != len(r.state) {
-		return fmt.Errorf("the state has %d bytes, and dst %d", len(r.state), len(dst))
-	}
-	copy(dst, r.state)
-	r.state = nil
-	return nil
-}
-
-func (r *rank) shareState(req request) error {
-	src, _, err := r.resolve(req.Src)
-	if err == nil {
-		r.group.ShareStateAfter(r.job.lib.Commits(), bytes.Clone(src)) // a rank makes one call at a time, and none in a step
-	}
-	return err
 }
 
 // watch has the step's operations answered as they end. Otherwise an elastic job answers them with the

@@ -132,7 +132,7 @@ func (a *agent) seeRanksOff(ended context.Context) {
 	a.await(ctx, &a.ending.ranks, func() string { return "the news that this host's ranks have gone" })
 }
 
-// announcePauses waits until the other hosts have heard that jobs are paused. A will would show them an abort with no reason,
+// announcePauses waits until the other hosts have heard that jobs are paused. A will might not show them the cause,
 // and the next agent could do nothing for those jobs before they can be reached.
 func (a *agent) announcePauses(hurry context.Context) {
 	ctx, cancel := context.WithTimeout(hurry, a.ending.stay())

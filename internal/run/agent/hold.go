@@ -46,7 +46,7 @@ func (j *job) lapse(asker *line) {
 	h, holds := j.holds[asker]
 	h.lapsed = true
 	if s := j.current; s.frozen && s.freezer == asker && !s.splitting {
-		s.thawUnbiddenLocked()
+		s.thawLocked()
 	}
 	if j.voteHolder == asker {
 		j.noVotesFrom = 0

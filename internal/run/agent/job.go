@@ -41,7 +41,7 @@ type job struct {
 	lastCommit uint64 // one more than the index of the last step that committed
 	places     []place
 	catchUp    *catchUp // while ranks of an elastic job wait for their state
-	lastWord   string   // why a place is empty
+	lastWord   reason   // why a place is empty
 	ended      bool     // an elastic job can have no more steps, so a rank that joins is one of the next
 }
 
@@ -60,7 +60,7 @@ func newJob(ctx context.Context, spec jobSpec, self braid.Addr, log *slog.Logger
 		first.kept = t.Kept
 		maps.Copy(first.begun, t.Kept)
 		if t.Abort != "" {
-			first.reason = t.Abort
+			first.reason = reason{cmp.Or(t.Cause, braid.Requested), t.Abort}
 			first.spoilLocked()
 		}
 	}
@@ -138,7 +138,8 @@ func (j *job) join(endpoint *braid.Endpoint) error {
 	}
 	cfg := braid.JobConfig{Name: j.spec.Name, Hosts: spec.Hosts, Members: j.spec.Members, Weights: spec.Weights,
 		Reproducible: j.spec.Reproducible, ErrorFeedback: j.spec.ErrorFeedback, MinSites: j.spec.MinSites, Spares: spec.Spares,
-		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond}
+		Layout: j.spec.Layout, ExcludeLate: j.spec.ExcludeLate, Patience: time.Duration(j.spec.PatienceMS) * time.Millisecond,
+		Grace: time.Duration(j.spec.GraceMS) * time.Millisecond}
 	cfg.Founding = j.spec.founding
 	var err error
 	cfg.Schedule, err = braid.ParseSchedule(cmp.Or(j.spec.Schedule, "auto"))

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/braid-net/braid"
@@ -72,35 +73,9 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 	if err := errors.Join(srcErr, dstErr, groupErr); err != nil {
 		return nil, err
 	}
-	ctx := r.job.ctx
-	var launch func(*braid.Step) *braid.Op
-	switch req.Type {
-	case "all_reduce", "reduce_scatter":
-		dtype, err := braid.ParseDType(req.DType)
-		if err != nil {
-			return nil, err
-		}
-		reduction, err := braid.ParseReduction(req.Op)
-		if err != nil {
-			return nil, err
-		}
-		reduce := (*braid.Step).AllReduce
-		if req.Type == "reduce_scatter" {
-			reduce = (*braid.Step).ReduceScatter
-		}
-		launch = func(s *braid.Step) *braid.Op { return reduce(s, ctx, g, dst, src, dtype, reduction) }
-	case "broadcast":
-		root, err := r.rootOf(req.Root)
-		if err != nil {
-			return nil, err
-		}
-		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, root) }
-	case "all_gather":
-		launch = func(s *braid.Step) *braid.Op { return s.AllGather(ctx, g, dst, src) }
-	case "barrier":
-		launch = func(s *braid.Step) *braid.Op { return s.Barrier(ctx, g) }
-	default:
-		return nil, fmt.Errorf("unknown request type %q", req.Type)
+	launch, err := r.launcher(req, g, dst, src)
+	if err != nil {
+		return nil, err
 	}
 	if dstSegment != nil {
 		// The library would otherwise fault these pages in one at a time, while
@@ -110,4 +85,47 @@ func (r *rank) start(s *step, req request) (*operation, error) {
 		}
 	}
 	return s.add(number, launch, srcSegment, dstSegment), nil
+}
+
+// launcher returns what starts a request's operation in a step.
+func (r *rank) launcher(req request, g *braid.Group, dst, src []byte) (launch func(*braid.Step) *braid.Op, err error) {
+	var (
+		ctx       = r.job.ctx
+		root      int
+		dtype     braid.DType
+		reduction braid.Reduction
+	)
+	if slices.Contains([]string{"broadcast", "reduce", "gather", "scatter"}, req.Type) {
+		root, err = r.rootOf(req.Type, req.Root)
+	}
+	adds := slices.Contains([]string{"all_reduce", "reduce_scatter", "reduce"}, req.Type)
+	if err == nil && adds {
+		dtype, err = braid.ParseDType(req.DType)
+	}
+	if err == nil && adds {
+		reduction, err = braid.ParseReduction(req.Op)
+	}
+	switch req.Type {
+	case "all_reduce":
+		launch = func(s *braid.Step) *braid.Op { return s.AllReduce(ctx, g, dst, src, dtype, reduction) }
+	case "reduce_scatter":
+		launch = func(s *braid.Step) *braid.Op { return s.ReduceScatter(ctx, g, dst, src, dtype, reduction) }
+	case "reduce":
+		launch = func(s *braid.Step) *braid.Op { return s.Reduce(ctx, g, dst, src, dtype, reduction, root) }
+	case "broadcast":
+		launch = func(s *braid.Step) *braid.Op { return s.Broadcast(ctx, g, dst, src, root) }
+	case "gather":
+		launch = func(s *braid.Step) *braid.Op { return s.Gather(ctx, g, dst, src, root) }
+	case "scatter":
+		launch = func(s *braid.Step) *braid.Op { return s.Scatter(ctx, g, dst, src, root) }
+	case "all_gather":
+		launch = func(s *braid.Step) *braid.Op { return s.AllGather(ctx, g, dst, src) }
+	case "all_to_all":
+		launch = func(s *braid.Step) *braid.Op { return s.AllToAll(ctx, g, dst, src) }
+	case "barrier":
+		launch = func(s *braid.Step) *braid.Op { return s.Barrier(ctx, g) }
+	default:
+		err = fmt.Errorf("unknown request type %q", req.Type)
+	}
+	return launch, err
 }

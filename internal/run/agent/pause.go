@@ -118,7 +118,7 @@ func (p *pauser) pause() bool {
 }
 
 func (j *job) hopelessLocked() bool {
-	return j.ctx.Err() != nil || j.overLocked() || j.lastWord != "" || j.deserted
+	return j.ctx.Err() != nil || j.overLocked() || j.lastWord.exists() || j.deserted
 }
 
 // poll waits for a condition, which it tests with the job locked. It begins each step, so as to see a pause.
@@ -135,8 +135,8 @@ func (j *job) poll(ctx context.Context, done func() bool) bool {
 }
 
 func (s *step) pauseIfDueLocked() {
-	if s.job.pausing && s.lib != nil && s.reason == "" {
-		s.lib.Abort(pauseTag + s.job.self.String())
+	if s.job.pausing && s.lib != nil && !s.reason.exists() {
+		s.job.pauseReason().abort(s.lib)
 	}
 }
 
@@ -150,7 +150,7 @@ func (j *job) setStopping(stopping bool) {
 	case j.stopping.IsZero():
 		j.stopping = time.Now()
 		if j.call != nil {
-			j.call.Abort(pauseTag + j.self.String()) // if this host has voted, it may commit all the same
+			j.pauseReason().abort(j.call) // if this host has voted, it may commit all the same
 		}
 	}
 	j.announceLocked()
@@ -199,7 +199,7 @@ func (j *job) giveTickets() {
 	if s.spoiltLocked() {
 		s.spoilLocked()
 	}
-	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason, Kept: s.kept, Founding: founding}, j.overLocked() || j.ended
+	t, ended := ticket{Outcomes: s.index, Commits: j.commits, Abort: s.reason.Detail, Cause: s.reason.Cause, Kept: s.kept, Founding: founding}, j.overLocked() || j.ended
 	j.mu.Unlock()
 	for _, r := range ranks {
 		if !ended && !r.unheard.Load() {

@@ -216,7 +216,7 @@ func TestASplitThatFindsAStepSealedHoldsBackTheVotesOnTheNext(t *testing.T) {
 	e := onlyHost(t)
 	j := newJob(t.Context(), jobSpec{LocalSize: 1, Outlasts: true}, e.Addr(), quiet)
 	j.agent = &agent{endpoint: e}
-	j.current.vote(0, false)
+	j.current.vote(0, "", false)
 	over := make(chan struct{})
 	stop := drive.Go(t.Context(), func(ctx context.Context) {
 		defer close(over)
@@ -236,7 +236,7 @@ func TestASplitThatFindsAStepSealedHoldsBackTheVotesOnTheNext(t *testing.T) {
 	next := newStep(j)
 	next.index = 1
 	time.AfterFunc(100*time.Millisecond, stop)
-	next.vote(0, false)
+	next.vote(0, "", false)
 	if barred() {
 		t.Error("the next step is sealed too")
 	}

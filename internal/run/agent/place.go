@@ -1,39 +1,16 @@
 package agent
 
 import (
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/braid-net/braid"
 )
 
-// departureTag begins the reason for an abort that a rank caused by going for good. The library has one cause for
-// all that an agent asks for, and hosts of an earlier release would refuse a new one. No rank can forge the tag,
-// since the reason that a rank gives follows its name.
-const departureTag = "gone for good: "
-
 // mostAnnouncements ends the tries of an agent whose aborts keep being given a graver cause, such as a restart.
 const mostAnnouncements = 4
-
-func isDeparture(outcome error) bool { return hasTag(outcome, departureTag) }
-
-// whoHasGone returns what a departure says, such as "local rank 0 of paris/2 died", and "" for any other outcome.
-func whoHasGone(outcome error) string {
-	if !isDeparture(outcome) {
-		return ""
-	}
-	_, who, _ := strings.Cut(outcome.Error(), departureTag)
-	return who
-}
-
-func isDeath(outcome error) bool {
-	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
-	return ok && aborted.Cause == braid.Restarted
-}
 
 // A place is one local rank's part in a job. It outlasts the process that sits in it.
 type place struct {
@@ -67,7 +44,7 @@ func (j *job) take(spec jobSpec, rank int) (retry <-chan struct{}, err error) {
 	place := &j.places[rank]
 	place.taken = true
 	if j.vacancyLocked() < 0 {
-		j.lastWord = ""
+		j.lastWord = reason{}
 	}
 	// Steps that aborted while the place was empty are not the newcomer's concern.
 	for isClosed(place.step.decided) && place.step.next != place.step {
@@ -142,11 +119,12 @@ func (j *job) vacate(rank int, died bool) {
 			how = "died"
 			j.log.Warn("a rank died", "local_rank", rank)
 		}
-		reason := fmt.Sprintf("%s %s", j.rankName(rank), how)
+		why := reason{braid.Requested, fmt.Sprintf("%s %s", j.rankName(rank), how)}
 		if j.spec.NoRejoin {
-			j.leaveWord(departureTag + reason)
-		} else if died {
-			j.leaveWord(reason)
+			why.Cause = braid.Left
+		}
+		if j.spec.NoRejoin || died {
+			j.leaveWord(why)
 		}
 		if j.stepOf(rank).hasVoted(rank) {
 			j.settle(rank)
@@ -156,9 +134,9 @@ func (j *job) vacate(rank int, died bool) {
 			j.lib.Withdraw()
 		}
 		if j.spec.NoRejoin {
-			j.announceDeparture(rank, reason)
+			j.announceDeparture(rank, why)
 		} else if s := j.stepOf(rank); died || isClosed(s.wanted) {
-			s.abort(reason)
+			s.abortFor(why)
 			j.settle(rank)
 		}
 	}
@@ -172,24 +150,24 @@ func (j *job) vacate(rank int, died bool) {
 }
 
 // leaveWord notes what the other sites must be told, should the job close before they can be reached.
-func (j *job) leaveWord(reason string) {
+func (j *job) leaveWord(why reason) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.lastWord = reason
+	j.lastWord = why
 	if j.call != nil {
-		j.call.Abort(reason)
+		why.abort(j.call)
 	}
 }
 
 // announceDeparture aborts steps until the outcome of one says that a rank has gone for good.
 // The first may abort for another reason, which would invite the other sites to try again.
-func (j *job) announceDeparture(rank int, reason string) {
+func (j *job) announceDeparture(rank int, why reason) {
 	for tries := 0; tries < mostAnnouncements; {
 		s := j.stepOf(rank)
 		if !isClosed(s.decided) {
 			tries++
 		}
-		s.abort(departureTag + reason)
+		s.abortFor(why)
 		j.settle(rank)
 		if isDeparture(s.outcome) || s.next == s {
 			return

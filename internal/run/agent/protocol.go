@@ -4,18 +4,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/braid-net/braid"
 )
 
-// Version is the version of the local protocol. It changes only when an old
-// client would misunderstand a new agent.
-const Version = 2
+// Version is the newest of the local protocol. It changes when an agent that ignored a new field would give a wrong answer.
+// Those since oldestVersion have only added fields, so their clients are served alike.
+const Version, oldestVersion = 3, 2
 
 // Limits on what one rank can make the agent hold.
 const (
-	maxPacket     = 64 << 10 // a join that lists 1,000 hosts takes 4 KB
+	maxPacket     = 64 << 10
+	maxRequest    = 16 << 20 // in a file; a join takes 6 bytes for each rank that it lists
+	maxMessage    = 8 << 10  // of an error, whose reply must fit a packet though each byte be escaped
 	maxLocalRanks = 1024
 	maxSegments   = 256     // clients' segments grow by an eighth each, so 40 hold 20 GB
 	maxUnanswered = 1 << 16 // 30 GB in DDP's buckets is about 7,000 operations
@@ -44,16 +48,23 @@ type request struct {
 	Root  int    `json:"root"`
 	Index int    `json:"index"`
 
+	Offset int `json:"offset"` // share_state and take_state
+	Rest   int `json:"rest"`
+
 	Address  string `json:"address"` // dial
 	Greets   bool   `json:"greets"`
 	Port     uint16 `json:"port"` // listen
 	Outlasts bool   `json:"outlasts_agent"`
 
 	Abort     string `json:"abort"` // commit
+	Label     string `json:"label"`
+	Announce  string `json:"announce"`
 	Abstain   bool   `json:"abstain"`
 	TimedOut  bool   `json:"timed_out"`
 	Finish    bool   `json:"finish"`
 	TimeoutMS int64  `json:"timeout_ms"` // commit, fetch and join
+
+	InMS int64 `json:"in_ms"` // expect
 }
 
 // jobSpec is what all the ranks of a job must agree on.
@@ -72,6 +83,7 @@ type jobSpec struct {
 	Spares        map[string]map[int]int `json:"spares"`
 	Layout        string                 `json:"layout"`
 	ExcludeLate   bool                   `json:"exclude_late"`
+	GraceMS       int64                  `json:"grace_ms"`
 	NoRejoin      bool                   `json:"no_rejoin"`      // nobody will take the place of a rank that has gone
 	Outlasts      bool                   `json:"outlasts_agent"` // see resume.go
 	Follows       bool                   `json:"follows_agent"`  // a join that waits goes on at the next agent, and so does an elastic job: see retire.go
@@ -121,7 +133,9 @@ type failure struct {
 	Message string `json:"message"`
 	Step    uint64 `json:"step"`
 	Site    string `json:"site,omitempty"`
-	Cause   string `json:"cause,omitempty"` // of an abort, or of a job's loss
+	Cause   string `json:"cause,omitempty"` // of an abort, of a job's loss, or of a refused join
+
+	Announcement string `json:"announcement,omitempty"`
 }
 
 // errStepFailed answers an operation whose step cannot commit. The rank's
@@ -132,12 +146,13 @@ func describe(err error) *failure {
 	if err == nil {
 		return nil
 	}
-	f := &failure{Kind: "invalid", Message: err.Error()}
+	message := err.Error()
+	f := &failure{Kind: "invalid", Message: message[:min(len(message), maxMessage)]}
 	if aborted, ok := errors.AsType[*braid.AbortedError](err); ok {
 		f.Kind, f.Step, f.Site = "aborted", aborted.Step, aborted.Site
 		f.Cause = aborted.Cause.String()
-		if isDeparture(err) {
-			f.Cause = "left"
+		if aborted.Cause == braid.Announced {
+			f.Announcement = aborted.Detail
 		}
 	} else if doubt, ok := errors.AsType[*braid.InDoubtError](err); ok {
 		f.Kind, f.Step, f.Site = "in_doubt", doubt.Step, doubt.Site
@@ -151,6 +166,8 @@ func describe(err error) *failure {
 		f.Kind = "excluded"
 	} else if errors.Is(err, braid.ErrNoResult) {
 		f.Kind = "no_result"
+	} else if errors.Is(err, braid.ErrSettings) {
+		f.Cause = "settings"
 	} else if errors.Is(err, errStepFailed) {
 		f.Kind = "step_failed"
 	}
@@ -162,12 +179,21 @@ func decodeRequest(packet []byte) (request, error) {
 	if err := json.Unmarshal(packet, &req); err != nil {
 		return req, fmt.Errorf("malformed request: %w", err)
 	}
-	for _, ms := range []int64{req.TimeoutMS, req.Job.PatienceMS} {
+	for _, ms := range []int64{req.TimeoutMS, req.InMS, req.Job.PatienceMS, req.Job.GraceMS} {
 		if ms < 0 || ms > maxTimeout.Milliseconds() {
 			return req, fmt.Errorf("malformed request: %d ms is not between 0 and %v", ms, maxTimeout)
 		}
 	}
 	return req, nil
+}
+
+// decodeFile reads a request that was too large for a packet.
+func decodeFile(file *os.File) (request, error) {
+	content, err := io.ReadAll(io.NewSectionReader(file, 0, maxRequest))
+	if err != nil {
+		return request{}, fmt.Errorf("read a request's file: %w", err)
+	}
+	return decodeRequest(content)
 }
 
 func (r request) timeout() time.Duration { return time.Duration(r.TimeoutMS) * time.Millisecond }

@@ -9,10 +9,13 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/host/commit"
+	"github.com/braid-net/braid/internal/sys/limit"
 )
 
 // A rank is one connection. One goroutine reads, so that the rank's death is
@@ -39,6 +42,7 @@ type rank struct {
 	segments  []*segment
 	job       *job
 	state     []byte // from catch_up, until take_state
+	sharing   []byte // what share_state has brought so far
 	localRank int
 	sites     []string // the job's, as it was first told them; set before it is seated
 	group     *braid.Group
@@ -50,6 +54,7 @@ type rank struct {
 type arrival struct {
 	request
 	file *os.File
+	lost bool // one came, but the agent had no descriptor for it
 }
 
 // readAhead is how many requests may wait behind one that blocks. When they
@@ -91,11 +96,14 @@ func serveRank(a *agent, conn *net.UnixConn) {
 func (r *rank) read(arrivals chan<- arrival) error {
 	buf := make([]byte, maxPacket)
 	for {
-		packet, file, err := readPacket(r.conn, buf)
+		packet, file, lost, err := readPacket(r.conn, buf)
 		if err != nil {
 			return nil
 		}
 		req, err := decodeRequest(packet)
+		if req.Type == "file" && file != nil {
+			req, err = decodeFile(file)
+		}
 		if err == nil && r.unanswered.Add(1) > maxUnanswered {
 			err = fmt.Errorf("more than %d requests are unanswered", maxUnanswered)
 		}
@@ -104,7 +112,7 @@ func (r *rank) read(arrivals chan<- arrival) error {
 			file.Close()
 			return err
 		}
-		arrivals <- arrival{req, file}
+		arrivals <- arrival{req, file, lost}
 	}
 }
 
@@ -116,6 +124,9 @@ func (r *rank) handle(req arrival) {
 		answer, err = r.hello(req.Version)
 	case !r.greeted:
 		err = errors.New("the first request must be hello")
+	case req.lost:
+		limit.Note(limit.OnFiles())
+		err = fmt.Errorf("%s: the agent has met %s", req.Type, limit.OnFiles())
 	case req.Type == "map":
 		err = r.mapSegment(req.file)
 	case req.Type == "listen":
@@ -140,15 +151,19 @@ func (r *rank) handle(req arrival) {
 		return
 	case req.Type == "watch":
 		r.job.stepOf(r.localRank).watch()
+	case req.Type == "expect":
+		r.job.lib.Expect(time.Duration(req.InMS) * time.Millisecond)
 	case req.Type == "catch_up":
 		answer, err = r.catchUp()
 	case req.Type == "take_state":
 		err = r.takeState(req.request)
-		r.background.Go(func() {
-			r.send(req.ID, answer, err)
-			r.noteStateTaken()
-		})
-		return
+		if err != nil || r.state == nil {
+			r.background.Go(func() {
+				r.send(req.ID, answer, err)
+				r.noteStateTaken()
+			})
+			return
+		}
 	case req.Type == "share_state":
 		err = r.shareState(req.request)
 	case req.Type == "fetch":
@@ -180,12 +195,12 @@ func (r *rank) isCutOff() bool {
 }
 
 func (r *rank) hello(version int) (reply, error) {
-	if version != Version {
+	if version < oldestVersion || version > Version {
 		return reply{Version: Version}, fmt.Errorf("the client speaks protocol version %d and the agent %d: upgrade the older", version, Version)
 	}
 	r.greeted = true
 	self := r.agent.endpoint.Addr()
-	answer := reply{Version: Version, Site: self.Site, Host: self.Host, SiteIDs: map[string]int{}}
+	answer := reply{Version: version, Site: self.Site, Host: self.Host, SiteIDs: map[string]int{}}
 	for _, site := range r.agent.endpoint.Sites() {
 		answer.SiteIDs[site.Name] = site.ID
 		if site.Hosts > 0 {
@@ -272,18 +287,21 @@ func (r *rank) commit(req request) {
 	r.agent.ending.note(req.timeout())
 	s := r.job.stepOf(r.localRank)
 	if req.Finish {
-		s.abort(braid.Finished)
+		s.abortFor(reason{braid.Ended, braid.Finished})
+	} else if len(req.Announce) > commit.MaxDetail {
+		s.abort(fmt.Sprintf("%s announced more than %d bytes", r.job.rankName(r.localRank), commit.MaxDetail))
+	} else if req.Announce != "" {
+		s.abortFor(reason{braid.Announced, req.Announce})
 	} else if req.Abort != "" {
 		s.abort(r.job.rankName(r.localRank) + ": " + req.Abort)
-	}
-	if !req.Finish && !req.TimedOut && req.Abort == "" {
+	} else if !req.TimedOut {
 		r.timeout.Store(int64(req.timeout()))
 	}
 	if req.TimedOut {
 		s.enter()
 		s.expire()
 	} else {
-		s.vote(r.localRank, req.Abstain)
+		s.vote(r.localRank, req.Label, req.Abstain)
 	}
 	decided, err := s.await(r.ctx, req.timeout())
 	// In an elastic job, a rank that is told of doubt stops waiting for results, and the step may yet commit.
@@ -344,11 +362,11 @@ func (r *rank) resolve(s span) ([]byte, *segment, error) {
 }
 
 // readPacket reads one packet into buf, and the file sent with it, if any.
-func readPacket(conn *net.UnixConn, buf []byte) (packet []byte, file *os.File, err error) {
+func readPacket(conn *net.UnixConn, buf []byte) (packet []byte, file *os.File, lost bool, err error) {
 	control := make([]byte, unix.CmsgSpace(4))
 	n, controlLen, flags, _, err := conn.ReadMsgUnix(buf, control)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:controlLen]) // the kernel wrote it
 	for _, m := range messages {
@@ -364,5 +382,5 @@ func readPacket(conn *net.UnixConn, buf []byte) (packet []byte, file *os.File, e
 	if flags&unix.MSG_TRUNC != 0 {
 		n = 0 // half a request must not parse as a whole one
 	}
-	return buf[:n], file, nil
+	return buf[:n], file, file == nil && flags&unix.MSG_CTRUNC != 0, nil
 }

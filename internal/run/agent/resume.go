@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -15,30 +13,25 @@ import (
 
 // A job whose ranks outlast their agent goes on when one is restarted, and no rank sees an abort:
 //
-//  1. The agent that stops has every host hold back its results, and aborts a step with pauseTag (hold.go, pause.go).
+//  1. The agent that stops has every host hold back its results, and aborts a step as Paused (hold.go, pause.go).
 //  2. Every agent takes that step back: its ranks go on waiting, and their operations will be started again.
 //  3. The agent that stops gives its ranks a ticket, with which they join its successor.
 //  4. All take a step of their own, the roll call, until one commits. Ranks see none of these.
 //  5. The step that was taken back runs again. If a rank had seen any of it, it aborts instead, in plain sight.
 //
 // Steps are matched by their order alone, so hosts that disagreed on what their ranks had seen would add up unrelated
-// tensors. The roll call is therefore labelled with the ticket, and commits only if every host's is the same.
-
-// pauseTag begins the reason for an abort that ranks do not see. As with departureTag, no rank can forge it.
-const pauseTag = "its agent is being restarted: "
-
-// differTag is the reason for which a roll call aborts, if a host hears another label than its own.
-const differTag = "the hosts' tickets differ"
+// tensors. The roll call's purpose therefore holds the ticket, and it commits only if every host's is the same.
 
 // Each host is asked whether it still has its ranks, first after soonestAsk, and in the end every latestAsk.
 const soonestAsk, latestAsk = 2 * time.Second, 8 * time.Second
 
 // A ticket says how far a job's ranks have come.
 type ticket struct {
-	Outcomes uint64 `json:"outcomes"`       // that they have been told
-	Commits  uint64 `json:"commits"`        // among those
-	Abort    string `json:"abort"`          // why their next step must, if it must
-	Kept     tally  `json:"kept,omitempty"` // of that step, if it has been split
+	Outcomes uint64      `json:"outcomes"`        // that they have been told
+	Commits  uint64      `json:"commits"`         // among those
+	Abort    string      `json:"abort"`           // why their next step must, if it must
+	Cause    braid.Cause `json:"cause,omitempty"` // of that abort
+	Kept     tally       `json:"kept,omitempty"`  // of that step, if it has been split
 
 	// An elastic job needs only these.
 	Founding uint64   `json:"founding,omitempty"`
@@ -58,8 +51,7 @@ type resumption struct {
 	noVotesFrom uint64 // see order
 	voteHolder  *line  // who gave that
 
-	voted bool   // in that call
-	label string // of that call
+	voted bool // in that call
 
 	// At an agent that stops.
 	stopping time.Time // since when it has kept out of roll calls, if it does
@@ -73,13 +65,6 @@ func (r *resumption) announceLocked() {
 
 // overLocked reports whether the job can have no more steps.
 func (j *job) overLocked() bool { return isClosed(j.current.decided) }
-
-func hasTag(outcome error, tag string) bool {
-	aborted, ok := errors.AsType[*braid.AbortedError](outcome)
-	return ok && strings.HasPrefix(aborted.Reason, braid.Requested.String()+": "+tag)
-}
-
-func (j *job) isPause(outcome error) bool { return j.spec.Outlasts && hasTag(outcome, pauseTag) }
 
 // noticePause returns a channel that is closed if the library's step ends with a pause.
 func (s *step) noticePause() <-chan struct{} {
@@ -119,12 +104,12 @@ func (s *step) takeBack(pause error) {
 
 // spoiltLocked reports whether a rank has seen any of the step, or it has been given up.
 func (s *step) spoiltLocked() bool {
-	return s.seen || s.reason != "" || (isClosed(s.gathered) && len(s.voted) < len(s.job.places))
+	return s.seen || s.reason.exists() || (isClosed(s.gathered) && len(s.labels) < len(s.job.places))
 }
 
 func (s *step) spoilLocked() {
-	if s.reason == "" {
-		s.reason = "an agent was restarted in the middle of the step"
+	if !s.reason.exists() {
+		s.reason = reason{braid.Requested, "an agent was restarted in the middle of the step"}
 	}
 	closeOnce(s.gathered)
 }
@@ -133,7 +118,7 @@ func (s *step) spoilLocked() {
 func (s *step) callRoll() error {
 	j := s.job
 	j.mu.Lock()
-	paused, label := j.paused, fmt.Sprint(s.index, j.commits)
+	paused, purpose := j.paused, fmt.Sprintf("roll call after %d outcomes and %d commits", s.index, j.commits)
 	j.mu.Unlock()
 	if !paused {
 		return nil
@@ -142,7 +127,7 @@ func (s *step) callRoll() error {
 	defer stop()
 	defer context.AfterFunc(s.patient, func() { s.reportDoubt(&braid.InDoubtError{Step: s.index, Reason: "a host's agent is being restarted"}) })()
 	for {
-		err := j.takeRoll(ctx, label)
+		err := j.takeRoll(ctx, purpose)
 		aborted, ok := errors.AsType[*braid.AbortedError](err)
 		switch {
 		case err == nil:
@@ -152,36 +137,34 @@ func (s *step) callRoll() error {
 			return context.Cause(ctx)
 		case !ok || isDeparture(err):
 			return err
-		case aborted.Cause == braid.Diverged || aborted.Cause == braid.Mismatch || hasTag(err, differTag):
+		case aborted.Cause == braid.Diverged || aborted.Cause == braid.Mismatch:
 			return bereft(aborted.Site, "after an agent's restart, the ranks were not all at the same step")
 		}
 	}
 }
 
 // takeRoll takes one empty step.
-func (j *job) takeRoll(ctx context.Context, label string) error {
+func (j *job) takeRoll(ctx context.Context, purpose string) error {
 	j.parkWhileStopping(ctx)
 	call, err := j.lib.Begin(ctx)
 	if err != nil {
 		return err
 	}
+	call.SetPurpose(purpose)
 	j.mu.Lock()
-	j.call, j.label = call, label
-	if j.lastWord != "" {
-		call.Abort(j.lastWord)
+	j.call = call
+	if j.lastWord.exists() {
+		j.lastWord.abort(call)
 	} else if !j.stopping.IsZero() {
-		call.Abort(pauseTag + j.self.String())
+		j.pauseReason().abort(call)
 	}
 	j.mu.Unlock()
 	stop := drive.Go(ctx, func(ctx context.Context) {
-		if !j.confer(ctx, call.Number(), label) {
-			call.Abort(differTag)
-		}
+		j.confer(ctx, call.Number())
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.voted = ctx.Err() == nil && j.stopping.IsZero()
 		if j.voted {
-			call.Label(label)
 			call.Seal()
 		}
 	})
@@ -198,35 +181,24 @@ func (j *job) takeRoll(ctx context.Context, label string) error {
 }
 
 // confer waits until each site's first host has said that it is in a roll call, and not stopping. If most of them restarted after the
-// other hosts had voted, the job would be lost. The library compares only sites' labels, so in a job of one site every host is asked.
-// It reports false if one has given another label.
-func (j *job) confer(ctx context.Context, call uint64, label string) bool {
-	hosts := j.others()
-	if len(j.lib.Sites()) > 1 {
-		hosts = slices.CompactFunc(hosts, func(a, b braid.Addr) bool { return a.Site == b.Site })
-		hosts = slices.DeleteFunc(hosts, func(h braid.Addr) bool { return h.Site == j.self.Site && h.Host > j.self.Host })
-	}
-	var differs atomic.Bool
+// other hosts had voted, the job would be lost.
+func (j *job) confer(ctx context.Context, call uint64) {
+	hosts := slices.CompactFunc(j.others(), func(a, b braid.Addr) bool { return a.Site == b.Site })
+	hosts = slices.DeleteFunc(hosts, func(h braid.Addr) bool { return h.Site == j.self.Site && h.Host > j.self.Host })
 	each(hosts, func(host braid.Addr) {
 		for wait := 20 * time.Millisecond; ; wait = min(2*wait, time.Second) {
-			heard := j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Call: &call}).Label
-			differs.CompareAndSwap(false, heard != "" && heard != label)
-			if heard != "" || !sleep(ctx, wait) {
+			if j.agent.askOnce(ctx, host, question{Job: j.spec.Name, Call: &call}).InCall || !sleep(ctx, wait) {
 				return
 			}
 		}
 	})
-	return !differs.Load()
 }
 
-// labelIn returns this host's label in a roll call, or "" if it takes no part in that.
-func (j *job) labelIn(number uint64) string {
+// isInCall reports whether this host takes part in a roll call.
+func (j *job) isInCall(number uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.call == nil || j.call.Number() != number || !j.stopping.IsZero() {
-		return ""
-	}
-	return j.label
+	return j.call != nil && j.call.Number() == number && j.stopping.IsZero()
 }
 
 // bereft is the last outcome of a job that cannot be resumed.

@@ -30,7 +30,7 @@ func (j *job) retire() bool {
 	j.mu.Lock()
 	last := j.current
 	j.mu.Unlock()
-	last.abort(pauseTag) // this only stops the wait for votes
+	last.abort("its agent is being restarted") // this only stops the wait for votes
 	owed := func(p place) bool {
 		return p.taken && p.clearing == nil && (!p.isWelcomed() || p.owedState || p.rank.told.Load() < j.lastCommit)
 	}
@@ -101,13 +101,13 @@ func (s jobSpec) within(cluster []braid.Site, own string) jobSpec {
 }
 
 // rootOf turns a rank's number for a site into the job's. They differ if the cluster has changed since the rank first joined.
-func (r *rank) rootOf(number int) (int, error) {
+func (r *rank) rootOf(call string, number int) (int, error) {
 	if number < 0 || number >= len(r.sites) {
-		return 0, fmt.Errorf("broadcast: the root is %d, and the job has %d sites", number, len(r.sites))
+		return 0, fmt.Errorf("%s: the root is %d, and the job has %d sites", call, number, len(r.sites))
 	}
 	root := slices.Index(r.job.lib.Sites(), r.sites[number])
 	if root < 0 {
-		return 0, fmt.Errorf("broadcast: its root, %s, is no longer in the cluster", r.sites[number])
+		return 0, fmt.Errorf("%s: its root, %s, is no longer in the cluster", call, r.sites[number])
 	}
 	return root, nil
 }

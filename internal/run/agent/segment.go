@@ -75,4 +75,11 @@ func (h holdings) release() {
 
 // populate makes pages resident without changing them. Kernels before 5.14
 // refuse, which costs only time.
-func populate(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) }
+func populate(pages []byte) {
+	populating <- struct{}{}
+	defer func() { <-populating }()
+	unix.Madvise(pages, unix.MADV_POPULATE_WRITE)
+}
+
+// populating bounds the threads that wait in the kernel for pages, below the number that package procs makes ahead.
+var populating = make(chan struct{}, 16)

@@ -16,10 +16,10 @@ import (
 //  2. Once all have that many, they commit those as one of the library's steps. No rank hears of that.
 //  3. The rest is another of the library's steps, of which nothing has been seen. Barriers stand for the first part, so that operations keep their numbers.
 //
-// The ranks' step commits or aborts with its last part. The first is labelled, so that no host can take it for the last.
+// The ranks' step commits or aborts with its last part. The first has a purpose, so that no host can take it for the last.
 
 const (
-	splitLabel = "the first part of a step"
+	splitPurpose = "the first part of a step"
 	// splitAfter is how often a cut is sought in vain before that. Steps that only nest need no more.
 	splitAfter = 2
 	// freezeTime is how long ranks that lag are waited for. They may need something that is frozen.
@@ -95,14 +95,6 @@ func (s *step) thawLocked() {
 	default:
 	}
 	s.job.announceLocked()
-}
-
-// thawUnbiddenLocked is for a freezer that has gone, and may have told other hosts to split. The steps of one site have no labels to show that.
-func (s *step) thawUnbiddenLocked() {
-	if len(s.job.lib.Sites()) == 1 {
-		s.lib.Abort("an agent was restarted in the middle of the step")
-	}
-	s.thawLocked()
 }
 
 // awaitThawLocked returns once the step may take an operation of a group, or a vote for noGroup. It unlocks the job meanwhile.

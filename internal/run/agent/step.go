@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/braid-net/braid"
@@ -34,11 +35,11 @@ type step struct {
 	// Guarded by job.mu.
 	lib        *braid.Step // nil until begun; the driver sets it, and may read it freely
 	operations []*operation
-	voted      map[int]bool
-	seen       bool   // a rank has been told how an operation ended; kept only if ranks outlast the agent
-	failed     bool   // for good, so its results need not be held; kept likewise
-	abstained  bool   // some rank has not finished the step, and knows that it will abort
-	reason     string // why this host wants an abort
+	labels     map[int]string // of the ranks that have voted
+	seen       bool           // a rank has been told how an operation ended; kept only if ranks outlast the agent
+	failed     bool           // for good, so its results need not be held; kept likewise
+	abstained  bool           // some rank has not finished the step, and knows that it will abort
+	reason     reason         // why this host wants an abort
 	held       holdings
 	parts
 }
@@ -48,7 +49,7 @@ func newStep(j *job) *step {
 		job:    j,
 		wanted: make(chan struct{}), gathered: make(chan struct{}),
 		watched: make(chan struct{}), doubted: make(chan struct{}), decided: make(chan struct{}),
-		voted: map[int]bool{}, held: holdings{}, parts: parts{begun: tally{}, split: make(chan struct{}, 1)},
+		labels: map[int]string{}, held: holdings{}, parts: parts{begun: tally{}, split: make(chan struct{}, 1)},
 	}
 	s.patient, s.expire = context.WithCancel(j.ctx)
 	return s
@@ -95,8 +96,9 @@ func (s *step) attempt(last error) error {
 		}
 		splits = s.isSplitting()
 		if splits {
-			s.lib.Label(splitLabel)
+			s.lib.SetPurpose(splitPurpose)
 		} else {
+			s.lib.Label(s.label())
 			s.holdBack()
 		}
 		err = s.lib.Commit(s.patient)
@@ -116,8 +118,8 @@ func (s *step) sayLastWord() {
 	j := s.job
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if s.lib != nil && j.lastWord != "" && !j.elastic() {
-		s.lib.Abort(j.lastWord)
+	if s.lib != nil && j.lastWord.exists() && !j.elastic() {
+		j.lastWord.abort(s.lib)
 	}
 }
 
@@ -146,7 +148,7 @@ func (s *step) begin(last error) error {
 		}
 		s.reportDoubt(doubt)
 		lib, err = j.lib.Begin(j.ctx)
-		if err == nil && lib.Replayed() {
+		if err == nil && (lib.Replayed() || !slices.Contains(j.lib.Members(), j.self.Site)) {
 			j.lib.Withdraw() // it would commit, though the ranks have been told that its operations failed
 		}
 	}
@@ -156,8 +158,8 @@ func (s *step) begin(last error) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	s.lib = lib
-	if s.reason != "" {
-		lib.Abort(s.reason)
+	if s.reason.exists() {
+		s.reason.abort(lib)
 	}
 	s.pauseIfDueLocked()
 	if j.spec.NoRejoin { // an agent that is only being restarted has aborted this step before it ends
@@ -299,14 +301,19 @@ func (s *step) enter() {
 }
 
 // vote records that a rank has no more operations.
-func (s *step) vote(rank int, abstains bool) {
+func (s *step) vote(rank int, label string, abstains bool) {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
 	closeOnce(s.wanted)
 	s.awaitThawLocked(noGroup)
-	s.voted[rank] = true
+	if _, again := s.labels[rank]; !again { // as after a doubt
+		s.labels[rank] = label
+	}
 	s.abstained = s.abstained || abstains
-	if len(s.voted) == len(s.job.places) {
+	if len(s.labels) == len(s.job.places) {
+		if !s.abstained {
+			s.compareLabelsLocked()
+		}
 		closeOnce(s.gathered)
 	}
 }
@@ -314,20 +321,34 @@ func (s *step) vote(rank int, abstains bool) {
 func (s *step) hasVoted(rank int) bool {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
-	return s.voted[rank]
+	_, voted := s.labels[rank]
+	return voted
+}
+
+// label returns the one that all the ranks gave, unless the step is doomed.
+func (s *step) label() string {
+	s.job.mu.Lock()
+	defer s.job.mu.Unlock()
+	return s.labels[0]
 }
 
 // abort asks for an abort that names this site, and stops waiting for votes.
 // Once all votes are in it does nothing: the outcome is up to the sites.
-func (s *step) abort(reason string) {
+func (s *step) abort(detail string) { s.abortFor(reason{braid.Requested, detail}) }
+
+func (s *step) abortFor(why reason) {
 	s.job.mu.Lock()
 	defer s.job.mu.Unlock()
+	s.abortLocked(why)
+}
+
+func (s *step) abortLocked(why reason) {
 	if isClosed(s.gathered) {
 		return
 	}
-	s.reason = reason
+	s.reason = why
 	if s.lib != nil {
-		s.lib.Abort(reason) // before the driver can wake and commit
+		why.abort(s.lib) // before the driver can wake and commit
 	}
 	closeOnce(s.wanted)
 	close(s.gathered)

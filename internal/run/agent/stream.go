@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid"
+	"github.com/braid-net/braid/internal/sys/limit"
 )
 
 // A rank's streams carry bytes outside any step. The rank makes a pair
@@ -56,6 +57,9 @@ func (r *rank) openStream(req arrival) error {
 		open = r.listener.Accept
 	}
 	socket, err := net.FileConn(req.file)
+	if limit.Met(err) {
+		return fmt.Errorf("%s: the agent has met %s", req.Type, limit.Behind(err))
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", req.Type, err)
 	}

@@ -148,6 +148,17 @@ func startEveryOperation(t *testing.T, s *braid.Step, g *braid.Group, rank, rank
 		all = append(all, odd(root)...)
 	}
 	s.AllGather(ctx, g, expect("all-gather", all), odd(rank))
+	root := count % ranks
+	atRoot := func(want []byte) []byte {
+		if rank != root {
+			return nil
+		}
+		return want
+	}
+	s.Reduce(ctx, g, expect("reduce", atRoot(reduced(braid.F32, braid.Sum, ranks, count))), gradient(braid.F32, rank, count), braid.F32, braid.Sum, root)
+	s.Gather(ctx, g, expect("gather", atRoot(all)), odd(rank), root)
+	s.Scatter(ctx, g, expect("scatter", odd(rank)), all, root)
+	s.AllToAll(ctx, g, expect("all-to-all", bytes.Repeat(odd(rank), ranks)), all)
 	if err := s.Barrier(ctx, g).Wait(ctx); err != nil {
 		t.Error(err)
 	}
@@ -299,9 +310,11 @@ func TestAWrongCallAbortsTheStepAndSaysWhy(t *testing.T) {
 		"reduction": func(s *braid.Step, g *braid.Group) *braid.Op {
 			return s.AllReduce(ctx, g, b[:8], b[8:16], braid.F32, braid.Xor+1)
 		},
-		"they need 16": func(s *braid.Step, g *braid.Group) *braid.Op { return s.AllGather(ctx, g, b[:8], b[8:16]) },
-		"root":         func(s *braid.Step, g *braid.Group) *braid.Op { return s.Broadcast(ctx, g, b[:8], nil, -1) },
-		"group":        func(s *braid.Step, _ *braid.Group) *braid.Op { return s.Barrier(ctx, nil) },
+		"they need 16":      func(s *braid.Step, g *braid.Group) *braid.Op { return s.AllGather(ctx, g, b[:8], b[8:16]) },
+		"root":              func(s *braid.Step, g *braid.Group) *braid.Op { return s.Broadcast(ctx, g, b[:8], nil, -1) },
+		"they need 6 and 6": func(s *braid.Step, g *braid.Group) *braid.Op { return s.AllToAll(ctx, g, b[:7], b[8:15]) },
+		"scatter: the root": func(s *braid.Step, g *braid.Group) *braid.Op { return s.Scatter(ctx, g, b[:8], nil, 2) },
+		"group":             func(s *braid.Step, _ *braid.Group) *braid.Op { return s.Barrier(ctx, nil) },
 	} {
 		wantAborted(t, step(t, members, func(rank int, s *braid.Step, g *braid.Group) {
 			if rank == 1 {

@@ -96,6 +96,7 @@ its own shards at all sites; it exits non-zero if any of those were wrong.`,
 	flags.StringVar(&stateBytes, "state", "1M", "with --min-sites, the `size` of a site's state, which one that comes back must fetch")
 	flags.StringVar(&opts.Name, "name", "bench", "the job's name, to tell this run from an earlier one")
 	flags.BoolVar(&asJSON, "json", false, "write one JSON object a line: each iteration's times, and each size's row")
+	RefuseEmpty(flags, "sites", "hosts", "rings")
 	CompleteFlag(cmd, "dtype", "f32", "bf16", "f16")
 	CompleteFlag(cmd, "values", "floats", "integers", "mixed", "random")
 	CompleteFlag(cmd, "codec", codec.Names...)

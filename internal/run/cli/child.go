@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/braid-net/braid/internal/run/agent"
+	"github.com/braid-net/braid/internal/sys/limit"
 )
 
 // exitStatus is the error of a command that must exit as the program that it ran did.
@@ -28,7 +29,9 @@ func serveWhileRunning(ctx context.Context, serve func(ctx, hurry context.Contex
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err := program.Start(); err != nil {
+	if err := program.Start(); limit.Behind(err) != "" {
+		return fmt.Errorf("%w; the agent has met %s", err, limit.Behind(err))
+	} else if err != nil {
 		return fmt.Errorf("%w; install it, or activate the virtual environment that has it", err)
 	}
 	running, ended := context.WithCancelCause(context.Background())

@@ -72,8 +72,12 @@ where braid agent runs, use the node file alone, and the agent serves it.`,
 
 func withFlags(rules config.Forward, allow, tunnels []string) (config.Forward, error) {
 	for _, text := range allow {
-		fields := strings.Split(text, ",")
-		rules.Allow = append(rules.Allow, config.Destination{To: fields[0], From: fields[1:]})
+		to, sites, limited := strings.Cut(text, ",")
+		rule := config.Destination{To: to}
+		if limited {
+			rule.From = strings.Split(sites, ",")
+		}
+		rules.Allow = append(rules.Allow, rule)
 	}
 	for _, text := range tunnels {
 		fields := strings.Split(text, ",")

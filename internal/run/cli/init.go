@@ -46,6 +46,7 @@ Keep %s secret and backed up; no node needs it.
 		},
 	}
 	cmd.Flags().StringVar(&dir, "out", defaultStore, "directory to write")
+	RefuseEmpty(cmd.Flags(), "out")
 	cobra.CheckErr(cmd.MarkFlagDirname("out"))
 	return cmd
 }

@@ -30,5 +30,6 @@ func newPageCommand() *cobra.Command {
 		})
 	})
 	q.Flags().StringVar(&addr, "listen", "127.0.0.1:9480", "the `address` to serve on; it asks for no login")
+	RefuseEmpty(q.Flags(), "listen")
 	return q.Command
 }

@@ -18,7 +18,7 @@ func newPathsCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}, func(q *inquiry, args []string) error {
 		return q.look(func(_ *watch.Watcher, sight watch.Sight) error {
-			ends, err := findSites(sight, args...)
+			ends, err := FindSites(sight, args...)
 			if err != nil {
 				return err
 			}

@@ -38,7 +38,7 @@ func newPingCommand() *cobra.Command {
 	}, func(q *inquiry, args []string) error {
 		return q.look(func(watcher *watch.Watcher, sight watch.Sight) error {
 			names := slices.Concat(sight.Names([]mesh.Site{sight.From}), via, args)
-			sites, err := findSites(sight, slices.Compact(names)...)
+			sites, err := FindSites(sight, slices.Compact(names)...)
 			if err != nil {
 				return err
 			}
@@ -68,6 +68,7 @@ func newPingCommand() *cobra.Command {
 	})
 	q.Flags().UintVarP(&count, "count", "c", 4, "how many to send")
 	q.Flags().StringSliceVar(&via, "via", nil, "go through these `sites` (default: the shortest working path)")
+	RefuseEmpty(q.Flags(), "count", "via")
 	return q.withJSON()
 }
 

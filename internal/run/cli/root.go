@@ -92,6 +92,7 @@ func newRootCommand(more ...*cobra.Command) *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
 	root.AddCommand(append(subcommands(), more...)...)
+	useDecimals(root)
 	return root
 }
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,11 @@ func newInquiry(cmd *cobra.Command, run func(q *inquiry, args []string) error) *
 	return q
 }
 
+// Watching makes cmd one that looks at a cluster, as status does.
+func Watching(cmd *cobra.Command, run func(*watch.Watcher, watch.Sight) error) *cobra.Command {
+	return newInquiry(cmd, func(q *inquiry, _ []string) error { return q.look(run) }).Command
+}
+
 func (q *inquiry) withJSON() *cobra.Command {
 	q.Flags().BoolVar(&q.asJSON, "json", false, "print JSON")
 	return q.Command
@@ -54,6 +60,7 @@ func (q *inquiry) look(f func(*watch.Watcher, watch.Sight) error) error {
 	}
 	watcher := watch.Attach(node, nil, slog.Default())
 	defer watcher.Close()
+	watcher.AwaitNames(q.Context())
 	ctx, cancel := context.WithTimeout(q.Context(), secure.HandshakeTime)
 	defer cancel()
 	return f(watcher, watcher.Await(ctx))
@@ -69,8 +76,8 @@ func (q *inquiry) print(value any, table func(io.Writer)) error {
 	return w.Flush()
 }
 
-// findSites resolves names given on the command line.
-func findSites(sight watch.Sight, names ...string) ([]mesh.Site, error) {
+// FindSites resolves names given on the command line.
+func FindSites(sight watch.Sight, names ...string) ([]mesh.Site, error) {
 	var sites []mesh.Site
 	for _, name := range names {
 		site, ok := sight.Cluster.SiteID(name)
@@ -80,7 +87,7 @@ func findSites(sight watch.Sight, names ...string) ([]mesh.Site, error) {
 		sites = append(sites, site)
 	}
 	if mesh.SetOf(sites...).Len() < len(sites) {
-		return nil, fmt.Errorf("%s: a path visits no site twice", arrows(names))
+		return nil, fmt.Errorf("%s: name no site twice", strings.Join(names, ", "))
 	}
 	if sight.Blind() {
 		return nil, errors.New("no relay of this site answers; braid doctor says why")
@@ -93,7 +100,7 @@ func arrows(sites []string) string { return strings.Join(sites, " > ") }
 func newStatusCommand() *cobra.Command {
 	return newInquiry(&cobra.Command{
 		Use:   "status",
-		Short: "Show every site, link and build; fail if anything is down",
+		Short: "Show every site, job, link and build; fail if anything is down",
 		Args:  cobra.NoArgs,
 	}, func(q *inquiry, _ []string) error {
 		return q.look(func(_ *watch.Watcher, sight watch.Sight) error {
@@ -126,9 +133,8 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 		}
 		fmt.Fprintf(w, "%s\t%d/%d\t%d/%d\t%.1f MB\n", s.Name, len(s.Relays)-len(s.RelaysDown), len(s.Relays), s.HostsUp, s.Hosts, float64(s.BacklogBytes)/1e6)
 	}
-	for _, j := range snap.Jobs {
-		fmt.Fprintf(w, "\nmembers of a job: %s\n", strings.Join(j.Members, ", "))
-	}
+	uplinkTable(w, snap)
+	jobTables(w, snap)
 	fmt.Fprint(w, "\nFROM\tTO\tSTATE\tMBIT/S\tCAPACITY\tRTT\tLOSS\tLANES\n")
 	for _, l := range snap.Links {
 		state := "up"
@@ -144,5 +150,45 @@ func statusTables(w io.Writer, snap watch.Snapshot) {
 		for _, b := range s.Builds {
 			fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", s.Name, b.Release, b.Protocol, b.Nodes())
 		}
+	}
+}
+
+// uplinkTable lists the sites whose links are known to share a limit, if there are any.
+func uplinkTable(w io.Writer, snap watch.Snapshot) {
+	rate := func(mbps float64) string {
+		if mbps == 0 {
+			return "-"
+		}
+		return fmt.Sprintf("%.0f", mbps)
+	}
+	heading := "\nUPLINK OF\tMBIT/S OUT\tMBIT/S IN\n"
+	for _, s := range snap.Sites {
+		if s.Uplink != (watch.Uplink{}) {
+			fmt.Fprintf(w, "%s%s\t%s\t%s\n", heading, s.Name, rate(s.Uplink.OutMbps), rate(s.Uplink.InMbps))
+			heading = ""
+		}
+	}
+}
+
+func jobTables(w io.Writer, snap watch.Snapshot) {
+	if len(snap.Jobs) == 0 {
+		return
+	}
+	var steps []watch.Step
+	fmt.Fprint(w, "\nJOB\tMEMBERS\tCOMMITS\tABORTS\tNOW\n")
+	for _, j := range snap.Jobs {
+		state := j.State
+		if j.Waits != nil {
+			state += fmt.Sprintf(" for %d s, waits for %s: %s", j.Waits.Seconds, j.Waits.Site, j.Waits.Reason)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", j.Name, strings.Join(j.Members, ", "), j.Commits, j.Aborts, state)
+		steps = append(steps, j.Steps...)
+	}
+	if len(steps) > 0 {
+		fmt.Fprint(w, "\nJOB\tSTEP\tOUTCOME\tBEGAN\tSYNC\tCAME LAST\n")
+	}
+	for _, s := range steps {
+		ago := max(snap.Time.Sub(s.Began), 0).Round(time.Second)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%v ago\t%.3f s\t%s\n", s.Job, s.Number, s.Outcome, ago, s.SyncS, s.HeldBy)
 	}
 }

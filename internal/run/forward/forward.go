@@ -25,6 +25,7 @@ import (
 	"github.com/braid-net/braid"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
@@ -36,8 +37,8 @@ const (
 	dialTimeout = time.Minute
 	// maxConnections bounds each listener's; more wait in its backlog.
 	maxConnections = 4096
-	// acceptPause keeps a lack of file descriptors from becoming a busy loop.
-	acceptPause = 100 * time.Millisecond
+	// lastCall is how long a tunnel goes on accepting once the forwarder finishes.
+	lastCall = 100 * time.Millisecond
 )
 
 var (
@@ -75,7 +76,8 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 		f.Close()
 		return nil, fmt.Errorf("listen for forwarded streams: %w", err)
 	}
-	f.serve(streams, func(conn net.Conn) error { return f.deliver(conn.(*braid.Conn)) })
+	near, far := shareFiles(cfg, limit.Files())
+	f.serve(streams, far, func(conn net.Conn) error { return f.deliver(conn.(*braid.Conn)) })
 	for _, tunnel := range cfg.Tunnels {
 		ln, err := listen(f.ctx, tunnel.Listen)
 		if err != nil {
@@ -84,7 +86,7 @@ func Start(endpoint *braid.Endpoint, cfg config.Forward, log *slog.Logger) (*For
 		}
 		f.tunnels = append(f.tunnels, ln.Addr())
 		log.Info("tunnel open", "listen", ln.Addr(), "via", tunnel.Via, "to", tunnel.To)
-		f.serve(ln, func(conn net.Conn) error { return f.carry(f.adopt(conn.(*net.TCPConn)), tunnel) })
+		f.serve(ln, near, func(conn net.Conn) error { return f.carry(f.adopt(conn.(*net.TCPConn)), tunnel) })
 	}
 	return f, nil
 }
@@ -130,41 +132,39 @@ func (f *Forwarder) Finish(ctx context.Context) error {
 }
 
 // serve accepts until Finish, and then those that were waiting: a program may have connected, written and gone.
-func (f *Forwarder) serve(ln net.Listener, handle func(net.Conn) error) {
+func (f *Forwarder) serve(ln net.Listener, descriptors files, handle func(net.Conn) error) {
 	tunnel, _ := ln.(*net.TCPListener)
 	f.running.Go(func() {
 		<-f.finishing.Done()
 		if tunnel == nil {
 			ln.Close()
 		} else {
-			tunnel.SetDeadline(time.Now().Add(acceptPause))
+			tunnel.SetDeadline(time.Now().Add(lastCall))
 		}
 	})
 	slots := make(chan struct{}, maxConnections)
 	f.running.Go(func() {
 		defer ln.Close()
 		for left := math.MaxInt; left > 0 && f.ctx.Err() == nil; {
-			conn, err := ln.Accept()
+			conn, err := limit.Accept(f.ctx, ln.Accept)
 			switch {
 			case errors.Is(err, braid.ErrReplaced): // the tunnels would take data that can go nowhere
 				f.replaced.Store(true)
 				f.finish()
-				return
-			case errors.Is(err, net.ErrClosed):
 				return
 			case errors.Is(err, os.ErrDeadlineExceeded):
 				left = int(rawio.TCPInfo(tunnel).Unacked) // of a listener, its backlog
 				tunnel.SetDeadline(time.Time{})
 				continue
 			case err != nil:
-				f.log.Warn("accept a connection to forward", "err", err)
-				time.Sleep(acceptPause)
-				continue
+				return // the listener or the forwarder has been closed
 			}
 			left--
 			slots <- struct{}{}
+			descriptors.take()
 			f.running.Go(func() {
 				defer func() { <-slots }()
+				defer descriptors.release()
 				if err := handle(conn); err != nil && f.ctx.Err() == nil {
 					f.log.Warn("forwarded connection reset", "from", conn.RemoteAddr(), "err", err)
 				}
@@ -286,6 +286,7 @@ func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.
 	}
 	conn, err := (&net.Dialer{Timeout: dialTimeout, Control: resetOnClose}).DialContext(ctx, "tcp", to)
 	if err != nil {
+		limit.Note(limit.Behind(err))
 		return nil, err
 	}
 	return conn.(*net.TCPConn), nil
@@ -295,6 +296,6 @@ func (f *Forwarder) dial(ctx context.Context, caller net.Addr, to string) (*net.
 // so no name of theirs can be made to point at a forbidden address.
 func allows(allowed []config.Destination, site, to string) bool {
 	return slices.ContainsFunc(allowed, func(d config.Destination) bool {
-		return d.To == to && (len(d.From) == 0 || slices.Contains(d.From, site))
+		return d.To == to && d.Admits(site)
 	})
 }

@@ -10,7 +10,7 @@ import (
 // python/tests/test_forward.py runs curl and iperf3 through real tunnels.
 
 func TestAllows(t *testing.T) {
-	allowed := []config.Destination{{To: "store:443"}, {To: "10.0.0.1:22", From: []string{"tokyo"}}}
+	allowed := []config.Destination{{To: "store:443"}, {To: "10.0.0.1:22", From: []string{"tokyo"}}, {To: "10.0.0.1:22", From: []string{}}}
 	for _, test := range []struct {
 		site, to string
 		want     bool

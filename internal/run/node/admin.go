@@ -51,6 +51,9 @@ func (r *Relay) metrics(m *admin.Metrics) {
 		m.Gauge("relay_lan_loss_ratio", "The share of what it sends inside its site that it must send again.", core.Vitals().Loss)
 		m.Gauge("relay_timer_lateness_seconds", "How late its timers are, on average.", core.Vitals().Stall.Seconds())
 		m.Gauge("relay_hosts", "Hosts attached.", float64(core.Hosts()))
+		m.Gauge("relay_runs_bytes", "What the relay keeps on disk for jobs.", float64(r.runs.desk.Health(now).Size))
+		unheard := slices.ContainsFunc(r.farSites(), func(site farSite) bool { return !r.runs.desk.HasPulled(site.to) })
+		m.Flag("relay_catching_up", "Whether it has yet to pull the runs of jobs from some site.", unheard || r.runs.desk.CatchingUp(now))
 		m.Gauge("relay_queued_bytes", "Bytes waiting for lanes.", float64(stats.Queued))
 		m.Counter("relay_delivered_bytes", "Bytes handed to hosts.", float64(stats.Delivered))
 		for purpose, n := range stats.Link {

@@ -120,14 +120,18 @@ func TestOnlyTheRightRoleAndSiteGetIn(t *testing.T) {
 }
 
 func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
+	t.Run("newer", func(t *testing.T) { meetVersion(t, byte(wire.Newest)+1, "upgrade the older") })
+	t.Run("first", func(t *testing.T) { meetVersion(t, 1, "upgrade every node") })
+}
+
+func meetVersion(t *testing.T, other byte, advice string) {
 	load, log := issue(t), make(logLines, 1)
-	const future = byte(wire.Newest) + 1
 	far := load("relay-b-0")
 
 	conn, err := tls.Dial("tcp", runGateway(t, load("relay-a-0"), log), far.Credentials.Client(gateway))
 	if err == nil {
 		defer conn.Close()
-		_, err = conn.Write([]byte{future, future, byte(secure.Pair)})
+		_, err = conn.Write([]byte{other, other, byte(secure.Pair)})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -135,7 +139,7 @@ func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
 	if answer, _ := io.ReadAll(conn); string(answer) != string([]byte{byte(wire.Oldest), byte(wire.Newest)}) {
 		t.Errorf("the relay answered %v", answer)
 	}
-	if line := <-log; !strings.Contains(line, "relay-b-0 speaks wire protocol") || !strings.Contains(line, "upgrade") {
+	if line := <-log; !strings.Contains(line, "relay-b-0 speaks wire protocol") || !strings.Contains(line, advice) {
 		t.Errorf("the relay logged %s", line)
 	}
 
@@ -147,13 +151,13 @@ func TestAVersionMismatchIsExplainedAtBothEnds(t *testing.T) {
 	go func() {
 		if conn, err := tls.NewListener(listener, far.Credentials.Server()).Accept(); err == nil {
 			defer conn.Close()
-			_, _ = conn.Write([]byte{future, future})
+			_, _ = conn.Write([]byte{other, other})
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	}()
 	_, err = dial(t, load("relay-a-0"), listener.Addr().String(), far.Identity, secure.Pair)
-	if _, ok := errors.AsType[*secure.VersionError](err); !ok {
-		t.Errorf("dialling a newer relay gave %v", err)
+	if _, ok := errors.AsType[*secure.VersionError](err); !ok || !strings.Contains(err.Error(), advice) {
+		t.Errorf("dialling such a relay gave %v", err)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
+	"strconv"
 	"sync"
 	"time"
 
@@ -59,6 +61,10 @@ func (c *call) run() {
 		return
 	}
 	defer c.conn.CloseWith(c.ctx)()
+	if c.with.DialsOut() {
+		c.relay.offers.paired.Store(c.conn.Peer, c.conn)
+		defer c.relay.offers.paired.CompareAndDelete(c.conn.Peer, c.conn)
+	}
 	for ; err == nil; heard, err = readGreeting(c.conn) {
 		c.tell(news{call: c, alone: heard.alone})
 	}
@@ -150,23 +156,32 @@ func (c *call) HangUp() {
 	c.carrying.Wait()
 }
 
-func (c *call) newLane() lane.Lane {
-	overTCP := func(source lane.Source) lane.Lane {
-		return tcp.New(source, func(ctx context.Context) (*secure.Conn, error) { return c.dial(ctx, secure.Carry) })
+// dialLane opens one of a TCP lane's connections. A lane is never split between two processes of the far relay.
+func (c *call) dialLane(ctx context.Context) (*secure.Conn, error) {
+	conn, err := c.dial(ctx, secure.Carry)
+	if err == nil && conn.PeerProcess != c.conn.PeerProcess {
+		conn.Close()
+		c.conn.Close() // to pair again, with whichever answers now
+		return nil, secure.ErrOtherProcess
 	}
+	return conn, err
+}
+
+func (c *call) newLane() lane.Lane {
+	overTCP := func(source lane.Source) lane.Lane { return tcp.New(source, c.dialLane) }
 	if c.relay.cluster.Load().Lanes == config.LanesTCP {
 		return overTCP(c.pairing)
 	}
 	var preferred *udp.Lane
 	fallback := lane.NewFallback(c.pairing, func(source lane.Source) lane.Lane {
-		preferred = udp.NewLane(c.conn.PathMTU(), c.laneID, c.conn.Protocol, keys(c.conn, laneLabel), source)
-		return preferred
+		return lane.NewStripes(source, c.mostStripes(), func(stripe int, source lane.Source) lane.Lane {
+			l := c.newStripe(stripe, source)
+			if stripe == 0 {
+				preferred = l
+			}
+			return l
+		})
 	}, overTCP)
-	if c.with.DialsOut() {
-		c.askForKnocks(preferred)
-	} else {
-		preferred.Aim(addrOf(c.conn.Socket().RemoteAddr()))
-	}
 	c.carrying.Go(func() {
 		defer c.followFallbacks(fallback, preferred)()
 		<-c.ctx.Done()
@@ -174,9 +189,36 @@ func (c *call) newLane() lane.Lane {
 	return fallback
 }
 
+// mostStripes leaves cores for the LAN. A firewall that lets in only answers to knocks has room for one.
+func (c *call) mostStripes() int {
+	if c.with.DialsOut() {
+		return 1
+	}
+	return runtime.NumCPU() / 2
+}
+
+func (c *call) newStripe(stripe int, source lane.Source) *udp.Lane {
+	l := udp.NewLane(c.conn.PathMTU(), c.laneID+uint32(stripe), c.conn.Protocol, stripeKeys(c.conn)[stripe], source)
+	if c.with.DialsOut() {
+		c.askForKnocks(l)
+	} else {
+		l.SendFrom(c.conn.Source)
+		l.Aim(addrOf(c.conn.Socket().RemoteAddr()))
+	}
+	return l
+}
+
 func addrOf(a net.Addr) netip.AddrPort { return a.(*net.TCPAddr).AddrPort() }
 
 const laneLabel, knockLabel = "EXPORTER-braid-udp-lane", "EXPORTER-braid-udp-knock"
+
+// stripeKeys gives each stripe keys of its own, since all number their packets from 1.
+func stripeKeys(conn *secure.Conn) (all []udp.Keys) {
+	for stripe := range lane.MaxStripes {
+		all = append(all, keys(conn, laneLabel+"-"+strconv.Itoa(stripe)))
+	}
+	return all
+}
 
 // keys derives a UDP lane's keys, or its knocks', from the connection that paired its relays.
 func keys(conn *secure.Conn, label string) udp.Keys {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/braid-net/braid/internal/lab/known"
 	"github.com/braid-net/braid/internal/proto/access"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -17,6 +16,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
+	"github.com/braid-net/braid/internal/sys/secure"
 )
 
 // start runs a site's only relay, at the address that its file has now.
@@ -90,7 +90,6 @@ func moveRelay(e *estate, stopsFirst bool) {
 }
 
 func TestAMovedRelayThatOnlyDialsOutGetsTheLanesOfItsOldProcess(t *testing.T) {
-	known.Issue(t, "moved-relay-is-left-too-soon", "the lane has not gone over")
 	e := newEstate(t)
 	e.run("relay-b-0")
 	old, _ := e.start("relay-c-0")
@@ -108,5 +107,40 @@ func TestAMovedRelayThatOnlyDialsOutGetsTheLanesOfItsOldProcess(t *testing.T) {
 		if time.Now().After(end) {
 			t.Fatal("the lane has not gone over to the new process")
 		}
+	}
+}
+
+func isFresh(row *mesh.Row) bool { return row.Age < mesh.RowLife }
+
+func TestAMovedRelayGetsTheLanesOfAnOldProcessThatNeverGotTheNewFile(t *testing.T) {
+	e := newEstate(t)
+	e.run("relay-b-0")
+	old, _ := e.start("relay-c-0")
+	e.until("the old process had a lane", rowSays(old, 1, isFresh))
+	e.republish(func(c *config.Cluster) { c.Sites[2].Relays[0] = config.Relay{LAN: e.reserve("relay-c-0")} })
+	moved, _ := e.start("relay-c-0")
+	e.until("the lane went over", func() bool { return rowSays(moved, 1, isFresh)() && !rowSays(old, 1, isFresh)() })
+}
+
+// republish changes the cluster file, for the nodes that are loaded from now on.
+func (e *estate) republish(edit func(*config.Cluster)) {
+	c := e.published()
+	edit(c)
+	e.must(config.Init(c, e.store))
+	e.machines = e.store
+}
+
+func TestALaneIsNeverSplitBetweenTwoProcesses(t *testing.T) {
+	e := newEstate(t)
+	relay := e.run("relay-a-0")
+	pair := e.connect(e.load("relay-c-0"), relay, secure.Offer)
+	_, err := pair.Write(wire.Append(nil, pair.Protocol, greeting{laneID: 1}))
+	e.must(err)
+	_, err = pair.ReadByte()
+	e.must(err)
+	other := e.connect(e.load("relay-c-0"), relay, secure.Offer)
+	_, _ = other.ReadByte() // its purpose
+	if _, err := other.ReadFrame(); err == nil {
+		t.Error("a process that has not made the pairing was sent the lane's frames")
 	}
 }

@@ -18,7 +18,10 @@ import (
 // that can. That one takes the offer where it would have dialled, and says its purpose. From then on it is as if it had dialled.
 
 // offers holds the offers that a relay has been made.
-type offers struct{ byPeer sync.Map }
+type offers struct {
+	byPeer sync.Map
+	paired sync.Map // by peer, the *secure.Conn of the offer that is now a call
+}
 
 func (o *offers) of(peer pki.Identity) chan *secure.Conn {
 	held, _ := o.byPeer.LoadOrStore(peer, make(chan *secure.Conn, 1))
@@ -26,7 +29,18 @@ func (o *offers) of(peer pki.Identity) chan *secure.Conn {
 }
 
 // keep takes over an offer. Its relay has given up any earlier one.
+//
+// If that relay has two processes, the one with the newer cluster file gets the lane. The other may never learn that it has been moved.
 func (o *offers) keep(conn *secure.Conn) {
+	held, _ := o.paired.Load(conn.Peer)
+	switch call, _ := held.(*secure.Conn); {
+	case call == nil || call.PeerProcess == conn.PeerProcess:
+	case conn.PeerRevision < call.PeerRevision:
+		conn.Close()
+		return
+	case conn.PeerRevision > call.PeerRevision:
+		defer call.Close()
+	}
 	for held := o.of(conn.Peer); ; {
 		select {
 		case held <- conn:
@@ -75,7 +89,7 @@ func (r *Relay) makeOffers(ctx context.Context) (stop func()) {
 	var offering sync.Map
 	return drive.Every(time.Second, func() {
 		c := r.cluster.Load()
-		if !c.DialsOut(r.node.Identity) || r.draining.Err() != nil {
+		if !c.DialsOut(r.node.Identity) || r.draining.Err() != nil || r.duty.standsBy() {
 			return
 		}
 		for _, site := range c.Sites {
@@ -105,8 +119,10 @@ func (r *Relay) offer(ctx context.Context, peer pki.Identity, addr string) error
 	// Nothing else would tell that the far relay has lost the offer, as it does with its power.
 	_ = conn.Socket().(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 8})
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	release := context.AfterFunc(r.duty.serving(), func() { conn.Close() })
 	purpose, err := conn.ReadByte()
 	stop()
+	release()
 	conn.Purpose = secure.Purpose(purpose)
 	err = errors.Join(err, r.admit(peer, conn.Purpose))
 	if err != nil {
@@ -134,7 +150,7 @@ func (r *Relay) knockIfAsked(conn *secure.Conn, laneID uint32) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	r.wg.Go(func() {
-		r.packets.Knock(ctx, laneID, addrOf(conn.Socket().RemoteAddr()), asked.laneID, conn.Protocol, keys(conn, knockLabel))
+		r.packets.Knock(ctx, laneID, conn.Source, addrOf(conn.Socket().RemoteAddr()), asked.laneID, conn.Protocol, keys(conn, knockLabel))
 	})
 	_, err = conn.ReadByte()
 	return err

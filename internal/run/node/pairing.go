@@ -47,6 +47,10 @@ func (r *Relay) farSites() (all []farSite) {
 }
 
 func (r *Relay) pair(ctx context.Context, far farSite) {
+	r.duty.whileServing(ctx, func(ctx context.Context) { r.search(ctx, far) })
+}
+
+func (r *Relay) search(ctx context.Context, far farSite) {
 	p := &pairing{farSite: far, relay: r, news: make(chan news)}
 	r.driver.Do(func(time.Time) { p.outlet = r.core.Outlet(far.to) })
 	defer drive.Go(ctx, func(ctx context.Context) { r.spreadRevocations(ctx, far) })()

@@ -21,6 +21,7 @@ import (
 	"github.com/braid-net/braid/internal/sys/config"
 	"github.com/braid-net/braid/internal/sys/contact"
 	"github.com/braid-net/braid/internal/sys/lan"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -38,8 +39,10 @@ type Relay struct {
 	listener net.Listener
 	packets  *udp.Server
 	offers   offers
+	runs     runs
 	driver   *drive.Driver
 	core     *relay.Relay // guarded by driver
+	duty     duty
 	refused  atomic.Uint64
 	draining context.Context // ends when the relay begins to drain
 	drain    func()
@@ -65,8 +68,9 @@ func NewRelay(node *config.Node, log *slog.Logger) (*Relay, error) {
 	}
 	c := node.Cluster
 	r.cluster.Store(c)
+	r.runs = r.newRuns()
 	r.core = relay.New(relay.Config{Site: r.site, ID: uint8(node.ID), Sites: c.Width(), Relays: c.RelayIDs(r.site),
-		LaneRate: config.BytesPerSecond(c.LaneMbps), Policies: c.PoliciesFrom(r.site)}, time.Now())
+		LaneRate: config.BytesPerSecond(c.LaneMbps), Policies: c.PoliciesFrom(r.site), Uplink: c.UplinkOf(r.site), Desk: r.runs.desk}, time.Now())
 	r.core.Revision = c.Revision
 	r.driver = drive.New(r.core, nil)
 	r.draining, r.drain = context.WithCancel(context.Background())
@@ -90,15 +94,18 @@ func (r *Relay) Run(stop context.Context) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer r.driver.Stop()
 	defer drive.Every(contact.Period, func() {
+		r.driver.Do(r.diagnoseDiskLocked)
 		r.driver.Do(func(now time.Time) { r.book.Raise(now, &r.core.Findings, r.core.Table(now).Revision()) })
 	})()
 	r.informed = make(chan struct{})
 	r.node.Asking.Store(true)
 	r.wg.Go(func() { r.catchUp(ctx) })
 	r.wg.Go(func() { r.connect(ctx) })
+	r.wg.Go(func() { r.keepRuns(ctx) })
 	stopOffering := r.makeOffers(ctx)
 	r.wg.Go(func() { r.accept(ctx) })
 	r.wg.Go(func() { r.packets.Run(ctx) })
+	r.wg.Go(func() { r.followOwnAddress(ctx) })
 	r.log.Info("relay is listening", "node", r.node.Identity.String(), "address", r.listener.Addr().String())
 
 	<-stop.Done()
@@ -121,17 +128,17 @@ func (r *Relay) connect(ctx context.Context) {
 	defer pairings.Stop()
 	pairings.Keep(ctx, r.farSites(), r.pair)
 	lan.Run(ctx, r.node, r.book, r.log, lan.Handler{
+		Choice: &r.duty.siblings,
 		Attach: func(id uint8, port access.Port) {
 			r.driver.Do(func(now time.Time) { r.core.AttachSibling(now, id, port) })
 		},
 		Receive: func(id uint8, f *wire.Frame) {
-			r.core.FromSibling(r.driver.Lock(), id, f)
-			r.driver.Unlock()
+			r.driver.Do(func(now time.Time) { r.core.FromSibling(now, id, f) })
 		},
 		Follow: func(c *config.Cluster) {
 			r.driver.Do(func(time.Time) {
 				r.core.Widen(c.Width())
-				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site))
+				r.core.Reconfigure(c.RelayIDs(r.site), c.PoliciesFrom(r.site), c.UplinkOf(r.site))
 				r.core.Revision = c.Revision
 			})
 			r.cluster.Store(c) // only now is there room for those that it lets in
@@ -143,14 +150,9 @@ func (r *Relay) connect(ctx context.Context) {
 func (r *Relay) accept(ctx context.Context) {
 	var strangers lobby
 	for {
-		raw, err := r.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
+		raw, err := limit.Accept(ctx, r.listener.Accept)
 		if err != nil {
-			r.log.Warn("cannot accept a connection", "error", err)
-			time.Sleep(100 * time.Millisecond)
-			continue
+			return // it is stopping
 		}
 		leave := strangers.enter(raw)
 		r.wg.Go(func() {
@@ -177,6 +179,7 @@ func (r *Relay) host(ctx context.Context, conn *secure.Conn) {
 		return
 	}
 	defer conn.CloseWith(ctx)()
+	defer conn.CloseWith(r.duty.serving())()
 	defer r.expelIfRemoved(conn)()
 	r.log.Debug("connection ended", "peer", conn.Peer.String(), "error", r.serve(conn))
 }
@@ -212,6 +215,8 @@ func (r *Relay) admit(peer pki.Identity, purpose secure.Purpose) error {
 		return secure.ErrUnlisted
 	case purpose == secure.Compare && (local || peer.Role == pki.Relay):
 		return nil
+	case r.duty.standsBy():
+		return errStandingBy
 	case !r.awaitInformed():
 		return errors.New("it has just started, and is asking its peers for revocations")
 	case (purpose == secure.Attach || purpose == secure.Watch) && local:
@@ -262,14 +267,13 @@ func (r *Relay) serve(conn *secure.Conn) error {
 		return errors.New("its site has just been removed")
 	}
 	deliver := func(f *wire.Frame) {
-		r.core.FromLane(r.driver.Lock(), from, f)
-		r.driver.Unlock()
+		r.driver.Do(func(now time.Time) { r.core.FromLane(now, from, f) })
 	}
 	if conn.Purpose == secure.Carry {
 		return tcp.Serve(conn, deliver)
 	}
 	defer context.AfterFunc(r.draining, func() { conn.Close() })()
-	id, remove := r.packets.Add(conn.Protocol, keys(conn, laneLabel), deliver)
+	id, remove := r.packets.Add(conn.Protocol, deliver, stripeKeys(conn)...)
 	defer remove()
 	defer r.followDefects(from, id)()
 	return r.answerCall(conn, id)
@@ -285,11 +289,10 @@ func (r *Relay) serveClient(conn *secure.Conn) error {
 	if conn.Purpose == secure.Watch {
 		role = relay.Watcher
 	}
-	client := r.core.Attach(r.driver.Lock(), role, uint16(conn.Peer.ID), port)
-	r.driver.Unlock()
+	var client *relay.Client
+	r.driver.Do(func(now time.Time) { client = r.core.Attach(now, role, uint16(conn.Peer.ID), port) })
 	defer r.driver.Do(func(time.Time) { r.core.Detach(client) })
 	return port.Run(func(f *wire.Frame) {
-		r.core.FromClient(r.driver.Lock(), client, f)
-		r.driver.Unlock()
+		r.driver.Do(func(now time.Time) { r.core.FromClient(now, client, f) })
 	})
 }

@@ -27,8 +27,12 @@ func (r *Relay) catchUp(ctx context.Context) {
 		close(r.informed)
 	})
 	defer inform()
-	ctx, cancel := context.WithTimeout(ctx, secure.HandshakeTime)
-	defer cancel()
+	ctx, cancel := context.WithCancel(ctx)
+	defer drive.Go(ctx, func(ctx context.Context) {
+		r.resolvePeers(ctx) // a slow name server must not use up the time for asking
+		drive.Sleep(ctx, secure.HandshakeTime)
+		cancel()
+	})()
 	hurry := sync.OnceFunc(func() { time.AfterFunc(stragglerTime, inform) })
 	var siblings, farSites sync.WaitGroup
 	var heardSibling atomic.Bool
@@ -57,6 +61,20 @@ func (r *Relay) catchUp(ctx context.Context) {
 		inform()
 	}
 	farSites.Wait()
+}
+
+func (r *Relay) resolvePeers(ctx context.Context) {
+	var lookups sync.WaitGroup
+	for id, site := range r.cluster.Load().AllSites() {
+		for _, peer := range site.Relays {
+			if id == r.site {
+				lookups.Go(func() { secure.Resolve(ctx, peer.LAN) })
+			} else if !peer.DialsOut() {
+				lookups.Go(func() { secure.Resolve(ctx, peer.Addr) })
+			}
+		}
+	}
+	lookups.Wait()
 }
 
 func (r *Relay) awaitInformed() bool {

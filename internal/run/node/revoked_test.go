@@ -260,7 +260,9 @@ func TestARevokedRelaysConnectionsLeaveALaneThatGoesOn(t *testing.T) {
 		}
 		return conn
 	}
-	pair := taken(e.load("relay-c-0"), secure.Pair)
+	replacement := e.load("relay-c-0")
+	thief.Process = replacement.Process // which any handshake would tell it
+	pair := taken(replacement, secure.Pair)
 	_, err = pair.Write(wire.Append(nil, pair.Protocol, greeting{laneID: 1}))
 	e.must(err)
 	var stolen []*secure.Conn

@@ -15,6 +15,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/drive"
 	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/limit"
 )
 
 // ProfileVariable is the environment variable that, set to 1, adds /debug/pprof/.
@@ -61,9 +62,17 @@ func logProblems(log *slog.Logger, source Source) (stop func()) {
 // what the listener was asked to bind: if it holds a name, requests may use that name.
 func ServeOn(listener net.Listener, addr string, h http.Handler) (stop func()) {
 	server := &http.Server{Handler: refuseStrangeNames(h, addr), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
-	wait := drive.Go(context.Background(), func(context.Context) { _ = server.Serve(listener) }) // until Close
+	wait := drive.Go(context.Background(), func(ctx context.Context) { _ = server.Serve(patient{listener, ctx}) }) // until Close
 	return func() { server.Close(); wait() }
 }
+
+// patient is a listener that outlasts the system's limits. The server would stop at some, and a probe then have the node killed.
+type patient struct {
+	net.Listener
+	ctx context.Context
+}
+
+func (p patient) Accept() (net.Conn, error) { return limit.Accept(p.ctx, p.Listener.Accept) }
 
 func handler(node *config.Node, source Source) http.Handler {
 	mux := http.NewServeMux()

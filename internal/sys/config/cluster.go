@@ -48,6 +48,8 @@ type Cluster struct {
 	LaneMbps   float64     `yaml:"lane_mbps,omitempty"` // what one lane carries before a trunk widens
 	Caps       []Cap       `yaml:"caps,omitempty"`
 	Revision   uint32      `yaml:"revision,omitempty"` // Init counts the changes that it has published; it stays last, to show that a copy is whole
+
+	padded written // see checkPaddedNumbers
 }
 
 // Site is one data centre. Its hosts are numbered from 0.
@@ -56,15 +58,17 @@ type Site struct {
 	Name   string  `yaml:"name"`
 	Relays []Relay `yaml:"relays"`
 	Hosts  int     `yaml:"hosts"`
+
+	UplinkMbps Uplink `yaml:"uplink_mbps,omitempty"`
 }
 
 // Relay is one of a site's gateways.
 type Relay struct {
-	ID     int    `yaml:"id"`               // stable; holes are allowed
-	Addr   string `yaml:"addr,omitempty"`   // as other sites reach it; empty if they cannot
-	LAN    string `yaml:"lan,omitempty"`    // as its own site reaches it
-	Listen string `yaml:"listen,omitempty"` // what it binds
-	Admin  string `yaml:"admin,omitempty"`  // HTTP for health and metrics; empty for none
+	ID     int    `yaml:"id"`                           // stable; holes are allowed
+	Addr   string `yaml:"addr,omitempty" empty:"none"`  // as other sites reach it; empty if they cannot
+	LAN    string `yaml:"lan,omitempty" empty:"none"`   // as its own site reaches it
+	Listen string `yaml:"listen,omitempty"`             // what it binds
+	Admin  string `yaml:"admin,omitempty" empty:"none"` // HTTP for health and metrics; empty for none
 }
 
 // DialsOut reports whether no other site can reach the relay, so that it must open every connection.
@@ -73,7 +77,7 @@ func (r Relay) DialsOut() bool { return r.Addr == "" }
 // Controller says where the controller runs.
 type Controller struct {
 	Site  string `yaml:"site"`
-	Admin string `yaml:"admin,omitempty"`
+	Admin string `yaml:"admin,omitempty" empty:"none"`
 }
 
 // Cap limits what Braid sends over one direction of one link.
@@ -85,61 +89,53 @@ type Cap struct {
 	Share *float64 `yaml:"share,omitempty"`
 }
 
-// LoadCluster reads and checks a cluster file.
-func LoadCluster(path string) (*Cluster, error) { return loadCluster(path, os.ReadFile) }
-
-func loadCluster(path string, readFile func(string) ([]byte, error)) (*Cluster, error) {
-	data, err := readFile(path)
+// LoadCluster reads and checks the cluster file that a user wrote.
+func LoadCluster(path string) (*Cluster, error) {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
 	return parseCluster(path, data)
 }
 
+// parseCluster is stricter than decodeCluster, since a copy that has been published must open in every later release.
 func parseCluster(path string, data []byte) (*Cluster, error) {
-	c := new(Cluster)
-	if err := decodeYAML(data, c); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	c, w, err := decodeCluster(path, data)
+	if err != nil {
+		return nil, err
 	}
-	c.fillDefaults()
-	if err := c.validate(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := c.validateAddresses(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, w.locate(err))
 	}
+	c.padded = w.padded()
 	return c, nil
 }
 
-// UnmarshalYAML gives a relay that has no id its position in the list. It has
-// the form with a callback because that form keeps refusing unknown fields.
-func (s *Site) UnmarshalYAML(unmarshal func(any) error) error {
-	type site Site // without this method
-	if err := unmarshal((*site)(s)); err != nil {
-		return err
+func decodeCluster(path string, data []byte) (*Cluster, written, error) {
+	c := new(Cluster)
+	w, err := decodeYAML(data, c)
+	if err == nil {
+		c.fillDefaults(w)
+		err = w.locate(c.validate(w))
 	}
-	var given struct {
-		Relays []struct {
-			ID   *int           `yaml:"id"`
-			Rest map[string]any `yaml:",inline"`
-		} `yaml:"relays"`
-		Rest map[string]any `yaml:",inline"`
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := unmarshal(&given); err != nil {
-		return err
-	}
-	for i := range min(len(given.Relays), len(s.Relays)) {
-		if given.Relays[i].ID == nil {
-			s.Relays[i].ID = i
-		}
-	}
-	return nil
+	return c, w, nil
 }
 
-func (c *Cluster) fillDefaults() {
+func (c *Cluster) fillDefaults(w written) {
 	c.Lanes = cmp.Or(c.Lanes, LanesUDP)
 	c.Paths = cmp.Or(c.Paths, PathsMulti)
-	c.LaneMbps = cmp.Or(c.LaneMbps, DefaultLaneMbps)
-	for _, site := range c.Sites {
+	if w["lane_mbps"] == nil {
+		c.LaneMbps = DefaultLaneMbps
+	}
+	for s, site := range c.Sites {
 		for i := range site.Relays {
 			relay := &site.Relays[i]
+			if w[relayIDPath(s, i)] == nil {
+				relay.ID = i
+			}
 			relay.LAN = cmp.Or(relay.LAN, relay.Addr)
 			// The LAN port, since a NAT may show other sites a different one.
 			if _, port, err := net.SplitHostPort(relay.LAN); err == nil {
@@ -148,6 +144,8 @@ func (c *Cluster) fillDefaults() {
 		}
 	}
 }
+
+func relayIDPath(site, relay int) string { return fmt.Sprintf("sites[%d].relays[%d].id", site, relay) }
 
 // Relay returns the site's relay with the given ID.
 func (s Site) Relay(id int) (Relay, bool) {

@@ -82,9 +82,9 @@ func TestErrorsNameFileFieldAndFix(t *testing.T) {
 		{"caps:", "---\ncaps:", "more than one document", "remove"},
 		{"name: test", "name: a: b", "mapping values", "correct the syntax"},
 		{"name: test", "nmae: test", "line 1: nmae", "name, sites, controller"},
-		{"hosts: 2", "host: 2", "line 5: host", "name, relays, hosts"},
-		{"lan:", "local:", "line 8: local", "id, addr, lan"},
-		{"hosts: 2", "hosts: two", `line 5: "hosts: two"`, "a whole number"},
+		{"hosts: 2", "host: 2", "line 5: sites[0].host", "name, relays, hosts"},
+		{"lan:", "local:", "line 8: sites[0].relays[1].local", "id, addr, lan"},
+		{"hosts: 2", "hosts: two", `line 5: sites[0].hosts: "two"`, "a whole number"},
 		{"hosts: 2", "hosts: -1", "sites[0].hosts", "0 to 4096"},
 		{"name: west", "name: ../west", "sites[1].name", "letters, digits"},
 		{"name: west", "name: east", "sites[1].name", "rename"},
@@ -106,10 +106,71 @@ func TestErrorsNameFileFieldAndFix(t *testing.T) {
 		{"mbps: 100", "share: .nan", "caps[0].share", "out of range"},
 		{"mbps: 100", "mbps: -1, share: 0.5", "caps[0].mbps", "above 0"},
 		{"mbps: 100", "mbps: 0", "caps[0].mbps", "above 0"},
+		{"mbps: 100", "mbps: 0, share: 0.3", "line 14: caps[0].mbps", "above 0"},
+		{"mbps: 100", "mbps: , share: 0.3", "line 14: caps[0].mbps", "it is empty"},
+		{"mbps: 100", "mbps: 100, share: ~", "line 14: caps[0].share", "it is empty"},
+		{"mbps: 100", "mbps: 1,000", "line 14: caps[0].000", "unknown field"},
+		{"mbps: 100", "mbps: 1G", "line 14: caps[0].mbps", "give a number"},
+		{"caps:", "lane_mbps: 0\ncaps:", "line 14: lane_mbps", "above 0"},
+		{"caps:", "paths: # direct\ncaps:", "line 14: paths", "it is empty"},
+		{"caps:", "lanes: ''\ncaps:", "line 14: lanes", "it is empty"},
+		{"caps:", "name: again\ncaps:", "line 14", "already defined at line 1"},
+		{"hosts: 2", "hosts: 2.5", "line 5: sites[0].hosts", "a whole number"},
+		{"hosts: 2", "hosts: 1e99", "line 5: sites[0].hosts", "a whole number"},
+		{"hosts: 2", "hosts: 'null'", "line 5: sites[0].hosts", "a whole number"},
+		{"hosts: 2", "hosts:", "line 5: sites[0].hosts", "it is empty"},
+		{"id: 5", "id: 5.9", "line 12: sites[1].relays[0].id", "a whole number"},
+		{"id: 5", "id: null", "line 12: sites[1].relays[0].id", "it is empty"},
+		{"id: 5", "id: 5, listen: ''", "line 12: sites[1].relays[0].listen", "it is empty"},
+		{"id: 5", "id: 5, listen: ':0'", "line 12: sites[1].relays[0].listen", "any free port"},
+		{"192.0.2.5", "192.0.2.5/24", "line 12: sites[1].relays[0].addr", "neither a name nor"},
+		{"192.0.2.5", " 192.0.2.5", "line 12: sites[1].relays[0].addr", "neither a name nor"},
+		{"192.0.2.5", "$WEST", "line 12: sites[1].relays[0].addr", "neither a name nor"},
+		{"192.0.2.5", "192.0.2.300", "line 12: sites[1].relays[0].addr", "0 to 255"},
+		{"192.0.2.5", "192.0.2.010", "line 12: sites[1].relays[0].addr", "no leading zeros"},
+		{"10.0.0.2", "10.0.2", "line 8: sites[0].relays[1].lan", "four numbers"},
+		{"    hosts: 2", "\thosts: 2", "line 5", "no tabs"},
+		{"name: test", "name:\u00a0test", "line 1", "non-breaking"},
+		{twoSites, "- name: test", "line 1", "give fields"},
+		{twoSites, "&loop {<<: *loop}", "contains itself", "correct"},
 		{"100}", "100}, {from: east, to: west, mbps: 5}", "caps[1]", "keep one"},
 	} {
 		_, err := parseCluster("my.yaml", []byte(strings.Replace(twoSites, test.old, test.new, 1)))
 		wantError(t, err, "my.yaml: ", test.field, test.fix)
+	}
+}
+
+func TestWhatIsPlainIsReadAsItWasMeant(t *testing.T) {
+	for _, test := range []struct{ old, typed, clean string }{
+		{"id: 5", "id: 010", "id: 10"},
+		{"id: 5", "id: 009", "id: 9"},
+		{"id: 5", "id: 0x10", "id: 16"},
+		{"hosts: 2", "hosts: 016", "hosts: 16"},
+		{"hosts: 2", `hosts: "4"`, "hosts: 4"},
+		{"hosts: 2", "hosts: 4.0", "hosts: 4"},
+		{"hosts: 2", "hosts: 1e2", "hosts: 100"},
+		{"mbps: 100", "mbps: 0100", "mbps: 100"},
+		{"mbps: 100", "mbps: 1_000", "mbps: 1000"},
+		{"mbps: 100", "mbps: '2.5', share: .5", "mbps: 2.5, share: 0.5"},
+		{"name: test", "name: 010", "name: '010'"},
+		{"name: test", "\ufeff---\n# heading\n---\nname: no", "name: 'no'"},
+		{"100}]\n", "100}]\n---\n# the end\n", "100}]\n"},
+		{"100}]\n", "100}]\r\n...\r\n", "100}]\n"},
+		{"caps:", "caps: #", "#"},
+		{"controller:", "controller: #", "#"},
+		{`admin: "127.0.0.1:9400"`, "admin: ", ""},
+		{"relays:\n", "relays:\n      - # gone\n", "relays:\n"},
+		{"id: 5", "<<: [{id: 010}, {id: 3, admin: ':1', addr: 'x:1'}]", "id: 10, admin: ':1'"},
+		{"name: west\n    hosts: 1", "name: west\n    id: &n 012\n    hosts: *n", "name: west\n    id: 12\n    hosts: 12"},
+	} {
+		got, err := parseCluster("typed", []byte(strings.Replace(twoSites, test.old, test.typed, 1)))
+		if err != nil {
+			t.Errorf("%q: %v", test.typed, err)
+			continue
+		}
+		if want := must(parseCluster("clean", []byte(strings.Replace(twoSites, test.old, test.clean, 1)))); string(encodeYAML("", got)) != string(encodeYAML("", want)) {
+			t.Errorf("%q gives %+v, want %+v", test.typed, got, want)
+		}
 	}
 }
 
@@ -128,6 +189,7 @@ func FuzzCluster(f *testing.F) {
 		if len(c.Caps) == 0 {
 			c.Caps = nil
 		}
+		c.padded = nil
 		if !reflect.DeepEqual(c, back) {
 			t.Errorf("wrote %+v, read %+v", c, back)
 		}

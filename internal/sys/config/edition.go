@@ -45,7 +45,7 @@ func readSiteIDs(path string) (given mesh.Numbering, err error) {
 	}
 	var byID map[int]string
 	if err == nil {
-		err = decodeYAML(data, &byID)
+		_, err = decodeYAML(data, &byID)
 	}
 	if err != nil {
 		return given, fmt.Errorf("%s: %w", path, err)

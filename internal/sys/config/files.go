@@ -64,25 +64,26 @@ func writeWhole(path string, data []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(temporary))
 	}
-	return syncFolder(filepath.Dir(path))
+	return SyncFolder(filepath.Dir(path))
 }
 
-// makeFolder is os.MkdirAll, but lasts through a power cut.
-func makeFolder(path string) error {
+// MakeFolder is os.MkdirAll, but lasts through a power cut.
+func MakeFolder(path string) error {
 	if !missing(path) {
 		return nil
 	}
 	parent := filepath.Dir(path)
-	if err := makeFolder(parent); err != nil {
+	if err := MakeFolder(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(path, folderMode); err != nil {
 		return err
 	}
-	return syncFolder(parent)
+	return SyncFolder(parent)
 }
 
-func syncFolder(path string) error {
+// SyncFolder makes the names in a folder last through a power cut.
+func SyncFolder(path string) error {
 	folder, err := os.Open(path)
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,8 +23,11 @@ type Forward struct {
 // A Destination is an address that other hosts may reach through this one.
 type Destination struct {
 	To   string   `yaml:"to"`             // HOST:PORT, matched as written
-	From []string `yaml:"from,omitempty"` // sites; none means all
+	From []string `yaml:"from,omitempty"` // sites; nil means all, and an empty list none
 }
+
+// Admits reports whether a site's hosts may reach the destination.
+func (d Destination) Admits(site string) bool { return d.From == nil || slices.Contains(d.From, site) }
 
 // A Tunnel carries the connections made to Listen, through the far host Via, to To.
 type Tunnel struct {
@@ -46,8 +48,8 @@ func (f Forward) Validate(c *Cluster) (err error) {
 	}
 	for i, t := range f.Tunnels {
 		k := file.within("tunnels", i)
-		_, _, notAddress := net.SplitHostPort(t.Listen)
-		k.require(notAddress == nil, "listen", "%q is not an address such as 127.0.0.1:8080", t.Listen)
+		_, port, notAddress := net.SplitHostPort(t.Listen)
+		k.require(notAddress == nil && port != "", "listen", "%q is not an address such as 127.0.0.1:8080", t.Listen)
 		site, number, _ := strings.Cut(t.Via, "/")
 		host, notNumber := strconv.Atoi(number)
 		listed := notNumber == nil && c.Has(pki.Identity{Role: pki.Host, Site: site, ID: host})
@@ -67,18 +69,20 @@ func checkDestination(addr string) error {
 
 // adoptHostSettings takes the fields that only a host's node file may have.
 func (n *Node) adoptHostSettings(s nodeSettings) error {
+	n.StepLog, n.StepLogBytes = n.resolve(s.StepLog), int64(s.StepLogMB)*1e6
 	if n.Role != pki.Host {
 		if s.Socket != "" || len(s.Forward.Allow)+len(s.Forward.Tunnels) > 0 {
 			return fmt.Errorf("socket, forward: these are for hosts, not a %s; remove them", n.Role)
 		}
 		return nil
 	}
-	n.Socket, n.Forward = cmp.Or(s.Socket, socketName), s.Forward
-	if !filepath.IsAbs(n.Socket) {
-		n.Socket = n.path(n.Socket)
-	}
-	if err := n.Forward.Validate(n.Cluster); err != nil {
-		return fmt.Errorf("forward.%w", err)
+	n.Socket, n.Forward = n.resolve(cmp.Or(s.Socket, socketName)), s.Forward
+	return s.validateForward(n.Cluster)
+}
+
+func (s nodeSettings) validateForward(c *Cluster) error {
+	if err := s.Forward.Validate(c); err != nil {
+		return s.written.locate(fmt.Errorf("forward.%w", err))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -13,15 +14,15 @@ import (
 // Init writes the cluster's authority to dir/ca, and a self-contained folder
 // for each node beside it. Run again, it adds the nodes that are new and
 // refreshes every copy of the cluster file. It never overwrites a key or a
-// node file, never removes a node, and does not modify c.
-func Init(c *Cluster, dir string) error {
+// node file, never removes a node, and does not modify given.
+func Init(given *Cluster, dir string) error {
 	const heading = "Written by braid init. Edit the original and run that again."
 	folder := filepath.Join(dir, authorityFolder)
-	c, err := parseCluster("cluster "+c.Name, encodeYAML(heading, c))
+	c, err := parseCluster("cluster "+given.Name, encodeYAML(heading, given))
 	if err != nil {
 		return err
 	}
-	if err := makeFolder(dir); err != nil {
+	if err := MakeFolder(dir); err != nil {
 		return err
 	}
 	defer Lock(dir)()
@@ -37,6 +38,9 @@ func Init(c *Cluster, dir string) error {
 	}
 	if last != nil && last.Name != c.Name {
 		return fmt.Errorf("%s holds the cluster %q, and this file is for %q; give each cluster a directory of its own, with --out", dir, last.Name, c.Name)
+	}
+	if err := given.checkPaddedNumbers(cmp.Or(last, new(Cluster))); err != nil {
+		return fmt.Errorf("the cluster file: %w", err)
 	}
 	siteIDs, err := nextEdition(c, last, folder)
 	if err != nil {
@@ -94,8 +98,8 @@ func checkForwardsStay(c *Cluster, dir string) error {
 		if bad != nil {
 			continue
 		}
-		if err := settings.Forward.Validate(c); err != nil {
-			return fmt.Errorf("%s: forward.%w; change that first, or the host could not start with this cluster file", path, err)
+		if err := settings.validateForward(c); err != nil {
+			return fmt.Errorf("%s: %w; change that first, or the host could not start with this cluster file", path, err)
 		}
 	}
 	return nil
@@ -114,7 +118,7 @@ func createAuthority(cluster, dir string) error {
 			return fmt.Errorf("%s has nodes but no %s; restore that folder, or start again in an empty directory", dir, folder)
 		}
 	}
-	if err := makeFolder(filepath.Join(folder, issuedFolder)); err != nil {
+	if err := MakeFolder(filepath.Join(folder, issuedFolder)); err != nil {
 		return err
 	}
 	key, err := readOrCreateKey(filepath.Join(folder, authorityKeyName))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -27,10 +28,16 @@ type nodeSettings struct {
 	Site   string   `yaml:"site"`
 	ID     int      `yaml:"id"`
 	Listen string   `yaml:"listen,omitempty"`
-	Admin  string   `yaml:"admin,omitempty"`
+	Admin  string   `yaml:"admin,omitempty" empty:"none"`
+	State  string   `yaml:"state,omitempty"`
 
 	Socket  string  `yaml:"socket,omitempty"`
 	Forward Forward `yaml:"forward,omitempty"`
+
+	StepLog   string `yaml:"step_log,omitempty" empty:"none"`
+	StepLogMB int    `yaml:"step_log_mb,omitempty"`
+
+	written written
 }
 
 func (s nodeSettings) identity() pki.Identity {
@@ -40,12 +47,20 @@ func (s nodeSettings) identity() pki.Identity {
 // Node is all that one process needs in order to take its place.
 type Node struct {
 	pki.Identity
+	File        string   // the node file's path
+	State       string   // the directory that the node file gives a relay for what it must remember; empty if it gives none
 	Listen      string   // a relay's TCP and UDP address
 	Admin       string   // HTTP for health and metrics; empty for none
 	Cluster     *Cluster // as it was at load; see Latest
 	Credentials *pki.Credentials
 	Socket      string  // where a host's agent listens for ranks
 	Forward     Forward // the TCP connections that a host carries
+
+	StepLog      string // the file in which a host logs its steps; empty for none
+	StepLogBytes int64  // its bound; 0 for the default
+
+	// Process is drawn at load, to tell apart two processes that run as one node. It is never 0.
+	Process uint64
 	// Asking is set while a relay that has just started is asking its peers for revocations.
 	Asking atomic.Bool
 
@@ -104,15 +119,23 @@ func loadNode(path string, readFile func(string) ([]byte, error)) (*Node, error)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	n := &Node{Identity: settings.identity(), Listen: settings.Listen, Admin: settings.Admin, folder: filepath.Dir(path), readFile: readFile}
+	n := &Node{Identity: settings.identity(), File: path, Listen: settings.Listen, Admin: settings.Admin, folder: filepath.Dir(path), readFile: readFile}
 	n.Cluster, err = loadPublished(n.path(clusterName), readFile)
 	if err != nil {
 		return nil, err
 	}
+	if octal, differs := asOctal(settings.written["id"]); differs && n.certifiedID() == octal {
+		n.ID = octal
+	}
 	if !n.Cluster.Has(n.Identity) {
 		return nil, fmt.Errorf("%s: role, site, id: %s is not in %s; add it there, or correct these", path, n.Identity, n.path(clusterName))
 	}
+	n.State = n.resolve(settings.State)
+	n.Process = rand.Uint64() | 1
 	n.inheritAddresses()
+	if settings.written["admin"] != nil { // an empty one is none
+		n.Admin = settings.Admin
+	}
 	if err := n.adoptHostSettings(settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -123,15 +146,22 @@ func loadNode(path string, readFile func(string) ([]byte, error)) (*Node, error)
 }
 
 func parseNode(data []byte) (s nodeSettings, err error) {
-	if err := decodeYAML(data, &s); err != nil {
+	w, err := decodeYAML(data, &s)
+	if err != nil {
 		return s, err
 	}
+	s.written = w
 	err = s.identity().Validate()
 	k := checker{first: &err}
 	k.require(s.Listen == "" || s.Role == pki.Relay, "listen", "a %s takes no connections; remove the field", s.Role)
+	k.require(s.State == "" || s.Role == pki.Relay, "state", "a %s keeps none; remove the field", s.Role)
+	k.require(s.StepLog == "" || s.Role == pki.Host, "step_log", "a %s takes no steps; remove the field", s.Role)
+	k.require(w["step_log_mb"] == nil || (s.StepLogMB >= 1 && s.StepLogMB <= 1e6), "step_log_mb", "%d is out of range; give from 1 to 1000000", s.StepLogMB)
+	k.require(w["step_log_mb"] == nil || w["step_log"] != nil, "step_log_mb", "there is no log; name its file in step_log")
 	k.field("listen", checkBind(s.Listen))
+	k.field("listen", checkFixedPort(s.Listen))
 	k.field("admin", checkBind(s.Admin))
-	return s, err
+	return s, w.locate(err)
 }
 
 // inheritAddresses takes from the cluster file what the node file left out.
@@ -146,6 +176,25 @@ func (n *Node) inheritAddresses() {
 }
 
 func (n *Node) path(name string) string { return filepath.Join(n.folder, name) }
+
+// resolve returns a path that the node file gives, which may be relative to that file, or empty.
+func (n *Node) resolve(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return n.path(path)
+}
+
+// certifiedID returns the number in the node's certificate, or 0 if that is bad, which loadCredentials reports.
+func (n *Node) certifiedID() int {
+	data, _ := n.readFile(n.path(certificateName))
+	certs, err := pki.ParseCertificates(data)
+	if err != nil {
+		return 0
+	}
+	id, _ := pki.IdentityOf(certs[0])
+	return id.ID
+}
 
 func (n *Node) loadCredentials() error {
 	data, err := n.readFile(n.path(authorityName))

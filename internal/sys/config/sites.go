@@ -92,9 +92,17 @@ func (c *Cluster) validateSiteIDs() error {
 	return nil
 }
 
-// loadPublished reads a node's copy of the cluster file, and puts its sites in the order of their IDs.
 func loadPublished(path string, readFile func(string) ([]byte, error)) (*Cluster, error) {
-	c, err := loadCluster(path, readFile)
+	data, err := readFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	return parsePublished(path, data)
+}
+
+// parsePublished reads a node's copy of the cluster file, and puts its sites in the order of their IDs.
+func parsePublished(path string, data []byte) (*Cluster, error) {
+	c, _, err := decodeCluster(path, data)
 	if err != nil {
 		return nil, err
 	}
@@ -154,8 +162,4 @@ func (c *Cluster) numberSites(given *mesh.Numbering) error {
 	}
 	c.sortSites()
 	return nil
-}
-
-func parsePublished(path string, data []byte) (*Cluster, error) {
-	return loadPublished(path, func(string) ([]byte, error) { return data, nil })
 }

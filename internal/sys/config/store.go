@@ -215,7 +215,7 @@ func (s *Store) issued(id pki.Identity) ([]*x509.Certificate, error) {
 
 // writeNode writes the node file last: a folder that has one is complete.
 func (s *Store) writeNode(id pki.Identity, lifetime time.Duration) error {
-	if err := makeFolder(s.nodePath(id, "")); err != nil {
+	if err := MakeFolder(s.nodePath(id, "")); err != nil {
 		return err
 	}
 	key, err := readOrCreateKey(s.nodePath(id, keyName))

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/braid-net/braid/internal/proto/mesh"
@@ -35,7 +33,7 @@ func (k checker) require(ok bool, name, format string, args ...any) {
 	}
 }
 
-func (c *Cluster) validate() (err error) {
+func (c *Cluster) validate(w written) (err error) {
 	k := checker{first: &err}
 	k.field("name", pki.CheckName(c.Name))
 	k.require(len(c.Sites) >= 1 && len(c.Sites) <= mesh.MaxSites, "sites", "there are %d; list 1 to %d", len(c.Sites), mesh.MaxSites)
@@ -54,7 +52,7 @@ func (c *Cluster) validate() (err error) {
 	k.require(c.Paths == PathsMulti || c.Paths == PathsDirect, "paths", "%q is unknown; use multi or direct", c.Paths)
 	k.field("lane_mbps", checkMbps(c.LaneMbps))
 	for i := range c.Caps {
-		c.validateCap(k.within("caps", i), i)
+		c.validateCap(k.within("caps", i), i, w)
 	}
 	return err
 }
@@ -85,12 +83,12 @@ func (r Relay) validate(k checker) {
 	k.field("admin", checkBind(r.Admin))
 }
 
-func (c *Cluster) validateCap(k checker, i int) {
+func (c *Cluster) validateCap(k checker, i int, w written) {
 	limit := c.Caps[i]
 	k.field("from", c.checkSite(limit.From))
 	k.field("to", c.checkSite(limit.To))
 	k.require(limit.From != limit.To, "to", "%q is the same as from; name two different sites", limit.To)
-	if onlyShare := limit.Share != nil && limit.Mbps == 0; !onlyShare {
+	if onlyShare := limit.Share != nil && w[k.path+"mbps"] == nil; !onlyShare {
 		k.field("mbps", checkMbps(limit.Mbps))
 	}
 	if share := limit.Share; share != nil {
@@ -110,30 +108,6 @@ func (c *Cluster) checkSite(name string) error {
 func checkMbps(mbps float64) error {
 	if !(mbps > 0) || math.IsInf(mbps, 0) {
 		return fmt.Errorf("%v is not a rate; give Mbit/s above 0", mbps)
-	}
-	return nil
-}
-
-// checkDial checks an address that other nodes will connect to.
-func checkDial(addr string) error {
-	host, port, err := net.SplitHostPort(addr)
-	if n, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || n == 0 {
-		return fmt.Errorf("%q is not an address; write HOST:PORT, such as 192.0.2.1:7400", addr)
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("%q cannot be dialled; give the name or IP address that other nodes reach", addr)
-	}
-	return nil
-}
-
-// checkBind checks an optional address to listen on.
-func checkBind(addr string) error {
-	if addr == "" {
-		return nil
-	}
-	_, port, err := net.SplitHostPort(addr)
-	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
-		return fmt.Errorf("%q is not an address; write IP:PORT, or :PORT for every interface", addr)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/sys/limit"
 )
 
 const (
@@ -69,7 +70,10 @@ func (w *watcher) warnOfOldList() {
 func (w *watcher) follow(load func() error, names ...string) {
 	var all []byte
 	for _, name := range names {
-		data, _ := w.node.readFile(w.node.path(name)) // unreadable counts as a change, and load reports it
+		data, err := w.node.readFile(w.node.path(name)) // unreadable counts as a change, and load reports it
+		if limit.Met(err) {                             // which is no fault of the file's
+			return
+		}
 		all = append(all, data...)
 	}
 	name := names[0]
@@ -78,7 +82,12 @@ func (w *watcher) follow(load func() error, names ...string) {
 	if seen && bytes.Equal(last, all) && w.failures[name] == "" {
 		return
 	}
-	if err := load(); err != nil {
+	err := load()
+	if limit.Met(err) {
+		delete(w.contents, name)
+		return
+	}
+	if err != nil {
 		if w.failures[name] != err.Error() {
 			w.log.Warn("ignoring a bad file; its last good version stays in force", "err", err)
 		}

@@ -1,5 +1,6 @@
 // Package contact remembers how a node's attempts to reach its peers have gone.
-// It logs those that keep failing, and diagnoses cluster files that disagree, certificates that run out and clocks that are wrong.
+// It logs those that keep failing, and diagnoses cluster files that disagree, certificates that run out, clocks that are wrong,
+// names that do not resolve and the system's limits.
 package contact
 
 import (
@@ -7,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/diagnosis"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/sys/config"
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/pki"
 	"github.com/braid-net/braid/internal/sys/secure"
 )
@@ -55,6 +58,7 @@ func NewBook(node *config.Node, log *slog.Logger) *Book {
 
 // Note records how a handshake ended, whichever end began it.
 func (b *Book) Note(now time.Time, peer pki.Identity, err error) {
+	limit.Note(limit.Behind(err))
 	wasLogged, mustLog := b.update(now, peer, err)
 	switch {
 	case mustLog:
@@ -102,6 +106,9 @@ func (b *Book) Raise(now time.Time, findings *mesh.Findings, newest uint32) {
 		findings.Raise(now, d)
 	}
 	self, ours := b.Subject(b.node.Identity), b.node.Latest().Revision
+	if met := limit.Lately(now); met != "" {
+		findings.Raise(now, mesh.Diagnosis{Code: diagnosis.SystemLimit, Subject: self, Detail: "has met " + met})
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if newest <= ours || b.behindSince.IsZero() {
@@ -138,9 +145,13 @@ func (b *Book) Diagnoses(now time.Time) []mesh.Diagnosis {
 		r := b.peers[peer]
 		file, _ := errors.AsType[*secure.FileError](r.err)
 		clock, _ := errors.AsType[*pki.ClockError](r.err)
+		name, _ := errors.AsType[*net.DNSError](r.err)
 		switch {
 		case r.err == nil:
 			agreeing++
+		case name != nil && now.Sub(r.last) < failureLife+secure.HandshakeTime && (name.IsTimeout || r.last.Sub(r.since) >= graceTime):
+			list = mesh.MergeDiagnoses(list, []mesh.Diagnosis{{Code: diagnosis.NameUnresolved, Subject: b.Subject(peer),
+				Detail: fmt.Sprintf("has a name that %v cannot resolve (%v)", b.node.Identity, name)}})
 		case clock != nil && now.Sub(r.last) < failureLife:
 			list = mesh.MergeDiagnoses(list, []mesh.Diagnosis{{Code: diagnosis.ClockBehind, Subject: b.Subject(b.node.Identity),
 				Detail: fmt.Sprintf("has a clock at least %.1f hours behind, by which the certificate of %v is not valid yet", clock.Behind.Hours(), peer)}})

@@ -141,7 +141,7 @@ func (d *dialer) serve(ctx context.Context, call secure.Call, conn *secure.Conn)
 	})()
 	if conn.Narrowed > 0 {
 		defer drive.Go(ctx, func(ctx context.Context) {
-			d.recheck(ctx, call)
+			d.recheck(ctx, call, conn.Narrowed)
 			cancel() // to dial again, with full segments
 		})()
 	}

@@ -120,7 +120,7 @@ func AwaitEnd(conn *secure.Conn) (process uint32, ended bool) {
 	}
 	var from [addressSize]byte
 	if _, err := io.ReadFull(conn, from[:]); err != nil {
-		return process, err == io.EOF // an earlier build says no more
+		return process, false
 	}
 	_, err := conn.ReadByte()
 	return process, err == nil || (err == io.EOF && from == nameOf(conn.Socket().RemoteAddr()))

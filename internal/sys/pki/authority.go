@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -148,7 +149,35 @@ type Revocations struct {
 
 // ParseRevocations reads a list and checks that the authority signed it.
 func (a *Authority) ParseRevocations(data []byte) (*Revocations, error) {
-	return parseRevocations(data, a.cert)
+	lists, err := parseAllRevocations(data, a.cert)
+	if err != nil {
+		return nil, err
+	}
+	all := lists[0]
+	for _, list := range lists[1:] {
+		all, err = a.Merge(all, list, time.Now())
+		if err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// parseAllRevocations reads one list or more, as when a new one has been appended to the old. With an error it returns those before the bad one.
+func parseAllRevocations(data []byte, authority *x509.Certificate) (lists []*Revocations, err error) {
+	// Cut apart first, since pem.Decode passes over a damaged block.
+	const begin = "-----BEGIN " + revocationsBlock
+	for _, block := range strings.Split(string(data), begin)[1:] {
+		list, err := parseRevocations([]byte(begin+block), authority)
+		if err != nil {
+			return lists, err
+		}
+		lists = append(lists, list)
+	}
+	if len(lists) == 0 {
+		return nil, fmt.Errorf("no %s block in PEM form", revocationsBlock)
+	}
+	return lists, nil
 }
 
 func parseRevocations(data []byte, authority *x509.Certificate) (*Revocations, error) {

@@ -109,11 +109,18 @@ func (c *Credentials) Client(want Identity) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			got, err := c.verifyPeer(state)
 			if err == nil && got != want {
-				return fmt.Errorf("dialled %s but reached %s", want, got)
+				return &WrongPeerError{want, got}
 			}
 			return err
 		},
 	}
+}
+
+// WrongPeerError means that another node of the cluster answered a call.
+type WrongPeerError struct{ Dialled, Reached Identity }
+
+func (e *WrongPeerError) Error() string {
+	return fmt.Sprintf("dialled %s but reached %s", e.Dialled, e.Reached)
 }
 
 // Check reports whether the peer of an established connection is still

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"maps"
@@ -68,12 +67,17 @@ func (r *revoked) check(cert *x509.Certificate) error {
 
 // SetRevocations takes in the node's own list. What was revoked before stays so. It is an error if the list is only an older one.
 func (c *Credentials) SetRevocations(data []byte) error {
-	next, err := parseRevocations(data, c.authority)
+	lists, err := parseAllRevocations(data, c.authority)
 	if err != nil {
 		return err
 	}
-	r := &c.revoked
-	grew := r.add(next)
+	r, next, grew := &c.revoked, lists[0], false
+	for _, list := range lists {
+		grew = r.add(list) || grew
+		if len(list.keys) > len(next.keys) {
+			next = list
+		}
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !grew && r.own != nil && !next.covers(r.own) {
@@ -110,13 +114,12 @@ func (c *Credentials) AllRevocations() (all []byte) {
 
 // LearnRevocations takes in a peer's lists, up to any that the authority has not signed.
 func (c *Credentials) LearnRevocations(all []byte) error {
-	for len(bytes.TrimSpace(all)) > 0 {
-		list, err := parseRevocations(all, c.authority)
-		if err != nil {
-			return fmt.Errorf("its list of revocations: %w", err)
-		}
+	lists, err := parseAllRevocations(all, c.authority)
+	for _, list := range lists {
 		c.revoked.add(list)
-		_, all = pem.Decode(all)
+	}
+	if err != nil && len(bytes.TrimSpace(all)) > 0 {
+		return fmt.Errorf("its list of revocations: %w", err)
 	}
 	return nil
 }

@@ -24,37 +24,44 @@ const (
 	growAt      = 0.8
 	shrinkTo    = 0.7
 	shrinkAfter = 12
+	// Each period above heavyLoad cores lets a relay keep its processors through keepFor calm ones, up to mostKept. Doubling from
+	// one takes it over 100 ms, in which a fast lane overflows its sockets and the lead takes the link for a policed one.
+	heavyLoad         = 1.2
+	keepFor, mostKept = 16, 600
 	// Below idleLoad cores, the load is read less often.
 	idleLoad   = 0.05
 	idlePeriod = 100 * time.Millisecond
 )
 
 // Follow adjusts GOMAXPROCS until ctx ends, never above its value at the call.
-// It does nothing if the environment sets GOMAXPROCS.
-func Follow(ctx context.Context) { follow(ctx, new(napper)) }
+// If the environment sets GOMAXPROCS, it only makes threads ahead (threads.go).
+func Follow(ctx context.Context) { follow(ctx, new(napper), 0) }
 
 // TuneHost is Follow for a host. It also saves CPU at the price of a little delay (nap.go), and bounds garbage (garbage.go).
 func TuneHost(ctx context.Context) {
 	defer limitGarbage()()
-	followInRounds(ctx, hostRound)
+	followInRounds(ctx, hostRound, 0)
 }
 
 // TuneRelay is Follow for a relay. It too saves CPU at the price of a little delay.
-func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound) }
+func TuneRelay(ctx context.Context) { followInRounds(ctx, relayRound, keepFor) }
 
-func followInRounds(ctx context.Context, round time.Duration) {
+func followInRounds(ctx context.Context, round time.Duration, keepFor int) {
 	naps := &napper{round: round, wake: drive.NewSignal()}
 	defer drive.Go(ctx, naps.run)()
-	follow(ctx, naps)
+	follow(ctx, naps, keepFor)
 }
 
-func follow(ctx context.Context, naps *napper) {
+func follow(ctx context.Context, naps *napper, keepFor int) {
+	var threads threads
 	if os.Getenv("GOMAXPROCS") != "" {
+		threads.afford(runtime.GOMAXPROCS(0))
 		return
 	}
 	used := cpuTime()
-	g := governor{procs: 1, most: runtime.GOMAXPROCS(1)}
-	defer runtime.SetDefaultGOMAXPROCS()
+	g := governor{procs: 1, most: runtime.GOMAXPROCS(1), keepFor: keepFor}
+	threads.afford(g.procs)
+	defer func() { runtime.GOMAXPROCS(threads.afford(g.most)) }()
 	for then, timer := time.Now(), time.NewTimer(period); ; {
 		select {
 		case <-ctx.Done():
@@ -65,7 +72,9 @@ func follow(ctx context.Context, naps *napper) {
 		total := cpuTime()
 		load := float64(total-used) / float64(now.Sub(then))
 		then, used = now, total
-		if was := g.procs; g.observe(load) != was {
+		was := g.procs
+		g.procs = threads.afford(g.observe(load))
+		if g.procs != was {
 			runtime.GOMAXPROCS(g.procs)
 		}
 		calm := !hurried.Swap(false)
@@ -80,16 +89,22 @@ func follow(ctx context.Context, naps *napper) {
 
 // governor grows at once and shrinks slowly, since each change stops the world.
 type governor struct {
-	procs, most int
-	calm        int // periods in a row that needed fewer
-	needed      int // the most that any of them did
+	procs, most   int
+	keepFor, kept int // calm periods to sit out: for each heavy one, and from now
+	calm          int // periods in a row that needed fewer
+	needed        int // the most that any of them did
 }
 
 // observe takes one period's load, in cores, and returns the processors to use.
 func (g *governor) observe(load float64) int {
+	if load > heavyLoad {
+		g.kept = min(g.kept+g.keepFor, mostKept)
+	}
 	switch need := max(int(math.Ceil(load/shrinkTo)), 1); {
 	case load > growAt*float64(g.procs):
 		g.procs = min(2*g.procs, g.most)
+	case need < g.procs && g.kept > 0 && load < heavyLoad:
+		g.kept--
 	case need < g.procs:
 		g.calm, g.needed = g.calm+1, max(g.needed, need)
 		if g.calm < shrinkAfter {

@@ -28,3 +28,21 @@ func TestGovernor(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayKeepsItsProcessorsBetweenHeavySteps(t *testing.T) {
+	for heavy, want := range map[int]int{1: 1, 40: 4} {
+		g := governor{procs: 4, most: 6, keepFor: keepFor}
+		for _, load := range append(slices.Repeat([]float64{2.5}, heavy), make([]float64, 400)...) {
+			g.observe(load)
+		}
+		if g.procs != want {
+			t.Errorf("ten seconds after %d heavy periods it has %d", heavy, g.procs)
+		}
+		for range mostKept {
+			g.observe(0)
+		}
+		if g.procs != 1 {
+			t.Errorf("it keeps %d for good", g.procs)
+		}
+	}
+}

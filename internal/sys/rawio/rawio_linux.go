@@ -47,11 +47,11 @@ type Socket struct {
 
 // call is one recvmsg or sendmsg.
 type call struct {
-	header unix.Msghdr
-	vector unix.Iovec
-	n      int
-	errno  syscall.Errno
-	try    func(fd uintptr) bool
+	header  unix.Msghdr
+	vectors []unix.Iovec
+	n       int
+	errno   syscall.Errno
+	try     func(fd uintptr) bool
 }
 
 // Peer is the address that a packet came from, in the kernel's form.
@@ -92,9 +92,8 @@ func (c *call) bind(trap, flags uintptr) {
 }
 
 func (c *call) prepare(p, control []byte, peer *Peer) {
-	c.vector.Base = unsafe.SliceData(p)
-	c.vector.SetLen(len(p))
-	c.header = unix.Msghdr{Iov: &c.vector, Iovlen: 1, Control: unsafe.SliceData(control)}
+	c.gather(p)
+	c.header.Control = unsafe.SliceData(control)
 	c.header.SetControllen(len(control))
 	if peer != nil {
 		c.header.Name, c.header.Namelen = (*byte)(unsafe.Pointer(&peer.address)), peer.size
@@ -130,19 +129,42 @@ func (s *Socket) WriteMessage(p, control []byte, to *Peer) (int, error) {
 	return s.out.result("sendmsg", s.raw.Write(s.out.try))
 }
 
-// Read implements io.Reader, for a stream.
-func (s *Socket) Read(p []byte) (int, error) {
-	n, _, err := s.ReadMessage(p, nil, nil)
-	if n == 0 && err == nil && len(p) > 0 {
+func (c *call) gather(parts ...[]byte) {
+	const mostVectors = 1024 // IOV_MAX
+	c.vectors = c.vectors[:0]
+	for _, p := range parts[:min(len(parts), mostVectors)] {
+		c.vectors = append(c.vectors, unix.Iovec{Base: unsafe.SliceData(p)})
+		c.vectors[len(c.vectors)-1].SetLen(len(p))
+	}
+	c.header = unix.Msghdr{Iov: &c.vectors[0]}
+	c.header.SetIovlen(len(c.vectors))
+}
+
+// ReadTwo reads once from a stream, into first, which must not be empty, and then into second.
+func (s *Socket) ReadTwo(first, second []byte) (int, error) {
+	s.in.gather(first, second)
+	n, err := s.in.result("recvmsg", s.raw.Read(s.in.try))
+	if n == 0 && err == nil {
 		err = io.EOF
 	}
 	return n, err
 }
 
-// Write implements io.Writer, for a stream.
-func (s *Socket) Write(p []byte) (written int, err error) {
-	for n := 0; written < len(p) && err == nil; written += n {
-		n, err = s.WriteMessage(p[written:], nil, nil)
+// WriteAll writes parts to a stream, and may change the list.
+func (s *Socket) WriteAll(parts [][]byte) error {
+	defer func() { clear(s.out.vectors[:cap(s.out.vectors)]) }() // an idle connection must not keep them in memory
+	for len(parts) > 0 {
+		s.out.gather(parts...)
+		n, err := s.out.result("sendmsg", s.raw.Write(s.out.try))
+		if err != nil {
+			return err
+		}
+		for ; len(parts) > 0 && n >= len(parts[0]); parts = parts[1:] {
+			n -= len(parts[0])
+		}
+		if n > 0 {
+			parts[0] = parts[0][n:]
+		}
 	}
-	return written, err
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -57,26 +58,33 @@ type Call struct {
 	To      pki.Identity
 	Addr    string
 	Purpose Purpose
+	Process uint64 // the one process of To that will do, as in config.Node; 0 for any
 	Dialer  Dialer // nil for the usual one, which alone can limit segments
 }
 
-// Dial connects, with the largest segments that get through.
-func (c Call) Dial(ctx context.Context) (*Conn, error) { return c.race(ctx, c.Purpose.segments()) }
+// ErrOtherProcess means that the relay answered, but not the process of it that the call was for.
+var ErrOtherProcess = errors.New("another process answered as that relay")
 
-// DialWide connects with the first choice of segments, or not at all.
-func (c Call) DialWide(ctx context.Context) (*Conn, error) {
-	return c.race(ctx, c.Purpose.segments()[:1])
+// Dial connects, by whichever of its routes works (routes.go), with the largest segments that get through.
+func (c Call) Dial(ctx context.Context) (*Conn, error) { return c.dial(ctx, c.Purpose.segments()) }
+
+// Passes reports whether a handshake gets through with a limit on segments, such as Conn.Narrowed. 0 is none.
+func (c Call) Passes(ctx context.Context, segment int) bool {
+	conn, err := c.dial(ctx, []int{segment})
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // race returns the outcome of the first attempt that ends, and starts another whenever the newest hangs.
 // An older attempt that is hung up on does not count: the relay's HandshakeTime for it may run out before the newest is through.
-func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) {
+func (c Call) race(ctx context.Context, connected link, segments []int) (conn *Conn, err error) {
 	ctx, expire := context.WithCancelCause(ctx)
 	cancel := func() { expire(nil) }
 	defer cancel()
-	began, limit := time.Now(), time.AfterFunc(HandshakeTime, func() { expire(context.DeadlineExceeded) })
+	limit := time.AfterFunc(HandshakeTime, func() { expire(context.DeadlineExceeded) })
 	defer limit.Stop()
-	connected := func(raw net.Conn) { limit.Reset(HandshakeLimit(roundTripOf(raw)) - time.Since(began)) }
 	var attempts sync.WaitGroup
 	var first sync.Once
 	var newest atomic.Int64
@@ -84,7 +92,14 @@ func (c Call) race(ctx context.Context, segments []int) (conn *Conn, err error) 
 		newest.Store(int64(i))
 		hung := make(chan struct{})
 		attempts.Go(func() {
-			opened, failure := c.attempt(ctx, segment, connected, func() { close(hung) })
+			l := connected
+			if i > 0 {
+				l = c.connect(ctx, connected.route, segment)
+			}
+			if l.err == nil {
+				limit.Reset(HandshakeLimit(roundTripOf(l.raw)) - time.Since(connected.began))
+			}
+			opened, failure := c.attempt(ctx, l, func() { close(hung) })
 			if int64(i) < newest.Load() && hungUp(failure) {
 				return
 			}
@@ -113,44 +128,52 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
-func (c Call) attempt(ctx context.Context, segment int, connected func(net.Conn), hung func()) (*Conn, error) {
-	began := time.Now()
-	raw, err := c.dialer(segment).DialContext(ctx, "tcp", c.Addr)
-	if failed := (*net.OpError)(nil); errors.As(err, &failed) && ctx.Err() != nil {
-		failed.Err = context.Cause(ctx) // that its time ran out, and not just that it was cancelled
+func (c Call) attempt(ctx context.Context, l link, hung func()) (*Conn, error) {
+	if l.err != nil {
+		return nil, l.err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("connect to %v: %w", c.To, err)
-	}
-	connected(raw)
-	hanging := time.AfterFunc(hangTime+4*time.Since(began), hung)
+	hanging := time.AfterFunc(hangTime+4*time.Since(l.began), hung)
 	defer hanging.Stop()
-	conn := &Conn{Peer: c.To, Purpose: c.Purpose, socket: newSocket(raw), out: records{fromClient: true}}
+	conn := &Conn{Peer: c.To, Purpose: c.Purpose, Source: l.from, socket: newSocket(l.raw), out: records{fromClient: true}}
 	conn.tls = tls.Client(conn.socket, tune(c.From.Credentials.Client(c.To)))
-	if err := conn.handshake(ctx, c.From.Credentials, func() error { return conn.greet(c.From) }); err != nil {
-		return nil, fmt.Errorf("connect to %v at %s: %w", c.To, c.Addr, err)
+	err := conn.handshake(ctx, c.From.Credentials, func() error {
+		err := conn.greet(c.From)
+		if err == nil && c.Process != 0 && c.Process != conn.PeerProcess {
+			return ErrOtherProcess
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connect to %v at %s: %w", c.To, l.to, err)
 	}
 	return conn, nil
 }
 
-func (c Call) dialer(segment int) Dialer {
+func (c Call) dialer(from netip.Addr, segment int) Dialer {
 	if c.Dialer != nil {
 		return c.Dialer
 	}
-	return &net.Dialer{Control: prepare(segment, c.Purpose == Attach)}
+	dialer := &net.Dialer{Control: prepare(segment, c.Purpose == Attach, from.IsValid())}
+	if from.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
+	}
+	return dialer
 }
 
 // Listen returns a relay's listener. Its connections yield to loss, as those that attach to it do.
 func Listen(addr string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: prepare(fullSegment, true)}).Listen(context.Background(), "tcp", addr)
+	return (&net.ListenConfig{Control: prepare(fullSegment, true, false)}).Listen(context.Background(), "tcp", addr)
 }
 
 // prepare returns the Control of a dialer or a listener. A limit on segments must be set before the SYN, which announces it.
-func prepare(segment int, yielding bool) func(_, _ string, raw syscall.RawConn) error {
+func prepare(segment int, yielding, sourced bool) func(_, _ string, raw syscall.RawConn) error {
 	return func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {
 			if segment != fullSegment {
 				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment) // a kernel that refuses may not need it
+			}
+			if sourced { // or each connection would take a port from all others, wherever they go
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 			}
 			if yielding {
 				Yield(int(fd))
@@ -185,5 +208,5 @@ func roundTripOf(conn net.Conn) time.Duration {
 // RoundTrip returns the kernel's measure of the connection's; 0 if unknown.
 func (c *Conn) RoundTrip() time.Duration { return roundTripOf(c.Socket()) }
 
-// PathMTU returns the largest packet that the kernel believes to reach the peer; 0 if unknown.
+// PathMTU returns the largest packet that the kernel believed to reach the peer when the connection last sent; 0 if unknown.
 func (c *Conn) PathMTU() int { return int(rawio.TCPInfo(c.Socket()).Pmtu) }

@@ -17,17 +17,20 @@ import (
 // and never both. TLS would cut a frame into four records and copy each twice on the way out and
 // three times on the way in. So a frame is one record of our own, under a key that TLS exports:
 //
-//	length (2) | sealed frame | tag (16)
+//	length (2) | 0 | sealed frame | tag (16)
+//	length (2) | 1 | sealed head | tag (16) | tail
 //
+// The second form is for a frame whose payload its host has sealed (heads.go).
 // As in TLS, the nonce is the record's number, which is not sent. A record that is
 // altered, lost, repeated or moved fails to open, and that ends the connection.
 const (
-	lengthSize = 2
-	keySize    = 16
-	nonceSize  = 12
-	tagSize    = 16
+	lengthSize   = 2
+	recordHeader = lengthSize + 1
+	keySize      = 16
+	nonceSize    = 12
+	tagSize      = 16
 	// RecordOverhead is what a record adds to its frame.
-	RecordOverhead = lengthSize + tagSize
+	RecordOverhead = recordHeader + tagSize
 
 	keyLabel = "EXPORTER-braid-frames"
 	// A key seals 2^epochBits records: at most 2^32 blocks, well within the 2^34.5 that RFC 8446 allows AES-GCM.
@@ -58,6 +61,7 @@ type records struct {
 	number     uint64
 	aead       cipher.AEAD
 	nonce      [nonceSize]byte
+	heads      Heads
 }
 
 // advance makes the nonce and the key those of the next record.
@@ -86,45 +90,94 @@ func (c *Conn) ReadByte() (byte, error) {
 
 // ReadFrame returns the next frame, which has not been validated. After an error the connection is of no more use.
 func (c *Conn) ReadFrame() (*wire.Frame, error) {
-	length, err := c.socket.peek(lengthSize)
+	header, err := c.socket.peek(recordHeader)
+	if err == nil {
+		err = c.in.advance(c)
+	}
 	if err != nil {
 		return nil, err
 	}
-	size := int(binary.BigEndian.Uint16(length))
-	record, err := c.socket.peek(RecordOverhead + size)
-	if err != nil {
-		return nil, err
+	f, read := wire.Alloc(int(binary.BigEndian.Uint16(header))), c.readSealed
+	if header[lengthSize] != 0 {
+		read = c.readOpaque
 	}
-	c.socket.start += len(record)
-	err = c.in.advance(c)
-	if err != nil {
-		return nil, err
-	}
-	f := wire.Alloc(size)
-	_, err = c.in.aead.Open(f.B[:0], c.in.nonce[:], record[lengthSize:], nil)
-	if err != nil {
+	if err := read(f.B); err != nil {
 		f.Release()
-		return nil, errRecord
+		return nil, err
 	}
 	return f, nil
 }
 
-var batches = sync.Pool{New: func() any { return new([]byte) }}
+func (c *Conn) readSealed(frame []byte) error {
+	record, err := c.socket.take(RecordOverhead + len(frame))
+	if err != nil {
+		return err
+	}
+	if _, err := c.in.aead.Open(frame[:0], c.in.nonce[:], record[recordHeader:], record[:recordHeader]); err != nil {
+		return errRecord
+	}
+	return nil
+}
+
+func (c *Conn) readOpaque(frame []byte) error {
+	if len(frame) < wire.OpaqueHead {
+		return errRecord
+	}
+	front, err := c.socket.take(len(c.front))
+	if err != nil {
+		return err
+	}
+	copy(c.front[:], front)
+	if err := c.socket.fill(frame[wire.OpaqueHead:]); err != nil {
+		return err
+	}
+	if !c.in.heads.Open(c.in.aead, frame, c.in.nonce[:], c.front[:recordHeader], c.front[recordHeader:]) {
+		return errRecord
+	}
+	return nil
+}
+
+// batch is the records of one write. Tails that need no work stay in their frames.
+type batch struct {
+	bytes []byte // it never grows, since parts lie in it
+	parts [][]byte
+	taken int // of bytes, into parts
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) add(r *records, f *wire.Frame) {
+	b.bytes = wire.AppendBool(binary.BigEndian.AppendUint16(b.bytes, uint16(f.Size())), f.Opaque())
+	end := len(b.bytes)
+	header := b.bytes[end-recordHeader:]
+	if !f.Opaque() {
+		b.bytes = r.aead.Seal(b.bytes, r.nonce[:], f.Bytes(b.bytes[end:]), header)
+		return
+	}
+	text := f.Bytes(b.bytes[end+tagSize : end+tagSize])
+	b.bytes = r.heads.Seal(r.aead, b.bytes, r.nonce[:], header, text)
+	if len(f.B) < len(text) { // it was lent, and has been put together in place
+		b.bytes = b.bytes[:end+tagSize+len(text)]
+	} else {
+		b.parts, b.taken = append(b.parts, b.bytes[b.taken:], text[wire.OpaqueHead:]), len(b.bytes)
+	}
+}
 
 // WriteFrames writes frames in one system call. It borrows them.
 func (c *Conn) WriteFrames(frames ...*wire.Frame) error {
-	pooled := batches.Get().(*[]byte)
-	defer batches.Put(pooled)
-	batch := (*pooled)[:0]
+	b, room := batches.Get().(*batch), 0
+	defer batches.Put(b)
 	for _, f := range frames {
-		err := c.out.advance(c)
-		if err != nil {
+		room += RecordOverhead + f.Size()
+	}
+	*b = batch{bytes: slices.Grow(b.bytes[:0], room), parts: b.parts[:0]}
+	defer func() { clear(b.parts) }()
+	for _, f := range frames {
+		if err := c.out.advance(c); err != nil {
 			return err
 		}
-		batch = binary.BigEndian.AppendUint16(slices.Grow(batch, RecordOverhead+f.Size()), uint16(f.Size()))
-		batch = c.out.aead.Seal(batch, c.out.nonce[:], f.Bytes(batch[len(batch):]), nil)
+		b.add(&c.out, f)
 	}
-	*pooled = batch
-	_, err := c.socket.stream.Write(batch)
-	return err
+	b.parts = append(b.parts, b.bytes[b.taken:])
+	return c.socket.stream.WriteAll(b.parts)
 }

@@ -68,7 +68,7 @@ func (t *tape) Read(p []byte) (int, error) {
 func taped(t *testing.T) (client, server *Conn, between *tape) {
 	client, server = connect(t)
 	between = &tape{rand: rand.New(rand.NewPCG(1, 2))}
-	client.socket.stream, server.socket.stream = between, between
+	client.socket.stream, server.socket.stream = plain{between}, plain{between}
 	return client, server, between
 }
 
@@ -104,7 +104,7 @@ func TestFramesOfAnySizeArriveWholeAcrossAChangeOfKey(t *testing.T) {
 func TestARecordThatWasTamperedWithIsRefused(t *testing.T) {
 	const size = RecordOverhead + len("one")
 	for name, tamper := range map[string]func(two []byte) []byte{
-		"altered":   func(two []byte) []byte { two[size+lengthSize] ^= 1; return two },
+		"altered":   func(two []byte) []byte { two[size+recordHeader] ^= 1; return two },
 		"shortened": func(two []byte) []byte { two[size+1]--; return two },
 		"repeated":  func(two []byte) []byte { return append(two[:size], two[:size]...) },
 		"dropped":   func(two []byte) []byte { return two[size:] },

@@ -18,6 +18,7 @@ type hello struct {
 	refusal  string // the server's, if it will not go on: the text of its error
 	revoked  string // a digest of the keys that it refuses
 	asking   bool   // see config.Node
+	process  uint64 // likewise
 }
 
 // maxHello holds a jumbo frame, and fits one TLS record.
@@ -28,6 +29,8 @@ var ErrUnlisted = errors.New("unlisted")
 
 // ErrTaken is for an admit function to return if the host that makes a Claim is running already.
 var ErrTaken = errors.New("taken")
+
+var errRefused = errors.New("it refused")
 
 // FileError means that two nodes' cluster files disagree in a way that matters.
 type FileError struct {
@@ -47,7 +50,7 @@ func (e *FileError) Error() string {
 
 func helloOf(node *config.Node) hello {
 	c := node.Latest()
-	return hello{revision: c.Revision, sites: c.Numbering(), revoked: node.Credentials.RevocationsDigest(), asking: node.Asking.Load()}
+	return hello{revision: c.Revision, sites: c.Numbering(), revoked: node.Credentials.RevocationsDigest(), asking: node.Asking.Load(), process: node.Process}
 }
 
 // append pads the hello to a whole segment of the connection. So a handshake
@@ -96,7 +99,7 @@ func (c *Conn) greet(node *config.Node) error {
 	if err := ours.contradiction(c.Peer, theirs); err != nil {
 		return err
 	}
-	c.PeerAsking = theirs.asking
+	c.PeerAsking, c.PeerProcess, c.PeerRevision = theirs.asking, theirs.process, theirs.revision
 	switch theirs.refusal {
 	case "":
 		if ours.revoked == theirs.revoked {
@@ -111,7 +114,7 @@ func (c *Conn) greet(node *config.Node) error {
 	case ErrUnlisted.Error():
 		return &FileError{Peer: c.Peer, Ours: ours.revision, Theirs: theirs.revision, InTheirs: fmt.Sprint(node.Identity, " is not listed")}
 	}
-	return fmt.Errorf("it refused: %s", theirs.refusal)
+	return fmt.Errorf("%w: %s", errRefused, theirs.refusal)
 }
 
 // answer is the server's half. The client has a certificate, so it is told why it is refused.
@@ -134,6 +137,7 @@ func (c *Conn) answer(node *config.Node, admit func(pki.Identity, Purpose) error
 	if err != nil {
 		return err
 	}
+	c.PeerProcess, c.PeerRevision = theirs.process, theirs.revision
 	ours := helloOf(node)
 	refusal := ours.contradiction(c.Peer, theirs)
 	if refusal == nil {

@@ -15,6 +15,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -64,8 +65,11 @@ type VersionError struct {
 }
 
 func (e *VersionError) Error() string {
-	return fmt.Sprintf("%v speaks wire protocol %d to %d and this node %d to %d: upgrade the older, one release at a time",
-		e.Peer, e.Least, e.Most, wire.Oldest, wire.Newest)
+	advice := "upgrade the older, one release at a time"
+	if e.Most == 1 {
+		advice = "stop the jobs at a checkpoint, and upgrade every node, with the same files and keys"
+	}
+	return fmt.Sprintf("%v speaks wire protocol %d to %d and this node %d to %d: %s", e.Peer, e.Least, e.Most, wire.Oldest, wire.Newest, advice)
 }
 
 // Conn is an open connection. One goroutine may read it while another writes.
@@ -78,12 +82,18 @@ type Conn struct {
 	Narrowed int
 	// PeerAsking says that the peer has just started, and may not know of every revocation yet.
 	PeerAsking bool
+	// PeerProcess is as in config.Node, and PeerRevision is that of its cluster file at the handshake.
+	PeerProcess  uint64
+	PeerRevision uint32
+	// Source is the address that the call was made from, unless the kernel chose that.
+	Source netip.Addr
 
 	tls     *tls.Conn
 	state   tls.ConnectionState
 	socket  *socket
 	release func() // from its guard against revocation
 	one     [1]byte
+	front   [recordHeader + SealedHead]byte // of the record that is being read
 	in, out records
 }
 

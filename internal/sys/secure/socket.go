@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 
 	"github.com/braid-net/braid/internal/proto/wire"
 	"github.com/braid-net/braid/internal/sys/rawio"
@@ -17,22 +18,43 @@ const (
 	readWindow = 64 << 10
 	readPeek   = 256
 	readBuffer = readWindow + RecordOverhead + wire.MaxFrame + readPeek
+	// A tail of longTail bytes is worth a call of its own, to go straight to its frame. Others like it are
+	// then likely to follow, so until a shorter one does, reads go only shortRead beyond what they need.
+	longTail  = 16 << 10
+	shortRead = 2 << 10
 )
+
+// stream is a rawio.Socket.
+type stream interface {
+	ReadTwo(first, second []byte) (int, error)
+	WriteAll(parts [][]byte) error
+}
+
+// plain is a stream on any other connection.
+type plain struct{ io.ReadWriter }
+
+func (p plain) ReadTwo(first, _ []byte) (int, error) { return p.Read(first) }
+
+func (p plain) WriteAll(parts [][]byte) error {
+	_, err := p.Write(slices.Concat(parts...))
+	return err
+}
 
 // socket is a connection's one read buffer, which TLS and then frames are read from.
 type socket struct {
 	// TLS writes to Conn, which any goroutine may. It writes an alert from the one that is reading.
 	net.Conn
 	// stream is faster, but allows only one writer: WriteFrames.
-	stream io.ReadWriter
+	stream stream
 
 	buffer     []byte
-	start, end int // of what has not been taken
-	tlsLeft    int // of the record that TLS is reading
+	start, end int  // of what has not been taken
+	long       bool // the last tail was
+	tlsLeft    int  // of the record that TLS is reading
 }
 
 func newSocket(c net.Conn) *socket {
-	s := &socket{Conn: c, stream: c, buffer: make([]byte, readBuffer)}
+	s := &socket{Conn: c, stream: plain{c}, buffer: make([]byte, readBuffer)}
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := rawio.New(tcp); err == nil {
 			s.stream = raw
@@ -47,13 +69,45 @@ func (s *socket) peek(n int) ([]byte, error) {
 		s.start, s.end = 0, copy(s.buffer, s.buffer[s.start:s.end])
 	}
 	for s.end-s.start < n {
-		read, err := s.stream.Read(s.buffer[s.end:max(readWindow, s.start+n+readPeek)])
+		limit := max(readWindow, s.start+n+readPeek)
+		if s.long {
+			limit = min(limit, s.start+n+shortRead)
+		}
+		read, err := s.stream.ReadTwo(s.buffer[s.end:limit], nil)
 		s.end += read
 		if err != nil && s.end-s.start < n {
 			return nil, err
 		}
 	}
 	return s.buffer[s.start:][:n], nil
+}
+
+// take is peek, and moves on.
+func (s *socket) take(n int) ([]byte, error) {
+	b, err := s.peek(n)
+	s.start += len(b)
+	return b, err
+}
+
+// fill takes the next bytes into tail.
+func (s *socket) fill(tail []byte) error {
+	s.long = len(tail) >= longTail
+	if !s.long {
+		b, err := s.take(len(tail))
+		copy(tail, b)
+		return err
+	}
+	n := copy(tail, s.buffer[s.start:s.end])
+	s.start += n
+	for tail = tail[n:]; len(tail) > 0; tail = tail[min(n, len(tail)):] {
+		var err error
+		n, err = s.stream.ReadTwo(tail, s.buffer[:shortRead])
+		if err != nil && n < len(tail) {
+			return err
+		}
+		s.start, s.end = 0, max(n-len(tail), 0)
+	}
+	return nil
 }
 
 // Read is for TLS, and stops at the end of its record. Given more, TLS would

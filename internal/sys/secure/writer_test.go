@@ -10,10 +10,10 @@ import (
 func TestAForgedRecordMakesNoSecondWriterOfFrames(t *testing.T) {
 	client, server := connect(t)
 	frames := new(tape)
-	client.socket.stream = struct {
+	client.socket.stream = plain{struct {
 		io.Reader
 		io.Writer
-	}{client.socket.stream, frames}
+	}{client.Socket(), frames}}
 	forged := append([]byte{23, 3, 3, 0, 20}, make([]byte, 20)...)
 	_, err := server.Socket().Write(forged)
 	check(t, err)

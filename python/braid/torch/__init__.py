@@ -4,14 +4,14 @@
     torch.distributed.init_process_group("braid")
 
 Launch that at every site, and the sites' ranks are one world. DDP needs nothing more; for FSDP2, call
-hsdp(model). To go on when a site is lost, use Elastic.
+hsdp(model). To go on when a site is lost, use Elastic, and to sync seldom, DiLoCo.
 
 The rest is for those who choose what a step is, or go on after one has failed: see docs/python-reference.md.
 """
 
-from .backend import BraidProcessGroup, abort, begin, commit, settle, site_group
-from .elastic import Elastic
-from .fsdp import hsdp
-from .sync import Sync
+from ._hsdp import hsdp
+from ._steps.sync import Sync
+from .backend import BraidProcessGroup, abort, begin, commit, iteration, settle, site_group
+from .elastic import DiLoCo, Elastic
 
-__all__ = ["BraidProcessGroup", "Elastic", "Sync", "abort", "begin", "commit", "hsdp", "settle", "site_group"]
+__all__ = ["BraidProcessGroup", "DiLoCo", "Elastic", "Sync", "abort", "begin", "commit", "hsdp", "iteration", "settle", "site_group"]

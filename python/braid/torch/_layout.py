@@ -1,12 +1,13 @@
 """Where a process group's ranks are, and how the sites' launches become one world.
 
 Each site's torchrun gives its ranks a store that only they can reach. They swap cards there, and
-their first rank swaps the site's cards with the other sites' first ranks, over Braid. Every rank then
+one of them, on the site's first host, swaps the site's cards with the other sites, over Braid. Every rank then
 knows the whole world, so a subgroup needs no store that spans sites.
 """
 
 from __future__ import annotations
 
+import bisect
 import functools
 import itertools
 import json
@@ -14,7 +15,6 @@ import logging
 import os
 import threading
 import time
-import uuid
 import zlib
 from collections import Counter
 from concurrent.futures import Future, wait
@@ -26,7 +26,7 @@ import numpy as np
 
 from .._connection import Connection, once_started
 from .._mail import Mailbox
-from .._threads import T
+from .._threads import in_background
 from ..errors import AbortedError, AgentError, BraidError, JobLostError
 from ..job import Job, join
 
@@ -47,8 +47,8 @@ def _unused(name: str) -> str:
 
 
 @contextmanager
-def _reminder(hint: str, sites: Iterable[str], *more: str) -> Iterator[None]:
-    timer = threading.Timer(_QUIET_WAIT, log.warning, [hint, ", ".join(sites), *more])
+def _reminder(hint: str) -> Iterator[None]:
+    timer = threading.Timer(_QUIET_WAIT, log.warning, ["%s", hint])
     timer.daemon = True
     timer.start()
     try:
@@ -57,18 +57,13 @@ def _reminder(hint: str, sites: Iterable[str], *more: str) -> Iterator[None]:
         timer.cancel()
 
 
-def in_background(call: Callable[[], T]) -> Future[T]:
-    """On a thread that does not hold up the process's exit, as it may be given up."""
-    future: Future[T] = Future()
+def _pack(cards: Iterable[Card]) -> bytes:
+    """Every rank reads the world's from its store, which takes no value above 8 MiB."""
+    return zlib.compress(json.dumps(list(cards)).encode())
 
-    def run() -> None:
-        try:
-            future.set_result(call())
-        except Exception as error:
-            future.set_exception(error)
 
-    threading.Thread(target=run, name="braid-join", daemon=True).start()
-    return future
+def _unpack(data: bytes) -> list[Card]:
+    return [Card(*card) for card in json.loads(zlib.decompress(data))]
 
 
 def _stay_until_all_have_joined(meeting: Job, joining: Future[Job]) -> None:
@@ -90,28 +85,37 @@ class Run:
     """What the environment says of the run that this site's launch is a part of.
 
     Attributes:
-        first_hosts: By site, in the cluster's order, the host of its first rank.
+        first_hosts: By site, in the cluster's order, the one on which it meets the others. Unless BRAID_SITES says
+            otherwise, it has the lowest of this launch's numbers: which host has rank 0 may be torchrun's choice.
     """
 
-    def __init__(self, first_host: int) -> None:
+    def __init__(self, own_hosts: Sequence[int]) -> None:
         connection = Connection(None)
         connection.close()
         self.name = os.environ.get("BRAID_JOB") or "torch"
         listed = os.environ.get("BRAID_SITES") or ",".join(connection.sites)
-        hosts = dict(entry.strip().partition("/")[::2] for entry in listed.split(","))
+        hosts = dict(entry.strip().partition("/")[::2] for entry in listed.split(",") if entry.strip())
+        if not all(host.isdecimal() for host in hosts.values() if host):
+            raise BraidError(f"BRAID_SITES is {listed}: write a host's number after a slash, as in paris/4")
         if connection.site not in hosts or hosts.keys() - connection.sites:
             raise BraidError(f"BRAID_SITES is {listed}: list {connection.site}, and only sites of {connection.sites}")
-        self.first_hosts = {site: int(hosts[site] or first_host) for site in connection.sites if site in hosts}
+        self.first_hosts = {site: int(hosts[site] or min(own_hosts)) for site in connection.sites if site in hosts}
+        self.first_host = self.first_hosts[connection.site]
 
     def join(self, name: str, remark: str = "", **options: Any) -> Job:
         """Join a job of the run's sites, and say what for if that takes long."""
-        hint = "waiting for %s to launch %r; if some are not meant to, list the others in BRAID_SITES"
-        with _reminder(hint + remark, self.first_hosts, self.name):
-            return join(name, **options)
+        hosts = ", ".join(f"{site}/{host}" for site, host in self.first_hosts.items())
+        hint = (f"waiting for {', '.join(self.first_hosts)} to launch {self.name!r}, with ranks on {hosts}; "
+                "if the run has other sites or hosts, list its own in BRAID_SITES")
+        with _reminder(hint + remark):
+            try:
+                return join(name, **options)
+            except TimeoutError as error:
+                raise TimeoutError(f"{hint} ({error})") from None
 
-    def meet(self, message: Any, timeout: float) -> tuple[list[Any], Job]:
-        """Swap a message with the first rank of every site. The job in which they met is the caller's to close."""
-        deadline, own = time.monotonic() + timeout, np.frombuffer(json.dumps(message).encode(), np.uint8)
+    def meet(self, cards: Iterable[Card], timeout: float) -> tuple[list[Card], Job]:
+        """Swap this launch's cards for every site's. The job in which they met is the caller's to close."""
+        deadline, own = time.monotonic() + timeout, np.frombuffer(_pack(cards), np.uint8)
         hosts = {site: [host] for site, host in self.first_hosts.items()}
         with ExitStack() as stack:
             job = stack.enter_context(self.join(f"{self.name}/meeting", hosts=hosts, timeout=timeout))
@@ -121,7 +125,7 @@ class Run:
                         sizes = step.all_gather(np.array(own.size)).wait()
                         rows = step.all_gather(np.resize(own, sizes.max())).wait()
                     stack.pop_all()
-                    return [json.loads(row[:size].tobytes()) for row, size in zip(rows, sizes)], job
+                    return [card for row, size in zip(rows, sizes) for card in _unpack(row[:size].tobytes())], job
                 except AbortedError:  # a site was launched again meanwhile
                     if time.monotonic() > deadline:
                         raise
@@ -131,7 +135,11 @@ class Card(NamedTuple):
     site: str
     host: int
     address: str  # of its mailbox
-    token: str  # the first rank's names the job
+
+    @property
+    def token(self) -> str:
+        """No other card has it. The first rank's names the job."""
+        return self.address.partition("@")[0]
 
 
 def _swap_cards(store: Any, own: Card, rank: int, size: int, timeout: float) -> list[Card]:
@@ -145,7 +153,7 @@ def _swap_cards(store: Any, own: Card, rank: int, size: int, timeout: float) -> 
         first = store.get(f"braid/{own.token}/first").decode()
         store.set(f"braid/{first}/{rank}", json.dumps(own))
         store.wait([f"braid/{first}/cards"], timedelta(seconds=timeout))
-        return [Card(*card) for card in json.loads(store.get(f"braid/{first}/cards"))]
+        return _unpack(store.get(f"braid/{first}/cards"))
     deadline, asked, missing = time.monotonic() + timeout, set(), list(range(1, size))
     while missing := [r for r in missing if not store.check([f"braid/{own.token}/{r}"])]:
         for token in {store.get(f"braid/card/{r}").decode() for r in missing if store.check([f"braid/card/{r}"])} - asked:
@@ -155,18 +163,20 @@ def _swap_cards(store: Any, own: Card, rank: int, size: int, timeout: float) -> 
             raise TimeoutError(f"ranks {missing} of this launch did not call init_process_group within {timeout:g} s")
         time.sleep(_POLL)
     cards = [own, *(Card(*json.loads(store.get(f"braid/{own.token}/{r}"))) for r in range(1, size))]
-    store.set(f"braid/{own.token}/cards", json.dumps(cards))
+    store.set(f"braid/{own.token}/cards", _pack(cards))
     return cards
 
 
 class Layout:
     """A rank's view of its group. A site's ranks are numbered there in the order of their ranks in the group."""
 
-    def __init__(self, name: str, cards: Sequence[Card], rank: int, mailbox: Mailbox) -> None:
-        self.name, self.cards, self.rank, self.mailbox = name, cards, rank, mailbox
+    def __init__(self, name: str, cards: Sequence[Card], rank: int, mailbox: Mailbox, launched_apart: bool = False) -> None:
+        self.name, self.cards, self.rank, self.mailbox, self.launched_apart = name, cards, rank, mailbox, launched_apart
         self._watch: Callable[[Future[Job]], None] | None = None  # returns when the next join has ended, or raises if it never will
         self.by_site: dict[str, list[int]] = {}
+        self._by_host: dict[tuple[str, int], list[int]] = {}
         for r, card in enumerate(cards):
+            self._by_host.setdefault(card[:2], []).append(r)
             self.by_site.setdefault(card.site, []).append(r)
         self.neighbours = self.by_site[cards[rank].site]
 
@@ -174,7 +184,7 @@ class Layout:
     def of_store(cls, store: Any, rank: int, size: int, timeout: float) -> Layout:
         """The ranks that share a store. Its mailbox is new, and the caller's to close."""
         mailbox = once_started(lambda: Mailbox(timeout), timeout)
-        own = Card(mailbox.site, mailbox.host, mailbox.address, uuid.uuid4().hex)
+        own = Card(mailbox.site, mailbox.host, mailbox.address)
         cards = _swap_cards(store, own, rank, size, timeout)
         return cls(f"torch-{cards[0].token}", cards, rank, mailbox)
 
@@ -183,31 +193,35 @@ class Layout:
         if len(self.by_site) > 1:
             return self
         key = f"braid/{self.name}/world"
-        if self.rank == 0:
-            launches, meeting = self.mailbox.across_restarts(lambda: Run(self.cards[0].host).meet(self.cards, timeout))
-            store.set(key, json.dumps(launches))
+        hosts = [card.host for card in self.cards]
+        run = self.mailbox.across_restarts(lambda: Run(hosts))
+        if run.first_host not in hosts:
+            raise BraidError(f"BRAID_SITES has {self.mailbox.site}/{run.first_host}: name one of this launch's hosts, such as {min(hosts)}")
+        if meets := self.rank == hosts.index(run.first_host):
+            cards, meeting = self.mailbox.across_restarts(lambda: run.meet(self.cards, timeout))
+            store.set(key, _pack(cards))
 
         def watch(joining: Future[Job]) -> None:
-            while self.rank != 0 and not wait([joining], _ROUND).done:
+            while not meets and not wait([joining], _ROUND).done:
                 if store.check([f"{key}/lost"]):
                     raise JobLostError(store.get(f"{key}/lost").decode())
             try:
-                if self.rank == 0:
+                if meets:
                     _stay_until_all_have_joined(meeting, joining)
             except JobLostError as lost:
                 store.set(f"{key}/lost", str(lost))
                 raise
 
-        store.wait([key], timedelta(seconds=2 * timeout))  # the first rank's error is the one that says why
-        cards = [Card(*card) for launch in json.loads(store.get(key)) for card in launch]
-        world = Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox)
+        store.wait([key], timedelta(seconds=2 * timeout))  # the error of the rank that meets is the one that says why
+        cards = _unpack(store.get(key))
+        world = Layout(f"torch-{cards[0].token}", cards, cards.index(self.cards[self.rank]), self.mailbox, len(cards) > len(self.cards))
         world._watch = watch
         return world
 
     def part(self, ranks: Sequence[int], job: Job) -> Layout:
         """A new group of some of these ranks, this one among them. It borrows the mailbox, and hears of a death from this group's job."""
         name = _unused(f"{self.name}/{zlib.crc32(repr(list(ranks)).encode())}")
-        part = Layout(name, [self.cards[r] for r in ranks], list(ranks).index(self.rank), self.mailbox)
+        part = Layout(name, [self.cards[r] for r in ranks], list(ranks).index(self.rank), self.mailbox, self.launched_apart)
         part._watch = functools.partial(self._watch_for_departures, ranks, job)
         return part
 
@@ -248,10 +262,10 @@ class Layout:
         return f"local rank {self._local_rank(rank)} of {self.cards[rank].site}/{self.cards[rank].host}"
 
     def _local_rank(self, rank: int) -> int:
-        return [r for r in self.by_site[self.cards[rank].site] if self.cards[r].host == self.cards[rank].host].index(rank)
+        return self._by_host[self.cards[rank][:2]].index(rank)
 
     def site_rank(self, rank: int) -> int:
-        return self.by_site[self.cards[rank].site].index(rank)
+        return bisect.bisect_left(self.by_site[self.cards[rank].site], rank)
 
     def join(self, purpose: str, timeout: float) -> Job:
         ranks = {site: [self.cards[r].host for r in members] for site, members in self.by_site.items()}
@@ -259,7 +273,7 @@ class Layout:
         once = functools.partial(join, name, local_rank=local_rank, ranks=ranks, timeout=timeout, keep_results=False, rejoin=False)
         call = functools.partial(self.mailbox.across_restarts, once)
         watch, self._watch = self._watch, None
-        with _reminder("waiting for ranks at %s to make the same process group: every rank must make the same groups and meshes", ranks):
+        with _reminder(f"waiting for ranks at {', '.join(ranks)} to make the same process group: every rank must make the same groups and meshes"):
             if watch is None:
                 return call()
             watch(joining := in_background(call))

@@ -9,8 +9,10 @@ import os
 import threading
 import time
 import warnings
+import weakref
 import zlib
 from contextlib import suppress
+from dataclasses import replace
 from datetime import timedelta
 from typing import Any, Callable, Sequence
 
@@ -21,18 +23,23 @@ from .._arrays import Bytes
 from .._connection import DEFAULT_SOCKET
 from .._mail import Delivery
 from ..errors import BraidError
-from . import _collectives, _compat, _ddp, _loaded
-from ._calls import Calls, reduction_in
-from ._collectives import check_tensors, flatten
-from ._compat import in_backward
-from ._futures import Callbacks, caller
+from . import _compat, _ray
+from ._compat.autograd import in_backward
+from ._data import _collectives
+from ._data._calls import Calls
+from ._data._collectives import Collective, check_tensors, flatten
+from ._data._options import Options, overloaded
+from ._data._site import Site, native_group, threads_group
+from ._data._staging import Ready, Streams, raw, tensor_of
 from ._layout import Layout
-from ._progress import count_updates
-from ._recovery import ShardedAcrossSites
-from ._site import Site, native_group, threads_group
-from ._staging import Ready, Streams, raw, tensor_of
-from ._work import MessageWork, Work
-from .sync import Sync, end_forward_steps, note_message
+from ._models import _ddp, _start
+from ._models._recovery import ShardedAcrossSites
+from ._steps._futures import Callbacks, caller
+from ._steps._position import Iteration
+from ._steps._tries import Script
+from ._steps._work import MessageWork, Work, in_seconds
+from ._steps.sync import Sync, end_forward_steps
+from ._store import GroupStore, serve
 
 Tensor = torch.Tensor
 
@@ -41,6 +48,8 @@ _UNADAPTED = (
     "FSDP2 waits for each layer's all-reduce between the sites. It cannot overlap them with compute, or be retried, as each "
     "of the mesh's groups commits by itself, and nothing checks that the sites train one model: call braid.torch.hsdp(model)"
 )
+
+_scripts: weakref.WeakKeyDictionary[dist.ProcessGroup, Script] = weakref.WeakKeyDictionary()  # by world
 
 
 def _only(items: Any) -> Any:
@@ -56,40 +65,37 @@ def _setup_time(timeout: timedelta) -> float:
     return max(timeout.total_seconds(), _LEAST_SETUP)
 
 
-def _root(opts: Any) -> int:
-    return getattr(opts, "rootRank", opts or 0)
-
-
-@_compat.untraced
-class BraidProcessGroup(_compat.ProcessGroup):
+@_compat.dynamo.untraced
+class BraidProcessGroup(_compat.groups.ProcessGroup):
     """A process group that spans sites. init_process_group("braid") makes one.
 
     Ranks of one site share a Gloo group, and Braid carries only what must leave the site.
     """
 
     def __init__(self, store: Any, layout: Layout, timeout: timedelta, owns_mailbox: bool = False) -> None:
-        _compat.check_version()
+        _compat.version.check_version()
         super().__init__(layout.rank, len(layout.cards))
         self.layout, self.timeout = layout, timeout
         self.on_shutdown: Callable[[], None] = lambda: None
+        self.before_shutdown = self.on_shutdown
         self._store, self._mailbox, self._owns_mailbox = store, layout.mailbox, owns_mailbox
         self._number = zlib.crc32(layout.name.encode())  # tells its messages from those of the mailbox's other groups
+        self.launched_apart = layout.launched_apart
+        self._group_store = GroupStore(layout.mailbox, layout.cards[0].address, layout.name, timeout) if self.launched_apart else store
+        self._checks_nan = os.environ.get("TORCH_DIST_NAN_CHECK") == "1"
         self._coalescing = False  # a step is open for the sake of _coalescing_manager
         self._barrier_tag = 0  # it counts down, as a caller's tags are never negative
         self._keepers: list[list[Work]] = []
         self._trainer: threading.Thread | None = None
+        self._script = _scripts.setdefault(dist.group.WORLD or self, Script())
+        self._is_partial = dist.is_initialized() and self.size() < dist.get_world_size()
         self._syncs = [self._join("")]  # and perhaps the other threads'
         self.sync = self._syncs[0]
-        self.sync.is_partial = dist.is_initialized() and self.size() < dist.get_world_size()
-        if self.sync.is_partial and isinstance(world := dist.group.WORLD, BraidProcessGroup):
-            cards = set(layout.cards)
-            self.sync.world_ranks = {rank for rank, card in enumerate(world.layout.cards) if card in cards}
+        self.sync.is_subgroup = isinstance(dist.group.WORLD, BraidProcessGroup)
         places = [(self.sync.job.sites.index(card.site), layout.site_rank(r)) for r, card in enumerate(layout.cards)]
-        self._calls = Calls(layout.rank, places)
+        self._calls = Calls(layout.rank, places, self.sync.job.elastic)
         self.set_timeout(timeout)
         _ddp.watch_new_models()
-        _compat.before_each_group(end_forward_steps)
-        count_updates()
 
     @classmethod
     def connect(cls, store: Any, rank: int, size: int, timeout: timedelta) -> BraidProcessGroup:
@@ -103,7 +109,11 @@ class BraidProcessGroup(_compat.ProcessGroup):
             store = dist.PrefixStore(f"{self.layout.name}{purpose}/{job.site}/{name}", self._store)
             return threads_group(store, job.site_rank, neighbours, outlasting) if neighbours > 1 else None
 
-        return Sync(job, Site(job, new_group))
+        # Other threads' calls must launch nothing beside the trainer's.
+        store = None if purpose else dist.PrefixStore(f"{self.layout.name}/{job.site}/native", self._store)
+        sync = Sync(job, Site(job, new_group, store), self._script)
+        sync.is_partial = self._is_partial
+        return sync
 
     def reserve_for_this_thread(self) -> None:
         """Give other threads' calls steps of their own from now on.
@@ -112,13 +122,14 @@ class BraidProcessGroup(_compat.ProcessGroup):
         checkpoint, and on GPUs DDP's use another backend. Here they share the world's steps, and that thread's calls would fall among them differently at each rank.
         """
         self._trainer = caller()
+        self.sync.claim()
 
     def keep_next_all_reduce(self, keeper: list[Work]) -> None:
         """Add its Work to the list. PyTorch's C++ can wait for one only while Python holds it too."""
         self._keepers = [keeper]
 
     def _own_sync(self) -> Sync:
-        if in_backward() or (self._trainer in (None, caller()) and not _compat.is_saving_thread(caller())):
+        if in_backward() or (self._trainer in (None, caller()) and not _compat.state_dicts.is_saving_thread(caller())):
             return self.sync
         if len(self._syncs) == 1:
             self.layout.follow(self.sync.job)
@@ -127,6 +138,7 @@ class BraidProcessGroup(_compat.ProcessGroup):
         return self._syncs[1]
 
     def shutdown(self) -> None:
+        self.before_shutdown()
         self._close(wait=True)
 
     def abort(self) -> None:
@@ -149,85 +161,127 @@ class BraidProcessGroup(_compat.ProcessGroup):
             sync.job.timeout = timeout.total_seconds()
             sync.site.set_timeout(sync.job.timeout)
 
+    def get_group_store(self) -> dist.Store:
+        return self._group_store
+
+    def split_group(self, ranks: Sequence[int], timeout: timedelta | None = None, **options: Any) -> dist.ProcessGroup | None:
+        end_forward_steps()
+        if self.rank() not in ranks:
+            return None
+        group = _group_of(self._store, self.layout.part(ranks, self.sync.job), timeout or self.timeout)
+        _compat.groups.name(group, options.get("group_name") or "", options.get("group_desc") or "")
+        return group
+
     # Collectives.
 
-    def allreduce(self, tensors: Any, opts: Any = None) -> Work:
-        blocking = not getattr(opts, "asyncOp", True)
-        if blocking and not self.sync.no_retry and _compat.calling_fsdp():
+    def _start(self, opts: Options, *collectives: Collective, outputs: Sequence[Tensor] | None = None, in_order: bool = False) -> Work:
+        for collective in collectives:
+            self._check_for_nan(collective.inputs)
+        if timeout := in_seconds(opts.timeout):
+            collectives = tuple(replace(collective, timeout=timeout) for collective in collectives)
+        self.collectives += 1
+        return self._own_sync().start(*collectives, outputs=outputs, in_order=in_order)
+
+    def _check_for_nan(self, inputs: Sequence[Tensor]) -> None:
+        """PyTorch's own check hooks only calls that pass through C++."""
+        if self._checks_nan and any(tensor.isnan().any() for tensor in inputs):
+            raise RuntimeError(f"NaN found in an input of rank {self.rank()}, with TORCH_DIST_NAN_CHECK=1")
+
+    @overloaded("op")
+    def allreduce(self, tensors: Any, opts: Options) -> Work:
+        if not opts.is_async and not self.sync.no_retry and _compat.fsdp.calling_fsdp():
             self.sync.no_retry = _UNADAPTED
-            warnings.warn(_UNADAPTED, stacklevel=2)
+            warnings.warn(_UNADAPTED, stacklevel=3)
         tensor = _only(tensors)
-        work = self._own_sync().start(*_collectives.all_reduce_in_parts(tensor, reduction_in(opts)), outputs=[tensor])
+        parts = [self._calls.all_reduce(views, opts.reduction) for views in _collectives.parts(tensor, self.sync.site.sending.shards)]
+        is_bucket = tensor.is_floating_point() and _compat.stack.is_ddps_bucket()
+        parts = [replace(part, spoils=True) for part in parts] if is_bucket else parts
+        work = self._start(opts, *parts, outputs=[tensor], in_order=is_bucket or not (opts.is_async or in_backward()))
         if self._keepers:
             self._keepers.pop().append(work)
         return work
 
-    def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Any = None) -> Work:
-        return self._own_sync().start(self._calls.all_reduce(tensors, reduction_in(opts)))
+    @overloaded("op")
+    def allreduce_coalesced(self, tensors: Sequence[Tensor], opts: Options) -> Work:
+        return self._start(opts, self._calls.all_reduce(tensors, opts.reduction))
 
-    def reduce(self, tensors: Any, opts: Any = None) -> Work:
-        return self._own_sync().start(self._calls.reduce(_only(tensors), reduction_in(opts), _root(opts)))
+    @overloaded("root", "op")
+    def reduce(self, tensors: Any, opts: Options) -> Work:
+        return self._start(opts, self._calls.reduce(_only(tensors), opts.reduction, opts.root), outputs=[_only(tensors)])
 
-    def broadcast(self, tensors: Any, opts: Any = None) -> Work:
-        sync = self._own_sync()
-        return sync.start(*self._calls.broadcast(_only(tensors), _root(opts), alone=not sync.is_open()), outputs=[_only(tensors)])
+    @overloaded("root")
+    def broadcast(self, tensors: Any, opts: Options) -> Work:
+        parts = self._calls.broadcast(_only(tensors), opts.root, alone=not self._own_sync().is_open())
+        return self._start(opts, *parts, outputs=[_only(tensors)])
 
-    def allgather(self, outputs: Any, tensors: Any, opts: Any = None) -> Work:
+    @overloaded()
+    def allgather(self, outputs: Any, tensors: Any, opts: Options) -> Work:
         parts = outputs if isinstance(tensors, Tensor) else _only(outputs)
-        return self._own_sync().start(self._calls.all_gather(parts, _only(tensors)))
+        return self._start(opts, self._calls.all_gather(parts, _only(tensors)))
 
-    def allgather_coalesced(self, by_rank: list[list[Tensor]], tensors: list[Tensor], opts: Any = None) -> Work:
+    @overloaded()
+    def allgather_coalesced(self, by_rank: list[list[Tensor]], tensors: list[Tensor], opts: Options) -> Work:
         if any(len(outputs) != len(tensors) for outputs in by_rank):
             raise ValueError(f"all_gather_coalesced needs {len(tensors)} outputs for each rank")
-        return self._own_sync().start(*map(self._calls.all_gather, zip(*by_rank), tensors))
+        return self._start(opts, *map(self._calls.all_gather, zip(*by_rank), tensors))
 
-    def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
+    @overloaded()
+    def all_gather_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
         self._follow_fsdp()
-        return self.all_gather_single_coalesced([output], [tensor])
+        return self._start(opts, self._calls.all_gather_single(output, tensor))
 
     def _follow_fsdp(self) -> None:
         """FSDP2 needs no adapter to shard across the sites, but would not survive a failure without one."""
-        group = _compat.calling_fsdp()
-        if group is None or _compat.is_taken_over(group):
+        group = _compat.fsdp.calling_fsdp()
+        if group is None or _compat.fsdp.is_taken_over(group):
             return
-        if root := _compat.calling_fsdp_root():
+        if root := _compat.fsdp.calling_fsdp_root():
             ShardedAcrossSites(root, self.sync)
 
-    def all_gather_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
-        return self._own_sync().start(*(self._calls.all_gather_single(*pair) for pair in zip(outputs, tensors, strict=True)))
+    @overloaded()
+    def all_gather_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Options) -> Work:
+        return self._start(opts, *(self._calls.all_gather_single(*pair) for pair in zip(outputs, tensors, strict=True)))
 
-    def reduce_scatter(self, outputs: Any, input_lists: Any, opts: Any = None) -> Work:
-        return self._own_sync().start(self._calls.reduce_scatter(_only(outputs), _only(input_lists), reduction_in(opts)))
+    @overloaded("op")
+    def reduce_scatter(self, outputs: Any, inputs: Any, opts: Options) -> Work:
+        parts = inputs if isinstance(outputs, Tensor) else _only(inputs)
+        return self._start(opts, self._calls.reduce_scatter(_only(outputs), parts, opts.reduction))
 
-    def reduce_scatter_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        return self.reduce_scatter_single_coalesced([output], [tensor], opts)
+    @overloaded("op")
+    def reduce_scatter_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
+        return self._start(opts, self._calls.reduce_scatter_single(output, tensor, opts.reduction))
 
-    def reduce_scatter_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Any = None) -> Work:
-        pairs, op = zip(outputs, tensors, strict=True), reduction_in(opts)
-        return self._own_sync().start(*(self._calls.reduce_scatter_single(*pair, op) for pair in pairs))
+    @overloaded("op")
+    def reduce_scatter_single_coalesced(self, outputs: list[Tensor], tensors: list[Tensor], opts: Options) -> Work:
+        pairs = zip(outputs, tensors, strict=True)
+        return self._start(opts, *(self._calls.reduce_scatter_single(*pair, opts.reduction) for pair in pairs))
 
-    def gather(self, output_lists: Any, tensors: Any, opts: Any = None) -> Work:
-        outputs = _only(output_lists) if _root(opts) == self.rank() else []
-        return self._own_sync().start(self._calls.gather(outputs, _only(tensors), _root(opts)))
+    @overloaded("root")
+    def gather(self, outputs: Any, tensors: Any, opts: Options) -> Work:
+        parts = [] if opts.root != self.rank() else outputs if isinstance(tensors, Tensor) else _only(outputs)
+        return self._start(opts, self._calls.gather(parts, _only(tensors), opts.root))
 
-    def gather_single(self, output: Tensor, tensor: Tensor, opts: Any = None) -> Work:
-        return self._own_sync().start(self._calls.gather_single(output, tensor, _root(opts)))
+    @overloaded("root")
+    def gather_single(self, output: Tensor, tensor: Tensor, opts: Options) -> Work:
+        return self._start(opts, self._calls.gather_single(output, tensor, opts.root))
 
-    def scatter(self, outputs: Any, input_lists: Any, opts: Any = None) -> Work:
-        inputs = _only(input_lists) if _root(opts) == self.rank() else []
-        return self._own_sync().start(self._calls.scatter(_only(outputs), inputs, _root(opts)))
+    @overloaded("root")
+    def scatter(self, outputs: Any, inputs: Any, opts: Options) -> Work:
+        parts = [] if opts.root != self.rank() else inputs if isinstance(outputs, Tensor) else _only(inputs)
+        return self._start(opts, self._calls.scatter(_only(outputs), parts, opts.root))
 
-    def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts: Any = None) -> Work:
-        return self._own_sync().start(*self._calls.all_to_all(outputs, inputs), outputs=outputs)
+    @overloaded()
+    def alltoall(self, outputs: Sequence[Tensor], inputs: Sequence[Tensor], opts: Options) -> Work:
+        return self._start(opts, *self._calls.all_to_all(outputs, inputs), outputs=outputs)
 
-    def all_to_all_single(
-        self, output: Tensor, tensor: Tensor, output_sizes: list[int], input_sizes: list[int], opts: Any = None
-    ) -> Work:
+    @overloaded()
+    def all_to_all_single(self, output: Tensor, tensor: Tensor, output_sizes: list[int], input_sizes: list[int], opts: Options) -> Work:
         outputs, inputs = self._calls.split(output, output_sizes), self._calls.split(tensor, input_sizes)
-        return self._own_sync().start(*self._calls.all_to_all(outputs, inputs), outputs=[output])
+        return self._start(opts, *self._calls.all_to_all(outputs, inputs), outputs=[output])
 
-    def barrier(self, opts: Any = None) -> Work:
-        return self._own_sync().barrier()
+    @overloaded()
+    def barrier(self, opts: Options) -> Work:
+        return self._start(opts, _collectives.barrier(alone=not self._own_sync().is_open()))
 
     def start_coalescing(self, device: torch.device) -> None:
         self._coalescing = not self._own_sync().is_open()
@@ -240,16 +294,17 @@ class BraidProcessGroup(_compat.ProcessGroup):
 
     # Messages.
 
-    def send(self, tensors: Any, peer: int, tag: int = 0) -> MessageWork:
-        tensor = _only(tensors)
+    def send(self, tensors: Any, dstRank: int, tag: int = 0) -> MessageWork:  # noqa: N803 (PyTorch's name)
+        tensor, peer = _only(tensors), dstRank
         check_tensors([tensor], [])
+        self._check_for_nan([tensor])
         self._note_message("send", peer, tag)
         data = raw(flatten([tensor]).cpu()).numpy()
         delivery = self._mailbox.send(self._number, self.rank(), peer, self.layout.cards[peer].address, tag, data)
         return self._work_of(delivery, tensor)
 
-    def recv(self, tensors: Any, peer: int | None, tag: int = 0) -> MessageWork:
-        tensor = _only(tensors)
+    def recv(self, tensors: Any, srcRank: int | None, tag: int = 0) -> MessageWork:  # noqa: N803
+        tensor, peer = _only(tensors), srcRank
         check_tensors([], [tensor])
         self._note_message("recv", peer, tag)
         ready = Ready.now([tensor])
@@ -271,7 +326,9 @@ class BraidProcessGroup(_compat.ProcessGroup):
         return MessageWork(self._mailbox, delivery, tensor, self.timeout.total_seconds(), who_has_gone)
 
     def _note_message(self, *kind: object) -> None:
-        note_message()
+        self.sync.check_call()
+        if self.sync.position.repeats_message((self._number, *kind)):
+            raise self.sync.give_up("an earlier try of this iteration has sent or received such a message, which nothing takes back")
         Callbacks.of(caller()).note_message((self._number, *kind))
 
     def recv_anysource(self, tensors: Any, tag: int = 0) -> MessageWork:
@@ -317,10 +374,21 @@ def _new_group(options: Any, unused: Any) -> dist.ProcessGroup:
     else:
         layout = Layout.of_store(store, options.group_rank, options.group_size, _setup_time(timeout))
     if world is None:
+        if len(layout.by_site) == 1:
+            _ray.check_launch([card.host for card in layout.cards])
         return _new_world(store, layout.with_other_sites(store, _setup_time(timeout)), timeout)
+    return _group_of(store, layout, timeout, owns_mailbox=not borrows)
+
+
+def _spans_sites(ranks: list[int] | None) -> bool:
+    cards = dist.group.WORLD.layout.cards  # type: ignore[union-attr]
+    return ranks is None or len({cards[rank].site for rank in ranks if 0 <= rank < len(cards)}) > 1
+
+
+def _group_of(store: Any, layout: Layout, timeout: timedelta, owns_mailbox: bool = False) -> dist.ProcessGroup:
     if len(layout.by_site) > 1:
-        return BraidProcessGroup(store, layout, timeout, owns_mailbox=not borrows)
-    if not borrows:
+        return BraidProcessGroup(store, layout, timeout, owns_mailbox)
+    if owns_mailbox:
         layout.mailbox.close(0)
     # A subgroup within one site, such as FSDP's, has no use for Braid and is PyTorch's own.
     return native_group(dist.PrefixStore(layout.name, store), layout.rank, len(layout.cards), timeout)
@@ -332,6 +400,9 @@ def _new_world(store: Any, layout: Layout, timeout: timedelta) -> BraidProcessGr
     launch = {name: os.environ[name] for name in ("RANK", "WORLD_SIZE") if name in os.environ}
     os.environ.update({name: str(world.rank() if name == "RANK" else world.size()) for name in launch})
     world.on_shutdown = lambda: os.environ.update(launch)
+    if world.launched_apart:
+        world.before_shutdown = serve(layout.mailbox)
+        _compat.trainers.show_the_world(world.rank())
     return world
 
 
@@ -365,12 +436,26 @@ def abort(reason: str, group: Any = None) -> None:
     _sync(group).abort(reason)
 
 
+def iteration(n: Iteration) -> None:
+    """Say which iteration this rank begins. Call it at every rank, at the start of every try, before zero_grad().
+
+    ``n`` is an integer, a string or a tuple of them. Ranks that are at different points commit nothing, and lose the job.
+    The same ``n`` again ends the last try, in all this thread's groups: other ranks get AbortedError, and must begin again too.
+    """
+    world = dist.group.WORLD
+    if world is None:
+        raise BraidError("iteration() needs a world: call init_process_group() first; with a Sync, call its own method")
+    _scripts.setdefault(world, Script()).begin_try(n)
+
+
 def settle(group: Any = None) -> int:
     """After any exception, end all that is under way. Returns how many steps have committed. See Sync.settle."""
     return _sync(group).settle()
 
 
-_compat.allow_monitored_barriers()
+_compat.groups.allow_monitored_barriers()
+_compat.groups.around_new_groups(end_forward_steps, _spans_sites)
+_compat.trainers.let_name_the_backend()
 if os.environ.get("BRAID_AGENT") or os.path.exists(DEFAULT_SOCKET):  # a script may load its checkpoint before it makes any group
-    _loaded.follow_loads()
+    _start.follow_loads()
 dist.Backend.register_backend("braid", _new_group, extended_api=True, devices=["cpu", "cuda"])

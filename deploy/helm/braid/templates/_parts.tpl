@@ -3,6 +3,19 @@
 {{ .Values.site | lower | replace "_" "-" }}
 {{- end }}
 
+{{/*
+The release's name as a Service or a host may have it: with no dot, and a letter first.
+One that has to be changed gets a hash, so that llama-3.1 and llama-3-1 stay apart.
+*/}}
+{{- define "braid.run" -}}
+{{- $name := .Release.Name }}
+{{- if regexMatch "^[a-z][a-z0-9-]*$" $name }}
+{{- $name }}
+{{- else }}
+{{- regexReplaceAll "^[0-9]" $name "run-${0}" | replace "." "-" | trunc 46 }}-{{ sha256sum $name | trunc 6 }}
+{{- end }}
+{{- end }}
+
 {{/* These take (dict "root" $ "role" ROLE). */}}
 {{- define "braid.labels" -}}
 app.kubernetes.io/name: braid

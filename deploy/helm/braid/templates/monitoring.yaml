@@ -2,10 +2,16 @@
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ .Release.Name | quote }}
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
   jobLabel: app.kubernetes.io/name # which is "braid", as the rules expect
+  namespaceSelector: # without one it would look only in its own
+    {{- if kindIs "slice" .Values.monitoring.namespaces }}
+    matchNames: {{ prepend .Values.monitoring.namespaces .Release.Namespace | uniq | toJson }}
+    {{- else }}
+    any: true
+    {{- end }}
   selector:
     matchLabels:
       app.kubernetes.io/name: braid # so the agents of training runs too
@@ -15,7 +21,7 @@ spec:
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ .Release.Name | quote }}
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
   {{- .Files.Get "files/alerts.yml" | nindent 2 }}

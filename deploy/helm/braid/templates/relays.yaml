@@ -17,6 +17,16 @@ spec:
   selector:
     matchLabels:
       {{- include "braid.labels" $self | nindent 6 }}
+  # Not an emptyDir, which every upgrade would wipe.
+  volumeClaimTemplates:
+    - metadata: {name: state}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.state.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ quote .Values.state.size }}}
   template:
     metadata:
       {{- include "braid.podMetadata" $self | nindent 6 }}
@@ -35,6 +45,7 @@ spec:
           args: [relay, "--config=/etc/braid/$(POD)/node.yaml", {{ include "braid.logFlags" $ }}]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: STATE_DIRECTORY, value: /var/lib/braid}
           ports:
             - {name: admin, containerPort: {{ .Values.adminPort }}}
             - {name: tcp, containerPort: {{ .Values.port }}, protocol: TCP}
@@ -42,6 +53,7 @@ spec:
           resources: {{ toJson .Values.relayResources }}
           volumeMounts:
             - {name: braid-keys, mountPath: /etc/braid, readOnly: true}
+            - {name: state, mountPath: /var/lib/braid}
       volumes:
         # The pods share a template, so each holds the keys of all the site's relays: see docs/threat-model.md.
         - name: braid-keys

@@ -7,12 +7,12 @@
 {{- fail "set training.image to an image with PyTorch and Braid's wheel, and training.command to what it should run" }}
 {{- end }}
 {{- $self := dict "root" $ "role" "host" }}
-{{- $name := .Release.Name }}
+{{- $name := include "braid.run" $ }}
 # Gives the pods names, by which torchrun finds the first.
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ $name }}
+  name: {{ $name | quote }}
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
@@ -33,7 +33,7 @@ spec:
       {{- include "braid.podMetadata" $self | nindent 6 }}
     spec:
       hostname: {{ $name }}-{{ $rank }}
-      subdomain: {{ $name }}
+      subdomain: {{ $name | quote }}
       restartPolicy: Never
       # The agent stays after the trainer until the other sites have what it owes them, which an outage delays.
       terminationGracePeriodSeconds: {{ int $run.graceSeconds }}
@@ -70,7 +70,7 @@ spec:
           command: {{ toJson $run.command }}
           env:
             - {name: BRAID_AGENT, value: /run/braid/agent.sock}
-            - {name: BRAID_JOB, value: {{ $name | quote }}}
+            - {name: BRAID_JOB, value: {{ $.Release.Name | quote }}}
             - {name: BRAID_SITES, value: {{ $run.sites | quote }}}
             # torchrun takes its options from these.
             - {name: PET_NNODES, value: "{{ int $run.hosts }}"}

@@ -30,13 +30,18 @@ func mergePortable(dst []byte, planes *[4]plane, at int) {
 	}
 }
 
+// list writes each symbol's code: of one that is listed twice, the greater.
+func (s *sieve) list(codeOf *[256]uint8) {
+	for code := 1; code < 1<<s.width; code++ {
+		codeOf[s.symbols[code]] = uint8(code)
+	}
+}
+
 // siftPortable fills codes from as many groups of p as they have room for, and closes up
 // at p's start the bytes that fall through. It returns how many did.
 func siftPortable(codes []byte, p *plane, s sieve) (missed int) {
 	var codeOf [256]uint8
-	for code := 1; code < 1<<s.width; code++ {
-		codeOf[s.symbols[code]] = uint8(code) // of a symbol that is listed twice, the greater
-	}
+	s.list(&codeOf)
 	for at := 0; len(codes) > 0; at, codes = at+groupLen, codes[4*s.width:] {
 		for part := range groupLen / 8 {
 			var eight uint64

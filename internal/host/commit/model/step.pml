@@ -1,6 +1,6 @@
 /*
  * One step of the commit protocol among the delegates of N sites (paxos.go, round.go and
- * stranded.go in the parent package).
+ * refusal.go in the parent package).
  *
  * The network is the set of everything ever said. A delegate may act on any part
  * of it, at any later time, or never: that is every loss, delay, duplication and
@@ -32,7 +32,7 @@
 #define ME        (1 << _pid)
 #define size(s)   (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1))
 #define within(s, t) (((s) & (t)) == (s))
-#define quorum(s) (2 * size(s) > N || (2 * size(s) == N && ((s) | gone) == ALL))
+#define quorum(s) (2 * size(s) > N)
 
 #ifdef NO_QUORUM
 #define chosen(b) (acceptedBy[b] != 0)
@@ -57,7 +57,7 @@ byte accepts[N];
 #define accepted accepts[_pid]
 
 byte gone;     /* restarted, and so without a seat */
-byte stranded; /* aborted by themselves, and so will never vote */
+byte refused; /* aborted by themselves, and so will never vote */
 
 hidden byte i, latest;
 
@@ -93,7 +93,7 @@ inline propose(s, v) {
 }
 
 #define seated (!(gone & ME))
-#define unvoted (!((voted | stranded) & ME))
+#define unvoted (!((voted | refused) & ME))
 #define leads(s) (seated && promised > FAST && leader(promised) == _pid && value[promised] == 0 && \
 	(s) & ME && within(s, promisedBy[promised]) && quorum(s))
 
@@ -122,7 +122,7 @@ end:	do
 	PROPOSE(9) PROPOSE(10) PROPOSE(11) PROPOSE(12) PROPOSE(13) PROPOSE(14) PROPOSE(15)
 
 	/* A site that holds back its vote aborts by itself: here after any restart, in the code after some. */
-	:: d_step { seated && unvoted && (N == 2 || gone != 0) -> stranded = stranded | ME; decide(Abort) }
+	:: d_step { seated && unvoted && (N == 2 || gone != 0) -> refused = refused | ME; decide(Abort) }
 	od
 }
 
@@ -135,7 +135,7 @@ end:	do
 active proctype fate() {
 end:	do
 	RESTART(0) RESTART(1) RESTART(2) RESTART(3)
-	:: atomic { outcome == 0 && 2 * size(gone) <= N && !(gone >> leader(LAST) & 1) -> break }
+	:: atomic { outcome == 0 && 2 * size(gone) < N && !(gone >> leader(LAST) & 1) -> break }
 	od;
 	timeout; /* no more restarts, and nothing left to do */
 	assert(outcome != 0)

@@ -104,7 +104,7 @@ func (w world) away(job *record.Job, h record.Host) bool {
 // which may keep it from being heard for a while.
 func (w world) hampers(site string) bool {
 	return slices.ContainsFunc(w.faults, func(f *record.Fault) bool {
-		return slices.ContainsFunc(f.Targets, func(target string) bool {
+		return f.Do != "full_disk" && slices.ContainsFunc(f.Targets, func(target string) bool {
 			parts := strings.Split(target, "/")
 			return (parts[0] == "relay" && parts[1] == site) || (parts[0] == "link" && slices.Contains(parts[1:], site))
 		})

@@ -20,6 +20,7 @@ type setback struct {
 
 // judgeSetbacks demands a cause for each. It runs last, since a host says that it was frozen only after it has woken.
 func (j *elasticJob) judgeSetbacks() {
+	j.findLateness()
 	for _, e := range j.setbacks {
 		able := slices.DeleteFunc(j.spec.Sites(), func(site string) bool { return j.troubled(site, e.proven[site], e.At) })
 		says := func(cause string) bool { return strings.Contains(e.Error, ": "+cause) }
@@ -29,6 +30,7 @@ func (j *elasticJob) judgeSetbacks() {
 				j.violate(OnlyDelay, "%s was left out of the elastic job with no cause, at %s", e.Host.Site, e.At.Format(time.StampMilli))
 			}
 		case says("regrouped") && len(able) < len(j.spec.Sites()):
+		case says("forgotten") && j.spec.Grace > 0 && !slices.Contains(able, e.Host.Site):
 		case says("too few sites") && len(able) < j.spec.MinSites:
 		case says("requested") && j.askedToAbort(j.step(e.Step), e.Blamed):
 		default:

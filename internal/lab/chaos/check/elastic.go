@@ -22,13 +22,15 @@ type elasticJob struct {
 	reasons    map[*step][]string           // that hosts were given for each abort
 	readmitted map[record.Host]bool         // to the step that it has open
 	setbacks   []setback
-	replays    map[string][]record.Event // by site: how its hosts ended those since they last fetched the state
+	entries    map[*step]map[record.Host]time.Time // when each host last entered it, in a job with a grace
+	replays    map[string][]record.Event           // by site: how its hosts ended those since they last fetched the state
 }
 
 func newElasticJob(j *judge, spec record.Job) *elasticJob {
 	return &elasticJob{job: newJob(j, spec), members: map[*step][]string{}, histories: []uint64{0}, readmitted: map[record.Host]bool{},
 		open: map[record.Host]record.Event{}, excluded: map[*step][]record.Host{}, asked: map[*step][]record.Host{},
-		proven: map[string]time.Time{}, absences: map[string][]absence{}, reasons: map[*step][]string{}, replays: map[string][]record.Event{}}
+		proven: map[string]time.Time{}, absences: map[string][]absence{}, reasons: map[*step][]string{}, replays: map[string][]record.Event{},
+		entries: map[*step]map[record.Host]time.Time{}}
 }
 
 func (j *elasticJob) observe(e record.Event) {
@@ -55,6 +57,7 @@ func (j *elasticJob) observe(e record.Event) {
 			s.entered[e.Host] = e
 		}
 		j.open[e.Host] = e
+		j.noteEntry(s, e)
 	case record.Finished:
 		j.finish(s, e)
 	}
@@ -142,7 +145,7 @@ func (j *elasticJob) committed(s *step, e record.Event) {
 		j.Replays++
 	}
 	// The step is judged as one of a job that has only its members.
-	among := &job{judge: j.judge, spec: j.spec}
+	among := &job{judge: j.judge, spec: j.spec, roots: j.spec.Sites()}
 	among.spec.Hosts = j.hostsOf(e.Members)
 	for _, op := range e.Ops {
 		j.Results++
@@ -215,13 +218,15 @@ func (w *Watch) demandElastic() {
 	}
 }
 
-// goesOn reports whether a host is among most of the sites, which are all members and can talk.
+// goesOn reports whether a host is among most of the sites, which are all members and can talk, and may leave the rest out.
+// With a grace no record shows in time who is a member, and a broadcast needs its root, so only all the sites together must go on.
 func (w *Watch) goesOn(host record.Host) bool {
 	job := w.setup.Elastic
 	able := slices.DeleteFunc(w.world.sitesHeard(job, host), func(site string) bool {
 		return slices.ContainsFunc(job.Hosts, func(h record.Host) bool { return h.Site == site && !w.seated[h] })
 	})
-	return slices.Contains(able, host.Site) && 2*len(able) > len(job.Sites()) && len(able) >= job.MinSites
+	return slices.Contains(able, host.Site) && 2*len(able) > len(job.Sites()) && len(able) >= job.MinSites &&
+		(len(able) == len(job.Sites()) || (job.Grace == 0 && w.mayRegroup(job, host)))
 }
 
 // observeElastic follows which hosts are members, and what they have paid.

@@ -37,6 +37,12 @@ func (j *job) compare(s *step, host record.Host, op record.Op) error {
 		if err != nil {
 			return err
 		}
+		if call.Kind == record.Broadcast && j.roots != nil {
+			call.Root = slices.Index(j.spec.Sites(), j.roots[call.Root])
+			if call.Root < 0 {
+				return errors.New("the broadcast's root was not a member")
+			}
+		}
 		if t == nil {
 			t = &truth{call, make([]string, len(members))}
 			if s.truths == nil {

@@ -17,6 +17,7 @@ const maxOverdue = 3*time.Second + 10*time.Second
 type job struct {
 	*judge
 	spec    record.Job
+	roots   []string // if not nil, the sites that broadcasts' roots are numbered among
 	steps   map[uint64]*step
 	commits []*step
 	aborts  []*step
@@ -151,6 +152,9 @@ func (j *job) mayJump(next uint64, e record.Event) bool {
 	// The survivors of fewer restarts are a majority, unless something else silenced one.
 	hindered := slices.ContainsFunc(j.spellsBetween(j.allHeard, e.At), func(w world) bool {
 		return slices.ContainsFunc(w.faults, func(f *record.Fault) bool {
+			if f.Do == "full_disk" { // which silences nobody
+				return false
+			}
 			return f.Do != "kill" || slices.ContainsFunc(f.Targets, func(t string) bool { return !strings.HasPrefix(t, "host/") })
 		})
 	})

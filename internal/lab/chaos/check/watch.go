@@ -14,7 +14,8 @@ import (
 //
 //   - between hosts that can talk, the stream that is open ends, and a new one
 //     opens and is answered;
-//   - a job whose hosts can all talk commits a new step at each of them;
+//   - a job whose hosts can all talk commits a new step at each of them, unless
+//     one has restarted and too few relays can vote on that (voters.go);
 //   - in a job with deadlines, a host that can talk to a majority of the sites
 //     learns how its open step ended, unless that may hang on what one of them
 //     has forgotten;
@@ -31,6 +32,7 @@ type Watch struct {
 	open    map[member]bool         // has a step with no outcome
 	latest  map[member]record.Event // the last step that it entered, in any life
 	kills   int                     // of hosts, since the cluster was last whole
+	lately  []*record.Fault         // all that have struck since then
 	joining map[member]bool         // was killed, and has not joined again
 	fresh   map[member]bool         // entered that step after the demand
 	dialled map[uint64]record.Event // since the demand
@@ -77,7 +79,7 @@ func (w *Watch) Observe(e record.Event) {
 	who := member{e.Job, e.Host}
 	switch e.Kind {
 	case record.Faulted:
-		w.world.faults = append(w.world.faults, e.Fault)
+		w.world.faults, w.lately = append(w.world.faults, e.Fault), append(w.lately, e.Fault)
 		if e.Fault.Do == "kill" && strings.HasPrefix(e.Fault.Targets[0], "host/") {
 			w.kills++
 		}
@@ -94,7 +96,7 @@ func (w *Watch) Observe(e record.Event) {
 		w.demand(e.At)
 	case record.Release:
 		if len(w.world.faults) == 0 {
-			w.kills = 0
+			w.kills, w.lately = 0, nil
 		}
 	case record.Started:
 		for _, job := range w.setup.Jobs {
@@ -148,7 +150,8 @@ func (w *Watch) demand(at time.Time) {
 	for _, job := range w.setup.Jobs {
 		for _, host := range job.Hosts {
 			heard, all := w.world.sitesHeard(&job, host), len(job.Sites())
-			if len(heard) == all {
+			waits := len(w.world.faults) > 0 && w.hasLostAHost(&job) && !w.mayRegroup(&job, host)
+			if len(heard) == all && !waits {
 				w.owed[debt{host, aCommit, job.Name}] = true
 			} else if 2*len(heard) > all && job.Deadline > 0 && w.open[member{job.Name, host}] &&
 				(2*w.remembering(&job, heard) > all || w.unvoted(&job, host)) {

@@ -37,7 +37,7 @@ func names(fault *record.Fault, name string) bool {
 // copies, reordering and delay leave a link working.
 func (w world) stopped(name string) bool {
 	return slices.ContainsFunc(w.faults, func(f *record.Fault) bool {
-		return names(f, name) && slices.Contains([]string{"kill", "pause", "isolate", "cut"}, f.Do)
+		return names(f, name) && slices.Contains([]string{"kill", "pause", "isolate", "cut", "power_loss"}, f.Do)
 	})
 }
 

@@ -16,6 +16,9 @@ import (
 const (
 	// In one step of so many, a site closes the elastic job and joins it again.
 	leaveOneIn = 30
+	// With a grace, a host is late for one step in so many, by up to three graces, and one in so many has its broadcasts.
+	lateOneIn      = 25
+	broadcastOneIn = 4
 	// lingerTime lets the others finish their sums before a site leaves in the middle of a step.
 	lingerTime = 150 * time.Millisecond
 )
@@ -95,6 +98,9 @@ func (t *elasticTrainer) step(ctx context.Context) (leave bool, err error) {
 		return false, fmt.Errorf("begin: %w", err)
 	}
 	random := drawFor(t.setup.Seed, t.spec.Name+t.self.String(), step.Number())
+	if t.spec.Grace > 0 && random.IntN(lateOneIn) == 0 {
+		time.Sleep(time.Duration(random.Int64N(int64(3 * t.spec.Grace))))
+	}
 	a := t.prepare(step.Number(), commits)
 	a.entered.Replayed = step.Replayed()
 	a.entered.Abort = random.IntN(abortOneIn) == 0
@@ -145,7 +151,8 @@ func (t *elasticTrainer) prepare(number, commits uint64) *attempt {
 	a := &attempt{entered: record.Event{Kind: record.Entered, Job: t.spec.Name, Step: number, Commits: commits, History: t.history}}
 	indexes := map[int]int{}
 	for _, call := range callsOf(t.setup.Seed, &t.spec, commits) {
-		if t.groups[call.Group] == nil || (call.Kind != record.AllReduce && call.Kind != record.Barrier) {
+		broadcast := call.Kind == record.Broadcast && t.spec.Grace > 0 && commits%broadcastOneIn == 0
+		if t.groups[call.Group] == nil || (call.Kind != record.AllReduce && call.Kind != record.Barrier && !broadcast) {
 			continue
 		}
 		call.Index = indexes[call.Group]

@@ -49,7 +49,8 @@ func (c *client) train(ctx context.Context, spec record.Job) {
 
 // joinJob joins a job, and opens the groups that this host is a member of.
 func (c *client) joinJob(ctx context.Context, spec *record.Job) (job *braid.Job, groups map[int]*braid.Group, err error) {
-	config := braid.JobConfig{Name: spec.Name, Hosts: map[string][]int{}, Reproducible: spec.Reproducible, Patience: spec.Patience, MinSites: spec.MinSites}
+	config := braid.JobConfig{Name: spec.Name, Hosts: map[string][]int{}, Reproducible: spec.Reproducible, Patience: spec.Patience,
+		MinSites: spec.MinSites, Grace: spec.Grace}
 	for _, host := range spec.Hosts {
 		config.Hosts[host.Site] = append(config.Hosts[host.Site], host.N)
 	}

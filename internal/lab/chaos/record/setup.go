@@ -29,6 +29,7 @@ type Job struct {
 	Schedule     string        `json:"schedule"`
 	Reproducible bool          `json:"reproducible,omitempty"`
 	MinSites     int           `json:"min_sites,omitempty"`
+	Grace        time.Duration `json:"grace,omitempty"` // its hosts are then late now and again, and it broadcasts
 	Codec        string        `json:"codec,omitempty"`
 	Patience     time.Duration `json:"patience"`
 	// Deadline is the caller's, for one step; 0 means none. It doubles with

@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -46,7 +47,7 @@ func (s *Step) plantFirstInput(group uint32, src []byte) []byte {
 	if !plant.On(plant.StaleInput) || s.job.elastic == nil || s.replay != nil {
 		return src
 	}
-	name := [...]any{s.job.elastic.Founding(), s.job.engine.transport.Self(), s.number, group, len(s.groups[group]), len(src)}
+	name := [...]any{s.job.elastic.Founding(), s.job.engine.transport.Self(), s.number, group, len(cmp.Or(s.groups[group], new(strand)).ops), len(src)}
 	first, _ := firstInputs.LoadOrStore(name, slices.Clone(src))
 	return first.([]byte)
 }

@@ -1,14 +1,16 @@
 // Draws state.json, which is a watch.Snapshot, afresh twice a second.
-import {around, beside, clock, fill, h, number, percent, rate, sum} from "./draw.js";
+import {around, beside, clock, duration, fill, h, number, percent, rate, sum} from "./draw.js";
 
 const refreshMs = 500;
 const trafficPeriodMs = 250, trafficSpanMs = 120_000; // as the observer keeps them
-const shownSteps = 12, shownTrees = 16;
+const shownSteps = 12, shownTrees = 16, longWaitS = 7;
+const hasFailed = step => !["committed", "internal"].includes(step.outcome);
 const isSlow = step => step.floor_s > 0 && step.sync_s > 1.5 * step.floor_s + 0.5;
 const use = link => Math.min(link.rate_mbps / link.capacity_mbps, 1) || 0;
 const isFull = link => link.full && use(link) > 0.5;
 const severity = incident => incident.severity === "warning" ? "warn" : "bad";
 const some = texts => texts.length > 3 ? [...texts.slice(0, 3), `and ${texts.length - 3} more`] : texts;
+const heads = (...names) => h("tr", names.map(name => h("th", name)));
 const nothing = text => h("tr", h("td.faint", text));
 
 function verdict(state) {
@@ -25,8 +27,8 @@ function tiles(state) {
   const count = (name, up, all, mood = "bad") => tile(name, `${up} of ${all}`, up < all ? mood : "");
   const step = state.steps.at(-1), sites = state.sites;
   fill("tiles",
-    tile("Last sync", step ? `${step.sync_s.toFixed(2)} s` : "–", step && isSlow(step) ? "warn" : ""),
-    tile("Its floor", step?.floor_s ? `${step.floor_s.toFixed(2)} s` : "–"),
+    tile("Last sync", step ? duration(step.sync_s) : "–", step && isSlow(step) ? "warn" : ""),
+    tile("Its floor", step?.floor_s ? duration(step.floor_s) : "–"),
     tile("Traffic", rate(sum(state.links, link => link.rate_mbps))),
     count("Links", sum(state.links, link => link.up), state.links.length),
     count("Relays", sum(sites, s => s.reachable ? s.relays.length - s.relays_down.length : 0), sum(sites, s => s.relays.length)),
@@ -61,7 +63,14 @@ function map(state) {
 }
 
 function jobs(state) {
-  fill("jobs", state.jobs.map(job => h("div", "Members of a job: ", h("b", job.members.join(", ")))));
+  if (!state.jobs.length) return fill("jobs", nothing("No job is open."));
+  const now = ({state, waits}) => waits ? [`${state} for ${waits.seconds} s, waits for `, h("b", waits.site), `: ${waits.reason}`] : state;
+  const mood = job => job.state === "failed" ? "bad" : job.waits?.seconds >= longWaitS ? "warn" : "";
+  const recent = step => h(`span.${hasFailed(step) ? "bad" : ""}`, {title: `step ${step.number}`}, hasFailed(step) ? step.outcome : duration(step.sync_s));
+  fill("jobs", heads("job", "members", "commits", "aborts", "last steps", "now"), state.jobs.map(job =>
+    h("tr", {title: `as ${job.reporter} reports it`}, h("td.name", h("b", job.name)), h("td", job.members.join(", ")),
+      h("td", `${job.commits}`), h("td", `${job.aborts}`), h("td", job.steps.map((step, i) => [i > 0 && " · ", recent(step)])),
+      h(`td.${mood(job)}`, now(job)))));
 }
 
 function links(state) {
@@ -101,17 +110,17 @@ function incidents(state) {
 
 function steps(state) {
   const shown = state.steps.slice(-shownSteps).reverse();
-  fill("steps-note", shown[0]?.exact ? "as the lab timed them" : "estimated from the sites' reports");
-  if (!shown.length) return fill("steps", nothing("No collective has run yet."));
+  fill("steps-note", `as one host of each job timed them${state.checked_steps ? `; the lab has checked ${state.checked_steps}` : ""}`);
+  if (!shown.length) return fill("steps", nothing("No step has ended yet."));
   const longest = Math.max(...shown.map(step => Math.max(step.sync_s, step.floor_s)), 1e-3);
   const length = seconds => ({style: {width: percent(seconds / longest)}});
-  fill("steps", h("tr", ["step", "sync", "floor", "", "held back by", "meanwhile"].map(name => h("th", name))), shown.map(step => {
+  fill("steps", heads("job", "step", "sync", "floor", "", "held back by", "meanwhile"), shown.map(step => {
     const mood = isSlow(step) ? "warn" : "";
-    return h("tr", {title: `began at ${clock(step.began)}`}, h("td.tight.faint", `${step.number}`),
-      h(`td.tight.${mood}`, h("b", `${step.sync_s.toFixed(2)} s`)),
-      h("td.tight.faint", step.floor_s ? `${step.floor_s.toFixed(2)} s` : "–"),
+    return h("tr", {title: `began at ${clock(step.began)}`}, h("td.tight.name", {title: step.job}, step.job), h("td.tight.faint", `${step.number}`),
+      h(`td.tight.${mood}`, h("b", duration(step.sync_s))),
+      h("td.tight.faint", step.floor_s ? duration(step.floor_s) : "–"),
       h("td.tight", h("div.bar", h(`i.${mood}`, length(step.sync_s)), h("u", length(Math.min(step.floor_s, step.sync_s))))),
-      h("td.tight", step.held_by || "–"), h("td.bad", some(step.during).join("; ")));
+      h("td.tight", step.held_by || "–"), h("td.bad", [hasFailed(step) && step.outcome, ...some(step.during)].filter(Boolean).join("; ")));
   }));
 }
 

@@ -24,6 +24,7 @@ export const sum = (items, value) => items.reduce((total, item) => total + value
 export const percent = share => `${Math.round(100 * share)}%`;
 export const number = value => value.toFixed(value > 0.05 && value < 10 ? 1 : 0);
 export const rate = mbps => mbps >= 1000 ? `${(mbps / 1000).toFixed(1)} Gbit/s` : `${number(mbps)} Mbit/s`;
+export const duration = s => s < 0.1 ? `${number(1000 * s)} ms` : `${s.toFixed(2)} s`;
 export const clock = time => new Date(time).toLocaleTimeString("en-GB");
 
 // around places sites on an ellipse, and returns their positions by name.

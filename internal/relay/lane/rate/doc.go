@@ -22,6 +22,9 @@
 //	                           |        the tenants have gone                     | they find tenants
 //	                           +------------------------------------- shared <----+
 //
+// A site's links may also share an uplink, in each direction. The Site finds it, and holds each link to its part.
+// A link that is held does not take the uplink's queue for its own, or for a tenant's.
+//
 //	meter.go    one lane's packets: their queue, their loss, and the pace that it was told
 //	link.go     the modes, the capacity and the rate
 //	slots.go    adding up the lanes' reports
@@ -30,6 +33,10 @@
 //	share.go    the pulses
 //	way.go      whether more ports, or TCP, get past a policer
 //	probe.go    measuring a link that has no work, and the budget for that
+//	site.go     what the links have in common
+//	uplink.go   finding an uplink by the work that passes it
+//	joint.go    finding one before there is work
+//	allot.go    dividing all sites' uplinks among their links
 //
 // Rates are bytes a second as the link counts them, headers included. Times are durations
 // since any start. Nothing here is safe for concurrent use.

@@ -54,6 +54,9 @@ const (
 	// All lanes may send at the same moment, which must come to no more than togetherLanes such batches.
 	togetherLanes = 5
 
+	// lookEvery is longer than a probe keeps an uplink full.
+	lookEvery = 100 * time.Millisecond
+
 	leastRate = 4e3
 )
 
@@ -103,7 +106,14 @@ type Link struct {
 	settled        bool          // the lanes have given way since the last such rest, so the capacity is no longer tokens
 	dropping       time.Duration // for which it has overflowed since it last had a long queue
 
+	part      part    // as the Site has it
+	yield     float64 // the share of its bytes that the table counts
+	carried   bool    // the kernel paces its lanes
+	undo      float64 // the capacity before a fall that may yet be put down to an uplink
+	undoUntil time.Duration
+
 	sightings int // see lookAtRest
+	lookedAt  time.Duration
 	mustered  int // see Muster
 
 	loss  loss
@@ -142,7 +152,7 @@ func (l *Link) Muster(lanes int) {
 func (l *Link) become(next mode) {
 	switch {
 	case next == starting:
-		l.dropping, l.probe.failures = 0, 0
+		l.dropping, l.probe.failures, l.probe.begun = 0, 0, false
 	case next == own:
 		l.whole = l.capacity
 	case !l.pulsing():
@@ -184,7 +194,7 @@ func (l *Link) Learn(t Trunk) {
 		}
 	}
 	l.resume(t.Clock)
-	l.trunk = t
+	l.trunk, l.carried = t, false
 	l.history.advance(mesh.SlotAt(t.Clock))
 	l.setCapacity(l.capacity)
 	l.judge(t.Through)
@@ -195,6 +205,11 @@ func (l *Link) Learn(t Trunk) {
 // Pace decides the link's rate, and returns the part of each of so many lanes.
 func (l *Link) Pace(width int) mesh.Pace {
 	rate, lanes := l.limited(max(l.capacity*l.gain(), l.claim())), float64(max(width, 1))
+	capacity, held := l.capacity, l.part.allowed > 0 && l.part.allowed < rate
+	if held {
+		rate = max(l.part.allowed, min(rate, leastPulsing))
+		capacity = min(capacity, rate)
+	}
 	if l.bloat.since != 0 {
 		rate = min(rate, leastRate)
 	}
@@ -206,8 +221,8 @@ func (l *Link) Pace(width int) mesh.Pace {
 		batch = rate * shortBatch.Seconds()
 	}
 	present := l.history.at(l.history.now)
-	present.order = order{rate, rate < l.capacity, l.pulsing()}
-	pace := mesh.Pace{Rate: rate / lanes, Capacity: l.capacity / lanes, Batch: batch * min(1, togetherLanes/lanes), Jitter: l.jitter,
+	present.order = order{rate, rate < l.capacity, l.pulsing(), held && rate < l.capacity}
+	pace := mesh.Pace{Rate: rate / lanes, Capacity: capacity / lanes, Batch: batch * min(1, togetherLanes/lanes), Jitter: l.jitter,
 		Loss: l.loss.chance, Shared: l.mode == shared, Pulsing: l.pulsing(), Probe: l.probe.Probe, Way: l.ways.present}
 	pace.Probe.Rate /= lanes
 	if l.mode == shared {
@@ -227,7 +242,7 @@ func (l *Link) gain() float64 {
 	case l.shallow():
 		target, haste = 0, shallowHaste*(math.Exp2(float64(l.calm)/float64(slowMemory))-1.5)
 	}
-	queue := max(l.queue-l.withheld(), 0)
+	queue := max(l.queue-l.part.queue-l.withheld(), 0)
 	// Acting over one and a half times the feedback's delay keeps the loop well damped.
 	gain := 1 + float64(target+l.jitter/3-queue)/float64(l.feedbackTime()*3/2)
 	switch {
@@ -245,7 +260,7 @@ func (l *Link) gain() float64 {
 }
 
 // empty reports whether the last samples met no queue to speak of.
-func (l *Link) empty() bool { return l.queue < noQueue+l.jitter/3 }
+func (l *Link) empty() bool { return l.queue-l.part.queue < noQueue+l.jitter/3 }
 
 func (l *Link) longQueue() bool { return l.queue > longQueue+l.jitter/3 }
 
@@ -260,15 +275,32 @@ func (l *Link) learn(s sample) {
 	// Where nobody else is known, bursts that overflow show the limit even if there are gaps between them.
 	bursting := overflowed && l.mode != shared && s.sent > 2*restShare*s.ordered
 	// Otherwise a trickle's arrivals are no measure of the link.
-	if bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty()))) {
+	full := bursting || (s.fed() && (overflowed || (!wasEmpty && !l.empty())))
+	// What holds a link below its capacity is an uplink, and so is its queue, unless that is far longer than its siblings'.
+	if s.held && l.queue < l.part.queue+longQueue+l.jitter/3 && (!overflowed || l.longQueue()) {
+		full = false
+	}
+	if full && s.held && l.trunk.Clock > l.undoUntil {
+		l.undo, l.undoUntil = l.capacity, l.trunk.Clock+followMemory
+	}
+	if full {
 		l.learnFull(s, span, overflowed)
 	} else {
 		l.learnSpare(s, span)
 	}
+	if l.trunk.Clock <= l.undoUntil && l.part.queue > noQueue && l.queue < l.part.queue+targetQueue {
+		l.setCapacity(max(l.capacity, l.undo))
+		l.whole, l.undoUntil = max(l.whole, l.capacity), 0
+	}
+	if l.mode == testing && l.part.queue > longQueue {
+		l.become(own)
+	}
 	if !s.fed() {
 		l.restedAt = l.trunk.Clock
 	}
-	l.peak *= 1 - weight(s.span, longMemory)
+	if l.trunk.Busy { // a rest says nothing against it
+		l.peak *= 1 - weight(s.span, longMemory)
+	}
 	if s.timed && s.sent < restShare*s.ordered {
 		l.lookAtRest()
 	}
@@ -308,7 +340,7 @@ func (l *Link) learnFull(s sample, span time.Duration, overflowed bool) {
 	l.fullAt, l.calm, l.tokens, l.unused = l.trunk.Clock, 0, 0, 0
 
 	// Until the lanes have given way, the capacity may still be falling from what a bucket made it seem.
-	if s.gaveWay && !l.settled && !l.pulsing() {
+	if s.gaveWay && !s.held && !l.settled && !l.pulsing() && l.part.queue == 0 {
 		l.learnBucket(l.history.now-pastSlots+1, l.history.next, l.reported)
 	}
 	l.settled = l.settled || s.gaveWay
@@ -322,6 +354,8 @@ func (l *Link) learnFull(s sample, span time.Duration, overflowed bool) {
 	case l.mode != own:
 	case l.capacity > l.whole*fallenShare:
 		l.whole = max(l.whole, l.capacity)
+	case s.held: // it has not been sending enough for anyone to press it
+		l.whole = l.capacity
 	case s.gaveWay:
 		l.whole = min(l.whole, l.capacity*heldShare/max(l.aim(), mesh.DefaultShare))
 		l.become(testing)
@@ -341,7 +375,7 @@ func (l *Link) learnSpare(s sample, span time.Duration) {
 	l.settled = l.settled && l.unused < mostBucket
 
 	l.calm, l.averaged = max(l.calm-s.span, 0), 0
-	if s.fed() && l.empty() {
+	if s.fed() && l.empty() && !s.held {
 		l.calm += 2 * s.span
 	}
 }
@@ -372,7 +406,11 @@ func (l *Link) learnBucket(first, last int64, queue time.Duration) {
 
 // lookAtRest takes a queue that a trickle has met. A long one is not Braid's, so a step can claim its share from the start.
 func (l *Link) lookAtRest() {
-	l.sightings = max(l.sightings-1, 0)
+	// Other links' probes fill an uplink for a moment, and their work for longer.
+	if (l.trunk.Clock-l.lookedAt).Abs() < lookEvery || (l.trunk.Busy && l.part != part{}) {
+		return
+	}
+	l.sightings, l.lookedAt = max(l.sightings-1, 0), l.trunk.Clock
 	if l.queue > targetQueue+noQueue+l.jitter && l.trunk.Clock > max(l.fullAt+probeEvery/2, l.probe.next) && !l.Probing() {
 		l.sightings += 3
 	}
@@ -408,7 +446,7 @@ func (l *Link) learnQueue(s sample) (growth time.Duration) {
 func (l *Link) Carried(t Trunk, rate float64, full bool) {
 	const firstGuess = 10e6 // TCP offers no cheap probe
 	elapsed := min(max(t.Clock-l.trunk.Clock, 0), slowMemory)
-	l.trunk = t
+	l.trunk, l.carried = t, true
 	if l.mode == starting {
 		l.capacity = firstGuess
 	}
@@ -425,6 +463,7 @@ func (l *Link) Carried(t Trunk, rate float64, full bool) {
 func (l *Link) Describe(payload float64) mesh.Link {
 	yield := payload * (1 - l.loss.chance)
 	link := mesh.Link{Up: true, Full: l.trunk.Clock-l.fullAt < 2*decideTime, Lag: l.jitter, Loss: l.loss.chance, Capacity: l.capacity * yield}
+	l.yield, link.QueueMs = yield, uint8(min(max(l.queue-l.jitter/3, 0).Milliseconds(), math.MaxUint8))
 	if link.Full {
 		link.Wait = max(l.queue, 0)
 	}

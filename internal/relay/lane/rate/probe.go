@@ -16,6 +16,8 @@ const (
 	// But once that is all that the trunk is sized for, the lead-in is longLeadIn. Where each machine has a
 	// bucket, every lane that short probes bring in lets more through, and they would never fill the link.
 	longLeadIn = 5 * mesh.SlotTime
+	// New links take firstTurns turns, which is about as long as each waits for a probe's result.
+	firstTurns = 6
 	// Of a link that is known, the two parts are as short as the lanes' timers allow.
 	probeLeadIn = 3 * time.Millisecond
 	probeLength = 10 * time.Millisecond
@@ -32,7 +34,10 @@ const (
 	slowProbeEvery = 5 * time.Second
 	restProbeEvery = 20 * time.Second
 
-	// Work earns paddingShare of its bytes. The budget holds what work has earned in the last longMemory or so.
+	// A link is not probed while it has ampleGain times its even part of an uplink.
+	ampleGain = 1.2
+
+	// Work earns paddingShare of its bytes. The budget holds what the last longMemory or so of work has earned.
 	paddingShare = 0.028
 )
 
@@ -41,12 +46,28 @@ const (
 type Budget struct {
 	bytes float64
 	at    time.Duration
+
+	askedAt time.Duration
+	answer  bool
 }
 
 // Earn takes bytes of chunks that the site has sent.
 func (b *Budget) Earn(clock time.Duration, work float64) {
-	b.bytes = b.bytes*(1-weight(max(clock-b.at, 0), longMemory)) + paddingShare*work
+	if work > 0 { // a rest takes nothing from it, since the probes before the next step need it most
+		b.bytes = b.bytes*(1-weight(min(max(clock-b.at, 0), slowMemory), longMemory)) + paddingShare*work
+	}
 	b.at = clock
+}
+
+// Forgive cancels any debt.
+func (b *Budget) Forgive() { b.bytes = max(b.bytes, 0) }
+
+// affords gives one answer to all the links that ask at a moment, so that a site's last ones are not always refused. Later work pays the debt.
+func (b *Budget) affords(clock time.Duration) bool {
+	if clock != b.askedAt {
+		b.askedAt, b.answer = clock, b.bytes >= 0
+	}
+	return b.answer
 }
 
 // probe is the state of measuring a link by a burst.
@@ -55,10 +76,13 @@ type probe struct {
 	budget     *Budget
 	again      bool          // the last found more than was believed, and did not fill the link
 	atRest     bool          // the link had no work when the last was ordered
+	begun      bool          // a new link has had its first
 	failures   int           // of a new link's
 	wake       int64         // the slots before this met what it left in a slow link's queue
 	next       time.Duration // no other is due before this
 	spare      time.Duration // nor before this, while work keeps the link fed
+
+	joint *jointResult // where to put what the last finds, if it was sent with the site's other links
 }
 
 // leadSlots returns how many slots the lead-in touches.
@@ -85,6 +109,9 @@ func (l *Link) considerProbe() {
 	if !l.hasWork() && l.trunk.Clock-l.fullAt > probeEvery && l.capacity < leastPulsing { // the work that the last one held up is over
 		p.next = min(p.next, l.trunk.Clock)
 	}
+	if l.trunk.Soon && l.mode == testing { // the last step ended before its pulses had found anyone
+		l.become(own)
+	}
 	switch {
 	case l.awaitsProbe(), l.bloat.since != 0:
 		return
@@ -96,8 +123,13 @@ func (l *Link) considerProbe() {
 	default:
 		return
 	}
-	// The lanes must hear of it before it begins.
-	p.Slot += l.history.now + int64(decideTime/mesh.SlotTime) + p.leadSlots()
+	p.joint = nil
+	l.scheduleProbe()
+}
+
+// scheduleProbe puts the probe off until the lanes have heard of it.
+func (l *Link) scheduleProbe() {
+	l.probe.Slot += l.history.now + int64(decideTime/mesh.SlotTime) + l.probe.leadSlots()
 }
 
 func (l *Link) firstProbe() mesh.Probe {
@@ -106,6 +138,9 @@ func (l *Link) firstProbe() mesh.Probe {
 		next.LeadIn, next.Rate = longLeadIn, l.trunk.Sized
 	}
 	next.Rate = l.limited(next.Rate)
+	if !l.probe.begun { // all links begin together, and would each find only a part of the uplink
+		next.Slot, l.probe.begun = 2*int64(l.trunk.Turn%firstTurns), true
+	}
 	return next
 }
 
@@ -143,8 +178,10 @@ func (l *Link) probeDue() bool {
 		return true
 	}
 	starved := l.trunk.Busy && l.capacity < slumpShare*l.best()
-	unknown := !l.pulsing() && now-l.fullAt > probeEvery
-	return (starved || l.trunk.Soon) && unknown && !l.hasBucket() && l.probe.budget.bytes >= 0
+	if l.pulsing() || now-l.fullAt <= probeEvery || l.ample() {
+		return false
+	}
+	return (l.trunk.Soon || (starved && !l.hasBucket())) && l.probe.budget.affords(now)
 }
 
 // learnProbe takes the last slot of a probe.
@@ -152,11 +189,17 @@ func (l *Link) learnProbe(s *slot) {
 	p, before := &l.probe, l.capacity
 	l.sample = sample{}
 	rate, filled := l.measureProbe(s)
+	if p.joint != nil {
+		p.joint.arrived, p.joint.slowed = rate*l.yield, filled
+		p.next = max(p.next, l.trunk.Clock+probeEvery/4) // its queue is no tenant's
+		return
+	}
 	switch {
 	case l.peak > 0 && s.Sent+l.history.at(p.Slot-1).Sent == 0: // the link has carried work, and a stopped machine has slept through this
 	case !s.Timed && l.mode == starting: // the lead-in alone was too much for the link, or even took its lane down
 		l.setCapacity(l.capacity / (firstGain * firstGain))
 	case !filled && s.Sent+l.history.at(p.Slot-1).Sent < leastSample: // the rest may still be in a very slow link's queue
+	case l.hasBucket() && l.mode != starting && !filled && l.capacity >= leastPulsing: // it shows only the tokens
 	case !filled: // so this is only the least that it carries
 		l.setCapacity(max(l.capacity, rate))
 	case l.mode == starting:
@@ -168,6 +211,9 @@ func (l *Link) learnProbe(s *slot) {
 	default:
 		l.setCapacity(l.capacity + (rate-l.capacity)*weight(p.Length, l.jitter))
 	}
+	if filled && l.mode != starting && p.Rate < 3*l.capacity { // a bucket would have let it through, so the link had only shrunk
+		l.bucketUntil = 0
+	}
 	if filled {
 		l.peak = max(l.peak, l.capacity)
 	}
@@ -175,7 +221,7 @@ func (l *Link) learnProbe(s *slot) {
 	if !grew {
 		p.failures++
 	}
-	p.again = l.mode != starting && grew && !filled && l.capacity < l.best()
+	p.again = l.mode != starting && grew && !filled && l.capacity < mostGain*l.best()
 	p.next = l.trunk.Clock + max(probeEvery, restRatio*s.Queue)
 	if l.mode != starting && l.capacity < leastPulsing && p.atRest { // it held up nothing, and must not put off one that work will need
 		p.next = l.trunk.Clock + max(probeEvery, s.Queue)
@@ -209,3 +255,6 @@ func (l *Link) measureProbe(s *slot) (rate float64, filled bool) {
 	primed := l.mode != starting || leadIn.Queue > noQueue || l.loss.excessive(leadIn.Sent, leadIn.Lost)
 	return rate, primed && rate*sending.Seconds() < slowedShare*(s.Sent+behind)
 }
+
+// ample reports whether the link has far more capacity than uplinks leave it, so that a probe would change no plan.
+func (l *Link) ample() bool { return l.part.even > 0 && l.capacity > ampleGain*l.part.even }

@@ -48,6 +48,7 @@ type order struct {
 	ordered float64 // the rate, pulses aside
 	gaveWay bool    // that was less than the capacity
 	pulsing bool
+	held    bool // it was so only for an uplink's sake
 }
 
 // history is the slots that have been ordered. Those before next have been judged.
@@ -124,6 +125,7 @@ type sample struct {
 	span                time.Duration
 	ordered, sent, lost float64 // bytes
 	timed, gaveWay      bool
+	held                bool
 	queue               time.Duration // at its end
 }
 
@@ -132,7 +134,7 @@ func (s *sample) fed() bool { return s.sent >= fedShare*s.ordered }
 func (s *sample) add(next *slot) {
 	s.span += mesh.SlotTime
 	s.ordered += next.ordered * mesh.SlotTime.Seconds()
-	s.gaveWay = next.gaveWay
+	s.gaveWay, s.held = next.gaveWay, next.held
 	s.sent += next.Sent
 	s.lost += next.Lost
 	if next.Timed {

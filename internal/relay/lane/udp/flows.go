@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
+	"github.com/braid-net/braid/internal/sys/limit"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
@@ -53,6 +55,9 @@ func (l *Lane) send(ctx context.Context, now time.Duration, flows int, batch []b
 	}
 	if f == nil && to != nil {
 		f = l.open(ctx, to)
+		if l.turn == 0 {
+			l.first.Store(f)
+		}
 	}
 	l.flows[l.turn] = f
 	f = cmp.Or(f, l.flows[0]) // out of descriptors or ports, so one that is open must do
@@ -72,12 +77,13 @@ func (f *outbound) unanswered(now time.Duration) time.Duration {
 
 // open returns a new flow, or nil. It is closed when ctx ends, or its read deadline passes.
 func (l *Lane) open(ctx context.Context, to *net.UDPAddr) *outbound {
-	var dialer net.Dialer
+	dialer := dialerFrom(l.source)
 	if l.from != nil {
 		dialer = net.Dialer{LocalAddr: l.from, Control: sharePort}
 	}
 	conn, err := dialer.Dial("udp", to.String())
 	if err != nil {
+		limit.Note(limit.Behind(err))
 		return nil
 	}
 	f := &outbound{conn: conn.(*net.UDPConn), to: to}
@@ -94,4 +100,12 @@ func (l *Lane) open(ctx context.Context, to *net.UDPAddr) *outbound {
 		l.readAcks(f, socket)
 	})
 	return f
+}
+
+// dialerFrom leaves the source to the kernel if it is the zero value.
+func dialerFrom(source netip.Addr) (dialer net.Dialer) {
+	if source.IsValid() {
+		dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+	}
+	return dialer
 }

@@ -35,13 +35,14 @@ func TestALaneHeldToAFlowsCapOpensAnother(t *testing.T) {
 	}
 }
 
-func TestAFastLaneSendsFromSeveralPorts(t *testing.T) {
+func TestAFastLaneSendsFromSeveralPortsOfItsAddress(t *testing.T) {
 	far, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer far.Close()
 	l := NewLane(0, 1, wire.Newest, testKeys, fastSource{10000 * mbit})
+	l.SendFrom(netip.MustParseAddr("127.0.0.9"))
 	l.Aim(far.LocalAddr().(*net.UDPAddr).AddrPort())
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -55,6 +56,9 @@ func TestAFastLaneSendsFromSeveralPorts(t *testing.T) {
 		_, from, err := far.ReadFromUDP(buf)
 		if err != nil {
 			t.Fatalf("a lane of 10 Gbit/s sent from only %d ports: %v", len(ports), err)
+		}
+		if from.IP.String() != "127.0.0.9" {
+			t.Fatalf("it sent from %v", from)
 		}
 		ports[from.Port] = true
 	}

@@ -18,12 +18,12 @@ import (
 // at is the address of this machine that they come to.
 func (s *Server) AwaitKnocks(l *Lane, at netip.Addr, p wire.Protocol, keys Keys) (id uint32, remove func()) {
 	l.from = net.UDPAddrFromAddrPort(netip.AddrPortFrom(at, uint16(s.Addr().Port)))
-	return s.add(p, keys, (*wire.Frame).Release, l.Aim)
+	return s.add(p, (*wire.Frame).Release, l.Aim, keys)
 }
 
 // Knock brings in a lane that Add admitted, until ctx ends. It knocks whenever that lane
-// is silent, and from another port if it stays so. The other arguments are as for AwaitKnocks.
-func (s *Server) Knock(ctx context.Context, lane uint32, to netip.AddrPort, id uint32, p wire.Protocol, keys Keys) {
+// is silent, and from another port if it stays so. The other arguments are as for SendFrom and AwaitKnocks.
+func (s *Server) Knock(ctx context.Context, lane uint32, source netip.Addr, to netip.AddrPort, id uint32, p wire.Protocol, keys Keys) {
 	const period = idlePing + 100*time.Millisecond
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -36,7 +36,8 @@ func (s *Server) Knock(ctx context.Context, lane uint32, to netip.AddrPort, id u
 		if taken > before {
 			heard = time.Now()
 		} else if time.Since(heard) > portPatience {
-			if next, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(to)); err == nil {
+			if opened, err := new(dialerFrom(source)).Dial("udp", to.String()); err == nil {
+				next := opened.(*net.UDPConn)
 				tune(next, true)
 				readers.Go(func() { s.read(next) })
 				closeIfOpen(conn)

@@ -24,8 +24,10 @@ const timerGrain = 2 * time.Millisecond
 // Lane is a Sender on sockets of its own. It is a lane.Lane.
 type Lane struct {
 	to      atomic.Pointer[net.UDPAddr]
-	from    *net.UDPAddr        // nil for any port
-	flows   [maxFlows]*outbound // only Run uses them
+	from    *net.UDPAddr             // nil for any port
+	source  netip.Addr               // if it is valid, where flows on any port leave from
+	first   atomic.Pointer[outbound] // flows[0], for other goroutines
+	flows   [maxFlows]*outbound      // only Run uses them
 	turn    int
 	readers sync.WaitGroup
 	wake    drive.Signal // from the source
@@ -48,6 +50,17 @@ func (l *Lane) Aim(to netip.AddrPort) {
 	if old := l.to.Load(); old == nil || old.AddrPort() != to {
 		l.to.Store(net.UDPAddrFromAddrPort(to))
 	}
+}
+
+// SendFrom says which of the machine's addresses the lane's packets leave from, unless that is the zero value. It must come before Run.
+func (l *Lane) SendFrom(source netip.Addr) { l.source = source }
+
+// PathMTU returns the largest packet that the kernel now believes to cross the lane's path, as ICMP or the route has told it; 0 if unknown.
+func (l *Lane) PathMTU() int {
+	if f := l.first.Load(); f != nil {
+		return pathMTU(f.conn)
+	}
+	return 0
 }
 
 // Shrunk returns the size of the lane's IP packets if a black hole keeps them well below the path's MTU, or else 0.
@@ -73,6 +86,7 @@ func (l *Lane) Run(ctx context.Context) {
 		now := time.Now()
 		batch, size := l.sender.Poll(now, buf)
 		deadline, precise, flows := l.sender.Deadline(), l.sender.Precise(), flowsFor(l.sender.rate.Capacity())
+		deadline = deadline.Add(l.sender.Rest())
 		if l.sender.rate.Way() == mesh.ManyPorts {
 			flows = maxFlows
 		}

@@ -9,6 +9,9 @@ const (
 	// minPacket crosses any IPv6 path, and any IPv4 path worth using.
 	minPacket = 1200
 	maxPacket = 8952
+	// LeastMTU carries minPacket over either kind of IP.
+	LeastMTU    = minPacket + ipv6Headers
+	ipv6Headers = 48
 	// Sizes between ethernetPacket and maxPacket are tried only from a machine that has
 	// jumbo frames. Elsewhere they cannot cross, and cost a very slow link seconds.
 	ethernetPacket = 1472
@@ -154,7 +157,6 @@ func (m *mtuSearch) pingSize() int {
 // shortOf returns the size of the IP packets in use, if the search has ended below
 // both what is usual and the MTU that the kernel believes in; otherwise 0.
 func (m *mtuSearch) shortOf(believed int) int {
-	const ipv6Headers = 48
 	if m.choked {
 		return 576 // as TCP will use
 	}

@@ -10,11 +10,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/braid-net/braid/internal/relay/lane"
 	"github.com/braid-net/braid/internal/sys/rawio"
 )
 
 const (
-	maxSockets = 4
+	maxSockets = lane.MaxStripes
 	// socketBuffer rides out a pause of some tens of milliseconds at a lane's full rate.
 	socketBuffer = 16 << 20
 )
@@ -69,6 +70,16 @@ func tune(conn *net.UDPConn, receiving bool) {
 		_ = set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 		_ = set(unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 	})
+}
+
+// pathMTU returns that of a connected socket's route; 0 if unknown.
+func pathMTU(conn *net.UDPConn) (mtu int) {
+	level, option := unix.IPPROTO_IPV6, unix.IPV6_MTU
+	if conn.RemoteAddr().(*net.UDPAddr).IP.To4() != nil {
+		level, option = unix.IPPROTO_IP, unix.IP_MTU
+	}
+	rawio.Control(conn, func(fd int) { mtu, _ = unix.GetsockoptInt(fd, level, option) })
+	return mtu
 }
 
 // cramped reports whether a socket's buffer, as by Linux's default, is too small for what arrives in a few milliseconds.

@@ -7,13 +7,15 @@
 //
 // Packets are sealed with AES-GCM, under keys exported from the TLS connection
 // that paired the two relays. The nonce is the protocol and the packet's number.
+//
+// Of a frame whose payload its host has sealed, only the head of each shard is sealed again (secure.Heads). Parity works on
+// each column of bytes alone, so the frame's own headers follow only from sealed bytes, whichever shards arrive.
 package udp
 
 import (
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
-
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/wire"
@@ -23,7 +25,7 @@ import (
 // Every packet starts with the lane's ID (3 bytes) and the low bits of its own number (5).
 // A data packet's header goes on, still in the clear and authenticated:
 //
-//	8 frame ID (4) | 12 frame length (2) | 14 shard index | 15 data shards
+//	8 frame ID (4) | 12 frame length (2) | 14 shard index | 15 data shards, plus 128 if only the head is sealed
 //
 // No data shards means a ping, which is answered at once, or padding.
 const (
@@ -38,6 +40,8 @@ const (
 	numberMask = 1<<numberBits - 1
 	// Keys change every 2^epochBits packets, which is AES-GCM's limit in RFC 9001.
 	epochBits = 23
+
+	headOnly = 0x80
 
 	shardPing    = 0
 	shardPadding = 1
@@ -71,6 +75,7 @@ type box struct {
 		aead  cipher.AEAD
 	}
 	nonce [12]byte
+	heads secure.Heads
 }
 
 func (b *box) aead(number uint64) cipher.AEAD {
@@ -93,6 +98,12 @@ func (b *box) seal(dst []byte, clear int, number uint64, payload []byte) []byte 
 	return b.aead(number).Seal(dst, b.nonce[:], payload, dst[len(dst)-clear:])
 }
 
+// sealHead is seal for the shard of an opaque frame.
+func (b *box) sealHead(dst []byte, number uint64, shard []byte) []byte {
+	dst[len(dst)-1] |= headOnly
+	return append(b.heads.Seal(b.aead(number), dst, b.nonce[:], dst[len(dst)-headerSize:], shard), shard[wire.OpaqueHead:]...)
+}
+
 // open decrypts in place. newest is the highest number opened so far.
 func (b *box) open(packet []byte, clear int, newest uint64) (number uint64, payload []byte, err error) {
 	if id, ok := LaneID(packet); !ok || id != b.id || len(packet) < clear+tagSize {
@@ -104,8 +115,15 @@ func (b *box) open(packet []byte, clear int, newest uint64) (number uint64, payl
 	if number>>epochBits > newest>>epochBits+1 {
 		return 0, nil, ErrRejected
 	}
-	payload, err = b.aead(number).Open(packet[clear:clear], b.nonce[:], packet[clear:], packet[:clear])
-	if err != nil {
+	var ok bool
+	if !b.acks && packet[headerSize-1]&headOnly != 0 {
+		payload = packet[headerSize+tagSize:]
+		ok = len(payload) >= wire.OpaqueHead && b.heads.Open(b.aead(number), payload, b.nonce[:], packet[:headerSize], packet[headerSize:][:secure.SealedHead])
+	} else {
+		payload, err = b.aead(number).Open(packet[clear:clear], b.nonce[:], packet[clear:], packet[:clear])
+		ok = err == nil
+	}
+	if !ok {
 		return 0, nil, ErrRejected
 	}
 	return number, payload, nil

@@ -89,7 +89,7 @@ func (r *Receiver) Receive(now time.Time, packet []byte) error {
 	r.packets.add(number)
 	r.unacked++
 	h := wire.NewReader(packet[prefixSize:headerSize])
-	id, length, index, data := h.U32(), int(h.U16()), int(h.U8()), int(h.U8())
+	id, length, index, data := h.U32(), int(h.U16()), int(h.U8()), int(h.U8()&^headOnly)
 	if data == 0 {
 		r.pinged = r.pinged || index == shardPing
 		return nil

@@ -61,6 +61,7 @@ type Sender struct {
 	spare                   []*outgoing
 
 	precedence lane.Precedence
+	spell      spell
 
 	history
 	rate  rate.Meter
@@ -90,6 +91,7 @@ type outgoing struct {
 	id       uint64
 	urgent   bool
 	control  bool
+	opaque   bool
 	cut      time.Duration
 	capacity float64 // the lane's, then
 	next     uint8   // the index of the next shard to send
@@ -116,6 +118,15 @@ func (s *Sender) Deadline() time.Time { return s.epoch.Add(s.deadline) }
 // Precise reports whether the deadline should be met to a fraction of a millisecond, because batches are that short.
 func (s *Sender) Precise() bool {
 	return s.deadline == s.pace && s.rate.TimeFor(s.rate.Batch()) < timerGrain*3/4
+}
+
+// Rest returns how long to sleep beyond the deadline, where the lead's batch is more than one write. Waking for each would cost as much as making it.
+func (s *Sender) Rest() time.Duration {
+	const longest = time.Millisecond
+	if s.deadline != s.pace {
+		return 0
+	}
+	return min(s.rate.TimeFor(max(s.rate.Batch()-MaxBatch, 0)), longest)
 }
 
 // Wake says that the source may have new advice.
@@ -287,14 +298,18 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 	s.spare = s.spare[:len(s.spare)-1]
 	room := s.mtu.size - headerSize - tagSize
 	s.lastFrame++
-	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, control: purpose == mesh.Control, cut: s.now, capacity: s.rate.Capacity(), refs: 1}
+	*f = outgoing{block: newBlock(frame, (len(frame.B)+room-1)/room), id: s.lastFrame, urgent: urgent, control: purpose == mesh.Control, opaque: frame.Opaque(),
+		cut: s.now, capacity: s.rate.Capacity(), refs: 1}
 	s.frames.Push(f)
 	s.held += cap(frame.B)
-	shards := f.data
+	shards, margin := f.data, urgentMargin
+	if !f.control {
+		margin = s.spell.margin(s.now)
+	}
 	switch {
 	case s.rate.Capacity() < lane.Slow && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
-		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), urgentMargin)
+		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
 		shards = shardsFor(f.data, s.rate.Loss(), 0)
 	}
@@ -342,7 +357,11 @@ func (s *Sender) batch(buf []byte, q *fifo.Queue[shardOf], limit int) (batch []b
 		number := s.record(q.Pop(), size, sentShard)
 		buf = binary.BigEndian.AppendUint32(s.out.appendPrefix(buf, number), uint32(f.id))
 		buf = append(binary.BigEndian.AppendUint16(buf, uint16(len(f.frame.B))), byte(index), byte(f.data))
-		buf = s.out.seal(buf, headerSize, number, f.shard(index, s.scratch[:]))
+		if shard := f.shard(index, s.scratch[:]); f.opaque {
+			buf = s.out.sealHead(buf, number, shard)
+		} else {
+			buf = s.out.seal(buf, headerSize, number, shard)
+		}
 	}
 	return buf, size
 }

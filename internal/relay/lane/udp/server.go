@@ -55,22 +55,31 @@ func (s *Server) Addr() *net.UDPAddr { return s.conns[0].LocalAddr().(*net.UDPAd
 // Rejected returns how many packets were strangers', damaged or repeated.
 func (s *Server) Rejected() uint64 { return s.rejected.Load() }
 
-// Add admits a lane until remove is called, and returns the ID that its packets must bear.
-func (s *Server) Add(p wire.Protocol, keys Keys, deliver func(*wire.Frame)) (id uint32, remove func()) {
-	return s.add(p, keys, deliver, nil)
+// Add admits a lane until remove is called, and returns the ID that its packets must bear. Its further
+// stripes, for each of which there are keys, have the IDs that follow. So they come to different sockets.
+func (s *Server) Add(p wire.Protocol, deliver func(*wire.Frame), keys ...Keys) (id uint32, remove func()) {
+	return s.add(p, deliver, nil, keys...)
 }
 
-func (s *Server) add(p wire.Protocol, keys Keys, deliver func(*wire.Frame), knocked func(netip.AddrPort)) (id uint32, remove func()) {
+func (s *Server) add(p wire.Protocol, deliver func(*wire.Frame), knocked func(netip.AddrPort), keys ...Keys) (id uint32, remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id = rand.N[uint32](MaxLaneID); s.lanes[id] != nil; {
-		id = (id + 1) % MaxLaneID
+	stripes := uint32(len(keys))
+	for taken := true; taken; {
+		id, taken = rand.N(MaxLaneID-stripes), false
+		for i := range stripes {
+			taken = taken || s.lanes[id+i] != nil
+		}
 	}
-	s.lanes[id] = &incoming{receiver: NewReceiver(id, p, keys, deliver, time.Now()), knocked: knocked}
+	for i := range stripes {
+		s.lanes[id+i] = &incoming{receiver: NewReceiver(id+i, p, keys[i], deliver, time.Now()), knocked: knocked}
+	}
 	return id, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.lanes, id)
+		for i := range stripes {
+			delete(s.lanes, id+i)
+		}
 	}
 }
 

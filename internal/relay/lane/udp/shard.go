@@ -3,6 +3,7 @@ package udp
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/klauspost/reedsolomon"
 
@@ -23,9 +24,30 @@ const (
 	// A step's tail is some hundreds of frames, and any one that needs another
 	// round trip delays it. This leaves about one chance in a thousand.
 	urgentMargin = 3.0
+	// A spell of chunks that is over within youngSpell, as a small step's is, waits for round trips and not for the link. So it
+	// gets more, for about one chance in a hundred thousand. A long step's tail would lose more by those bytes than it gains.
+	youngMargin = 4.5
 	// In mid-step other frames hide a round trip, but hardly a third one.
 	repairMargin = 1.25
 )
+
+// A spell begins with the first chunk after a rest.
+const spellRest, youngSpell = 100 * time.Millisecond, 300 * time.Millisecond
+
+// spell is a lane's latest.
+type spell struct{ began, last time.Duration }
+
+// margin notes a chunk, and returns the margin that it gets if it is urgent.
+func (s *spell) margin(now time.Duration) float64 {
+	if now-s.last >= spellRest {
+		s.began = now
+	}
+	s.last = now
+	if now-s.began < youngSpell {
+		return youngMargin
+	}
+	return urgentMargin
+}
 
 // mostUrgentLoss is the most loss that urgent parity provides for. At a crowded link's,
 // it would send each control frame five or six times, and fill the lane with copies.

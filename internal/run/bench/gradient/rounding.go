@@ -12,7 +12,7 @@ const roundingBlock = 32
 var bounds = map[string]float64{"int8": 1.0 / 254, "int4": 1.0 / 14}
 
 // Through returns the step as it is summed with a codec. For a lossy one, results
-// are then held to the bound in docs/promises.md.
+// are then held to the bound in docs/arithmetic.md.
 func (s *Step) Through(codec string) *Step {
 	e, lossy := bounds[codec]
 	if !lossy {

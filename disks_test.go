@@ -1,0 +1,218 @@
+package braid
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/drive"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// stagedRelay is the part of a relay that keeps runs. The stage's lock guards it.
+type stagedRelay struct {
+	panel.Address
+	stage        *stage
+	desk         *panel.Desk // nil while it is down
+	silent       bool        // it runs, but nothing reaches it
+	disk, backup panel.Memory
+	delay        time.Duration // of each sync
+}
+
+// eachRelay calls do, with the stage locked, for those of a site's relays; for all of them if none is named.
+func (s *stage) eachRelay(site mesh.Site, ids []int, do func(*stagedRelay)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, r := range s.relays[site] {
+		if len(ids) == 0 || slices.Contains(ids, id) {
+			do(r)
+		}
+	}
+}
+
+// silenceRelays has relays hear nothing, in the same life, until the function that it returns is called.
+func (s *stage) silenceRelays(site mesh.Site, ids ...int) (mend func()) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.silent = true })
+	return func() { s.eachRelay(site, ids, func(r *stagedRelay) { r.silent = false }) }
+}
+
+// backUp copies relays' disks, for oldDisks.
+func (s *stage) backUp(site mesh.Site, ids ...int) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.backup = r.disk })
+}
+
+// oldDisks gives relays the disks that were last copied, and restarts those that run.
+func (s *stage) oldDisks(site mesh.Site, ids ...int) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.load(r.backup) })
+}
+
+// emptyDisks wipes relays' disks, and restarts those that run.
+func (s *stage) emptyDisks(site mesh.Site, ids ...int) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.load(panel.Memory{}) })
+}
+
+// slowDisks makes each sync take so long. A relay that stops meanwhile loses that write.
+func (s *stage) slowDisks(delay time.Duration, site mesh.Site, ids ...int) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.delay = delay })
+}
+
+// failDisks makes every write fail, or with nil succeed again.
+func (s *stage) failDisks(err error, site mesh.Site, ids ...int) {
+	s.eachRelay(site, ids, func(r *stagedRelay) { r.disk.Fault = err })
+}
+
+// endLifeline has the relays of a process's site see it end.
+func (s *stage) endLifeline(a *actor) {
+	s.eachRelay(a.core.Self().Site, nil, func(r *stagedRelay) {
+		if r.hears(r.Site) {
+			r.desk.HostEnded(panel.Process{Host: a.core.Self(), ID: a.core.Process()})
+		}
+	})
+}
+
+func (r *stagedRelay) load(disk panel.Memory) {
+	r.disk = disk
+	if r.desk != nil {
+		r.start()
+	}
+}
+
+func (r *stagedRelay) restart() {
+	s := r.stage
+	if !slices.Contains(s.restarted, r.Address) {
+		s.restarted = append(s.restarted, r.Address)
+	}
+	switch {
+	case !slices.Contains(s.bad, r.Address):
+	case s.old:
+		r.disk = r.backup
+	default:
+		r.disk = panel.Memory{}
+	}
+	r.start()
+}
+
+// wipes reports whether all the relays of these sites restart with empty disks.
+func (s *stage) wipes(sites ...mesh.Site) bool {
+	return !s.old && !slices.ContainsFunc(slices.Concat(s.relays...), func(r *stagedRelay) bool {
+		return slices.Contains(sites, r.Site) && !slices.Contains(s.bad, r.Address)
+	})
+}
+
+// start begins a life.
+func (r *stagedRelay) start() {
+	s, cached := r.stage, r.disk
+	s.lives++
+	var desk *panel.Desk
+	after := func(d time.Duration, do func()) {
+		s.after(d, func() {
+			if r.desk == desk {
+				do()
+			}
+		})
+	}
+	work := func() {
+		batch := desk.Take(time.Now())
+		if batch == nil {
+			return
+		}
+		cached.Fault = r.disk.Fault
+		if r.delay >= panel.HungDisk { // a real store stops waiting
+			cached.Fault = os.ErrDeadlineExceeded
+		}
+		batch.Run()
+		after(r.delay*time.Duration(min(cached.Syncs-r.disk.Syncs, 1)), func() {
+			cached.Fault = r.disk.Fault
+			r.disk = cached
+			desk.Finish(time.Now(), batch)
+		})
+	}
+	desk = panel.NewDesk(panel.NewAcceptor(r.Site, r.Relay, &cached, rand.New(rand.NewPCG(3, s.lives))), func() { after(0, work) })
+	r.desk = desk
+	var tick func()
+	tick = func() {
+		desk.Tick(time.Now(), len(s.relays), r)
+		after(250*time.Millisecond, tick)
+	}
+	after(0, tick)
+}
+
+// after calls do with the stage locked.
+func (s *stage) after(d time.Duration, do func()) {
+	time.AfterFunc(max(d, drive.Soonest), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		do()
+	})
+}
+
+// relaysOf is the host that a site's relays are to a cut between sites. One within a site leaves them to both sides.
+func relaysOf(site mesh.Site) mesh.Host { return hostOf(site, mesh.MaxHosts-1) }
+
+func (s *stage) parted(a, b mesh.Host) bool {
+	return s.cut != nil && a.Site != b.Site && (s.cut(a, b) || s.cut(b, a))
+}
+
+func (r *stagedRelay) hears(site mesh.Site) bool {
+	return r.desk != nil && !r.silent && !r.stage.parted(relaysOf(site), relaysOf(r.Site))
+}
+
+func (r *stagedRelay) InReach(_ time.Time, site mesh.Site) (ids []uint8) {
+	for _, other := range r.stage.relays[site] {
+		if !r.silent && other.hears(r.Site) {
+			ids = append(ids, other.Relay)
+		}
+	}
+	return ids
+}
+
+func (r *stagedRelay) Listed(site mesh.Site) bool {
+	return site != r.Site || len(r.stage.relays[site]) > 1
+}
+
+func (r *stagedRelay) Send(_ time.Time, p panel.Pull) {
+	r.stage.after(delayBetween(r.Site, p.To.Site), func() {
+		if to := r.stage.relays[p.To.Site][p.To.Relay]; to.hears(r.Site) {
+			to.desk.TakePull(p, to)
+		}
+	})
+}
+
+func delayBetween(a, b mesh.Site) time.Duration {
+	if a == b {
+		return time.Millisecond
+	}
+	return 15 * time.Millisecond
+}
+
+// ask has a site's relays answer a question.
+func (a *actor) ask(f *wire.Frame) {
+	s, from, to := a.stage, a.core.Self(), f.Dest().Site
+	q, err := wire.Unseal[panel.Question](f)
+	if err != nil {
+		s.Errorf("%v asked a question that does not decode: %v", from, err)
+	}
+	for !f.Arrived() {
+		f.Advance()
+	}
+	reply := func(_ time.Time, answer panel.Answer) {
+		time.AfterFunc(delayBetween(from.Site, to), func() {
+			s.mu.Lock()
+			unplugged := a.unplugged
+			s.mu.Unlock()
+			if !unplugged {
+				a.driver.Do(func(now time.Time) { a.core.FromRelay(now, 0, answer.Frame(f.Back())) })
+			}
+		})
+	}
+	s.after(delayBetween(from.Site, to), func() {
+		for _, r := range s.relays[to] {
+			if r.hears(to) && !s.parted(from, relaysOf(to)) {
+				r.desk.Ask(time.Now(), q, reply)
+			}
+		}
+	})
+}

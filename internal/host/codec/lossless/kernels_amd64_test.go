@@ -1,0 +1,11 @@
+//go:build !purego
+
+package lossless
+
+import "testing"
+
+func TestNarrowKernelsMatchThemToo(t *testing.T) {
+	useKernels(false)
+	defer useKernels(true)
+	TestKernelsMatchTheirPortableTwins(t)
+}

@@ -1,0 +1,157 @@
+package commit
+
+import (
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// An elastic job needs a new view to change its seats, and to end a step when restarts have left no majority.
+// Only delegates seal: no other host's vote counts but through them.
+
+// regroup does a member's work on its view, and returns the next once that is chosen.
+func (d *delegate) regroup(a *assembly, g *agenda) (next panel.View, chosen bool) {
+	e, v := d.host, &d.host.views
+	if a.members[0].seat.Site() == a.self && !v.sealed {
+		v.move(a.now, d.memberNews(a))
+	}
+	v.pursue(a.now, g.wish(a), (a.audible & (1<<a.self - 1)).Len())
+	d.site.prepared = v.proposer.Promised()
+	if g.imminent && a.audible&a.where(func(m attendee) bool { return m.prepared }) != 0 { // its seal then goes with its accusation
+		v.sealed, v.sealing = true, true
+	}
+	if d.site.sealed { // as it was when the agenda was drawn up
+		v.proposer.Propose(a.now, func() (panel.View, bool) {
+			r, ok := g.successor(a)
+			if !ok || (len(r.seats) == 1 && v.keeper.Unsure()) { // a sole member is lost if its voters have no copies
+				return panel.View{}, false
+			}
+			return v.successor(r.draft(), func(site mesh.Site) *viewNews {
+				seat, _ := r.seatOf(site)
+				return e.newsFrom(seat.Hosts[0])
+			})
+		})
+	}
+	return v.proposer.Chosen()
+}
+
+func (d *delegate) memberNews(a *assembly) func(mesh.Site) *viewNews {
+	return func(site mesh.Site) *viewNews {
+		if seat, _ := a.record.seatOf(site); a.audible.Has(site) {
+			return d.host.newsFrom(seat.Hosts[0])
+		}
+		return nil
+	}
+}
+
+// newsFrom returns what a delegate last said of its view, or nil.
+func (e *Elastic) newsFrom(h mesh.Host) *viewNews {
+	if h == e.cfg.Self {
+		return &e.views.viewNews
+	}
+	if c := e.post.remote(h); c != nil && c.latest != nil {
+		return &c.latest.viewNews
+	}
+	return nil
+}
+
+func (g *agenda) wish(a *assembly) wish {
+	switch {
+	case a.mostHaveGone():
+		return change
+	case !a.enough(a.audible):
+		return stay
+	case g.reseats(), g.due() && !a.quorum(a.audible):
+		return change
+	case g.wary && len(a.members) > 1: // a sole member's quorum may go with one relay, so it must not seal on old promises
+		return prepare
+	}
+	return stay
+}
+
+// successor returns the next view's first record, once the seals allow.
+func (g *agenda) successor(a *assembly) (record, bool) {
+	var s seals[ruling]
+	for _, m := range a.members {
+		if m.sealed {
+			s.add(&m.acceptor, m.hasVoted)
+		}
+	}
+	r := *a.record
+	if g.unripe && !g.reseats() {
+		return r, false
+	}
+	switch s.settle(len(a.members)) {
+	case unknown:
+		return r, false
+	case abandoned:
+		if !a.mostHaveGone() || !(g.reseats() || g.due()) { // those may keep their seats while a survivor is mended
+			return r, false
+		}
+		r.kept = g.kept
+		return r.abandoned(Fault{a.gone.Sites()[0], TooFew, "most of the members have restarted"}).reseated(g.leave, g.enter), true
+	case decided:
+		r = r.ruled(s.latest.value)
+	case undecided:
+		if g.due() {
+			r = r.ruled(g.ruling)
+		}
+	}
+	if r.steps.commits > a.record.steps.commits { // no applicant holds that state, and nobody has held the step up
+		return r.undecided().reseated(g.leave&a.resigned(), nil), true
+	}
+	r.owed |= g.leave & g.owed
+	return r.undecided().reseated(g.leave, g.enter), true
+}
+
+// stuck reports whether the relays have shown that the job can never go on.
+func (d *delegate) stuck(a *assembly) bool {
+	v := &d.host.views
+	return v.keeper.Closed() || v.wiped() || (v.proposer.Wiped() && (v.sealed || a.gone != 0))
+}
+
+// draft returns the view that begins with this record as relays are to keep it, but for its number and panel.
+func (r *record) draft() panel.View {
+	draft := panel.View{Firsts: r.delegates, State: wire.Append(nil, wire.Newest, *r)}
+	for _, s := range r.seats {
+		draft.Seats = append(draft.Seats, panel.Seat{Delegate: panel.Process{Host: s.Hosts[0], ID: s.process}, Roster: s.id})
+	}
+	return draft
+}
+
+// learn takes in a later view as relays keep it, and reports whether that has changed anything.
+func (e *Elastic) learn(run panel.RunID, whole panel.View) bool {
+	r, err := wire.Decode[record](whole.State)
+	if err != nil || r.round <= e.record.round {
+		return false
+	}
+	e.views.enter(&e.cfg.Config, run, whole)
+	e.views.keeper.Keep(e.post.now, run, whole) // now, since a view with no seats stops this host
+	e.adopt(r)
+	return true
+}
+
+// follow takes in the record of a notice, and its view.
+func (e *Elastic) follow(n *notice) {
+	v := &e.views
+	switch {
+	case n.record.round <= e.record.round || (e.Knows() && n.run != v.run) || n.stamp.View < v.stamp.View:
+	case n.stamp.View == v.stamp.View:
+		e.adopt(n.record)
+	case n.whole != nil:
+		v.enter(&e.cfg.Config, n.run, *n.whole)
+		e.adopt(n.record)
+	}
+	v.hear(&n.viewNews, n.whole)
+}
+
+// heedFence stops this host if another run has taken the name. One that has no seat, or has lost its delegate, may join that instead.
+func (e *Elastic) heedFence() {
+	switch {
+	case !e.views.fenced || e.failure != healthy:
+	case e.standing.seat == 0 || e.site.team != e.standing.seat:
+		e.failure = second
+	default:
+		e.Dismiss()
+	}
+}

@@ -1,0 +1,57 @@
+package commit
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// relays is a Cluster with two at each site, which answer at once.
+type relays struct {
+	rand    *rand.Rand
+	ignored panel.Verb // none answers it
+	at      [mesh.MaxSites][2]relay
+}
+
+type relay struct {
+	*panel.Acceptor // nil while it is down
+	disk            panel.Memory
+}
+
+func newRelays(seed uint64) *relays {
+	r := &relays{rand: rand.New(rand.NewPCG(seed, 2))}
+	for site := range mesh.Site(mesh.MaxSites) {
+		r.start(site, 0)
+		r.start(site, 1)
+	}
+	return r
+}
+
+func (r *relays) start(site mesh.Site, id uint8) {
+	r.at[site][id].Acceptor = panel.NewAcceptor(site, id, &r.at[site][id].disk, r.rand)
+}
+
+func (r *relays) stop(site mesh.Site, id uint8) { r.at[site][id].Acceptor = nil }
+
+func (r *relays) wipe(site mesh.Site, id uint8) {
+	r.at[site][id].disk = panel.Memory{}
+	r.start(site, id)
+}
+
+func (r *relays) answer(site mesh.Site, q panel.Question) (answers []panel.Answer) {
+	for id, relay := range r.at[site] {
+		if relay.Acceptor != nil && q.Verb != r.ignored && q.IsFor(uint8(id)) {
+			answers = append(answers, relay.Answer(q))
+		}
+	}
+	return answers
+}
+
+func (*relays) Hosts() []int                   { return nil }
+func (*relays) RelaysOf(mesh.Site) []uint8     { return []uint8{0, 1} }
+func (*relays) RelaysUp(mesh.Site) []uint8     { return nil }
+func (*relays) Attached() bool                 { return true }
+func (*relays) Reaches(mesh.Site) bool         { return true }
+func (*relays) SiteName(site mesh.Site) string { return fmt.Sprint("site", site) }

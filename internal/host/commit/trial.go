@@ -1,0 +1,88 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// A silent site keeps its seat for the job's patience, and the open step must then be summed again without it. The others
+// need not sit idle for so long. Once none has heard it for a while, they begin that sum as a *trial*, under the id that
+// the next view will have if the site is left out. No host votes on a trial. If that view comes, the sum is simply ahead.
+// If the site is heard first, a ruling has all run the step again, since the trial has overwritten their results.
+
+// trial is a host's part in one. It lasts as long as what the host has said of the step.
+type trial struct {
+	spare  mesh.SiteSet // the sites without which its step could be run again now
+	called mesh.SiteSet // at a delegate: those that it has told its hosts to go without
+	aside  mesh.SiteSet // those that this host goes without
+}
+
+// runID names one running of the steps: among certain seats, after so many changes of members.
+func (r *record) runID(view uint64, aside mesh.SiteSet) uint64 {
+	id := mix(mix(r.job, view), r.reruns)
+	for _, s := range r.seats {
+		if !aside.Has(s.Site()) {
+			id = mix(id, s.id)
+		}
+	}
+	return id
+}
+
+func (e *Elastic) runID() uint64 {
+	if e.trial.aside != 0 {
+		return e.record.runID(e.record.view+1, e.trial.aside)
+	}
+	return e.record.runID(e.record.view, 0)
+}
+
+// Spare says which sites the open step could be run again without, at no cost to the caller.
+func (e *Elastic) Spare(step uint64, sites mesh.SiteSet) {
+	if step == e.Next() {
+		e.trial.spare = sites
+	}
+}
+
+// Trying reports whether View and Working are those of a trial. The host must then not vote.
+func (e *Elastic) Trying() bool { return e.trial.aside != 0 }
+
+// Working returns the seats among which the open step is to be summed.
+func (e *Elastic) Working() []Seat {
+	return slices.DeleteFunc(slices.Clone(e.record.seats), func(s Seat) bool { return e.trial.aside.Has(s.Site()) })
+}
+
+func (e *Elastic) try(aside mesh.SiteSet) {
+	if e.trial.aside == 0 && aside&^e.trial.spare == 0 && !aside.Has(e.cfg.Self.Site) && e.standing.seat != 0 && !e.own.pending() {
+		e.trial.aside = aside
+	}
+}
+
+// considerTrial says which silent members this site could go without, and calls a trial if all who are heard say the same.
+func (d *delegate) considerTrial(a *assembly) {
+	e, silent := d.host, a.all&^a.audible
+	d.site.spare = e.trial.spare & silent
+	for _, c := range d.hosts() {
+		if d.stateOf(c).opened {
+			d.site.spare &= c.latest.spare
+		} else {
+			d.site.spare = 0
+		}
+	}
+	// However long the patience, a trial begins only shortly before its end.
+	soon := a.now.Add(e.cfg.quietTime())
+	d.site.spare &= a.where(func(m attendee) bool {
+		c := e.post.remote(m.seat.Hosts[0])
+		return c != nil && soon.Sub(later(c.heard, d.inTouchSince)) >= e.cfg.Patience
+	})
+	willing := a.where(func(m attendee) bool { return a.isFit(m) && silent&^m.spare == 0 })
+	if e.trial.called == 0 && willing == a.audible && a.quorum(willing) && willing.Len() >= a.minSites {
+		e.trial.called = silent
+	}
+	d.site.trial = e.trial.called
+	e.try(e.trial.called)
+}
+
+// refuted reports whether some member has gone without a site that is heard again.
+func (a *assembly) refuted() bool {
+	return slices.ContainsFunc(a.members, func(m attendee) bool { return m.trial&a.audible != 0 })
+}

@@ -1,0 +1,305 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/naming"
+	"github.com/braid-net/braid/internal/host/succession"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// Both kinds of job change their view in the same way. A delegate gets the panel's promises, and then calls on the hosts
+// to seal. From their seals it settles the open step (settlement.go), and has the panel accept a successor that holds the
+// settlement. They differ only in when they want one, and whom it seats: see reform.go and regroup.go.
+
+// viewNews is what a host says of its view.
+type viewNews struct {
+	run     panel.RunID
+	stamp   panel.Stamp
+	sealed  bool // it will never vote, accept or follow a move in this view again
+	sealing bool // a quorum has promised, so all are to seal
+	fenced  bool // a relay has said that another run has taken the name
+
+	// Between delegates only.
+	required uint64        // the newest panel that all the site's hosts require
+	voters   []panel.Voter `most:"5"` // the site's live relays, unless its newest panel lists just those
+}
+
+func (n *viewNews) sameView(other *viewNews) bool {
+	return n.run == other.run && n.stamp.View == other.stamp.View
+}
+
+// lacks reports whether the host needs to be sent another's whole view. Most messages have only its stamp.
+func (n *viewNews) lacks(other *viewNews) bool {
+	return other.stamp.View != 0 && (n.run != other.run || other.stamp.After(n.stamp))
+}
+
+// appendView adds the last part of a message, which is a whole view or none.
+func appendView(b []byte, p wire.Protocol, v *panel.View) []byte {
+	if v == nil || v.Number == 0 {
+		return append(b, 0)
+	}
+	return wire.Append(append(b, 1), p, *v)
+}
+
+// readView reads what appendView wrote, in a message that has given this stamp.
+func readView(r *wire.Reader, stamp panel.Stamp) *panel.View {
+	if r.Number(1) == 0 {
+		return nil
+	}
+	v := wire.Read[panel.View](r)
+	r.Require(v.Stamp() == stamp && possibleView(&v))
+	return &v
+}
+
+func possibleView(v *panel.View) bool {
+	impossible := func(p panel.Panel) bool {
+		return p.Move > maxCounter || slices.ContainsFunc(p.Voters, func(v panel.Voter) bool { return v.Site >= mesh.MaxSites })
+	}
+	return v.Number != 0 && v.Number <= maxCounter && (len(v.Panels) == 0) == (len(v.Seats) == 0) && !slices.ContainsFunc(v.Panels, impossible)
+}
+
+// views is one host's part in keeping and changing those of one run. The zero value knows of no run.
+type views struct {
+	viewNews
+	present  panel.View
+	site     mesh.Site
+	wished   wish
+	keeper   *naming.Keeper
+	proposer *succession.Proposer
+	mover    *succession.Mover
+}
+
+func (c *Config) naming(role uint64) naming.Config {
+	self := panel.Process{Host: c.Self, ID: c.Process}
+	return naming.Config{Self: self, Elastic: c.elastic, Asker: mix(mix(c.Incarnation, role), c.runs), Ask: c.Ask, Cluster: c.Cluster, Paused: c.Paused}
+}
+
+// The roles in which a host asks its questions.
+const (
+	asFounder = iota
+	asKeeper
+	asProposer
+	asMover
+)
+
+// enter takes up a view, with no seal.
+func (v *views) enter(cfg *Config, run panel.RunID, view panel.View) {
+	if run != v.run {
+		// A delegate that has yet to join may come back to a run, and must not use a ballot twice.
+		cfg.runs++
+		asking := func(role uint64) succession.Config {
+			return succession.Config{Run: run, Asker: mix(mix(cfg.Incarnation, role), cfg.runs), Ask: cfg.Ask,
+				Listed: func(v panel.Voter) bool { return !cfg.removed(v) }}
+		}
+		*v = views{site: cfg.Self.Site, keeper: naming.NewKeeper(cfg.naming(asKeeper)),
+			proposer: succession.NewProposer(asking(asProposer)), mover: succession.NewMover(asking(asMover))}
+	}
+	v.present, v.viewNews = view, viewNews{run: run, stamp: view.Stamp(), fenced: v.fenced}
+	v.proposer.Rest()
+	v.mover.Rest()
+}
+
+// hear takes in what another host says of the same run, and the view that it has sent, if any.
+func (v *views) hear(n *viewNews, sent *panel.View) {
+	if n.run != v.run || v.keeper == nil {
+		return
+	}
+	v.fenced = v.fenced || n.fenced
+	if !n.sameView(&v.viewNews) {
+		return
+	}
+	if sent != nil && n.stamp.After(v.stamp) {
+		v.require(*sent)
+	}
+	if n.sealing {
+		v.sealed, v.sealing = true, true
+	}
+}
+
+// require follows a move of the panel.
+func (v *views) require(moved panel.View) {
+	if !v.sealed {
+		v.present, v.stamp = moved, moved.Stamp()
+	}
+}
+
+// answered takes in a relay's answer, and reports whether there may be something to do about it. Most checks' answers say nothing new.
+func (v *views) answered(now time.Time, a *panel.Answer) bool {
+	if v.keeper == nil {
+		return false
+	}
+	v.proposer.Answered(now, a)
+	v.mover.Answered(a)
+	return v.keeper.Answered(now, a) || a.Verb != panel.Check
+}
+
+// keep has the site's relays hold the view, and returns any later one that a relay has shown.
+func (v *views) keep(now time.Time) (later panel.View, ok bool) {
+	v.keeper.Keep(now, v.run, v.present)
+	v.keeper.Tick(now)
+	v.fenced = v.fenced || v.keeper.Replaced()
+	v.voters = v.keeper.Voters()
+	if slices.Equal(v.voters, v.listed(v.site)) {
+		v.voters = nil
+	}
+	later, ok = v.keeper.Later()
+	return later, ok && later.Number > v.present.Number && possibleView(&later)
+}
+
+// listed returns a site's voters in the newest panel.
+func (v *views) listed(site mesh.Site) []panel.Voter {
+	if len(v.present.Panels) == 0 {
+		return nil
+	}
+	voters := v.present.Panels[len(v.present.Panels)-1].Voters
+	bound := func(site mesh.Site) int {
+		i, _ := slices.BinarySearchFunc(voters, site, func(v panel.Voter, s mesh.Site) int { return int(v.Site) - int(s) })
+		return i
+	}
+	return voters[bound(site):max(bound(site), bound(site+1))]
+}
+
+// liveVoters returns a panel's worth, from what the sites' delegates have said. A site that has said nothing keeps those
+// that it has. It returns nil if some site would have none.
+func (v *views) liveVoters(sites mesh.SiteSet, newsOf func(mesh.Site) *viewNews) (all []panel.Voter) {
+	for _, site := range sites.Sites() {
+		voters := v.listed(site)
+		if n := newsOf(site); n != nil && n.run == v.run && len(n.voters) > 0 {
+			voters = n.voters
+		}
+		if len(voters) == 0 || slices.ContainsFunc(voters, func(v panel.Voter) bool { return v.Site != site }) {
+			return nil
+		}
+		all = append(all, voters...)
+	}
+	return all
+}
+
+// move keeps the panel to the live relays, at the view's first delegate. newsOf is nil for a member that is not heard.
+func (v *views) move(now time.Time, newsOf func(mesh.Site) *viewNews) {
+	required, stale := true, false
+	for _, seat := range v.present.Seats {
+		n := newsOf(seat.Delegate.Host.Site)
+		if n == nil || !n.sameView(&v.viewNews) || n.sealed {
+			return
+		}
+		required = required && n.required >= v.stamp.Newest
+		stale = stale || len(n.voters) > 0
+	}
+	var wanted []panel.Voter
+	if required && (stale || len(v.mover.Awaited()) > 0) {
+		wanted = v.liveVoters(v.present.Sites(), newsOf)
+	}
+	v.require(v.mover.Advance(now, v.present, wanted, required, v.keeper.Vouched() || slices.ContainsFunc(wanted, v.keeper.Unbroken)))
+}
+
+// wiped reports whether no relay is left that could say whether a job on one site has been replaced.
+func (v *views) wiped() bool { return v.mover.Wiped() && !v.keeper.MayBeVouched() }
+
+// wish is how far a delegate would go towards the next view.
+type wish uint8
+
+const (
+	stay    wish = iota
+	prepare      // it may soon want one, so it saves the time that the promises take
+	change
+)
+
+// pursue works towards the next view, after so many other delegates have had their turns. Once a host has sealed, there must be one.
+func (v *views) pursue(now time.Time, w wish, turn int) {
+	if v.sealing {
+		w = change
+	}
+	v.wished = w
+	if w == stay || (w == prepare && turn > 0) {
+		v.proposer.Rest()
+		return
+	}
+	v.proposer.Pursue(now, v.present, turn)
+	if w == change && v.proposer.Promised() {
+		v.sealed, v.sealing = true, true
+	}
+}
+
+// successor returns the view after this one, unless some site has yet to name its voters.
+func (v *views) successor(draft panel.View, newsOf func(mesh.Site) *viewNews) (panel.View, bool) {
+	draft.Number = v.present.Number + 1
+	if voters := v.liveVoters(draft.Sites(), newsOf); voters != nil {
+		draft.Panels = []panel.Panel{{Voters: voters}}
+	}
+	return draft, possibleView(&draft)
+}
+
+// deadline returns the earlier of limit and the time when something is next due.
+func (v *views) deadline(now, limit time.Time) time.Time {
+	if v.keeper == nil {
+		return limit
+	}
+	for _, t := range [...]time.Time{v.keeper.Deadline(), v.proposer.Deadline(), v.mover.Deadline()} {
+		if t.After(now) && t.Before(limit) {
+			limit = t
+		}
+	}
+	return limit
+}
+
+// changeWait returns the relays that a change of view has long been waiting for, if it has.
+func (v *views) changeWait(cfg *Config) Fault {
+	if v.wished != change {
+		return Fault{}
+	}
+	return cfg.awaiting(v.proposer.Stalled(), "the job's hosts cannot change until more of its relays answer; start these, even with new disks")
+}
+
+// removed reports whether a relay has left the cluster file. A whole site may just be missing from an old one.
+func (c *Config) removed(v panel.Voter) bool {
+	return int(v.Site) < len(c.Cluster.Hosts()) && !slices.Contains(c.Cluster.RelaysOf(v.Site), v.Relay)
+}
+
+// checkWait returns why the site cannot vote, though its hosts have.
+func (v *views) checkWait(cfg *Config) Fault {
+	if v.keeper == nil || v.sealed || v.keeper.Passed() {
+		return Fault{}
+	}
+	var f Fault
+	if !v.mover.Wiped() { // or else only other sites can help
+		f = cfg.awaiting(v.mover.Awaited(), "a relay that has restarted counts again once these have stored the job")
+	}
+	return f.or(cfg.faultOf(v.keeper.Wait()))
+}
+
+func (c *Config) faultOf(w naming.Wait) Fault {
+	if !w.Exists() {
+		return Fault{}
+	}
+	var relays []panel.Voter
+	for _, id := range w.Relays {
+		relays = append(relays, panel.Voter{Site: w.Site, Relay: id})
+	}
+	if len(relays) > 0 {
+		return c.awaiting(relays, w.For)
+	}
+	return Fault{w.Site, Silent, clip(w.For)}
+}
+
+// awaiting names relays, and blames the first one's site.
+func (c *Config) awaiting(voters []panel.Voter, text string) Fault {
+	if len(voters) == 0 {
+		return Fault{}
+	}
+	separator := ": "
+	for _, v := range voters {
+		text, separator = fmt.Sprintf("%s%srelay %d of %s", text, separator, v.Relay, c.Cluster.SiteName(v.Site)), ", "
+		if c.removed(v) {
+			text += " (put it back in the cluster file)"
+		} else if v.Copy == 0 && v.Life != 0 {
+			text += " (its disk has failed)"
+		}
+	}
+	return Fault{voters[0].Site, Silent, clip(text)}
+}

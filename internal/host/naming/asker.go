@@ -1,0 +1,160 @@
+package naming
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// Config describes one host's dealings with relays, for one job.
+type Config struct {
+	Self    panel.Process
+	Elastic bool
+	Asker   uint64 // random, for each Founding and Keeper
+	// Ask sends a question to a site's relays, with no promise. It adds the job's name and kind, and must not call back.
+	Ask     func(mesh.Site, panel.Question)
+	Cluster Cluster
+	Paused  time.Duration // for how long the process had been, before it joined the job
+}
+
+// Cluster is what a host knows of its surroundings.
+type Cluster interface {
+	// Hosts returns how many each site has in the cluster file.
+	Hosts() []int
+	// RelaysOf lists a site's in the cluster file.
+	RelaysOf(mesh.Site) []uint8
+	// RelaysUp lists those that are said to be alive, or none if that is not known.
+	RelaysUp(mesh.Site) []uint8
+}
+
+func (c *Config) site() mesh.Site { return c.Self.Host.Site }
+
+func (c *Config) everySite() mesh.SiteSet { return 1<<len(c.Cluster.Hosts()) - 1 }
+
+// keepers returns the sites whose relays keep a run's record: an elastic one may move to any, and one site alone may have but one disk.
+func (c *Config) keepers(v panel.View, elastic bool) mesh.SiteSet {
+	sites := v.Sites().With(c.site())
+	if elastic || len(v.Seats) == 1 {
+		sites |= c.everySite()
+	}
+	return sites
+}
+
+// Wait says what something is waiting for. The zero value is nothing.
+type Wait struct {
+	Site   mesh.Site
+	For    string  // follows the site's name in an error
+	Relays []uint8 // of that site, if it is for relays
+}
+
+// Exists reports whether it is waiting.
+func (w Wait) Exists() bool { return w.For != "" }
+
+func (w Wait) or(other Wait) Wait {
+	if w.Exists() {
+		return w
+	}
+	return other
+}
+
+func awaitRelays(site mesh.Site, purpose string, relays []uint8) Wait {
+	return Wait{site, "more relays must answer before " + purpose, relays}
+}
+
+const (
+	// A question is repeated after a gap that doubles. The least is for a LAN, and the most is also the time between polls.
+	leastGap, mostGap = 15 * time.Millisecond, 500 * time.Millisecond
+	// wideGap is the least for a question to other sites.
+	wideGap = 125 * time.Millisecond
+	// patience is how long a relay is waited for, while others of its site answer.
+	patience = 2 * time.Second
+)
+
+// asker numbers and repeats one kind of question.
+type asker struct {
+	cfg    *Config
+	id     uint64
+	number uint64 // of the last round of questions
+	due    time.Time
+	gap    time.Duration
+	// elapsed adds up the gaps in which this site's relays answered. So it stands still while this host is paused or cut off.
+	elapsed time.Duration
+	inTouch bool
+}
+
+// hurry makes the next round due at once, and the one after it soon.
+func (a *asker) hurry() { a.due, a.gap = time.Time{}, 0 }
+
+// round reports whether one is due, and if so begins it.
+func (a *asker) round(now time.Time, least time.Duration) bool {
+	if now.Before(a.due) {
+		return false
+	}
+	if a.inTouch {
+		a.elapsed += a.gap
+	}
+	a.gap = min(max(2*a.gap, least), mostGap)
+	a.number, a.due, a.inTouch = a.number+1, now.Add(a.gap), false
+	return true
+}
+
+func (a *asker) ask(sites mesh.SiteSet, verb panel.Verb, run panel.RunID, q panel.Question) {
+	q.Ticket = panel.Ticket{Run: run, Verb: verb, Asker: a.id, Number: a.number}
+	for _, site := range sites.Sites() {
+		a.cfg.Ask(site, q)
+	}
+}
+
+// takes reports whether an answer is to this asker.
+func (a *asker) takes(answer *panel.Answer) bool {
+	if answer.Asker != a.id {
+		return false
+	}
+	a.inTouch = a.inTouch || answer.Voter.Site == a.cfg.site()
+	return true
+}
+
+type relay struct {
+	site mesh.Site
+	id   uint8
+}
+
+func relayOf(v panel.Voter) relay { return relay{v.Site, v.Relay} }
+
+// attendance has the relays that have answered, with the asker's elapsed time when each first did.
+type attendance map[relay]time.Duration
+
+func (t attendance) note(a *asker, v panel.Voter) {
+	if _, ok := t[relayOf(v)]; !ok {
+		t[relayOf(v)] = a.elapsed
+	}
+}
+
+// absent returns those of a site's relays that have not answered.
+func (t attendance) absent(a *asker, site mesh.Site) []uint8 {
+	return slices.DeleteFunc(slices.Clone(a.cfg.Cluster.RelaysOf(site)), func(id uint8) bool {
+		_, ok := t[relay{site, id}]
+		return ok
+	})
+}
+
+// awaited returns those of them that are worth waiting for: all until one has answered, and then, for a while, those that are up.
+func (t attendance) awaited(a *asker, site mesh.Site) []uint8 {
+	absent, up, some := t.absent(a, site), a.cfg.Cluster.RelaysUp(site), false
+	for r, at := range t {
+		if r.site == site && a.elapsed-at >= patience {
+			return nil
+		}
+		some = some || r.site == site
+	}
+	return slices.DeleteFunc(absent, func(id uint8) bool { return some && len(up) > 0 && !slices.Contains(up, id) })
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,301 @@
+package naming
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A founding has these stages, and begins again whenever its processes change.
+//
+//  1. The delegates draft the same first view, whose hash is the run's id.
+//  2. Each claims the name at its own site's relays. One transaction stores the claim and returns the name's
+//     other runs, so of two launches at least one finds the other. An elastic one first searches every site (search.go).
+//  3. They tell each other their voters, and the runs that they have found.
+//  4. If there are any, all echo the whole list, and only then end them. So a founder that was
+//     paused does not end its successor's run with words that its peers spoke long ago.
+//  5. An elastic run's first view is stored at every site, since that run may go on without any one of them.
+
+// Word is what a founder tells the others. The zero value says nothing.
+type Word struct {
+	Attempt uint64 // changes the run's id
+	Run     panel.RunID
+	Stage   stage
+	Voters  []panel.Voter `most:"5"`
+	Found   []panel.RunID `most:"128"`
+}
+
+// mostFound is the tag on Word.Found. If there are more, the founders end those, and make another attempt.
+const mostFound = 128
+
+const toFound = "a job is founded; start one of them"
+
+type stage uint8
+
+const (
+	claimed stage = iota + 1
+	echoed
+	stored
+)
+
+// Founding is one delegate's part in founding a run.
+type Founding struct {
+	cfg    Config
+	search search
+	askers uint64
+	quit   map[panel.RunID]bool
+	wait   Wait
+	due    time.Time
+
+	touched         time.Time // when one of its relays had last answered
+	inTouch, absent bool
+
+	word Word
+	attempt
+}
+
+// attempt is the state of a founding under one id.
+type attempt struct {
+	claim    *survey
+	granted  map[uint8]candidate
+	refusal  panel.Refusal
+	endings  map[panel.RunID]*ending
+	store    asker
+	vigil    vigil
+	replaced bool
+}
+
+// NewFounding is for a job that lists these hosts first at its sites. vacant reports whether a host that had a seat in
+// an earlier elastic run is known to have none now: it is one of the founders, or has been replaced, or says that it is idle.
+func NewFounding(cfg Config, firsts []mesh.Host, vacant func(mesh.Host) bool) *Founding {
+	f := &Founding{cfg: cfg, quit: map[panel.RunID]bool{}, absent: cfg.Paused > lapse}
+	f.search = search{cfg: &f.cfg, firsts: firsts, vacant: vacant, found: findings{}}
+	f.search.renew(f.newAsker())
+	return f
+}
+
+func (f *Founding) newAsker() uint64 {
+	f.askers++
+	return f.cfg.Asker + f.askers
+}
+
+// Word returns what the other founders are to be told.
+func (f *Founding) Word() Word { return f.word }
+
+// Quit reports whether this delegate has agreed that a run be ended. It must never enter one of those.
+func (f *Founding) Quit(run panel.RunID) bool { return f.quit[run] }
+
+// Replaced reports whether other founders have ended this run before it began.
+func (f *Founding) Replaced() bool { return f.replaced }
+
+// Wait returns what the last Advance waited for, unless that was only another founder.
+func (f *Founding) Wait() Wait { return f.wait }
+
+// Deadline returns when Advance is next due.
+func (f *Founding) Deadline() time.Time { return f.due }
+
+// Running returns the views in which the elastic runs that have been found may be.
+func (f *Founding) Running() (views []panel.View) {
+	for _, r := range f.search.runs() {
+		views = append(views, running(r)...)
+	}
+	return views
+}
+
+// Advance does what is due. The draft is the first view but for its number and panel; it has no seats unless every founder is ready.
+// words has the latest of each seat's delegate, in the same order. Once done, the run may begin with the view that is returned.
+func (f *Founding) Advance(now time.Time, draft panel.View, words []Word) (run panel.RunID, first panel.View, done bool) {
+	f.wait, f.due = Wait{}, now.Add(mostGap)
+	f.noteAbsence(now)
+	own := slices.IndexFunc(draft.Seats, func(s panel.Seat) bool { return s.Delegate == f.cfg.Self })
+	words = slices.Clone(words)
+	if own >= 0 {
+		f.begin(draft, words, own)
+	}
+	if own < 0 || (f.cfg.Elastic && f.word.Stage == 0) {
+		f.search.tick(now)
+		f.due = f.search.look.due
+	}
+	if own < 0 || f.replaced || (f.word.Stage == 0 && !f.claimName(now, draft)) {
+		return run, first, false
+	}
+	all := func(least stage) bool {
+		words[own] = f.word
+		return !slices.ContainsFunc(words, func(w Word) bool { return w.Run != f.word.Run || w.Stage < least })
+	}
+	if !all(claimed) {
+		return run, first, false
+	}
+	if found := f.echo(words); len(found) > 0 && (!all(echoed) || !f.end(now, found, draft.Sites(), words)) {
+		return run, first, false
+	}
+	first = firstView(draft, words)
+	if f.cfg.Elastic {
+		f.storeFirst(now, first)
+	}
+	return f.word.Run, first, !f.cfg.Elastic || all(stored)
+}
+
+// begin starts afresh if the draft and the words give the run another id.
+func (f *Founding) begin(draft panel.View, words []Word, own int) {
+	words[own] = f.word
+	run := idOf(draft, words)
+	for ; f.quit[run]; run = idOf(draft, words) {
+		words[own].Attempt++
+	}
+	if run != f.word.Run {
+		f.word = Word{Attempt: words[own].Attempt, Run: run}
+		f.attempt = attempt{granted: map[uint8]candidate{}, endings: map[panel.RunID]*ending{}, store: asker{cfg: &f.cfg, id: f.newAsker()}}
+		f.vigil = vigil{asker: asker{cfg: &f.cfg, id: f.newAsker()}, checks: map[checkedAt]uint32{}}
+		f.search.firsts = draft.Firsts
+		f.search.renew(f.newAsker())
+	}
+}
+
+func idOf(draft panel.View, words []Word) panel.RunID {
+	b := wire.Append(nil, wire.Oldest, draft)
+	for _, w := range words {
+		b = wire.AppendU64s(b, w.Attempt)
+	}
+	return xxh3.Hash128(b).Bytes()
+}
+
+func firstView(draft panel.View, words []Word) panel.View {
+	var voters []panel.Voter
+	for _, w := range words {
+		voters = append(voters, w.Voters...)
+	}
+	draft.Number, draft.Panels = 1, []panel.Panel{{Voters: voters}}
+	return draft
+}
+
+// claimName reports whether this site's relays have the claim, and if so puts what they said in the word.
+func (f *Founding) claimName(now time.Time, draft panel.View) bool {
+	site := f.cfg.site()
+	if f.cfg.Elastic {
+		f.wait = f.search.lack(draft.Sites())
+		if f.wait.Exists() {
+			return false
+		}
+	}
+	if f.claim == nil {
+		f.claim = newSurvey(&f.cfg, f.newAsker(), panel.Claim, f.word.Run, panel.View{Firsts: draft.Firsts, Seats: draft.Seats})
+	}
+	if awaited := f.claim.complete.awaited(&f.claim.asker, site); len(awaited) > 0 {
+		f.wait = awaitRelays(site, toFound, awaited)
+	} else if len(f.granted) == 0 && len(f.claim.complete) > 0 {
+		f.wait = Wait{Site: site, For: "its relays take no new job: " + f.refusal.String()}
+	}
+	if f.wait.Exists() {
+		f.claim.tick(now, mesh.SetOf(site), leastGap)
+		f.due = earlier(f.due, f.claim.due)
+		return false
+	}
+	found := slices.DeleteFunc(f.search.abandoned(), func(run panel.RunID) bool { return run == f.word.Run })
+	if f.keepsVigil(now, found) {
+		return false
+	}
+	f.word.Stage, f.word.Found = claimed, found[:min(len(found), mostFound)]
+	f.word.Voters = elect(slices.Collect(maps.Values(f.granted)), nil)
+	return true
+}
+
+// echo returns the runs that any founder has found, and quits them.
+func (f *Founding) echo(words []Word) (found []panel.RunID) {
+	for _, w := range words {
+		for _, run := range w.Found {
+			found, f.quit[run], f.word.Stage = append(found, run), true, max(f.word.Stage, echoed)
+		}
+	}
+	slices.SortFunc(found, compareRuns)
+	return slices.Compact(found)
+}
+
+// end reports whether every earlier run has ended.
+func (f *Founding) end(now time.Time, found []panel.RunID, founders mesh.SiteSet, words []Word) bool {
+	if slices.ContainsFunc(words, func(w Word) bool { return w.Stage == stored }) {
+		return true
+	}
+	for _, run := range found {
+		if f.endings[run] == nil {
+			known := f.search.found[run]
+			known.Run = run
+			f.endings[run] = newEnding(&f.cfg, f.newAsker(), known)
+		}
+		if wait := f.endings[run].advance(now, founders); wait.Exists() {
+			f.wait, f.due = f.wait.or(wait), earlier(f.due, f.endings[run].due)
+		} else {
+			delete(f.search.found, run)
+		}
+	}
+	more := slices.ContainsFunc(words, func(w Word) bool { return len(w.Found) == mostFound })
+	if !f.wait.Exists() && len(f.word.Found) == mostFound {
+		f.word, f.due = Word{Attempt: f.word.Attempt + 1}, now.Add(leastGap)
+	}
+	return !f.wait.Exists() && !more
+}
+
+func (f *Founding) storeFirst(now time.Time, first panel.View) {
+	site := f.cfg.site()
+	if len(f.word.Voters) == 0 {
+		f.word.Stage = stored
+	}
+	if f.word.Stage == stored {
+		return
+	}
+	if f.store.round(now, leastGap) {
+		f.store.ask(mesh.SetOf(site), panel.Store, f.word.Run, panel.Question{View: first})
+	}
+	f.wait, f.due = awaitRelays(site, toFound, f.cfg.Cluster.RelaysOf(site)), f.store.due
+}
+
+// Answered takes in a relay's answer, and reports whether Advance is due.
+func (f *Founding) Answered(a *panel.Answer) bool {
+	f.inTouch = f.inTouch || a.Voter.Site == f.cfg.site()
+	switch e := f.endings[a.Run]; {
+	case f.vigil.cfg != nil && f.vigil.takes(a):
+		f.vigil.take(a)
+		return true
+	case f.search.take(a):
+		return true
+	case e != nil && e.takes(a):
+		e.read(a)
+		e.take(a)
+		return true
+	case f.claim != nil && f.claim.takes(a):
+		if f.claim.take(a, f.search.found) && a.Refusal == panel.Granted {
+			f.granted[a.Voter.Relay] = candidate{a.Voter, a.Unfit}
+		}
+		f.refusal = a.Refusal
+	case f.store.cfg != nil && f.store.takes(a):
+		f.noteStored(a)
+	default:
+		return false
+	}
+	switch {
+	case a.Standing < panel.Fenced || a.Run != f.word.Run:
+	case f.cfg.Elastic && len(f.claim.view.Seats) > 1: // some of them may have gone ahead without the rest, who are then to join
+		f.word = Word{Attempt: f.word.Attempt + 1}
+	default:
+		f.replaced = true
+	}
+	return true
+}
+
+// noteStored begins another attempt if a voter has lost its disk since the claim, or all have fallen silent. A run that began so could be lost at once.
+func (f *Founding) noteStored(a *panel.Answer) {
+	i := slices.IndexFunc(f.word.Voters, func(v panel.Voter) bool { return v.Relay == a.Voter.Relay })
+	switch {
+	case a.Standing != panel.Open || f.word.Stage == stored || a.Run != f.word.Run:
+	case i >= 0 && f.word.Voters[i].Copy != a.Voter.Copy, i < 0 && f.store.elapsed >= 2*patience:
+		f.word = Word{Attempt: f.word.Attempt + 1}
+	case i >= 0:
+		f.word.Stage = stored
+	}
+}

@@ -1,0 +1,74 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// network says what the edges between a job's ranks must pass through.
+type network struct {
+	ranks int
+	pipes []pipe
+	edges []edge // by pair of ranks
+}
+
+// pipe is a link, or one direction of a site's uplink.
+type pipe struct {
+	capacity float64 // as measured, so 0 if it has not been
+	backlog  float64
+	rtt      time.Duration
+}
+
+type edge struct {
+	pipes []int // of the shortest working path, in order
+	hops  int
+}
+
+func newNetwork(table mesh.Table, sites []mesh.Site) network {
+	n := len(table)
+	w := network{ranks: len(sites), pipes: make([]pipe, n*n+2*n)}
+	out, in := func(site int) int { return n*n + site }, func(site int) int { return n*n + n + site }
+	for from, row := range table {
+		w.pipes[out(from)].capacity, w.pipes[in(from)].capacity = row.Uplink.Out, row.Uplink.In
+		for to, l := range row.Links {
+			backlog := float64(row.Work.To[to].Total())
+			w.pipes[from*n+to] = pipe{l.Capacity, backlog, l.RTT}
+			w.pipes[out(from)].backlog += backlog
+			w.pipes[in(to)].backlog += backlog
+		}
+	}
+	for _, from := range sites {
+		for _, to := range sites {
+			var path []mesh.Site
+			if !table.Up(from, to) {
+				path = table.Shortest(from, to, table.Up)
+			}
+			if path == nil { // even if there is none: the table may be wrong, and nothing must look free
+				path = []mesh.Site{from, to}
+			}
+			e := edge{hops: len(path) - 1}
+			for i := range e.hops {
+				a, b := int(path[i]), int(path[i+1])
+				if table[a].Uplink.Out > 0 {
+					e.pipes = append(e.pipes, out(a))
+				}
+				e.pipes = append(e.pipes, a*n+b)
+				if table[b].Uplink.In > 0 {
+					e.pipes = append(e.pipes, in(b))
+				}
+			}
+			w.edges = append(w.edges, e)
+		}
+	}
+	return w
+}
+
+func (w *network) edge(from, to int) *edge { return &w.edges[from*w.ranks+to] }
+
+// seconds returns how long the pipe takes to send some bytes.
+func (p *pipe) seconds(bytes float64) float64 {
+	return math.Min(bytes/cmp.Or(p.capacity, mesh.AssumedCapacity), time.Hour.Seconds())
+}

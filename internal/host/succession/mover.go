@@ -1,0 +1,103 @@
+package succession
+
+import (
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/panel"
+)
+
+// Mover is the first delegate's part in changing a view's panel. It stores the view at every new voter, then has
+// each host require both panels, and drops the old one once all do. A host that has sealed holds that up for good.
+type Mover struct {
+	poll
+	from    panel.Stamp // of the view that it is moving
+	move    panel.View  // that view with both panels, until it is stored
+	stored  answers
+	heard   answers // all that have answered, whatever they said
+	vouched bool
+}
+
+// NewMover returns one that has no move under way.
+func NewMover(cfg Config) *Mover { return &Mover{poll: poll{Config: cfg}} }
+
+// Advance returns what the view's first delegate, which has not sealed, is to require and announce. wanted has a voter at
+// every member site, unless it is nil because some site is not heard. required says that every host requires view's panels.
+// A run on one site also needs an old voter that still has its copy, unless it is vouched for: other sites have no fence, or one of wanted would have kept it.
+func (m *Mover) Advance(now time.Time, view panel.View, wanted []panel.Voter, required, vouched bool) panel.View {
+	if view.Stamp() != m.from {
+		m.from, m.move = view.Stamp(), view
+	}
+	if len(view.Panels) == 2 {
+		if required {
+			view.Panels = view.Panels[1:]
+		}
+		return view
+	}
+	if newest := m.move.Panels[len(m.move.Panels)-1]; wanted != nil && !slices.Equal(wanted, newest.Voters) {
+		m.move.Panels = []panel.Panel{view.Panels[0], {Move: newest.Move + 1, Voters: wanted}}
+		m.stored, m.heard = nil, nil
+		m.begin()
+	}
+	m.vouched = vouched
+	if awaited := m.Awaited(); len(awaited) > 0 {
+		m.repeat(now, panel.Store, panel.Question{View: m.move}, awaited)
+		return view
+	}
+	return m.move
+}
+
+// Rest forgets a move that has yet to be announced. The view must never be moved again.
+func (m *Mover) Rest() { m.from, m.move = panel.Stamp{}, panel.View{} }
+
+func (m *Mover) storing() bool { return m.move.Stamp() != m.from }
+
+// Awaited returns the voters that the move waits for.
+func (m *Mover) Awaited() []panel.Voter {
+	if !m.storing() {
+		return nil
+	}
+	if missing := m.stored.missing(m.move.Panels[1:]); len(missing) > 0 {
+		return missing
+	}
+	old := m.move.Panels[0].Voters
+	switch {
+	case !m.anchored():
+		return nil
+	case !slices.ContainsFunc(old, m.remembers):
+		return old
+	case len(m.heard) > 1 || slices.Contains(old, m.heard[0]):
+		return nil
+	}
+	// The only one that is heard has restarted, and so may have an old disk. Any other would know of a fence.
+	return slices.DeleteFunc(m.heard.missing(m.move.Panels[:1]), func(v panel.Voter) bool { return !m.Listed(v) })
+}
+
+func (m *Mover) anchored() bool { return len(m.move.Seats) == 1 && !m.vouched }
+
+func (m *Mover) remembers(v panel.Voter) bool {
+	i := m.heard.index(v)
+	return i >= 0 && m.heard[i].Copy == v.Copy
+}
+
+// Wiped reports whether a run on one site can move only if it is vouched for: each old voter has lost its disk, or has been removed.
+func (m *Mover) Wiped() bool {
+	return m.storing() && m.anchored() && !slices.ContainsFunc(m.move.Panels[0].Voters, func(v panel.Voter) bool {
+		return m.remembers(v) || (m.heard.index(v) < 0 && m.Listed(v))
+	})
+}
+
+// Deadline returns when Advance is next due. It may have passed, and then nothing is.
+func (m *Mover) Deadline() time.Time { return m.due }
+
+// Answered takes in a relay's answer, and ignores one that is not for this Mover.
+func (m *Mover) Answered(a *panel.Answer) {
+	if !m.current(a) || !m.storing() || a.Refusal != panel.Granted || a.Stamp != m.move.Stamp() {
+		return
+	}
+	v := a.Voter
+	m.heard = append(m.heard.without(v), v)
+	if slices.Contains(m.move.Panels[1].Voters, v) {
+		m.stored = append(m.stored.without(v), v)
+	}
+}

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/panel"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// SetRelaysOfSites takes every site's relays from the cluster file, and keeps the lists. Jobs need them.
+func (t *Transport) SetRelaysOfSites(relays [][]uint8) { t.relaysOfSites = relays }
+
+// RelaysOf returns a site's. The caller must not modify the list.
+func (t *Transport) RelaysOf(site mesh.Site) []uint8 {
+	if int(site) >= len(t.relaysOfSites) {
+		return nil
+	}
+	return t.relaysOfSites[site]
+}
+
+// RelaysUp returns those of a site's that its row has as alive; none if that is stale. The caller must not modify the list.
+func (t *Transport) RelaysUp(site mesh.Site) []uint8 {
+	if table := t.Access.Table; int(site) < len(table) && table[site].Age < mesh.RowLife {
+		return table[site].Relays
+	}
+	return nil
+}
+
+// Ask sends a question to any site's relays, once, and with no promise. Its way there is drawn anew each time,
+// but a routine check of another site keeps to the trunk while all of that site's live relays answer: an idle lane's health is unknown.
+func (t *Transport) Ask(now time.Time, to mesh.Site, q panel.Question) {
+	if t.replaced || int(to) >= len(t.cfg.Hosts) || len(t.RelaysOf(to)) == 0 {
+		return
+	}
+	route := t.Access.PathTo(to)
+	if route == nil {
+		return
+	}
+	firsts := t.Access.Firsts(route)
+	if len(route) > 1 {
+		firsts = access.Fittest(firsts, func(r *access.Relay) bool { return r.Shunned(route[1]) })
+	} else if q.Verb == panel.Check { // any other may be for a sick relay, which its siblings cannot reach
+		firsts = access.Fittest(firsts, (*access.Relay).Sick)
+	}
+	if len(firsts) == 0 {
+		return
+	}
+	way := t.cfg.Rand.IntN(len(firsts) * wire.Turns)
+	first, turn := firsts[way/wire.Turns], uint8(way%wire.Turns)
+	if len(route) > 1 && q.Verb == panel.Check && t.unanswered[to] <= 0 {
+		usual, _ := t.Access.First(route, wire.Control, nil)
+		first, turn = cmp.Or(usual, first), 0
+	}
+	t.unanswered[to] = cmp.Or(len(q.Relays), len(t.Access.Table[to].Relays))
+	if f := q.Frame(wire.Header{Flags: wire.Turn(turn), Source: t.cfg.Self.ID, Route: route}); f != nil {
+		first.Send(now, f)
+	}
+}
+
+func (t *Transport) takeAnswer(now time.Time, f *wire.Frame) Verdict {
+	answer, err := wire.Unseal[panel.Answer](f)
+	if err != nil || answer.Voter.Life == 0 || answer.Voter.Site != f.Source().Site {
+		return Invalid
+	}
+	t.unanswered[answer.Voter.Site]--
+	if t.OnAnswer != nil {
+		t.OnAnswer(now, answer)
+	}
+	return Used
+}

@@ -1,0 +1,68 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+// Uplink is a limit on all of a site's links together, in each direction; 0 where none is known.
+// The capacities of its links may then add up to several times as much.
+type Uplink struct {
+	Out, In float64
+}
+
+// ChunkShare is the part of a 1,500-byte packet that the table counts. Providers, scenarios and the cluster file count headers too.
+const ChunkShare = 0.95
+
+// Times returns the uplink with both rates multiplied.
+func (u Uplink) Times(factor float64) Uplink { return Uplink{u.Out * factor, u.In * factor} }
+
+// Load is what a site's links in one direction are doing together.
+type Load struct {
+	Rate, Capacity float64 // their sums
+	// Queue is what nearly all of them meet. Each keeps its own short, so a long one is the uplink's.
+	// It is 0 unless there are two Witnesses: links that no tenants fill.
+	Queue     time.Duration
+	Witnesses int
+}
+
+// Outbound returns the load on the links from a site.
+func (t Table) Outbound(site Site) Load {
+	return t.load(func(far Site) (Site, Site) { return site, far })
+}
+
+// Inbound returns the load on the links to a site, as their senders last saw it.
+func (t Table) Inbound(site Site) Load {
+	return t.load(func(far Site) (Site, Site) { return far, site })
+}
+
+func (t Table) load(ends func(far Site) (from, to Site)) (load Load) {
+	const lateOneIn = 8 // of many links, a few have no fresh news
+	queues := make([]time.Duration, 0, MaxSites)
+	for far := range Site(len(t)) {
+		if from, to := ends(far); t.Up(from, to) {
+			l := &t[from].Links[to]
+			load.Rate, load.Capacity = load.Rate+l.Rate, load.Capacity+l.Capacity
+			if !l.Shared() {
+				queues = append(queues, time.Duration(l.QueueMs)*time.Millisecond)
+			}
+		}
+	}
+	load.Witnesses = len(queues)
+	if load.Witnesses >= 2 {
+		slices.Sort(queues)
+		load.Queue = queues[len(queues)/lateOneIn]
+	}
+	return load
+}
+
+// Draining returns the seconds that the site's uplink needs for all that it has yet to send; 0 if it has none.
+func (r *Row) Draining() (seconds float64) {
+	if r.Uplink.Out == 0 {
+		return 0
+	}
+	for _, b := range r.Work.To {
+		seconds += float64(b.Total()) / r.Uplink.Out
+	}
+	return seconds
+}

@@ -1,0 +1,228 @@
+package panel
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+const (
+	// MaxStored is the size at which a store takes no more claims: some twenty million finished runs.
+	MaxStored = 1 << 30
+	// lateEnds is how many ended processes are kept in mind, for views that reach the relay after their delegates have ended.
+	lateEnds = 1024
+)
+
+// Acceptor is one life of one relay, as hosts' questions see it. It has no clock, and is not safe for concurrent use.
+//
+// While its disk cannot be written it goes on in memory, over what the disk has, and marks its answers Unsaved. So a site's only
+// relay can still pass checks and take claims. But a restart would bring back the disk's copy of a run without the votes
+// given since. So those answers name no copy, and count only as an empty relay's do.
+type Acceptor struct {
+	// Limit is MaxStored, unless it is changed.
+	Limit int64
+
+	self    Voter
+	storage Storage
+	rand    *rand.Rand
+	gone    []Process
+	synced  bool    // in this life: until then, what is read may have been written by the last and never synced
+	fault   error   // why the disk cannot be written
+	unsaved unsaved // since it could not; nil without a fault
+}
+
+// NewAcceptor begins a life. Its random numbers must differ from those of every other.
+func NewAcceptor(site mesh.Site, relay uint8, storage Storage, random *rand.Rand) *Acceptor {
+	return &Acceptor{Limit: MaxStored, self: Voter{Site: site, Relay: relay, Life: random.Uint64() | 1}, storage: storage, rand: random}
+}
+
+// Answer does as a host asks, and waits for the disk. It keeps the question's slices.
+func (a *Acceptor) Answer(q Question) (answer Answer) {
+	a.update(func(x index) { answer = a.answer(x, q) })
+	return answer
+}
+
+// HostEnded records that the lifeline of a process at this site has ended, in every run that it is a delegate of.
+func (a *Acceptor) HostEnded(p Process) {
+	a.update(func(x index) { a.hostEnded(x, p) })
+}
+
+// Sync tries the disk, and saves all that is unsaved if it works.
+func (a *Acceptor) Sync() {
+	a.fail(a.transact(func(tx Tx) {
+		a.unsaved.saveTo(tx)
+		x := index{tx, a.self.Site}
+		x.setPulled(x.pulled()) // so that there is something to write
+	}))
+	a.synced = true
+}
+
+func (a *Acceptor) fail(err error) {
+	a.fault = err
+	switch {
+	case err == nil:
+		a.unsaved = nil
+	case a.unsaved == nil:
+		a.unsaved = unsaved{}
+	}
+}
+
+// update runs a transaction, more than once if it must.
+func (a *Acceptor) update(do func(index)) {
+	if !a.synced {
+		a.Sync()
+	}
+	if a.fault == nil {
+		a.fail(a.transact(func(tx Tx) { do(index{tx, a.self.Site}) }))
+	}
+	if a.fault != nil {
+		_ = a.transact(func(tx Tx) { do(index{overlay{tx, a.unsaved}, a.self.Site}) }) // it writes nothing, so cannot fail
+	}
+}
+
+// transact is Storage.Update. If the contents are swapped, it begins a new life, and tries again.
+func (a *Acceptor) transact(do func(Tx)) error {
+	for {
+		err := a.storage.Update(do)
+		if !errors.Is(err, ErrSwapped) {
+			return err
+		}
+		a.self.Life = a.rand.Uint64() | 1
+		clear(a.unsaved)
+	}
+}
+
+func (a *Acceptor) hostEnded(x index, p Process) {
+	if !slices.Contains(a.gone, p) {
+		a.gone = append(a.gone[max(len(a.gone)+1-lateEnds, 0):], p)
+	}
+	for _, e := range slices.Collect(x.under(delegateKey(p), RunID{})) {
+		a.keep(x, e, e.Record)
+	}
+}
+
+// keep replaces an entry's record, and returns the entry as it then is.
+func (a *Acceptor) keep(x index, old entry, r Record) (e entry, fits bool) {
+	e = entry{old.copy, r}
+	e.learn(a.gone)
+	switch {
+	case r.Standing == Unknown || r.Standing.Finished():
+		e = entry{Record: Record{Run: r.Run, Elastic: r.Elastic, Standing: r.Standing}}
+	case e.copy == 0:
+		e.copy = a.rand.Uint64() | 1
+	}
+	if !x.put(old, e) {
+		return old, false
+	}
+	return e, true
+}
+
+func (a *Acceptor) answer(x index, q Question) Answer {
+	answer, e := Answer{Ticket: q.Ticket, Voter: a.self, Pulled: x.pulled(), Unfit: a.fault != nil, Unsaved: a.fault != nil}, x.get(q.Run)
+	switch {
+	case q.Verb < Claim:
+	case q.Verb == Claim && e.Standing == Unknown && x.tx.Size() >= a.Limit:
+		answer.Refusal = Full
+	case q.Verb == Claim && e.Standing == Unknown && len(a.unsaved) >= maxUnsaved:
+		answer.Refusal = DiskFailed
+	default:
+		r, fits := e.Record, false
+		answer.Refusal = r.apply(q)
+		e, fits = a.keep(x, e, r)
+		if !fits {
+			answer.Refusal = Invalid
+		}
+	}
+	answer.Voter.Copy, answer.Standing, answer.Stamp = e.copy, e.Standing, e.View.Stamp()
+	if answer.Unsaved && (q.Verb == Prepare || q.Verb == Accept || q.Verb == Fence) && x.onDisk(q.Run) {
+		answer.Voter.Copy = 0
+	}
+	switch {
+	case q.Verb == Look || q.Verb == Claim:
+		answer.Records, answer.More = others(x, q)
+	case (q.Verb == Store || q.Verb == Accept) && answer.Refusal == Granted:
+	case e.copy != 0 && (q.Verb != Check || answer.Stamp.After(q.Stamp)):
+		answer.Records = []Record{e.Record}
+	}
+	return answer
+}
+
+// apply is the rule for every verb that writes.
+func (r *Record) apply(q Question) Refusal {
+	if r.Standing == Unknown {
+		r.Name, r.Elastic = q.Name, q.Elastic
+	}
+	switch {
+	case !q.sensible():
+		return Invalid
+	case q.Verb == Close:
+		r.Standing = max(r.Standing, Closed)
+	case q.Verb == End:
+		r.Standing = Ended
+	case q.Verb == Fence:
+		if r.Standing == Unknown {
+			r.View = q.View
+		}
+		r.Standing = max(r.Standing, Fenced)
+	case r.Standing >= Fenced:
+		return Over
+	default:
+		r.advance(q.View)
+	}
+	r.learn(q.Gone)
+	switch {
+	case q.Verb == Store && r.View.Stamp().After(q.View.Stamp()):
+		return Superseded
+	case q.Verb != Prepare && q.Verb != Accept:
+		return Granted
+	case r.View.Number > q.View.Number || r.Promised.After(q.Ballot):
+		return Superseded
+	case q.Verb == Accept:
+		r.Accepted, r.Successor = q.Ballot, q.Successor
+	}
+	r.Promised = q.Ballot
+	return Granted
+}
+
+func (q *Question) sensible() bool {
+	switch {
+	case q.Run == RunID{}:
+		return false
+	case q.Verb == Claim:
+		return q.View.Number == 0
+	case q.Verb == Store:
+		return q.View.Number > 0
+	case q.Verb == Prepare || q.Verb == Accept:
+		return q.View.Number > 0 && q.Ballot.After(Ballot{}) && (q.Verb == Prepare || q.Successor.Number > q.View.Number)
+	}
+	return true
+}
+
+// others returns the runs that founders must deal with.
+func others(x index, q Question) (records []Record, more bool) {
+	p := page{room: MaxRecord}
+	for e := range x.under(nameKey(q.Name), q.After) {
+		if e.Run != q.Run && e.Related(q.View.Firsts) && !p.add(e.Record) {
+			return p.records, true
+		}
+	}
+	return p.records, false
+}
+
+// page is as many records as fit some room, or else one.
+type page struct {
+	records []Record
+	room    int
+}
+
+func (p *page) add(r Record) (fits bool) {
+	p.room -= len(wire.Append(nil, wire.Newest, r))
+	if (p.room < 0 && len(p.records) > 0) || len(p.records) == mostRecords {
+		return false
+	}
+	p.records = append(p.records, r)
+	return true
+}

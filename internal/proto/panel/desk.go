@@ -1,0 +1,231 @@
+package panel
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+const (
+	// maxWaiting bounds the work that waits for the disk, to 64 MB at worst. More is dropped, and hosts ask again.
+	maxWaiting = 1024
+	// remembered is how many runs' standings stay in memory at least: far more than run at once. Twice as many take a megabyte.
+	remembered = 4096
+	// SlowDisk is how long a transaction takes on a disk that is unfit. A sound one takes a few milliseconds, and a busy one some hundreds.
+	SlowDisk = 2 * time.Second
+	// HungDisk is the longest that a Storage waits for a sync. After that the disk has failed.
+	HungDisk = 30 * time.Second
+	// retryDisk is how often an unfit disk is tried again. A fit one is left in peace.
+	retryDisk = time.Second
+	// pullEvery is how often it looks for relays to pull from, once it has caught up.
+	pullEvery = 200 * time.Millisecond
+)
+
+// Desk keeps a relay's forwarding from waiting for its disk. The relay's lock guards it. Its work waits until
+// one worker takes it as a Batch, runs that outside the lock, in one transaction, and hands it to Finish.
+type Desk struct {
+	acceptor *Acceptor // only a running batch uses it
+	wake     func()
+
+	waiting                []*chore
+	taken                  time.Time // when the running batch was; zero if there is none
+	started, ticked, tried time.Time
+	catching               []*catching // by site
+	caughtUp               bool
+	offered                time.Time // see offerEnds
+	offers                 uint64
+	// As of the last batch:
+	ends   uint64
+	self   Voter
+	pulled mesh.SiteSet
+	health Health
+	recent [2]map[RunID]summary // the younger first
+}
+
+// Health is how a relay's disk fares.
+type Health struct {
+	Fault error         // why it cannot be written, if it cannot
+	Delay time.Duration // the longest that a batch has taken, since the disk was last tried
+	Full  bool          // it takes no more claims
+	Size  int64
+}
+
+// Unfit reports whether the relay is better left off panels.
+func (h Health) Unfit() bool { return h.Fault != nil || h.Delay >= SlowDisk }
+
+// summary is what a check is answered from.
+type summary struct {
+	copy     uint64
+	standing Standing
+	stamp    Stamp
+	checks   uint32
+}
+
+func (e entry) summary() summary { return summary{e.copy, e.Standing, e.View.Stamp(), 0} }
+
+// chore is one piece of work for the disk.
+type chore struct {
+	run   func(*Acceptor, index) // outside the lock; it may be run again
+	done  func(now time.Time)    // under it; may be nil
+	vital bool                   // nobody would ask again
+}
+
+// NewDesk takes over an acceptor. It calls wake, which must not block, whenever Take may have something new.
+func NewDesk(a *Acceptor, wake func()) *Desk {
+	return &Desk{acceptor: a, wake: wake, self: a.self, recent: [2]map[RunID]summary{{}}}
+}
+
+// Ask takes a host's question. It calls reply at once, or from Finish, or both; or never, if too much is waiting.
+func (d *Desk) Ask(now time.Time, q Question, reply func(time.Time, Answer)) {
+	if !q.IsFor(d.self.Relay) {
+		return
+	}
+	if s, known := d.recall(q.Run); known && q.Verb == Check {
+		s.checks++
+		d.remember(q.Run, s)
+		answer := Answer{Ticket: q.Ticket, Voter: d.self, Standing: s.standing, Stamp: s.stamp, Pulled: d.pulled}
+		answer.Voter.Copy = s.copy
+		reply(now, d.signed(now, answer))
+		if !s.stamp.After(q.Stamp) {
+			return
+		}
+	}
+	var answer Answer
+	var s summary
+	d.add(&chore{run: func(a *Acceptor, x index) { answer, s = a.answer(x, q), x.get(q.Run).summary() }, done: func(now time.Time) {
+		d.remember(q.Run, s)
+		answer.Checks = d.recent[0][q.Run].checks
+		reply(now, d.signed(now, answer))
+	}})
+}
+
+func (d *Desk) signed(now time.Time, a Answer) Answer {
+	a.Unfit, a.Unsaved, a.CatchingUp = d.Health(now).Unfit(), d.health.Fault != nil, d.CatchingUp(now)
+	return a
+}
+
+// HostEnded is Acceptor.HostEnded.
+func (d *Desk) HostEnded(p Process) {
+	d.add(&chore{vital: true, run: func(a *Acceptor, x index) { a.hostEnded(x, p) }})
+}
+
+// Tick does what is due, in a cluster of so many sites. Call it a few times a second.
+func (d *Desk) Tick(now time.Time, sites int, peers Peers) {
+	if !d.CatchingUp(now) && now.Sub(d.ticked) < pullEvery {
+		return
+	}
+	d.ticked = now
+	if d.started.IsZero() {
+		d.started = now
+	}
+	if d.dueSync(now) {
+		d.wake()
+	}
+	for site := range sites {
+		if site == len(d.catching) {
+			d.catching = append(d.catching, new(catching))
+		}
+		d.pull(now, mesh.Site(site), peers)
+	}
+	d.offerEnds(now, peers)
+}
+
+func (d *Desk) dueSync(now time.Time) bool {
+	return d.tried.IsZero() || (d.health.Unfit() && now.Sub(d.tried) >= retryDisk)
+}
+
+// Health returns the disk's.
+func (d *Desk) Health(now time.Time) Health {
+	h := d.health
+	if !d.taken.IsZero() {
+		h.Delay = max(h.Delay, now.Sub(d.taken))
+	}
+	return h
+}
+
+func (d *Desk) add(c *chore) bool {
+	if len(d.waiting) >= maxWaiting && (!c.vital || len(d.waiting) >= 2*maxWaiting) {
+		return false
+	}
+	d.waiting = append(d.waiting, c)
+	d.wake()
+	return true
+}
+
+func (d *Desk) recall(id RunID) (s summary, known bool) {
+	s, known = d.recent[0][id]
+	if known {
+		return s, true
+	}
+	s, known = d.recent[1][id]
+	if known {
+		d.remember(id, s)
+	}
+	return s, known
+}
+
+func (d *Desk) remember(id RunID, s summary) {
+	s.checks = max(s.checks, d.recent[0][id].checks)
+	if len(d.recent[0]) >= remembered {
+		d.recent = [2]map[RunID]summary{{}, d.recent[0]}
+	}
+	d.recent[0][id] = s
+}
+
+// Batch is work for the disk.
+type Batch struct {
+	acceptor *Acceptor
+	sync     bool
+	chores   []*chore
+	pulled   mesh.SiteSet
+	size     int64
+	ends     uint64
+}
+
+// Take returns all that is waiting; nil if nothing is, or if the last batch has yet to be finished.
+func (d *Desk) Take(now time.Time) *Batch {
+	if !d.taken.IsZero() || (len(d.waiting) == 0 && !d.dueSync(now)) {
+		return nil
+	}
+	// A slow disk is tried only while it has nothing else to do.
+	b := &Batch{acceptor: d.acceptor, sync: d.dueSync(now) && (len(d.waiting) == 0 || d.health.Delay < SlowDisk), chores: d.waiting}
+	d.waiting, d.taken = nil, now
+	return b
+}
+
+// Run waits for the disk. It needs no lock.
+func (b *Batch) Run() {
+	if b.sync {
+		b.acceptor.Sync()
+	}
+	b.acceptor.update(func(x index) {
+		for _, c := range b.chores {
+			c.run(b.acceptor, x)
+		}
+		b.pulled, b.ends, b.size = x.pulled(), x.ends(), x.tx.Size()
+	})
+}
+
+// Finish sends the answers of a batch that has run.
+func (d *Desk) Finish(now time.Time, b *Batch) {
+	a := d.acceptor
+	if d.self != a.self {
+		d.recent, d.started, d.caughtUp = [2]map[RunID]summary{{}}, now, false
+		for site := range d.catching {
+			d.catching[site] = new(catching)
+		}
+	}
+	if b.sync {
+		d.tried, d.health.Delay = now, 0
+	}
+	d.health = Health{Fault: a.fault, Delay: d.Health(now).Delay, Full: b.size >= a.Limit, Size: b.size}
+	d.self, d.pulled, d.ends, d.taken = a.self, b.pulled, b.ends, time.Time{}
+	for _, c := range b.chores {
+		if c.done != nil {
+			c.done(now)
+		}
+	}
+	if len(d.waiting) > 0 {
+		d.wake()
+	}
+}

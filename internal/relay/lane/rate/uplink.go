@@ -1,0 +1,95 @@
+package rate
+
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// An uplink is one queue before all of a site's links, or after them. Each link keeps its own queue short,
+// so a long one that they all meet is the uplink's, and what then arrives over all of them is its capacity.
+
+const (
+	// What arrives is averaged over quickMemory, and that again over steadyMemory. The capacity follows it within followMemory.
+	quickMemory  = 80 * time.Millisecond
+	steadyMemory = 3 * quickMemory
+	followMemory = 700 * time.Millisecond
+	// A burst's rate is remembered until news of its queue has come, with much to spare.
+	burstMemory = 4 * time.Second
+	// Only burstShare of it counts, since acknowledgements come in bunches.
+	burstShare = 0.9
+	// A queue is an uplink's once leastWitnesses have met a long one for foundTime. Two independent links often do.
+	leastWitnesses = 3
+	// Links that carry less than leastLoad of their capacities have made no queue: they have all met tenants.
+	leastLoad = 0.05
+	foundTime = 150 * time.Millisecond
+	// A limit is forgotten once disproved times as much has passed as last met a queue, and one that no probe has agreed with sooner.
+	disproved, doubtDisproved = 1.25, 1.1
+)
+
+// uplink is one direction of what a site's links share. Rates are chunk bytes a second. The zero value knows of no limit.
+type uplink struct {
+	capacity float64 // 0 if no limit is known
+	shown    float64 // the capacity when a queue last bore it out
+	doubted  bool    // no probe has agreed yet, nor have links met its queue while far from full
+	idle     bool    // and it is not needed to explain anything, so it is not told
+
+	quick, steady  float64       // what arrives
+	burst, highest float64       // the most of each, lately
+	queued         time.Duration // for which the queue has been long
+}
+
+func (u *uplink) believe(capacity float64) { u.capacity, u.shown = capacity, capacity }
+
+// observe takes the load that there has been for some time.
+func (u *uplink) observe(load mesh.Load, elapsed time.Duration) {
+	u.quick += (load.Rate - u.quick) * weight(elapsed, quickMemory)
+	u.steady += (u.quick - u.steady) * weight(elapsed, steadyMemory)
+	u.burst = max(u.burst*(1-weight(elapsed, burstMemory)), u.quick)
+	u.highest = max(u.highest*(1-weight(elapsed, longMemory)), u.steady)
+	// Links that are independent may all overshoot at once. Their own capacities then explain what they carried.
+	u.idle = u.doubted && u.capacity > slowedShare*load.Capacity
+	u.queued = lasted(u.queued, elapsed, load, u.capacity)
+	switch {
+	case u.capacity == 0:
+		if u.queued >= foundTime && u.queued <= quietTime && u.quick > u.highest/2 {
+			u.believe(max(u.highest, burstShare*u.burst))
+			u.doubted, u.idle = true, u.capacity > slowedShare*load.Capacity
+		}
+	// The site has given way by half and the queue stays, so it is other tenants'. Each link is left to claim its share.
+	case u.queued > quietTime && u.capacity < mesh.DefaultShare*u.highest:
+		u.believe(0)
+	// As a step ends, news of its queue outlasts its traffic.
+	case load.Queue > targetQueue && u.quick > u.capacity/2, u.queued > 2*foundTime && u.quick > restShare*u.capacity:
+		u.believe(u.capacity + (u.quick-u.capacity)*weight(elapsed, followMemory))
+		u.doubted = u.doubted && load.Capacity < checkGain*u.capacity
+	case u.steady > disproved*u.shown, u.doubted && u.steady > doubtDisproved*u.shown:
+		u.believe(0)
+	default:
+		u.capacity = max(u.capacity, u.steady)
+	}
+}
+
+// lasted returns for how long a queue has been long, given how long it had been.
+func lasted(before, elapsed time.Duration, load mesh.Load, known float64) time.Duration {
+	if load.Queue <= longQueue || (known == 0 && (load.Witnesses < leastWitnesses || load.Rate < leastLoad*load.Capacity)) {
+		return 0
+	}
+	return before + min(elapsed, decideTime) // one look after a rest is not for long
+}
+
+// within returns the capacity, or what the cluster file states if that is less; 0 if neither is known.
+func (u *uplink) within(stated float64) float64 {
+	if u.capacity == 0 || (u.doubted && u.idle) || (stated > 0 && stated < u.capacity) {
+		return stated
+	}
+	return u.capacity
+}
+
+// resume starts from what the table says, unless that only repeats the cluster file.
+func (u *uplink) resume(known, stated float64) {
+	const rounding = 0.99 // of the table's numbers
+	if stated == 0 || known < rounding*stated {
+		u.believe(known)
+	}
+}

@@ -1,0 +1,4 @@
+# Yours to edit, in the directory that braid init wrote: braid export sends that copy over any other. See docs/configuration.md.
+role: relay
+site: "007"
+id: 0

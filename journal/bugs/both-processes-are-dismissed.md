@@ -1,0 +1,14 @@
+# Both processes of a host were told to stop
+
+**Showed.** A host lived for half a second and was cut off, and a successor started on another machine. When the old one was heard again, one peer dismissed it and another the successor.
+
+**Found by** the simulator, in a seed of `TestSuccessionSeeds`. The rule at fault is older than the sealing of packets.
+
+**Cause.** A peer bounds a rival's age by what its hello says, plus the time since the challenge that it echoes. That challenge was made when the contest began, two seconds before, and the two processes were
+516 ms apart. So the successor *might* have been the older, and was dismissed for that, though its quickest hello showed it to be the younger.
+
+**Fix.** A rival that seems the younger, but whose answer cannot prove it, gets a fresh challenge, up to eight times. Trusting its quickest hello instead would let a frozen process's stale one dismiss its true successor.
+
+**Left.** Over a round trip that is longer than the gap between their ages, and with a gap of over half a second, the believed process still wins.
+
+**Test.** `TestARivalIsNotDismissedByItsAnswerToAnOldChallenge` in `internal/host/transport`.

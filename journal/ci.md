@@ -1,0 +1,23 @@
+# The suites run side by side
+
+**Problem.** CI took 32 minutes on 32 cores, and most cores were idle for most of that. Its stages ran in turn. On 9d5efc6, measured beside each other:
+
+| stage | minutes | minutes of CPU |
+| --- | --- | --- |
+| Go's tests, most of it the simulator | 8.5 | 60 |
+| real processes: chaos, then the lab | 8.0, then 4.6 | 34 |
+| Python | 8.3 | 73 |
+| the race detector, 10.8 minutes of it the simulator | 11.2 | 99 |
+
+**Choice.** `make test` runs five suites at a time on 32 cores, and one on fewer than eight. Those in virtual time are under `nice`, so that they give way to those that watch a clock.
+Tests on real sockets are raced afterwards, as they always were. With the new tests the whole is 230 minutes of CPU, so 7.2 minutes is the floor. On 96efe5d it took 10.6.
+
+**Work that was repeated.** The race detector no longer runs the simulator's scripts, `TestPartitionAtEveryMessage` or the models. A simulated world is one goroutine, and spin is not Go.
+All of them still run without it, and the seeds, whose worlds run side by side, run with it. We did not time these cuts one by one.
+
+**What failed.**
+- At first each suite installed what it needed. The linters need little, so they took the free places, and Python began after seven minutes. All is now installed first.
+- Running the suites together found [a bug of the lab's](bugs/lab-drops-a-nodes-first-packets.md).
+- With the detector beside everything else, and other work that took the load to 230, two tests of stopping forwarders failed, and a third hung. A stopping forwarder waits only 3 s for a far program's data;
+  that this was the cause is inferred. In the same run Ray's four launches passed their 400 s, where they need about 110.
+- 96efe5d raced that package alone. An independent check called that a lighter load than before, so it is back among the other packages.

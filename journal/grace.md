@@ -1,0 +1,46 @@
+# A grace for late sites
+
+**A late site loses its seat by an ordinary change of view, keeps its state, and replays the step.** The code is `grace.go` in `host/commit` and `host/collective`.
+
+## The problem
+
+Every step waited for the latest site. `ExcludeLate` left one out only at the callers' deadline, with an abort, and it then fetched the whole state, which is four gradients.
+
+## Options
+
+Only the last was built.
+
+| | For | Against |
+| --- | --- | --- |
+| The late site keeps its seat, and is excused from one step | No change of view | A seat would no longer mean that a site holds the state, and a commit would no longer need every seat's vote. Settlements, mending and wills all rest on those two |
+| Its endpoint takes part with no input, into buffers of its own | It has the result as soon as the others, so the next step loses nothing | The endpoint must learn operations and labels that its caller has yet to give, and the leader may be the late one. Who is excused must still be agreed before any sum |
+| **It leaves, and comes back as a site that has fetched the state already** | No rule of voting changes, and replays exist | Two changes of view, and the result reaches it only after the commit |
+
+The second would be the faster, by the time to fetch one result.
+
+## How it works
+
+- Each delegate times the grace from when it sees `MinSites` sites waiting. Promises are asked for at half of it.
+- The record lists the sites that are *owed* results. Members copy their results for those, as for a site that is catching up, but nobody is asked for a state. A step's ruling drops a site that has given up, or been silent for 30 s.
+- The late caller's step is held until its fate is known. It then turns into a replay, aborts, or runs after all because the members have become too few.
+- A site that is left out for silence is treated alike, at no further cost.
+
+## Wrong guesses
+
+- **That a site would be in the next step once it had its seat.** It gets the result later than the others, so it is late by as much again, for ever. A site that is seated during a step now gets that much longer.
+- **That it would ask for its seat with its next step,** as a returning site does. A caller that computes first missed two steps. It asks as soon as it has replayed.
+- **That members alone need keep the results.** Grace seeds 90 and 336 had sites that were late in turn, until no member was left that had an old result. A late site now keeps what it has, and adds what it replays.
+- **A site that arrives while the others sum is level,** and would have been seated, so that the sum began a third time. It now waits for the outcome, unless they need it.
+- An independent check found three faults. A late site that gave up its state kept its team, and hung if its hosts then fetched different ones. A late site that aborted its step asked for a state from after that step, which the members could not commit without it.
+  And PyTorch's last comparison had the grace too, so a site that had diverged and was late for it ended with no error. Closing steps now go on until one lacks nobody.
+- **That the sealed members' wishes could simply be united.** The same check had two sites each find the other late, across a one-way silence, and the next view had no seats. Wishes about fit sites now never leave fewer than `MinSites`.
+- Founders reach their first step seconds apart, and a PyTorch run's first step carries a checkpoint. So there is no grace before the first commit.
+
+## What it gains
+
+On three sites in the lab, with a sync of 0.40 s and a grace of 0.5 s, a site that was 8 s late made one step take 1.11 s, where it would have waited the 8 s. The next three took 0.41 to 0.47 s without it.
+
+## The judge
+
+`TestGraceSeeds` is `TestElasticSeeds` with a grace and hosts that dawdle, and in a third of its runs no fault. It checks every result against the inputs of the members, at the late site too.
+From the times at which callers sealed, it demands that a site which is left out was late by the grace. With no fault, none may fetch a state.

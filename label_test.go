@@ -1,0 +1,147 @@
+package braid
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// inEveryShapeOfJob plays with fixed and elastic jobs, of one site and of several.
+func inEveryShapeOfJob(t *testing.T, play func(s *stage, jobs []*Job)) {
+	for _, shape := range []struct{ sites, hosts, minSites int }{{1, 3, 0}, {2, 1, 0}, {3, 3, 0}, {1, 3, 1}, {2, 1, 2}, {3, 3, 2}} {
+		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
+			onStage(t, shape.sites, shape.hosts, func(s *stage) {
+				var actors []*actor
+				for i := range shape.sites * shape.hosts {
+					actors = append(actors, s.boot(mesh.Site(i/shape.hosts), i%shape.hosts))
+				}
+				jobs, _ := s.joinAll(JobConfig{MinSites: shape.minSites}, actors...)
+				play(s, jobs)
+			})
+		})
+	}
+}
+
+// stepTogether takes one step at every host, and returns its abort, or the zero value for a commit.
+func (s *stage) stepTogether(jobs []*Job, fill func(host int, step *Step)) AbortedError {
+	outcomes := make([]AbortedError, len(jobs))
+	together(len(jobs), func(i int) {
+		step, err := jobs[i].Begin(s.Context())
+		if err == nil {
+			fill(i, step)
+			err = step.Commit(s.within(time.Minute))
+		}
+		if aborted, ok := errors.AsType[*AbortedError](err); ok {
+			outcomes[i] = *aborted
+		} else if err != nil {
+			s.Error(err)
+		}
+	})
+	if len(slices.Compact(slices.Clone(outcomes))) > 1 {
+		s.Errorf("the hosts were told %+v", outcomes)
+	}
+	return outcomes[0]
+}
+
+func TestAnyTwoLabelsThatDifferStopTheCommit(t *testing.T) {
+	long := strings.Repeat("€", 100)
+	inEveryShapeOfJob(t, func(s *stage, jobs []*Job) {
+		for odd := range jobs {
+			for _, pair := range [][2]string{{"iteration 7", "iteration 8"}, {"iteration 7", ""}, {long + "a", long + "b"}} {
+				got := s.stepTogether(jobs, func(i int, step *Step) {
+					step.Label(pair[0])
+					if i == odd {
+						step.Label(pair[1])
+					}
+				})
+				shown := strings.Split(got.Detail, `"`)
+				if got.Cause != Mislabelled || len(shown) != 5 || shown[1] == shown[3] {
+					s.Fatalf("host %d had %q among %q: %+v", odd, pair[1], pair[0], got)
+				}
+				if !strings.HasPrefix(pair[0], long) && !(slices.Contains(pair[:], shown[1]) && slices.Contains(pair[:], shown[3])) {
+					s.Errorf("the reason for %q is %q", pair, got.Reason)
+				}
+				if site := jobs[odd].Sites()[jobs[odd].Rank()]; len(jobs) > 2 && got.Site != site {
+					s.Errorf("%s was blamed for a label of %s", got.Site, site)
+				}
+			}
+		}
+		if got := s.stepTogether(jobs, func(_ int, step *Step) { step.Label(long) }); got.Cause != 0 {
+			s.Errorf("equal labels gave %v", &got)
+		}
+	})
+}
+
+func TestAPurposeIsNeverTakenForALabel(t *testing.T) {
+	inEveryShapeOfJob(t, func(s *stage, jobs []*Job) {
+		got := s.stepTogether(jobs, func(i int, step *Step) {
+			if i == 1 {
+				step.SetPurpose("the same")
+			} else {
+				step.Label("the same")
+			}
+		})
+		if got.Cause != Mismatch {
+			s.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestLabelsOutlastAChangeOfMembers(t *testing.T) {
+	onStage(t, 3, 1, func(s *stage) {
+		jobs, _ := s.joinAll(elasticAt("abc", 2), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+		time.AfterFunc(time.Second, jobs[2].Withdraw)
+		if got := s.stepTogether(jobs[:2], func(i int, step *Step) { step.Label(fmt.Sprint(i)) }); got.Cause != Mislabelled {
+			s.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestAReplayNeedsTheMembersLabel(t *testing.T) {
+	for label, want := range map[string]error{"theirs": nil, "another": ErrExcluded} {
+		onStage(t, 3, 1, func(s *stage) {
+			jobs, groups := s.joinAll(elasticAt("abc", 2), s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+			caughtUp := make(chan error, 1)
+			go func() {
+				_, err := jobs[2].CatchUp(s.within(time.Minute))
+				caughtUp <- err
+			}()
+			for len(caughtUp) == 0 {
+				for _, g := range groups[:2] {
+					if g.StateWanted() {
+						g.ShareState([]byte("state"))
+					}
+				}
+				s.stepTogether(jobs[:2], func(_ int, step *Step) { step.Label("theirs") })
+			}
+			step, err := jobs[2].Begin(s.Context())
+			if err != nil || !step.Replayed() {
+				s.Fatalf("there is no step to replay: %v, %v", <-caughtUp, err)
+			}
+			step.Label(label)
+			if err := step.Commit(s.Context()); !errors.Is(err, want) {
+				s.Errorf("a replay labelled %q gave %v", label, err)
+			}
+		})
+	}
+}
+
+func TestACallersCauseReachesEveryHost(t *testing.T) {
+	inEveryShapeOfJob(t, func(s *stage, jobs []*Job) {
+		for _, cause := range []Cause{Left, Paused, Ended, Announced, Requested, Mislabelled, Restarted} {
+			got := s.stepTogether(jobs, func(i int, step *Step) {
+				if i == len(jobs)-1 {
+					step.AbortAs(cause, "paused: 12")
+				}
+			})
+			if (cause == Restarted && got.Cause != Requested) || (cause != Restarted && (got.Cause != cause || got.Detail != "paused: 12")) {
+				s.Errorf("an abort as %v gave %+v", cause, got)
+			}
+		}
+	})
+}

@@ -1,0 +1,55 @@
+"""The backward pass that a thread is in, and its callbacks."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import torch
+
+NO_PASS = -1
+
+
+def backward_pass() -> int:
+    """The number of the backward pass that this thread is in, or NO_PASS."""
+    return torch._C._current_graph_task_id()
+
+
+def in_backward() -> bool:
+    return backward_pass() != NO_PASS
+
+
+def in_compiled_backward() -> bool:
+    """Whether compiled autograd is running this thread's pass, and so will drop the callbacks of after_backward()."""
+    return in_backward() and getattr(sys.modules.get("torch._dynamo.compiled_autograd"), "in_compiled_autograd_region", False)
+
+
+def in_autograd_node() -> bool:
+    """False in a pass's last callbacks."""
+    return torch._C._current_autograd_node() is not None
+
+
+def after_backward(callback: Callable[[], None]) -> None:
+    """Run the callback as the pass ends, after those that are queued already."""
+    torch.autograd.Variable._execution_engine.queue_callback(callback)
+
+
+def after_node(callback: Callable[[], None]) -> None:
+    """Run the callback once, in the pass of the node that this thread is running, when that node has returned."""
+
+    def hook(*unused: Any) -> None:
+        handle.remove()
+        callback()
+
+    handle = torch._C._current_autograd_node().register_hook(hook)
+
+
+def version_of(tensor: Any) -> int:
+    """A number that grows whenever the tensor, or this rank's shard of it, is changed in place."""
+    return tensor._version + (tensor._local_tensor._version if hasattr(tensor, "to_local") else 0)
+
+
+def own_version_of(tensor: Any) -> int:
+    """Without its shard's, which FSDP2 may replace with a padded copy in the first forward pass."""
+    return tensor._version

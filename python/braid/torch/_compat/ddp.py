@@ -1,0 +1,178 @@
+"""DistributedDataParallel, its reducer and its join()."""
+
+from __future__ import annotations
+
+import functools
+import inspect
+from collections.abc import Callable
+from contextlib import nullcontext
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.distributed.algorithms.join import Join
+from torch.nn.parallel import DistributedDataParallel
+
+
+def comm_hooks(ddp: DistributedDataParallel) -> list[Callable[..., Any]]:
+    return [hook for hook, _ in ddp._comm_hooks]
+
+
+def comm_hook_states(ddp: DistributedDataParallel) -> list[Any]:
+    return [state for _, state in ddp._comm_hooks]
+
+
+def before_builtin_hooks(check: Callable[[DistributedDataParallel, Any], None]) -> None:
+    """Call it with the kind of each hook of C++'s that is about to be registered."""
+    register = DistributedDataParallel._register_builtin_comm_hook
+
+    @functools.wraps(register)
+    def registering(ddp: Any, comm_hook_type: Any) -> None:
+        check(ddp, comm_hook_type)
+        register(ddp, comm_hook_type)
+
+    DistributedDataParallel._register_builtin_comm_hook = registering
+
+
+def full_precision(parameter: torch.Tensor) -> torch.Tensor:
+    """Its own values, for which DDP's mixed precision puts others in it during a pass."""
+    return getattr(parameter, "_fp_param", parameter)
+
+
+def reorders_buckets(ddp: DistributedDataParallel) -> bool:
+    return ddp.static_graph or not ddp.find_unused_parameters
+
+
+def forget_forward_passes(ddp: DistributedDataParallel) -> None:
+    """Have the reducer expect no gradients, and forget which parameters were used. It will also reorder its buckets again."""
+    ddp.reducer._reset_state()
+    ddp._has_rebuilt_buckets = False
+
+
+def forget_static_graph(ddp: DistributedDataParallel) -> None:
+    """Make the reducer anew, as unpickling does. Only its first pass finds which parameters no rank uses."""
+    ddp.reducer._remove_autograd_hooks()
+    parameters, are_sparse = ddp._build_params_for_reducer()
+    ddp._ddp_init_helper(parameters, are_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)
+    ddp.reducer._set_static_graph()
+    ddp.logger._set_static_graph()
+    if ddp.mixed_precision is not None:
+        ddp.reducer._set_mixed_precision_param_dtype(ddp.mixed_precision.param_dtype)
+    if getattr(ddp, "_require_manual_backward_finalization", False):
+        ddp.reducer._set_manual_finalization_required(True)
+    for hook, state in ddp._comm_hooks:
+        dist._register_comm_hook(ddp.reducer, state, hook)
+    ddp._static_graph_delay_allreduce_enqueued = False
+
+
+def reorder_buckets(ddp: DistributedDataParallel) -> None:
+    """If that is due, as a forward pass with gradients would first."""
+    with torch.inference_mode(False), torch.enable_grad():
+        ddp._has_rebuilt_buckets |= ddp.reducer._rebuild_buckets()
+
+
+def around_reorderings(reorder: Callable[[Callable[[Any], bool], Any], bool]) -> None:
+    """Have ``reorder`` call what reorders a reducer's buckets, if that is due. It is given that, and the reducer."""
+    rebuild = dist.Reducer._rebuild_buckets
+    dist.Reducer._rebuild_buckets = lambda reducer: reorder(rebuild, reducer)
+
+
+def is_joining(ddp: DistributedDataParallel) -> bool:
+    """Whether DDP.join() has been entered. DDP does not note that it has been left."""
+    return ddp._join_config.enable
+
+
+def around_joins(block: Callable[[list[Any], bool], None]) -> None:
+    """Call ``block`` with a Join's joinables, and True as it is entered or False once it has been left."""
+    enter, leave = Join.__enter__, Join.__exit__
+
+    def entering(join: Any) -> Any:
+        block(join._joinables if join._enable else [], True)
+        return enter(join)
+
+    def leaving(join: Any, *exception: Any) -> Any:
+        try:
+            return leave(join, *exception)
+        finally:
+            block(join._joinables if join._enable else [], False)
+
+    Join.__enter__, Join.__exit__ = entering, leaving
+
+
+def after_each_broadcast(wrapped: Callable[[DistributedDataParallel], None]) -> None:
+    """Call ``wrapped`` at the end of DDP's constructor, unless that has left each rank its own weights."""
+    construct = DistributedDataParallel.__init__
+
+    @functools.wraps(construct)
+    def constructing(ddp: Any, *args: Any, **kwargs: Any) -> None:
+        construct(ddp, *args, **kwargs)
+        if inspect.signature(construct).bind(ddp, *args, **kwargs).arguments.get("init_sync", True):
+            wrapped(ddp)
+
+    DistributedDataParallel.__init__ = constructing
+
+
+def around_each_forward(prepare: Callable[[DistributedDataParallel], None], finish: Callable[[DistributedDataParallel], None]) -> None:
+    """Call them wherever DDP prepares and finishes a forward pass. A module's hooks would miss model.forward(), and replicate()."""
+    pre_forward, post_forward = DistributedDataParallel._pre_forward, DistributedDataParallel._post_forward
+
+    def prepared(ddp: Any, *args: Any, **kwargs: Any) -> Any:
+        prepare(ddp)
+        return pre_forward(ddp, *args, **kwargs)
+
+    def finished(ddp: Any, *args: Any, **kwargs: Any) -> Any:
+        finish(ddp)
+        return post_forward(ddp, *args, **kwargs)
+
+    DistributedDataParallel._pre_forward, DistributedDataParallel._post_forward = prepared, finished
+
+
+def around_buffer_broadcasts(make: Callable[[DistributedDataParallel, Callable[[], None]], None]) -> None:
+    """Have ``make`` call what gives every rank the buffers of one."""
+    broadcast = DistributedDataParallel._default_broadcast_coalesced
+    DistributedDataParallel._default_broadcast_coalesced = lambda ddp, *args, **kwargs: make(ddp, functools.partial(broadcast, ddp, *args, **kwargs))
+
+
+def before_each_reduction(expect: Callable[[Any], None]) -> None:
+    """Call it with any reducer that is told to reduce the next pass. A pipeline's stage tells it so without a forward pass."""
+    prepare = dist.Reducer.prepare_for_backward
+
+    def prepared(reducer: Any, *args: Any) -> None:
+        expect(reducer)
+        prepare(reducer, *args)
+
+    dist.Reducer.prepare_for_backward = prepared
+
+
+def is_counting_active_ranks(ddp: DistributedDataParallel) -> bool:
+    """Whether the reducer will wait for the first call of the forward pass, of whose Work it keeps only the C++ half."""
+    return is_joining(ddp) and not ddp._divide_by_initial_world_size
+
+
+@functools.cache
+def bracket_joined_passes(sync_of: Callable[[DistributedDataParallel], Any]) -> None:
+    """Put into one step the calls with which a rank that has joined answers the others' backward pass.
+
+    It makes them outside any backward pass, where each would be a step by itself, and nothing in them shows
+    that they belong together. Without a Sync it behaves as before.
+    """
+    match_buckets = DistributedDataParallel._match_all_reduce_for_bwd_pass
+    match_unused = DistributedDataParallel._match_unused_params_allreduce
+
+    def buckets(ddp: Any) -> None:
+        sync = sync_of(ddp)
+        if sync:
+            sync.begin()
+        with sync.waiting_futures() if sync else nullcontext():
+            match_buckets(ddp)
+        if sync and not ddp.find_unused_parameters:
+            sync.commit()
+
+    def unused(ddp: Any) -> None:
+        match_unused(ddp)
+        sync = sync_of(ddp)
+        if sync:
+            sync.commit()
+
+    DistributedDataParallel._match_all_reduce_for_bwd_pass = buckets
+    DistributedDataParallel._match_unused_params_allreduce = unused

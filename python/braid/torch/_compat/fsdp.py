@@ -1,0 +1,222 @@
+"""FSDP2."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from typing import Any
+
+import torch
+import torch.distributed as dist
+
+from .groups import Work, native_groups
+from .stack import callers
+
+
+def calling_fsdp() -> Any:
+    """The group of parameters for which FSDP2 has made the torch.distributed call that is under way, or None."""
+    return _calling("FSDPParamGroup")
+
+
+def calling_fsdp_root() -> torch.nn.Module | None:
+    """The root module whose pass has made that call, or else the module that the script has told to unshard()."""
+    state = _calling("FSDPState")
+    states = state._state_ctx.all_states if state else []
+    return states[0]._modules[0] if states else _calling("FSDPModule")
+
+
+def _calling(class_name: str) -> Any:
+    """The nearest of the callers that is of this class."""
+    for frame in callers():
+        if "_fully_shard" in frame.f_globals["__name__"]:
+            caller = frame.f_locals.get("self")
+            if any(cls.__name__ == class_name for cls in type(caller).__mro__):
+                return caller
+    return None
+
+
+def is_taken_over(group: Any) -> bool:
+    return "post_backward" in vars(group)
+
+
+class Unit:
+    """The parameters of one call of fully_shard(), which FSDP2 reduces together."""
+
+    def __init__(self, group: Any, state: Any) -> None:
+        self._group, self._state = group, state
+        self._pre_backward, self._post_backward = group.pre_backward, group.post_backward
+        self.modules = state._modules
+        self.entries = list(self.modules)  # and the sharded modules around them that have no parameters, in which a pass may begin
+        self.replicas = getattr(group.mesh_info, "replicate_process_group", None)
+        self.shards = getattr(group.mesh_info, "shard_process_group", None)
+        self.device = group.device
+
+    @classmethod
+    def all_of(cls, model: torch.nn.Module) -> list[Unit]:
+        from torch.distributed.fsdp import FSDPModule  # it takes a second to import
+
+        groups = {}  # several modules may share one
+        bare = []
+        for module in model.modules():
+            if isinstance(module, FSDPModule):
+                state = module._get_fsdp_state()
+                own = state._fsdp_param_groups if hasattr(state, "_fsdp_param_groups") else [state._fsdp_param_group]
+                groups.update({id(group): (group, state) for group in own if group is not None})
+                bare += [] if any(group is not None for group in own) else [module]
+        units = [cls(*pair) for pair in groups.values()]
+        for module in bare:
+            inner = set(module.modules())
+            for unit in [unit for unit in units if unit.modules[0] in inner][:1] or units[:1]:
+                unit.entries.append(module)
+        return units
+
+    @property
+    def parameters(self) -> list[Any]:
+        """The sharded ones, as the optimizer has them."""
+        return [param.sharded_param for param in self._group.fsdp_params]
+
+    @property
+    def names(self) -> list[str]:
+        """The parameters', from the first forward pass on."""
+        return [param._param_fqn for param in self._group.fsdp_params]
+
+    @property
+    def reduce_dtype(self) -> torch.dtype | None:
+        return self._group._reduce_dtype
+
+    @property
+    def holds_back(self) -> bool:
+        """Whether FSDP2 keeps this pass's gradients to itself, to reduce them with a later pass's."""
+        return not (self._group.reduce_grads and self._group.all_reduce_grads)
+
+    @property
+    def has_gradient_hooks(self) -> bool:
+        return any(param._post_accumulate_grad_hooks for param in self.parameters)
+
+    @property
+    def has_all_reduce_hook(self) -> bool:
+        return self._group._all_reduce_hook is not None
+
+    @property
+    def site_groups(self) -> list[dist.ProcessGroup]:
+        """The groups of PyTorch's own on which its passes make collectives: as for its shards, or tensor parallelism."""
+        groups = [self.shards, *(group for parameter in self.parameters for group in parameter.device_mesh.get_all_groups())]
+        return [group for group in native_groups() if any(group is used for used in groups)]
+
+    @property
+    def gathered_parameters(self) -> list[Any]:
+        """The whole ones, while they stand in the modules in place of the sharded."""
+        return [param.unsharded_param for param in self._group.fsdp_params] if self._group.is_unsharded else []
+
+    @property
+    def whole_parameters(self) -> list[Any]:
+        """The same, gathered or not, once they have been. They keep their gradients while they have no memory."""
+        return [param._unsharded_param for param in self._group.fsdp_params if getattr(param, "_unsharded_param", None) is not None]
+
+    @property
+    def root(self) -> object:
+        """The same for all the units under one root, from the first forward pass on."""
+        return self._state._state_ctx
+
+    @property
+    def is_in_backward(self) -> bool:
+        """Whether its root has begun a backward pass, and not ended it."""
+        return self._state._state_ctx.post_backward_final_callback_queued
+
+    @property
+    def is_in_forward(self) -> bool:
+        """Whether its root has begun a forward pass, and not ended it."""
+        return self._state._state_ctx.iter_forward_root is not None
+
+    @property
+    def forward_roots(self) -> list[torch.nn.Module]:
+        """The modules with which that pass began."""
+        return list(self._state._state_ctx.iter_forward_root._modules) if self.is_in_forward else []
+
+    def rewind(self) -> None:
+        """Forget a pass that an exception has cut short, but no gradient.
+
+        FSDP2's reset_iter_state() drops those too, and the oldest PyTorch lacks it.
+        """
+        group, context = self._group, self._state._state_ctx
+        idle = type(group._training_state).IDLE
+        if self.device.type == "cuda":
+            torch.cuda.synchronize(self.device)  # what is dropped here may be in use on FSDP2's streams
+        for state in (self._state, *context.all_states):
+            state._training_state = idle
+            state._modules_to_run_forward.clear()
+        context.iter_forward_root, context.post_backward_final_callback_queued = None, False
+        work = getattr(group._all_gather_result, "all_gather_work", None)
+        if isinstance(work, dist.Work) and not isinstance(work, Work):
+            work.wait()
+        group._training_state, group._all_gather_result = idle, None
+        group._post_forward_indices.clear()
+        getattr(group.comm_ctx, "post_forward_order", []).clear()
+        group._to_sharded()
+        for param in group.fsdp_params:  # the group may have been amid gathering them
+            param.to_sharded()
+
+    def drop_held_gradients(self) -> None:
+        group = self._group
+        for param in group.fsdp_params:
+            if getattr(param, "_unsharded_param", None) is not None:
+                param._unsharded_param.grad = None
+            if "unsharded_accumulated_grad" in vars(param):  # in later releases it is only a view of the other
+                param.unsharded_accumulated_grad = None
+        group._partial_reduce_output = None
+        if hasattr(group, "_partial_reduce_output_layout"):
+            group._partial_reduce_output_layout.clear()
+
+    def before_backward(self, callback: Callable[[], None]) -> None:
+        """Call it whenever a backward pass reaches the unit, before any of its gradients is computed."""
+
+        def pre_backward(*args: Any, **kwargs: Any) -> None:
+            callback()
+            self._pre_backward(*args, **kwargs)
+
+        self._group.pre_backward = pre_backward
+
+    @property
+    def is_taken_over(self) -> bool:
+        return is_taken_over(self._group)
+
+    def take_over(self, post_backward: Callable[[], None]) -> None:
+        """FSDP2 has no public hook between one unit's gradient and the next."""
+        self._group.post_backward = lambda *unused: post_backward()
+
+    def post_backward(self, replicas: Any) -> None:
+        """FSDP2's own, with another group in the place of its replicas'."""
+        with self._replicated_over(replicas) if self.replicas is not None else nullcontext():
+            self._post_backward()
+
+    @contextmanager
+    def _replicated_over(self, replicas: Any) -> Iterator[None]:
+        mesh_info = self._group.mesh_info  # which units may share
+        try:
+            mesh_info.replicate_process_group = replicas
+            yield
+        except ValueError as error:
+            # PyTorch logs a collective's exception, such as a signal's, and fails to find a stand-in's name.
+            if error.__context__ is not None and "world group map" in str(error):
+                raise error.__context__ from None
+            raise
+        finally:
+            mesh_info.replicate_process_group = self.replicas
+
+    def after_post_backward(self) -> AbstractContextManager[Any]:
+        """A stream on which the new gradients are ready. On the caller's, the next unit would wait for them."""
+        for param in self._group.fsdp_params:
+            if param.grad_offload_event is not None:
+                param.grad_offload_event.synchronize()
+        if self.device.type != "cuda":
+            return nullcontext()
+        stream = self._group.comm_ctx.all_reduce_stream
+        stream.wait_event(self._group._post_reduce_event)
+        return torch.cuda.stream(stream)
+
+    def replace_default_reduce_scatter(self, replacement: Callable[[Any], Any]) -> None:
+        """``replacement`` makes the new one from PyTorch's. One that the user has chosen stays."""
+        from torch.distributed.fsdp._fully_shard._fsdp_collectives import DefaultReduceScatter
+
+        if type(self._group._reduce_scatter_comm) is DefaultReduceScatter:
+            self._group._reduce_scatter_comm = replacement(self._group._reduce_scatter_comm)

@@ -1,0 +1,51 @@
+"""Who is making a call."""
+
+from __future__ import annotations
+
+import sys
+import traceback
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from torch.distributed.algorithms.join import Join
+
+current_frames = sys._current_frames  # Python's own, and documented
+
+_ON_A_BUCKETS_WAY = (
+    "braid.",
+    "torch._dynamo.",
+    "torch._compile",
+    "torch.distributed.c10d_logger",
+    "torch.distributed.distributed_c10d",
+    "torch.distributed.algorithms.ddp_comm_hooks.default_hooks",
+)
+
+
+def callers() -> Iterator[Any]:
+    """Their frames, from the nearest, as far as they are PyTorch's or Braid's."""
+    frame: Any = sys._getframe(1)
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(("braid.", "torch.")):
+        yield frame
+        frame = frame.f_back
+
+
+def is_ddps_bucket() -> bool:
+    """Whether DDP's reducer is making this call, by itself or by one of PyTorch's plain hooks. Then no script has its future."""
+    node = torch._C._current_autograd_node()
+    if node is None or node.name() != "torch::autograd::AccumulateGrad":
+        return False
+    frame: Any = sys._getframe(1)
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(_ON_A_BUCKETS_WAY):
+        frame = frame.f_back
+    return frame is None or frame.f_code.co_name == "_engine_run_backward"  # a GPU's pass has a thread of its own
+
+
+def unresumable_caller() -> str:
+    """The name of the code of PyTorch's that is making this call, if it can neither be resumed nor begun again."""
+    for frame, _ in traceback.walk_stack(None):  # through the script's own too, as in a closure
+        name = frame.f_code.co_name
+        caller = frame.f_locals.get("self") if name in ("step", "__exit__") else None
+        if (name == "step" and isinstance(caller, torch.optim.Optimizer)) or (name == "__exit__" and isinstance(caller, Join)):
+            return f"{type(caller).__name__}.{name}()"
+    return ""

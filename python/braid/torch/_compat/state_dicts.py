@@ -1,0 +1,111 @@
+"""How a script reads and loads checkpoints."""
+
+from __future__ import annotations
+
+import functools
+import json
+import os
+import sys
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils.weak import WeakIdKeyDictionary
+
+map_leaves = tree_map_only
+
+_SAFETENSORS = {"F64": torch.float64, "F32": torch.float32, "F16": torch.float16, "BF16": torch.bfloat16}
+_MOST_HEADER = 100_000_000  # bytes, as that format has it
+_files_mapped: set[tuple[int, ...]] = set()
+
+
+def after_each_read(read: Callable[[list[Any]], None]) -> None:
+    """Call it with all that torch.load(), and so DCP, has read, or safetensors, and so from_pretrained()."""
+
+    def followed(reader: Callable[..., Any], unpack: Callable[..., list[Any]] | None = None) -> Any:
+        @functools.wraps(reader)
+        def reading(*args: Any, **kwargs: Any) -> Any:
+            content = reader(*args, **kwargs)
+            with suppress(Exception):  # it may hold anything, even itself
+                if not torch.compiler.is_compiling() and torch.utils.data.get_worker_info() is None:
+                    read(unpack(content, *args, **kwargs) if unpack else tree_leaves(content))
+            return content
+
+        return reading
+
+    for module, name in (torch.serialization, "_load"), (torch.serialization, "_legacy_load"), (torch, "frombuffer"):
+        setattr(module, name, followed(getattr(module, name)))
+    setattr(torch.UntypedStorage, "from_file", staticmethod(followed(torch.UntypedStorage.from_file, _safetensors_in)))
+
+
+def _safetensors_in(storage: torch.UntypedStorage, filename: str, *args: Any, **kwargs: Any) -> list[Any]:
+    """Such a file begins with the length of a table in JSON. A data set may open one again for every sample."""
+    status = os.stat(filename)
+    version = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+    if version in _files_mapped:
+        return []
+    _files_mapped.add(version)
+    data = torch.empty(0, dtype=torch.uint8, device="cpu").set_(storage)
+    length = int.from_bytes(data[:8].numpy().tobytes(), "little")
+    table = json.loads(data[8 : 8 + length].numpy().tobytes()) if length <= _MOST_HEADER else {}
+    entries = [entry for entry in table.values() if entry.get("dtype") in _SAFETENSORS]
+    return [data[8 + length :][slice(*entry["data_offsets"])].view(_SAFETENSORS[entry["dtype"]]) for entry in entries]
+
+
+def after_each_load(loaded: Callable[[torch.nn.Module, str, Any, Any], None]) -> None:
+    """Call it with the module, name, parameter and source of all that load_state_dict() writes, or dcp.load(), which has no source.
+
+    Neither has a hook that is global. DCP writes into what state_dict() gave, so that is followed too.
+    """
+    save, load = torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict
+    saved = WeakIdKeyDictionary()  # modules
+
+    @functools.cache
+    def follow_dcp(loader: Any) -> None:
+        read = loader._load_state_dict
+
+        @functools.wraps(read)
+        def reading(*args: Any, **kwargs: Any) -> Any:
+            slots = [(module, *item) for module in list(saved) for item in module._parameters.items()]
+            before = [(slot, slot[2]._version) for slot in slots if type(slot[2]) is torch.nn.Parameter and not slot[2].is_inference()]
+            result = read(*args, **kwargs)
+            for slot, version in before:
+                if slot[2]._version != version:
+                    loaded(*slot, None)
+            return result
+
+        loader._load_state_dict = reading
+
+    @functools.wraps(save)
+    def saving(module: Any, *args: Any, **kwargs: Any) -> None:
+        save(module, *args, **kwargs)
+        if not torch.compiler.is_compiling():
+            saved[module] = None
+            loader = sys.modules.get("torch.distributed.checkpoint.state_dict_loader")  # it is slow to import
+            if hasattr(loader, "_load_state_dict"):
+                follow_dcp(loader)
+
+    @functools.wraps(load)
+    def loading(module: Any, state_dict: Any, prefix: str, *args: Any, **kwargs: Any) -> None:
+        own = {} if torch.compiler.is_compiling() else module._parameters  # a module may override named_parameters()
+        itself = {name for name, parameter in own.items() if _is_itself(state_dict.get(prefix + name), parameter)}
+        load(module, state_dict, prefix, *args, **kwargs)
+        for name in own.keys() - itself:
+            if prefix + name in state_dict:
+                loaded(module, name, own[name], state_dict[prefix + name])
+
+    torch.nn.Module._save_to_state_dict, torch.nn.Module._load_from_state_dict = saving, loading
+
+
+def _is_itself(source: Any, parameter: Any) -> bool:
+    with suppress(Exception):  # not everything has an address
+        return source.data_ptr() == parameter.data_ptr()
+    return False
+
+
+def is_saving_thread(thread: threading.Thread) -> bool:
+    """Whether it is one that dcp.async_save() has started."""
+    return thread.name.startswith("AsyncCheckpointExecutor")

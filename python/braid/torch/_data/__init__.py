@@ -1,0 +1,1 @@
+"""How each collective moves its tensors, inside a site and between sites."""

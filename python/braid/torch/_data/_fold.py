@@ -1,0 +1,46 @@
+"""Reductions of a few tensors, stacked along the first dimension."""
+
+import functools
+
+import torch
+
+from ..._arrays import Reduction
+
+_COMBINE = {
+    "sum": torch.add,
+    "product": torch.mul,
+    "min": torch.minimum,
+    "max": torch.maximum,
+    "and": torch.bitwise_and,
+    "or": torch.bitwise_or,
+    "xor": torch.bitwise_xor,
+}
+
+
+def fold(parts: torch.Tensor, op: Reduction) -> torch.Tensor:
+    if op == "avg":
+        return _mean(parts)
+    if op == "sum" and parts.is_floating_point():
+        return _total(parts)
+    return functools.reduce(_COMBINE[op], parts)
+
+
+def _widened(dtype: torch.dtype) -> torch.dtype:
+    return torch.promote_types(dtype, torch.float32)
+
+
+def _total(parts: torch.Tensor) -> torch.Tensor:
+    """The sum of floats, added in at least float32 and rounded once."""
+    return parts.sum(0, dtype=_widened(parts.dtype)).to(parts.dtype)
+
+
+def _mean(parts: torch.Tensor) -> torch.Tensor:
+    """The average of floats, which is finite if they all are."""
+    wide = _widened(parts.dtype)
+    result = parts.sum(0, dtype=wide).div_(len(parts))
+    if not result.sum().isfinite():  # a quick way to find that every element is finite
+        # Dividing first would lose the smallest numbers, so it is kept for where the sum overflowed.
+        # Even then rounding can carry it past the largest, though no average lies outside its parts.
+        careful = parts.to(wide).div(len(parts)).sum(0).clamp(parts.amin(0).to(wide), parts.amax(0).to(wide))
+        result = torch.where(result.isfinite(), result, careful)
+    return result.to(parts.dtype)

@@ -1,0 +1,80 @@
+"""A sum's two halves inside a site, as a reduce-scatter and an all-gather of the site's own backend."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import torch
+
+from ._collectives import Addends, Collective, Transfer, flatten
+from ._native import Teams
+from ._site import Channel
+
+Tensor = torch.Tensor
+
+
+class Shares:
+    """One sum's tensors. The caller runs scatter() and gather(), and Braid's threads the methods that follow each.
+
+    The backend needs parts of one size. So the sum is padded to a table, with a row for each rank, and in that its shards.
+    """
+
+    def __init__(self, teams: Teams, site: Channel, addends: Addends) -> None:
+        self._teams, self._addends, self._site = teams, addends, site.in_teams(addends.teams)
+        self._lengths = self._site.cut(addends.size)
+        self._shape = self._site.size, -(-self._site.shards // self._site.size), self._lengths[0]
+        # An average is scaled down first, by a power of two, so that its sum cannot overflow.
+        self._scale = 0.5 ** self._site.size.bit_length() if addends.op == "avg" else 1.0
+        self._rows = self._share = torch.empty(0, device="cpu")
+        self._work: Any = None
+
+    def scatter(self) -> None:
+        """The backend would add 16 bits in 16 bits, so those are widened."""
+        ranks, each, longest = self._shape
+        flat = flatten(self._addends.tensors).to(self._addends.dtype)
+        wide = torch.promote_types(flat.dtype, torch.float32)
+        if flat.numel() != ranks * each * longest or flat.dtype != wide or self._scale != 1:
+            padded = flat.new_zeros(ranks * each * longest, dtype=wide)
+            padded[: len(flat)].add_(flat, alpha=self._scale)
+            flat = padded
+        self._rows, self._share = flat.view(each, ranks, longest).transpose(0, 1).reshape(-1), flat.new_empty(each * longest)
+        self._work = self._teams.of(self._addends.teams, flat.device).reduce_scatter(self._share, self._rows)
+
+    def transfers(self) -> list[Transfer]:
+        self._finish_launch()
+        total, dtype = self._share, self._addends.dtype
+        if self._addends.op == "avg":  # rounding can carry it past the largest number
+            mean = (total / (self._site.size * self._scale)).clamp_(torch.finfo(dtype).min, torch.finfo(dtype).max)
+            total = torch.where(total.isfinite(), mean, total)
+        self._rows, self._share = total.new_empty(0), total.to(dtype)
+        return [Transfer("all_reduce", shard, shard.numel(), self._addends.fields) for shard in self._shards()]
+
+    def keep(self, arrived: Sequence[Tensor]) -> None:
+        for shard, result in zip(self._shards(), arrived, strict=True):
+            shard.copy_(result)
+
+    def gather(self) -> None:
+        self._rows = self._share.new_empty(self._site.size * len(self._share))
+        self._work = self._teams.of(self._addends.teams, self._rows.device).all_gather(self._rows, self._share)
+        self._teams.gathers += 1
+
+    def values(self, collective: Collective) -> Sequence[Tensor]:
+        """For its outputs."""
+        self._finish_launch()
+        return collective.of_sum(self._rows.view(self._shape).transpose(0, 1).reshape(-1)[: self._addends.size])
+
+    def free(self) -> None:
+        """No stream may be using its tensors, or the sum's."""
+        self._rows = self._share = torch.empty(0, device="cpu")
+        self._addends = replace(self._addends, tensors=[])
+
+    def _shards(self) -> list[Tensor]:
+        return [row[: self._lengths[i]] for row, i in zip(self._share.view(self._shape[1:]), self._site.mine, strict=False)]
+
+    def _finish_launch(self) -> None:
+        work, self._work = self._work, None
+        work.wait()
+        if self._share.is_cuda:  # NCCL's holds up only the stream
+            torch.cuda.current_stream().synchronize()

@@ -1,0 +1,347 @@
+"""DDP needs no line of Braid's, so Braid finds the models that are wrapped on its groups, and watches them."""
+
+from __future__ import annotations
+
+import copy
+import functools
+import weakref
+from contextlib import nullcontext
+from typing import Any, Callable
+
+import torch
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils.weak import WeakIdKeyDictionary
+
+from ...errors import BraidError
+from .. import _compat
+from .._steps._tries import Recoverer, Setback
+from .._steps._work import Work
+from .._steps.sync import Sync
+from . import _guard, _start
+from ._buckets import Buckets
+from ._forecast import Forecast
+from ._guard import Named, Watch, digest
+from ._passes import Passes
+from ._restart import Restart
+from ._spoilt import is_clear, spoilt
+from ._written import Written, renormed_in
+
+Tensor = torch.Tensor
+
+_HOOKS_THAT_LET_RANKS_DIFFER = {"post_localSGD_hook", "noop_hook"}
+_HOOKS_STATE = "iter", "rng", "p_memory_dict", "q_memory_dict", "error_dict"
+_AFTER_A_JOIN = (
+    "join() leaves ranks that took fewer steps with other states of their optimizers and schedulers: "
+    "give all ranks the same after it, or set BRAID_GUARD=0"
+)
+_starts: weakref.WeakKeyDictionary[DistributedDataParallel, _start.Start] = weakref.WeakKeyDictionary()
+_models: weakref.WeakKeyDictionary[DistributedDataParallel, _Model] = weakref.WeakKeyDictionary()
+
+
+def _sync_of(ddp: DistributedDataParallel) -> Sync | None:
+    return getattr(ddp.process_group, "sync", None)
+
+
+@functools.cache
+def watch_new_models() -> None:
+    torch.nn.modules.module.register_module_module_registration_hook(_adopt)
+    _start.follow_loads()
+    _compat.ddp.after_each_broadcast(_compare_starts)
+    _compat.ddp.around_each_forward(_prepare_forward, _finish_forward)
+    _compat.ddp.around_buffer_broadcasts(_broadcast_buffers)
+    _compat.ddp.before_each_reduction(_expect_gradients)
+    _compat.ddp.around_reorderings(_reorder_buckets)
+    _compat.ddp.before_builtin_hooks(_check_builtin_hook)
+    _compat.ddp.around_joins(_note_join)
+    _compat.ddp.bracket_joined_passes(_sync_of)
+
+
+@_compat.dynamo.untraced
+def _adopt(parent: torch.nn.Module, name: str, child: Any) -> None:
+    if isinstance(parent, DistributedDataParallel) and name == "module" and _sync_of(parent):
+        parent.process_group.reserve_for_this_thread()
+        parent.register_forward_pre_hook(_enter_forward)
+        parent.register_forward_hook(_leave_forward, always_call=True)
+        if _guard.is_on() and isinstance(child, torch.nn.Module):
+            _starts[parent] = _start.Start(child, parent.process_group.rank())
+
+
+def _compare_starts(ddp: DistributedDataParallel) -> None:
+    """Not of what a forward pass may write, which may differ between the sites' checkpoints of one iteration."""
+    if start := _starts.pop(ddp, None):
+        renormed, named = renormed_in(ddp.module), ddp.module.named_parameters()
+        start.compare(ddp.process_group, [(n, p) for n, p in named if p.requires_grad and id(p) not in renormed and n not in ddp.parameters_to_ignore])
+
+
+def _check_builtin_hook(ddp: DistributedDataParallel, kind: Any) -> None:
+    """That one takes only a future whose value was made in C++."""
+    if _sync_of(ddp) and kind == torch.distributed.BuiltinCommHookType.FP16_COMPRESS:
+        raise BraidError("DDP's built-in FP16 hook cannot run between sites: use register_comm_hook(model.process_group, default_hooks.fp16_compress_hook)")
+
+
+def _model_of(ddp: Any) -> _Model | None:
+    if isinstance(ddp, DistributedDataParallel) and _sync_of(ddp) and ddp not in _models:
+        _models[ddp] = _Model(ddp)
+    return _models.get(ddp) if isinstance(ddp, DistributedDataParallel) else None
+
+
+def _note_join(joinables: list[Any], entered: bool) -> None:
+    for model in filter(None, map(_model_of, joinables)):
+        model.note_join(entered)
+    for joinable in joinables:
+        if sync := getattr(joinable.join_process_group, "sync", None):
+            sync.position.note_join(entered)
+
+
+@_compat.dynamo.untraced_hook
+def _enter_forward(ddp: DistributedDataParallel, inputs: Any) -> None:
+    sync = _sync_of(ddp)
+    # DDP acts at once on the broadcast that reorders its buckets, so that must have committed.
+    is_settled = _models[ddp].buckets.is_settled() if ddp in _models else not _compat.ddp.reorders_buckets(ddp)
+    if sync and torch.is_grad_enabled() and not _compat.ddp.is_joining(ddp) and is_settled:
+        sync.enter_forward(id(ddp))
+
+
+@_compat.dynamo.untraced_hook
+def _leave_forward(ddp: DistributedDataParallel, inputs: Any, output: Any) -> None:
+    if sync := _sync_of(ddp):
+        sync.enter_forward(None)
+
+
+@_compat.dynamo.untraced_hook
+def _prepare_forward(ddp: DistributedDataParallel) -> None:
+    if model := _model_of(ddp):
+        model.prepare_forward(ddp)
+
+
+@_compat.dynamo.untraced_hook
+def _finish_forward(ddp: DistributedDataParallel) -> None:
+    if model := _model_of(ddp):
+        model.finish_forward()
+
+
+@_compat.dynamo.untraced_hook
+def _broadcast_buffers(ddp: DistributedDataParallel, broadcast: Callable[[], None]) -> None:
+    """A rank that validates alone makes this call there, and the others in their next training pass. So it can share no step with that."""
+    if ddp in _models and _models[ddp].buckets.has_forgotten and _models[ddp].buckets.has_order and not torch.is_grad_enabled():
+        _compat.ddp.reorder_buckets(ddp)  # the others do so first, which the script cannot have known
+    if sync := _sync_of(ddp):
+        sync.take_apart(broadcast)
+    else:
+        broadcast()
+    if ddp in _models:
+        _models[ddp].restart.unnamed.after_broadcast()
+
+
+@_compat.dynamo.untraced_hook
+def _expect_gradients(reducer: Any) -> None:
+    for ddp, model in list(_models.items()):
+        if ddp.reducer is reducer:
+            model.expect_gradients()
+
+
+@_compat.dynamo.untraced_hook
+def _reorder_buckets(rebuild: Callable[[Any], bool], reducer: Any) -> bool:
+    for ddp, model in list(_models.items()):
+        if ddp.reducer is reducer:
+            return model.buckets.reorder(rebuild, reducer)
+    return rebuild(reducer)
+
+
+class _Model(Recoverer):
+    """What Braid keeps of a DDP model, from its first forward pass on. It must not keep the model alive."""
+
+    def __init__(self, ddp: DistributedDataParallel) -> None:
+        sync = _sync_of(ddp)
+        self._module, self._ignored = ddp.module, ddp.parameters_to_ignore
+        self._watch = Watch(sync, 1, _weakly(self._compared))
+        self.buckets = Buckets(ddp, sync, self._watch)
+        self._has_failed = False  # a step has, since its last forward pass
+        self._may_restart = False  # or since its last with gradients
+        self._in_iteration = False  # a forward pass with gradients has begun, and none has been reduced since
+        self._is_undone = False  # the calls of its last forward pass have been
+        self._passes = Passes(sync, 1, _weakly(self._kept_alike), self.buckets.reorderings)
+        self._is_in_step = True  # every rank makes the same reduced passes
+        self._expects_gradients = False  # as DDP's reducer does
+        self._last_pass = _compat.autograd.NO_PASS  # that added to its gradients
+        self._unhooked = [parameter for _, parameter in self._parameters()]
+        self._compressors = _Compressors()
+        self._count_of_active_ranks: list[Work] = []
+        self._in_join = False
+        self._is_guarded, self._written = _guard.is_on(), Written(ddp.module)
+        self._is_thorough = False  # this forward pass's writes are looked for in the values
+        self._first_digests = WeakIdKeyDictionary()
+        for parameter in self._unhooked if self._watch.compares else []:
+            if self._may_differ(parameter):
+                self._first_digests[parameter] = digest(parameter)
+        self.restart = Restart(sync, [ddp.module], _weakly(self._kept_alike))
+        self._forecast = Forecast(sync.job, ddp.module.parameters())
+        sync.recoverers.add(self)
+
+    def note_join(self, entered: bool) -> None:
+        """Inside one, a rank that has run out of inputs answers only DDP's own calls. At its end all have one rank's weights."""
+        self._in_join = entered
+        if not entered:
+            self._first_digests.clear()
+            self._watch.restart(_AFTER_A_JOIN)
+            self._passes.restart()
+
+    def expect_gradients(self) -> None:
+        self._expects_gradients = True
+
+    def finish_forward(self) -> None:
+        if self._is_guarded:
+            with self._watch.guard.timed() if self._is_thorough else nullcontext():
+                self._written.after_forward()
+
+    def _look_for_writes(self, ddp: DistributedDataParallel) -> None:
+        frozen = [parameter for _, parameter in self._parameters() if not parameter.requires_grad]
+        first_or_last = torch.is_grad_enabled() and (ddp.require_backward_grad_sync or not self._in_iteration)
+        self._is_thorough = bool(frozen and first_or_last and self._is_in_step and self._watch.guard.is_due_next())
+        with self._watch.guard.timed() if self._is_thorough else nullcontext():
+            self._written.before_forward(frozen, self._is_thorough)
+
+    def prepare_forward(self, ddp: DistributedDataParallel) -> None:
+        hooks = {getattr(hook, "__name__", "") for hook in _compat.ddp.comm_hooks(ddp)}
+        self._is_in_step = not (self._in_join or hooks & _HOOKS_THAT_LET_RANKS_DIFFER)
+        self._watch.compares = self._is_guarded and self._is_in_step
+        if self._is_guarded:
+            self._look_for_writes(ddp)
+        self._is_undone = False
+        self._forecast.before_forward()
+        self.restart.before_forward()
+        if self._has_failed:
+            # Under no_sync(), ranks that heard of a failure at different points would disagree on whether to broadcast buffers.
+            ddp.require_forward_param_sync = True
+            self._has_failed, self._may_restart = False, True
+        if _compat.ddp.is_counting_active_ranks(ddp):
+            self._count_of_active_ranks.clear()
+            ddp.process_group.keep_next_all_reduce(self._count_of_active_ranks)
+        if not torch.is_grad_enabled():
+            return
+        ddp.process_group.reserve_for_this_thread()
+        self._in_iteration = True
+        if self._may_restart:
+            self._forget_unfinished_iteration(ddp)
+            self._may_restart = False
+        self._compressors.states = [state for state in _compat.ddp.comm_hook_states(ddp) if hasattr(state, "q_memory_dict") or hasattr(state, "start_localSGD_iter")]
+        if self._compressors.states and all(is_clear(parameter) for _, parameter in self._parameters()):
+            self._compressors.begin_iteration()
+        self._expects_gradients |= ddp.require_backward_grad_sync
+        for parameter in self._unhooked:
+            if parameter.requires_grad:
+                parameter.register_hook(_weakly(self._before_gradient))
+                parameter.register_post_accumulate_grad_hook(_weakly(self._note_gradient))
+        self._unhooked = [parameter for parameter in self._unhooked if not parameter.requires_grad]
+
+    def _forget_unfinished_iteration(self, ddp: DistributedDataParallel) -> None:
+        """If the failure came between a forward pass and its backward pass, DDP would reduce the next, even under no_sync().
+
+        Forgetting that makes DDP reorder its buckets, which all ranks must do or none, though they may have heard at different points.
+        So must they forget the order of a pass that has failed, which some may never have begun.
+        """
+        forget = not ddp.require_backward_grad_sync
+        cleared = all(parameter.grad is None for _, parameter in self._parameters())
+        if cleared and self._compressors.can_tell_iterations_apart():
+            self._compressors.go_back(self._version())
+        if ddp.find_unused_parameters and not ddp.static_graph:  # it reorders nothing, but notes which parameters each pass has used
+            forget = (forget and self._expects_gradients) or cleared
+        elif ddp.static_graph and self.buckets.is_learning_graph():
+            self.buckets.forget_graph(ddp)
+            forget = True
+        else:
+            forget |= self.buckets.is_due and not self.buckets.has_order
+        if forget:
+            self.buckets.forget(ddp)
+            self._expects_gradients = False
+
+    def recover(self, setback: Setback) -> None:
+        self._has_failed |= setback.failed
+        self._is_undone |= setback.spoilt_forward and self._in_iteration
+        self._in_iteration &= not setback.failed
+        attempt = self._watch.attempt
+        failed = attempt is not None and attempt.error is not None
+        if failed or (setback.spoilt_pass is not None and self._last_pass >= setback.spoilt_pass):
+            spoilt.add(parameter for _, parameter in self._parameters())
+            self._compressors.go_back(self._version())
+        if failed:
+            self._watch.attempt = None
+
+    def _before_gradient(self, gradient: Tensor) -> None:
+        if self._is_undone:
+            raise BraidError("the calls of this model's forward pass have been undone with their step: do the whole iteration again")
+        if self._expects_gradients:
+            self._forecast.before_reducing()
+        self.restart.look()
+        self._passes.look()
+
+    def _note_gradient(self, parameter: Tensor) -> None:
+        """The model's own backward pass books its comparison. A forward pass may have none, and may be one rank's alone."""
+        self._last_pass = _compat.autograd.backward_pass()
+        if self._expects_gradients:
+            self._expects_gradients = self._in_iteration = False
+            if self._compressors.states and (self._watch.attempt is None or self._watch.attempt.ended):
+                self._compressors.save(self._version())
+            self._watch.expect_gradients()
+            if self._is_in_step:
+                self._passes.expect_gradients(self._watch)
+
+    def _parameters(self) -> list[tuple[str, Tensor]]:
+        """Not the buffers, which each rank's forward pass changes in its own way."""
+        return [(name, parameter) for name, parameter in self._module.named_parameters() if name not in self._ignored]
+
+    def _kept_alike(self) -> list[Tensor]:
+        return [parameter for _, parameter in self._parameters() if id(parameter) not in self._written.embeddings]
+
+    def _version(self) -> int:
+        """It grows when an optimizer changes the weights."""
+        return sum(_compat.autograd.version_of(parameter) for _, parameter in self._parameters() if not self._may_differ(parameter))
+
+    def _may_differ(self, parameter: Tensor) -> bool:
+        return not parameter.requires_grad or id(parameter) in self._written.embeddings
+
+    def _compared(self) -> Named:
+        """Those that may come to differ must still have been the same before the first forward pass."""
+        named = self._parameters()
+        first = [(name, self._first_digests[parameter]) for name, parameter in named if parameter in self._first_digests]
+        return [*first, *((name, self._written.to_compare(parameter)) for name, parameter in named)]
+
+
+class _Compressors:
+    """PowerSGD's states, and post-local SGD's, which must not keep the errors or the count of an iteration that is done again."""
+
+    def __init__(self) -> None:
+        self.states: list[Any] = []
+        self._saved: list[dict[str, Any]] = []
+        self._version: int | None = None  # the weights', when they were saved
+        self._is_new = False
+        self._sees_updates = False  # one through .data leaves the version as it is
+
+    def can_tell_iterations_apart(self) -> bool:
+        return self._sees_updates or all(saved["iter"] == 0 for saved in self._saved)
+
+    def begin_iteration(self) -> None:
+        self._is_new = True
+
+    def save(self, version: int) -> None:
+        """A pass is about to change them. It is an iteration's first if the gradients were cleared, or the weights have changed."""
+        self._sees_updates |= self._version not in (None, version)
+        if self._is_new or version != self._version:
+            self._saved = [self._copy({name: getattr(state, name) for name in _HOOKS_STATE if hasattr(state, name)}) for state in self.states]
+            self._version, self._is_new = version, False
+
+    def go_back(self, version: int) -> None:
+        for state, saved in zip(self.states, self._saved if version == self._version else []):
+            for name, value in self._copy(saved).items():
+                setattr(state, name, value)
+
+    @staticmethod
+    def _copy(state: dict[str, Any]) -> dict[str, Any]:
+        """A pass replaces each error, and writes into the rest."""
+        return {name: dict(value) if name == "error_dict" else copy.deepcopy(value) for name, value in state.items()}
+
+
+def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:
+    """The method, which does nothing once its object has gone."""
+    reference = weakref.WeakMethod(method)
+    return lambda *args: (reference() or (lambda *args: None))(*args)

@@ -1,0 +1,71 @@
+"""A model's weights and buffers as they were. Taking either makes the host wait for no device."""
+
+from __future__ import annotations
+
+import zlib
+from collections.abc import Iterable
+
+import torch
+
+from .._compat.autograd import own_version_of
+from .._compat.ddp import full_precision
+from .._data._collectives import flatten
+from .._data._staging import raw
+from ._guard import word_sums
+from ._spoilt import local
+
+Tensor = torch.Tensor
+
+
+def _checksums(shard: Tensor) -> Tensor:
+    dense = shard.to_dense()
+    order = sorted(range(dense.dim()), key=dense.stride, reverse=True)  # that of its memory, which takes no copy
+    flat = flatten([dense.permute(order)])
+    if not flat.numel():
+        return flat
+    if flat.is_cpu and type(flat) is Tensor:  # six times as fast there
+        return torch.tensor(zlib.crc32(raw(flat).numpy().data), device="cpu")
+    return word_sums(flat)
+
+
+class Weights:
+    """Checksums of all the bits of those that are trained, since a write through .data leaves no other trace."""
+
+    def __init__(self, parameters: Iterable[Tensor] = ()) -> None:
+        self._trained = [parameter for parameter in parameters if parameter.requires_grad and not parameter.is_meta]
+        self._versions = {id(parameter): own_version_of(parameter) for parameter in self._trained}
+        self._sums = self._read()
+
+    def were_written(self, parameters: Iterable[Tensor]) -> bool:
+        """Of these, which leave out any that a forward pass has since been found to write."""
+        return any(own_version_of(p) != self._versions[id(p)] for p in parameters if id(p) in self._versions)
+
+    def differ(self) -> bool:
+        return any(now.tolist() != old.tolist() for now, old in zip(self._read(), self._sums))
+
+    def _read(self) -> list[Tensor]:
+        return [_checksums(local(full_precision(parameter).detach())) for parameter in self._trained]
+
+
+class Buffers:
+    """A copy of the modules' own."""
+
+    def __init__(self, modules: Iterable[torch.nn.Module] = ()) -> None:
+        named = [(module, *pair) for module in modules for pair in module.named_buffers(recurse=False)]
+        dense = [(module, name, buffer) for module, name, buffer in named if buffer.layout == torch.strided]
+        self._copies = [(module, name, buffer, local(buffer.detach()).clone()) for module, name, buffer in dense]
+
+    def differ(self) -> bool:
+        return any(getattr(module, name) is not own or self._differs(own, old) for module, name, own, old in self._copies)
+
+    @torch.no_grad()
+    def put_back(self) -> None:
+        for module, name, buffer, before in self._copies:
+            setattr(module, name, buffer)  # a forward pass may have replaced it
+            if self._differs(buffer, before):
+                local(buffer).data.copy_(before)
+
+    @staticmethod
+    def _differs(buffer: Tensor, before: Tensor) -> bool:
+        now = local(buffer)
+        return not buffer.is_meta and now.shape == before.shape and not torch.equal(now, before.to(now.device))

@@ -1,0 +1,200 @@
+"""What the ranks held before DDP gave them all the weights of rank 0.
+
+That broadcast would hide a site that resumed from an older checkpoint. But it is also how a script with a seed for each rank
+gets one model, and how one that reads a checkpoint only at rank 0 spreads it. So each parameter is compared as
+load_state_dict() or dcp.load() left it, and as DDP finds it:
+
+    of a site's ranks, only those count that have written it most;
+    rank 0's site is compared with no other if rank 0 has written it more than they all have;
+    the rest must agree, unless each value may be a random one.
+"""
+
+from __future__ import annotations
+
+import functools
+import itertools
+import zlib
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.utils.weak import WeakIdKeyDictionary
+
+from ...errors import DivergedError
+from .. import _compat
+from . import _read
+from ._guard import digest
+
+Tensor = torch.Tensor
+
+_BITS = 48  # of a digest. The count of writes goes above them, so that a maximum keeps only the ranks with most
+_MASK = (1 << _BITS) - 1
+_READ, _LOAD, _MOST_LOADS = 1 << 6, 1 << 7, 255  # as writes: a load outweighs a file's values, and they any writes in place
+_UNTOUCHED = 623, 1 << 31  # the position and the first word of NumPy's generator, until it is seeded or drawn from
+_ADVICE = (
+    "DDP was about to overwrite that with the weights of rank 0: resume every site from the same checkpoint. If they are meant "
+    "to differ, run `for t in model.state_dict().values(): dist.broadcast(t, 0)` first, and give DDP init_sync=False"
+)
+
+
+class _Held(NamedTuple):
+    """One parameter at some ranks. Each set has the greatest and the least of their digests."""
+
+    writes: int
+    values: set[int]  # odd unless all its elements are equal
+    samples: set[int]  # see _read.sample_of
+    made_with: set[int]  # the generator's states as parameters were made, or zero if none was
+    seeds: set[int]  # of whatever may have drawn it anew since
+
+
+_NOTHING = _Held(0, {0}, {0}, {0}, {0})
+_loads = WeakIdKeyDictionary()  # by module and name, a parameter after the last load that changed it, and after the last
+_by_value: dict[int, tuple[_Held, _Held]] = {}  # the same, of what came from files, for copies of the module
+_generators: dict[int, int] = {}  # by seed, a digest of the state as the last parameter was made
+
+
+@functools.cache
+def follow_loads() -> None:
+    torch.nn.modules.module.register_module_parameter_registration_hook(_note_generator)
+    _compat.state_dicts.after_each_read(_read.note)
+    _compat.state_dicts.after_each_load(_note_load)
+
+
+def _note_generator(*unused: object) -> None:
+    if not torch.compiler.is_compiling():
+        with suppress(RuntimeError):  # as under a mode that fakes tensors
+            _generators[torch.initial_seed()] = zlib.crc32(torch.get_rng_state().numpy().data)
+
+
+def _note_load(module: torch.nn.Module, name: str, parameter: Tensor, source: Any) -> None:
+    _read.note_copy(parameter, source)
+    changed, last = _loads.setdefault(module, {}).get(name, [_NOTHING] * 2)
+    now = _look_at(parameter, last, is_load=True)
+    _loads[module][name] = changed if now.values == last.values else now, now
+    if min(now.samples) and (min(now.values) & 1 or parameter.flatten()[0] not in (0, 1)):  # unlike a new layer's
+        _by_value[min(now.values)] = _loads[module][name]
+
+
+def _seeds() -> int:
+    """It differs between processes whose random values could. Another kind of machine draws others from the same seed."""
+    state = np.random.get_state(legacy=False)["state"]
+    numpys = "pos" in state and (state["pos"], state["key"][0]) != _UNTOUCHED and state["key"].tobytes()
+    gpus = torch.cuda.is_initialized() and (torch.cuda.initial_seed(), torch.cuda.get_device_name())
+    return digest((torch.initial_seed(), numpys, gpus, torch.backends.cpu.get_cpu_capability(), torch.__version__))
+
+
+def _look_at(parameter: Tensor, last: _Held, is_load: bool = False) -> _Held:
+    if not _read.has_values(parameter):
+        return last
+    is_varied = bool((parameter != parameter.flatten()[0]).any())
+    value = (digest(parameter) << 1 | is_varied) & _MASK
+    sample = _read.sample_of(parameter) if is_load or parameter.nbytes > 2 else 0  # 16 bits may match by chance
+    if {value} == last.values and not is_load:
+        return last
+    loads = min(last.writes // _LOAD + is_load, _MOST_LOADS)
+    # A file's values wipe out the writes before them, as where rank 0 alone had initialised the model.
+    in_place = 0 if is_load or (sample and not loads) else min(1 + _compat.autograd.version_of(parameter), _READ - 1)
+    made_with = sum(_generators.values()) & _MASK
+    return _Held(loads * _LOAD + bool(sample) * _READ + in_place, {value}, {sample}, {made_with}, {_seeds() & _MASK})
+
+
+class Start:
+    """A rank's model, as it was before the broadcast."""
+
+    def __init__(self, model: torch.nn.Module, rank: int) -> None:
+        loads = {
+            id(getattr(part, name, None)): last if rank else changed  # to load the same again does not put rank 0 ahead
+            for part in model.modules()
+            for name, (changed, last) in _loads.pop(part, {}).items()
+        }
+        _read.note_parts(model.parameters())
+        now = {id(each): _look_at(each, loads.get(id(each), _NOTHING)) for each in model.parameters() if each.requires_grad}
+        for key, held in now.items():
+            if key not in loads and (original := _by_value.get(min(held.values))):
+                now[key] = original[bool(rank)]
+        _by_value.clear()
+        self._held = {key: (loads.get(key, held), held) for key, held in now.items()}
+
+    def compare(self, group: Any, parameters: Sequence[tuple[str, Tensor]]) -> None:
+        """Take a step, and raise DivergedError at every rank if the sites did not start alike."""
+        sizes = {site: len(ranks) for site, ranks in group.layout.by_site.items()}  # rank 0's is the first
+        own = [held for _, parameter in parameters for held in self._held.get(id(parameter), [_NOTHING] * 2)]
+        *table, seeded = _swap(group, [*own, _Held(0, {0}, {0}, {0}, {_seeds() & _MASK})], list(sizes).index(group.sync.job.site))
+        by_site = all(len(each.seeds) == 1 for each in seeded) and any(each.seeds != seeded[0].seeds for each in seeded)
+        leads = any(root.writes // _READ > max(each.writes for each in rest[1:] or rest) // _READ for root, *rest in table)
+        odd_sites = functools.partial(_odd_sites, sizes=sizes, is_seeded_by_site=by_site, leads=leads)
+        suspects = [(parameters[number // 2][0], held) for number, held in enumerate(table) if odd_sites(held)]
+        if not suspects:
+            return
+        moved_on = torch.tensor([group.rank() == 0 and _has_moved_on(*held) for _, held in suspects], device="cpu")
+        group.sync.all_reduce(moved_on, "max").wait()
+        for (name, held), is_ahead in zip(suspects, moved_on.tolist()):
+            if odd := odd_sites(held, has_moved_on=is_ahead):
+                raise DivergedError(name, odd, [site for site in sizes if site not in odd], _ADVICE)
+
+
+def _swap(group: Any, own: list[_Held], site: int) -> list[list[_Held]]:
+    """For each of these, what rank 0 holds, and then what each site does."""
+    bounds = [[(writes << _BITS | n, writes << _BITS | _MASK - n) for (n,) in sets] for writes, *sets in map(list[Any], own)]
+    rows = torch.tensor(bounds, dtype=torch.int64, device="cpu").view(len(own), 1, len(_NOTHING) - 1, 2)
+    table = torch.zeros_like(rows).repeat(1, 1 + len(group.layout.by_site), 1, 1)
+    table[:, [1 + site] if group.rank() else [0, 1]] = rows
+    group.sync.all_reduce(table, "max").wait()
+    return [
+        [_Held(row[0][0] >> _BITS, *({most & _MASK, _MASK - (least & _MASK)} for most, least in row)) for row in columns]
+        for columns in table.tolist()
+    ]
+
+
+def _has_moved_on(root: _Held, its_site: _Held, *others: _Held) -> bool:
+    """Copies by hand are not counted. But rank 0 is ahead if it has read the others' values too, as only it knows."""
+    theirs = {sample for held in others for sample in held.samples}
+    return root.writes == _READ and theirs.isdisjoint(root.samples) and all(map(_read.was_read, theirs))
+
+
+def _odd_sites(
+    columns: list[_Held], sizes: Mapping[str, int], is_seeded_by_site: bool, leads: bool, has_moved_on: bool = False
+) -> list[str]:
+    """``leads`` says that rank 0 alone has loaded some parameter, from which one that nobody has loaded may have been made."""
+    root, rows, (first, *others) = columns[0], dict(zip(sizes, columns[1:])), sizes
+    is_ahead = has_moved_on or all(max(root.writes, leads * _READ) > rows[site].writes for site in others)
+    if max(root.writes, rows[first].writes) < _READ:  # nothing shows which of its ranks have written by hand
+        rows, sizes = {**rows, first: root}, {**sizes, first: 1}
+    if root.writes >= _LOAD and all(rows[site].writes == 1 for site in others):  # never written, as after to_empty()
+        others = []
+    for sites in ([first], others) if is_ahead else ([first, *others],):
+        held = [root] * (first in sites) + [rows[site] for site in sites]
+        larger = [rows[site] for site in sites if sizes[site] > 1]
+        if _are_checkpoints([rows[site] for site in sites], is_seeded_by_site) or not _may_be_random(held, larger):
+            return [site for site in sites if rows[site].values != root.values]
+    return []
+
+
+def _are_checkpoints(rows: list[_Held], is_seeded_by_site: bool) -> bool:
+    """Whether each site has just loaded one value, from whatever reader, and they differ where its seed does not."""
+    values = {value for each in rows for value in each.values}
+    are_loaded = all(each.writes >= _LOAD and each.writes % _READ == 0 and len(each.values) == 1 for each in rows)
+    return are_loaded and len(values) > 1 and (len(values) < len(rows) or not is_seeded_by_site)
+
+
+def _may_be_random(held: list[_Held], of_several_ranks: list[_Held]) -> bool:
+    """Whether chance could account for every difference among these."""
+    values, samples = {value for each in held for value in each.values}, {sample for each in held for sample in each.samples}
+    if len(values) < 2 or len(samples) > 1:
+        return len(values) < 2
+    if all(each.writes > _LOAD and each.writes % _LOAD == _READ for each in held):  # just as they were loaded from files
+        return False
+    if of_several_ranks and all(len(each.values) > 1 for each in of_several_ranks):  # a site's checkpoint is at all its ranks
+        return True
+    return all(_follow_their_seeds(*pair) for pair in itertools.combinations_with_replacement(held, 2))
+
+
+def _follow_their_seeds(a: _Held, b: _Held) -> bool:
+    """One generator does not give two values, and two do not give one."""
+    values, made_with, seeds = a.values | b.values, a.made_with | b.made_with, a.seeds | b.seeds
+    if len(values) > 1:
+        return len(made_with) > 1 or len(seeds) > 1 or made_with == {0}
+    needs_no_seed = not values.pop() & 1 and max(a.writes, b.writes) < _LOAD
+    return len(made_with) == 1 or len(seeds) == 1 or needs_no_seed

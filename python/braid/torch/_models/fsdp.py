@@ -1,0 +1,195 @@
+"""FSDP2 inside a site, Braid between sites.
+
+FSDP2 waits for each unit's all-reduce, and then divides, casts and accumulates the result. Here that
+all-reduce does nothing, so FSDP2 goes on at once and makes this site's share of the unit's gradient.
+The share is taken from it and reduced in the background, and the result is added to ``.grad``. The order
+does not matter, as the division and the cast are the same at every site.
+"""
+
+from __future__ import annotations
+
+import math
+import zlib
+from dataclasses import replace
+from typing import Any, Callable, Sequence
+
+import torch
+import torch.distributed as dist
+
+from ..._arrays import Reduction
+from .. import _compat
+from .._compat.fsdp import Unit
+from .._data import _collectives
+from .._data._options import Options
+from .._data._site import Channel
+from .._steps._pipeline import Attempt
+from .._steps.sync import Sync
+from ._guard import Watch
+from ._passes import Passes
+from ._recovery import OUTSIDE_BACKWARD, Recovery
+
+Tensor = torch.Tensor
+
+
+def reduce_across_sites(units: Sequence[Unit], sync: Sync, teams: Sequence[int]) -> None:
+    """For a mesh that spans the sites. ``teams`` says how many ranks make one replica of each unit."""
+    watch = Watch(sync, math.lcm(*teams), lambda: [named for unit in units for named in zip(unit.names, unit.parameters)])
+    recovery = Recovery(units, sync, math.lcm(*teams))
+    sent, order = _tell(watch, recovery.passes, sync), _Order(units, sync)
+    for unit, count in zip(units, teams):
+        _Reducer(unit, sync, count, _NoAllReduce(unit.replicas), recovery, order, sent)
+
+
+def _tell(watch: Watch, passes: Passes, sync: Sync) -> Callable[[Unit, Attempt], None]:
+    """What to call when a unit's gradient has set off."""
+    outside: set[Unit] = set()  # those of this iteration that set off outside a backward pass
+
+    def sent(unit: Unit, attempt: Attempt) -> None:
+        if _compat.autograd.in_backward():
+            watch.expect_gradients()
+            passes.expect_gradients(watch)
+            return
+        sync.no_retry = OUTSIDE_BACKWARD
+        if unit in outside or not outside:
+            outside.clear()
+            watch.compare_after(attempt)
+        outside.add(unit)
+
+    return sent
+
+
+def average_across_sites(units: Sequence[Unit], sync: Sync, before: Callable[[], None]) -> int:
+    """For a site that is a world of its own: FSDP2 makes the site's gradients, and ``sync`` averages the sites'.
+
+    ``before`` is called whenever a unit is about to add to its gradients. Returns how many ranks make one replica.
+    """
+    counts, recovery, order = [], Recovery(units, sync), _Order(units, sync)
+    for unit in units:
+        if unit.is_taken_over:
+            raise ValueError("Elastic takes the place of hsdp(), and a model can be given to it only once")
+        teams = teams_of(unit)
+        _Reducer(unit, sync, teams, None, recovery, order, lambda unit, attempt: None).before = before
+        counts.append(teams)
+    return math.lcm(*counts)
+
+
+def teams_of(unit: Unit) -> int:
+    """How many ranks of a site that is a world of its own make one replica of it."""
+    replicas = [dist.get_rank()] if unit.replicas is None else dist.get_process_group_ranks(unit.replicas)
+    teams = dist.get_world_size() // len(replicas)
+    if replicas != list(range(dist.get_rank() % teams, dist.get_world_size(), teams)):
+        raise ValueError(f"the mesh's first dimension must be the one that replicates, but its ranks here are {replicas}")
+    return teams
+
+
+class _Order:
+    """Keeps a pass from adding one layer's gradient to another's of the same size, which a site may have reached in its place.
+
+    Sums are matched by their order and their sizes alone. So a pass that has skipped a parameter, or has not reduced the
+    units from the last to the first, adds calls whose sizes stand for what it did. If the sites' differ, the step aborts.
+    """
+
+    def __init__(self, units: Sequence[Unit], sync: Sync) -> None:
+        self._numbers, self._sync = {unit: number for number, unit in enumerate(units)}, sync
+        self._attempt: Attempt | None = None
+        self._reduced: list[tuple[int, list[int]]] = []  # units and their parameters
+
+    def note(self, unit: Unit, reduced: Sequence[Tensor], attempt: Attempt) -> None:
+        if attempt is not self._attempt:
+            self._attempt, self._reduced = attempt, []
+        ids = set(map(id, reduced))
+        self._reduced.append((self._numbers[unit], [i for i, parameter in enumerate(unit.parameters) if id(parameter) in ids]))
+        if _compat.autograd.in_backward():
+            self._sync.riders[self] = self._ride
+
+    def _ride(self, attempt: Attempt) -> None:
+        reduced, self._reduced = self._reduced, []
+        trained = [(number, [i for i, p in enumerate(unit.parameters) if p.requires_grad]) for unit, number in self._numbers.items()]
+        if attempt is self._attempt and reduced != [unit for unit in reversed(trained) if unit[1]]:
+            checksum = zlib.crc32(repr(reduced).encode())
+            for size in checksum & 0xFFF, checksum >> 12 & 0xFFF:
+                self._sync.finish_with_backward(self._sync.all_reduce(torch.zeros(1 + size, dtype=torch.uint8, device="cpu"), "max"))
+
+
+class _ReduceScatter:
+    """FSDP2's reduce-scatter inside a site. Gloo's own is an all-reduce of a copy, and so moves twice the bytes."""
+
+    def __init__(self, default: Any) -> None:
+        self.allocate = default.allocate
+
+    def __call__(self, output_tensor: Tensor, input_tensor: Tensor, group: Any, op: Any) -> None:
+        # A new one each time: after a signal on this thread, Gloo may still be writing to the last one's memory.
+        channel = Channel(group, shards=group.size())
+        (share,) = channel.reduce_scatter(input_tensor, Options(op).reduction)
+        output_tensor.copy_(share)
+
+
+class _NoAllReduce(dist.ProcessGroup):
+    """Stands in for the group of replicas, and only notes what FSDP2 asks of it."""
+
+    def __init__(self, group: Any) -> None:
+        super().__init__(group.rank(), group.size())
+        self.asked: tuple[Reduction, torch.dtype] | None = None
+
+    def allreduce(self, tensors: list[Tensor], opts: Any) -> None:
+        self.asked = Options(opts.reduceOp).reduction, tensors[0].dtype
+
+
+class _Reducer:
+    """Takes over the end of one unit's backward pass."""
+
+    def __init__(
+        self, unit: Unit, sync: Sync, teams: int, stand_in: _NoAllReduce | None, recovery: Recovery, order: _Order,
+        sent: Callable[[Unit, Attempt], None],
+    ) -> None:
+        self._order = order
+        self._unit, self._sync, self._teams, self._stand_in, self._recovery, self._sent = unit, sync, teams, stand_in, recovery, sent
+        self.before: Callable[[], None] = lambda: None
+        unit.take_over(self._post_backward)
+        if unit.device.type == "cpu" and unit.shards is not None and not isinstance(unit.shards, _compat.groups.ProcessGroup):
+            unit.replace_default_reduce_scatter(_ReduceScatter)
+
+    def _post_backward(self) -> None:
+        self.before()
+        unit, params = self._unit, self._unit.parameters
+        if unit.has_gradient_hooks:
+            raise ValueError("a gradient has not committed when its hook runs: step the optimizer after backward()")
+        if unit.has_all_reduce_hook:
+            raise ValueError("set_all_reduce_hook() would see one site's gradient, and not the sum: change .grad after backward()")
+        self._recovery.before_adding(unit)
+        earlier = [param.grad for param in params]
+        try:
+            for param in params:
+                param.grad = None
+            unit.post_backward(self._stand_in or unit.replicas)
+            shares = [(param, param.grad) for param in params if param.grad is not None]
+        finally:
+            for param, grad in zip(params, earlier):
+                param.grad = grad
+        if shares:
+            with torch.no_grad(), unit.after_post_backward():
+                self._reduce_across_sites(*zip(*shares))
+        self._recovery.note(unit)
+
+    def _reduce_across_sites(self, params: Sequence[Any], shares: Sequence[Any]) -> None:
+        op, dtype = self._stand_in.asked if self._stand_in else ("avg", self._unit.reduce_dtype)
+        reduced = _collectives.all_reduce([share.to_local() for share in shares], op, dtype)
+        if all(param.grad is None for param in params):
+            for param, share in zip(params, shares):
+                param.grad = share
+            reduced = replace(reduced, blank=0.0)
+        else:
+            for param, share in zip(params, shares):
+                param.grad = torch.zeros_like(share) if param.grad is None else param.grad
+            grads = [param.grad.to_local() for param in params]
+            reduced = reduced.then("added", grads, lambda *totals: [g + t.to(g).view(g.shape) for g, t in zip(grads, totals)])
+        held = self._unit in self._recovery.holding
+        if held:  # no undo can give those back, so show that the gradient is void until it is zeroed
+            reduced = replace(reduced, blank=math.nan)
+        signature = f"gradients {op} {dtype} {[param.numel() for param in params]}"
+        work = self._sync.start(reduced.in_teams(self._teams, signature), in_order=True)
+        if held:
+            self._recovery.takers[self._unit] = work.operation.attempt
+        self._order.note(self._unit, params, work.operation.attempt)
+        self._sent(self._unit, work.operation.attempt)
+        self._sync.finish_with_backward(work)

@@ -1,0 +1,140 @@
+"""Where a script is. Steps are matched by their order, so each carries this as its label, and ranks that differ commit nothing.
+
+No call shows whether a script has gone back or gone on, so it says which, with iteration(n), or is refused:
+
+    With iteration(n), a step's label is n and the number of steps that its group has begun since.
+    Without, ranks can part only where a step has failed. From then on the label counts their steps and failures.
+    settle() may come at any point of any one rank, so only iteration(n) may follow it.
+"""
+
+from __future__ import annotations
+
+import functools
+import operator
+import threading
+import time
+from collections import Counter
+from typing import Any, SupportsIndex
+
+from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+from .. import _compat
+
+Iteration = SupportsIndex | str | tuple["Iteration", ...]
+
+NEEDS_ITERATION = "call braid.torch.iteration(n) at every rank, at the start of every try"
+
+_LONGEST_NAME = 100  # characters, so that any label fits in a step's
+_running = threading.local()  # its "position" is the one that this thread last named
+_updates = [0]
+
+
+def name_of(iteration: Iteration) -> str:
+    """The same at every rank, whichever type of integer each has."""
+    if isinstance(iteration, tuple):
+        name = f"({', '.join(map(name_of, iteration))})"
+    elif isinstance(iteration, str):
+        name = repr(str(iteration))
+    elif isinstance(iteration, SupportsIndex):
+        name = str(operator.index(iteration))
+    else:
+        raise TypeError(f"iteration() takes an integer, a string or a tuple of them, not {type(iteration).__name__}")
+    if len(name) > _LONGEST_NAME:
+        raise ValueError(f"an iteration's name may have {_LONGEST_NAME} characters, not {len(name)}")
+    return name
+
+
+def updates() -> int:
+    """How many steps optimizers have taken since follow_optimizers()."""
+    return _updates[0]
+
+
+@functools.cache
+def follow_optimizers() -> None:
+    """A step counts if it finds gradients, which it may free, or leaves some, which its closure may have made."""
+
+    def before(optimizer: Optimizer, *unused: Any) -> None:
+        _running.had_gradients = _has_gradients(optimizer)
+
+    def after(optimizer: Optimizer, *unused: Any) -> None:
+        _updates[0] += 1
+        if hasattr(_running, "position") and (getattr(_running, "had_gradients", False) or _has_gradients(optimizer)):
+            _running.position.has_updated = True
+
+    register_optimizer_step_pre_hook(_compat.dynamo.untraced_hook(before))
+    register_optimizer_step_post_hook(_compat.dynamo.untraced_hook(after))
+
+
+def _has_gradients(optimizer: Optimizer) -> bool:
+    return any(parameter.grad is not None for group in optimizer.param_groups for parameter in group["params"])
+
+
+class Position:
+    """One thread's, in all the groups of one world. A group is known by any key.
+
+    Attributes:
+        iteration: The name that the script last gave, or "".
+        retries: How often it has given that name again.
+        stops: How many tries it has ended early, in all.
+        told: The groups whose last step has failed, in this try.
+        has_called: It has made a call or a forward pass in this try.
+        made: How many collectives this rank had started on groups of PyTorch's own, as the try began.
+        has_updated: An optimizer has stepped in this try.
+        has_settled: settle() has been called in this try.
+        is_uneven: It is inside join(), where a rank that has run out of inputs names no iteration.
+        lost: Why it can make no more calls, if it cannot.
+    """
+
+    def __init__(self) -> None:
+        self.iteration = self.lost = ""
+        self.retries = self.made = self.stops = 0
+        self._began = self._longest = 0.0
+        self.told: set[object] = set()
+        self.has_called = self.has_updated = self.has_settled = self.is_uneven = False
+        self._steps: Counter[object] = Counter()  # by group, those begun in this try
+        self._failures: Counter[object] = Counter()  # by group of all the world's ranks
+        self._messages: dict[object, int] = {}  # by kind, the try of this iteration in which the first was started
+
+    @property
+    def is_named(self) -> bool:
+        return bool(self.iteration) and not self.is_uneven
+
+    def follow_this_thread(self) -> None:
+        follow_optimizers()
+        _running.position = self
+
+    def longest_try(self) -> float:
+        """In seconds, this one included."""
+        return max(self._longest, time.monotonic() - self._began if self.iteration else 0)
+
+    def begin(self, iteration: str, made: int = 0, has_stopped: bool = False) -> None:
+        """The last try's stop counts only now: a rank that a signal sends back must find its neighbours in the same one."""
+        self.made, self.stops = made, self.stops + has_stopped
+        self._longest, self._began = self.longest_try(), time.monotonic()
+        self.retries = self.retries + 1 if iteration == self.iteration else 0
+        self._messages = self._messages if self.retries else {}
+        self.iteration, self.has_called, self.has_updated = iteration, False, False
+        self.has_settled &= self.is_uneven
+        self.told.clear()
+        self._steps.clear()
+
+    def note_join(self, entered: bool) -> None:
+        """Ranks leave it in different iterations."""
+        self.is_uneven, self.iteration, self.retries = entered, "", 0
+
+    def note_failure(self, group: object, is_partial: bool) -> None:
+        self.told.add(group)
+        self._failures[group] += not (is_partial or self.is_named)
+
+    def repeats_message(self, kind: object) -> bool:
+        """Note a send or a receive, and return whether an earlier try has started one like it."""
+        return bool(self.iteration) and self._messages.setdefault(kind, self.retries) != self.retries
+
+    def steps(self, group: object) -> int:
+        return self._steps[group]
+
+    def count_steps(self, group: object, steps: int) -> None:
+        self._steps[group] = max(0, self._steps[group] + steps)
+
+    def failures_beside(self, group: object) -> int:
+        return self._failures.total() - self._failures[group]

@@ -1,0 +1,175 @@
+"""The model that DiLoCo's sites have in common, and how each site's own is brought back to it."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import replace
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
+
+from ...errors import BraidError
+from .._compat.fsdp import Unit
+from .._data import _collectives
+from .._data._collectives import Collective
+from .._models._guard import digest
+from .._models._spoilt import local
+from .._models.fsdp import teams_of
+
+Tensor = torch.Tensor
+Outer = Callable[[list[Tensor]], torch.optim.Optimizer]
+
+_PART = 8 << 20  # elements in one collective, which bounds what its work inside a site takes of the GPU
+
+
+def _reshard(model: torch.nn.Module) -> None:
+    """After a forward pass with no backward pass, FSDP2 may hold whole parameters, and would use them again."""
+    for module in [module for unit in Unit.all_of(model) for module in unit.modules]:
+        module.reshard()
+
+
+def _count_teams(model: torch.nn.Module) -> int:
+    """How many different parts of the model the site's ranks may hold: see Channel."""
+    size, units = dist.get_world_size(), Unit.all_of(model)
+    wrappers = [module for module in model.modules() if isinstance(module, DistributedDataParallel)]
+    if size > 1 and not units and not wrappers:
+        raise ValueError("at a site of several ranks, give DiLoCo the model as DDP or fully_shard() returned it")
+    whole = [ddp for ddp in wrappers if ddp.process_group.size() == size and not ddp.parameters_to_ignore]
+    teams = {id(p): 1 for ddp in whole for p in ddp.parameters() if local(p) is p}
+    teams |= {id(p): teams_of(unit) for unit in units for p in unit.parameters}
+    return math.lcm(*(teams.get(id(parameter), size) for parameter in model.parameters()))
+
+
+def _deal(weights: Mapping[str, Tensor], count: int) -> list[list[str]]:
+    """So many fragments of about equal size."""
+    if not 1 <= count <= len(weights):
+        raise ValueError(f"fragments must be from 1 to the model's {len(weights)} trained parameters, not {count}")
+    fragments: list[list[str]] = [[] for _ in range(count)]
+    sizes = [0] * count
+    for name in sorted(weights, key=lambda name: -weights[name].numel()):
+        smallest = sizes.index(min(sizes))
+        fragments[smallest].append(name)
+        sizes[smallest] += weights[name].numel() + 1
+    return fragments
+
+
+@torch.no_grad()
+def copy_all(targets: Mapping[str, Tensor], sources: Mapping[str, Tensor]) -> None:
+    for name, target in targets.items():
+        if name not in sources or target.shape != sources[name].shape or local(target).shape != local(sources[name]).shape:
+            raise BraidError(f"the state is of another model, or has other shards: it lacks {name} of shape {list(target.shape)}")
+        local(target).copy_(local(sources[name]))
+
+
+class Common:
+    """The sites' common copy of a model, in float32 or better, and sharded as the model is. It is an elastic job's state.
+
+    Attributes:
+        weights: By name, the copies of the trained parameters.
+        buffers: The copies of the buffers.
+        outgoing: It has more such copies, for a step to write to.
+        fragments: The names of the weights in each.
+        iteration: The first that no round has covered.
+        unstepped: The names of the weights that have had no outer step.
+        was_replaced: A state that differs from it has been loaded.
+    """
+
+    def __init__(self, model: torch.nn.Module, inner_steps: int, fragments: int) -> None:
+        _reshard(model)
+        self._model, self._settings = model, {"inner_steps": inner_steps, "fragments": fragments}
+        self._trained = {name: parameter for name, parameter in model.named_parameters() if parameter.requires_grad}
+        self._frozen = {name: parameter for name, parameter in model.named_parameters() if not parameter.requires_grad}
+        if any(parameter.is_meta or not parameter.is_floating_point() for parameter in self._trained.values()):
+            raise ValueError("DiLoCo needs real weights that have their memory: make it after to_empty()")
+        self.teams, self.fragments = _count_teams(model), _deal(self._trained, fragments)
+        self.weights = {
+            name: p.detach().to(torch.promote_types(p.dtype, torch.float32), copy=True) for name, p in self._trained.items()
+        }
+        saved = set(map(id, model.state_dict(keep_vars=True).values()))
+        self.buffers = {name: b.detach().clone() for name, b in model.named_buffers() if id(b) in saved and local(b) is b}
+        self.outgoing = torch.nn.Module()
+        for number, buffer in enumerate(self.buffers.values()):
+            self.outgoing.register_buffer(str(number), buffer.clone())
+        self.iteration, self.unstepped, self.was_replaced = 0, set(self.weights), False
+
+    def own(self) -> dict[str, Tensor]:
+        """The model's tensors of which there are copies."""
+        _reshard(self._model)
+        if set(map(id, self._model.parameters())) != set(map(id, (self._trained | self._frozen).values())):
+            raise BraidError("the model has other parameters now, as after load_state_dict(assign=True): make DiLoCo after that")
+        weights = {name: parameter.detach() for name, parameter in self._trained.items()}
+        return weights | {name: self._model.get_buffer(name) for name in self.buffers}
+
+    def take_model(self) -> None:
+        copy_all(self.weights | self.buffers, self.own())
+
+    def reset_model(self) -> None:
+        copy_all(self.own(), self.weights | self.buffers)
+
+    def state_dict(self) -> dict[str, Any]:
+        frozen = {name: parameter.detach() for name, parameter in self._frozen.items()}
+        progress = {"iteration": self.iteration, "unstepped": "\n".join(sorted(self.unstepped))}
+        return {"settings": dict(self._settings), **progress, "tensors": self.weights | self.buffers | frozen}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        if state["settings"] != self._settings:
+            raise BraidError(f"the run began with {state['settings']}, and this DiLoCo was given {self._settings}")
+        _reshard(self._model)
+        tensors = self.state_dict()["tensors"]
+        before = list(map(digest, tensors.values()))
+        copy_all(tensors, state["tensors"])
+        self.was_replaced |= state["iteration"] != self.iteration or before != list(map(digest, tensors.values()))
+        self.iteration, self.unstepped = state["iteration"], set(state["unstepped"].splitlines())
+
+    def before_step(self, outer: torch.optim.Optimizer, make: Outer, names: Iterable[str]) -> None:
+        """Until a weight's first step, its state only holds a place. Adam would count the step that made that."""
+        if first := self.unstepped.intersection(names):
+            new = make(list(self.weights.values()))
+            for weight in [self.weights[name] for name in first]:
+                outer.state[weight] = new.state[weight]
+            self.unstepped -= first
+
+
+class Exchange:
+    """One round's: how far this site has moved some weights from the common copy, and then how far the sites have on average."""
+
+    @torch.no_grad()
+    def __init__(self, common: Common, names: list[str], has_trained: bool) -> None:
+        own = common.own()
+        self._common, self._has_trained = common, has_trained
+        self._sent = {name: local(own[name]).clone() for name in names}
+        self._buffers = [own[name].clone() for name in common.buffers]
+
+    @torch.no_grad()
+    def collectives(self) -> Iterator[Collective]:
+        """They are made anew for each attempt, from the same weights. So an abort changes no bit of the run."""
+        common = self._common
+        for outgoing, buffer in zip(common.outgoing.buffers(), self._buffers):
+            outgoing.copy_(buffer)
+        self._moves = torch.cat([(local(common.weights[name]) - sent).flatten() for name, sent in self._sent.items()])
+        if not self._has_trained:
+            self._moves.zero_()
+        self._share = torch.tensor([float(self._has_trained)], device="cpu")  # of the sites, those that have trained
+        size = sum(common.weights[name].numel() for name in self._sent)  # which all ranks know, though their shards differ
+        for part in self._moves.tensor_split(1 + size // common.teams // _PART):
+            yield replace(_collectives.all_reduce([part], "avg"), blank=0.0).in_teams(common.teams, f"a fragment of {size}")
+        yield _collectives.all_reduce([self._share], "avg")
+
+    @torch.no_grad()
+    def apply(self, outer: torch.optim.Optimizer, make: Outer, keep: float) -> None:
+        """The step has committed. The model goes to the new common weights, but for a share of its own to ``keep``."""
+        common, own = self._common, self._common.own()
+        if share := self._share.item():
+            common.before_step(outer, make, self._sent)
+            for name, move in zip(self._sent, self._moves.div_(share).split(_collectives.lengths(list(self._sent.values())))):
+                common.weights[name].grad = gradient = torch.empty_like(common.weights[name])
+                local(gradient).copy_(move.view(local(gradient).shape))
+            outer.step()
+            outer.zero_grad()
+        copy_all(common.buffers, dict(zip(common.buffers, common.outgoing.buffers())))
+        for name in self._sent:
+            weight = local(common.weights[name])
+            local(own[name]).copy_(weight.lerp(local(own[name]).to(weight.dtype), keep * self._has_trained))

@@ -1,0 +1,69 @@
+"""Tensors as a row of bytes that is made a piece at a time. torch.save() would hold two copies of them all.
+
+    8 bytes    the length of the head
+    the head   torch.save() of a description, the tensors' layouts, and any that are not plain
+    the rest   the plain ones' memory, end to end
+"""
+
+from __future__ import annotations
+
+import io
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import torch
+
+from ..._arrays import Bytes
+from .._data._staging import raw
+
+Tensor = torch.Tensor
+
+_PIECE = 16 << 20  # bytes that leave a GPU at once
+
+
+def _is_plain(tensor: Tensor) -> bool:
+    """Whether its memory has no gaps, and says all that there is to say."""
+    if type(tensor) is not Tensor or tensor.layout != torch.strided or tensor.is_quantized or tensor.is_conj() or tensor.is_neg():
+        return False
+    return tensor.numel() > 0 and torch.empty_like(tensor, device="meta").stride() == tensor.stride()
+
+
+class Packed:
+    """It borrows the tensors.
+
+    Attributes:
+        size: How many bytes the pieces have in all.
+    """
+
+    def __init__(self, description: Any, tensors: Mapping[int, Tensor]) -> None:
+        self._plain = {number: tensor for number, tensor in tensors.items() if _is_plain(tensor)}
+        layouts = {number: (list(tensor.shape), tensor.stride(), tensor.dtype) for number, tensor in self._plain.items()}
+        others = {number: tensor.to("cpu", copy=True) for number, tensor in tensors.items() if number not in self._plain}
+        torch.save((description, layouts, others), file := io.BytesIO())
+        self._head = np.frombuffer(file.tell().to_bytes(8, "little") + file.getvalue(), np.uint8)
+        self.size = self._head.size + sum(tensor.nbytes for tensor in self._plain.values())
+
+    def pieces(self) -> Iterator[Bytes]:
+        yield self._head
+        for tensor in self._plain.values():
+            for piece in raw(tensor).split(_PIECE):
+                yield piece.cpu().numpy()
+
+    def whole(self) -> Bytes:
+        data, start = np.empty(self.size, np.uint8), 0
+        for piece in self.pieces():
+            data[start : start + piece.size] = piece
+            start += piece.size
+        return data
+
+
+def unpack(data: Bytes) -> tuple[Any, dict[int, Tensor]]:
+    """The description, and tensors on the CPU that share no memory with the bytes."""
+    start = 8 + int.from_bytes(data[:8].tobytes(), "little")
+    description, layouts, tensors = torch.load(io.BytesIO(data[8:start].data), weights_only=True)
+    for number, (shape, stride, dtype) in layouts.items():
+        tensor = tensors[number] = torch.empty_strided(shape, stride, dtype=dtype, device="cpu")
+        raw(tensor).numpy()[:] = data[start : start + tensor.nbytes]
+        start += tensor.nbytes
+    return description, tensors

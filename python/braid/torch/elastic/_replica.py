@@ -1,0 +1,233 @@
+"""What makes the sites of an elastic job one model, though each runs DDP or FSDP2 as a world of its own."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import replace
+from typing import Any, Iterable, Iterator
+
+import torch
+from torch.nn.parallel import DistributedDataParallel
+
+from ...errors import BraidError
+from .. import _compat
+from .._compat.fsdp import Unit
+from .._data import _collectives
+from .._data._staging import raw
+from .._models import fsdp
+from .._models._forecast import Forecast
+from .._models._guard import digest
+from .._steps.sync import Sync
+
+Tensor = torch.Tensor
+
+
+def _parts_of(bucket: Any) -> Iterator[tuple[Tensor, Tensor]]:
+    """Each parameter, and its part of the bucket. That has its strides, as with channels_last, unless it has gaps.
+
+    The bucket's own gradients() knows neither strides nor complex numbers.
+    """
+    parameters = bucket.parameters()
+    flat = bucket.buffer().view(parameters[0].dtype)
+    for parameter, part in zip(parameters, flat.split(_collectives.lengths(parameters))):
+        dense = torch.empty_like(parameter, device="meta").stride() == parameter.stride()
+        yield parameter, part.as_strided(parameter.shape, parameter.stride()) if dense else part.view(parameter.shape)
+
+
+class Gradients:
+    """Averages a DDP model's buckets across the sites.
+
+    DDP leaves a gradient alone if no rank of its own world used the parameter, though another site may have.
+    So the sites also agree on which parameters have gradients, and each is given its average here.
+    """
+
+    def __init__(self, ddp: DistributedDataParallel, sync: Sync) -> None:
+        if ddp.static_graph or not ddp.find_unused_parameters or ddp.process_group.size() != sync.site.sending.size:
+            raise ValueError(
+                "give DDP the whole site, find_unused_parameters=True and no static_graph: otherwise it reorders "
+                "its buckets after one pass, and a site that restarts would add other gradients together"
+            )
+        self._sync = sync
+        self._averages: dict[Tensor, Tensor] = {}  # by parameter, its part of a bucket
+        self._checked: dict[Tensor, tuple[int, ...]] = {}  # the strides that such a part has been seen to have
+        self._used = torch.empty(0)
+        self._forecast = Forecast(sync.job, ddp.parameters())
+        ddp.register_forward_pre_hook(_compat.dynamo.untraced_hook(lambda *unused: self._forecast.before_forward()))
+        ddp.register_comm_hook(None, lambda state, bucket: self._reduce(bucket))
+
+    def _reduce(self, bucket: Any) -> torch.futures.Future[Tensor]:
+        self._forecast.before_reducing()
+        parts = [replace(part, blank=0.0) for part in _collectives.all_reduce_in_parts(bucket.buffer(), "avg")]
+        for parameter, part in _parts_of(bucket):
+            self._averages[parameter] = part
+            self._check_layout(parameter, part)
+        return self._sync.start(*parts, outputs=[bucket.buffer()]).get_future().then(lambda future: future.value()[0])
+
+    def _check_layout(self, parameter: Tensor, part: Tensor) -> None:
+        """DDP has just copied the gradient there, by the strides that the parameter had when it was wrapped."""
+        gradient = parameter.grad
+        if gradient is None or parameter.dim() < 2 or not parameter.numel() or self._checked.get(parameter) == part.stride():
+            return
+        if not torch.allclose(part, gradient, rtol=0, atol=0, equal_nan=True):
+            raise BraidError(f"a parameter of shape {list(parameter.shape)} is not laid out as DDP knows it: change the model's memory format before wrapping it")
+        if (gradient != gradient.flatten()[:1]).any():  # equal values would match in any order
+            self._checked[parameter] = part.stride()
+
+    def begin(self) -> None:
+        self._averages.clear()
+
+    def send(self) -> None:
+        self._used = torch.tensor([parameter.grad is not None for parameter in self._averages], dtype=torch.bool, device="cpu")
+        self._sync.finish_with_backward(self._sync.all_reduce(self._used, "max"))
+
+    @torch.no_grad()
+    def apply(self) -> None:
+        for (parameter, average), used in zip(self._averages.items(), self._used.tolist()):
+            if used:
+                parameter.grad = torch.empty_like(average) if parameter.grad is None else parameter.grad
+                parameter.grad.copy_(average)
+            else:
+                parameter.grad = None  # a site that replays a step may have used what no member did
+
+
+class Buffers:
+    """Gives every rank the buffers of the first member's first rank, as DDP does within one world.
+
+    A broadcast would need its root, which may be lost in the same step. So each 32 bits travel
+    below their rank's number, and the least of all is the first rank's, whoever takes part.
+    Where a site's ranks have different buffers, each team does so by itself.
+    """
+
+    def __init__(self, module: torch.nn.Module, sync: Sync, rank: int) -> None:
+        self._module, self._sync, self._rank = module, sync, rank
+        saved = module.state_dict(keep_vars=True).values()
+        kept = {id(tensor) for tensor in saved if not hasattr(tensor, "to_local")}
+        self._names = [name for name, buffer in module.named_buffers() if id(buffer) in kept]
+        self._before: list[Tensor] = []
+        self._agreed: Tensor | None = None
+
+    def begin(self) -> None:
+        self._before = [tensor.detach().clone() for tensor in self._tensors()]
+
+    def digests(self) -> list[int]:
+        return [digest(tensor) for tensor in self._tensors()]
+
+    def send(self, teams: int) -> None:
+        self._agreed = None
+        if self._filled() or teams > 1:  # another team may have some
+            self._agreed = (self._packed() if self._filled() else torch.zeros(1, dtype=torch.int64, device="cpu")) | self._rank << 32
+            least = _collectives.all_reduce([self._agreed], "min")
+            self._sync.finish_with_backward(self._sync.start(least if teams == 1 else least.in_teams(teams, "buffers")))
+
+    def apply(self) -> None:
+        if self._agreed is not None:
+            self._unpack(self._agreed)
+
+    def put_back(self) -> None:
+        for tensor, before in zip(self._tensors(), self._before):
+            if tensor.shape == before.shape and tensor.dtype == before.dtype:
+                tensor.data.copy_(before)
+            else:
+                tensor.data = before
+
+    def _tensors(self) -> list[Tensor]:
+        return [self._module.get_buffer(name) for name in self._names]  # a forward pass may have replaced them
+
+    def _filled(self) -> list[Tensor]:
+        return [tensor for tensor in self._tensors() if tensor.numel()]  # some get their size only in the first pass
+
+    def _packed(self) -> Tensor:
+        data = [raw(_collectives.flatten([tensor])) for tensor in self._filled()]
+        padding = data[0].new_zeros(-sum(map(len, data)) % 4)
+        return torch.cat([part.to(padding.device) for part in (*data, padding)]).view(torch.int32).long() & 0xFFFFFFFF
+
+    @torch.no_grad()
+    def _unpack(self, words: Tensor) -> None:
+        data, start = raw(words.int()), 0
+        for tensor in self._filled():
+            tensor.data.copy_(data[start : start + tensor.nbytes].clone().view(tensor.dtype).view(tensor.shape))
+            start += tensor.nbytes
+
+
+class Replica:
+    """A site's copy of the modules in an elastic job's state.
+
+    Attributes:
+        teams: How many different parts of them the site's ranks hold: see Channel.
+        buffer_teams: The same for their buffers. It is part of the job's state.
+    """
+
+    def __init__(self, modules: Iterable[torch.nn.Module], sync: Sync, rank: int) -> None:
+        self._modules = list(modules)
+        wrappers = [m for module in self._modules for m in module.modules() if isinstance(m, DistributedDataParallel)]
+        units = [unit for module in self._modules for unit in Unit.all_of(module)]
+        if not wrappers and not units:
+            raise ValueError("give Elastic the model as DistributedDataParallel or fully_shard() returned it")
+        self.teams = fsdp.average_across_sites(units, sync, self._refuse_old_gradients)
+        in_ddp = [parameter for ddp in wrappers for parameter in ddp.parameters() if parameter.requires_grad]
+        for parameter in in_ddp:
+            parameter.register_hook(lambda gradient: self._refuse_old_gradients())
+        self._trained = [*in_ddp, *(parameter for unit in units for parameter in unit.parameters)]
+        self._buffers = [Buffers(module, sync, rank) for module in self._modules]
+        self._gradients = [Gradients(ddp, sync) for ddp in wrappers]
+        self._parts = [*self._gradients, *self._buffers]
+        self._site, self.buffer_teams = sync.site.sending, 1
+        sizes = ([group.size() for group in (unit.shards, unit.replicas) if group is not None] for unit in units)
+        self._only_shards = all(math.prod(each) == self._site.size for each in sizes)  # and so every rank computes the whole model
+        self._sent = self._before_gradients = False
+        self._had_gradients: list[int] = []  # as the attempt's first was added
+
+    def count_buffer_teams(self) -> int:
+        """All ranks share theirs only if they compute the same, unlike those of tensor parallelism, and start with the same. Every rank must call it."""
+        alike = len(self._site.exchange(digest([buffers.digests() for buffers in self._buffers]))) == 1
+        return 1 if alike and self._only_shards else self.teams
+
+    def begin(self) -> None:
+        self._before_gradients = True
+        for part in self._parts:
+            part.begin()
+
+    def _refuse_old_gradients(self) -> None:
+        """Look just before an attempt's first gradient is added, since many loops call zero_grad() after the forward pass."""
+        if not self._before_gradients:
+            return
+        gradients = (parameter.grad for parameter in self._trained if parameter.grad is not None)
+        if any((grad.to_local() if hasattr(grad, "to_local") else grad).any() for grad in gradients):
+            raise BraidError(
+                "an attempt must not add to the gradients of earlier ones, which a failure or a site's return would lose: call "
+                "model.zero_grad() in every attempt, and accumulate within one, under no_sync() or set_requires_gradient_sync(False)"
+            )
+        self._before_gradients, self._had_gradients = False, self.with_gradients()
+
+    def with_gradients(self) -> list[int]:
+        """Which parameters have one. After zero_grad(set_to_none=False) an optimizer moves those, even if no pass has used them."""
+        return [i for i, parameter in enumerate(self._trained) if parameter.grad is not None]
+
+    def reset_gradients(self, kept: list[int]) -> None:
+        """Leave these parameters a gradient of zero, and all others none."""
+        gradients = [self._trained[i].grad for i in kept]
+        for module in self._modules:
+            module.zero_grad()
+        for i, gradient in zip(kept, gradients):
+            self._trained[i].grad = torch.zeros_like(self._trained[i]) if gradient is None else gradient.detach().zero_()
+
+    def send(self) -> None:
+        """Add to the backward pass's step what the sites must agree on besides the gradients."""
+        for gradients in self._gradients:
+            gradients.send()
+        for buffers in self._buffers:
+            buffers.send(self.buffer_teams)
+        self._sent = True
+
+    def apply(self) -> None:
+        """The step has committed. A second call does nothing, and so keeps the caller's changes, such as clipping."""
+        for part in self._parts if self._sent else []:
+            part.apply()
+        self._sent = False
+
+    def put_back(self) -> None:
+        """The step has failed: leave no trace of the iteration."""
+        self._sent = False
+        for buffers in self._buffers:
+            buffers.put_back()
+        self.reset_gradients(self.with_gradients() if self._before_gradients else self._had_gradients)

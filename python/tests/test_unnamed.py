@@ -1,0 +1,21 @@
+"""Retries in a loop that never calls iteration(). See unnamed_ranks.py."""
+
+import pytest
+from conftest import run_ranks
+
+SEATS = {"east": [0], "north": [0]}
+CASES = {
+    "retries": "buffers_are_put_back,loaded_buffers_are_kept,weights_that_are_put_back_are_retried,moved_weights_lose_the_job",
+    "exit": "an_exit_in_a_hooks_callback_leaves_backward",
+}
+
+
+@pytest.mark.parametrize("cases", CASES.values(), ids=CASES)
+def test_ddp(lab, tmp_path, cases):
+    run_ranks(lab, ["unnamed_ranks.py", cases, tmp_path / "store"], SEATS, patience=300, env=lambda _: {"BRAID_JOB": cases[:20]})
+
+
+@pytest.mark.parametrize("kind", ["ddp", "hsdp", "bare"])
+def test_a_retry_is_right_or_asks_for_iteration(lab, tmp_path, kind):
+    arguments = ["spelt_loop_ranks.py", kind, tmp_path / "store"]
+    run_ranks(lab, arguments, SEATS, patience=300, env=lambda _: {"BRAID_JOB": f"spelt-{kind}"})

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Times a scenario's steps in the simulator, or compares two such studies. docs/lab.md has the flags.
+#
+#   scripts/study.sh SCENARIO [-out FILE] [-against FILE] [FLAGS...]
+#   scripts/study.sh compare BEFORE AFTER
+set -euo pipefail
+
+usage() {
+	sed -n '4,5s/^# *//p' "$0" >&2
+	exit 2
+}
+(($# > 0)) || usage
+if [[ $1 == compare ]]; then
+	(($# == 3)) || usage
+	flags=(-against "$2" -from "$3")
+else
+	# The large networks are as scenarios/FORMAT.md runs them on real processes.
+	case $(basename -- "$1" .json) in
+	cloud) shape=(-shrink 20 -relays 4 -hosts 2) ;;
+	sixteen) shape=(-shrink 100 -relays 2 -hosts 1) ;;
+	thirty-two) shape=(-shrink 25 -relays 1 -hosts 1) ;;
+	*) shape=(-shrink 40 -relays 4 -hosts 2 -lane 125) ;;
+	esac
+	flags=(-dtype f32 -shrunk 0.85 -worlds 8 -steps 6 "${shape[@]}" -scenario "$@")
+fi
+
+built=$(mktemp -d)
+trap 'rm -r "$built"' EXIT
+go -C "$(dirname "$0")/.." test -c -o "$built/sim" ./internal/lab/sim
+"$built/sim" -test.run '^TestStudy$' "${flags[@]}"

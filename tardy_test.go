@@ -1,0 +1,255 @@
+package braid
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// graced returns the jobs and groups of three sites of two hosts, after the first commit.
+func (s *stage) graced() ([]*Job, []*Group) {
+	var actors []*actor
+	for i := range 6 {
+		actors = append(actors, s.boot(mesh.Site(i/2), i%2))
+	}
+	jobs, groups := s.joinAll(JobConfig{MinSites: 2, Grace: time.Second, Weights: map[string]int{"a": 3}}, actors...)
+	s.commitOnce(jobs...)
+	return jobs, groups
+}
+
+func TestALateSiteGetsTheOthersAverageAndIsInTheNextStep(t *testing.T) {
+	for _, begun := range []bool{false, true} {
+		perform(t, 3, 2, func(s *stage) {
+			jobs, groups := s.graced()
+			together(6, func(i int) {
+				for round, want := range []float32{2, 4} { // (3 + 5) / 4, and (3 + 5 + 12) / 5
+					time.Sleep(10 * time.Second)
+					late, began := i == 5 && round == 0, time.Now()
+					if late && !begun {
+						time.Sleep(5 * time.Second)
+					}
+					step, _ := jobs[i].Begin(s.Context())
+					mean := []float32{0}
+					AllReduce(s.Context(), step, groups[i], mean, []float32{[]float32{1, 5, 12}[i/2]}, Average)
+					if late && begun {
+						time.Sleep(5 * time.Second)
+					}
+					err := step.Commit(s.Context())
+					if members := step.Members(); err != nil || mean[0] != want || len(members) != 2+round || step.Replayed() != (i >= 4 && round == 0) {
+						s.Errorf("in round %d, host %d has %v among %v: %v", round, i, mean, members, err)
+					}
+					if took := time.Since(began); round == 0 && i < 4 && took > 1500*time.Millisecond {
+						s.Errorf("host %d has waited %v", i, took)
+					}
+					if jobs[i].Behind() || groups[i].StateWanted() {
+						s.Errorf("at host %d a state is wanted", i)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAStepThatAbortsWithoutALateSiteAbortsThereToo(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		jobs, groups := s.graced()
+		together(6, func(i int) {
+			if i >= 4 {
+				time.Sleep(5 * time.Second)
+			}
+			for round := range 2 {
+				step, _ := jobs[i].Begin(s.Context())
+				word := []byte{0}
+				step.Broadcast(s.Context(), groups[i], word, []byte{7}, 2*(1-round)) // at first from the late site
+				err := step.Commit(s.Context())
+				abort, aborted := errors.AsType[*AbortedError](err)
+				if aborted && abort.Cause != Regrouped {
+					s.Errorf("host %d is told %v", i, err)
+				}
+				if aborted != (round == 0) || step.Number() != uint64(1+round) || (round == 1 && word[0] != 7) {
+					s.Errorf("step %d ends at host %d with %v: %v", step.Number(), i, word, err)
+				}
+			}
+		})
+	})
+}
+
+func TestALateSiteThatLosesAHostsStateIsExcluded(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		jobs, groups := s.graced()
+		together(6, func(i int) {
+			if i == 5 {
+				time.Sleep(5 * time.Second)
+				jobs[i].Withdraw()
+			} else if err := groups[i].AllReduce(s.Context(), nil, nil, I64, Sum); errors.Is(err, ErrExcluded) != (i == 4) {
+				s.Errorf("host %d is told %v", i, err)
+			}
+		})
+		if !jobs[4].Behind() || !slices.Equal(jobs[0].Members(), []string{"a", "b"}) {
+			s.Error("the site's other host has kept its state")
+		}
+	})
+}
+
+// The step that it was late for never commits, so no state can include that.
+func TestALateSiteThatGivesUpItsStepComesBackToMembersThatNeedIt(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		jobs, groups := s.graced()
+		together(6, func(i int) {
+			if i >= 4 {
+				time.Sleep(3 * time.Second)
+			}
+			step, _ := jobs[i].Begin(s.Context())
+			if i < 4 {
+				_ = step.Barrier(s.Context(), groups[i]).Wait(s.Context())
+				time.Sleep(5 * time.Second)
+			}
+			step.Abort("a bad batch")
+			_ = step.Commit(s.Context())
+			if i/2 == 1 {
+				jobs[i].Close()
+				return
+			}
+			for ctx := s.within(time.Minute); jobs[i].Commits() < 2; {
+				if ctx.Err() != nil {
+					s.Errorf("host %d has committed nothing", i)
+					return
+				}
+				if groups[i].StateWanted() {
+					_ = groups[i].ShareState(nil)
+				}
+				if jobs[i].Behind() {
+					_, _ = jobs[i].CatchUp(ctx)
+				} else {
+					_ = groups[i].AllReduce(ctx, nil, nil, I64, Sum)
+				}
+			}
+		})
+	})
+}
+
+func TestALateSiteWhoseHostIsLongAwayCatchesUpAsANewTeam(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		jobs, groups := s.graced()
+		together(4, func(i int) { _ = groups[i].AllReduce(s.Context(), nil, nil, I64, Sum) })
+		time.Sleep(time.Second)
+		team := func() (id uint64) {
+			jobs[4].endpoint.driver.Do(func(time.Time) { id = jobs[4].core.Elastic().Team() })
+			return id
+		}
+		late, plug := team(), s.actors[5].unplug()
+		time.Sleep(40 * time.Second)
+		plug()
+		together(6, func(i int) {
+			for ctx := s.within(time.Minute); i < 4 && ctx.Err() == nil; time.Sleep(time.Second) {
+				_ = groups[i].AllReduce(ctx, nil, nil, I64, Sum)
+				if groups[i].StateWanted() {
+					_ = groups[i].ShareState(nil)
+				}
+			}
+			if i >= 4 {
+				time.Sleep(5 * time.Second)
+				if _, err := jobs[i].CatchUp(s.within(time.Minute)); err != nil || team() == late {
+					s.Errorf("host %d has caught up with %v, in team %x after %x", i, err, team(), late)
+				}
+			}
+		})
+	})
+}
+
+func TestOnlyAnElasticJobHasAGrace(t *testing.T) {
+	perform(t, 1, 1, func(s *stage) {
+		host := s.boot(0, 0)
+		for _, cfg := range []JobConfig{{Grace: time.Second}, {MinSites: 1, Grace: -1}} {
+			if _, err := host.Join(s.Context(), cfg); err == nil || !strings.Contains(err.Error(), "grace") {
+				s.Errorf("with %+v it joins with %v", cfg, err)
+			}
+		}
+	})
+}
+
+func broadcastOnce(ctx context.Context, job *Job, g *Group, dst, src []byte, root int) error {
+	step, err := job.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	step.Broadcast(ctx, g, dst, src, root)
+	return step.Commit(ctx)
+}
+
+// The root computes for longer than the others before each try, so it cannot gain on them while they go on aborting.
+func TestQuickRetriesOfABroadcastFromALateSiteCommit(t *testing.T) {
+	for _, root := range []int{0, 2} {
+		perform(t, 3, 2, func(s *stage) {
+			jobs, groups := s.graced()
+			together(6, func(i int) {
+				if i/2 == root {
+					time.Sleep(5 * time.Second)
+				}
+				for ctx, tries := s.within(time.Minute), 1; ; tries++ {
+					if i/2 == root {
+						time.Sleep(1500 * time.Millisecond)
+					}
+					word := []byte{0}
+					err := broadcastOnce(ctx, jobs[i], groups[i], word, []byte{byte(i / 2)}, root)
+					if err == nil && word[0] == byte(root) && tries == 2 {
+						return
+					}
+					if _, aborted := errors.AsType[*AbortedError](err); !aborted || tries == 2 {
+						s.Errorf("at host %d, try %d has ended with %v: %v", i, tries, word, err)
+						return
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestARetryDoesNotWaitForARootThatHasDied(t *testing.T) {
+	perform(t, 3, 2, func(s *stage) {
+		jobs, groups := s.graced()
+		time.AfterFunc(10*time.Second, func() { s.split(2) })
+		together(4, func(i int) {
+			for _, want := range []time.Duration{time.Second, 10 * time.Second, 1500 * time.Millisecond} {
+				began := time.Now()
+				abort, aborted := errors.AsType[*AbortedError](broadcastOnce(s.within(time.Minute), jobs[i], groups[i], nil, nil, 2))
+				if took := time.Since(began); !aborted || abort.Cause != Regrouped || abort.Site != "c" || took < want || took > want+time.Second {
+					s.Errorf("host %d is told %v after %v", i, abort, took)
+				}
+			}
+			if err := groups[i].AllReduce(s.Context(), nil, nil, I64, Sum); err != nil || len(jobs[i].Members()) != 2 {
+				s.Errorf("host %d cannot go on: %v", i, err)
+			}
+		})
+	})
+}
+
+func TestLatenessNeverLeavesOneSiteWithTheOnlyState(t *testing.T) {
+	perform(t, 3, 1, func(s *stage) {
+		cfg := elasticAt("abc", 1)
+		cfg.Grace = time.Second
+		jobs, groups := s.joinAll(cfg, s.boot(0, 0), s.boot(1, 0), s.boot(2, 0))
+		s.commitOnce(jobs...)
+		together(2, func(i int) {
+			time.Sleep(time.Duration(i) * 5 * time.Second)
+			if err := groups[i].AllReduce(s.Context(), nil, nil, I64, Sum); err != nil || !slices.Equal(jobs[i].Members(), []string{"a", "b"}) {
+				s.Errorf("at host %d the step has ended among %v: %v", i, jobs[i].Members(), err)
+			}
+		})
+		s.actors[0].kill()
+		restarted := s.train(0, 0, cfg)
+		together(2, func(i int) {
+			for ctx := s.within(time.Minute); jobs[1+i].Commits() < 4; {
+				if err := groups[1+i].AllReduce(ctx, nil, nil, I64, Sum); err != nil {
+					s.Errorf("host %d is told %v; %v", 1+i, err, restarted)
+					return
+				}
+			}
+		})
+	})
+}

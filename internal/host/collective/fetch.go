@@ -32,6 +32,9 @@ func (j *Job) Fetch(now time.Time, group, index uint32, dst []byte) *transfer.Do
 	return j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return peers }, Dst: dst, Urgent: true, Ended: j.Notify})
 }
 
+// Transfers returns the service that fetches blobs, which also sends objects.
+func (e *Engine) Transfers() *transfer.Service { return e.transfers }
+
 // find is the engine's transfer.Store.
 func (e *Engine) find(asker mesh.Host, name transfer.Name) (blob *transfer.Blob, coming bool) {
 	j := e.job(name.Job)

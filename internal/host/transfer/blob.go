@@ -9,7 +9,7 @@ import (
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
-// Name names a blob. What the fields after Job mean is up to the Store.
+// Name names a blob. What the fields after Job mean is up to the Store, whose kinds begin at 1.
 type Name struct {
 	Job          uint64
 	Kind         uint8

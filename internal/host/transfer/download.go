@@ -19,15 +19,20 @@ type Download struct {
 	service *Service
 	name    Name
 	Request
+	object    *Object // nil for a Store's blob
 	holders   []*holder
 	described time.Time // when the first digest came
 
 	// Once a digest has been chosen.
-	chosen   bool
-	want     digest
-	got      digest
-	parts    []part // as many as have been asked for
-	askAgain []int  // ascending
+	chosen bool
+	want   digest
+	got    digest
+	came   bitset
+	owed   map[int]debt
+
+	// Of a Store's blob, whose pieces are asked for in order.
+	parts    [][]byte // as many as have been asked for; empty if there is a Dst
+	askAgain []int    // ascending
 
 	done bool
 	err  error
@@ -48,22 +53,22 @@ type Request struct {
 // holder is a peer that has been asked about one blob.
 type holder struct {
 	source   *source
-	answer   uint8 // zero, kindHave or kindLack
+	answer   uint8 // zero, kindHave, kindHolds or kindLack
 	digest   digest
 	inquired time.Time
 	asks     []*transport.Message
+	stock    // of an object
 }
 
-// part is the state of one piece.
-type part struct {
-	owedBy *source // may be nil
-	came   bool
-	data   []byte // unless there is a Dst
+// debt is a piece that has been asked for.
+type debt struct {
+	by    *source
+	since time.Time
 }
 
 // Get starts a download. Those that began earlier go first.
 func (s *Service) Get(now time.Time, name Name, r Request) *Download {
-	d := &Download{service: s, name: name, Request: r}
+	d := &Download{service: s, name: name, Request: r, owed: map[int]debt{}}
 	s.downloads = append(s.downloads, d)
 	d.inquire(now)
 	s.transport.TickBy(now.Add(downloadTick))
@@ -78,7 +83,7 @@ func (d *Download) Result() (done bool, err error) { return d.done, d.err }
 func (d *Download) Take() []byte {
 	data := make([]byte, 0, d.got.size)
 	for _, p := range d.parts {
-		data = append(data, p.data...)
+		data = append(data, p...)
 	}
 	d.parts = nil
 	return data
@@ -126,33 +131,47 @@ func (d *Download) inquire(now time.Time) {
 	for _, host := range peers {
 		h := d.holder(host)
 		if h == nil {
-			h = &holder{source: d.service.source(host)}
+			h = &holder{source: d.service.source(host, d.object)}
 			d.holders = append(d.holders, h)
 		}
 		// The transport delivers the question, but the peer may restart before its answer has come.
 		if h.answer == 0 && d.unasked() && now.Sub(h.inquired) >= sourcePatience {
 			d.takeBack(h)
 			h.inquired = now
-			d.ask(now, h, 0, 0)
+			d.ask(now, h, message{})
 		}
 	}
 	d.choose(now)
 }
 
-func (d *Download) ask(now time.Time, h *holder, first, count int) {
-	m := d.service.prepare(h.source.host, message{kind: kindAsk, name: d.name, urgent: d.Urgent, first: first, count: count})
+func (d *Download) ask(now time.Time, h *holder, ask message) {
+	ask.kind, ask.name, ask.serial = kindAsk, d.name, h.source.asked
+	if d.Urgent {
+		ask.manner |= urgent
+	}
+	for i := ask.first; i < ask.first+ask.count && ask.manner&fresh == 0; i++ {
+		d.owed[i] = debt{h.source, now}
+		h.source.owes++
+	}
+	for len(h.asks) > 0 && h.asks[0].Head == nil { // acknowledged
+		h.asks = h.asks[1:]
+	}
+	m := d.service.prepare(h.source.host, ask)
 	h.asks = append(h.asks, &m)
 	d.service.transport.Send(now, &m)
 }
 
 // unasked reports whether some piece has neither come nor been asked for.
 func (d *Download) unasked() bool {
-	return !d.chosen || len(d.askAgain) > 0 || len(d.parts) < d.want.pieces
+	return d.object != nil || !d.chosen || len(d.askAgain) > 0 || len(d.parts) < d.want.pieces
 }
 
 // choose settles on the digest that most peers give, once most of them agree or all have had time to answer.
 // They agree unless callers have let their states drift, or one is damaged. It gives up if no peer is left.
 func (d *Download) choose(now time.Time) {
+	if d.object != nil {
+		return // only its origin makes a digest
+	}
 	possible, most := 0, 0
 	for _, h := range d.holders {
 		if h.answer == 0 || (h.answer == kindHave && (!d.chosen || h.digest == d.want)) {
@@ -182,22 +201,24 @@ func (d *Download) alike(h *holder) (count int) {
 
 // askMore asks a peer for the next few pieces in a row, and reports whether it had any to ask for.
 func (d *Download) askMore(now time.Time, h *holder) bool {
+	if h != nil && d.object != nil {
+		return d.object.askMore(now, h)
+	}
 	if h == nil || !d.chosen || h.answer != kindHave || h.digest != d.want || !d.unasked() {
 		return false
 	}
 	if len(d.askAgain) == 0 {
 		for range min(askPieces, d.want.pieces-len(d.parts)) {
-			d.askAgain, d.parts = append(d.askAgain, len(d.parts)), append(d.parts, part{})
+			d.askAgain, d.parts = append(d.askAgain, len(d.parts)), append(d.parts, nil)
 		}
 	}
 	first, count := d.askAgain[0], 0
 	for count < min(askPieces, len(d.askAgain)) && d.askAgain[count] == first+count {
-		d.parts[first+count].owedBy = h.source
 		count++
 	}
 	d.askAgain = d.askAgain[count:]
-	h.source.owe(now, count)
-	d.ask(now, h, first, count)
+	h.source.expect(now)
+	d.ask(now, h, message{first: first, count: count})
 	return true
 }
 
@@ -207,13 +228,28 @@ func (d *Download) takeBack(h *holder) {
 		d.service.transport.Cancel(m)
 	}
 	h.asks = nil
-	for i := range d.parts {
-		if p := &d.parts[i]; p.owedBy == h.source {
-			p.owedBy, d.askAgain = nil, append(d.askAgain, i)
-			h.source.owes--
+	d.forgive(func(owed debt) bool { return owed.by == h.source })
+}
+
+// forgive lets some of the pieces that are owed be asked for again.
+func (d *Download) forgive(which func(debt) bool) {
+	for i, owed := range d.owed {
+		if which(owed) {
+			d.settle(i)
+			d.askAgain = append(d.askAgain, i)
 		}
 	}
 	slices.Sort(d.askAgain)
+}
+
+// settle reports whether a piece was owed, which it no longer is.
+func (d *Download) settle(i int) bool {
+	owed, ok := d.owed[i]
+	if ok {
+		owed.by.owes--
+		delete(d.owed, i)
+	}
+	return ok
 }
 
 // hear takes in a peer's answer.
@@ -237,20 +273,17 @@ func (d *Download) hear(now time.Time, h *holder, m message) {
 
 // store keeps a piece that is missing. Its sender need not owe it: on a crowded link pieces come after they were taken back.
 func (d *Download) store(from *source, m message) {
-	if m.digest != d.want || m.first >= len(d.parts) || d.parts[m.first].came || m.offset+len(m.body) > d.want.size {
+	if m.digest != d.want || m.first >= len(d.parts) || d.came.has(m.first) || m.offset+len(m.body) > d.want.size {
 		return
 	}
-	p := &d.parts[m.first]
-	if p.owedBy != nil {
-		p.owedBy.owes--
-	} else {
+	if !d.settle(m.first) {
 		d.askAgain = slices.DeleteFunc(d.askAgain, func(i int) bool { return i == m.first })
 	}
-	*p = part{came: true}
+	d.came.add(m.first)
 	if d.Dst != nil {
 		copy(d.Dst[m.offset:], m.body)
 	} else {
-		p.data = bytes.Clone(m.body)
+		d.parts[m.first] = bytes.Clone(m.body)
 	}
 	from.sent++
 	d.got.add(len(m.body), codec.Hash(m.first, m.body))

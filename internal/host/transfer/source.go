@@ -21,20 +21,27 @@ const (
 	sourcePatience = 2 * time.Second
 )
 
-// source is one peer, as the sender of all this host's downloads.
+// source is one peer, as the sender of one object, or of all the other blobs that this host fetches.
 type source struct {
 	host          mesh.Host
 	owes          int // pieces
 	heard         time.Time
 	window        time.Time // when the present one began
 	earlier, sent int       // pieces that came in the last window, and in this
+
+	// An object's pieces are numbered as they are asked for. Those after the last that has come are on their way, or
+	// queued. Those before it are being repaired, and take no room on the link.
+	object      *Object
+	asked, seen int
 }
 
-func (s *source) owe(now time.Time, pieces int) {
-	if s.owes == 0 {
+func (s *source) busy() bool { return s.owes > 0 || s.asked > s.seen }
+
+// expect comes before each ask for pieces.
+func (s *source) expect(now time.Time) {
+	if !s.busy() {
 		s.heard = now
 	}
-	s.owes += pieces
 }
 
 func (s *source) rollWindow(now time.Time) {
@@ -43,14 +50,14 @@ func (s *source) rollWindow(now time.Time) {
 	}
 }
 
-func (s *source) hasRoom() bool {
-	return s.owes+askPieces <= min(max(leastPieces, s.earlier, 2*s.sent), maxUploads)
-}
+func (s *source) mayOwe() int { return min(max(leastPieces, s.earlier, 2*s.sent), maxUploads) }
 
-func (s *Service) source(h mesh.Host) *source {
-	i := slices.IndexFunc(s.sources, func(other *source) bool { return other.host == h })
+func (s *source) hasRoom() bool { return s.object != nil || s.owes+askPieces <= s.mayOwe() } // see Object.room
+
+func (s *Service) source(h mesh.Host, o *Object) *source {
+	i := slices.IndexFunc(s.sources, func(other *source) bool { return other.host == h && other.object == o })
 	if i < 0 {
-		i, s.sources = len(s.sources), append(s.sources, &source{host: h})
+		i, s.sources = len(s.sources), append(s.sources, &source{host: h, object: o})
 	}
 	return s.sources[i]
 }
@@ -66,7 +73,7 @@ func (s *Service) hear(now time.Time, from mesh.Host, m message) {
 		}
 	}
 	for _, source := range s.sources {
-		if source.host == from && m.kind == kindPiece {
+		if source.host == from && source.object == nil && m.kind == kindPiece {
 			source.heard = now // even if it is a copy: what the peer still owes may be waiting behind it
 		}
 		if source.host == from || m.kind != kindPiece {
@@ -81,15 +88,16 @@ func (s *Service) keepBusy(now time.Time, source *source) {
 		if !source.hasRoom() {
 			return
 		}
-		for h := d.holder(source.host); source.hasRoom() && d.askMore(now, h); {
+		for h := d.holder(source.host); d.object == source.object && source.hasRoom() && d.askMore(now, h); {
 		}
 	}
 }
 
 // giveUpOn takes back all that a silent peer owes. It must describe a blob again before it is asked for more.
 func (s *Service) giveUpOn(source *source) {
+	source.seen = source.asked
 	for _, d := range s.downloads {
-		if h := d.holder(source.host); h != nil && h.answer == kindHave {
+		if h := d.holder(source.host); h != nil && h.source == source && h.answer != kindLack && h.answer != 0 {
 			d.takeBack(h)
 			*h = holder{source: source}
 		}
@@ -111,12 +119,15 @@ func (s *Service) tickDownloads(now time.Time) {
 		return
 	}
 	for _, source := range s.sources {
-		if source.owes > 0 && now.Sub(source.heard) >= s.patience(source) {
+		if source.busy() && now.Sub(source.heard) >= s.patience(source) {
 			s.giveUpOn(source)
 		}
 	}
 	for _, d := range s.snapshot() {
 		d.inquire(now)
+		if d.object != nil {
+			d.object.review(now)
+		}
 	}
 	for _, source := range s.sources {
 		s.keepBusy(now, source)

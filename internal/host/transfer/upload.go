@@ -22,6 +22,7 @@ type upload struct {
 	name    uploadName
 	made    time.Time
 	buffer  *wire.Frame // a piece's
+	news    *listener   // if it tells what this host holds
 }
 
 type uploadName struct {
@@ -49,41 +50,46 @@ func (s *Service) answer(now time.Time, to mesh.Host, ask message) transport.Ver
 			s.upload(now, to, lack, nil)
 			break
 		}
-		s.upload(now, to, message{kind: kindPiece, name: ask.name, urgent: ask.urgent, digest: blob.digest, first: i, offset: blob.pieces[i].Offset, body: buffer.B}, buffer)
+		s.upload(now, to, message{kind: kindPiece, name: ask.name, manner: ask.manner, digest: blob.digest, first: i, offset: blob.pieces[i].Offset, body: buffer.B}, buffer)
 	}
 	return transport.Used
 }
 
-// upload sends an answer, and keeps the buffer that holds its body.
-func (s *Service) upload(now time.Time, to mesh.Host, m message, buffer *wire.Frame) {
+// upload sends an answer, and keeps the buffer that holds its body. It returns nil if the same is under way.
+func (s *Service) upload(now time.Time, to mesh.Host, m message, buffer *wire.Frame) *upload {
 	u := &upload{Message: s.prepare(to, m), service: s, name: uploadName{m.name, m.kind, m.first}, made: now, buffer: buffer}
 	if s.uploads[to][u.name] != nil {
 		u.buffer.Release() // the first is late because the way is crowded, and a second would make that worse
-		return
+		return nil
 	}
 	if s.uploads[to] == nil {
 		s.uploads[to] = map[uploadName]*upload{}
 	}
 	u.Owner, s.uploads[to][u.name] = u, u
 	s.transport.Send(now, &u.Message)
+	return u
 }
 
 // Sending implements transport.Owner.
 func (*upload) Sending(time.Time) {}
 
 // Acked implements transport.Owner.
-func (u *upload) Acked(time.Time) {
+func (u *upload) Acked(time.Time) { u.drop() }
+
+func (u *upload) drop() {
+	u.service.transport.Cancel(&u.Message)
 	delete(u.service.uploads[u.To], u.name)
 	u.buffer.Release()
+	if u.news != nil {
+		u.news.unheard--
+	}
 }
 
 func (s *Service) dropUploads(drop func(*upload) bool) {
 	for _, uploads := range s.uploads {
-		for name, u := range uploads {
+		for _, u := range uploads {
 			if drop(u) {
-				s.transport.Cancel(&u.Message)
-				delete(uploads, name)
-				u.buffer.Release()
+				u.drop()
 			}
 		}
 	}

@@ -1,0 +1,16 @@
+package transfer
+
+import (
+	"os"
+	"strconv"
+)
+
+var Dups int
+var knobB, knobL = knob("B", 8), knob("L", 15)
+
+func knob(n string, d int) int {
+	if v, err := strconv.Atoi(os.Getenv("K" + n)); err == nil {
+		return v
+	}
+	return d
+}

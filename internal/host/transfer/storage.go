@@ -1,0 +1,180 @@
+package transfer
+
+import (
+	"io"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// An object's pieces are read, hashed and written by Service.Offload, so that a slow disk holds up no step.
+
+// skimmers is how many pieces Skim reads at once.
+const skimmers = 8
+
+func (o *Object) pieceSize(i int) int { return min(wire.ChunkSize, o.size-i*wire.ChunkSize) }
+
+// ReadPiece fills p with the piece at an offset, and describes it.
+func ReadPiece(r io.ReaderAt, p []byte, offset int) (Piece, error) {
+	if n, err := r.ReadAt(p, int64(offset)); n < len(p) {
+		if err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
+		return Piece{}, err
+	}
+	return PieceAt(p, offset), nil
+}
+
+// PieceAt describes the piece that has these bytes, at an offset.
+func PieceAt(p []byte, offset int) Piece {
+	return Piece{offset, len(p), codec.Hash(offset/wire.ChunkSize, p)}
+}
+
+// offload fails the object if work does. It calls done only if the object is still open.
+func (o *Object) offload(work func() error, done func(now time.Time)) {
+	var err error
+	o.busy++
+	o.service.Offload(func() { err = work() }, func(now time.Time) {
+		o.busy--
+		if err != nil {
+			o.fail(err)
+		}
+		if o.err == nil {
+			done(now)
+		} else if o.Idle() {
+			o.Notify()
+		}
+	})
+}
+
+// read gives use a piece to keep, once it is known to be as it was.
+func (o *Object) read(i int, use func(now time.Time, buffer *wire.Frame)) {
+	var buffer *wire.Frame
+	var p Piece
+	o.offload(func() (err error) {
+		buffer = wire.Alloc(o.pieceSize(i))
+		p, err = ReadPiece(o.reader, buffer.B, i*wire.ChunkSize)
+		return err
+	}, func(now time.Time) {
+		if !o.held.has(i) {
+			o.hold(now, i, p.Hash)
+		}
+		if uint32(p.Hash.Lo) != o.checks[i] {
+			o.fail(ErrChanged)
+			return
+		}
+		use(now, buffer)
+	})
+}
+
+// send answers a request for pieces.
+func (o *Object) send(l *listener, ask message) {
+	for n := range ask.count {
+		i := ask.first + n
+		switch {
+		case ask.manner&fresh != 0 && o.unread < o.pieces:
+			i = o.unread
+			o.unread++
+		case ask.manner&fresh != 0 || !o.held.has(i):
+			return
+		}
+		l.reading++
+		o.read(i, func(now time.Time, buffer *wire.Frame) {
+			l.reading--
+			o.service.upload(now, l.host, message{kind: kindPiece, name: o.name, manner: ask.manner, first: i, serial: ask.serial + n + 1, body: buffer.B}, buffer)
+		})
+	}
+}
+
+// Skim has the origin read and hash the rest without sending it, for a receiver that has some pieces already.
+func (o *Object) Skim() {
+	if !o.skimming {
+		o.skimming = true
+		for range skimmers {
+			o.skimOne()
+		}
+	}
+}
+
+func (o *Object) skimOne() {
+	if o.unread < o.pieces && o.err == nil {
+		o.unread++
+		o.read(o.unread-1, func(_ time.Time, buffer *wire.Frame) {
+			buffer.Release()
+			o.skimOne()
+		})
+	}
+}
+
+// write stores a piece that has come.
+func (o *Object) write(i int, body []byte) {
+	buffer := wire.Alloc(len(body))
+	copy(buffer.B, body)
+	var hash xxh3.Uint128
+	o.writing++
+	o.offload(func() error {
+		defer buffer.Release()
+		hash = codec.Hash(i, buffer.B)
+		_, err := o.writer.WriteAt(buffer.B, int64(i*wire.ChunkSize))
+		return err
+	}, func(now time.Time) {
+		o.writing--
+		o.hold(now, i, hash)
+	})
+}
+
+// hold records a piece that can be passed on.
+func (o *Object) hold(now time.Time, i int, hash xxh3.Uint128) {
+	o.held.add(i)
+	o.checks[i] = uint32(hash.Lo)
+	o.sum.add(o.pieceSize(i), hash)
+	if o.receiver != nil {
+		for _, l := range o.listeners {
+			if l.host != o.origin {
+				l.untold.add(i / 64)
+			}
+		}
+		o.service.transport.TickBy(now.Add(newsDelay))
+	} else if o.sum.pieces == o.pieces {
+		o.final = o.sum
+	}
+	o.finish(now)
+}
+
+// finish ends the fetch, if all the pieces and the digest are here.
+func (o *Object) finish(now time.Time) {
+	switch {
+	case o.Whole():
+		for _, l := range o.listeners {
+			l.due = true
+		}
+		o.tell(now)
+		o.stopFetching()
+		o.Notify()
+	case o.sum.pieces == o.pieces && o.final.pieces > 0:
+		o.fail(ErrChanged)
+	}
+}
+
+// CopyTo writes out a whole object, for a second receiver on its host. It needs no lock.
+func (o *Object) CopyTo(w io.WriterAt) error {
+	var sum digest
+	buffer := make([]byte, wire.ChunkSize)
+	for i := range o.pieces {
+		p, err := ReadPiece(o.reader, buffer[:o.pieceSize(i)], i*wire.ChunkSize)
+		if err != nil {
+			return ErrChanged
+		}
+		sum.add(p.Size, p.Hash)
+		if _, err := w.WriteAt(buffer[:p.Size], int64(p.Offset)); err != nil {
+			return err
+		}
+	}
+	if sum != o.final {
+		return ErrChanged
+	}
+	return nil
+}

@@ -19,9 +19,9 @@ const (
 
 	objectKind = 0 // of a Name, whose Job is then the object's ID
 
-	// News of what a host holds is a list of words: a number (4), and a bit for each of 64 pieces (8).
-	wordSize  = 12
-	newsWords = 80 // fit one packet
+	// News of what a host holds is a list of words: a number (4), and for 64 pieces which it holds (8), and which it has at least asked for (8).
+	wordSize  = 20
+	newsWords = 50 // fit one packet
 	// newsDelay lets one message tell of several pieces.
 	newsDelay = 10 * time.Millisecond
 	// maxUnheard bounds the news that waits for a peer that has died. Further news is gathered until there is room.
@@ -229,7 +229,7 @@ func (o *Object) tell(now time.Time) {
 			}
 			for range min(len(l.untold.words), newsWords) {
 				w := l.untold.take(0)
-				news.body = wire.AppendU64s(binary.BigEndian.AppendUint32(news.body, uint32(w)), o.held[w])
+				news.body = wire.AppendU64s(binary.BigEndian.AppendUint32(news.body, uint32(w)), o.held.word(w), o.taken.word(w))
 			}
 			o.service.upload(now, l.host, news, nil).news = l
 			l.due, l.unheard = false, l.unheard+1

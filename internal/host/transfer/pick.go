@@ -49,6 +49,7 @@ type receiver struct {
 // stock is the pieces of an object that a peer holds.
 type stock struct {
 	has    bitset
+	soon   bitset // those that it has asked for
 	count  int
 	useful agenda // the words in which some may be wanted here
 }
@@ -99,6 +100,7 @@ func (o *Object) hear(now time.Time, from mesh.Host, m message) {
 		for word := range slices.Chunk(m.body, wordSize) {
 			if w := int(binary.BigEndian.Uint32(word)); o.valid(w) != 0 {
 				h.add(w, binary.BigEndian.Uint64(word[4:])&o.valid(w))
+				h.soon.addWord(w, binary.BigEndian.Uint64(word[12:]))
 			}
 		}
 	}
@@ -170,6 +172,8 @@ func (o *Object) askMore(now time.Time, h *holder) bool {
 	return true
 }
 
+func (o *Object) unasked() int { return o.pieces - o.sum.pieces - o.writing - len(o.download.owed) }
+
 // reopen offers the pieces that were taken back to all who hold them.
 func (o *Object) reopen() {
 	d := o.download
@@ -217,18 +221,23 @@ func (o *Object) pick(h *holder, most int) (first, count int) {
 		drawn++
 		turn := askPieces * o.rand.IntN(64/askPieces)
 		bit := (bits.TrailingZeros64(bits.RotateLeft64(wanted, -turn)) + turn) % 64
-		supply := 0.0
+		supply, sooner := 0.0, 0.0
 		for _, other := range o.download.holders {
-			if other != h && other.has.has(64*w+bit) {
-				supply += o.link(other.source.host).CapacityOrAssumed()
+			l, has := o.link(other.source.host), other.has.has(64*w+bit)
+			if other != h && (has || (knobI > 0 && other.soon.has(64*w+bit))) {
+				supply += l.CapacityOrAssumed()
+			}
+			if has {
+				sooner += l.Capacity * max(o.link(h.source.host).RTT-l.RTT, 0).Seconds()
 			}
 		}
-		if supply < least {
+		if supply < least && sooner*float64(knobE)/10 < float64(o.unasked()*wire.ChunkSize) {
 			least, first, count = supply, 64*w+bit, min(bits.TrailingZeros64(^(wanted>>bit)), most)
 		}
 	}
 	for i := range count {
 		o.taken.add(first + i)
+		o.spread(first + i)
 	}
 	return first, count
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/braid-net/braid/internal/host/codec"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -84,9 +85,17 @@ func (o *Object) send(l *listener, ask message) {
 		l.reading++
 		o.read(i, func(now time.Time, buffer *wire.Frame) {
 			l.reading--
-			o.service.upload(now, l.host, message{kind: kindPiece, name: o.name, manner: ask.manner, first: i, serial: ask.serial + n + 1, body: buffer.B}, buffer)
+			o.service.upload(now, l.host, message{kind: kindPiece, name: o.name, manner: ask.manner, first: i, serial: max(ask.serial+n+1, 0), body: buffer.B}, buffer)
 		})
 	}
+}
+
+// Push sends a receiver that is just being told of the object what its link can carry until its first request comes.
+func (o *Object) Push(to mesh.Host) {
+	t := o.service.transport
+	l := t.Access.Table[t.Self().Site].Links[to.Site]
+	count := min(int(l.Capacity*l.RTT.Seconds()/wire.ChunkSize), maxUploads/2) * knobP
+	o.send(o.meet(to), message{manner: fresh | direct, count: count, serial: -count})
 }
 
 // Skim has the origin read and hash the rest without sending it, for a receiver that has some pieces already.
@@ -132,16 +141,21 @@ func (o *Object) hold(now time.Time, i int, hash xxh3.Uint128) {
 	o.checks[i] = uint32(hash.Lo)
 	o.sum.add(o.pieceSize(i), hash)
 	if o.receiver != nil {
-		for _, l := range o.listeners {
-			if l.host != o.origin {
-				l.untold.add(i / 64)
-			}
-		}
+		o.spread(i)
 		o.service.transport.TickBy(now.Add(newsDelay))
 	} else if o.sum.pieces == o.pieces {
 		o.final = o.sum
 	}
 	o.finish(now)
+}
+
+// spread has the other receivers told what has become of a piece.
+func (o *Object) spread(i int) {
+	for _, l := range o.listeners {
+		if l.host != o.origin {
+			l.untold.add(i / 64)
+		}
+	}
 }
 
 // finish ends the fetch, if all the pieces and the digest are here.

@@ -110,6 +110,7 @@ func (s *spread) invite() {
 			continue
 		}
 		s.objects[p] = nil
+		s.origin.after(0, func() { s.objects[s.origin].Push(m.host()) })
 		p.after(s.links[s.origin.site][m.site].usual.delay, func() {
 			kept, _ := s.shelves[m].right()
 			o := s.service(p).Receive(p.now(), s.id, s.shelves[m], s.size, s.origin.machine.host(), hosts, kept)
@@ -209,8 +210,13 @@ func runObject(seed uint64, log io.Writer) (Result, error) {
 
 // send returns the seconds that an object takes to reach some hosts, and how many copies of it cross links.
 func (s *script) send(origin *machine, size int, receivers []*machine) (took, copies float64) {
+	for _, m := range receivers { // as a subscriber's stream does, this has the hosts agree their keys
+		m.process.run(func() { m.process.host.core.Ping(m.process.now(), origin.host(), nil) })
+	}
+	s.wait(time.Second)
 	began, before := s.now, s.onLinks()
 	object := s.offer(origin.process, size, receivers)
+	object.dbg(began)
 	s.await(10*patience, object.pending)
 	object.close()
 	s.wait(time.Second)

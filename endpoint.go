@@ -59,6 +59,7 @@ type Endpoint struct {
 	jobs    map[*Job]bool          // guarded by driver
 	checked map[pki.Identity]error // guarded by driver: the verdicts on hosts' certificates that the book lacks
 	tallies tallies                // guarded by driver
+	objects objects                // guarded by driver
 	stepLog *steplog.Log           // may be nil
 	closed  context.Context
 	stop    func()
@@ -136,6 +137,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.core.SetRelaysOfSites(c.RelaysOfSites())
 	e.core.Access.Revision = c.Revision
 	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
+	e.core.Collectives.Transfers().Offload = e.offload
 	e.core.AddStatuses = e.addStatusesLocked
 	if err := e.openStepLog(o); err != nil {
 		return nil, err

@@ -82,8 +82,8 @@ func (d *Download) Result() (done bool, err error) { return d.done, d.err }
 // and may be called once, without the lock that guards the Service.
 func (d *Download) Take() []byte {
 	data := make([]byte, 0, d.got.size)
-	for _, p := range d.parts {
-		data = append(data, p...)
+	for i, p := range d.parts {
+		data, d.parts[i] = append(data, p...), nil
 	}
 	d.parts = nil
 	return data

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/host/transport"
+	"github.com/braid-net/braid/internal/proto/fifo"
 	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
@@ -54,7 +55,8 @@ type Object struct {
 	size, pieces int
 	reader       io.ReaderAt
 	listeners    []*listener
-	busy         int // reads and writes under way
+	busy         int              // reads and writes under way
+	tasks        fifo.Queue[task] // and waiting
 	err          error
 
 	held     bitset
@@ -143,7 +145,7 @@ func (o *Object) fail(err error) {
 		return
 	}
 	s := o.service
-	o.err, o.listeners = err, nil
+	o.err, o.listeners, o.tasks = err, nil, fifo.Queue[task]{}
 	s.objects = slices.DeleteFunc(s.objects, func(other *Object) bool { return other == o })
 	s.dropUploads(func(u *upload) bool { return u.name.blob == o.name })
 	o.stopFetching()

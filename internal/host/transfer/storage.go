@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -13,8 +14,8 @@ import (
 
 // An object's pieces are read, hashed and written by Service.Offload, so that a slow disk holds up no step.
 
-// skimmers is how many pieces Skim reads at once.
-const skimmers = 8
+// maxBusy is how many of one object are worked on at once.
+const maxBusy = 8
 
 func (o *Object) pieceSize(i int) int { return min(wire.ChunkSize, o.size-i*wire.ChunkSize) }
 
@@ -34,14 +35,27 @@ func PieceAt(p []byte, offset int) Piece {
 	return Piece{offset, len(p), codec.Hash(offset/wire.ChunkSize, p)}
 }
 
-// offload fails the object if work does. It calls done only if the object is still open.
+// task is work on storage. If it fails, so does the object. done follows only if the object is still open.
+type task struct {
+	work func() error
+	done func(now time.Time)
+}
+
 func (o *Object) offload(work func() error, done func(now time.Time)) {
+	if o.busy == maxBusy {
+		o.tasks.Push(task{work, done})
+		return
+	}
 	var err error
 	o.busy++
 	o.service.Offload(func() { err = work() }, func(now time.Time) {
 		o.busy--
 		if err != nil {
 			o.fail(err)
+		}
+		if o.tasks.Len() > 0 {
+			next := o.tasks.Pop()
+			o.offload(next.work, next.done)
 		}
 		if o.err == nil {
 			done(now)
@@ -93,6 +107,9 @@ func (o *Object) send(l *listener, ask message) {
 // Push sends a receiver that is just being told of the object what its link can carry until its first request comes.
 func (o *Object) Push(to mesh.Host) {
 	t := o.service.transport
+	if o.err != nil || to.Site == t.Self().Site || slices.ContainsFunc(o.listeners, func(l *listener) bool { return l.host.Site == to.Site }) {
+		return
+	}
 	l := t.Access.Table[t.Self().Site].Links[to.Site]
 	count := min(int(l.Capacity*l.RTT.Seconds()/wire.ChunkSize), maxUploads/2) * knobP
 	o.send(o.meet(to), message{manner: fresh | direct, count: count, serial: -count})
@@ -102,7 +119,7 @@ func (o *Object) Push(to mesh.Host) {
 func (o *Object) Skim() {
 	if !o.skimming {
 		o.skimming = true
-		for range skimmers {
+		for range maxBusy {
 			o.skimOne()
 		}
 	}
@@ -173,22 +190,23 @@ func (o *Object) finish(now time.Time) {
 	}
 }
 
-// CopyTo writes out a whole object, for a second receiver on its host. It needs no lock.
-func (o *Object) CopyTo(w io.WriterAt) error {
-	var sum digest
-	buffer := make([]byte, wire.ChunkSize)
-	for i := range o.pieces {
-		p, err := ReadPiece(o.reader, buffer[:o.pieceSize(i)], i*wire.ChunkSize)
-		if err != nil {
+// CopyTo writes out a whole object, for a second receiver on its host. That is over once done is called, or the object is closed and idle.
+func (o *Object) CopyTo(w io.WriterAt, done func(error)) {
+	var unwritten error
+	o.offload(func() error {
+		var sum digest
+		buffer := make([]byte, wire.ChunkSize)
+		for i := 0; i < o.pieces && unwritten == nil; i++ {
+			p, err := ReadPiece(o.reader, buffer[:o.pieceSize(i)], i*wire.ChunkSize)
+			if err != nil {
+				return err
+			}
+			sum.add(p.Size, p.Hash)
+			_, unwritten = w.WriteAt(buffer[:p.Size], int64(p.Offset))
+		}
+		if unwritten == nil && sum != o.final {
 			return ErrChanged
 		}
-		sum.add(p.Size, p.Hash)
-		if _, err := w.WriteAt(buffer[:p.Size], int64(p.Offset)); err != nil {
-			return err
-		}
-	}
-	if sum != o.final {
-		return ErrChanged
-	}
-	return nil
+		return nil
+	}, func(time.Time) { done(unwritten) })
 }

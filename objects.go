@@ -1,0 +1,259 @@
+package braid
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/braid-net/braid/internal/host/parcel"
+	"github.com/braid-net/braid/internal/host/transfer"
+	"github.com/braid-net/braid/internal/proto/mesh"
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A published version and a copy of files are both a transfer.Object. Its origin has a stream to each receiver,
+// on which it sends one invitation and hears reports, in JSON. Either end gives up by aborting the stream.
+
+const (
+	publishPort, copyPort = 3, 4
+
+	reportEvery = 200 * time.Millisecond
+	redialEvery = 200 * time.Millisecond
+	// objectPatience is how long the other end may be silent before what is kept for it is let go.
+	objectPatience = time.Minute
+	maxInvitation  = 256 << 20 // it lists a copy's files
+	maxReport      = 64 << 10
+)
+
+// objects is what an endpoint knows of them, besides what its transfer.Service does.
+type objects struct {
+	opening   sync.Mutex // of the port for subscribers; before the endpoint's lock
+	changed   broadcast
+	published map[string]*publication // nil until the first
+	waiting   map[*talk]string        // subscribers, and for which name
+}
+
+type invitation struct {
+	ID    uint64      `json:"id"`
+	Size  int         `json:"size"`
+	Peers []mesh.Host `json:"peers"`
+
+	Version uint64 `json:"version,omitempty"`
+	Error   string `json:"error,omitempty"` // why that version cannot be had
+
+	To    string          `json:"to,omitempty"`
+	Files parcel.Manifest `json:"files,omitzero"`
+}
+
+type report struct {
+	Held    int64  `json:"held"`
+	Resumed bool   `json:"resumed,omitempty"`
+	Done    bool   `json:"done,omitempty"`
+	Error   string `json:"error,omitempty"`
+}
+
+// talk is one end of such a stream.
+type talk struct {
+	*Conn
+	peer     mesh.Host
+	patience time.Duration // with silence; 0 for no end
+	limit    io.LimitedReader
+	decoder  *json.Decoder
+
+	// For a receiver's next report.
+	object  atomic.Pointer[transfer.Object]
+	resumed atomic.Bool
+}
+
+func newTalk(c *Conn, patience time.Duration) *talk {
+	t := &talk{Conn: c, peer: c.stream.Peer(), patience: patience}
+	t.limit.R, t.decoder = t, json.NewDecoder(&t.limit)
+	return t
+}
+
+func (t *talk) Read(p []byte) (int, error) {
+	if t.patience > 0 {
+		t.SetReadDeadline(time.Now().Add(t.patience))
+	}
+	return t.Conn.Read(p)
+}
+
+func (t *talk) hear(message any, most int64) error {
+	t.limit.N = most
+	return t.decoder.Decode(message)
+}
+
+// say leaves it to hear to find that the stream has broken.
+func (t *talk) say(message any) { _ = json.NewEncoder(t).Encode(message) }
+
+// serveTalks serves each stream that comes, until the listener is closed.
+func serveTalks(l *Listener, patience time.Duration, serve func(*talk)) {
+	for {
+		c, err := l.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			t := newTalk(c.(*Conn), patience)
+			defer t.Abort()
+			serve(t)
+		}()
+	}
+}
+
+func (e *Endpoint) offload(work func(), done func(time.Time)) {
+	go func() {
+		work()
+		e.driver.Do(done)
+	}()
+}
+
+// originateLocked makes this host the origin of a new object.
+func (e *Endpoint) originateLocked(r io.ReaderAt, size int64) (*transfer.Object, invitation, error) {
+	if size < 0 || size > transfer.MaxObject {
+		return nil, invitation{}, fmt.Errorf("%d bytes is not between 0 and 16 TiB", size)
+	}
+	i := invitation{ID: rand.Uint64() | 1, Size: int(size)}
+	o := e.core.Collectives.Transfers().Offer(i.ID, r, i.Size)
+	o.Notify = e.objects.changed.send
+	return o, i, nil
+}
+
+// invite tells one of an object's receivers to begin.
+func (t *talk) invite(o *transfer.Object, i invitation, receivers []mesh.Host) {
+	i.Peers = peersOf(t.peer, receivers)
+	text, _ := json.Marshal(i)                                               // plain data cannot fail
+	if _, err := t.Write(text); err == nil && len(text) < wire.ChunkSize/4 { // pieces would overtake a longer one, and be dropped
+		t.endpoint.driver.Do(func(time.Time) { o.Push(t.peer) })
+	}
+}
+
+// peersOf returns whom a receiver fetches from: all at its own site, and one at each other.
+func peersOf(h mesh.Host, receivers []mesh.Host) (peers []mesh.Host) {
+	var sites [mesh.MaxSites][]mesh.Host
+	for _, r := range receivers {
+		if !slices.Contains(sites[r.Site], r) {
+			sites[r.Site] = append(sites[r.Site], r)
+		}
+	}
+	for site, hosts := range sites {
+		if mesh.Site(site) == h.Site {
+			peers = append(peers, hosts...)
+		} else if len(hosts) > 0 {
+			peers = append(peers, hosts[int(h.ID)%len(hosts)])
+		}
+	}
+	return peers
+}
+
+// keepInTouch has a receiver report until the context ends, which it does when the origin hangs up.
+func (t *talk) keepInTouch(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		io.Copy(io.Discard, t)
+		cancel(transfer.ErrWithdrawn)
+	}()
+	go func() {
+		for rest(ctx, reportEvery) {
+			r := report{Resumed: t.resumed.Load()}
+			if o := t.object.Load(); o != nil {
+				t.endpoint.driver.Do(func(time.Time) { r.Held = int64(o.Held()) })
+			}
+			t.say(r)
+		}
+	}()
+	return ctx
+}
+
+// rest reports false if ctx ends first.
+func rest(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// fetch returns once the storage holds the whole object. It goes on passing pieces on until release is called, which it must be in any case.
+func (t *talk) fetch(ctx context.Context, i invitation, into Storage, kept []transfer.Piece) (release func(), err error) {
+	e := t.endpoint
+	for {
+		var own, twin *transfer.Object
+		e.driver.Do(func(now time.Time) {
+			service, hosts := e.core.Collectives.Transfers(), e.core.Hosts()
+			twin = service.Object(i.ID)
+			if twin == nil && t.peer != e.core.Self() {
+				peers := slices.DeleteFunc(i.Peers, func(h mesh.Host) bool { return int(h.Site) >= len(hosts) || int(h.ID) >= hosts[h.Site] })
+				own = service.Receive(now, i.ID, into, i.Size, t.peer, peers, kept)
+				own.Notify = e.objects.changed.send
+			}
+		})
+		t.object.Store(cmp.Or(own, twin))
+		t.resumed.Store(len(kept) > 0)
+		switch {
+		case own != nil:
+			return func() { e.closeObject(own) }, e.awaitObject(ctx, own)
+		case twin == nil:
+			return func() {}, transfer.ErrWithdrawn
+		}
+		if over, err := e.copyTwin(ctx, twin, into); over {
+			return func() {}, err
+		}
+	}
+}
+
+// copyTwin takes an object from another that has it open on this host. It is not over if that one fails first.
+func (e *Endpoint) copyTwin(ctx context.Context, twin *transfer.Object, into Storage) (over bool, err error) {
+	e.driver.Do(func(time.Time) { twin.Skim() })
+	ended := e.await(ctx, &e.objects.changed, func(time.Time) bool {
+		if twin.Whole() && twin.Err() == nil {
+			twin.CopyTo(into, func(unwritten error) {
+				over, err = true, unwritten
+				e.objects.changed.send()
+			})
+		}
+		return twin.Whole() || twin.Err() != nil
+	})
+	if ended != nil {
+		return true, ended
+	}
+	e.awaitStorage(func() bool { return over || (twin.Err() != nil && twin.Idle()) })
+	return over, err
+}
+
+func (e *Endpoint) awaitObject(ctx context.Context, o *transfer.Object) (failure error) {
+	ended := e.await(ctx, &e.objects.changed, func(time.Time) bool {
+		failure = o.Err()
+		return o.Whole() || failure != nil
+	})
+	return cmp.Or(ended, failure)
+}
+
+// closeObject returns once the object's storage is no longer used.
+func (e *Endpoint) closeObject(o *transfer.Object) {
+	e.awaitStorage(func() bool {
+		o.Close()
+		return o.Idle()
+	})
+}
+
+// awaitStorage is await, for reads and writes, which even the endpoint's end does not cut short.
+func (e *Endpoint) awaitStorage(done func() bool) {
+	e.driver.Lock()
+	defer e.driver.Unlock()
+	for !done() {
+		wake := e.objects.changed.next()
+		e.driver.Unlock()
+		<-wake
+		e.driver.Lock()
+	}
+}

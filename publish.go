@@ -1,0 +1,160 @@
+package braid
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/braid-net/braid/internal/host/transfer"
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
+
+// publication is a version at its publisher. The endpoint's lock guards it.
+type publication struct {
+	invitation
+	object    *transfer.Object
+	data      io.ReaderAt
+	receivers []mesh.Host
+	users     int // its name, while it is the latest, and the subscribers that are fetching it
+}
+
+// wish is what a subscriber says first.
+type wish struct {
+	Name string `json:"name"`
+	Has  uint64 `json:"has"` // the ID of its last version
+}
+
+func checkVersionName(name string) error {
+	if name == "" || len(name) > 255 || !utf8.ValidString(name) {
+		return errors.New("a name must be from 1 to 255 bytes of UTF-8")
+	}
+	return nil
+}
+
+// Publish makes data the latest version of a name, for hosts that [Endpoint.Subscribe] to this one. It returns at once, and waits for
+// no subscriber. The number is only a label: the latest version is the one that was published last.
+//
+// It keeps data, which must not change. If it does, subscribers get an error in place of that version. Publishing takes stream port 3.
+func (e *Endpoint) Publish(name string, number uint64, data []byte) error {
+	return e.PublishFrom(name, number, bytes.NewReader(data), int64(len(data)))
+}
+
+// PublishFrom is [Endpoint.Publish] for data that need not fit in memory, such as a file. If it succeeds and data is an [io.Closer], that is closed
+// when it is no longer needed: once another version or [Endpoint.Withdraw] has followed, and subscribers have finished with it.
+func (e *Endpoint) PublishFrom(name string, number uint64, data io.ReaderAt, size int64) error {
+	err := errors.Join(checkVersionName(name), e.ended())
+	if err == nil {
+		err = e.serveSubscribers()
+	}
+	e.driver.Lock()
+	defer e.driver.Unlock()
+	p := &publication{data: data, users: 1}
+	if err == nil {
+		p.object, p.invitation, err = e.originateLocked(data, size)
+	}
+	if err != nil {
+		return fmt.Errorf("publish %q: %w", name, err)
+	}
+	for t, wanted := range e.objects.waiting {
+		if wanted == name {
+			p.receivers = append(p.receivers, t.peer)
+		}
+	}
+	e.withdrawLocked(name)
+	p.Version, e.objects.published[name] = number, p
+	e.objects.changed.send()
+	return nil
+}
+
+// Withdraw stops offering a name. Subscribers that have begun to fetch it may finish, and others wait for its next version.
+func (e *Endpoint) Withdraw(name string) { e.driver.Do(func(time.Time) { e.withdrawLocked(name) }) }
+
+func (e *Endpoint) withdrawLocked(name string) {
+	if p := e.objects.published[name]; p != nil {
+		delete(e.objects.published, name)
+		e.releaseLocked(p)
+	}
+}
+
+func (e *Endpoint) releaseLocked(p *publication) {
+	p.users--
+	if p.users > 0 {
+		return
+	}
+	go func() {
+		e.closeObject(p.object)
+		if closer, ok := p.data.(io.Closer); ok {
+			closer.Close()
+		}
+	}()
+}
+
+// serveSubscribers opens the port, unless that has been done.
+func (e *Endpoint) serveSubscribers() error {
+	e.objects.opening.Lock()
+	defer e.objects.opening.Unlock()
+	if e.objects.published != nil {
+		return nil
+	}
+	l, err := e.Listen(publishPort)
+	if err != nil {
+		return err
+	}
+	e.driver.Do(func(time.Time) {
+		e.objects.published, e.objects.waiting = map[string]*publication{}, map[*talk]string{}
+	})
+	go func() {
+		serveTalks(l, 0, e.serveSubscriber)
+		e.driver.Do(func(time.Time) {
+			for name := range e.objects.published {
+				e.withdrawLocked(name)
+			}
+		})
+	}()
+	return nil
+}
+
+// serveSubscriber sees one subscriber through one version.
+func (e *Endpoint) serveSubscriber(t *talk) {
+	var w wish
+	if t.hear(&w, maxReport) != nil {
+		return
+	}
+	connected, gone := context.WithCancel(context.Background())
+	go func() {
+		defer gone()
+		for t.hear(new(report), maxReport) == nil {
+			t.patience = objectPatience
+		}
+	}()
+	var p *publication
+	var i invitation
+	var receivers []mesh.Host
+	err := e.await(connected, &e.objects.changed, func(time.Time) bool {
+		p, e.objects.waiting[t] = e.objects.published[w.Name], w.Name
+		if p == nil || p.ID == w.Has {
+			return false
+		}
+		if !slices.Contains(p.receivers, t.peer) {
+			p.receivers = append(p.receivers, t.peer)
+		}
+		i, receivers, p.users = p.invitation, p.receivers, p.users+1
+		if err := p.object.Err(); err != nil {
+			i.Error = err.Error()
+		}
+		return true
+	})
+	e.driver.Do(func(time.Time) { delete(e.objects.waiting, t) })
+	if err != nil {
+		return
+	}
+	t.SetDeadline(time.Now().Add(objectPatience))
+	t.invite(p.object, i, receivers)
+	<-connected.Done()
+	e.driver.Do(func(time.Time) { e.releaseLocked(p) })
+}

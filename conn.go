@@ -57,7 +57,13 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: addr.Network(), Err: err}
 	}
-	var c *Conn
+	if addr.Port == publishPort {
+		return nil, &net.OpError{Op: "dial", Net: addr.Network(), Addr: addr, Err: ErrRefused}
+	}
+	return e.dial(ctx, addr)
+}
+
+func (e *Endpoint) dial(ctx context.Context, addr Addr) (c *Conn, err error) {
 	var failure error
 	e.driver.Do(func(now time.Time) {
 		if host, bad := e.resolve(addr); bad != nil {

@@ -137,7 +137,6 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	e.core.SetRelaysOfSites(c.RelaysOfSites())
 	e.core.Access.Revision = c.Revision
 	e.core.Collectives.Clock, e.core.Collectives.Processors = time.Now, workers.Processors
-	e.core.Collectives.Transfers().Offload = e.offload
 	e.core.AddStatuses = e.addStatusesLocked
 	if err := e.openStepLog(o); err != nil {
 		return nil, err
@@ -154,6 +153,7 @@ func open(node *config.Node, opts []Option) (*Endpoint, error) {
 	closed, end := context.WithCancelCause(context.Background())
 	e.closed, e.stop = closed, func() { end(nil) }
 	e.driver.Do(func(time.Time) { e.core.OnReplaced(func(time.Time) { end(ErrReplaced) }) }) // the relays then turn back to the other
+	e.serveObjects()
 	e.running.Go(func() {
 		e.connect()
 		if err := e.ended(); errors.Is(err, ErrReplaced) {

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +21,8 @@ import (
 // on which it sends one invitation and hears reports, in JSON. Either end gives up by aborting the stream.
 
 const (
-	publishPort, copyPort = 3, 4
+	// publishPort is always open, so that subscribers are in place when the first version comes.
+	publishPort, copyPort = 0, 3
 
 	reportEvery = 200 * time.Millisecond
 	redialEvery = 200 * time.Millisecond
@@ -35,10 +34,9 @@ const (
 
 // objects is what an endpoint knows of them, besides what its transfer.Service does.
 type objects struct {
-	opening   sync.Mutex // of the port for subscribers; before the endpoint's lock
 	changed   broadcast
-	published map[string]*publication // nil until the first
-	waiting   map[*talk]string        // subscribers, and for which name
+	published map[string]*publication
+	waiting   map[*talk]string // subscribers, and for which name
 }
 
 type invitation struct {
@@ -95,18 +93,37 @@ func (t *talk) hear(message any, most int64) error {
 func (t *talk) say(message any) { _ = json.NewEncoder(t).Encode(message) }
 
 // serveTalks serves each stream that comes, until the listener is closed.
-func serveTalks(l *Listener, patience time.Duration, serve func(*talk)) {
+func serveTalks(l *Listener, serve func(*talk)) {
 	for {
 		c, err := l.Accept()
 		if err != nil {
 			return
 		}
 		go func() {
-			t := newTalk(c.(*Conn), patience)
+			t := newTalk(c.(*Conn), objectPatience)
 			defer t.Abort()
 			serve(t)
 		}()
 	}
+}
+
+// serveObjects readies the endpoint for them, until it is closed.
+func (e *Endpoint) serveObjects() {
+	l := &Listener{endpoint: e, addr: e.Addr()}
+	e.driver.Do(func(time.Time) {
+		e.objects = objects{published: map[string]*publication{}, waiting: map[*talk]string{}}
+		e.core.Collectives.Transfers().Offload = e.offload
+		l.listener = e.core.Streams.ListenOwn()
+		l.listener.Notify = l.changed.send
+	})
+	e.running.Go(func() {
+		serveTalks(l, e.serveSubscriber)
+		e.driver.Do(func(time.Time) {
+			for name := range e.objects.published {
+				e.withdrawLocked(name)
+			}
+		})
+	})
 }
 
 func (e *Endpoint) offload(work func(), done func(time.Time)) {

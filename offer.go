@@ -20,7 +20,7 @@ type Folder struct {
 	From []string // the sites whose hosts may; nil means all, and an empty list none
 }
 
-// Offer receives copies into some folders, until the result is closed. Copies that have begun then go on. It takes stream port 4.
+// Offer receives copies into some folders, until the result is closed. Copies that have begun then go on. It takes stream port 3.
 func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 	for n, f := range folders {
 		if strings.Trim(f.Name, ".") == "" || strings.Contains(f.Name, "/") || slices.ContainsFunc(folders[:n], func(other Folder) bool { return other.Name == f.Name }) {
@@ -37,7 +37,7 @@ func (e *Endpoint) Offer(folders ...Folder) (io.Closer, error) {
 		return nil, err
 	}
 	folders = slices.Clone(folders)
-	go serveTalks(l, objectPatience, func(t *talk) { e.serveCopy(t, folders) })
+	go serveTalks(l, func(t *talk) { e.serveCopy(t, folders) })
 	return l, nil
 }
 
@@ -89,6 +89,7 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 	defer landing.Close()
 	i.Size = int(landing.Size())
 	release, err := t.fetch(ctx, i, landing, landing.TakeKept())
+	resumable := err != nil && interrupted(ctx, err)
 	if err == nil {
 		err = landing.Commit()
 	}
@@ -98,7 +99,7 @@ func (t *talk) receiveCopy(ctx context.Context, i invitation, folders []Folder) 
 		<-ctx.Done()
 	}
 	release()
-	if err != nil && !interrupted(ctx, err) {
+	if err != nil && !resumable {
 		landing.Discard()
 	}
 	return err

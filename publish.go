@@ -1,12 +1,14 @@
 package braid
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -36,20 +38,59 @@ func checkVersionName(name string) error {
 	return nil
 }
 
-// Publish makes data the latest version of a name, for hosts that [Endpoint.Subscribe] to this one. It returns at once, and waits for
+// Publish makes data the latest version of a name, for hosts that [Endpoint.Subscribe] to this one. It waits for
 // no subscriber. The number is only a label: the latest version is the one that was published last.
 //
-// It keeps data, which must not change. If it does, subscribers get an error in place of that version. Publishing takes stream port 3.
+// It returns once it has copied data, and sends from the copy meanwhile.
 func (e *Endpoint) Publish(name string, number uint64, data []byte) error {
-	return e.PublishFrom(name, number, bytes.NewReader(data), int64(len(data)))
+	s := &snapshot{memory: make([]byte, len(data))}
+	err := e.PublishFrom(name, number, s, int64(len(data)))
+	for at := 0; at < len(data) && err == nil; s.filled.Store(int64(at)) {
+		at += copy(s.memory[at:], data[at:min(at+maxCopy, len(data))])
+	}
+	return err
 }
 
-// PublishFrom is [Endpoint.Publish] for data that need not fit in memory, such as a file. If it succeeds and data is an [io.Closer], that is closed
+// snapshot is memory that is being filled from its start.
+type snapshot struct {
+	memory
+	filled atomic.Int64
+}
+
+func (s *snapshot) ReadAt(p []byte, offset int64) (int, error) {
+	for s.filled.Load() < offset+int64(len(p)) {
+		time.Sleep(time.Millisecond)
+	}
+	return s.memory.ReadAt(p, offset)
+}
+
+// unchanging is a file that cannot be read once it has been written to.
+type unchanging struct {
+	*os.File
+	modified time.Time
+}
+
+func (f unchanging) ReadAt(p []byte, offset int64) (int, error) {
+	n, unread := f.File.ReadAt(p, offset)
+	if info, err := f.Stat(); err != nil || !info.ModTime().Equal(f.modified) {
+		return 0, cmp.Or(err, transfer.ErrChanged)
+	}
+	return n, unread
+}
+
+// PublishFrom is [Endpoint.Publish] for data that need not fit in memory, and is not copied, so it must not change. If it is an
+// [os.File] and does, subscribers get an error in place of that version.
+//
+// If the call succeeds and data is an [io.Closer], that is closed
 // when it is no longer needed: once another version or [Endpoint.Withdraw] has followed, and subscribers have finished with it.
 func (e *Endpoint) PublishFrom(name string, number uint64, data io.ReaderAt, size int64) error {
 	err := errors.Join(checkVersionName(name), e.ended())
-	if err == nil {
-		err = e.serveSubscribers()
+	if f, ok := data.(*os.File); ok && err == nil {
+		var info os.FileInfo
+		info, err = f.Stat()
+		if err == nil {
+			data = unchanging{f, info.ModTime()}
+		}
 	}
 	e.driver.Lock()
 	defer e.driver.Unlock()
@@ -94,45 +135,24 @@ func (e *Endpoint) releaseLocked(p *publication) {
 	}()
 }
 
-// serveSubscribers opens the port, unless that has been done.
-func (e *Endpoint) serveSubscribers() error {
-	e.objects.opening.Lock()
-	defer e.objects.opening.Unlock()
-	if e.objects.published != nil {
-		return nil
-	}
-	l, err := e.Listen(publishPort)
-	if err != nil {
-		return err
-	}
-	e.driver.Do(func(time.Time) {
-		e.objects.published, e.objects.waiting = map[string]*publication{}, map[*talk]string{}
-	})
-	go func() {
-		serveTalks(l, 0, e.serveSubscriber)
-		e.driver.Do(func(time.Time) {
-			for name := range e.objects.published {
-				e.withdrawLocked(name)
-			}
-		})
-	}()
-	return nil
-}
-
 // serveSubscriber sees one subscriber through one version.
 func (e *Endpoint) serveSubscriber(t *talk) {
 	var w wish
 	if t.hear(&w, maxReport) != nil {
 		return
 	}
+	var p *publication // guarded by the endpoint's lock
 	connected, gone := context.WithCancel(context.Background())
 	go func() {
 		defer gone()
-		for t.hear(new(report), maxReport) == nil {
-			t.patience = objectPatience
+		// One that is silent may resume, unless it keeps an old version in memory.
+		for wait := true; wait; {
+			_, err := io.Copy(io.Discard, t)
+			e.driver.Do(func(time.Time) {
+				wait = errors.Is(err, os.ErrDeadlineExceeded) && (p == nil || p == e.objects.published[w.Name])
+			})
 		}
 	}()
-	var p *publication
 	var i invitation
 	var receivers []mesh.Host
 	err := e.await(connected, &e.objects.changed, func(time.Time) bool {
@@ -153,7 +173,6 @@ func (e *Endpoint) serveSubscriber(t *talk) {
 	if err != nil {
 		return
 	}
-	t.SetDeadline(time.Now().Add(objectPatience))
 	t.invite(p.object, i, receivers)
 	<-connected.Done()
 	e.driver.Do(func(time.Time) { e.releaseLocked(p) })

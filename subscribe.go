@@ -31,7 +31,7 @@ type Subscription struct {
 
 // Subscribe follows what a host publishes under a name. The host need not be running yet. The address's port is ignored.
 func (e *Endpoint) Subscribe(publisher Addr, name string) *Subscription {
-	publisher.Port = 0
+	publisher.Port = publishPort
 	s := &Subscription{endpoint: e, publisher: publisher, wish: wish{Name: name}, release: func() {}}
 	s.closed, s.close = context.WithCancel(context.Background())
 	return s
@@ -83,7 +83,7 @@ func (s *Subscription) NextInto(ctx context.Context, open func(size int64) (Stor
 }
 
 func (s *Subscription) try(ctx context.Context, open func(size int64) (Storage, error)) (number uint64, err error) {
-	c, err := s.endpoint.Dial(ctx, fmt.Sprint(s.publisher, ":", publishPort))
+	c, err := s.endpoint.dial(ctx, s.publisher)
 	if err != nil {
 		return 0, err
 	}

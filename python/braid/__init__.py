@@ -26,6 +26,7 @@ from .errors import (
 )
 from .job import Job, join, locate
 from .step import Handle, Step
+from .versions import Subscription, Version, publish, subscribe, withdraw
 
 __all__ = [
     "AbortedError",
@@ -43,6 +44,11 @@ __all__ = [
     "SettingsError",
     "Step",
     "StepError",
+    "Subscription",
+    "Version",
     "join",
     "locate",
+    "publish",
+    "subscribe",
+    "withdraw",
 ]

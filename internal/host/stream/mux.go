@@ -113,8 +113,15 @@ func (m *Mux) Listen(port uint16) (*Listener, error) {
 	if port == 0 || m.listeners[port] != nil {
 		return nil, ErrPortInUse
 	}
+	return m.listen(port), nil
+}
+
+// ListenOwn opens port 0, which no program can have, for the endpoint itself. Call it once.
+func (m *Mux) ListenOwn() *Listener { return m.listen(0) }
+
+func (m *Mux) listen(port uint16) *Listener {
 	m.listeners[port] = &Listener{mux: m, port: port, Notify: func() {}}
-	return m.listeners[port], nil
+	return m.listeners[port]
 }
 
 // Port returns the listener's port.

@@ -16,13 +16,15 @@ import (
 // A receiver keeps every link into its site busy with pieces that it lacks, and that fewest other links could bring.
 // No tree is planned: a link that slows down just brings fewer. journal/objects.md has what each rule gains.
 
-var (
+const (
 	// queueTime is how much work waits for a link at its far end. More would make the last pieces late.
-	queueTime = time.Duration(knob("Q", 100)) * time.Millisecond
+	queueTime = 100 * time.Millisecond
 	// overdue is how long, after three round trips, a piece may be owed before an idle peer is asked for it.
-	overdue = time.Duration(knob("O", 300)) * time.Millisecond
+	overdue = 300 * time.Millisecond
 	// samples is how many pieces are drawn, of which the rarest is asked for.
-	samples = knob("S", 8)
+	samples = 8
+	// asksInWindow keeps a window nearly full, though it is refilled a whole request at a time.
+	asksInWindow = 8
 	// maxWriting pieces may wait for the disk before no more are asked for.
 	maxWriting = 256
 )
@@ -83,8 +85,6 @@ func (o *Object) hear(now time.Time, from mesh.Host, m message) {
 			o.taken.add(m.first)
 			o.progressed = now
 			o.write(m.first, m.body)
-		} else {
-			Dups++
 		}
 	case h.answer == kindHave:
 	case m.kind == kindHave:
@@ -147,7 +147,7 @@ func (o *Object) window(s *source) int {
 func (o *Object) askMore(now time.Time, h *holder) bool {
 	d, s := o.download, h.source
 	window := o.window(s)
-	ask := message{count: min(max(window/knobB, 1), askPieces)}
+	ask := message{count: min(max(window/asksInWindow, 1), askPieces)}
 	if h.answer == 0 || s.asked-s.seen+ask.count > window || o.writing >= maxWriting {
 		return false
 	}
@@ -163,7 +163,7 @@ func (o *Object) askMore(now time.Time, h *holder) bool {
 	if !o.alone() {
 		ask.manner |= direct
 	}
-	if o.pieces-o.sum.pieces < knobL*len(d.owed)/10 {
+	if o.pieces-o.sum.pieces < 2*len(d.owed) {
 		ask.manner |= last
 	}
 	s.expect(now)
@@ -171,8 +171,6 @@ func (o *Object) askMore(now time.Time, h *holder) bool {
 	s.asked += ask.count
 	return true
 }
-
-func (o *Object) unasked() int { return o.pieces - o.sum.pieces - o.writing - len(o.download.owed) }
 
 // reopen offers the pieces that were taken back to all who hold them.
 func (o *Object) reopen() {
@@ -221,17 +219,13 @@ func (o *Object) pick(h *holder, most int) (first, count int) {
 		drawn++
 		turn := askPieces * o.rand.IntN(64/askPieces)
 		bit := (bits.TrailingZeros64(bits.RotateLeft64(wanted, -turn)) + turn) % 64
-		supply, sooner := 0.0, 0.0
+		supply := 0.0
 		for _, other := range o.download.holders {
-			l, has := o.link(other.source.host), other.has.has(64*w+bit)
-			if other != h && (has || (knobI > 0 && other.soon.has(64*w+bit))) {
-				supply += l.CapacityOrAssumed()
-			}
-			if has {
-				sooner += l.Capacity * max(o.link(h.source.host).RTT-l.RTT, 0).Seconds()
+			if other != h && (other.has.has(64*w+bit) || other.soon.has(64*w+bit)) {
+				supply += o.link(other.source.host).CapacityOrAssumed()
 			}
 		}
-		if supply < least && sooner*float64(knobE)/10 < float64(o.unasked()*wire.ChunkSize) {
+		if supply < least {
 			least, first, count = supply, 64*w+bit, min(bits.TrailingZeros64(^(wanted>>bit)), most)
 		}
 	}
@@ -261,7 +255,8 @@ func (o *Object) review(now time.Time) {
 		}
 	}
 	selfish := o.selfish || (o.final.pieces > 0 && len(d.owed) == 0 && now.Sub(o.progressed) > sourcePatience)
-	if turn != o.turn || turns != o.turns || selfish != o.selfish || now.Sub(o.progressed) > sourceWindow && o.marked == now {
+	stuck := o.marked == now && now.Sub(o.progressed) > sourceWindow // a neighbour may have taken pieces away with it
+	if turn != o.turn || turns != o.turns || selfish != o.selfish || stuck {
 		o.turn, o.turns, o.selfish = turn, turns, selfish
 		for _, h := range d.holders {
 			for w := range h.has {

@@ -111,7 +111,7 @@ func (o *Object) Push(to mesh.Host) {
 		return
 	}
 	l := t.Access.Table[t.Self().Site].Links[to.Site]
-	count := min(int(l.Capacity*l.RTT.Seconds()/wire.ChunkSize), maxUploads/2) * knobP
+	count := min(int(l.Capacity*l.RTT.Seconds()/wire.ChunkSize), maxUploads/2)
 	o.send(o.meet(to), message{manner: fresh | direct, count: count, serial: -count})
 }
 

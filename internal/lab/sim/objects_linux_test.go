@@ -37,7 +37,11 @@ func TestObjectTimes(t *testing.T) {
 			s.wait(3 * time.Second)
 			floor := spreadFloor(sc, origin, start+s.now.Seconds(), size)
 			took, copies := s.send(s.hostAt[origin][0], int(size), s.others(s.hostAt[origin][0], 1))
-			t.Logf("took %.2f s, floor %.2f s, limit %.2f s, bytes %.3f", took, floor, 1.25*floor+0.5, copies/float64(len(sc.Sites)-1))
+			bytes := 0.0
+			for _, some := range copies {
+				bytes += some / float64(len(sc.Sites)-1)
+			}
+			t.Logf("took %.2f s, floor %.2f s, limit %.2f s, bytes %.3f (copies %.3f)", took, floor, 1.25*floor+0.5, bytes, copies)
 		})
 	}
 }

@@ -208,27 +208,28 @@ func runObject(seed uint64, log io.Writer) (Result, error) {
 	return result, w.violation
 }
 
-// send returns the seconds that an object takes to reach some hosts, and how many copies of it cross links.
-func (s *script) send(origin *machine, size int, receivers []*machine) (took, copies float64) {
+// send returns the seconds that an object takes to reach some hosts, and the bytes on links by purpose, in copies of it.
+func (s *script) send(origin *machine, size int, receivers []*machine) (took float64, copies [mesh.Purposes]float64) {
 	for _, m := range receivers { // as a subscriber's stream does, this has the hosts agree their keys
 		m.process.run(func() { m.process.host.core.Ping(m.process.now(), origin.host(), nil) })
 	}
 	s.wait(time.Second)
 	began, before := s.now, s.onLinks()
 	object := s.offer(origin.process, size, receivers)
-	object.dbg(began)
 	s.await(10*patience, object.pending)
 	object.close()
 	s.wait(time.Second)
-	return (object.wholeAt - began).Seconds(), float64(s.onLinks()-before) / float64(size)
+	for purpose, bytes := range s.onLinks() {
+		copies[purpose] = float64(bytes-before[purpose]) / float64(size)
+	}
+	return (object.wholeAt - began).Seconds(), copies
 }
 
-func (s *script) onLinks() (bytes uint64) {
+func (s *script) onLinks() (sent mesh.Sent) {
 	for _, p := range s.live(relayRole) {
-		sent := p.relay.core.Stats().Link
-		bytes += sent.Total()
+		sent.Add(p.relay.core.Stats().Link)
 	}
-	return bytes
+	return sent
 }
 
 // others returns the first few hosts of every site but the origin's.
@@ -242,7 +243,7 @@ func (s *script) others(origin *machine, each int) (hosts []*machine) {
 }
 
 func TestAnObjectFillsTheOriginsLinksAndCrossesToEachSiteOnce(t *testing.T) {
-	const size, sites = 24e6, 4
+	const size, sites = 40e6, 4
 	for each := 1; each <= 2; each++ {
 		s := begin(t, cluster(sites, 1, each))
 		s.wait(2 * time.Second)
@@ -250,7 +251,7 @@ func TestAnObjectFillsTheOriginsLinksAndCrossesToEachSiteOnce(t *testing.T) {
 		took, copies := s.send(origin, size, s.others(origin, each))
 		floor := size / ((sites - 1) * s.links[0][1].capacity)
 		t.Logf("%d hosts a site: %.2f s with a floor of %.2f, and %.2f copies", each, took, floor, copies)
-		s.expect(took < 1.25*floor+0.5 && copies < 1.15*(sites-1), "too slow, or too many bytes")
+		s.expect(took < 1.25*floor+0.5 && copies[mesh.First] < 1.1*(sites-1), "too slow, or too many bytes")
 	}
 }
 

@@ -65,6 +65,8 @@ type request struct {
 	TimeoutMS int64  `json:"timeout_ms"` // commit, fetch and join
 
 	InMS int64 `json:"in_ms"` // expect
+
+	objectRequest
 }
 
 // jobSpec is what all the ranks of a job must agree on.
@@ -125,6 +127,8 @@ type reply struct {
 	StateWanted bool     `json:"state_wanted,omitempty"`
 	Returning   bool     `json:"returning,omitempty"`
 	Length      int      `json:"length,omitempty"`
+
+	objectReply
 }
 
 // A failure is an error as a rank sees it.

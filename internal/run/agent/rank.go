@@ -47,6 +47,7 @@ type rank struct {
 	sites     []string // the job's, as it was first told them; set before it is seated
 	group     *braid.Group
 	listener  *braid.Listener
+	objects   objects
 	outlasts  bool // it will listen again at the next agent; set before its port is listed
 }
 
@@ -136,6 +137,9 @@ func (r *rank) handle(req arrival) {
 		if err == nil {
 			return
 		}
+	case objectRequests[req.Type] != nil:
+		r.handleObject(req)
+		return
 	case req.Type == "join":
 		r.timeout.Store(int64(req.timeout()))
 		answer, err = r.join(req.Job, req.LocalRank)

@@ -24,7 +24,10 @@ import (
 // relayPatience is how long a program's start waits for a relay: ample for one that is being restarted.
 const relayPatience = 15 * time.Second
 
-type agentOptions struct{ nodeFile, socket, admin string }
+type agentOptions struct {
+	nodeFile, socket, admin string
+	offers                  []string
+}
 
 func newAgentCommand() *cobra.Command {
 	var o agentOptions
@@ -42,7 +45,8 @@ Before it exits, the agent stays until other sites have its messages and the out
 of its last step, for as long as the ranks' timeout. Another signal ends that wait.
 If it gives up, it fails.
 
-The agent also serves the "forward" section of the node file: see braid forward.`,
+The agent also serves the "forward" section of the node file: see braid forward.
+It receives copies into the folders of the "offer" section: see braid cp.`,
 		Example: "  braid agent --config host-tokyo-0/node.yaml -- torchrun --standalone train.py",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
@@ -55,6 +59,7 @@ The agent also serves the "forward" section of the node file: see braid forward.
 	hostFlag(cmd, &o.nodeFile)
 	cmd.Flags().StringVar(&o.socket, "socket", "", "where to listen (default: the node file's socket, or agent.sock beside it)")
 	cmd.Flags().StringVar(&o.admin, "admin", "", "the `address` for health and metrics (default: the node file's, or none)")
+	cmd.Flags().StringArrayVar(&o.offers, "offer", nil, "let every site's braid cp write in a folder, given as `NAME=PATH`; may be repeated")
 	return cmd
 }
 
@@ -102,6 +107,9 @@ func (o agentOptions) serve(ctx context.Context, node *config.Node, ln *net.Unix
 		return err
 	}
 	defer endpoint.Close()
+	if err := offerFolders(endpoint, node.Offer, o.offers); err != nil {
+		return err
+	}
 	forwarder, err := forward.Start(endpoint, node.Forward, slog.Default())
 	if err != nil {
 		return err

@@ -27,6 +27,7 @@ func subcommands() []*cobra.Command {
 		newAgentCommand(),
 		newBenchCommand(),
 		newForwardCommand(),
+		newCopyCommand(),
 		newInitCommand(),
 		newExportCommand(),
 		newRelayCommand(),

@@ -70,6 +70,9 @@ func checkDestination(addr string) error {
 // adoptHostSettings takes the fields that only a host's node file may have.
 func (n *Node) adoptHostSettings(s nodeSettings) error {
 	n.StepLog, n.StepLogBytes = n.resolve(s.StepLog), int64(s.StepLogMB)*1e6
+	if err := n.adoptOffers(s); err != nil {
+		return err
+	}
 	if n.Role != pki.Host {
 		if s.Socket != "" || len(s.Forward.Allow)+len(s.Forward.Tunnels) > 0 {
 			return fmt.Errorf("socket, forward: these are for hosts, not a %s; remove them", n.Role)

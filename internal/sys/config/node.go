@@ -33,6 +33,7 @@ type nodeSettings struct {
 
 	Socket  string  `yaml:"socket,omitempty"`
 	Forward Forward `yaml:"forward,omitempty"`
+	Offer   []Offer `yaml:"offer,omitempty"`
 
 	StepLog   string `yaml:"step_log,omitempty" empty:"none"`
 	StepLogMB int    `yaml:"step_log_mb,omitempty"`
@@ -55,6 +56,7 @@ type Node struct {
 	Credentials *pki.Credentials
 	Socket      string  // where a host's agent listens for ranks
 	Forward     Forward // the TCP connections that a host carries
+	Offer       []Offer
 
 	StepLog      string // the file in which a host logs its steps; empty for none
 	StepLogBytes int64  // its bound; 0 for the default

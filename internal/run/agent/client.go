@@ -1,0 +1,96 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/braid-net/braid"
+)
+
+const progressEvery = 200 * time.Millisecond
+
+// Client is braid cp's connection to an agent.
+type Client struct {
+	*net.UnixConn
+	Site  string   // the agent's
+	Sites []string // all that have hosts
+}
+
+// Connect greets the agent at a socket.
+func Connect(ctx context.Context, socket string) (*Client, error) {
+	conn, err := net.DialUnix("unixpacket", nil, &net.UnixAddr{Name: socket})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	c := &Client{UnixConn: conn}
+	var hello reply
+	err = c.ask(request{ID: 1, Type: "hello", Version: Version}, nil)
+	if err == nil {
+		hello, err = c.hear()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	c.Site, c.Sites = hello.Site, hello.Sites
+	return c, nil
+}
+
+func (c *Client) ask(req request, rights []byte) error {
+	packet, _ := json.Marshal(req) // plain data cannot fail
+	if len(packet) > maxPacket {
+		return errors.New("there are too many destinations for one copy")
+	}
+	_, _, err := c.WriteMsgUnix(packet, rights, nil)
+	return err
+}
+
+func (c *Client) hear() (answer reply, err error) {
+	packet := make([]byte, maxPacket)
+	n, err := c.Read(packet)
+	if err != nil {
+		return answer, fmt.Errorf("the agent has gone away: %w", err)
+	}
+	err = json.Unmarshal(packet[:n], &answer)
+	if answer.Error != nil {
+		err = errors.New(answer.Error.Message)
+	}
+	return answer, err
+}
+
+// Copy is braid.Endpoint.Copy, of a name in a folder, by the agent.
+func (c *Client) Copy(folder, name string, targets []braid.Target, options braid.CopyOptions) error {
+	const copyID, progressID = 2, 3
+	opened, err := os.OpenFile(folder, unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	req := request{ID: copyID, Type: "copy", TimeoutMS: min(options.Patience, maxTimeout).Milliseconds(), objectRequest: objectRequest{Name: name}}
+	for _, t := range targets {
+		req.Targets = append(req.Targets, target{t.Host.String(), t.Path})
+	}
+	if err := c.ask(req, unix.UnixRights(int(opened.Fd()))); err != nil {
+		return err
+	}
+	poll := time.AfterFunc(progressEvery, func() { c.ask(request{ID: progressID, Type: "progress"}, nil) }) // hear finds a broken connection
+	defer poll.Stop()
+	for {
+		answer, err := c.hear()
+		if err != nil || answer.ID == copyID {
+			return err
+		}
+		for target, held := range answer.Held {
+			options.Progress(target, held, answer.Size)
+		}
+		poll.Reset(progressEvery)
+	}
+}

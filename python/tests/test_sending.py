@@ -38,7 +38,7 @@ def test_subscribers_get_the_latest_version_whole(lab):
 
 def test_mistakes_are_named(lab):
     agent = lab.env(SITES[0])["BRAID_AGENT"]
-    with braid.subscribe("atlantis", "weights", agent=agent) as nowhere, pytest.raises(braid.BraidError, match="no site is named"):
+    with braid.subscribe("atlantis", "weights", agent=agent) as nowhere, pytest.raises(braid.BraidError, match="no site"):
         nowhere.next(PATIENT)
     with pytest.raises(braid.BraidError, match="a name must be"):
         braid.publish("", 1, b"x", agent=agent)
@@ -59,8 +59,8 @@ def test_cp_with_an_agent_and_without(bare_lab, tmp_path):
     with tempfile.TemporaryDirectory() as sockets:
         for site in SITES:
             (tmp_path / site).mkdir()
-            flags = "--config", lab.env(site)["BRAID_CONFIG"], "--socket", Path(sockets, site), "--offer", f"models={tmp_path / site}"
-            agent = lab.start(site, 0, [lab.binary, "agent", *flags], stderr=subprocess.PIPE)
+            flags = "--config", lab.env(site)["BRAID_CONFIG"], "--socket", Path(sockets, site)
+            agent = lab.start(site, 0, [lab.binary, "agent", *flags, f"--offer=models={tmp_path / site}"], stderr=subprocess.PIPE)
             assert any("agent ready" in line for line in agent.stderr)
         assert cp(0, "*:models/run/", "--socket", Path(sockets, SITES[0]))[1] == 0
         assert cp(1, f"{SITES[1]}:models/renamed", "--config", lab.env(SITES[0], 1)["BRAID_CONFIG"])[1] == 0

@@ -25,7 +25,7 @@ func main() {
 	defer endpoint.Close()
 	say := func(at time.Time, data []byte) { fmt.Println(float64(at.UnixMicro())/1e6, crc32.ChecksumIEEE(data)) }
 	if publisher := os.Args[1]; publisher != endpoint.Addr().Site {
-		for from := endpoint.Subscribe(braid.Addr{Site: publisher}, "weights"); ; {
+		for from := endpoint.Subscribe(braid.Addr{Site: publisher, Host: endpoint.Addr().Host}, "weights"); ; {
 			_, data, err := from.Next(context.Background())
 			check(err)
 			say(time.Now(), data)

@@ -13,3 +13,18 @@ Its strikes were spread over all of them, so none was suspended.
 **Cost.** A lane whose partner was to blame stays out of its trunk for the rest of those 20 s, unless there is no other.
 
 **Test.** `TestALaneThatHasFailedIsStillAvoidedWithItsNextPartner`, `TestAFaultThatEveryTurnSharesIsLeftSoon`.
+
+## Again: the two ends undid each other's luck
+
+A change of other draws made the second test fail. The damaging relay carries both directions, and each end's lane must leave it. The sender's lane did so first.
+But its acknowledgements still came through that relay, so it asked for another partner again, and its lane went back just as the receiver's left.
+
+A sender cannot tell a lost acknowledgement from a lost chunk. The receiver can, since it gets the chunk twice. For 5 s after that, it repeats its last 16 acknowledgements.
+
+| | Worlds | Still slow after 12 s | After 27 s |
+| --- | --- | --- | --- |
+| before | 200 | 9% | 1% |
+| repeated as ordinary acknowledgements. They came late, and lengthened the timeouts to 5 s | 400 | 23% | 3.5% |
+| repeated apart, and not taken as round trips | 400 | 4% | none |
+
+It costs 128 bytes an acknowledgement while it lasts. **Test.** `TestAfterADuplicateALostAcknowledgementCostsNoResend`.

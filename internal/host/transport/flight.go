@@ -102,9 +102,9 @@ func (t *Transport) land(f *flight) bool {
 func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 	r := wire.NewReader(payload)
 	outside := r.Enter()
-	count := int(r.U8())
+	count, echoes := int(r.U8()), int(r.U8())
 	r.Leave(outside)
-	if r.Err() != nil || r.Len() < count*ackSize {
+	if r.Err() != nil || r.Len() < count*ackSize+echoes*echoSize {
 		return Invalid
 	}
 	for range count {
@@ -132,12 +132,23 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		if m.Class != wire.Control && !(f.landed && (f.path.jammed() || f.path.shuns(f.relay))) { // trouble that has been left behind should not lengthen timeouts
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
-		t.Cancel(m)
-		if owner != nil {
-			owner.Acked(now)
+		t.accepted(now, m)
+	}
+	for range echoes { // these are late, and say nothing of the round trip
+		if f := t.flights[r.U64()]; f != nil && f.message.peer == p {
+			p.ways.arrived(now, f)
+			t.accepted(now, f.message)
 		}
 	}
 	return Used
+}
+
+func (t *Transport) accepted(now time.Time, m *Message) {
+	owner := m.Owner
+	t.Cancel(m)
+	if owner != nil {
+		owner.Acked(now)
+	}
 }
 
 // bounced hears that a relay gave up on a flight.

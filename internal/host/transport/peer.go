@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -21,9 +20,6 @@ const (
 	// A peer silent for stallTime gets only hellos until it answers, so that a
 	// paused host does not fill the paths that it shares with its neighbours.
 	stallTime = time.Second
-	ackDelay  = 5 * time.Millisecond
-	ackSize   = 11
-	maxAcks   = 100 // so that they fit one packet
 )
 
 // peer is another endpoint.
@@ -56,7 +52,7 @@ type peer struct {
 	watchers     int
 	attended     bool
 	parked       queue // until it is confirmed and not stalled
-	acks         []byte
+	acks         acks
 	ways         scouting
 }
 
@@ -181,7 +177,7 @@ func (t *Transport) hello(now time.Time, p *peer, pkt wire.Packet) Verdict {
 
 func (t *Transport) adopt(now time.Time, p *peer, incarnation uint64) {
 	restarted := p.incarnation != 0
-	p.incarnation, p.challenge, p.confirmed, p.acks = incarnation, t.cfg.Rand.Uint64()|1, false, p.acks[:0]
+	p.incarnation, p.challenge, p.confirmed, p.acks = incarnation, t.cfg.Rand.Uint64()|1, false, acks{}
 	if !restarted {
 		return
 	}
@@ -224,26 +220,6 @@ func (t *Transport) postAs(now time.Time, p *peer, typ Type, frame func(wire.Hea
 	w.relay.Send(now, frame(wire.Header{Flags: wire.Turn(w.turn), Source: t.cfg.Self.ID, Dest: p.host.ID, Route: w.path.sites}))
 	if typ != typeHello || p.unanswered >= usualHellos { // a hello has an answer of its own
 		t.posted(now, p, w)
-	}
-}
-
-func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, refused bool) {
-	if len(p.acks) == 0 {
-		t.acking = append(t.acking, p)
-		t.TickBy(now.Add(ackDelay))
-	}
-	p.acks = wire.AppendBool(wire.AppendDuration(binary.BigEndian.AppendUint64(p.acks, number), wait), refused)
-	if len(p.acks) >= maxAcks*ackSize {
-		t.sendAcks(now, p)
-	}
-}
-
-func (t *Transport) sendAcks(now time.Time, p *peer) {
-	if len(p.acks) > 0 {
-		var room [wire.MessageOverhead + 1]byte
-		head, draft := p.protocol.Begin(room[:0])
-		t.post(now, p, typeAck, draft.End(append(head, byte(len(p.acks)/ackSize))), p.acks)
-		p.acks = p.acks[:0]
 	}
 }
 

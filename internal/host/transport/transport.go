@@ -352,7 +352,7 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 		verdict = Invalid
 	}
 	if pkt.Number != 0 {
-		t.acknowledge(now, p, pkt.Number, wait, verdict == Refused)
+		t.acknowledge(now, p, pkt.Number, wait, verdict)
 	}
 	return verdict
 }

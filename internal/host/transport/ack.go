@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/wire"
+)
+
+// A sender cannot tell a lost acknowledgement from a lost message, so it would leave a sound way for the fault of the way back.
+// The receiver can: it gets the message twice. For echoTime after that, it repeats its last few acknowledgements with each new one.
+
+const (
+	ackDelay  = 5 * time.Millisecond
+	ackSize   = 11
+	maxAcks   = 100 // so that they fit one packet
+	echoTime  = 5 * time.Second
+	echoSize  = 8
+	maxEchoes = 16
+)
+
+// acks is the acknowledgements for one peer, as they go on the wire.
+type acks struct {
+	owed      []byte
+	echoes    []byte // the numbers of the last messages accepted
+	echoUntil time.Time
+}
+
+func (t *Transport) acknowledge(now time.Time, p *peer, number uint64, wait time.Duration, verdict Verdict) {
+	a := &p.acks
+	if len(a.owed) == 0 {
+		t.acking = append(t.acking, p)
+		t.TickBy(now.Add(ackDelay))
+	}
+	a.owed = wire.AppendBool(wire.AppendDuration(binary.BigEndian.AppendUint64(a.owed, number), wait), verdict == Refused)
+	if verdict == Repeated {
+		a.echoUntil = now.Add(echoTime)
+	}
+	if verdict != Refused {
+		a.echoes = slices.Delete(a.echoes, 0, max(len(a.echoes)-(maxEchoes-1)*echoSize, 0))
+		a.echoes = binary.BigEndian.AppendUint64(a.echoes, number)
+	}
+	if len(a.owed) >= maxAcks*ackSize {
+		t.sendAcks(now, p)
+	}
+}
+
+func (t *Transport) sendAcks(now time.Time, p *peer) {
+	a := &p.acks
+	if len(a.owed) == 0 {
+		return
+	}
+	var echoes []byte
+	if now.Before(a.echoUntil) && len(a.owed) < maxEchoes*ackSize {
+		echoes = a.echoes
+	}
+	var room [wire.MessageOverhead + 2]byte
+	head, draft := p.protocol.Begin(room[:0])
+	head = draft.End(append(head, byte(len(a.owed)/ackSize), byte(len(echoes)/echoSize)))
+	body := append(a.owed, echoes...)
+	t.post(now, p, typeAck, head, body)
+	a.owed = body[:0]
+}

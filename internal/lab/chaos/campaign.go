@@ -82,9 +82,12 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 	if c.Lanes != "" {
 		flags += " --lanes " + c.Lanes
 	}
+	if c.Grace {
+		flags += " --grace"
+	}
 	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir,
 		"--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--calm", fmt.Sprint(c.Calm),
-		"--lanes", c.Lanes, "--hang", c.Hang.String())
+		"--lanes", c.Lanes, "--hang", c.Hang.String(), fmt.Sprint("--grace=", c.Grace))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	var complaint bytes.Buffer
 	cmd.Stderr = &complaint

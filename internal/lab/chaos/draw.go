@@ -34,12 +34,13 @@ func drawCluster(seed uint64, lanes string) (*record.Setup, *scenario.Scenario) 
 	setup.Jobs = drawJobs(random, setup)
 	setup.Elastic = &record.Job{Name: "elastic", Hosts: setup.Hosts(), Schedule: "auto", Codec: "lossless", MinSites: len(names)/2 + 1,
 		Patience: time.Second, MaxBytes: 256 << 10}
-	if seed%3 == 2 {
-		setup.Elastic.Grace = pick(rand.New(rand.NewPCG(seed, 5)), 300*time.Millisecond, time.Second)
-	}
 	drawCodecs(rand.New(rand.NewPCG(seed, 3)), setup.Jobs)
 	drawCrowding(rand.New(rand.NewPCG(seed, 4)), network)
 	return setup, network
+}
+
+func drawGrace(seed uint64) time.Duration {
+	return pick(rand.New(rand.NewPCG(seed, 5)), 300*time.Millisecond, time.Second)
 }
 
 // drawCrowding gives every other run jitter, bursts of loss, and other tenants' TCP on two links.

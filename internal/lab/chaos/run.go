@@ -55,6 +55,8 @@ type Options struct {
 	Hang time.Duration
 	// Dir receives the record and the logs. It must not hold an earlier run's.
 	Dir string
+	// Grace gives the elastic job one, and hosts that are late.
+	Grace bool
 }
 
 type run struct {
@@ -91,6 +93,9 @@ func Run(ctx context.Context, o Options) (*check.Verdict, error) {
 
 func perform(ctx context.Context, o Options) (err error) {
 	setup, network := drawCluster(o.Seed, o.Lanes)
+	if o.Grace {
+		setup.Elastic.Grace = drawGrace(o.Seed)
+	}
 	r := &run{ctx: ctx, hang: o.Hang, watch: check.NewWatch(setup)}
 	r.out, err = record.Append(o.Dir)
 	if err != nil {

@@ -62,6 +62,8 @@ func addChaosRunFlags(cmd *cobra.Command, options *chaos.Options) {
 	flags.IntVar(&options.Calm, "calm", 0, "steps of every job, at least, before the first fault")
 	flags.StringVar(&options.Lanes, "lanes", "", "udp or tcp (default: tcp for every fourth seed)")
 	flags.DurationVar(&options.Hang, "hang", chaos.DefaultHang, "how long progress that is owed may take")
+	// Off because the judge must then excuse sites that were late (journal/grace.md). Turn it on to check the grace itself; it has no gain to measure.
+	flags.BoolVar(&options.Grace, "grace", false, "give the elastic job a grace, late hosts and broadcasts")
 	cli.CompleteFlag(cmd, "lanes", config.LanesUDP, config.LanesTCP)
 }
 

@@ -2,6 +2,7 @@
 
 Why Braid is built as it is: each problem, the options with their numbers, and the wrong guesses.
 Numbers here are of the day, and name their commit where it matters. The current ones are in [the manual](../docs/performance.md).
+The commits of 0.2.0 up to 97d43fa2 survive only as that one. So most hashes after 9d5efc6 no longer resolve, and the code of designs that lost in that time is gone.
 
 **Figures**
 - [figures.md](figures.md): every target beside what was measured

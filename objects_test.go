@@ -91,7 +91,7 @@ func TestSubscribersGetWholeVersionsAndEndWithTheLatest(t *testing.T) {
 	})
 }
 
-// watched is published data that counts what is read, and calls a function on the way.
+// watched is published data that calls a function when half has been read.
 type watched struct {
 	*bytes.Reader
 	halfway func()
@@ -120,8 +120,13 @@ func TestASubscriberResumesAfterAnOutageAndFollowsARestartedPublisher(t *testing
 			time.AfterFunc(3*objectPatience, func() { s.split() })
 		}}
 		s.succeeds(a.PublishFrom("weights", 40, data, data.Size()))
-		if s.next(from) != 40 || data.read.Load() >= data.Size()*3/2 {
-			s.Errorf("%d bytes were read for %d", data.read.Load(), data.Size())
+		got, tries := make(memory, data.Size()), 0
+		_, err := from.NextInto(s.Context(), func(int64) (Storage, error) {
+			tries++
+			return got, nil
+		})
+		if err != nil || tries != 1 || !bytes.Equal(got, versionOf(40)) {
+			s.Errorf("it began %d times, and ended with %v", tries, err)
 		}
 		a.Withdraw("weights")
 		s.until("the data is let go", data.closed.Load)

@@ -1,6 +1,6 @@
 """Large objects on real processes and emulated links: how fast they go, what they cost a step, and whether faults spoil them.
 
-    BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py [--scenario FILE] cp:150 go:600 python:1500 files:10000 beside:5 chaos:40
+    BRAID_BINARY=bin/braid PYTHONPATH=python python e2e/sending/sending.py cp:150 go:600 python:150 files:1000 beside:5 chaos:40
 
 The numbers are MB, files of 15 kB, pairs of steps, and rounds. The scenario runs at a twentieth of its rates.
 """
@@ -110,7 +110,8 @@ class Rig:
 
     def start_copy(self, source: Path, *flags: str) -> Popen[str]:
         script = 'date +%s.%N; "$@"; echo $? $(date +%s.%N)'
-        return self.start(self.origin, 0, "sh", "-c", script, "sh", self.lab.binary, "cp", "-q", *flags, source, "*:in", stderr=PIPE)
+        copy = self.lab.binary, "cp", "-q", *flags, source, "*:in"
+        return self.start(self.origin, 0, "sh", "-c", script, "sh", *copy, stderr=PIPE)
 
     def copy(self, what: str, sizes: list[int]) -> None:
         source = self.make(sizes)
@@ -171,7 +172,7 @@ class Rig:
                 shutil.rmtree(self.folder / site / "source")
         alone, beside, moved = map(statistics.mean, zip(*rows))
         pairs_text = " ".join(f"{a:.2f}/{b:.2f}" for a, b, _ in rows)
-        print(f"a step: {alone:.2f} s alone, {beside:.2f} beside a copy, which advanced {moved:.0f} MB ({pairs_text})", flush=True)
+        print(f"a step: {alone:.2f} s alone, {beside:.2f} beside a copy, which moved {moved:.0f} MB ({pairs_text})", flush=True)
 
     def strike(self, draw: random.Random) -> str:
         """Inject one fault. Those of the network end by themselves."""

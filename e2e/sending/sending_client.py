@@ -1,4 +1,4 @@
-"""A program on a host of the lab. It publishes what its input asks for, subscribes, or takes steps, and prints times and checksums."""
+"""A program on a host of the lab. It publishes, subscribes or takes steps, and prints times and checksums."""
 
 from __future__ import annotations
 

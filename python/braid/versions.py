@@ -12,8 +12,9 @@ import math
 import mmap
 import operator
 import os
+from collections.abc import Iterator
 from contextlib import closing
-from typing import IO, Any, Iterator, NamedTuple
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 
@@ -68,7 +69,7 @@ def withdraw(name: str, *, agent: str | None = None) -> None:
 
 
 def subscribe(publisher: str, name: str, *, agent: str | None = None) -> Subscription:
-    """Follow what a host such as "oregon/0" publishes under a name. A site alone means its host 0, which need not be running yet."""
+    """Follow what a host such as "oregon/0" publishes under a name. A site alone means its host 0. It need not run yet."""
     return Subscription(publisher if "/" in publisher else f"{publisher}/0", name, agent)
 
 

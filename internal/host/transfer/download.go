@@ -149,6 +149,9 @@ func (d *Download) ask(now time.Time, h *holder, ask message) {
 	if d.Urgent {
 		ask.manner |= urgent
 	}
+	if d.object != nil && ask.count == 0 && h.source.host == d.object.origin {
+		ask.manner = fresh // so that it answers even if it has closed the object
+	}
 	for i := ask.first; i < ask.first+ask.count && ask.manner&fresh == 0; i++ {
 		d.owed[i] = debt{h.source, now}
 		h.source.owes++

@@ -145,9 +145,9 @@ func (o *Object) fail(err error) {
 		return
 	}
 	s := o.service
-	o.err, o.listeners, o.tasks = err, nil, fifo.Queue[task]{}
 	s.objects = slices.DeleteFunc(s.objects, func(other *Object) bool { return other == o })
 	s.dropUploads(func(u *upload) bool { return u.name.blob == o.name })
+	o.err, o.listeners, o.tasks = err, nil, fifo.Queue[task]{}
 	o.stopFetching()
 	o.Notify()
 }
@@ -163,8 +163,8 @@ func (o *Object) stopFetching() {
 func (s *Service) deliverToObject(now time.Time, from mesh.Host, m message) transport.Verdict {
 	o := s.Object(m.name.Job)
 	if o == nil {
-		// A mere question gets no answer. This host may be about to begin, and will then ask in its turn.
-		if m.kind == kindAsk && m.count > 0 && len(s.uploads[from]) < maxUploads {
+		// A mere question gets no answer, unless it is for the origin. A receiver may be about to begin, and will then ask in its turn.
+		if m.kind == kindAsk && (m.count > 0 || m.manner&fresh != 0) && len(s.uploads[from]) < maxUploads {
 			s.upload(now, from, message{kind: kindLack, name: m.name}, nil)
 		}
 		return transport.Used

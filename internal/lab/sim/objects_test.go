@@ -139,13 +139,13 @@ func (s *spread) judge(p *process) {
 
 func (s *spread) withdrawn() bool { return s.origin.dead || s.objects[s.origin].Err() != nil }
 
-// pending excuses everyone once the origin has gone, which real receivers learn from a stream.
+// pending demands that every copy is whole, or has failed.
 func (s *spread) pending() error {
 	s.invite()
 	for _, m := range s.receivers {
 		if o := s.objects[m.process]; o == nil {
 			return fmt.Errorf("%v has not begun", m)
-		} else if !o.Whole() && o.Err() == nil && !s.withdrawn() {
+		} else if !o.Whole() && o.Err() == nil {
 			return fmt.Errorf("%v holds %d bytes of %d", m, o.Held(), s.size)
 		}
 	}

@@ -25,6 +25,7 @@ type Keeper struct {
 	run      panel.RunID
 	view     panel.View
 	latest   map[uint8]sighting  // of this site's relays
+	lives    map[uint8]life      // likewise
 	sent     map[relay]time.Time // when each was last sent the record
 	voters   []panel.Voter
 	unsure   bool
@@ -43,7 +44,12 @@ type sighting struct {
 	candidate
 	fresh bool          // it has answered in this round
 	at    time.Duration // when the last round ended in which it did, by asker.elapsed
-	since uint64        // the last question that had been asked when it was first seen in this life
+}
+
+// life is one of a relay's, which counts from its first answer even if it was then catching up.
+type life struct {
+	panel.Voter
+	since uint64 // the last question that had been asked by then
 }
 
 // candidate is a relay that could be a voter.
@@ -58,7 +64,7 @@ func NewKeeper(cfg Config) *Keeper { return &Keeper{asker: asker{cfg: &cfg, id: 
 // Keep takes the present view, with the panels that are required. It costs nothing if they have not changed.
 func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 	if run != k.run {
-		*k = Keeper{asker: k.asker, run: run, latest: map[uint8]sighting{}, sent: map[relay]time.Time{}, farAt: now}
+		*k = Keeper{asker: k.asker, run: run, latest: map[uint8]sighting{}, lives: map[uint8]life{}, sent: map[relay]time.Time{}, farAt: now}
 		k.vouchers.far = map[relay]voucher{}
 	} else if !v.Stamp().After(k.view.Stamp()) {
 		return
@@ -70,7 +76,8 @@ func (k *Keeper) Keep(now time.Time, run panel.RunID, v panel.View) {
 	k.view = v
 	for _, voter := range k.listed() {
 		if _, seen := k.latest[voter.Relay]; !seen {
-			k.latest[voter.Relay] = sighting{candidate{Voter: voter}, true, 0, k.number}
+			k.latest[voter.Relay] = sighting{candidate{Voter: voter}, true, 0}
+			k.noteLife(voter)
 		}
 	}
 	k.review()
@@ -144,7 +151,7 @@ func (k *Keeper) Tick(now time.Time) {
 	}
 	for id, s := range k.latest {
 		if s.fresh {
-			k.latest[id] = sighting{s.candidate, false, k.elapsed, s.since}
+			k.latest[id] = sighting{s.candidate, false, k.elapsed}
 		}
 	}
 	k.review()
@@ -191,14 +198,15 @@ func (k *Keeper) Answered(now time.Time, a *panel.Answer) (news bool) {
 		k.sent[from] = now
 		k.ask(mesh.SetOf(from.site), panel.Store, k.run, panel.Question{View: k.view, Relays: []uint8{from.id}})
 	}
-	if a.Voter.Site != k.cfg.site() || a.Voter.Copy == 0 || (a.CatchingUp && !k.inListedLife(a.Voter)) {
+	if a.Voter.Site != k.cfg.site() || a.Voter.Copy == 0 {
+		return news
+	}
+	k.noteLife(a.Voter)
+	if a.CatchingUp && !k.inListedLife(a.Voter) {
 		return news
 	}
 	was, is := k.latest[a.Voter.Relay], candidate{a.Voter, a.Unfit}
-	if is.Voter != was.Voter {
-		was.since = k.number
-	}
-	k.latest[a.Voter.Relay] = sighting{is, true, 0, was.since}
+	k.latest[a.Voter.Relay] = sighting{is, true, 0}
 	if k.inListedLife(is.Voter) {
 		k.vouchers.open = max(k.vouchers.open, a.Number)
 	} else if is.Voter != was.Voter {

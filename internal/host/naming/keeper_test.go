@@ -107,3 +107,26 @@ func TestAnElasticRunsRecordReachesEveryRelayAndThenItsEnd(t *testing.T) {
 		t.Error("the keeper has not heard that it is closed")
 	}
 }
+
+func TestARelayIsUnbrokenFromItsFirstAnswerThoughItWasCatchingUp(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(t, 1, 9)
+		spare := w.relays[0][1]
+		l := w.begins(w.launch(false, 0))
+		spare.catchingUp = true
+		k := w.keep(l)[0]
+		w.commits(k)
+		for _, r := range w.relays[0] {
+			r.down = r != spare
+		}
+		spare.catchingUp = false
+		if restarts {
+			w.start(0, 1, *spare.disk)
+		}
+		w.run(2 * patience)
+		w.elects(k, 1)
+		if k.Unbroken(k.Voters()[0]) == restarts {
+			t.Errorf("restarted after the voters' last word: %v, and unbroken: %v", restarts, restarts)
+		}
+	}
+}

@@ -61,9 +61,15 @@ func (k *Keeper) noteCopy(a *panel.Answer) {
 	}
 }
 
+func (k *Keeper) noteLife(v panel.Voter) {
+	if k.lives[v.Relay].Voter != v {
+		k.lives[v.Relay] = life{v, k.number}
+	}
+}
+
 // Unbroken reports whether a job on one site may take a relay's word as a voter's, since it has run from before the job was last known to have its name.
 func (k *Keeper) Unbroken(v panel.Voter) bool {
-	s := k.latest[v.Relay]
+	s := k.lives[v.Relay]
 	return alone(k.view) && s.Voter == v && s.since < k.vouchers.open
 }
 

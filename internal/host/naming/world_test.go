@@ -25,6 +25,7 @@ type testRelay struct {
 	*panel.Acceptor
 	disk          *panel.Memory
 	down, removed bool
+	catchingUp    bool
 }
 
 const tick = 5 * time.Millisecond
@@ -62,6 +63,7 @@ func (w *world) config(self panel.Process, elastic bool, answered func(*panel.An
 			for id, r := range w.relays[site] {
 				if !r.down && q.IsFor(uint8(id)) && w.rand.Float64() >= w.loss {
 					a := r.Answer(q)
+					a.CatchingUp = r.catchingUp
 					answered(&a)
 				}
 			}

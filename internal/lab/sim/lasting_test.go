@@ -11,3 +11,10 @@ func TestAGoodPartnerIsNotLeftForTheRateThatABadOneCaused(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// The relay that is left, of sixteen, was no voter, and was still catching up when the others died.
+func TestAJobOnOneSiteMovesToARelayThatHadOnlyJustStarted(t *testing.T) {
+	if _, err := RunLasting(3100214, nil); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -31,6 +31,9 @@ type Campaign struct {
 // Run makes every run, each in a process of its own with its own emulator. It
 // returns the sum of their verdicts, and an error unless all were clean.
 func (c Campaign) Run(ctx context.Context) (*check.Verdict, error) {
+	if c.Sites != 0 && (c.Sites < 2 || c.Sites > len(siteNames)) {
+		return nil, fmt.Errorf("a run needs 2 to %d sites, not %d", len(siteNames), c.Sites)
+	}
 	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -76,6 +79,9 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 	}
 	dir := filepath.Join(parent, "record")
 	flags := fmt.Sprintf("--seed %d --episodes %d", seed, c.Episodes)
+	if c.Sites > 0 {
+		flags += fmt.Sprint(" --sites ", c.Sites)
+	}
 	if c.Calm > 0 {
 		flags += fmt.Sprint(" --calm ", c.Calm)
 	}
@@ -85,7 +91,7 @@ func (c Campaign) runOne(ctx context.Context, seed uint64) (*check.Verdict, erro
 	if c.Grace {
 		flags += " --grace"
 	}
-	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir,
+	cmd := exec.CommandContext(ctx, self, "lab", "chaos", "run", dir, "--sites", fmt.Sprint(c.Sites),
 		"--seed", fmt.Sprint(seed), "--episodes", fmt.Sprint(c.Episodes), "--calm", fmt.Sprint(c.Calm),
 		"--lanes", c.Lanes, "--hang", c.Hang.String(), fmt.Sprint("--grace=", c.Grace))
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }

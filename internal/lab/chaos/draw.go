@@ -1,25 +1,33 @@
 package chaos
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/braid-net/braid/internal/lab/chaos/record"
 	"github.com/braid-net/braid/internal/lab/scenario"
 )
 
-var siteNames = []string{"a", "b", "c", "d", "e"}
+var siteNames = strings.Split("abcdefghijklmnopqrstuvwxyz", "")
 
-// drawCluster invents a small cluster with short round trips, and its jobs.
+// fullSites is how many sites may have more than the fewest machines.
+const fullSites = 5
+
+// drawCluster invents a cluster with short round trips, and its jobs. If sites is 0, it is a small one.
 // Neighbours in the order of the sites always have a link; others may not.
-func drawCluster(seed uint64, lanes string) (*record.Setup, *scenario.Scenario) {
+func drawCluster(seed uint64, lanes string, sites int) (*record.Setup, *scenario.Scenario) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	setup := &record.Setup{Seed: seed, Lanes: lanes}
 	network := &scenario.Scenario{Name: "chaos", PeriodS: 8, Job: scenario.Job{Bytes: 1, DType: "f32", Rings: 1, Steps: 1}}
-	names := siteNames[:pick(random, 2, 3, 3, 4, 4, 4, 5, 5)]
+	names := siteNames[:cmp.Or(sites, pick(random, 2, 3, 3, 4, 4, 4, 5, 5))]
 	sparse := random.IntN(3) == 0
 	for i, name := range names {
 		site := record.Site{Name: name, Relays: pick(random, 2, 2, 3), Hosts: pick(random, 1, 2)}
+		if i >= fullSites {
+			site.Relays, site.Hosts = 2, 1
+		}
 		setup.Sites = append(setup.Sites, site)
 		network.Sites = append(network.Sites, scenario.Site{Name: name, Relays: site.Relays, Hosts: site.Hosts})
 		for k, other := range names[:i] {
@@ -36,7 +44,21 @@ func drawCluster(seed uint64, lanes string) (*record.Setup, *scenario.Scenario) 
 		Patience: time.Second, MaxBytes: 256 << 10}
 	drawCodecs(rand.New(rand.NewPCG(seed, 3)), setup.Jobs)
 	drawCrowding(rand.New(rand.NewPCG(seed, 4)), network)
+	thin(setup, network)
 	return setup, network
+}
+
+// thin applies Setup.Thinning to links and steps.
+func thin(setup *record.Setup, network *scenario.Scenario) {
+	for _, l := range network.Links {
+		for i := range l.Mbps {
+			l.Mbps[i].Mbps /= float64(setup.Thinning())
+		}
+	}
+	for i := range setup.Jobs {
+		setup.Jobs[i].MaxBytes /= setup.Thinning()
+	}
+	setup.Elastic.MaxBytes /= setup.Thinning()
 }
 
 func drawGrace(seed uint64) time.Duration {

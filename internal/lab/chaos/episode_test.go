@@ -9,9 +9,9 @@ import (
 func TestASeedFixesValidFaultsOfEveryKind(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(100) {
-		setup, network := drawCluster(seed, "udp")
+		setup, network := drawCluster(seed, "udp", 0)
 		episodes := drawEpisodes(setup, 12)
-		if again, _ := drawCluster(seed, "udp"); !reflect.DeepEqual(episodes, drawEpisodes(again, 12)) {
+		if again, _ := drawCluster(seed, "udp", 0); !reflect.DeepEqual(episodes, drawEpisodes(again, 12)) {
 			t.Fatalf("seed %d drew two different runs", seed)
 		}
 		for _, e := range episodes {

@@ -47,6 +47,8 @@ var errStop = errors.New("the run cannot go on")
 type Options struct {
 	Seed     uint64
 	Episodes int
+	// Sites is how many the cluster has. Default: two to five, by the seed.
+	Sites int
 	// Calm is how many more demands are met before the first fault. Each takes at least one step of every job.
 	Calm int
 	// Lanes is udp or tcp. Default: tcp for every fourth seed.
@@ -92,7 +94,7 @@ func Run(ctx context.Context, o Options) (*check.Verdict, error) {
 }
 
 func perform(ctx context.Context, o Options) (err error) {
-	setup, network := drawCluster(o.Seed, o.Lanes)
+	setup, network := drawCluster(o.Seed, o.Lanes, o.Sites)
 	if o.Grace {
 		setup.Elastic.Grace = drawGrace(o.Seed)
 	}

@@ -58,6 +58,7 @@ record. A run that breaks a promise keeps its record and its logs.`,
 func addChaosRunFlags(cmd *cobra.Command, options *chaos.Options) {
 	flags := cmd.Flags()
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the cluster, the work and the faults")
+	flags.IntVar(&options.Sites, "sites", 0, "sites in the cluster (default: two to five, by the seed)")
 	flags.IntVar(&options.Episodes, "episodes", 12, "bouts of overlapping faults in a run")
 	flags.IntVar(&options.Calm, "calm", 0, "steps of every job, at least, before the first fault")
 	flags.StringVar(&options.Lanes, "lanes", "", "udp or tcp (default: tcp for every fourth seed)")

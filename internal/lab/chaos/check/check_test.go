@@ -47,7 +47,7 @@ func (s *script) last(kind record.Kind) *record.Event {
 
 func input(call record.Call, step uint64, rank int) (op record.Op, data []byte) {
 	op, data = record.Op{Call: call, Key: step*10 + uint64(rank)}, make([]byte, call.Count*sample.Size(call.Type))
-	sample.Fill(data, op.Key, call.Type, call.Rounds)
+	sample.Fill(data, op.Key, call.Type, call.Rounds, 3)
 	op.Input = record.Digest(data)
 	return op, data
 }

@@ -50,7 +50,7 @@ func TestAnExcludedInputCountsOnlyIfItIsGivenAgain(t *testing.T) {
 	call := record.Call{Kind: record.AllReduce, Type: sample.F32, Count: 8}
 	input := func(key uint64) []byte {
 		b := make([]byte, 4*call.Count)
-		sample.Fill(b, key, call.Type, false)
+		sample.Fill(b, key, call.Type, false, 3)
 		return b
 	}
 	for _, test := range []struct {
@@ -68,7 +68,7 @@ func TestAnExcludedInputCountsOnlyIfItIsGivenAgain(t *testing.T) {
 		{name: "it only replays", summed: 3, replayed: true, broken: OneMembership},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			j := newElasticJob(&judge{broken: map[Promise]int{}}, record.Job{Name: "elastic", Hosts: []record.Host{a, c}})
+			j := newElasticJob(&judge{broken: map[Promise]int{}, watch: NewWatch(&record.Setup{})}, record.Job{Name: "elastic", Hosts: []record.Host{a, c}})
 			event := func(kind record.Kind, host record.Host, key uint64) record.Event {
 				sum := record.Digest(exactResult(call, [][]byte{input(1), input(test.summed)}))
 				return record.Event{Kind: kind, At: start.Add(time.Duration(key) * time.Second), Host: host, Outcome: record.Committed,

@@ -33,7 +33,7 @@ func (j *job) compare(s *step, host record.Host, op record.Op) error {
 	which := [2]int{op.Group, op.Index}
 	t := s.truths[which]
 	if t == nil || t.digests[rank] == "" {
-		call, inputs, err := inputsOf(s, members, op)
+		call, inputs, err := j.inputsOf(s, members, op)
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func (j *job) compare(s *step, host record.Host, op record.Op) error {
 }
 
 // inputsOf makes again, by rank, the inputs that were recorded for an operation.
-func inputsOf(s *step, members []record.Host, of record.Op) (call record.Call, inputs [][]byte, err error) {
+func (j *job) inputsOf(s *step, members []record.Host, of record.Op) (call record.Call, inputs [][]byte, err error) {
 	for rank, member := range members {
 		ops := s.entered[member].Ops
 		i := slices.IndexFunc(ops, func(op record.Op) bool { return op.Group == of.Group && op.Index == of.Index })
@@ -70,7 +70,7 @@ func inputsOf(s *step, members []record.Host, of record.Op) (call record.Call, i
 		}
 		call = ops[i].Call
 		input := make([]byte, call.Count*sample.Size(call.Type))
-		sample.Fill(input, ops[i].Key, call.Type, call.Rounds)
+		sample.Fill(input, ops[i].Key, call.Type, call.Rounds, len(j.watch.setup.Sites))
 		if record.Digest(input) != ops[i].Input {
 			return call, nil, fmt.Errorf("the input of %s is not what its key makes", member)
 		}

@@ -158,7 +158,7 @@ func (t *elasticTrainer) prepare(number, commits uint64) *attempt {
 		call.Index = indexes[call.Group]
 		indexes[call.Group]++
 		op, src := record.Op{Call: call, Key: rand.Uint64()}, make([]byte, call.Count*sample.Size(call.Type))
-		sample.Fill(src, op.Key, op.Type, op.Rounds)
+		sample.Fill(src, op.Key, op.Type, op.Rounds, len(t.setup.Sites))
 		op.Input = record.Digest(src)
 		a.entered.Ops, a.src, a.dst = append(a.entered.Ops, op), append(a.src, src), append(a.dst, make([]byte, len(src)))
 	}

@@ -45,7 +45,7 @@ func (c *client) startStreams(ctx context.Context) error {
 		go func() {
 			for ctx.Err() == nil {
 				c.ask(ctx, peer)
-				time.Sleep(rand.N(maxStreamGap))
+				time.Sleep(rand.N(maxStreamGap * time.Duration(c.setup.Thinning())))
 			}
 		}()
 	}
@@ -75,9 +75,10 @@ func (c *client) dial(ctx context.Context, peer record.Host, port int) (*braid.C
 
 // open draws a stream's size and fate, and records them.
 func (c *client) open(name uint64, peer record.Host) record.Event {
+	thinning := float64(c.setup.Thinning())
 	e := record.Event{
 		Kind: record.Opened, Stream: name, Peer: peer,
-		Bytes: int64(math.Pow(maxStreamBytes, rand.Float64())) - 1, Abort: rand.N(abortStreamOneIn) == 0,
+		Bytes: int64(math.Pow(maxStreamBytes/thinning/thinning, rand.Float64())) - 1, Abort: rand.N(abortStreamOneIn) == 0,
 	}
 	c.add(e)
 	return e

@@ -149,7 +149,7 @@ func (t *trainer) prepare(number uint64, random *rand.Rand) *attempt {
 		op := &ops[i]
 		src, dst := carve(&inputs, op.Count*sample.Size(op.Type)), carve(&results, t.resultBytes(op.Call))
 		op.Key = rand.Uint64() // new for every attempt, even after a restart
-		sample.Fill(src, op.Key, op.Type, op.Rounds)
+		sample.Fill(src, op.Key, op.Type, op.Rounds, len(t.setup.Sites))
 		op.Input = record.Digest(src)
 		a.src, a.dst = append(a.src, src), append(a.dst, dst)
 	}

@@ -38,6 +38,10 @@ type Job struct {
 	MaxBytes int           `json:"max_bytes"` // of one site's inputs to a step
 }
 
+// Thinning is 1 for up to five sites, and 4 for sixteen. Links and steps are so many times smaller, so that one machine
+// can run them all. Streams are smaller by its square, as the pairs that may have to share a link grow by about that.
+func (s *Setup) Thinning() int { return (len(s.Sites) + 4) / 5 }
+
 // Hosts lists every host.
 func (s *Setup) Hosts() (hosts []Host) {
 	for _, site := range s.Sites {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 )
 
@@ -17,8 +18,8 @@ const (
 	F16  = "f16"
 )
 
-// MaxTerms is how many whole-number inputs can be added with no rounding.
-const MaxTerms = 8
+// leastTerms is how many whole-number inputs can be added with no rounding, however few the sites.
+const leastTerms = 8
 
 // Size returns the bytes in one element.
 func Size(kind string) int {
@@ -43,15 +44,15 @@ func Precision(kind string) int {
 }
 
 // Fill makes an input. Its numbers are never zero, so every one shows in a sum.
-// Unless rounds is set they are whole, and so small that every sum is exact.
-func Fill(dst []byte, key uint64, kind string, rounds bool) {
+// Unless rounds is set they are whole, and so small that every sum over so many sites is exact.
+func Fill(dst []byte, key uint64, kind string, rounds bool, sites int) {
 	size := Size(kind)
 	if size == 1 {
 		_, _ = io.ReadFull(Bytes(key), dst) // it never ends
 		return
 	}
 	random := rand.NewPCG(key, 0)
-	largest := uint64(1) << Precision(kind) / MaxTerms
+	largest := uint64(1) << (Precision(kind) - bits.Len(uint(max(sites, leastTerms)-1)))
 	for at := 0; at < len(dst); at += size {
 		draw := random.Uint64()
 		value := float32(1 + draw&(largest-1))

@@ -32,12 +32,14 @@ func TestHalvesRoundToNearestEven(t *testing.T) {
 
 func TestWholeInputsAreNonzeroAndSumExactly(t *testing.T) {
 	for _, kind := range []string{F32, BF16, F16} {
-		data := make([]byte, 40_000)
-		Fill(data, 1, kind, false)
-		for at := 0; at < len(data); at += Size(kind) {
-			value := math.Abs(float64(Get(data[at:], kind)))
-			if value == 0 || value != math.Trunc(value) || value*MaxTerms > math.Ldexp(1, Precision(kind)) {
-				t.Fatalf("%s input holds %g", kind, value)
+		for sites, terms := range map[int]float64{2: 8, 8: 8, 9: 9, 16: 16, 26: 26} {
+			data := make([]byte, 40_000)
+			Fill(data, 1, kind, false, sites)
+			for at := 0; at < len(data); at += Size(kind) {
+				value := math.Abs(float64(Get(data[at:], kind)))
+				if value == 0 || value != math.Trunc(value) || value*terms > math.Ldexp(1, Precision(kind)) {
+					t.Fatalf("%s input for %d sites holds %g", kind, sites, value)
+				}
 			}
 		}
 	}

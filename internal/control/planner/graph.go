@@ -53,6 +53,12 @@ func newJobGraph(net *network, set mesh.SiteSet) *jobGraph {
 		routes := net.shortestFrom(int(from), slowness)
 		return routes.routeTo(int(to))
 	})
+	g.join(func(from, to mesh.Site) route { // along a chain of slow links, rows are old when they arrive
+		if net.lastUp[from].Has(to) && net.lastUp[to].Has(from) {
+			return direct(from, to)
+		}
+		return nil
+	})
 	g.join(direct)
 
 	inUse := make([]bool, len(net.up))

@@ -11,9 +11,10 @@ import (
 // are ints here, and a link's index is from*sites + to. Times are in seconds.
 type network struct {
 	sites    int
-	up       []bool    // by link; the same in both directions
-	capacity []float64 // by link, positive; for a link that is down, a guess
-	delay    []float64 // by link: one way, with no queue
+	up       []bool                      // by link; the same in both directions
+	lastUp   [mesh.MaxSites]mesh.SiteSet // as each site's row says, however old it is
+	capacity []float64                   // by link, positive; for a link that is down, a guess
+	delay    []float64                   // by link: one way, with no queue
 	// uplinks are what each site's links can carry together; 0 for no limit. They are indexed by uplinksOf.
 	uplinks []float64
 }

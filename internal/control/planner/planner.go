@@ -66,6 +66,7 @@ func (p *Planner) SetSites(sites int, jobSites mesh.SiteSet) {
 func (p *Planner) Plan(now time.Time, table mesh.Table) *mesh.Plan {
 	rows := freshRows(table, p.config.Sites)
 	net := p.estimator.update(now, rows)
+	net.lastUp = table.LastUp()
 	work := readWork(net, rows)
 	p.version++
 	plan := &mesh.Plan{Controller: p.config.Controller, Version: p.version}

@@ -27,6 +27,18 @@ func (t Table) Up(from, to Site) bool {
 	return int(max(from, to)) < len(t) && t[from].Age < RowLife && t[from].Links[to].Up
 }
 
+// LastUp returns the sites that each has a link to, as its row says, however old that is.
+func (t Table) LastUp() (up [MaxSites]SiteSet) {
+	for from := range min(len(t), MaxSites) {
+		for to := range min(len(t[from].Links), len(t), MaxSites) {
+			if to != from && t[from].Age < NeverHeard && t[from].Links[to].Up {
+				up[from] = up[from].With(Site(to))
+			}
+		}
+	}
+	return up
+}
+
 // Shortest returns the path of fewest hops, and then least delay, with both its
 // ends; or nil if there is none. It uses only the links that up allows.
 func (t Table) Shortest(from, to Site, up func(from, to Site) bool) []Site {

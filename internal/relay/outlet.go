@@ -40,6 +40,9 @@ type Outlet struct {
 	favour  int               // bytes of collectives that may go before the next of bulk
 	senders int
 
+	sidings     [wire.Classes]siding
+	asideMemory int
+
 	gossipFree, planFree time.Time // until when those sent have used up their share
 
 	state     lane.State
@@ -123,6 +126,9 @@ func (o *Outlet) push(now time.Time, f *wire.Frame, c *Client) {
 	case !o.state.Up:
 		r.credit(now, c, o, f)
 		r.forward(now, f)
+	case patient(f) && o.asideMemory < maxQueued:
+		r.credit(now, c, o, f)
+		o.pushAside(now, f)
 	case o.memory[class] >= limit, class != wire.Control && f.Hop() > 0 && o.queues[class].Len() > 1 && o.wait() > maxWait:
 		r.credit(now, c, o, f)
 		r.drop(now, f, Congested)
@@ -181,7 +187,7 @@ func (o *Outlet) pop(now time.Time, class wire.Class) *wire.Frame {
 // Next implements lane.Source.
 func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 	var f *wire.Frame
-	collective, bulk := o.queues[wire.Collective].Len() > 0, o.queues[wire.Bulk].Len() > 0
+	collective, bulk := o.holds(wire.Collective), o.holds(wire.Bulk)
 	switch {
 	case controlOnly || (!collective && !bulk):
 		if o.queues[wire.Control].Len() == 0 {
@@ -189,10 +195,10 @@ func (o *Outlet) Next(now time.Time, controlOnly bool) *wire.Frame {
 		}
 		f = o.pop(now, wire.Control)
 	case collective && (o.favour > 0 || !bulk):
-		f = o.pop(now, wire.Collective)
+		f = o.take(now, wire.Collective)
 		o.favour = max(o.favour-len(f.B), 0)
 	default:
-		f = o.pop(now, wire.Bulk)
+		f = o.take(now, wire.Bulk)
 		o.favour = collectiveWeight * len(f.B)
 	}
 	o.relay.stats.Sent[o.to] += uint64(len(f.B))
@@ -223,11 +229,12 @@ func (o *Outlet) Report(now time.Time, s lane.State) lane.Advice {
 		o.relay.lanesChanged(now)
 	}
 	for class := range wire.Class(wire.Classes) {
-		for !s.Up && o.queues[class].Len() > 0 {
-			o.relay.forward(now, o.pop(now, class))
+		for !s.Up && o.holds(class) {
+			o.relay.forward(now, o.take(now, class))
 		}
 	}
-	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now), Back: o.back.Capacity}
+	advice := lane.Advice{Pace: o.pace, Cap: o.policy().Cap / float64(o.width), Clock: o.relay.site.clock.read(now), Back: o.back.Capacity,
+		Crowded: o.asideMemory > 0}
 	if !o.active {
 		advice.Standby = len(o.relay.cfg.Relays)
 	}
@@ -299,6 +306,7 @@ func (o *Outlet) follow(width int, pace mesh.Pace) {
 
 func (o *Outlet) tick(now time.Time) {
 	for class := range wire.Class(wire.Classes) {
+		o.tickSiding(now, class)
 		q, limit := &o.queues[class], maxWait
 		if class == wire.Control { // on a very slow link, the loss of one acknowledgement costs half a minute
 			limit = max(limit, time.Duration(controlAhead/o.Capacity()*float64(time.Second)))

@@ -90,7 +90,7 @@ func (o *Outlet) noteRow(now time.Time) {
 // noteUse takes each frame that is given to the lane.
 func (o *Outlet) noteUse(now time.Time, f *wire.Frame) {
 	switch q, peer := &o.quest, f.Dest(); {
-	case f.Has(wire.Elsewhere):
+	case (f.Class() == wire.Control && f.Has(wire.Elsewhere)):
 		o.seek(now, f)
 	case f.Kind() != wire.KindPacket || now.Sub(q.usedAt) < inUseTime/4:
 	case peer.Site != o.to || (q.alive(peer.ID) && o.partOf(peer.ID).has(o.partner)):

@@ -37,7 +37,7 @@ func (t *Transport) choose(now time.Time, r *route, q *queue) way {
 	if !m.hurried() && m.Mode == Planned && len(r.planned) > 0 && !slices.ContainsFunc(r.planned, closed) {
 		return way{}
 	}
-	if w, room := t.surest(m.peer, r, m.Class); (m.hurried() && m.fits(w.path)) || (w.path.askWindow(now) && room) {
+	if w, room := t.surest(m.peer, r, m.Class); (m.hurried() && m.fits(w.path)) || (w.path.askWindow(now, m.Class) && room) {
 		return w
 	}
 	return way{}
@@ -107,7 +107,7 @@ func (t *Transport) first(p *path, m *Message) (*access.Relay, bool) {
 
 // room returns the relay that can take m along p now, or nil.
 func (t *Transport) room(now time.Time, p *path, m *Message) *access.Relay {
-	if !p.askWindow(now) {
+	if !p.askWindow(now, m.Class) {
 		return nil
 	}
 	if relay, ok := t.first(p, m); ok {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/braid-net/braid/internal/proto/access"
+	"github.com/braid-net/braid/internal/proto/mesh"
 	"github.com/braid-net/braid/internal/proto/wire"
 )
 
@@ -22,6 +23,7 @@ type flight struct {
 	message *Message
 	way
 	sent    time.Time
+	paced   bool // see pace.go
 	jammed  bool // its path already was, when it was sent
 	shunned bool // and so its first lane
 	lost    bool // and its way
@@ -30,7 +32,13 @@ type flight struct {
 	loan    wire.Loan
 }
 
-func (f *flight) timeout() time.Duration { return f.path.timeout(f.message.Class, f.message.size) }
+func (f *flight) timeout() time.Duration {
+	timeout := f.path.timeout(f.message.Class, f.message.size)
+	if f.paced {
+		timeout += wire.Patience
+	}
+	return timeout
+}
 
 // delay is a message that was turned away, and waits before it tries again.
 type delay struct {
@@ -58,12 +66,16 @@ func (t *Transport) transmit(now time.Time, m *Message, w way) {
 	if again {
 		h.Flags |= wire.Again
 	}
+	paced := p.paces[m.Class].spend(now, m.size)
+	if paced {
+		h.Flags |= wire.Patient
+	}
 	if len(m.numbers) == maxFlights {
 		t.forget(m.numbers[0])
 		m.numbers = append(m.numbers[:0], m.numbers[1:]...)
 	}
 	t.counter++
-	f := &flight{message: m, way: w, sent: now, jammed: p.jammed(), shunned: p.shuns(relay), lost: m.peer.ways.isLost(w)}
+	f := &flight{message: m, way: w, sent: now, paced: paced, jammed: p.jammed(), shunned: p.shuns(relay), lost: m.peer.ways.isLost(w)}
 	t.flights[t.counter], m.numbers = f, append(m.numbers, t.counter)
 	p.flights.Push(f)
 	if m.Class != wire.Control {
@@ -132,6 +144,7 @@ func (t *Transport) acked(now time.Time, p *peer, payload []byte) Verdict {
 		if m.Class != wire.Control && !(f.landed && (f.path.jammed() || f.path.shuns(f.relay))) { // trouble that has been left behind should not lengthen timeouts
 			f.path.delivered(now, m.size, now.Sub(f.sent), wait)
 		}
+		f.path.adjustPace(now, f, wait)
 		t.accepted(now, m)
 	}
 	for range echoes { // these are late, and say nothing of the round trip
@@ -152,11 +165,17 @@ func (t *Transport) accepted(now time.Time, m *Message) {
 }
 
 // bounced hears that a relay gave up on a flight.
-func (t *Transport) bounced(now time.Time, body []byte) {
+func (t *Transport) bounced(now time.Time, at mesh.Site, body []byte) {
 	number, err := wire.Decode[uint64](body)
 	f := t.flights[number]
 	if err != nil || f == nil || f.landed {
 		return
+	}
+	if at != t.cfg.Self.Site && at != f.message.To.Site {
+		f.message.bounces++
+		if f.message.bounces >= paceAfter || f.paced {
+			f.path.slow(now, f)
+		}
 	}
 	f.path.congested(now)
 	t.failed(now, f)

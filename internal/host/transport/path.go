@@ -46,6 +46,7 @@ type path struct {
 	backlog  time.Duration // to send what endpoints already have for its links
 	capacity float64       // of its narrowest link
 	back     float64       // and of the narrowest in the other direction
+	share    float64       // the least that a link has for each pair of sites that needs it
 	rate     float64       // this host's part of the planned rate, or else of the capacity
 	planned  float64       // the last planned rate
 
@@ -54,11 +55,13 @@ type path struct {
 	window   float64
 	limited  time.Time // when the window last held a message back
 	cut      time.Time
+	paces    [wire.Classes]pace
 	smooth   time.Duration // round trip from sending to acknowledgement
 	jitter   time.Duration
 }
 
-func (p *path) survey(table mesh.Table, hosts int) {
+func (p *path) survey(table mesh.Table, crowds *crowds, hosts int) {
+	p.share = math.MaxUint32
 	p.rtt, p.delay, p.backlog, p.capacity, p.back = 0, 0, 0, math.MaxUint32, math.MaxUint32
 	for i := 1; i < len(p.sites); i++ {
 		row := table[p.sites[i-1]]
@@ -72,6 +75,7 @@ func (p *path) survey(table mesh.Table, hosts int) {
 		}
 		p.backlog += seconds(backlog)
 		p.capacity = min(p.capacity, l.Capacity)
+		p.share = min(p.share, l.Capacity/float64(max(crowds.pairs[p.sites[i-1]][p.sites[i]], 1)))
 		p.back = min(p.back, table[p.sites[i]].Links[p.sites[i-1]].CapacityOrAssumed())
 	}
 	// Unplanned, it asks for less than a planned path would.
@@ -118,7 +122,10 @@ func (p *path) brimful() bool {
 func (p *path) shuns(r *access.Relay) bool { return len(p.sites) > 1 && r.Shunned(p.sites[1]) }
 
 // askWindow reports whether the window has room, and notes it if not. A window that has rested starts afresh.
-func (p *path) askWindow(now time.Time) bool {
+func (p *path) askWindow(now time.Time, class wire.Class) bool {
+	if !p.paces[class].allows(now) {
+		return false
+	}
 	if p.inFlight == 0 && now.Sub(p.used) > windowLife {
 		p.window = p.firstWindow()
 	}

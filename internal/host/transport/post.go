@@ -44,6 +44,7 @@ func (t *Transport) PostState(now time.Time, to mesh.Host, typ Type, head, body 
 	}
 	takes := max(float64(len(body)+stateOverhead)/shortest.capacity, mesh.AnswerBytes/shortest.back)
 	gap := min(min(seconds(takes/stateShare), hopStateGap)*time.Duration(len(shortest.sites)-1), mostStateGap)
+	gap = max(gap, min(seconds(float64(len(body)+stateOverhead)/shortest.share/stateShare), hopStateGap))
 	if gap >= leastStateGap {
 		t.states = append(t.states, state{peer: p, typ: typ, head: slices.Clone(head), free: now.Add(gap)})
 		t.TickBy(now.Add(gap))

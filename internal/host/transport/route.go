@@ -104,7 +104,7 @@ func (t *Transport) route(now time.Time, to mesh.Site) *route {
 	}
 	for _, p := range r.paths {
 		if p.flights.Len() > 0 { // it matters even if it is no longer planned
-			p.survey(t.Access.Table, t.cfg.Hosts[self])
+			p.survey(t.Access.Table, &t.crowds, t.cfg.Hosts[self])
 		}
 	}
 	if sites := t.Access.PathTo(to); sites != nil {
@@ -155,7 +155,7 @@ func (t *Transport) path(r *route, sites []mesh.Site) *path {
 	if i < 0 {
 		i, r.paths = len(r.paths), append(r.paths, &path{sites: slices.Clone(sites)})
 	}
-	r.paths[i].survey(t.Access.Table, t.cfg.Hosts[t.cfg.Self.Site])
+	r.paths[i].survey(t.Access.Table, &t.crowds, t.cfg.Hosts[t.cfg.Self.Site])
 	return r.paths[i]
 }
 

@@ -31,7 +31,7 @@ const (
 	eagerGap   = 100 * time.Millisecond
 	eagerTime  = 3 * time.Second
 	calmGap    = time.Second
-	// For each scout, its link must have had time for scoutWorth bytes, which holds them to a fiftieth of it.
+	// For each scout, its share of the path must have had time for scoutWorth bytes, which holds them to a fiftieth of it.
 	scoutWorth   = 25e3
 	slowestScout = 2500 * time.Millisecond
 	// neededTime is how long after its last use the ways to a peer are still looked after.
@@ -127,7 +127,7 @@ func (s *scouting) trial(w way) *trial {
 }
 
 // scoutTime returns the least time between two scouts along a path.
-func (p *path) scoutTime() time.Duration { return min(seconds(scoutWorth/p.capacity), slowestScout) }
+func (p *path) scoutTime() time.Duration { return min(seconds(scoutWorth/p.share), slowestScout) }
 
 func (p *path) scoutEvery() time.Duration { return max(scoutEvery, 2*p.scoutTime()) }
 

@@ -81,6 +81,7 @@ type Message struct {
 	sent      bool
 	failures  int
 	refusals  int
+	bounces   int
 	size      int
 	order     uint64
 	numbers   []uint64 // of its flights
@@ -173,6 +174,7 @@ type Transport struct {
 	scouted     []*peer // those whose ways are being checked
 	routes      []*route
 	flights     map[uint64]*flight
+	crowds      crowds
 	delayed     []delay
 	states      []state
 	counter     uint64 // numbers flights, and orders messages
@@ -294,7 +296,7 @@ func (t *Transport) FromRelay(now time.Time, relay uint8, f *wire.Frame) {
 		case wire.KindAnswer:
 			verdict = t.takeAnswer(now, f)
 		case wire.KindBounce:
-			t.bounced(now, f.Body())
+			t.bounced(now, f.Source().Site, f.Body())
 		case wire.KindStatus:
 			t.dirty = true
 		case wire.KindBulletin, wire.KindPlan:
@@ -361,6 +363,7 @@ func (t *Transport) receive(now time.Time, f *wire.Frame) Verdict {
 func (t *Transport) Flush(now time.Time) {
 	if changes := t.Access.Changes(); t.stale || changes != t.changes {
 		t.stale, t.changes, t.dirty = false, changes, true
+		t.crowds.update(t.Access.Table)
 		for _, r := range t.routes {
 			r.stale, r.mostRelays = true, max(r.mostRelays, len(t.Access.Table[r.to].Relays))
 		}

@@ -72,9 +72,15 @@ const (
 	Again
 	// Strayed marks one that a relay with no way onward has given to any sibling, in case that knows one.
 	Strayed
-	// Elsewhere asks each relay on the way to find its lane another partner: its source can reach its destination by none.
+	// Elsewhere, on a control frame, asks each relay on the way to find its lane another partner: its source can reach its destination by none.
 	Elsewhere
 	turnShift = iota
+)
+
+// Patient is Elsewhere's bit on a chunk. Its source has found no better way and has slowed down, so a relay lets it wait for up to Patience.
+const (
+	Patient  = Elsewhere
+	Patience = 10 * time.Second
 )
 
 // Turns is how many values Frame.Turn has.

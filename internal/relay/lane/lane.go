@@ -69,9 +69,11 @@ func PurposeOf(f *wire.Frame) mesh.Purpose {
 
 // Advice is how a lane is to send.
 type Advice struct {
-	Pace  mesh.Pace     // the zero value, until the lead has spoken
-	Cap   float64       // the lane's part of the operator's, in bytes a second; 0 for none
-	Clock time.Duration // the site's, as the time since 1970
+	// Crowded says that the source has long had more frames than the lane can carry.
+	Crowded bool
+	Pace    mesh.Pace     // the zero value, until the lead has spoken
+	Cap     float64       // the lane's part of the operator's, in bytes a second; 0 for none
+	Clock   time.Duration // the site's, as the time since 1970
 	// Standby is 0 for a lane that carries its trunk. For one that stands by, it is how many may be doing so.
 	Standby int
 	// Back is the capacity of the other direction, which the answers to pings must fit; 0 if it is not known.

@@ -69,6 +69,7 @@ type Sender struct {
 	jumbo bool // this machine's own network carries jumbo frames
 
 	up         bool
+	crowded    bool          // see lane.Advice
 	drained    bool          // there was nothing to send when the pace last allowed it
 	pace       time.Duration // when the next batch may go
 	unfed      time.Duration // when that last ended: such time is not made up for
@@ -307,7 +308,7 @@ func (s *Sender) cut(frame *wire.Frame, purpose mesh.Purpose, urgent bool) {
 		margin = s.spell.margin(s.now)
 	}
 	switch {
-	case s.rate.Capacity() < lane.Slow && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
+	case (s.crowded || s.rate.Capacity() < lane.Slow) && s.rate.Loss() < slowLoss: // a packet is dearer than a round trip
 	case f.urgent:
 		shards = shardsFor(f.data, min(s.rate.Loss(), mostUrgentLoss), margin)
 	case s.rate.Overflows(): // nearly every frame would need the parity anyway, a round trip later
@@ -481,5 +482,7 @@ func (s *Sender) report(now time.Time) {
 		state.Feedback.Through = s.rate.Slot(s.sent.At(0).at)
 	}
 	s.reported, s.unreported, s.delivered = s.now, mesh.Sent{}, 0
-	s.rate.Follow(s.now, s.source.Report(now, state))
+	advice := s.source.Report(now, state)
+	s.crowded = advice.Crowded
+	s.rate.Follow(s.now, advice)
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/braid-net/braid/internal/proto/mesh"
 )
 
-// A silent site keeps its seat for the job's patience, and the open step must then be summed again without it. The others
-// need not sit idle for so long. Once none has heard it for a while, they begin that sum as a *trial*, under the id that
+// A silent site keeps its seat for the job's patience, and the open step must then be summed again without it. The others need not
+// sit idle for so long. Once none has heard it for a while, or it has not heard one of its hosts, they begin that sum as a *trial*, under the id that
 // the next view will have if the site is left out. No host votes on a trial. If that view comes, the sum is simply ahead.
 // If the site is heard first, a ruling has all run the step again, since the trial has overwritten their results.
 
@@ -57,10 +57,15 @@ func (e *Elastic) try(aside mesh.SiteSet) {
 	}
 }
 
-// considerTrial says which silent members this site could go without, and calls a trial if all who are heard say the same.
+// considerTrial says which absent members this site could go without, and calls a trial if all the rest say the same.
+// A site that misses a host of its own says that it can be spared itself.
 func (d *delegate) considerTrial(a *assembly) {
-	e, silent := d.host, a.all&^a.audible
-	d.site.spare = e.trial.spare & silent
+	e := d.host
+	// However long the patience, a trial begins only shortly before its end.
+	fading := func(c *contact) bool {
+		return c != nil && !e.post.hears(c) && a.now.Add(e.cfg.quietTime()).Sub(later(c.heard, d.inTouchSince)) >= e.cfg.Patience
+	}
+	d.site.spare = e.trial.spare & a.where(func(m attendee) bool { return m.missesHost() || fading(e.post.remote(m.seat.Hosts[0])) })
 	for _, c := range d.hosts() {
 		if d.stateOf(c).opened {
 			d.site.spare &= c.latest.spare
@@ -68,21 +73,25 @@ func (d *delegate) considerTrial(a *assembly) {
 			d.site.spare = 0
 		}
 	}
-	// However long the patience, a trial begins only shortly before its end.
-	soon := a.now.Add(e.cfg.quietTime())
-	d.site.spare &= a.where(func(m attendee) bool {
-		c := e.post.remote(m.seat.Hosts[0])
-		return c != nil && soon.Sub(later(c.heard, d.inTouchSince)) >= e.cfg.Patience
-	})
-	willing := a.where(func(m attendee) bool { return a.isFit(m) && silent&^m.spare == 0 })
-	if e.trial.called == 0 && willing == a.audible && a.quorum(willing) && willing.Len() >= a.minSites {
-		e.trial.called = silent
+	if !d.openedAt.IsZero() && !d.voted && slices.ContainsFunc(d.hosts(), fading) {
+		d.site.spare = mesh.SetOf(a.self)
+	}
+	away := a.all &^ a.present()
+	willing := a.where(func(m attendee) bool { return a.isFit(m) && away&^m.spare == 0 }) &^ away
+	if e.trial.called == 0 && willing == a.present() && willing.Has(a.self) && a.quorum(willing) && willing.Len() >= a.minSites {
+		e.trial.called = away
 	}
 	d.site.trial = e.trial.called
 	e.try(e.trial.called)
 }
 
-// refuted reports whether some member has gone without a site that is heard again.
+func (m attendee) missesHost() bool { return m.spare.Has(m.seat.Site()) }
+
+// present returns the members that are heard, and that hear all their hosts.
+func (a *assembly) present() mesh.SiteSet { return a.audible &^ a.where(attendee.missesHost) }
+
+// refuted reports whether some member has gone without a site that is present again.
 func (a *assembly) refuted() bool {
-	return slices.ContainsFunc(a.members, func(m attendee) bool { return m.trial&a.audible != 0 })
+	present := a.present()
+	return slices.ContainsFunc(a.members, func(m attendee) bool { return m.trial&present != 0 })
 }

@@ -1,10 +1,18 @@
 package commit
 
-import "time"
+import (
+	"time"
+
+	"github.com/braid-net/braid/internal/proto/mesh"
+)
 
 const (
 	// chaseTime is how long a site's replaying is timed for: several round trips, so that the first result can come.
 	chaseTime = time.Second
+	// chaseCommits is the fewest that it is timed over. A step may take longer than chaseTime, and so may its replay.
+	chaseCommits = 3
+	// youngSum is how long a sum may have run, and still be begun again for a site that could wait. A change of view takes about as long.
+	youngSum = 500 * time.Millisecond
 	// leastGain is how many steps it must replay for each that commits, to be left to draw level alone.
 	leastGain = 1.1
 	// pausePatience is how long the members wait for a replayed step, beyond twice what the last one took.
@@ -20,6 +28,9 @@ type chase struct {
 	level uint64    // the site's commits
 	moved time.Time // when they last grew
 	took  time.Duration
+
+	drewLevel bool   // at some time
+	yieldsTo  uint64 // the round whose sum it lets the members finish
 }
 
 // note takes in that the site holds the state after so many of so many commits.
@@ -30,7 +41,7 @@ func (c *chase) note(now time.Time, level, commits uint64) {
 	case level > c.level:
 		c.level, c.moved, c.took = level, now, now.Sub(c.moved)
 	}
-	if now.Sub(c.timed) >= chaseTime {
+	if now.Sub(c.timed) >= chaseTime && commits >= c.commits+chaseCommits {
 		c.outrun = c.outrun || float64(level-c.baseline) < leastGain*float64(commits-c.commits)
 		c.timed, c.commits, c.baseline = now, commits, level
 	}
@@ -40,4 +51,31 @@ func (c *chase) note(now time.Time, level, commits uint64) {
 // stopped replaying: if its caller hangs, they would wait for ever.
 func (c *chase) needsPause(now time.Time) bool {
 	return c.outrun && now.Sub(c.moved) < pausePatience+2*c.took
+}
+
+// yields reports whether a site that is level should not ask for its seat yet. The members would begin their sum again for it, and
+// wait while it computes. So if it first draws level amid a sum, it replays that step too, and enters early in the next.
+func (d *delegate) yields() bool {
+	e, c, a := d.host, &d.chase, d.assembly()
+	summing := a.summingWithout(a.self)
+	if !summing {
+		d.summingAt = time.Time{}
+	}
+	old := summing && a.now.Sub(firstTime(&d.summingAt, a.now)) >= youngSum
+	keptOut := e.standing.late && e.lapsed.Step == e.Next() // see keepOut
+	if s := d.site.standing; s.ready && s.holds == e.Commits()+1 && !c.drewLevel && !keptOut {
+		c.drewLevel = true
+		if old && !c.outrun {
+			c.yieldsTo = e.record.round
+		}
+	}
+	return summing && c.yieldsTo == e.record.round
+}
+
+// summingWithout reports whether every member is in the open step, and that can commit without a site.
+func (a *assembly) summingWithout(site mesh.Site) bool {
+	in := a.where(func(m attendee) bool {
+		return a.isFit(m) && m.stepState.opened && m.stage != unopened && m.stage != absent
+	})
+	return in == a.all && in.Len() >= a.minSites && !a.roots().Has(site)
 }

@@ -38,15 +38,16 @@ type delegate struct {
 	wounds wounds // what it tells its hosts
 
 	// While the site is catching up.
-	offered  bool   // it has asked for a seat
-	teams    uint64 // that have ended because a host gave up
-	replayed progress
-	chase    chase
+	offered   bool   // it has asked for a seat
+	teams     uint64 // that have ended because a host gave up
+	replayed  progress
+	chase     chase
+	summingAt time.Time // since when the members have all been in this round's step
 }
 
 func (d *delegate) beginRound() {
 	d.openedAt, d.hopelessAt, d.reseatingAt, d.sealedAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
-	d.acceptor, d.proposer, d.voted = acceptor[ruling]{}, proposer{}, false
+	d.acceptor, d.proposer, d.voted, d.summingAt = acceptor[ruling]{}, proposer{}, false, time.Time{}
 	d.grace.beginRound(d.host.post.now, &d.host.record)
 	for _, s := range d.host.record.seats {
 		d.host.post.meet(s.Hosts[0])
@@ -166,6 +167,9 @@ func (d *delegate) sumUpOutsider() {
 		d.site.offer = d.presentSeat()
 	}
 	d.site.standing.late = d.host.standing.late
+	if d.yields() {
+		d.site.standing.ready = false
+	}
 }
 
 // sumUpTeam does so for some hosts, and for this one if all has its standing.

@@ -36,9 +36,10 @@ func improvise(old *mesh.Packing, table mesh.Table) *mesh.Packing {
 	k.Trees = nil
 	for range improviseParts {
 		best, least := Trees{}, math.Inf(1)
+		leastUp, leastDown := links.cheapest(true), links.cheapest(false)
 		for root := range sites {
-			reduce, up := links.grow(root, true)
-			spread, down := links.grow(root, false)
+			reduce, up := links.grow(root, true, leastUp)
+			spread, down := links.grow(root, false, leastDown)
 			if root == 0 || up+down < least {
 				best, least = Trees{Root: root, Reduce: reduce, Spread: spread}, up+down
 			}
@@ -69,8 +70,22 @@ func newTolls(table mesh.Table, sites []mesh.Site, part float64) *tolls {
 	return t
 }
 
-// grow builds a tree of ranks outward from root, by the cheapest edge each time, and returns its price.
-func (t *tolls) grow(root int, inward bool) (parents []mesh.Site, price float64) {
+// cheapest returns the least that each rank could pay for a parent.
+func (t *tolls) cheapest(inward bool) []float64 {
+	least := slices.Repeat([]float64{math.Inf(1)}, t.ranks)
+	for rank := range t.ranks {
+		for parent := range t.ranks {
+			if parent != rank {
+				least[rank] = min(least[rank], t.price(t.between(parent, rank, inward)))
+			}
+		}
+	}
+	return least
+}
+
+// grow builds a tree of ranks outward from root, and returns its price. The rank that joins next is the one whose edge costs the least above
+// its entry in least. By price alone, of two near sites behind thin links the wrong one may cross first, and then both must.
+func (t *tolls) grow(root int, inward bool, least []float64) (parents []mesh.Site, price float64) {
 	var depth, offer [mesh.MaxSites]float64
 	var outside []int
 	for rank := range t.ranks {
@@ -86,7 +101,7 @@ func (t *tolls) grow(root int, inward bool) (parents []mesh.Site, price float64)
 			if newest == root || edge < offer[rank] {
 				offer[rank], parents[rank] = edge, mesh.Site(newest)
 			}
-			if offer[rank] < offer[outside[next]] {
+			if offer[rank]-least[rank] < offer[outside[next]]-least[outside[next]] {
 				next = i
 			}
 		}

@@ -84,3 +84,55 @@ func BenchmarkImproviseTwelveSites(b *testing.B) {
 		improvise(&mesh.Packing{Sites: mesh.Below(12), Rate: 60e6}, table)
 	}
 }
+
+// farPair has sites 3 and 4 behind thin links. The link between them is wide only one way.
+func farPair() mesh.Table {
+	table := evenTable(5, 60e6)
+	for near := range 3 {
+		for far := 3; far < 5; far++ {
+			table[near].Links[far].Capacity, table[far].Links[near].Capacity = 4e6, 4e6
+		}
+	}
+	table[4].Links[3].Capacity = 4e6
+	return table
+}
+
+func TestImprovisedTreesCrossThinLinksNoMoreThanTheyMust(t *testing.T) {
+	table := farPair()
+	k := improvise(guess(table, mesh.Below(5)), table)
+	for pair, load := range loads(k) {
+		if use := load * k.Rate / table[pair[0]].Links[pair[1]].Capacity; use > 1.15 {
+			t.Errorf("at the best rate, %v would be used %.2f times over", pair, use)
+		}
+	}
+}
+
+func TestTheGuessIsTheTightestBound(t *testing.T) {
+	pair, uplinks, lost := farPair(), evenTable(6, 10e6), evenTable(3, 10e6)
+	pair[4].Links[3].Capacity = 60e6
+	for site := range uplinks {
+		uplinks[site].Uplink = mesh.Uplink{Out: 20e6, In: 20e6}
+	}
+	lost[0].Links[2].Up, lost[1].Links[2].Up = false, false
+	for name, test := range map[string]struct {
+		table mesh.Table
+		sites int
+		rate  float64
+	}{
+		"all the links":    {evenTable(6, 10e6), 6, 30e6},
+		"one site's links": {farPair(), 5, 16e6},
+		"a pair's links":   {pair, 5, 24e6},
+		"all the uplinks":  {uplinks, 6, 12e6},
+		"a lost site":      {lost, 2, 10e6},
+	} {
+		if got := guess(test.table, mesh.Below(test.sites)).Rate; got != test.rate {
+			t.Errorf("%s: %g, and not %g", name, got, test.rate)
+		}
+	}
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 300 {
+		if rate := guess(wildTable(random)).Rate; !(rate >= 1 && rate <= fastestGuess) {
+			t.Fatalf("a rate of %g", rate)
+		}
+	}
+}

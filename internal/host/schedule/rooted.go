@@ -46,7 +46,7 @@ func packRooted(table mesh.Table, sites []mesh.Site, flow Flow, rate float64) (b
 		if root == EveryRoot {
 			root = part % len(sites)
 		}
-		grown, _ := links.grow(root, flow.Inward)
+		grown, _ := links.grow(root, flow.Inward, make([]float64, len(sites)))
 		links.regraft(grown, flow.Inward)
 		links.load(grown, flow.Inward)
 		byRoot[root] = append(byRoot[root], newTrees(root, grown, grown))

@@ -9,7 +9,6 @@
 package schedule
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -59,23 +58,9 @@ func (s *Scheduler) estimate(now time.Time) *mesh.Packing {
 	if k := s.access.Plan.Packing(s.set); k != nil && k.Rate > 0 { // only the first site is sure to get its trees
 		return k
 	}
-	if now.Sub(s.guessed) < reviseEvery {
-		return s.guess
+	if now.Sub(s.guessed) >= reviseEvery {
+		s.guess, s.guessed = guess(s.access.Table, s.set), now
 	}
-	table := s.access.Table
-	narrowest, longest := math.Inf(1), time.Duration(0)
-	for _, to := range s.sites {
-		var inflow float64
-		for from, row := range table {
-			if table.Up(mesh.Site(from), to) {
-				inflow += row.Links[to].CapacityOrAssumed()
-				longest = max(longest, row.Links[to].RTT)
-			}
-		}
-		narrowest = min(narrowest, inflow)
-	}
-	// The narrowest site takes in every result and a share of the sums, and a slice makes about three hops.
-	s.guess, s.guessed = &mesh.Packing{Sites: s.set, Rate: max(narrowest*2/3, 1), Latency: longest * 3 / 2}, now
 	return s.guess
 }
 

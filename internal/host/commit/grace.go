@@ -77,7 +77,10 @@ func (a *assembly) keepOut(all *applicants) {
 // Insist says that the open step has a broadcast from a site, and reports whether it will wait for that even if it is no member now.
 func (e *Elastic) Insist(now time.Time, step uint64, root mesh.Site) bool {
 	retry := slices.ContainsFunc(e.record.steps.runs, func(r run) bool { return r.fault.Cause == Regrouped })
-	if e.cfg.Grace == 0 || !retry || step != e.Next() || !(e.record.sites() | e.record.owed).Has(root) {
+	late := e.cfg.Grace > 0 && retry && (e.record.sites() | e.record.owed).Has(root)
+	stillAway := !e.record.sites().Has(root) &&
+		slices.ContainsFunc(e.record.steps.runs, func(r run) bool { return r.fault.Cause == Regrouped && r.fault.Site == root })
+	if step != e.Next() || !(late || stillAway) {
 		return false
 	}
 	if !e.roots.Has(root) {
@@ -96,9 +99,14 @@ func (a *assembly) roots() (sites mesh.SiteSet) {
 
 // lostRoot returns why the step must abort, if it waits for a site that is worse than late.
 // Each step waits out the patience anew, or a short silence would leave that site's caller thousands of aborts to be told of.
+// A retry waits a little even for a root that must fetch the state, or the quickest caller would do that to the slowest member.
 func (d *delegate) lostRoot(a *assembly) Fault {
+	away := a.roots() &^ a.all
+	if lost := away &^ a.record.owed; lost != 0 && !d.openedAt.IsZero() && a.now.Sub(d.openedAt) >= d.host.cfg.quietTime() {
+		return Fault{lost.Sites()[0], Regrouped, "the root of a broadcast is not a member"}
+	}
 	for _, x := range a.record.exits {
-		if !(a.roots() &^ a.all).Has(x.site()) {
+		if !(away & a.record.owed).Has(x.site()) {
 			continue
 		}
 		if c := d.host.post.remote(x.hosts[0]); c == nil || d.host.post.outwaited(c, later(d.inTouchSince, d.openedAt)) || d.forgone().Has(x.site()) {

@@ -23,6 +23,7 @@ type catchUp struct {
 	groups  []uint32
 	state   batch             // nil until the members have kept one, which is that after
 	commits uint64            // so many
+	sample  batch             // the results of the next, only to learn their size
 	offered bool              // it has all come, and the site's other hosts have been told
 	loaded  bool              // they have theirs too
 	own     bool              // or else the state is the one that they had as members
@@ -43,6 +44,22 @@ func (b batch) result() (done, failed bool) {
 		done, failed = done && ended, failed || err != nil
 	}
 	return done && !failed, failed
+}
+
+// progress sums that of the downloads. known means that all have been described.
+func (b batch) progress() (got, size int, known bool) {
+	known = true
+	for _, d := range b {
+		part, whole := d.Progress()
+		got, size, known = got+part, size+whole, known && whole > 0
+	}
+	return got, size, known
+}
+
+func (b batch) cancel() {
+	for _, d := range b {
+		d.Cancel()
+	}
 }
 
 // States are the groups' states that a host has fetched.
@@ -77,11 +94,10 @@ func (e *Elastic) TakeStates() States {
 	return states
 }
 
-func (c *catchUp) get(now time.Time, kind uint8, commits uint64) (b batch) {
+func (c *catchUp) get(now time.Time, kind uint8, commits uint64, urgent bool) (b batch) {
 	j := c.elastic.job
 	for _, group := range c.groups {
 		name := c.elastic.nameAfter(commits, kind, group)
-		urgent := kind != blobState || c.elastic.overruns > 0 // a state that gave way has come too late
 		b = append(b, j.engine.transfers.Get(now, name, transfer.Request{Peers: func() []mesh.Host { return c.peers(group) }, Urgent: urgent, Ended: j.Notify}))
 	}
 	return b
@@ -100,9 +116,7 @@ func (c *catchUp) peers(group uint32) (peers []mesh.Host) {
 }
 
 func (c *catchUp) cancel() {
-	for _, d := range slices.Concat(append(c.results, c.state)...) {
-		d.Cancel()
-	}
+	slices.Concat(append(c.results, c.state, c.sample)...).cancel()
 }
 
 // advance asks for whatever is needed next.
@@ -117,7 +131,7 @@ func (c *catchUp) advance(now time.Time) {
 	default:
 		for c.asked < e.ledger.Commits() && len(c.results) < c.ahead {
 			c.asked++
-			c.results = append(c.results, c.get(now, blobResults, c.asked))
+			c.results = append(c.results, c.get(now, blobResults, c.asked, true))
 		}
 	}
 }
@@ -140,21 +154,43 @@ func (c *catchUp) fetchState(now time.Time) {
 	if c.state != nil && !c.offered && (!ok || kept != c.commits) {
 		// The members have dropped it. Were one of them dead, the download would never hear so from all.
 		c.cancel()
-		c.state = nil
+		c.state, c.sample = nil, nil
 	}
 	if c.state == nil {
 		unserved := func(group uint32) bool { return len(c.peers(group)) == 0 } // it would fail at once, over and over
 		if !ok || kept < e.leastState || slices.ContainsFunc(c.groups, unserved) {
 			return
 		}
-		c.state, c.commits, c.asked = c.get(now, blobState, kept), kept, kept
+		c.state, c.commits, c.asked = c.get(now, blobState, kept, e.overruns > 0), kept, kept // a state that gave way has come too late
 	}
 	switch done, failed := c.state.result(); {
 	case failed:
 		c.giveUp(now)
 	case done && !c.offered:
 		c.offered = true
+		c.sample.cancel()
 		e.ledger.Hold(now, c.commits)
+	case !done && e.overruns == 0:
+		c.keepPace(now)
+	}
+}
+
+// keepPace lets the state give way to the members' steps only while it comes as fast as their results pile up.
+// Those must be fetched too, so any slower would cost the members more than it spares them.
+func (c *catchUp) keepPace(now time.Time) {
+	missed := int(c.elastic.ledger.Commits() - c.commits)
+	if missed == 0 {
+		return
+	}
+	if c.sample == nil {
+		c.sample = c.get(now, blobResults, c.commits+1, false)
+	}
+	if _, each, known := c.sample.progress(); known {
+		c.sample.cancel()
+		got, _, _ := c.state.progress()
+		for _, d := range c.state {
+			d.Urgent = got < missed*each
+		}
 	}
 }
 
@@ -176,7 +212,7 @@ func (c *catchUp) conclude() {
 		for i, group := range c.groups {
 			e.states[group] = c.state[i]
 		}
-		c.state = nil
+		c.state, c.sample = nil, nil
 		e.job.Notify()
 	case s != nil && s.replay != nil && s.voted && held > e.applied:
 		s.end(committed)

@@ -101,3 +101,48 @@ func TestALateSiteIsTakenBackInTheSameStepIfThatNeedsIt(t *testing.T) {
 	restart()
 	s.end()
 }
+
+func TestASiteThatArrivesAmidTheNextSumDoesNotRestartIt(t *testing.T) {
+	t.Parallel()
+	const compute = 8 * time.Second
+	s := begin(t, cluster(4, 1, 1))
+	j, hold := s.trainWithGrace(3, 500*time.Millisecond, compute)
+	others, small := mesh.SetOf(0, 1, 2), j.work
+	j.work = func(commits uint64, group uint32) []collective.Spec {
+		if commits == 3 {
+			return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: 24 << 20}}
+		}
+		return small(commits, group)
+	}
+	hold(mesh.Host{Site: 3}, compute+2*time.Second)
+	s.commitsAmong(j, s.everySite())
+	s.commitsAmong(j, others)
+	s.until("it is level", func() bool { return j.tally.Replays == 1 })
+	s.expect(j.trainers[j.posts[0][0]].attempt != nil && j.tally.Commits == 3, "it did not arrive amid the sum")
+	s.commitsAmong(j, others)
+	s.commitsAmong(j, s.everySite())
+	s.expect(j.tally.Commits == 5 && j.tally.Fetches+j.tally.Aborts == 0, "%+v", j.tally)
+	s.end()
+}
+
+// Every member's caller must be told of each abort. Late-root seed 500126 had hundreds, and its slowest took over a minute.
+func TestRetriesOfABroadcastFromALostSiteAreFew(t *testing.T) {
+	t.Parallel()
+	for _, grace := range []time.Duration{0, time.Second} {
+		s := begin(t, cluster(4, 1, 1))
+		j, _ := s.trainWithGrace(3, grace, time.Millisecond)
+		restart := s.killSite(3)
+		s.commitsAmong(j, mesh.SetOf(0, 1, 2))
+		sums, from := j.work, uint64(j.tally.Commits+1)
+		j.insists, j.work = true, func(commits uint64, group uint32) []collective.Spec {
+			if commits < from {
+				return sums(commits, group)
+			}
+			return []collective.Spec{{Kind: collective.Broadcast, Size: 100}}
+		}
+		s.wait(10 * time.Second)
+		s.expect(j.tally.Aborts > 3 && j.tally.Aborts < 3*15, "three hosts were told of %d aborts in 10 s", j.tally.Aborts)
+		restart()
+		s.end()
+	}
+}

@@ -55,3 +55,28 @@ func TestASiteThatIsHeardAgainWithinThePatienceIsInTheStep(t *testing.T) {
 		s.end()
 	}
 }
+
+func TestTheSumWithoutASiteThatMissesAHostBeginsAsSoon(t *testing.T) {
+	t.Parallel()
+	s := begin(t, cluster(4, 1, 2))
+	j, _ := s.trainLong()
+	s.commitsAmong(j, s.everySite())
+	j.work = func(uint64, uint32) []collective.Spec { // or the other group's hosts would have voted
+		return []collective.Spec{{Kind: collective.AllReduce, Type: tensor.F32, Size: 10 << 20}}
+	}
+	first, others := j.trainers[j.posts[0][0]], mesh.SetOf(0, 1, 2)
+	for _, comesBack := range []bool{true, false} {
+		s.until("the step has ended", func() bool { return first.attempt == nil })
+		s.until("a step is open", func() bool { return first.attempt != nil })
+		s.wait(100 * time.Millisecond)
+		s.pause(s.hostAt[3][1])
+		s.until("the sum begins again", func() bool { return first.attempt.step.Members() == others })
+		s.expect(first.elastic.Members() == s.everySite(), "the sum began only once the site was left out")
+		if comesBack {
+			s.resume(s.hostAt[3][1])
+			s.commitsAmong(j, s.everySite())
+			s.expect(j.tally.Aborts+j.tally.Exclusions+j.tally.Regroupings == 0, "%+v", j.tally)
+		}
+	}
+	s.commitsAmong(j, others)
+}

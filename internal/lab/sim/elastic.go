@@ -56,6 +56,8 @@ type past struct {
 	decided     time.Duration // when a commit or a change of members was last heard of first
 	pace        pace
 	lost        bool
+	seen        time.Duration       // first, by any host
+	overtaken   bool                // that host had been replaced, and another founding had come since it started
 	earlier     int                 // foundings
 	replays     map[replayName]bool // whether each committed
 }
@@ -211,16 +213,20 @@ func (j *elasticJob) joined(t *elasticTrainer) *past {
 	if j.pasts[id] != nil {
 		return j.pasts[id]
 	}
+	p := &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, steps: map[uint64]*stepStory{},
+		replays: map[replayName]bool{}, earlier: len(j.pasts), seen: j.world.now}
 	// Founders cannot wait for a site that they have never been told of.
 	for _, m := range slices.Concat(j.posts...) {
-		other := j.trainers[m]
-		if founders.Has(m.site) && other != nil && other.past != nil && !other.dead && !other.leaving {
+		switch other := j.trainers[m]; {
+		case !founders.Has(m.site) || other == nil || other.past == nil || other.dead || other.leaving:
+		case !j.onDuty(t) && t.started < other.past.seen: // a founding's last answer can be any time on its way
+			p.overtaken = true
+		default:
 			j.world.violate("the job was founded anew at %v, while %v is still in the old one", t.process, other.process)
 		}
 	}
-	j.pasts[id] = &past{aborted: map[uint64]bool{}, votes: map[[3]uint64][]*elasticAttempt{}, steps: map[uint64]*stepStory{},
-		replays: map[replayName]bool{}, earlier: len(j.pasts)}
-	return j.pasts[id]
+	j.pasts[id] = p
+	return p
 }
 
 // witnessCommit judges a step that a host has been told committed.
@@ -228,6 +234,9 @@ func (j *elasticJob) witnessCommit(a *elasticAttempt) {
 	w, t, p := j.world, a.trainer, a.trainer.past
 	seen := committedStep{a.step.Number(), a.step.Members()}
 	switch {
+	case p.overtaken:
+		w.violate("%v has committed a step of a founding that another had overtaken", t.process)
+		return
 	case a.commits < uint64(len(p.commits)):
 	case a.commits == uint64(len(p.commits)):
 		j.judgeVotes(p, seen, t)
